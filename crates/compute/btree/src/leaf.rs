@@ -501,7 +501,11 @@ impl Leaf {
         }
         let added: usize = rows.clone().map(|(_, it)| Entry::size_of(it.key, it.row)).sum();
         let old = &self.packed;
-        let mut packed = Builder::with_capacity(old.len() + rows.len(), old.size_bytes() + added);
+        // Spare room would count as the page's memory, and could keep it from ever being written.
+        let replaced = rows.clone().filter_map(|(place, _)| Some(old.get(place.ok()?)));
+        let replaced: usize = replaced.map(|it| Entry::size_of(it.key, it.row)).sum();
+        let bytes = old.size_bytes() + added - replaced;
+        let mut packed = Builder::with_capacity(old.len() + rows.len(), bytes);
         let mut copied = 0;
         for (place, entry) in rows {
             let (Ok(index) | Err(index)) = place;
@@ -518,7 +522,7 @@ impl Leaf {
             return;
         }
         let limit = horizon.oldest_snapshot();
-        let mut packed = Builder::default();
+        let mut packed = Builder::with_capacity(self.packed.len(), self.packed.size_bytes());
         for entry in (0..self.packed.len()).map(|index| self.packed.get(index)) {
             if entry.kind == Kind::Deleted && Timestamp(entry.stamp) <= limit {
                 self.forgotten = self.forgotten.max(Timestamp(entry.stamp));

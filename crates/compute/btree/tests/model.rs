@@ -217,3 +217,16 @@ fn fuzz_pages_and_rows() {
     tidepool_fuzz::decoder_from(&[page_with(0..3)], |page| _ = page.flaw());
     tidepool_fuzz::decoder(|row: Row| tidepool_base::Fields::of(&row).for_each(drop));
 }
+
+/// A page is not written while its memory is over a limit, which leaves room for two of the largest rows.
+#[test]
+fn a_pruned_leaf_keeps_no_room_for_what_it_has_dropped() {
+    const MIB: usize = 1 << 20;
+    let mut page = Page::initial(FIRST_LEAF).unwrap();
+    let leaf = page.leaf_mut().unwrap();
+    for (time, bytes) in [(1, 4 * MIB), (2, 5 * MIB)] {
+        leaf.install(&key(1), Timestamp(time), Change::Put(vec![0; bytes].into()));
+        leaf.prune(&Horizon { through: Timestamp(time), pinned: Vec::new() });
+        assert!(leaf.memory_bytes() < bytes + 1024, "{} for {bytes}", leaf.memory_bytes());
+    }
+}

@@ -37,8 +37,8 @@ pub struct Reader {
 pub struct LockTable {
     locks: Held,
     readers: Vec<Reader>,
-    /// Locks that wait for a gap. Its holder waits for no one, so they are in no deadlock.
-    behind_gaps: Vec<Operation>,
+    /// Locks that wait for a gap or a sweep. Its holder waits for no one, so they are in no deadlock.
+    held_back: Vec<Operation>,
     overtakers: Overtakers,
     /// Where the last taker found no free row. Without it, each would scan all that the others took.
     #[serde(skip)]
@@ -175,12 +175,20 @@ impl LockTable {
         // Even its own: a row in a gap would let the page be cut there before the gap is filled.
         if self.locks.gap_at(key).is_some() {
             match wait {
-                true => self.behind_gaps.push(operation),
+                true => self.held_back.push(operation),
                 false => outbox.answer(caller, Outcome::Busy),
             }
             return false;
         }
         let row = self.locks.rows.get_or_insert_with(key, RowLocks::default);
+        // `Busy` would tell a client that someone has the row.
+        if !wait
+            && matches!(want.condition, Condition::Fetch | Condition::Peek)
+            && row.is_being_swept()
+        {
+            self.held_back.push(operation);
+            return false;
+        }
         row.has_had_deleter |= want.may_take_row;
         let is_upgrade = || row.is_upgrade(transaction);
         // As in PostgreSQL, a foreign key's check doesn't queue behind updates.
@@ -228,8 +236,8 @@ impl LockTable {
         outbox: &mut Outbox,
     ) {
         let is_meant = |it: &Operation| it.transaction == transaction && it.ticket == ticket;
-        if let Some(place) = self.behind_gaps.iter().position(is_meant) {
-            return outbox.answer(self.behind_gaps.remove(place).caller(), Outcome::Cancelled);
+        if let Some(place) = self.held_back.iter().position(is_meant) {
+            return outbox.answer(self.held_back.remove(place).caller(), Outcome::Cancelled);
         }
         let Some(row) = self.locks.rows.get_mut(key) else { return };
         let place = row.waiters.iter().position(|waiter| is_meant(&waiter.operation));
@@ -320,7 +328,9 @@ impl LockTable {
         let gap = gap.map(|index| self.locks.gaps.swap_remove(index));
         self.reopen(&key, || gap.is_some() || leaf.newest(&key).0.is_some());
         let has_readers = self.readers.iter().any(|reader| reader.range.contains(&key));
+        let mut was_sweep = false;
         if let Some(row) = self.locks.rows.get_mut(&key) {
+            was_sweep = row.holders.iter().any(|holder| holder.is_sweep && is_released(holder));
             if row.holders.iter().any(|holder| holder.is_chained && is_released(holder)) {
                 let dropped = row.chain.leave(transaction, outbox);
                 row.drop_followers(dropped);
@@ -334,6 +344,11 @@ impl LockTable {
                 self.locks.rows.remove(&key);
             }
         }
+        if was_sweep {
+            // They start again, since a taker or a reader must first look for other writers.
+            let is_freed = |it: &mut Operation| !matches!(&it.action, Action::Lock { key: wanted, .. } if *wanted != key);
+            self.held_back.extract_if(.., is_freed).for_each(|it| outbox.requeue(it));
+        }
         if !has_readers && gap.is_none() {
             return Vec::new();
         }
@@ -342,7 +357,8 @@ impl LockTable {
             !locks.writers_in(&reader.range).any(|holder| holder.transaction == transaction)
         });
         if gap.is_some() {
-            unblocked.append(&mut self.behind_gaps);
+            let is_lock = |it: &mut Operation| matches!(it.action, Action::Lock { .. });
+            unblocked.extend(self.held_back.extract_if(.., is_lock));
         }
         unblocked
     }
@@ -372,14 +388,30 @@ impl LockTable {
         page: &Page,
         outbox: &mut Outbox,
     ) -> Option<Operation> {
-        let Action::LockFirst { range, mode, count } = &operation.action else { unreachable!() };
-        let last = self.free_rows(range, *mode, page).nth(*count as usize - 1);
-        let end = last.map(|(key, _)| Key::from(key)).or_else(|| range.end.clone());
+        let passed = self.passed_by(&operation, page);
         let matters = |holder: &Holder| !holder.only_takes && holder.mode != LockMode::Delete;
-        if self.locks.writers_in(&KeyRange { start: range.start.clone(), end }).any(matters) {
+        if self.locks.writers_in(&passed).any(matters) {
             return self.admit(operation, matters, outbox);
         }
         Some(operation)
+    }
+
+    /// Gives an [`Action::LockFirst`] back, unless it would pass over a row that is only being swept.
+    pub fn await_sweeps(&mut self, operation: Operation, page: &Page) -> Option<Operation> {
+        let passed = self.passed_by(&operation, page);
+        if !self.locks.rows_in(&passed).any(RowLocks::is_being_swept) {
+            return Some(operation);
+        }
+        self.held_back.push(operation);
+        None
+    }
+
+    /// The keys that an [`Action::LockFirst`] would look at before the last row that it takes.
+    fn passed_by(&mut self, operation: &Operation, page: &Page) -> KeyRange {
+        let Action::LockFirst { range, mode, count } = &operation.action else { unreachable!() };
+        let last = self.free_rows(range, *mode, page).nth(*count as usize - 1);
+        let end = last.map(|(key, _)| Key::from(key)).or_else(|| range.end.clone());
+        KeyRange { start: range.start.clone(), end }
     }
 
     /// The first row that an [`Action::LockFirst`] would take.
@@ -533,7 +565,7 @@ impl LockTable {
         self.readers
             .drain(..)
             .map(|reader| reader.operation)
-            .chain(self.behind_gaps.drain(..))
+            .chain(self.held_back.drain(..))
             .chain(self.overtakers.take_all())
             .collect()
     }

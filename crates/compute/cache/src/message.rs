@@ -392,6 +392,8 @@ pub enum Condition {
         increment: Arc<Increment>,
         is_exclusive: bool,
     },
+    /// `Fetch`, for a holder that no client may notice: see [`tidepool_txn::WaitPolicy::Sweep`].
+    Sweep,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

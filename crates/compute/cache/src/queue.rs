@@ -27,13 +27,14 @@ impl Pool {
         &mut self,
         site: &mut Site,
         index: usize,
-        mut operation: Operation,
+        operation: Operation,
     ) -> Option<(Operation, Option<u64>)> {
+        let Contents { page, locks, .. } = &mut self.owned[index].contents;
+        let mut operation = locks.await_sweeps(operation, page)?;
         let caller = operation.caller();
         let Action::LockFirst { range, mode, count } = &mut operation.action else {
             unreachable!()
         };
-        let Contents { page, locks, .. } = &mut self.owned[index].contents;
         let rows = locks.lock_first(caller, range, *mode, *count, page);
         let next = match rows.iter().last() {
             Some((last, _)) if rows.len() == *count as usize => Some(Key::from(last).successor()),

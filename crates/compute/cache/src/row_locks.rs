@@ -29,6 +29,8 @@ pub struct Holder {
     pub is_chained: bool,
     /// See [`Condition::Entry`].
     pub is_entry: bool,
+    /// See [`Condition::Sweep`].
+    pub is_sweep: bool,
     pub reservation: Option<Terms>,
     pub turn: Turn,
 }
@@ -55,6 +57,7 @@ impl Holder {
             only_takes: false,
             is_chained: false,
             is_entry: false,
+            is_sweep: false,
             reservation: None,
             turn: Turn::Exclusive,
         }
@@ -141,7 +144,9 @@ impl RowLocks {
             Condition::Fetch
             | Condition::Incumbent
             | Condition::FetchUnlessTaken
+            | Condition::Sweep
             | Condition::Peek => {
+                holder.is_sweep = matches!(want.condition, Condition::Sweep);
                 let row = committed(key, leaf);
                 if matches!(want.condition, Condition::Peek) {
                     return Some(Outcome::Granted(Some(row)));
@@ -262,6 +267,10 @@ impl RowLocks {
             }
             self.reserved.admits(terms, row)
         }
+    }
+
+    pub fn is_being_swept(&self) -> bool {
+        self.holders.iter().any(|holder| holder.is_sweep)
     }
 
     pub fn writers(&self) -> impl Iterator<Item = &Holder> {

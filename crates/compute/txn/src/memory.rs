@@ -296,7 +296,7 @@ impl Database {
             }
             Request::Lock { rows, mode, wait } => {
                 let answers = rows.iter().map(|row| match (self.lock(id, row, *mode), wait) {
-                    (Err(Stop::Blocked(_)), WaitPolicy::Skip) => Ok(None),
+                    (Err(Stop::Blocked(_)), WaitPolicy::Skip | WaitPolicy::Sweep) => Ok(None),
                     (Err(_), WaitPolicy::UnlessTaken) if self.is_taken(row) => Err(Stop::Refused),
                     (answer, WaitPolicy::Fail) => answer.map(Some).map_err(or_fail),
                     (answer, _) => answer.map(Some),

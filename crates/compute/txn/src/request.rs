@@ -262,6 +262,9 @@ pub enum WaitPolicy {
     /// Fail with [`crate::EngineError::WouldWait`].
     Fail,
     Skip,
+    /// `Skip`, for a holder that changes no row's meaning, and will commit without waiting for a row.
+    /// To those who ask with `Skip`, `Fail` or `Peek` its locks are no locks: they wait until it is done.
+    Sweep,
     /// Answer as `Skip` would, but lock nothing.
     Peek,
     /// For an insert: rather than wait for those who have only locked a row that is there, the

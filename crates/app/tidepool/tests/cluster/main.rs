@@ -34,6 +34,7 @@ mod strangers;
 mod threads;
 mod upgrades;
 mod views;
+mod wide_rows;
 
 use serde_json::Value;
 use tidepool_testbed::{Background, Cluster, succeed};

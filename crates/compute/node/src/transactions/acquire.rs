@@ -266,6 +266,7 @@ impl Transaction {
         let (condition, policy) = match policy {
             WaitPolicy::UnlessTaken => (Condition::FetchUnlessTaken, WaitPolicy::Wait),
             WaitPolicy::Peek => (Condition::Peek, WaitPolicy::Skip),
+            WaitPolicy::Sweep => (Condition::Sweep, WaitPolicy::Skip),
             _ => (Condition::Fetch, policy),
         };
         let writes_intents = self.writes_intents;

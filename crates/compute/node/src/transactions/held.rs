@@ -17,17 +17,19 @@ pub struct Held {
     pub location: Location,
     /// One bit for each mode. The weaker ones count too, since a savepoint may go back to them.
     modes: u8,
+    is_sweep: bool,
     /// Each is a [`Condition::Allows`].
     reservations: Vec<Condition>,
 }
 
 impl Held {
     pub fn at(location: Location) -> Held {
-        Held { location, modes: 0, reservations: Vec::new() }
+        Held { location, modes: 0, is_sweep: false, reservations: Vec::new() }
     }
 
     pub fn add(&mut self, mode: LockMode, condition: Condition, location: Location) {
         self.location = location;
+        self.is_sweep |= matches!(condition, Condition::Sweep);
         match condition {
             reservation @ Condition::Allows { .. } => self.reservations.push(reservation),
             _ => self.modes |= 1 << mode as u8,
@@ -45,6 +47,7 @@ impl Held {
     pub fn grants(&self) -> impl Iterator<Item = (LockMode, Condition)> {
         let locks = MODES.into_iter().filter(|&mode| self.modes & 1 << mode as u8 != 0);
         let reservations = self.reservations.iter().map(|it| (LockMode::NoKeyUpdate, it.clone()));
-        locks.map(|mode| (mode, Condition::Any)).chain(reservations)
+        let condition = if self.is_sweep { Condition::Sweep } else { Condition::Any };
+        locks.map(move |mode| (mode, condition.clone())).chain(reservations)
     }
 }

@@ -18,3 +18,4 @@ mod queues;
 mod retirement;
 mod split;
 mod survivors;
+mod sweeps;

@@ -6,7 +6,7 @@ use std::collections::btree_map::Entry;
 use std::ops::Bound;
 
 use smallvec::SmallVec;
-use tidepool_base::{Change, Guard, KeyRange, Row, TreeId};
+use tidepool_base::{Change, Guard, KeyRange, Row, Timestamp, TreeId};
 
 use super::spill::{Intent, WriterId};
 use crate::{Claim, EngineError, LockMode, LockedRow, MAX_TRANSACTION_BYTES, RowKey, Write};
@@ -58,8 +58,9 @@ pub(super) struct Slot {
     pub assumption: Option<Assumption>,
     /// Its lock is the locker's, not the transaction's own. See `spill/README.md`.
     pub is_spillable: bool,
-    /// A lock has found an intent here, so a later write may be only its sweep.
-    pub has_met_intent: bool,
+    /// The writer of another's intent that a lock has found here, and when its base was written. A
+    /// later write may be only its sweep.
+    pub met_intent: Option<(WriterId, Timestamp)>,
     /// That of the intent which it was restored from.
     spilled_mode: Option<LockMode>,
 }
@@ -126,6 +127,11 @@ impl Slot {
         };
         let versions = self.versions.into_iter().map(version).collect();
         (self.row, Intent { writer, mode, base, versions, marks })
+    }
+
+    /// Of its versions and its committed row.
+    pub fn held_bytes(&self) -> usize {
+        self.written_bytes() + self.remembered_bytes()
     }
 
     fn written_bytes(&self) -> usize {
@@ -199,7 +205,7 @@ impl Buffer {
             users: 0,
             assumption: None,
             is_spillable: self.residents.is_some() && row.tree >= TreeId::FIRST_UNRESERVED,
-            has_met_intent: false,
+            met_intent: None,
             spilled_mode: None,
         });
         if !self.index.is_empty() || self.slots.len() > UNINDEXED_SLOTS {
@@ -280,6 +286,12 @@ impl Buffer {
         });
     }
 
+    /// For a slot that was blank before its lock. All that has come back into it is still in its intent.
+    pub fn forget_unused(&mut self, position: usize) {
+        self.undo_writes(position, 0);
+        self.forget_lock(position);
+    }
+
     /// Undoes all that was done to a slot from a step on. Returns its key if that is to be
     /// unlocked.
     pub fn undo(&mut self, position: usize, from: Step) -> Option<RowKey> {
@@ -321,9 +333,17 @@ impl Buffer {
         overhead + self.written_bytes + self.remembered_bytes
     }
 
-    /// Whether the slots that are made from now on are spillable.
-    pub fn set_spilling(&mut self, is_spilling: bool) {
-        self.residents = is_spilling.then_some(self.slots.len());
+    /// Makes the slots spillable that stand for nothing, and all that are made from now on.
+    pub fn begin_spilling(&mut self) {
+        for slot in self.slots.iter_mut().filter(|slot| slot.row.tree >= TreeId::FIRST_UNRESERVED) {
+            slot.is_spillable = slot.requested_at.is_none() && slot.newest().is_none();
+        }
+        let first = self.slots.iter().position(|slot| slot.is_spillable);
+        self.residents = first.or(Some(self.slots.len()));
+    }
+
+    pub fn finish_spilling(&mut self) {
+        self.residents = None;
     }
 
     /// Takes out the spillable slots that are locked or written, in key order, and drops the other

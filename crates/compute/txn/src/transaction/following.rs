@@ -42,7 +42,7 @@ impl Transaction {
     /// The newest committed row at a key that the transaction hasn't touched. It settles nothing
     /// first, so while [`Self::is_unverified`] it is only a hint.
     pub async fn glance(&self, row: &RowKey) -> Result<Option<Row>> {
-        if self.usable_state()?.buffer.find(row).is_some() {
+        if self.usable_state()?.may_have_touched(row) {
             return Ok(None);
         }
         match self.request(Request::Glance(row.clone())).await? {
@@ -53,6 +53,11 @@ impl Transaction {
 }
 
 impl State {
+    fn may_have_touched(&self, row: &RowKey) -> bool {
+        self.buffer.find(row).is_some()
+            || self.spill.as_ref().is_some_and(|spill| spill.has_touched(row.tree))
+    }
+
     pub(super) fn may_follow(&self) -> bool {
         self.speculating && self.may_escrow() && self.buffer.slots().len() <= MAX_SLOTS
     }

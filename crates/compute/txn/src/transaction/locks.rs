@@ -9,6 +9,8 @@ use super::buffer::{Assumption, Slot};
 use super::{Increments, Isolation, Result, State, Transaction};
 use crate::{EngineError, LockMode, LockedRow, Need, Reply, Request, RowKey, WaitPolicy};
 
+const MAX_BYTES_LOCKED_AHEAD: usize = 4 << 20;
+
 /// A key that the transaction has locked.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Locked {
@@ -59,7 +61,8 @@ impl Transaction {
         state.buffer.slots()[position].describe(state.snapshot, state.buffer.now())
     }
 
-    /// Locks many keys in one round trip, so that locking or inserting each costs no request.
+    /// Locks many keys in one round trip, so that locking or inserting each costs no request. If the
+    /// rows are wide it keeps only the first locks: [`Self::lock_held`] tells.
     pub async fn lock_all(&self, rows: &[RowKey], mode: LockMode) -> Result<()> {
         self.lock_many(rows, mode, WaitPolicy::Wait).await
     }
@@ -99,7 +102,30 @@ impl Transaction {
             let mut seen = std::collections::BTreeSet::new();
             positions.retain(|position| seen.insert(*position));
         }
-        self.lock_slots(&positions, mode, wait).await.map(drop)
+        let was_free = |&position: &usize| self.state().buffer.slots()[position].is_blank();
+        let fresh: Vec<usize> = positions.iter().copied().filter(was_free).collect();
+        self.lock_slots(&positions, mode, wait).await?;
+        self.keep_first_locks(&fresh).await
+    }
+
+    /// Only a lock tells how wide its row is. Of those that were taken ahead, this gives back the
+    /// last ones if the rows are more than one commit should write.
+    async fn keep_first_locks(&self, positions: &[usize]) -> Result<()> {
+        let (mut bytes, mut surplus) = (0, Vec::new());
+        for &position in positions {
+            let buffer = &mut self.state().buffer;
+            let slot = buffer.slot(position);
+            if bytes < MAX_BYTES_LOCKED_AHEAD {
+                bytes += slot.held_bytes();
+            } else if slot.mode.is_some() {
+                surplus.push(slot.row.clone());
+                buffer.forget_unused(position);
+            }
+        }
+        match surplus.is_empty() {
+            true => Ok(()),
+            false => self.request(Request::Unlock(surplus)).await.map(drop),
+        }
     }
 
     /// The strongest lock that the transaction holds on a key.
@@ -273,6 +299,10 @@ impl Transaction {
         {
             return Ok(None);
         }
+        let outrun = self.state().snapshot_before(position);
+        if let Some(snapshot) = outrun {
+            Box::pin(self.overlook_sweeps(position, snapshot)).await?;
+        }
         self.state().buffer.slot(position).users += 1;
         Ok(Some(position))
     }
@@ -431,6 +461,13 @@ fn slot_is_known_present(state: &State, position: usize) -> bool {
 impl State {
     pub(super) fn is_untouched(&self, row: &RowKey) -> bool {
         self.buffer.find(row).is_none_or(Slot::is_at_most_required)
+    }
+
+    /// The transaction's snapshot, if the slot has another's row that was written after it.
+    fn snapshot_before(&self, position: usize) -> Option<tidepool_base::Timestamp> {
+        let (snapshot, slot) = (self.snapshot?, &self.buffer.slots()[position]);
+        let locked = slot.committed().filter(|_| slot.newest().is_none())?;
+        (locked.row.is_some() && locked.changed > snapshot).then_some(snapshot)
     }
 
     /// Whether locking a row again would tell nothing new, so that no assumption need be settled first.

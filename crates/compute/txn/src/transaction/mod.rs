@@ -38,7 +38,7 @@ pub use rehearsal::{RehearsalHabit, Script};
 use rerun::RerunPoint;
 pub use scanner::Scanner;
 use smallvec::SmallVec;
-use spill::{Allowance, Outcomes, Spill};
+use spill::{Allowance, Outcomes, Reading, Spill};
 pub use spill::{sweep, unswept_tree};
 use tidepool_base::{Change, Row, Timestamp, TransactionId, TreeId, is_intent};
 pub use view::{Loan, View, ViewAge};
@@ -402,11 +402,19 @@ impl Transaction {
     pub async fn rollback_to(&self, savepoint: Savepoint) -> Result<()> {
         // Whatever led here may itself be the result of a wrong assumption.
         self.settle().await?;
+        if self.has_spilled() {
+            Box::pin(self.land_batches()).await?;
+        }
         let (step, touched) = {
             let state = &mut *self.usable_state()?;
             let (step, touched) = state.savepoints[savepoint.depth];
             state.savepoints.truncate(savepoint.depth + 1);
-            (step, state.touched.split_off(touched))
+            let mut touched = state.touched.split_off(touched);
+            // A spilled write may have come back into any slot: see `spill/README.md`.
+            if state.spill.as_mut().is_some_and(|spill| spill.undo(step)) {
+                touched = (0..state.buffer.slots().len()).collect();
+            }
+            (step, touched)
         };
         self.undo(touched, step).await
     }
@@ -416,7 +424,6 @@ impl Transaction {
         let (mut unlocked, mut weakened) = (Vec::new(), BTreeMap::new());
         {
             let state = &mut *self.state();
-            state.spill.iter_mut().for_each(|spill| spill.undo(step));
             unlocked.extend(positions.into_iter().filter_map(|it| state.buffer.undo(it, step)));
             while let Some((_, position, mode)) = state.upgrades.pop_if(|it| it.0 >= step) {
                 let slot = state.buffer.slot(position);
@@ -520,17 +527,12 @@ impl Transaction {
         if self.has_spilled() {
             request = Box::pin(self.share_release(request)).await?;
         }
-        let snapshot =
-            if let Request::Read { snapshot, .. } = request { Some(snapshot) } else { None };
-        let is_guess = matches!(request, Request::Read { is_guess: true, .. });
+        let asked = Reading::of(&request);
         let mut reply = self.request_raw(request).await?;
-        if let Reply::Rows(rows) = &mut reply
+        if let (Reply::Rows(rows), Some(asked)) = (&mut reply, asked)
             && rows.iter().flatten().any(|row| is_intent(row))
         {
-            if is_guess {
-                return Err(EngineError::WrongGuess);
-            }
-            Box::pin(self.resolve_rows(rows, snapshot)).await?;
+            Box::pin(self.resolve_rows(rows, asked)).await?;
         }
         Ok(reply)
     }

@@ -17,7 +17,6 @@ impl View {
     }
 
     /// Locks up to `count` of the first free rows of a range. Returns them, and the rest of it.
-    /// A row that has an intent is returned without its lock.
     pub async fn lock_first(
         &self,
         tree: TreeId,
@@ -27,6 +26,8 @@ impl View {
     ) -> Result<(RowBatch, Option<KeyRange>)> {
         let transaction = self.transaction();
         transaction.settle().await?;
+        // The statement may have made it spill. It must not take a key that a batch is about to write.
+        transaction.wait_for_batches(0).await?;
         let reply = transaction.request(Request::LockFirst { tree, range, mode, count }).await?;
         let Reply::Scanned { rows, rest } = reply else { unreachable!("{reply:?} to a lock") };
         let mut intents = Vec::new();
@@ -47,8 +48,32 @@ impl View {
         if intents.is_empty() {
             return Ok((rows, rest));
         }
-        transaction.request(Request::Unlock(intents)).await?;
-        Ok((Box::pin(transaction.resolve_batch(rows, None)).await?, rest))
+        Ok((Box::pin(self.lock_past_intents(tree, rows, intents, mode)).await?, rest))
+    }
+
+    /// The owner took these intents for free rows. Only an ordinary lock tells what they are.
+    async fn lock_past_intents(
+        &self,
+        tree: TreeId,
+        rows: RowBatch,
+        intents: Vec<RowKey>,
+        mode: LockMode,
+    ) -> Result<RowBatch> {
+        let (transaction, mut taken) = (self.transaction(), RowBatch::default());
+        transaction.request_raw(Request::Unlock(intents.clone())).await?;
+        transaction.lock_free(&intents, mode).await?;
+        let mut absent = Vec::new();
+        for (key, stored) in rows.iter() {
+            let (at, state) = (RowKey { tree, key: key.into() }, transaction.state());
+            let locked = state.buffer.find(&at).filter(|slot| slot.mode >= Some(mode));
+            match locked.and_then(|slot| slot.committed()).map(|locked| &locked.row) {
+                _ if !is_intent(stored) => taken.push(key, stored),
+                Some(Some(row)) => taken.push(key, row),
+                Some(None) => absent.push(at),
+                None => {}
+            }
+        }
+        transaction.unlock_all_unused(&absent).await.map(|()| taken)
     }
 
     /// Whether the view's snapshot has a row at a key, whatever the transaction has found there.
@@ -65,6 +90,8 @@ impl View {
     /// Whether each key has a row that could be locked at once. One round trip.
     pub async fn are_free(&self, rows: Vec<RowKey>, mode: LockMode) -> Result<Vec<bool>> {
         let transaction = self.transaction();
+        // Until a batch has landed, its locks look like another's.
+        transaction.wait_for_batches(0).await?;
         let is_own: Vec<_> =
             rows.iter().map(|row| transaction.state().buffer.find(row).is_some()).collect();
         let reply =

@@ -129,8 +129,7 @@ impl Scanner {
             {
                 return Err(crate::EngineError::WrongGuess);
             }
-            let (mut rows, mut rest) =
-                (transaction.resolve_batch(rows, Some(snapshot)).await?, rest);
+            let (mut rows, mut rest) = (transaction.resolve_batch(rows, snapshot).await?, rest);
             let Some(mut covered) = self.before(&range, &rest) else { continue };
             if self.program.is_none() && self.view.may_see_spilled(self.tree, &covered) {
                 let spilled = self.view.spilled_in(self.tree, &covered, self.reverse);

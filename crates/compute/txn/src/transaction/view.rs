@@ -147,6 +147,17 @@ impl Transaction {
         }
     }
 
+    /// When each of these marks was last written. It locks them for a moment.
+    pub(super) async fn last_written(&self, rows: Vec<RowKey>) -> Result<Vec<Timestamp>> {
+        let (mode, wait) = (LockMode::KeyShare, WaitPolicy::Wait);
+        let answers = match self.request(Request::Lock { rows: rows.clone(), mode, wait }).await? {
+            Reply::Locked(answers) => answers,
+            reply => unreachable!("{reply:?} to a lock"),
+        };
+        self.request(Request::Unlock(rows)).await?;
+        Ok(answers.into_iter().map(|it| it.expect("a wait skips nothing").changed).collect())
+    }
+
     async fn read_rows(&self, request: Request) -> Result<Vec<Option<Row>>> {
         match self.request(request).await? {
             Reply::Rows(rows) => Ok(rows),
@@ -352,13 +363,7 @@ impl View {
         }
         // A row that the snapshot lacks is simply not there, and KeyShare minds only deletion.
         let seen = Box::pin(self.get(row)).await?;
-        let changed =
-            self.transaction.state().buffer.slots()[position].committed().map(|it| it.changed);
-        if seen.is_none()
-            || (mode == LockMode::KeyShare && locked.row.is_some())
-            || seen == locked.row
-                && Box::pin(self.is_only_swept(row, changed.unwrap_or_default())).await?
-        {
+        if seen.is_none() || (mode == LockMode::KeyShare && locked.row.is_some()) {
             return Ok(Some(Locked { row: seen, changed: false, rewritten: false }));
         }
         Err(EngineError::ConcurrentUpdate)
@@ -383,9 +388,8 @@ impl View {
     /// moment.
     pub async fn were_written<const N: usize>(&self, rows: [RowKey; N]) -> Result<[bool; N]> {
         let (snapshot, first) = (self.snapshot().await?, rows[0].clone());
-        let written = self.last_written(rows.into()).await?;
-        let may_be_late = self.transaction.state().outcomes.has_met_intents()
-            && written.iter().any(|at| *at > snapshot);
+        let written = self.transaction.last_written(rows.into()).await?;
+        let may_be_late = written.iter().any(|at| *at > snapshot);
         let late = if may_be_late { Box::pin(self.late_marking(&first)).await? } else { None };
         Ok(std::array::from_fn(|at| written[at] > snapshot && Some(written[at]) != late))
     }
@@ -407,23 +411,12 @@ impl View {
         let changed: Vec<usize> = (0..rows.len()).filter(is_changed).collect();
         if !changed.is_empty() {
             let keys = changed.iter().flat_map(|&at| marks.map(|mark| rows[at].marked(mark)));
-            let written = self.last_written(keys.collect()).await?;
+            let written = self.transaction.last_written(keys.collect()).await?;
             for (at, written) in changed.into_iter().zip(written.as_chunks::<N>().0) {
                 answers[at] = Some(written.map(|at| at > snapshot));
             }
         }
         Ok(answers)
-    }
-
-    pub(super) async fn last_written(&self, rows: Vec<RowKey>) -> Result<Vec<Timestamp>> {
-        let (mode, wait) = (LockMode::KeyShare, WaitPolicy::Wait);
-        let lock = Request::Lock { rows: rows.clone(), mode, wait };
-        let answers = match self.transaction.request(lock).await? {
-            Reply::Locked(answers) => answers,
-            reply => unreachable!("{reply:?} to a lock"),
-        };
-        self.transaction.request(Request::Unlock(rows)).await?;
-        Ok(answers.into_iter().map(|it| it.expect("a wait skips nothing").changed).collect())
     }
 
     /// Reserved rows have no one value to read until they are locked.

@@ -93,11 +93,15 @@ impl<'p> LockRows<'p> {
         listed.retain(|row| !keys[0].contains(row));
         host.transaction().unlock_all_unused(&listed).await?;
         if self.saved.len() > 1 && self.lock.batched {
-            if host.transaction().has_spilled() {
-                self.batch_rows = MAX_SPILLING_BATCH_ROWS;
-            }
+            let transaction = host.transaction();
+            self.batch_rows =
+                if transaction.has_spilled() { MAX_SPILLING_BATCH_ROWS } else { MAX_BATCH_ROWS };
             for (target, keys) in self.lock.targets.iter().zip(&keys) {
-                host.transaction().lock_all(keys, target.mode).await?;
+                transaction.lock_all(keys, target.mode).await?;
+                // It keeps fewer if the rows are wide.
+                let kept = keys.iter().take_while(|at| transaction.lock_held(at).is_some()).count();
+                let fit = if kept < keys.len() { kept } else { 4 * kept };
+                self.batch_rows = self.batch_rows.min(fit.max(2));
                 self.ruled_out.push(Departure::rule_out(&run.view, keys).await?);
             }
         }

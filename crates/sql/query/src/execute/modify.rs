@@ -13,6 +13,7 @@ use crate::node::{Action, Conflict, ConflictUpdate, Merge, Modify, Node};
 use crate::{Event, Host, TableWriter};
 
 const MAX_BATCH_ROWS: usize = 256;
+const MAX_BATCH_BYTES: usize = 1 << 20;
 /// Wrong guesses must stay rare enough for the transaction to go on making its other guesses.
 const DOUBT_AFTER_CONFLICT: u8 = 32;
 
@@ -94,7 +95,8 @@ impl<'p> Writing<'p> {
         if self.ahead.len() == 0 {
             let is_batched = self.may_read_ahead && !self.modify.layout.has_any_triggers();
             let (mut rows, mut memory) = (Vec::new(), run.reservation());
-            while (rows.is_empty() || is_batched && rows.len() < MAX_BATCH_ROWS)
+            while (rows.is_empty()
+                || is_batched && rows.len() < MAX_BATCH_ROWS && memory.bytes() < MAX_BATCH_BYTES)
                 && self.input.next(run, host).await?
             {
                 let mut row = Vec::with_capacity(values.len());

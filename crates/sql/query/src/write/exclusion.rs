@@ -35,10 +35,10 @@ impl TableLayout {
             // The old values are locked too, so that a rival waits to hear whether they are gone.
             for parts in sides.iter().flatten() {
                 let equal = parts.iter().zip(operators).filter(|it| it.1 == "=").map(|it| it.0);
-                let at = RowKey {
-                    tree: index.tree,
-                    key: Table::key_from([&Value::Null].into_iter().chain(equal)),
-                };
+                // No entry starts with more NULLs than the index has parts, since no row's key has one.
+                let beyond_entries = std::iter::repeat_n(&Value::Null, index.parts.len() + 1);
+                let key = Table::key_from(beyond_entries.chain(equal));
+                let at = RowKey { tree: index.tree, key };
                 host.transaction().lock_newest(&at, LockMode::Update).await?;
             }
             if let Some(parts) = &sides[1] {

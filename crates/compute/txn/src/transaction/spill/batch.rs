@@ -1,9 +1,10 @@
 //! One batch of slots on its way to becoming intents.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::rc::Rc;
+use std::task::Context;
 
 use tidepool_base::{Change, Key, KeyRange, TransactionId, TreeId};
 
@@ -12,13 +13,37 @@ use super::sweep::unswept;
 use crate::transaction::buffer::{Evicted, Step};
 use crate::transaction::{Isolation, Result, Transaction};
 use crate::{
-    Claim, Commit, Engine, LockMode, LockedRow, Reply, Request, RowKey, WaitPolicy, Write,
+    Claim, Commit, Engine, EngineError, LockMode, LockedRow, MAX_TRANSACTION_BYTES, Reply, Request,
+    RowKey, WaitPolicy, Write,
 };
+
+type Work = Pin<Box<dyn Future<Output = Result<()>>>>;
 
 pub struct Batch {
     /// The keys that it covers in each tree.
     ranges: BTreeMap<TreeId, KeyRange>,
-    pub work: Pin<Box<dyn Future<Output = Result<()>>>>,
+    /// The locker's commit, until that is over.
+    hand_over: Option<Work>,
+    blind_writes: Work,
+}
+
+/// Lets the batches take their next steps, and drops those that have landed. Lockers commit side by
+/// side, since no two hold one key. But a batch's blind writes start only once all before them have landed:
+/// an earlier batch may have the same keys, or the locks of their rows.
+pub fn advance(in_flight: &mut VecDeque<Batch>, context: &mut Context<'_>) -> Result<()> {
+    for batch in in_flight.iter_mut() {
+        if let Some(work) = &mut batch.hand_over
+            && work.as_mut().poll(context)?.is_ready()
+        {
+            batch.hand_over = None;
+        }
+    }
+    while let Some(Batch { hand_over: None, blind_writes, .. }) = in_flight.front_mut()
+        && blind_writes.as_mut().poll(context)?.is_ready()
+    {
+        in_flight.pop_front();
+    }
+    Ok(())
 }
 
 impl Batch {
@@ -34,7 +59,6 @@ pub struct Outgoing {
     pub main: TransactionId,
     pub engine: Rc<dyn Engine>,
     pub locker: Option<Transaction>,
-    pub turn: Rc<tokio::sync::Mutex<()>>,
     pub undone: Undone,
     /// The steps of the views and savepoints, in order.
     pub cuts: Vec<Step>,
@@ -42,7 +66,7 @@ pub struct Outgoing {
 
 impl Outgoing {
     /// `slots` are in key order.
-    pub fn start(self, slots: Vec<Evicted>) -> Batch {
+    pub fn start(mut self, slots: Vec<Evicted>) -> Result<Batch> {
         let (mut ranges, mut locked, mut blind) = (BTreeMap::new(), Vec::new(), Vec::new());
         for (slot, marks) in slots {
             let range = ranges.entry(slot.row.tree);
@@ -50,38 +74,35 @@ impl Outgoing {
             let is_locked = slot.is_locked_for_spilling();
             let (row, intent) = slot.into_intent(self.writer, marks);
             match is_locked {
-                true => locked.push(write_of(row, &intent, Claim::Held)),
+                true => locked.push(write_of(row, &intent, Claim::Held)?),
                 false => blind.push((row, intent)),
             }
         }
         let notes =
             ranges.iter().map(|(&tree, range)| unswept(self.writer, tree, self.number, range));
-        let notes = notes.collect();
-        let work = Box::pin(self.run(notes, locked, blind));
-        Batch { ranges, work }
+        // The first commit says where the intents are, so that they are swept whatever happens.
+        let mut notes: Vec<Write> = notes.collect();
+        let hand_over = self.locker.take().filter(|_| !locked.is_empty()).map(|locker| -> Work {
+            locked.append(&mut notes);
+            Box::pin(async move { commit(&locker, locked).await.map(drop) })
+        });
+        Ok(Batch { ranges, hand_over, blind_writes: Box::pin(self.write_blindly(notes, blind)) })
     }
 
-    /// The first commit says where the intents are, so that they are swept whatever happens.
-    async fn run(
-        mut self,
+    async fn write_blindly(
+        self,
         mut notes: Vec<Write>,
-        mut locked: Vec<Write>,
         blind: Vec<(RowKey, Intent)>,
     ) -> Result<()> {
-        if let Some(locker) = self.locker.take().filter(|_| !locked.is_empty()) {
-            locked.append(&mut notes);
-            commit(&locker, locked).await?;
-        }
         if blind.is_empty() {
             return Ok(());
         }
-        let _turn = self.turn.lock().await;
         // Most blind writes are inserts, and a run of those is claimed in one message.
         let (inserts, mut others): (Vec<_>, Vec<_>) =
             blind.into_iter().partition(|(_, intent)| intent.mode < LockMode::Update);
         let claims =
             inserts.iter().map(|(row, intent)| write_of(row.clone(), intent, Claim::Absent));
-        let writes: Vec<Write> = claims.chain(notes.iter().cloned()).collect();
+        let writes = claims.chain(notes.iter().cloned().map(Ok)).collect::<Result<_>>()?;
         match inserts.is_empty() || !commit(&self.errand().await?, writes).await? {
             true => others.extend(inserts),
             false => notes.clear(),
@@ -100,7 +121,7 @@ impl Outgoing {
                     continue;
                 };
                 self.lay_over(&mut intent, found, &errand).await?;
-                notes.push(write_of(row, &intent, Claim::Held));
+                notes.push(write_of(row, &intent, Claim::Held)?);
             }
         }
         commit(&errand, notes).await.map(drop)
@@ -120,7 +141,7 @@ impl Outgoing {
                 (intent.base, intent.mode) = (earlier.base, intent.mode.max(earlier.mode));
                 intent.marks.extend(earlier.marks);
                 intent.versions.extend(earlier.versions);
-                intent.marks.sort_unstable();
+                intent.marks.sort_unstable_by_key(|&(step, mark)| (mark, step));
                 intent.marks.dedup_by_key(|(_, mark)| *mark);
                 intent.versions.sort_by_key(|(step, _)| *step);
                 let cuts_through = |step: Step| self.cuts.partition_point(|&cut| cut <= step);
@@ -132,8 +153,9 @@ impl Outgoing {
                     is_hidden
                 });
             }
-            // No other transaction may be writing a key that this one writes blindly.
+            // While this one has the row's lock, the other has ended or has undone its writes here.
             Some(other) => {
+                self.engine.vouch(Some(self.main))?;
                 let outcome = errand.outcome_at(other.writer, None).await?;
                 intent.base = LockedRow { row: other.into_row(outcome.as_deref()), ..found };
             }
@@ -148,8 +170,13 @@ impl Outgoing {
     }
 }
 
-fn write_of(row: RowKey, intent: &Intent, claim: Claim) -> Write {
-    Write { row, change: Change::Put(intent.encode()), claim }
+/// A page must be able to hold an intent and its replacement, so none is larger than a commit may be.
+fn write_of(row: RowKey, intent: &Intent, claim: Claim) -> Result<Write> {
+    let stored = intent.encode();
+    if row.key.len() + stored.len() > MAX_TRANSACTION_BYTES {
+        return Err(EngineError::TooLarge);
+    }
+    Ok(Write { row, change: Change::Put(stored), claim })
 }
 
 /// Says whether the claims held.

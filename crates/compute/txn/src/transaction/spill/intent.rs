@@ -51,9 +51,12 @@ pub struct Intent {
 pub struct Undone(Vec<Range<Step>>);
 
 impl Undone {
-    pub fn add(&mut self, steps: Range<Step>) {
+    /// Returns whether they are not just those that were added last.
+    pub fn add(&mut self, steps: Range<Step>) -> bool {
+        let is_new = self.0.last() != Some(&steps);
         self.0.retain(|earlier| earlier.start < steps.start);
         self.0.push(steps);
+        is_new
     }
 
     pub fn contains(&self, step: Step) -> bool {

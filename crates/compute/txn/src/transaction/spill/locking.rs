@@ -56,21 +56,15 @@ impl Outcomes {
         }
     }
 
-    /// Whether this is the timestamp of a big transaction's commit, as far as it knows.
-    pub(super) fn is_commit(&self, timestamp: Timestamp) -> bool {
-        self.ended.iter().any(|it| matches!(it.1, Ending::Committed(at, _) if at == timestamp))
-    }
-
-    /// If so, a row may seem to have changed only because its intent was swept.
-    pub fn has_met_intents(&self) -> bool {
-        !self.seen.is_empty()
+    fn ending_of(&self, writer: WriterId) -> Option<Ending> {
+        self.ended.iter().find(|it| it.0 == writer).map(|it| it.1.clone())
     }
 }
 
 /// Why a lock that was granted must be given back.
 enum Obstacle {
-    /// The request ended at an earlier intent.
-    NotAsked,
+    /// The request ended at an earlier intent, or its answer may be out of date.
+    Unanswered,
     /// The row's intent stands for a lock of this writer.
     Pending(WriterId),
     /// Its commit took a row from the key, and the marks that say so are still to be written.
@@ -253,7 +247,7 @@ impl Transaction {
         while let Some(answer) = answers.get_mut(next) {
             let intent = answer.as_ref().and_then(|it| Intent::decode(it.row.as_deref()?));
             let obstacle = match intent {
-                None if answer.is_none() && !is_skipping => Some(Obstacle::NotAsked),
+                None if answer.is_none() && !is_skipping => Some(Obstacle::Unanswered),
                 Some(intent) => self
                     .interpret(intent, positions[next], mode, &mut at_work)
                     .await?
@@ -273,7 +267,7 @@ impl Transaction {
             // It must not hold a later lock while it waits for an earlier one.
             let rows = self.give_back_locks(holder, &positions[next..]).await?;
             match obstacle {
-                Obstacle::NotAsked => {}
+                Obstacle::Unanswered => {}
                 Obstacle::Pending(writer) => {
                     let wait = if wait == WaitPolicy::Fail { wait } else { WaitPolicy::Wait };
                     self.ending_of(writer, wait).await?;
@@ -282,11 +276,8 @@ impl Transaction {
                     let stored = answers[next..].iter().map(|it| it.as_ref()?.row.as_deref());
                     let found =
                         rows.iter().zip(stored).filter_map(|(at, row)| Some((at.clone(), row?)));
-                    let errand = self.begin_separate()?;
-                    errand.accompany(self).await?;
-                    self.adopt(
-                        sweep_rows(&errand, writer, &ending, found, WaitPolicy::Wait).await,
-                    )?;
+                    let may_wait = matches!(wait, WaitPolicy::Wait | WaitPolicy::UnlessTaken);
+                    self.write_marks(writer, &ending, found, may_wait).await?;
                 }
             }
             let reply = self.adopt(holder.request_raw(Request::Lock { rows, mode, wait }).await)?;
@@ -300,6 +291,28 @@ impl Transaction {
         Ok(Some(answers))
     }
 
+    /// Sweeps those of the rows that have marks, of which the first is one. It holds no other while
+    /// it waits for that, since no one can see who waits for a sweep.
+    async fn write_marks<'a>(
+        &self,
+        writer: WriterId,
+        ending: &Ending,
+        found: impl Iterator<Item = (RowKey, &'a [u8])>,
+        may_wait: bool,
+    ) -> Result<()> {
+        let has_marks = |stored| Intent::decode(stored).is_some_and(|it| !it.marks.is_empty());
+        let marked: Vec<_> = found.filter(|(_, stored)| has_marks(stored)).collect();
+        for (rows, wait) in [(&marked[..], WaitPolicy::Sweep), (&marked[..1], WaitPolicy::Wait)] {
+            let errand = self.begin_separate()?;
+            errand.accompany(self).await?;
+            let swept = sweep_rows(&errand, writer, ending, rows.iter().cloned(), wait).await;
+            if self.adopt(swept)? || !may_wait {
+                break;
+            }
+        }
+        Ok(())
+    }
+
     /// The committed row behind an intent whose key has just been locked.
     async fn interpret(
         &self,
@@ -308,18 +321,25 @@ impl Transaction {
         mode: LockMode,
         at_work: &mut Vec<WriterId>,
     ) -> Result<std::result::Result<LockedRow, Obstacle>> {
-        {
+        let was_known = {
             let state = &mut *self.state();
-            state.buffer.slot(position).has_met_intent = true;
             if let Some(spill) = state.spill.as_ref().filter(|spill| spill.writer == intent.writer)
             {
                 intent.forget(&spill.undone);
                 return Ok(Ok(state.buffer.restore(position, intent)));
             }
-        }
+            state.buffer.slot(position).met_intent = Some((intent.writer, intent.base.changed));
+            state.outcomes.ending_of(intent.writer).is_some()
+        };
         Ok(match self.ending_unless_known(intent.writer, at_work).await? {
             None if intent.mode.conflicts_with(mode) => Err(Obstacle::Pending(intent.writer)),
-            None | Some(Ending::RolledBack) => Ok(intent.base),
+            None => {
+                self.note_uncommitted(intent.writer);
+                Ok(intent.base)
+            }
+            Some(Ending::RolledBack) => Ok(intent.base),
+            // Only this lock lets the writer replace the intent, between the answer and its commit.
+            Some(_) if mode == LockMode::KeyShare && !was_known => Err(Obstacle::Unanswered),
             Some(Ending::Committed(at, undone)) => {
                 intent.forget(&undone);
                 match intent.versions.pop() {
@@ -369,8 +389,8 @@ impl Transaction {
         writer: WriterId,
         wait: WaitPolicy,
     ) -> Result<Option<Ending>> {
-        if let Some(known) = self.state().outcomes.ended.iter().find(|it| it.0 == writer) {
-            return Ok(Some(known.1.clone()));
+        if let Some(known) = self.state().outcomes.ending_of(writer) {
+            return Ok(Some(known));
         }
         let lock =
             Request::Lock { rows: vec![writer.outcome_key()], mode: LockMode::KeyShare, wait };

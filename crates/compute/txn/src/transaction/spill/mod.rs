@@ -5,11 +5,11 @@ mod batch;
 mod intent;
 mod locking;
 mod reading;
+mod signatures;
 mod sweep;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::future::poll_fn;
-use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
 use batch::{Batch, Outgoing};
@@ -17,6 +17,7 @@ pub(super) use intent::Intent;
 use intent::Undone;
 pub(super) use intent::WriterId;
 pub(super) use locking::{Outcomes, has_intents};
+pub(super) use reading::Reading;
 pub use sweep::{sweep, unswept_tree};
 use tidepool_base::{Change, KeyRange, Timestamp, TreeId};
 
@@ -57,10 +58,9 @@ pub(super) struct Spill {
     writer: WriterId,
     /// Takes the locks of the slots that will be spilled next. Its commit turns them into intents.
     locker: Option<Transaction>,
+    /// Oldest first.
     in_flight: VecDeque<Batch>,
     batches: u64,
-    /// Keeps the batches' blind writes from waiting for each other's locks.
-    turn: Rc<tokio::sync::Mutex<()>>,
     trees: BTreeMap<TreeId, Extent>,
     /// Every spilled write is below this step.
     through: Step,
@@ -131,14 +131,13 @@ impl Transaction {
         let (rows, wait) = (vec![writer.outcome_key()], crate::WaitPolicy::Wait);
         self.request_raw(Request::Lock { rows, mode: LockMode::Update, wait }).await?;
         let state = &mut *self.state();
-        state.buffer.set_spilling(true);
+        state.buffer.begin_spilling();
         state.has_spilled = true;
         state.spill = Some(Box::new(Spill {
             writer,
             locker: None,
             in_flight: VecDeque::new(),
             batches: 0,
-            turn: Rc::default(),
             trees: BTreeMap::new(),
             through: 0,
             undone: Undone::default(),
@@ -166,7 +165,6 @@ impl Transaction {
             main: self.id(),
             engine: self.engine().clone(),
             locker: spill.locker.take(),
-            turn: spill.turn.clone(),
             undone: spill.undone.clone(),
             cuts,
         };
@@ -177,8 +175,10 @@ impl Transaction {
             batch::widen(&mut extent.keys, &slot.row.key);
             extent.first_write = extent.first_write.min(slot.first_step().unwrap_or(Step::MAX));
         }
-        spill.in_flight.push_back(outgoing.start(slots));
-        let progress = spill.poll_batches(&mut Context::from_waker(Waker::noop()));
+        let progress = outgoing.start(slots).and_then(|batch| {
+            spill.in_flight.push_back(batch);
+            spill.poll_batches(&mut Context::from_waker(Waker::noop()))
+        });
         progress.map_err(|error| *state.failure.get_or_insert(error))
     }
 
@@ -190,16 +190,32 @@ impl Transaction {
     }
 
     /// Waits until no more than `most` are in flight. An interrupt leaves them so.
-    async fn wait_for_batches(&self, most: usize) -> Result<()> {
+    pub(super) async fn wait_for_batches(&self, most: usize) -> Result<()> {
+        self.wait_for_batches_unless(most, |_| true).await
+    }
+
+    /// Comes before a rollback gives up locks. A blind write relies on its row's lock until it has landed.
+    pub(super) async fn land_batches(&self) -> Result<()> {
+        let landed = self.wait_for_batches_unless(0, |reason| reason == EngineError::Terminated);
+        landed.await.map_err(|error| self.fail(error))
+    }
+
+    async fn wait_for_batches_unless(
+        &self,
+        most: usize,
+        stops_for: impl Fn(EngineError) -> bool,
+    ) -> Result<()> {
         poll_fn(|context| {
             let state = &mut *self.usable_state()?;
-            let spill = state.spill.as_mut().expect("it is spilling");
+            let Some(spill) = state.spill.as_mut() else { return Poll::Ready(Ok(())) };
             spill.poll_batches(context).map_err(|error| *state.failure.get_or_insert(error))?;
             if spill.in_flight.len() <= most {
                 return Poll::Ready(Ok(()));
             }
-            self.interrupt().watch(context.waker())?;
-            Poll::Pending
+            match self.interrupt().watch(context.waker()) {
+                Err(reason) if stops_for(reason) => Poll::Ready(Err(reason)),
+                _ => Poll::Pending,
+            }
         })
         .await
     }
@@ -214,7 +230,7 @@ impl Transaction {
         self.send_batch(false)?;
         {
             let state = &mut *self.state();
-            state.buffer.set_spilling(false);
+            state.buffer.finish_spilling();
             state.allowance = Allowance::of(usize::MAX);
         }
         self.wait_for_batches(0).await
@@ -224,14 +240,10 @@ impl Transaction {
 impl Spill {
     /// A batch that fails has lost locks, and so the whole transaction has.
     fn poll_batches(&mut self, context: &mut Context<'_>) -> Result<()> {
-        let mut outcome = Ok(());
-        self.in_flight.retain_mut(|batch| match batch.work.as_mut().poll(context) {
-            Poll::Ready(result) => {
-                outcome = outcome.and(result);
-                false
-            }
-            Poll::Pending => true,
-        });
+        let outcome = batch::advance(&mut self.in_flight, context);
+        if outcome.is_err() {
+            self.in_flight.clear();
+        }
         outcome.map_err(|error| match error {
             // Whatever became of the batch, the transaction itself has not committed.
             EngineError::OutcomeUnknown(_) => EngineError::Recovery,
@@ -247,10 +259,9 @@ impl Spill {
         self.written_bytes
     }
 
-    pub fn undo(&mut self, from: Step) {
-        if from < self.through {
-            self.undone.add(from..self.through);
-        }
+    /// Takes back the spilled writes from a step on. Returns whether that may be any more than before.
+    pub fn undo(&mut self, from: Step) -> bool {
+        from < self.through && self.undone.add(from..self.through)
     }
 
     /// The write that makes all the intents count.

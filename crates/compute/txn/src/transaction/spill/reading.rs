@@ -5,14 +5,34 @@ use std::rc::Rc;
 use tidepool_base::{KeyRange, Row, RowBatch, Timestamp, TreeId, is_intent};
 
 use super::intent::{Intent, Undone, WriterId};
-use super::sweep::{REWRITTEN, signature};
 use crate::transaction::buffer::Step;
 use crate::transaction::{Isolation, Result, Transaction, View};
-use crate::{Reply, Request, RowKey, Scan};
+use crate::{EngineError, Reply, Request, RowKey, Scan};
 
 /// A scan stops short once it has gathered this much of the transaction's own writes.
 const MAX_OWN_BYTES: usize = 1 << 20;
 const ROWS_PER_SCAN: usize = 4096;
+
+/// Which committed version a read by key asks for.
+pub enum Reading {
+    At(Timestamp),
+    Newest(RowKey),
+    Any,
+    /// That at a guess, which no intent can confirm.
+    Guess,
+}
+
+impl Reading {
+    pub fn of(request: &Request) -> Option<Reading> {
+        Some(match request {
+            Request::Read { is_guess: true, .. } => Reading::Guess,
+            Request::Read { snapshot, .. } => Reading::At(*snapshot),
+            Request::ReadLatest(at) | Request::Glance(at) => Reading::Newest(at.clone()),
+            Request::Glimpse(_) => Reading::Any,
+            _ => return None,
+        })
+    }
+}
 
 impl Transaction {
     /// What a writer had undone, if its commit is visible at the snapshot, or else by now.
@@ -28,39 +48,63 @@ impl Transaction {
         }
         let key = writer.outcome_key();
         let request = match snapshot {
-            Some(snapshot) => Request::Read { rows: vec![key.clone()], snapshot, is_guess: false },
-            None => Request::ReadLatest(key.clone()),
+            Some(snapshot) => Request::Read { rows: vec![key], snapshot, is_guess: false },
+            None => Request::ReadLatest(key),
         };
         let Reply::Rows(rows) = self.request_raw(request).await? else { unreachable!() };
         let outcome = rows[0].as_deref().map(|row| Rc::new(Undone::decode(row)));
-        let mut state = self.state();
-        // The commit will change the rows that were read, and write nothing where they are.
-        if outcome.is_none() && state.isolation == Isolation::Serializable {
-            state.reads.add(key.tree, KeyRange::only(key.key));
+        if outcome.is_none() {
+            self.note_uncommitted(writer);
         }
-        state.outcomes.note_seen(writer, snapshot, outcome.clone());
+        self.state().outcomes.note_seen(writer, snapshot, outcome.clone());
         Ok(outcome)
     }
 
-    async fn committed_row(
-        &self,
-        intent: Intent,
-        snapshot: Option<Timestamp>,
-    ) -> Result<Option<Row>> {
-        let outcome = self.outcome_at(intent.writer, snapshot).await?;
+    /// For one who has read a base. The writer's commit will change that row, and write nothing there.
+    pub(super) fn note_uncommitted(&self, writer: WriterId) {
+        let (RowKey { tree, key }, mut state) = (writer.outcome_key(), self.state());
+        if state.isolation == Isolation::Serializable {
+            state.reads.add(tree, KeyRange::only(key));
+        }
+    }
+
+    async fn committed_row(&self, intent: Intent, snapshot: Timestamp) -> Result<Option<Row>> {
+        let outcome = self.outcome_at(intent.writer, Some(snapshot)).await?;
         Ok(intent.into_row(outcome.as_deref()))
+    }
+
+    /// The newest committed row at a key, where `stored` has just been read with no snapshot.
+    ///
+    /// A writer replaces its intents as it goes. So an intent is its last word only if it was read
+    /// after its commit was known, and one that was read before is read again.
+    async fn newest_row(&self, at: &RowKey, mut stored: Option<Row>) -> Result<Option<Row>> {
+        while let Some(intent) = stored.as_deref().and_then(Intent::decode) {
+            let was_known = self.state().outcomes.seen_at(intent.writer, None).is_some();
+            let outcome = self.outcome_at(intent.writer, None).await?;
+            if was_known || outcome.is_none() {
+                return Ok(intent.into_row(outcome.as_deref()));
+            }
+            let reply = self.request_raw(Request::ReadLatest(at.clone())).await?;
+            let Reply::Rows(mut rows) = reply else { unreachable!("{reply:?} to a read") };
+            stored = rows.pop().flatten();
+        }
+        Ok(stored)
     }
 
     /// Replaces each intent with the committed row.
     pub(in crate::transaction) async fn resolve_rows(
         &self,
         rows: &mut [Option<Row>],
-        snapshot: Option<Timestamp>,
+        asked: Reading,
     ) -> Result<()> {
         for row in rows {
-            if let Some(intent) = row.as_deref().and_then(Intent::decode) {
-                *row = self.committed_row(intent, snapshot).await?;
-            }
+            let Some(intent) = row.as_deref().and_then(Intent::decode) else { continue };
+            *row = match &asked {
+                Reading::At(snapshot) => self.committed_row(intent, *snapshot).await?,
+                Reading::Newest(at) => self.newest_row(at, row.take()).await?,
+                Reading::Any => intent.base.row,
+                Reading::Guess => return Err(EngineError::WrongGuess),
+            };
         }
         Ok(())
     }
@@ -69,7 +113,7 @@ impl Transaction {
     pub(in crate::transaction) async fn resolve_batch(
         &self,
         rows: RowBatch,
-        snapshot: Option<Timestamp>,
+        snapshot: Timestamp,
     ) -> Result<RowBatch> {
         let is_unresolved = |key: &[u8], row: &[u8]| is_intent(row) && !key.is_empty();
         if !rows.iter().any(|(key, row)| is_unresolved(key, row)) {
@@ -114,46 +158,6 @@ impl Transaction {
 }
 
 impl View {
-    /// A big transaction's marks are written when its intent is swept, which may be after a
-    /// snapshot that sees its commit. If that is so of the row beside `mark`, this says when.
-    pub(in crate::transaction) async fn late_marking(
-        &self,
-        mark: &RowKey,
-    ) -> Result<Option<Timestamp>> {
-        let (transaction, snapshot) = (self.transaction(), self.snapshot().await?);
-        let row = RowKey { tree: mark.tree, key: mark.key[..mark.key.len() - 1].into() };
-        let Some(Intent { writer, .. }) = self.intent_at(&row).await? else { return Ok(None) };
-        if transaction.outcome_at(writer, Some(snapshot)).await?.is_none() {
-            return Ok(None);
-        }
-        Ok(Some(self.last_written(vec![signature(&row, writer)]).await?[0]))
-    }
-
-    /// For a locked row that was written at `changed`, after the snapshot, and yet is as the snapshot
-    /// shows it. Whether that write only swept an intent away.
-    pub(in crate::transaction) async fn is_only_swept(
-        &self,
-        row: &RowKey,
-        changed: Timestamp,
-    ) -> Result<bool> {
-        let has_met_intent = {
-            let state = self.transaction().state();
-            if state.outcomes.is_commit(changed) {
-                return Ok(false);
-            }
-            state.buffer.find(row).is_some_and(|slot| slot.has_met_intent)
-        };
-        Ok((has_met_intent || self.intent_at(row).await?.is_some())
-            && self.were_written([row.marked(REWRITTEN)]).await? == [false])
-    }
-
-    async fn intent_at(&self, row: &RowKey) -> Result<Option<Intent>> {
-        let (rows, snapshot) = (vec![row.clone()], self.snapshot().await?);
-        let read = Request::Read { rows, snapshot, is_guess: false };
-        let Reply::Rows(rows) = self.transaction().request_raw(read).await? else { unreachable!() };
-        Ok(rows[0].as_deref().and_then(Intent::decode))
-    }
-
     /// Whether it may see spilled writes in a range.
     pub(in crate::transaction) fn may_see_spilled(&self, tree: TreeId, range: &KeyRange) -> bool {
         let step = self.step();

@@ -13,6 +13,7 @@ use tidepool_base::{Change, Field, Fields, Key, KeyRange, Row, RowBatch, TreeId}
 use super::batch::commit;
 use super::intent::{Intent, WriterId};
 use super::locking::{Ending, answers_in};
+use super::signatures::signature;
 use crate::transaction::{Isolation, Result, Transaction};
 use crate::{
     Claim, Engine, EngineError, LockMode, Reply, Request, RowKey, Scan, WaitPolicy, Write,
@@ -20,16 +21,6 @@ use crate::{
 
 /// The rows of one commit. Their writers wait for it, so it is small.
 const ROWS_PER_COMMIT: usize = 2048;
-/// The mark that a sweep leaves where the writer put the same bytes back, or another row. Neither can
-/// be told from a sweep alone by comparing rows. See [`Transaction::delete_and_mark`].
-pub const REWRITTEN: u8 = u8::MAX;
-
-/// Written along with the marks of one writer's intent, so that it tells when those were.
-pub(super) fn signature(row: &RowKey, writer: WriterId) -> RowKey {
-    let mut signature = row.marked(REWRITTEN);
-    signature.key.extend_from_slice(&writer.0.to_be_bytes());
-    signature
-}
 
 pub(super) fn unswept(writer: WriterId, tree: TreeId, batch: u64, keys: &KeyRange) -> Write {
     let key = Key::from([writer.0, tree.0, batch].map(u64::to_be_bytes).as_flattened());
@@ -108,7 +99,7 @@ async fn sweep_range(
         let rows;
         (rows, rest) = scan(&errand, tree, range).await?;
         let found = rows.iter().map(|(key, row)| (RowKey { tree, key: key.into() }, row));
-        is_clean &= sweep_rows(&errand, writer, ending, found, WaitPolicy::Skip).await?;
+        is_clean &= sweep_rows(&errand, writer, ending, found, WaitPolicy::Sweep).await?;
     }
     Ok(is_clean)
 }
@@ -127,7 +118,7 @@ pub(super) async fn sweep_rows(
         let Some(intent) = Intent::decode(stored).filter(|it| it.writer == writer) else {
             continue;
         };
-        let (row, marks) = remains(intent, ending);
+        let (row, marks) = remains(intent, &at, ending);
         if row.is_some() { &mut kept } else { &mut gone }.push((at, stored, row, marks));
     }
     let (mut writes, mut is_clean) = (Vec::new(), true);
@@ -137,15 +128,10 @@ pub(super) async fn sweep_rows(
         for ((at, stored, row, marks), answer) in rows.into_iter().zip(answers) {
             is_clean &= answer.is_some();
             if answer.is_some_and(|answer| answer.row.as_deref() == Some(stored)) {
-                let signed = row.as_ref().and(marks.first()).map(|_| signature(&at, writer));
-                let marks = marks.into_iter().map(|mark| at.marked(mark)).chain(signed);
-                writes.extend(marks.map(|row| Write {
-                    row,
-                    change: Change::Delete,
-                    claim: Claim::Any,
-                }));
                 let change = row.map_or(Change::Delete, Change::Put);
                 writes.push(Write { row: at, change, claim: Claim::Held });
+                let delete = |row| Write { row, change: Change::Delete, claim: Claim::Any };
+                writes.extend(marks.into_iter().map(delete));
             }
         }
     }
@@ -155,18 +141,18 @@ pub(super) async fn sweep_rows(
     }
 }
 
-/// The row and the marks that an intent comes to.
-fn remains(mut intent: Intent, ending: &Ending) -> (Option<Row>, Vec<u8>) {
-    let Ending::Committed(_, undone) = ending else { return (intent.base.row, Vec::new()) };
-    intent.forget(undone);
-    let mut marks: Vec<u8> = intent.marks.iter().map(|(_, mark)| *mark).collect();
-    let is_unchanged = intent.versions.last().is_some_and(|(_, row)| *row == intent.base.row);
-    let row = intent.into_row(Some(undone));
-    if row.is_some() && (is_unchanged || !marks.is_empty()) {
-        marks.push(REWRITTEN);
+/// The row that an intent comes to, and the keys of its marks and its signature.
+fn remains(mut intent: Intent, at: &RowKey, ending: &Ending) -> (Option<Row>, Vec<RowKey>) {
+    match ending {
+        Ending::Committed(_, undone) => intent.forget(undone),
+        Ending::RolledBack => (intent.versions, intent.marks) = Default::default(),
     }
+    let mut marks: Vec<RowKey> = intent.marks.iter().map(|(_, mark)| at.marked(*mark)).collect();
     marks.sort_unstable();
     marks.dedup();
+    let has_written = !intent.versions.is_empty();
+    let row = intent.versions.pop().map_or(intent.base.row, |(_, row)| row);
+    marks.extend(row.as_ref().map(|_| signature(at, intent.writer, has_written)));
     (row, marks)
 }
 

@@ -1,0 +1,27 @@
+//! Statements on many rows, each so wide that a few hundred are more than a transaction can keep.
+
+use tidepool_testbed::rows;
+
+use crate::start;
+
+#[test]
+fn a_statement_may_write_any_number_of_wide_rows() {
+    let cluster = start("--nodes 1");
+    let mut client = cluster.connect(0);
+    let schema = "CREATE TABLE documents (id int PRIMARY KEY, body text);
+                  CREATE TABLE archive (LIKE documents INCLUDING ALL)";
+    client.batch_execute(schema).unwrap();
+    for first in (0..250).step_by(25) {
+        let ids = format!("generate_series({first}, {first} + 24) id");
+        let load = format!("INSERT INTO documents SELECT id, repeat('x', 300000) FROM {ids}");
+        client.batch_execute(&load).unwrap();
+    }
+    for statement in [
+        "UPDATE documents SET body = body || 'y'",
+        "INSERT INTO archive SELECT * FROM documents",
+        "DELETE FROM documents",
+    ] {
+        assert_eq!(client.execute(statement, &[]).expect(statement), 250);
+    }
+    assert_eq!(rows(&mut client, "SELECT sum(length(body)) FROM archive"), ["75000250"]);
+}

@@ -1,0 +1,104 @@
+//! The engine in memory, with a gate at which a test can hold requests of its choice.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::task::{Context, Poll};
+
+use tidepool_base::{Incarnation, Timestamp, TransactionId, TreeId};
+use tidepool_txn::{
+    Cost, Engine, EngineError, MemoryEngine, Reply, Request, RowKey, SchemaVersion, TableLock,
+};
+
+type Choice = Box<dyn Fn(&Request) -> bool>;
+
+pub struct Gated {
+    engine: Rc<MemoryEngine>,
+    wanted: RefCell<Option<Choice>>,
+    /// That engine carries out a request when it is polled, so these have had no effect yet.
+    held: RefCell<BTreeSet<TransactionId>>,
+}
+
+impl Gated {
+    pub fn new() -> Rc<Gated> {
+        let (wanted, held) = Default::default();
+        Rc::new(Gated { engine: MemoryEngine::new(), wanted, held })
+    }
+
+    /// Holds the next request of this kind.
+    pub fn hold(&self, is_wanted: impl Fn(&Request) -> bool + 'static) {
+        *self.wanted.borrow_mut() = Some(Box::new(is_wanted));
+    }
+
+    pub fn open(&self) {
+        assert!(!self.held.take().is_empty(), "no request came to the gate");
+    }
+}
+
+impl Engine for Gated {
+    fn submit(&self, transaction: TransactionId, request: Request) {
+        if self.wanted.borrow_mut().take_if(|is_wanted| is_wanted(&request)).is_some() {
+            self.held.borrow_mut().insert(transaction);
+        }
+        self.engine.submit(transaction, request);
+    }
+
+    fn poll_reply(
+        &self,
+        transaction: TransactionId,
+        context: &mut Context<'_>,
+    ) -> Poll<Result<Reply, EngineError>> {
+        match self.held.borrow().contains(&transaction) {
+            true => Poll::Pending,
+            false => self.engine.poll_reply(transaction, context),
+        }
+    }
+
+    fn begin(&self) -> Result<TransactionId, EngineError> {
+        self.engine.begin()
+    }
+
+    fn vouch(&self, transaction: Option<TransactionId>) -> Result<(), EngineError> {
+        self.engine.vouch(transaction)
+    }
+
+    fn cancel(&self, transaction: TransactionId) {
+        self.engine.cancel(transaction);
+    }
+
+    fn end(&self, transaction: TransactionId) {
+        self.engine.end(transaction);
+    }
+
+    fn try_enter(&self, transaction: TransactionId, lock: TableLock) -> Option<SchemaVersion> {
+        self.engine.try_enter(transaction, lock)
+    }
+
+    fn release_snapshot(&self, transaction: TransactionId, snapshot: Timestamp) {
+        self.engine.release_snapshot(transaction, snapshot);
+    }
+
+    fn is_crowded(&self, row: &RowKey) -> bool {
+        self.engine.is_crowded(row)
+    }
+
+    fn cost(&self, transaction: TransactionId) -> Cost {
+        self.engine.cost(transaction)
+    }
+
+    fn schema_version(&self) -> SchemaVersion {
+        self.engine.schema_version()
+    }
+
+    fn has_left(&self, node: Incarnation) -> bool {
+        self.engine.has_left(node)
+    }
+
+    fn new_tree(&self) -> Result<TreeId, EngineError> {
+        self.engine.new_tree()
+    }
+
+    fn drop_tree(&self, tree: TreeId) {
+        self.engine.drop_tree(tree);
+    }
+}

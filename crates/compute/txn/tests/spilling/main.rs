@@ -1,0 +1,341 @@
+//! Transactions that spill, each step at a moment that the test chooses.
+
+mod gated;
+
+use std::pin::{Pin, pin};
+use std::rc::Rc;
+use std::task::{Context, Poll, Waker};
+
+use gated::Gated;
+use tidepool_base::{Field, Fields, KeyRange, Row, TreeId};
+use tidepool_txn::{
+    Engine, EngineError, Isolation, LockMode, Request, RowKey, Transaction, WaitPolicy, sweep,
+};
+
+const TABLE: TreeId = TreeId(2000);
+const ACCOUNT: u8 = 1;
+/// Written with no lock of its own, like an index's entry of the account.
+const ENTRY: u8 = 9;
+const DELETED: u8 = 2;
+
+fn key(number: u8) -> RowKey {
+    RowKey { tree: TABLE, key: [number][..].into() }
+}
+
+fn row(balance: i64) -> Row {
+    Row::from_iter([Field::Integer(balance)])
+}
+
+fn balance(row: Option<Row>) -> Option<i64> {
+    match Fields::of(&row?).next() {
+        Some(Field::Integer(balance)) => Some(balance),
+        other => panic!("no one wrote {other:?}"),
+    }
+}
+
+/// Polls many times, since a future may yield without waiting for anything.
+fn attempt<T>(mut future: Pin<&mut impl Future<Output = T>>) -> Option<T> {
+    let context = &mut Context::from_waker(Waker::noop());
+    (0..100).find_map(|_| match future.as_mut().poll(context) {
+        Poll::Ready(value) => Some(value),
+        Poll::Pending => None,
+    })
+}
+
+#[track_caller]
+fn now<T>(future: impl Future<Output = Result<T, EngineError>>) -> T {
+    attempt(pin!(future)).expect("it should not wait").unwrap()
+}
+
+/// The account holds 100.
+fn bank() -> Rc<Gated> {
+    let engine = Gated::new();
+    let loader = begin(&engine, Isolation::ReadCommitted);
+    loader.put(&key(ACCOUNT), row(100)).unwrap();
+    now(loader.commit());
+    engine
+}
+
+fn begin(engine: &Rc<Gated>, isolation: Isolation) -> Transaction {
+    let transaction = Transaction::begin(engine.clone(), isolation).unwrap();
+    now(transaction.fix_snapshot());
+    transaction
+}
+
+/// It spills all that it has at each [`spill`], and at no other time.
+fn large(engine: &Rc<Gated>) -> Transaction {
+    let transaction = begin(engine, Isolation::ReadCommitted);
+    transaction.set_memory(0);
+    spill(&transaction);
+    transaction
+}
+
+fn spill(transaction: &Transaction) {
+    now(transaction.breathe());
+}
+
+async fn lock(transaction: &Transaction, mode: LockMode) -> Result<Option<i64>, EngineError> {
+    let locked = transaction.view().lock(&key(ACCOUNT), mode, WaitPolicy::Wait).await?;
+    Ok(balance(locked.expect("it has waited").row))
+}
+
+fn set(transaction: &Transaction, balance: i64) {
+    now(lock(transaction, LockMode::NoKeyUpdate));
+    transaction.put(&key(ACCOUNT), row(balance)).unwrap();
+}
+
+fn committed(engine: &Rc<Gated>, number: u8) -> Option<i64> {
+    balance(now(begin(engine, Isolation::ReadCommitted).view().get(&key(number))))
+}
+
+fn sweep_all(engine: &Rc<Gated>) {
+    now(sweep(&(engine.clone() as Rc<dyn Engine>)));
+}
+
+fn is_commit(request: &Request) -> bool {
+    matches!(request, Request::Commit(_))
+}
+
+#[test]
+fn a_rollback_undoes_a_write_that_came_back_under_a_later_savepoint() {
+    for mode in [LockMode::KeyShare, LockMode::NoKeyUpdate] {
+        let engine = bank();
+        let writer = large(&engine);
+        let outer = writer.savepoint();
+        set(&writer, 70);
+        spill(&writer);
+        let inner = writer.savepoint();
+        now(lock(&writer, mode));
+        now(writer.rollback_to(inner));
+        now(writer.rollback_to(outer));
+        now(writer.commit());
+        assert_eq!(committed(&engine, ACCOUNT), Some(100), "{mode:?}");
+    }
+}
+
+#[test]
+fn a_batch_does_not_overtake_an_earlier_one() {
+    let engine = bank();
+    let writer = large(&engine);
+    set(&writer, 70);
+    writer.put(&key(ENTRY), row(1)).unwrap();
+    engine.hold(is_commit);
+    spill(&writer);
+    let savepoint = writer.savepoint();
+    writer.delete(&key(ENTRY)).unwrap();
+    spill(&writer);
+    engine.open();
+    now(writer.rollback_to(savepoint));
+    now(writer.commit());
+    assert_eq!(committed(&engine, ENTRY), Some(1));
+}
+
+#[test]
+fn a_rollback_keeps_a_row_until_its_entries_have_landed() {
+    let engine = bank();
+    let (first, second) = (begin(&engine, Isolation::ReadCommitted), large(&engine));
+    let savepoint = first.savepoint();
+    set(&first, 70);
+    first.set_memory(0);
+    spill(&first);
+    first.put(&key(ENTRY), row(1)).unwrap();
+    engine.hold(is_commit);
+    spill(&first);
+
+    let mut rollback = pin!(first.rollback_to(savepoint));
+    let mut locking = pin!(lock(&second, LockMode::NoKeyUpdate));
+    assert_eq!((attempt(rollback.as_mut()), attempt(locking.as_mut())), (None, None));
+    engine.open();
+    now(rollback);
+    now(locking);
+    second.put(&key(ENTRY), row(2)).unwrap();
+    spill(&second);
+    now(first.commit());
+    now(second.commit());
+    assert_eq!(committed(&engine, ENTRY), Some(2));
+}
+
+/// The reader has fetched an intent, and is held up before it asks how the writer has ended.
+fn read_across_a_commit(read: impl AsyncFn(&Transaction) -> Result<Option<i64>, EngineError>) {
+    let engine = bank();
+    let (writer, reader) = (large(&engine), begin(&engine, Isolation::ReadCommitted));
+    set(&writer, -1);
+    spill(&writer);
+    engine.hold(|request| match request {
+        Request::ReadLatest(row) => row.tree == TreeId::OUTCOMES,
+        Request::Lock { rows, .. } => rows[0].tree == TreeId::OUTCOMES,
+        _ => false,
+    });
+    let mut reading = pin!(read(&reader));
+    assert_eq!(attempt(reading.as_mut()), None);
+    set(&writer, 70);
+    now(writer.commit());
+    engine.open();
+    assert_eq!(now(reading), Some(70));
+}
+
+#[test]
+fn a_read_without_a_snapshot_sees_no_version_that_was_replaced() {
+    read_across_a_commit(async |it| it.view().get_alone(&key(ACCOUNT)).await.map(balance));
+    read_across_a_commit(async |it| it.glance(&key(ACCOUNT)).await.map(balance));
+}
+
+#[test]
+fn a_key_share_lock_sees_no_version_that_was_replaced() {
+    read_across_a_commit(async |it| lock(it, LockMode::KeyShare).await);
+}
+
+#[test]
+fn a_glance_says_nothing_of_a_key_that_may_have_been_spilled() {
+    let writer = large(&bank());
+    set(&writer, 70);
+    spill(&writer);
+    assert_eq!(now(writer.glance(&key(ACCOUNT))), None);
+}
+
+#[test]
+fn the_head_of_a_queue_is_locked_also_if_it_is_an_intent() {
+    let engine = bank();
+    let take = |worker: &Transaction| {
+        let view = worker.view();
+        now(view.lock_first(TABLE, KeyRange::default(), LockMode::ForUpdate, 1)).0.len()
+    };
+    let writer = large(&engine);
+    set(&writer, 70);
+    spill(&writer);
+    let workers = [(); 2].map(|()| begin(&engine, Isolation::ReadCommitted));
+    assert_eq!(take(&workers[0]), 0);
+    now(writer.commit());
+    assert_eq!(workers.each_ref().map(take), [1, 0]);
+}
+
+#[test]
+fn a_transaction_does_not_skip_its_own_row_in_a_batch() {
+    let engine = bank();
+    let writer = large(&engine);
+    set(&writer, 70);
+    engine.hold(is_commit);
+    spill(&writer);
+    let view = writer.view();
+    let mut asking = pin!(view.are_free(vec![key(ACCOUNT)], LockMode::ForUpdate));
+    let early = attempt(asking.as_mut());
+    engine.open();
+    assert_eq!(early.or_else(|| attempt(asking)), Some(Ok(vec![true])));
+}
+
+#[test]
+fn a_late_mark_is_no_deletion_to_one_who_has_read_no_intent() {
+    let engine = bank();
+    let writer = large(&engine);
+    now(lock(&writer, LockMode::Delete));
+    writer.delete_and_mark(&key(ACCOUNT), DELETED).unwrap();
+    writer.put(&key(ACCOUNT), row(70)).unwrap();
+    now(writer.commit());
+
+    let view = begin(&engine, Isolation::ReadCommitted).view();
+    now(view.snapshot());
+    sweep_all(&engine);
+    assert_eq!(now(view.were_written([key(ACCOUNT).marked(DELETED)])), [false]);
+}
+
+/// What a large transaction, a sweep or a small transaction does to the account.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Event {
+    Snapshot,
+    Locks,
+    PutsBack,
+    Commits,
+    RollsBack,
+    Sweep,
+    SmallPutsBack,
+}
+
+fn is_changed_after(events: &[Event]) -> bool {
+    let (engine, mut reader, mut writer) = (bank(), None, None);
+    for event in events {
+        match event {
+            Event::Snapshot => reader = Some(begin(&engine, Isolation::RepeatableRead)),
+            Event::Locks | Event::PutsBack => {
+                let writer = writer.get_or_insert_with(|| large(&engine));
+                now(lock(writer, LockMode::ForUpdate));
+                if *event == Event::PutsBack {
+                    set(writer, 100);
+                }
+                spill(writer);
+            }
+            Event::Commits => now(writer.take().unwrap().commit()),
+            Event::RollsBack => writer.take().unwrap().rollback(),
+            Event::Sweep => sweep_all(&engine),
+            Event::SmallPutsBack => {
+                let small = begin(&engine, Isolation::ReadCommitted);
+                set(&small, 100);
+                now(small.commit());
+            }
+        }
+    }
+    match attempt(pin!(lock(&reader.unwrap(), LockMode::NoKeyUpdate))) {
+        Some(Ok(Some(100))) => false,
+        Some(Err(EngineError::ConcurrentUpdate)) => true,
+        other => panic!("{other:?} after {events:?}"),
+    }
+}
+
+#[test]
+fn repeatable_read_notices_a_write_that_leaves_the_same_bytes() {
+    use Event::*;
+    for events in [
+        &[Locks, Snapshot, RollsBack, SmallPutsBack][..],
+        &[Locks, Snapshot, Commits, Sweep, SmallPutsBack],
+        &[Snapshot, SmallPutsBack, Locks, RollsBack],
+        &[Locks, Snapshot, PutsBack, Commits],
+        &[Locks, Snapshot, PutsBack, Commits, Sweep],
+        &[Locks, Snapshot, Commits, PutsBack, Commits, Sweep],
+    ] {
+        assert!(is_changed_after(events), "{events:?}");
+    }
+}
+
+#[test]
+fn repeatable_read_overlooks_a_sweep() {
+    use Event::*;
+    for events in [
+        &[Locks, Snapshot, Commits, Sweep][..],
+        &[PutsBack, Snapshot, RollsBack, Sweep],
+        &[PutsBack, Commits, Snapshot, Sweep],
+        &[Snapshot, PutsBack, RollsBack],
+        &[PutsBack, Commits, Snapshot, Sweep, Locks, Commits],
+    ] {
+        assert!(!is_changed_after(events), "{events:?}");
+    }
+}
+
+#[test]
+fn a_serializable_lock_beside_a_large_writer_counts_as_a_read_of_its_outcome() {
+    let engine = bank();
+    let writer = large(&engine);
+    set(&writer, 70);
+    spill(&writer);
+    let reader = begin(&engine, Isolation::Serializable);
+    assert_eq!(now(lock(&reader, LockMode::KeyShare)), Some(100));
+    now(writer.commit());
+    reader.put(&key(ENTRY), row(100)).unwrap();
+    assert_eq!(attempt(pin!(reader.commit())), Some(Err(EngineError::ReadsChanged)));
+}
+
+#[test]
+fn no_intent_is_larger_than_a_commit() {
+    let wide = |byte: u8| Row::from(vec![byte; 15 << 20]);
+    let engine = Gated::new();
+    let loader = begin(&engine, Isolation::ReadCommitted);
+    loader.put(&key(ACCOUNT), wide(0)).unwrap();
+    now(loader.commit());
+
+    let writer = large(&engine);
+    let outcomes = [1, 2, 3, 4].map(|byte| {
+        writer.savepoint();
+        now(writer.lock_newest(&key(ACCOUNT), LockMode::NoKeyUpdate));
+        writer.put(&key(ACCOUNT), wide(byte)).unwrap();
+        attempt(pin!(writer.breathe())).expect("it should not wait")
+    });
+    assert_eq!(outcomes, [Ok(()), Ok(()), Ok(()), Err(EngineError::TooLarge)]);
+}
