@@ -78,7 +78,7 @@ class Campaign:
         self.cluster = cluster = Cluster(options, self.network, 'main', options.nodes, flags, real_disks=True)
         create_schema(cluster.endpoint(cluster.nodes[0]), options)
         load = Load(options, cluster.endpoints(), 'clients')
-        cluster.add_service('backup', 'backup', '--follow', '--every', '60s', '--to', self.archive)
+        cluster.add_service('backup', 'backup', '--follow', '--every', '60s', '--percent', 100, '--to', self.archive)
         with self.promising('Standby'): self.build_standby()
         with self.promising('Live'):
             for number, name in enumerate(options.faults):
