@@ -24,6 +24,8 @@ PROMISES = {
 # The design allows a lease 2 s at most.
 LEASE_SECONDS = 2
 ALWAYS_ALLOWED = {'40001', '40P01', '57P03', '08007', '57P01', 'lost', 'hung'}
+# These go on when the disks are full.
+READS = {'balance', 'total', 'lane', 'coins', 'imported', 'consume', 'listen', 'counter'}
 
 
 def check(record):
@@ -65,7 +67,8 @@ def check_errors(record):
         state = operation.get('state')
         if state == 'hung': yield 'Live', f'no answer to {operation}'
         if state is None or state in ALWAYS_ALLOWED or state in operation.get('provokes', ()): continue
-        if state == '53100' and any(operation['end'] > start and operation['begin'] < end for start, end in full): continue
+        met_full_disks = any(operation['end'] > start and operation['begin'] < end for start, end in full)
+        if state == '53100' and met_full_disks and operation['kind'] not in READS: continue
         yield 'KnownErrors', str(operation)
 
 

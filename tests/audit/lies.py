@@ -110,6 +110,10 @@ def node_serves_without_a_lease(record):
 def internal_error(record): later(record, 'draw', outcome='failed', state='XX000')
 @lie('KnownErrors')
 def full_without_a_full_disk(record): later(record, 'draw', outcome='failed', state='53100')
+@lie('KnownErrors')
+def read_fails_on_full_disks(record):
+    read = later(record, 'counter', outcome='failed', state='53100')
+    record.faults.append(dict(name='full disks', start=read['begin'], mended=read['end'], disks_full=True))
 @lie('Live')
 def request_hangs(record): later(record, 'draw', outcome='unknown', state='hung')
 @lie('Live')
