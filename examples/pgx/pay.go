@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"log"
 	"os"
 	"regexp"
@@ -16,7 +17,8 @@ import (
 )
 
 // One statement is one transaction and one round trip. If an earlier try did commit, the key is
-// taken, nothing is recorded, and so no balance changes.
+// taken, nothing is recorded, and so no balance changes. The table refuses a transfer from an
+// account to itself, which this UPDATE would meet only once.
 const transfer = `
 WITH recorded AS (
     INSERT INTO transfers (key, source, destination, amount) VALUES ($1, $2, $3, $4)
@@ -44,8 +46,10 @@ func main() {
 	for {
 		var source, destination int64
 		var amount string
-		if _, err := fmt.Scan(&source, &destination, &amount); err != nil {
+		if _, err := fmt.Scan(&source, &destination, &amount); err == io.EOF {
 			return
+		} else if err != nil {
+			log.Fatal(err)
 		}
 		var key [16]byte
 		rand.Read(key[:])

@@ -11,8 +11,11 @@ CREATE TABLE transfers (
     key         uuid PRIMARY KEY,
     source      bigint NOT NULL REFERENCES accounts,
     destination bigint NOT NULL REFERENCES accounts,
-    amount      numeric(14, 2) NOT NULL CHECK (amount > 0),
-    posted_at   timestamptz NOT NULL DEFAULT now()
+    amount      numeric NOT NULL,
+    posted_at   timestamptz NOT NULL DEFAULT now(),
+    -- numeric(14, 2) would round 0.005 here, and each balance another way. The bound keeps NaN out.
+    CONSTRAINT whole_cents CHECK (amount > 0 AND amount < 1e12 AND amount = round(amount, 2)),
+    CONSTRAINT two_accounts CHECK (source <> destination)
 );
 CREATE INDEX ON transfers (source, posted_at);
 

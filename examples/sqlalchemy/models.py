@@ -28,11 +28,16 @@ class Account(Base):
 
 class Transfer(Base):
     __tablename__ = "transfers"
+    __table_args__ = (
+        # Numeric(14, 2) would round 0.005 here, and each balance another way. The bound keeps NaN out.
+        CheckConstraint("amount > 0 AND amount < 1e12 AND amount = round(amount, 2)", name="whole_cents"),
+        CheckConstraint("source <> destination", name="two_accounts"),
+    )
 
     key: Mapped[uuid.UUID] = mapped_column(primary_key=True)
     source: Mapped[int] = mapped_column(ForeignKey("accounts.id"), index=True)
     destination: Mapped[int] = mapped_column(ForeignKey("accounts.id"))
-    amount: Mapped[Decimal]
+    amount: Mapped[Decimal] = mapped_column(Numeric())
     posted_at: Mapped[datetime] = mapped_column(server_default=func.now())
     details: Mapped[dict | None]
 

@@ -35,7 +35,8 @@ fn pretty(text: &str) -> String {
         };
         let (before, after) = (output.as_str(), pieces.get(at + 1).copied().unwrap_or_default());
         let is_syntax = before.ends_with(|it: char| it.is_alphanumeric() || "_\"".contains(it))
-            || ["ANY ", "ALL ", "IN "].iter().any(|word| before.ends_with(word))
+            || (before.split_whitespace().next_back())
+                .is_some_and(|word| word.ends_with(char::is_alphabetic) && !precedes_operand(word))
             || after.starts_with(['.', '[']);
         let (mut inside, mut inner) = (inside, joint_of(inside));
         // `((a + b))::text` has one pair for the operator and one for the cast.
@@ -57,6 +58,11 @@ fn pretty(text: &str) -> String {
         output += &if is_needless { pretty(inside) } else { format!("({})", pretty(inside)) };
     }
     output
+}
+
+/// After any other word, such as ANY or TRIM, brackets are part of the syntax.
+fn precedes_operand(word: &str) -> bool {
+    ["AND", "OR", "NOT", "WHEN", "THEN", "ELSE", "FROM", "ZONE"].contains(&word)
 }
 
 fn is_list(piece: &str) -> bool {
@@ -120,6 +126,7 @@ mod tests {
             ("((a - (b - (c * 2))) > (0)::numeric)", "(a - (b - c * 2)) > 0::numeric"),
             ("(length(((a || b))::text) IS NOT NULL)", "length((a || b)::text) IS NOT NULL"),
             ("a OR b AND (c OR d)", "a OR b AND (c OR d)"),
+            ("(TRIM (LEADING FROM a) <> '')", "TRIM (LEADING FROM a) <> ''"),
         ] {
             assert_eq!(super::pretty(kept), pretty);
         }

@@ -138,3 +138,25 @@ impl Domain {
         self.checks.iter_mut().map(|check| &mut check.expression).chain(&mut self.default)
     }
 }
+
+impl crate::Catalog {
+    fn columns_of_row(&self, relation: ObjectId) -> &[crate::Column] {
+        match self.relation(relation) {
+            Some(crate::Relation::Table(table)) => &table.columns,
+            Some(crate::Relation::View(view)) => &view.columns,
+            _ => &[],
+        }
+    }
+
+    /// Given a table or a view, and a column's position.
+    pub fn domain_of_column(&self, (relation, position): (ObjectId, u16)) -> Option<ObjectId> {
+        self.columns_of_row(relation).get(usize::from(position))?.domain
+    }
+
+    /// For each field of a table's or a view's row type, its domain. Empty if none has one.
+    pub fn domains_of_row(&self, relation: ObjectId) -> Vec<Option<ObjectId>> {
+        let domains =
+            self.columns_of_row(relation).iter().filter(|it| !it.dropped).map(|it| it.domain);
+        if domains.clone().any(|it| it.is_some()) { domains.collect() } else { Vec::new() }
+    }
+}

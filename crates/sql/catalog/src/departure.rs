@@ -25,6 +25,11 @@ impl Departure {
         }
     }
 
+    /// Whether the transaction itself has taken a row from this key, which it has just locked.
+    pub fn is_own(self, transaction: &Transaction, at: &RowKey) -> bool {
+        transaction.has_marked(at, self as u8)
+    }
+
     /// Whether the row that `view` sees at `at` has been deleted since. If it has moved, that is an
     /// error, since nothing tells where to. The key must be locked, so that its marks are settled.
     pub async fn check(view: &View, table: &Table, at: &RowKey) -> Result<bool> {

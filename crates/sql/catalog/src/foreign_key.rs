@@ -12,14 +12,23 @@ impl ForeignKey {
 
     /// The values by which a child's row refers to a parent, or `None` if a null excuses it.
     pub fn reference_in(&self, child: &Table, row: &[Value]) -> Result<Option<Vec<Value>>> {
-        let values = self.columns.iter().map(|&position| &row[usize::from(position)]);
-        match values.clone().filter(|value| value.is_null()).count() {
-            0 => Ok(Some(values.cloned().collect())),
-            nulls if self.match_full && nulls < self.columns.len() => Err(self
-                .child_error(child)
-                .with_detail("MATCH FULL does not allow mixing of null and nonnull key values.")),
-            _ => Ok(None),
+        match self.values_to_check(row) {
+            Some(values) if values.iter().any(Value::is_null) => Err(self.mixed_nulls(child)),
+            reference => Ok(reference),
         }
+    }
+
+    /// The same for a check that comes later. Values with a null break MATCH FULL, if they last.
+    pub fn values_to_check(&self, row: &[Value]) -> Option<Vec<Value>> {
+        let values = self.columns.iter().map(|&position| &row[usize::from(position)]);
+        let nulls = values.clone().filter(|value| value.is_null()).count();
+        (nulls == 0 || self.match_full && nulls < self.columns.len())
+            .then(|| values.cloned().collect())
+    }
+
+    pub(crate) fn mixed_nulls(&self, child: &Table) -> SqlError {
+        self.child_error(child)
+            .with_detail("MATCH FULL does not allow mixing of null and nonnull key values.")
     }
 
     /// The table that would hold the parent's row, and its index for the key. A unique key has all

@@ -38,6 +38,9 @@ impl Table {
             let (size, limit) = (row.len(), Row::MAX_BYTES);
             bail!(PROGRAM_LIMIT_EXCEEDED, "row is too big: size {size}, maximum size {limit}");
         }
+        for ((value, field), column) in values.iter().zip(Fields::of(&row)).zip(&self.columns) {
+            value.check_readable(field, &column.data_type)?;
+        }
         Ok(row)
     }
 

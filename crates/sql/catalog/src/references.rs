@@ -179,6 +179,15 @@ impl CatalogSession {
                     continue;
                 }
                 let link = Link::enter(self, transaction, obligation.child, obligation.key).await?;
+                if let Some(link) = &link
+                    && obligation.reference.iter().any(Value::is_null)
+                {
+                    let mut children = link.children(transaction, &obligation.reference);
+                    match Box::pin(children.lock_next(LockMode::KeyShare)).await? {
+                        Some(_) => return Err(link.key().mixed_nulls(&link.child)),
+                        None => continue,
+                    }
+                }
                 linked.extend(
                     link.map(|link| (link.parent_row(&obligation.reference), link, obligation)),
                 );

@@ -157,6 +157,19 @@ pub async fn create_table_as(
         .map(stored)
 }
 
+/// Whether the statement has to be all of its transaction.
+pub fn runs_alone(statement: &NodeEnum) -> bool {
+    match statement {
+        NodeEnum::CreatedbStmt(_) | NodeEnum::DropdbStmt(_) => true,
+        NodeEnum::VacuumStmt(it) => it.is_vacuumcmd,
+        NodeEnum::IndexStmt(it) => it.concurrent,
+        NodeEnum::DropStmt(it) => it.concurrent,
+        NodeEnum::ReindexStmt(it) => table::is_concurrent_reindex(it),
+        NodeEnum::AlterTableStmt(it) => table::is_concurrent_detach(it),
+        _ => false,
+    }
+}
+
 fn stored(rows: Option<u64>) -> String {
     rows.map_or("CREATE TABLE AS".to_owned(), |rows| format!("SELECT {rows}"))
 }

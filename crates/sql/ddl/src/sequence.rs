@@ -90,7 +90,13 @@ impl Ddl<'_> {
         id: ObjectId,
         options: &[ast::Node],
     ) -> Result<()> {
-        let mut sequence = self.reopen_sequence(id).await?;
+        // As in PostgreSQL these leave the counter alone, so that no rollback takes a draw back.
+        let keeps_counter = (syntax::options(options)?.iter())
+            .all(|option| matches!(option.defname.as_str(), "owned_by" | "generated"));
+        let mut sequence = match keeps_counter {
+            true => self.close_sequence(id).await?,
+            false => self.reopen_sequence(id).await?,
+        };
         self.configure(&mut sequence, options, false).await?;
         self.session.put(sequence);
         Ok(())
@@ -99,12 +105,16 @@ impl Ddl<'_> {
     /// The sequence with its counter moved to a new tree, which voids every node's blocks at the
     /// commit and leaves the old counter for a rollback.
     pub async fn reopen_sequence(&self, id: ObjectId) -> Result<Sequence> {
-        let old = match self.close(id).await? {
-            Object::Sequence(old) => old,
-            other => bail!(WRONG_OBJECT_TYPE, "\"{}\" is not a sequence", other.name()),
-        };
+        let old = self.close_sequence(id).await?;
         let origin = sequence_position(self.transaction.engine(), &old).await?;
-        Ok(Sequence { tree: self.session.new_tree()?, origin, ..Sequence::clone(&old) })
+        Ok(Sequence { tree: self.session.new_tree()?, origin, ..old })
+    }
+
+    async fn close_sequence(&self, id: ObjectId) -> Result<Sequence> {
+        match self.close(id).await? {
+            Object::Sequence(sequence) => Ok(Sequence::clone(&sequence)),
+            other => bail!(WRONG_OBJECT_TYPE, "\"{}\" is not a sequence", other.name()),
+        }
     }
 
     async fn configure(

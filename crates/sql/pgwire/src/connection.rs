@@ -129,14 +129,15 @@ impl<'a> Connection<'a> {
         if matches!(kind, b'Q' | b'P' | b'B' | b'D') {
             self.session.restart_timeout();
         }
+        let runs_next = kind == b'B' && frontend::is_bind_and_execute(self.input.unread());
         let next = match frontend::decode(self.input.take(length)) {
-            Ok(message) => handle(&mut self.session, self.output, message).await,
+            Ok(message) => handle(&mut self.session, self.output, message, runs_next).await,
             Err(error) => Err(error),
         };
         let outcome = match next {
             Ok(Next::Nothing) => Ok(()),
             Ok(Next::Script(script)) => self.run_script(&script, start, first_statement).await,
-            Ok(Next::Finish(outcome)) => self.finish(outcome, false).await,
+            Ok(Next::Finish(outcome)) => self.finish(outcome, self.session.must_commit_now()).await,
             Ok(Next::Flush) => {
                 self.owes_output = true;
                 Ok(())
@@ -310,7 +311,7 @@ impl<'a> Connection<'a> {
             match frontend::decode(self.input.take(length))? {
                 Message::CopyData(data) => self.session.copy_data(data).await?,
                 Message::CopyDone => {
-                    let is_sync_next = self.input.unread().starts_with(b"S");
+                    let is_sync_next = frontend::is_sync(self.input.unread());
                     return self.session.copy_done(commits || is_sync_next).await;
                 }
                 Message::CopyFail(reason) => {
@@ -338,7 +339,13 @@ fn pass_on_notifications(session: &Session, output: &Output) -> bool {
     output.unsent_bytes() > before
 }
 
-async fn handle(session: &mut Session, output: &Output, message: Message<'_>) -> Result<Next> {
+/// `runs_next` says of a Bind that nothing can happen before its portal is executed.
+async fn handle(
+    session: &mut Session,
+    output: &Output,
+    message: Message<'_>,
+    runs_next: bool,
+) -> Result<Next> {
     let describe = |columns: Option<&[_]>, formats: &Formats| match columns {
         Some(columns) => output.describe_rows(columns, formats),
         None => output.signal(Signal::NoData),
@@ -351,6 +358,9 @@ async fn handle(session: &mut Session, output: &Output, message: Message<'_>) ->
         }
         Message::Bind { portal, statement, arguments, results } => {
             bind(session, portal, statement, &arguments, results).await?;
+            if !runs_next {
+                Box::pin(session.begin_portal(portal)).await?;
+            }
             output.signal(Signal::BindComplete);
         }
         Message::Describe(Target::Statement, name) => {

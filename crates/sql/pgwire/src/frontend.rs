@@ -77,6 +77,24 @@ pub fn header(input: &[u8]) -> Result<Option<(u8, usize)>> {
     Ok(Some((kind, length + 1)))
 }
 
+/// Whether `input` starts with a Bind, and its portal's Execute follows with at most Describes between.
+pub fn is_bind_and_execute(mut input: &[u8]) -> bool {
+    let mut next = || {
+        let (kind, length) = header(input).ok()??;
+        Some((kind, Reader(&input.split_off(..length)?[HEADER_BYTES..])))
+    };
+    let Some((b'B', mut bind)) = next() else { return false };
+    match std::iter::from_fn(next).find(|(kind, _)| *kind != b'D') {
+        Some((b'E', mut execute)) => execute.string().ok() == bind.string().ok(),
+        _ => false,
+    }
+}
+
+/// Whether `input` starts with a whole Sync.
+pub fn is_sync(input: &[u8]) -> bool {
+    input.starts_with(b"S\0\0\0\x04")
+}
+
 /// Decodes a whole message whose [`header`] was accepted.
 pub fn decode(message: &[u8]) -> Result<Message<'_>> {
     let mut body = Reader(&message[HEADER_BYTES..]);

@@ -160,6 +160,11 @@ impl Operation {
         }
     }
 
+    /// Whether it matters what else has run before it. That is not so of `random()`.
+    pub fn has_effects(&self) -> bool {
+        matches!(self, Operation::Deferred(_)) && self.volatility() == Volatility::Volatile
+    }
+
     /// Whether any NULL argument makes the result NULL.
     pub fn is_strict(&self) -> bool {
         match self {
@@ -253,6 +258,22 @@ impl Expr {
 
     pub fn is_volatile(&self) -> bool {
         self.volatility() == Volatility::Volatile
+    }
+
+    pub fn has_effects(&self) -> bool {
+        self.any(&mut |part| matches!(part, Expr::Apply(it, _) if it.has_effects()))
+    }
+
+    /// Whether it has effects other than drawing from a sequence.
+    pub fn observes_effects(&self) -> bool {
+        self.any(&mut |part| match part {
+            Expr::Apply(
+                Operation::Deferred(Deferred::NextValue(_) | Deferred::Sequence("nextval")),
+                _,
+            ) => false,
+            Expr::Apply(operation, _) => operation.has_effects(),
+            _ => false,
+        })
     }
 
     pub fn may_wait(&self) -> bool {

@@ -406,6 +406,8 @@ pub struct Lock {
     pub fragile: Vec<Slot>,
     /// Whether all rows will be asked for, so that many may be locked at once.
     pub batched: bool,
+    /// If so, no row is read from the input before the last one has been dealt with.
+    pub input_has_effects: bool,
     /// If the input is a list of primary keys and the statement reads nothing else: how often locking
     /// them before reading has failed lately.
     pub listed: Option<Cell<u8>>,
@@ -442,6 +444,8 @@ pub struct Modify {
     pub of: TableSlots,
     pub layout: Rc<TableLayout>,
     pub action: Action,
+    /// Whether nothing can tell if an INSERT makes many rows before it writes the first.
+    pub may_read_ahead: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -487,6 +491,27 @@ pub struct ConflictUpdate {
     pub excluded: TableSlots,
     pub assignments: Vec<(u16, Expr)>,
     pub condition: Vec<Expr>,
+}
+
+impl Action {
+    /// Itself, or those of a MERGE's clauses.
+    pub fn parts(&self) -> impl Iterator<Item = &Action> {
+        let (own, clauses) = match self {
+            Action::Merge(merge) => (None, &merge.clauses[..]),
+            only => (Some(only), &[][..]),
+        };
+        own.into_iter().chain(clauses.iter().flat_map(|clause| &clause.action))
+    }
+
+    pub fn assignments(&self) -> &[(u16, Expr)] {
+        match self {
+            Action::Insert { conflict: Some(Conflict { update: Some(update), .. }), .. } => {
+                &update.assignments
+            }
+            Action::Update(assignments) => assignments,
+            _ => &[],
+        }
+    }
 }
 
 impl TableSlots {

@@ -256,7 +256,8 @@ impl Plan {
         Box::pin(run_at_once(self, host, parameters, most_rows, first)).await
     }
 
-    pub(crate) fn must_run_to_end(&self) -> bool {
+    /// Whether it writes rows, and so runs to its end before it shows one.
+    pub fn must_run_to_end(&self) -> bool {
         self.command != Command::Select || self.program.ctes.iter().any(|cte| cte.writes)
     }
 }

@@ -185,9 +185,8 @@ impl Binder {
     /// Binds a statement again after DDL, keeping the types that its client has been told.
     pub async fn prepare_again(&self, stale: &Prepared) -> Result<Rc<Prepared>> {
         self.catalog.current().await?;
-        let renewed = |old: &Type| self.type_with_oid(old.oid()).filter(|_| is_defined(old));
         let types: Vec<_> =
-            stale.parameters.iter().map(|old| renewed(old).unwrap_or(old.clone())).collect();
+            stale.parameters.iter().map(|old| self.renewed(old).unwrap_or(old.clone())).collect();
         let cached = self.thread.statements.borrow_mut().get(&stale.parsed.source).flatten();
         let cached = cached.filter(|cached| Rc::ptr_eq(&cached.parsed, &stale.parsed));
         let statement = cached.unwrap_or_else(|| Statement::new(stale.parsed.clone()));
@@ -200,6 +199,19 @@ impl Binder {
             bail!(FEATURE_NOT_SUPPORTED, "{STALE_PLAN}");
         }
         Ok(fresh)
+    }
+
+    /// An enum holds its labels and a row type its fields, which DDL can change.
+    fn renewed(&self, old: &Type) -> Option<Type> {
+        match old {
+            Type::Array(element) => self.renewed(element).map(Type::array),
+            Type::Enum(_) => self.type_with_oid(old.oid()),
+            Type::Record(Some(row)) if !row.is_anonymous() => (self.type_with_oid(row.oid))
+                .or_else(|| {
+                    tidepool_query::row_type_of(&self.catalog.last_seen(), ObjectId(row.oid))
+                }),
+            _ => None,
+        }
     }
 
     pub fn type_with_oid(&self, oid: u32) -> Option<Type> {
@@ -215,7 +227,10 @@ impl Binder {
     }
 
     pub async fn defined_type(&self, oid: Oid) -> Result<Type> {
-        self.catalog.current().await?;
+        if self.catalog.current().await?.domain(ObjectId(oid)).is_some() {
+            return Err(SqlError::unsupported("a parameter that is declared with a domain")
+                .with_hint("Declare it with the base type, and cast it in the statement."));
+        }
         self.type_with_oid(oid).ok_or_else(|| {
             SqlError::unsupported(format_args!("a parameter of the type with OID {oid}"))
         })
@@ -256,9 +271,4 @@ impl ObjectNames for Names {
     fn name_of(&self, kind: &Type, oid: Oid) -> Option<Text> {
         self.scope.viewer(&self.catalog).name_of(kind, oid)
     }
-}
-
-/// Such a type holds its labels or fields, which DDL can change.
-fn is_defined(data_type: &Type) -> bool {
-    matches!(data_type.element().unwrap_or(data_type), Type::Enum(_) | Type::Record(Some(_)))
 }

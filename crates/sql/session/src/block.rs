@@ -38,6 +38,8 @@ pub(crate) struct Block {
     pub has_writer: bool,
     /// The implicit block holds several statements, so none of them may end it on its own.
     pub is_shared: bool,
+    /// Its one statement "cannot run inside a transaction block", and so commits as soon as it ends.
+    pub must_commit: bool,
 }
 
 impl Block {

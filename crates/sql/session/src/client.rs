@@ -98,6 +98,15 @@ impl Outcome {
         Outcome::Complete(Tag { command: command.into(), rows: Some(rows) })
     }
 
+    /// For DDL's tag, which is `SELECT n` if it has filled a table.
+    pub(crate) fn of_definition(tag: impl Into<Cow<'static, str>>) -> Outcome {
+        let tag = tag.into();
+        match tag.strip_prefix("SELECT ").and_then(|rows| rows.parse().ok()) {
+            Some(rows) => Outcome::counted("SELECT", rows),
+            None => Outcome::done(tag),
+        }
+    }
+
     pub(crate) fn rows(&self) -> u64 {
         if let Outcome::Complete(Tag { rows: Some(rows), .. }) = self { *rows } else { 0 }
     }

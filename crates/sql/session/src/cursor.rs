@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use tidepool_query::ast::FetchDirection;
-use tidepool_query::{Command, Execution, Host, NodeEnum};
+use tidepool_query::{Command, Execution, Host};
 use tidepool_types::{Result, SqlError, Value, bail, sql_error};
 
 use crate::rows::{Caller, Scroll, Sink, StoredRows};
@@ -54,9 +54,13 @@ impl Cursor {
     }
 
     /// For WHERE CURRENT OF.
-    pub fn locked_value(&self, table: tidepool_catalog::ObjectId, position: u16) -> Result<Value> {
+    pub async fn locked_value(
+        &self,
+        table: tidepool_catalog::ObjectId,
+        position: u16,
+    ) -> Result<Value> {
         match &self.source {
-            Source::Running(execution) => execution.locked_value(table, position),
+            Source::Running(execution) => execution.locked_value(table, position).await,
             Source::Stored { .. } => {
                 Err(SqlError::unsupported("WHERE CURRENT OF a cursor whose rows are stored"))
             }
@@ -152,15 +156,14 @@ impl Session {
         arguments: &[Value],
         caller: Caller,
     ) -> Result<Cursor> {
-        let (columns, source, outcome) = match (&prepared.action, &prepared.parsed.node) {
-            (Action::Query(plan), Some(NodeEnum::SelectStmt(select)))
-                if !(plan.writes() && select.with_clause.is_some()) =>
-            {
+        let (columns, source, outcome) = match prepared.runs_as_read() {
+            Some(plan) => {
+                self.block.has_writer |= plan.writes();
                 self.check_writes(plan)?;
                 let execution = Execution::new(plan.clone(), arguments.to_vec());
                 (prepared.columns.clone(), Source::Running(Box::new(execution)), None)
             }
-            _ => {
+            None => {
                 let mut stored = StoredRows::default();
                 let mut sink = Sink::Store(&mut stored);
                 let outcome =

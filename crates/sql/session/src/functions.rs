@@ -87,9 +87,8 @@ impl Session {
         Ok(match (function.name, &arguments[..]) {
             (name, [cursor, table, position]) if name == tidepool_query::CURRENT_OF.name => {
                 let table = tidepool_catalog::ObjectId(table.as_int()? as u32);
-                self.portals
-                    .cursor_named(cursor.as_str()?)?
-                    .locked_value(table, position.as_int()? as u16)?
+                let cursor = self.portals.cursor_named(cursor.as_str()?)?;
+                Box::pin(cursor.locked_value(table, position.as_int()? as u16)).await?
             }
             (name, [view, old, new]) if name == tidepool_query::INSTEAD_OF.name => {
                 let view = tidepool_catalog::ObjectId(view.as_int()? as u32);

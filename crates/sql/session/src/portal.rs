@@ -11,7 +11,7 @@ use tidepool_types::{Oid, Result, Type, Value, bail};
 use crate::block::Phase;
 use crate::cursor::{Cursor, Movement};
 use crate::portals::{Portal, State, no_portal};
-use crate::rows::{Caller, Sink};
+use crate::rows::{Caller, Scroll, Sink};
 use crate::statement::in_characters;
 use crate::{Columns, Formats, Outcome, Prepared, Session, Tag};
 
@@ -94,6 +94,51 @@ impl Session {
         )
     }
 
+    /// Does what PostgreSQL does at a Bind: takes the table locks, and a query's snapshot. A portal
+    /// that is executed at once leaves that to its Execute, which can often do with less.
+    pub async fn begin_portal(&mut self, name: &str) -> Result<()> {
+        let mut portal = self.portals.take(name).ok_or_else(|| no_portal("portal", name))?;
+        if portal.prepared().parsed.needs_binding() {
+            self.start_statement();
+            let alarm = self.alarm.clone();
+            alarm.watch(pin!(self.enter_portal(&mut portal))).await?;
+            if let State::Bound(prepared, arguments) = &portal.state
+                && prepared.runs_as_read().is_some()
+            {
+                let opening = self.open_cursor(prepared, arguments, Scroll::No);
+                let cursor = alarm.watch(pin!(opening)).await?;
+                portal.state = State::Open(Box::new(cursor));
+            }
+        }
+        self.portals.put(name, portal);
+        Ok(())
+    }
+
+    /// [`Self::enter_prepared`] for a portal that is still to run. Its arguments have been read
+    /// already, so it can't follow every change.
+    async fn enter_portal(&mut self, portal: &mut Portal) -> Result<()> {
+        let State::Bound(prepared, _) = &mut portal.state else { return Ok(()) };
+        let bound = prepared.clone();
+        self.show_working(&bound.parsed.source);
+        self.block.refuse_if_failed(&bound.parsed)?;
+        self.enter_prepared(prepared).await?;
+        let had_begun = std::mem::replace(&mut portal.has_begun, true);
+        if !Rc::ptr_eq(&bound, prepared)
+            && (!bound.takes_rows_like(prepared) || had_begun && !bound.names_same_as(prepared))
+        {
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "the portal's statement has changed its meaning since Bind"
+            );
+        }
+        Ok(())
+    }
+
+    /// Whether the statement that has just been executed must not wait for a Sync to commit.
+    pub fn must_commit_now(&self) -> bool {
+        self.block.phase == Phase::Implicit && self.block.must_commit
+    }
+
     pub(crate) fn add_cursor(
         &mut self,
         name: &str,
@@ -127,6 +172,7 @@ impl Session {
         let mut portal = self.portals.take(name).ok_or_else(|| no_portal("portal", name))?;
         let alarm = self.alarm.clone();
         let outcome = alarm.watch(pin!(self.run_portal(name, &mut portal, max_rows))).await;
+        self.block.must_commit = !self.block.is_in_block() && portal.prepared().parsed.runs_alone();
         match (&outcome, self.block.phase) {
             (_, Phase::Idle) | (Err(_), Phase::Implicit) => {}
             (Ok(_), _) => {
@@ -148,12 +194,10 @@ impl Session {
         portal: &mut Portal,
         max_rows: Option<u64>,
     ) -> Result<Outcome> {
+        self.enter_portal(portal).await?;
         let mut sink = Sink::Client { formats: &portal.formats, describes: false };
         match &mut portal.state {
             State::Bound(prepared, arguments) => {
-                self.show_working(&prepared.parsed.source);
-                self.block.refuse_if_failed(&prepared.parsed)?;
-                self.enter_prepared(prepared).await?;
                 if max_rows.is_none() || self.columns_of(prepared).is_none() {
                     let outcome =
                         self.perform(prepared, arguments, &mut sink, Caller::Client).await?;
@@ -170,7 +214,10 @@ impl Session {
                 let cursor = Box::pin(self.open(prepared, arguments, Caller::Client)).await?;
                 portal.state = State::Open(Box::new(cursor));
             }
-            State::Open(_) => self.block.refuse_in_failure()?,
+            State::Open(cursor) => {
+                self.show_working(&cursor.prepared.parsed.source);
+                self.block.refuse_in_failure()?
+            }
             State::Finished(_, Some(tag)) => {
                 self.block.refuse_in_failure()?;
                 return Ok(Outcome::Complete(Tag { rows: tag.rows.and(Some(0)), ..tag.clone() }));
@@ -243,8 +290,8 @@ impl Session {
         movement: Movement,
         sink: &mut Sink<'_>,
     ) -> Result<u64> {
+        self.enter_portal(portal).await?;
         if let State::Bound(prepared, arguments) = &mut portal.state {
-            self.enter_prepared(prepared).await?;
             portal.state =
                 State::Open(Box::new(self.open(prepared, arguments, Caller::Function).await?));
         }

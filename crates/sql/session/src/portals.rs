@@ -15,6 +15,8 @@ use crate::statement::Prepared;
 pub(crate) struct Portal {
     pub state: State,
     pub formats: Formats,
+    /// It has entered its table locks, so its names must keep their meaning until it runs.
+    pub has_begun: bool,
     /// Its place among the session's portals, from 1. Zero once no rollback can close it.
     number: u64,
     /// WITH HOLD.
@@ -90,7 +92,10 @@ impl Portals {
             bail!(DUPLICATE_CURSOR, "cursor \"{name}\" already exists");
         }
         self.count += 1;
-        self.put(name, Portal { state, formats, number: self.count, is_held, created });
+        self.put(
+            name,
+            Portal { state, formats, has_begun: false, number: self.count, is_held, created },
+        );
         Ok(())
     }
 

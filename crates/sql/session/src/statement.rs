@@ -91,6 +91,16 @@ impl Parsed {
         }
     }
 
+    /// Whether it "cannot run inside a transaction block".
+    pub fn runs_alone(&self) -> bool {
+        use tidepool_query::ast::DiscardMode;
+        match &self.node {
+            Some(NodeEnum::DiscardStmt(it)) => it.target() == DiscardMode::DiscardAll,
+            Some(node) => tidepool_ddl::runs_alone(node),
+            None => false,
+        }
+    }
+
     /// Whether its meaning depends on the catalog before it runs.
     pub fn needs_binding(&self) -> bool {
         self.node
@@ -178,6 +188,33 @@ pub(crate) enum Action {
 }
 
 impl Prepared {
+    /// The plan, if it is a plain query, which makes its rows as they are asked for.
+    pub(crate) fn runs_as_read(&self) -> Option<&Rc<Plan>> {
+        match (&self.action, &self.parsed.node) {
+            (Action::Query(plan), Some(NodeEnum::SelectStmt(_))) if !plan.must_run_to_end() => {
+                Some(plan)
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether the parameters that are rows have the same fields in both.
+    pub(crate) fn takes_rows_like(&self, other: &Prepared) -> bool {
+        let mut pairs = self.parameters.iter().zip(&other.parameters[..]);
+        pairs.all(|(own, other)| own.element().unwrap_or(own).fields().is_none() || own == other)
+    }
+
+    /// Whether the names in both mean the same objects.
+    pub(crate) fn names_same_as(&self, other: &Prepared) -> bool {
+        match (&self.action, &other.action) {
+            (Action::Query(own), Action::Query(other)) => {
+                own.dependencies() == other.dependencies()
+            }
+            (Action::Call(own, _), Action::Call(other, _)) => own.id == other.id,
+            _ => true,
+        }
+    }
+
     pub fn parameters(&self) -> &[Type] {
         &self.parameters
     }

@@ -194,7 +194,7 @@ impl Session {
             let is_warning = notice.state.as_str().starts_with("01");
             self.notice(if is_warning { Severity::Warning } else { Severity::Notice }, notice);
         }
-        tag.map(Outcome::done)
+        tag.map(Outcome::of_definition)
     }
 
     /// CREATE TABLE AS, with inputs.
@@ -220,7 +220,9 @@ impl Session {
             fresh =
                 Some(self.binder.bind_statement(&prepared.parsed, prepared.parameters(), None)?);
         };
-        tidepool_ddl::create_table_as(self, create, plan, arguments).await.map(Outcome::done)
+        tidepool_ddl::create_table_as(self, create, plan, arguments)
+            .await
+            .map(Outcome::of_definition)
     }
 
     async fn run_prepare(
@@ -232,7 +234,8 @@ impl Session {
         let environment = self.environment();
         let types = prepare.argtypes.iter().filter_map(|node| match &node.node {
             Some(NodeEnum::TypeName(name)) => {
-                Some(tidepool_query::resolve_type(&environment, name))
+                // As in PostgreSQL, a modifier such as that of `numeric(12, 2)` means nothing here.
+                Some(tidepool_query::resolve_type(&environment, name).map(|it| it.without_typmod()))
             }
             _ => None,
         });

@@ -72,7 +72,14 @@ impl Array {
     }
 
     pub(crate) fn shaped(dimensions: &[Dimension], elements: Vec<Value>) -> Result<Array> {
-        match (Array::size_of(dimensions)?, dimensions) {
+        Array::size_of(dimensions)?;
+        Array::fitted(dimensions, elements)
+    }
+
+    /// The same with no limits, for one that is stored already.
+    pub(crate) fn fitted(dimensions: &[Dimension], elements: Vec<Value>) -> Result<Array> {
+        let size = dimensions.iter().map(|it| it.length).reduce(usize::saturating_mul).unwrap_or(0);
+        match (size, dimensions) {
             (size, _) if size != elements.len() => {
                 Err(SqlError::internal("an array does not fit its shape"))
             }
@@ -253,8 +260,9 @@ impl Array {
                 ));
             }
         };
-        Value::from(model.with_elements([&left.elements[..], &right.elements].concat()))
-            .within_limits()
+        let joined = model.with_elements([&left.elements[..], &right.elements].concat());
+        Array::size_of(&joined.dimensions())?;
+        Value::from(joined).within_limits()
     }
 
     /// The last subscript of the first dimension.

@@ -152,6 +152,9 @@ pub struct RecordType {
     /// Of an anonymous row's fields, if any has one that is not the default. Only binders read it.
     #[serde(skip)]
     pub collations: Vec<Option<Oid>>,
+    /// Of a query's row in a routine: for each field, the table's column that it is a copy of.
+    #[serde(skip)]
+    pub origins: Vec<Option<(Oid, u16)>>,
 }
 
 /// PostgreSQL's `typcategory`, which steers the choice among overloads.
@@ -218,7 +221,8 @@ impl RecordType {
     }
 
     pub fn named(oid: Oid, array_oid: Oid, name: &str, fields: Vec<(Text, Type)>) -> RecordType {
-        RecordType { oid, array_oid, name: name.into(), fields, collations: Vec::new() }
+        let (collations, origins) = Default::default();
+        RecordType { oid, array_oid, name: name.into(), fields, collations, origins }
     }
 
     pub fn is_anonymous(&self) -> bool {

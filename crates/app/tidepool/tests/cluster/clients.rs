@@ -1,6 +1,7 @@
 //! Other people's clients: the programs in `examples/`, and sysbench.
 
-use std::process::Command;
+use std::io::Write;
+use std::process::{Command, Stdio};
 use std::sync::Once;
 
 use tidepool_testbed::{Background, Cluster, PASSWORD, eventually, repository, rows, succeed};
@@ -57,6 +58,15 @@ fn pays_through_a_failure(cluster: &Cluster, command_line: &str) {
             + (SELECT sum(amount) FROM transfers WHERE destination = accounts.id)
             - (SELECT sum(amount) FROM transfers WHERE source = accounts.id)";
     assert_eq!(rows(survivor, out_of_balance), [""; 0]);
+
+    // None of these can be posted without making or destroying money.
+    for transfer in ["3 3 5.00\n", "1 2 0.005\n", "1 2 NaN\n"] {
+        let mut example = client(cluster, command_line);
+        let mut example = example.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+        example.stdin.take().unwrap().write_all(transfer.as_bytes()).unwrap();
+        assert!(!example.wait().unwrap().success(), "{transfer}");
+    }
+    assert_eq!(rows(survivor, "SELECT sum(balance) FROM accounts"), ["10000.00"]);
 }
 
 #[test]
@@ -65,7 +75,7 @@ fn psql() {
     for expected in [
         " customer 1 |  999.90 |        1",
         " public | accounts  | table | tidepool",
-        " amount      | numeric(14,2)            |           | not null |",
+        " amount      | numeric                  |           | not null |",
         "\"transfers_source_posted_at_idx\" btree (source, posted_at)",
         "\"transfers_source_fkey\" FOREIGN KEY (source) REFERENCES accounts(id)",
     ] {

@@ -267,6 +267,10 @@ impl Buffer {
         }
     }
 
+    pub fn is_marked(&self, row: &RowKey, mark: u8) -> bool {
+        self.position(row).is_some_and(|position| self.marks.contains_key(&(position, mark)))
+    }
+
     pub fn remember(&mut self, position: usize, committed: Option<LockedRow>) {
         self.edit(position, |slot| slot.committed = committed);
     }

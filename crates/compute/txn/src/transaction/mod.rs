@@ -299,6 +299,11 @@ impl Transaction {
         Ok(())
     }
 
+    /// Whether it has given the row this mark. Lock the row first: that brings back spilled marks.
+    pub fn has_marked(&self, row: &RowKey, mark: u8) -> bool {
+        self.state().buffer.is_marked(row, mark)
+    }
+
     fn write(&self, row: &RowKey, change: Change) -> Result<()> {
         let mut state = self.usable_state()?;
         let position = state.buffer.touch(row)?;

@@ -165,6 +165,19 @@ impl Catalog {
         std::iter::successors(parent_of(table), move |table| parent_of(table.id))
     }
 
+    /// The table that declares a constraint of which `table` may have only a copy, and its id there.
+    pub fn declaration_of<'c>(
+        &'c self,
+        mut table: &'c Arc<Table>,
+        mut member: ObjectId,
+    ) -> (&'c Arc<Table>, ObjectId) {
+        for parent in self.ancestors_of(table.id) {
+            let Some(origin) = table.origin_of(member) else { break };
+            (table, member) = (parent, origin);
+        }
+        (table, member)
+    }
+
     /// The partitions at every level below a table, each before its own.
     pub fn descendants_of(&self, table: ObjectId) -> Vec<&Arc<Table>> {
         let (mut found, mut next) = (Vec::from_iter(self.partitions_of(table)), 0);

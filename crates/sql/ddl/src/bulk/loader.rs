@@ -81,8 +81,17 @@ impl Loader {
 
     /// `values` has one for every column. Those that were not given are filled in.
     pub async fn push(&mut self, ddl: &mut Ddl<'_>, values: &mut [Value]) -> Result<()> {
-        ddl.transaction.breathe().await?;
         self.layout.fill_defaults(ddl.host, values).await?;
+        self.push_whole(ddl, values).await
+    }
+
+    pub fn layout(&self) -> &Rc<TableLayout> {
+        &self.layout
+    }
+
+    /// For a row that has had its defaults from [`Self::layout`].
+    pub async fn push_whole(&mut self, ddl: &mut Ddl<'_>, values: &mut [Value]) -> Result<()> {
+        ddl.transaction.breathe().await?;
         self.layout.validate(ddl.host, values).await?;
         self.runs.add_row(ddl, &self.layout, values).await?;
         self.rows += 1;

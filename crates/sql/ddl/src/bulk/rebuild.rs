@@ -87,6 +87,11 @@ impl Ddl<'_> {
         table.checks.retain(|check| {
             check.validated && changed.iter().any(|(at, _)| check.reads.contains(at))
         });
+        // A value that stays is neither computed again, nor checked against its domain.
+        for (at, column) in (0..).zip(&mut table.columns).filter(|(at, _)| Some(*at) != added) {
+            column.default = None;
+            column.domain = column.domain.filter(|_| changed.iter().any(|it| it.0 == at));
+        }
         let given: Vec<u16> =
             table.live_columns().map(|column| column.0).filter(|&at| Some(at) != added).collect();
         TableLayout::new(&self.trusted_environment(), &Arc::new(table), &given)

@@ -161,34 +161,52 @@ impl Format {
         Ok(())
     }
 
-    /// Finds the newline that ends the line at the start of `input`, going on from `search`.
-    pub fn find_line_end(&self, input: &[u8], search: &mut Search) -> Option<usize> {
+    /// Where the line at the start of `input` ends and the next begins, going on from `search`.
+    pub fn find_line_end(
+        &self,
+        input: &[u8],
+        search: &mut Search,
+    ) -> Result<Option<(usize, usize)>> {
         let is_csv = self.encoding == Encoding::Csv;
+        let (quote, escape) = if is_csv { (self.quote, self.escape) } else { (b'\\', b'\\') };
         loop {
             let rest = &input[search.offset..];
-            let found = match is_csv {
-                true => memchr::memchr3(b'\n', self.quote, self.escape, rest),
-                false => memchr::memchr2(b'\n', b'\\', rest),
+            let found = match search.in_quotes {
+                true => memchr::memchr2(quote, escape, rest),
+                false => memchr::memchr3(b'\n', b'\r', quote, rest),
             };
             let Some(at) = found.map(|found| search.offset + found) else {
-                search.offset = input.len();
-                return None;
+                let is_last_line = search.is_at_end && !search.in_quotes && !input.is_empty();
+                search.offset = if is_last_line { 0 } else { input.len() };
+                return Ok(is_last_line.then_some((input.len(), input.len())));
             };
-            let byte = input[at];
-            let escapes = match is_csv {
-                true => search.in_quotes && byte == self.escape && byte != self.quote,
-                false => byte == b'\\',
-            };
-            if escapes && at + 1 == input.len() {
+            let (byte, next) = (input[at], input.get(at + 1));
+            let escapes = byte == escape && (!is_csv || search.in_quotes && byte != quote);
+            if (escapes || byte == b'\r') && next.is_none() && !search.is_at_end {
                 search.offset = at;
-                return None;
+                return Ok(None);
             }
-            search.offset = at + 1 + usize::from(escapes);
-            if byte == b'\n' && !search.in_quotes {
-                *search = Search::default();
-                return Some(at);
+            if byte == quote || byte == escape {
+                search.offset = input.len().min(at + 1 + usize::from(escapes));
+                search.in_quotes ^= is_csv && byte == quote;
+                continue;
             }
-            search.in_quotes ^= is_csv && byte == self.quote;
+            let is_pair = byte == b'\r' && next == Some(&b'\n') && search.line_end != Some(b"\r");
+            let line_end: &[u8] = match byte {
+                b'\n' => b"\n",
+                _ if is_pair => b"\r\n",
+                _ => b"\r",
+            };
+            if *search.line_end.get_or_insert(line_end) != line_end {
+                let (how, what) = (
+                    if is_csv { "unquoted" } else { "literal" },
+                    if byte == b'\n' { "newline" } else { "carriage return" },
+                );
+                let error = sql_error!(BAD_COPY_FILE_FORMAT, "{how} {what} found in data");
+                return Err(error.with_hint("All lines must end like the first."));
+            }
+            search.offset = 0;
+            return Ok(Some((at, at + line_end.len())));
         }
     }
 
@@ -205,19 +223,12 @@ impl Format {
         loop {
             let (raw, start) = (rest, fields.bytes.len());
             let is_last = loop {
-                let found = memchr::memchr3(self.delimiter, b'\\', b'\r', rest);
+                let found = memchr::memchr2(self.delimiter, b'\\', rest);
                 let (plain, special) = rest.split_at(found.unwrap_or(rest.len()));
                 fields.bytes.extend_from_slice(plain);
                 rest = special;
                 match special {
                     [b'\\', escaped @ ..] => rest = unescape(escaped, &mut fields.bytes)?,
-                    [b'\r', ..] => {
-                        return Err(sql_error!(
-                            BAD_COPY_FILE_FORMAT,
-                            "literal carriage return found in data"
-                        )
-                        .with_hint("Use \"\\r\" to represent carriage return."));
-                    }
                     _ => break special.is_empty(),
                 }
             };
@@ -247,12 +258,6 @@ impl Format {
                     continue;
                 } else if !in_quotes && byte == self.delimiter {
                     break false;
-                } else if !in_quotes && byte == b'\r' {
-                    return Err(sql_error!(
-                        BAD_COPY_FILE_FORMAT,
-                        "unquoted carriage return found in data"
-                    )
-                    .with_hint("Use quoted CSV field to represent carriage return."));
                 }
                 fields.bytes.push(byte);
             };
@@ -356,6 +361,10 @@ fn unescape<'line>(input: &'line [u8], output: &mut Vec<u8>) -> Result<&'line [u
 pub struct Search {
     offset: usize,
     in_quotes: bool,
+    /// That of the first line.
+    line_end: Option<&'static [u8]>,
+    /// No more input will come, so the last line needs no end.
+    pub is_at_end: bool,
 }
 
 /// The decoded fields of one line.

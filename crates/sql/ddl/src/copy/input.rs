@@ -5,7 +5,9 @@ use std::sync::Arc;
 use tidepool_base::Row;
 use tidepool_catalog::{InUse, Privileges, Table};
 use tidepool_query::{Event, Expression, Host, NodeEnum, Purpose, TableLayout, TableWriter, ast};
-use tidepool_types::{Context, Result, SqlError, Type, Value, bail, checked_utf8, sql_error};
+use tidepool_types::{
+    Context, Result, SqlError, Type, Value, Volatility, bail, checked_utf8, sql_error,
+};
 
 use super::copied_columns;
 use super::format::{BINARY_SIGNATURE, Encoding, Fields, Format, Header, Search};
@@ -46,7 +48,7 @@ enum Destination {
 enum Stage {
     Header,
     Rows,
-    /// The end marker has come. Anything more is ignored.
+    /// The end marker has come. As in PostgreSQL, more text is ignored, and more binary data refused.
     Ended,
 }
 
@@ -83,7 +85,7 @@ impl CopyIn {
             ddl.catalog().applies_policies(ddl.role, &table),
             "COPY FROM under row-level security",
         )?;
-        let is_watched = !Loader::suits(&table);
+        let is_watched = !Loader::suits(&table) || minds_earlier_rows(&ddl, statement, &table)?;
         // A partition's bounds could change with no change to its own definition.
         if is_watched || table.partition.is_some() {
             ddl.transaction.enter(id.writers_lock()).await?;
@@ -100,16 +102,7 @@ impl CopyIn {
                 "cannot perform COPY FREEZE because the table was not created or truncated in the current subtransaction"
             );
         }
-        let bind = |node| {
-            Expression::for_table(
-                node,
-                &ddl.environment(),
-                &table,
-                Purpose::Check,
-                Some(&Type::Bool),
-            )
-        };
-        let filter = inner(&statement.where_clause).map(bind).transpose()?;
+        let filter = bind_filter(&ddl, statement, &table)?;
         let is_generated = |at| {
             matches!(table.column(at).default, Some(tidepool_catalog::ColumnDefault::Generated(_)))
         };
@@ -123,7 +116,7 @@ impl CopyIn {
             true => {
                 let mut writer =
                     TableWriter::new(TableLayout::new(&ddl.environment(), &table, &columns)?);
-                writer.begin(ddl.host, Event::Insert, &[]).await?;
+                writer.begin(ddl.host, Event::Insert).await?;
                 let _in_use = ddl.session.start_using(&[id.table_lock()].into());
                 Destination::Writer { writer: Box::new(writer), rows: 0, _in_use }
             }
@@ -159,7 +152,7 @@ impl CopyIn {
     /// After an error, the statement has failed and nothing more may be called.
     pub async fn feed(&mut self, host: &mut dyn Host, bytes: &[u8]) -> Result<()> {
         if self.stage == Stage::Ended {
-            return Ok(());
+            return self.expect_no_more(bytes);
         }
         let mut pending = std::mem::take(&mut self.pending);
         pending.extend_from_slice(bytes);
@@ -175,6 +168,9 @@ impl CopyIn {
                 Taken::Nothing => break,
             }
         }
+        if self.stage == Stage::Ended {
+            return self.expect_no_more(rest);
+        }
         if rest.len() > MAX_LINE_BYTES {
             bail!(
                 PROGRAM_LIMIT_EXCEEDED,
@@ -186,13 +182,19 @@ impl CopyIn {
         Ok(())
     }
 
+    fn expect_no_more(&self, bytes: &[u8]) -> Result<()> {
+        if self.is_binary() && !bytes.is_empty() {
+            bail!(BAD_COPY_FILE_FORMAT, "received copy data after EOF marker");
+        }
+        Ok(())
+    }
+
     /// `is_last` says that the transaction commits next. A COPY that is all of its transaction may
     /// commit by itself, which is much cheaper than locking each key first.
     pub async fn finish(mut self, host: &mut dyn Host, is_last: bool) -> Result<Loaded> {
         let may_commit = self.is_first && is_last;
-        if !self.is_binary() && !self.pending.is_empty() {
-            self.feed(host, b"\n").await?;
-        }
+        self.search.is_at_end = true;
+        self.feed(host, &[]).await?;
         match (self.stage, self.format.encoding) {
             (Stage::Header, Encoding::Binary) => {
                 bail!(BAD_COPY_FILE_FORMAT, "COPY file signature not recognized")
@@ -210,13 +212,14 @@ impl CopyIn {
     }
 
     fn take_line(&mut self, rest: &mut &[u8]) -> Result<Taken> {
-        let Some(end) = self.format.find_line_end(rest, &mut self.search) else {
+        let Some((end, next)) = self.format.find_line_end(rest, &mut self.search)? else {
             return Ok(Taken::Nothing);
         };
-        let line = rest[..end].strip_suffix(b"\r").unwrap_or(&rest[..end]);
-        *rest = &rest[end + 1..];
+        let line = &rest[..end];
+        *rest = &rest[next..];
         self.line_number += 1;
-        if line == b"\\." {
+        // In CSV it is data, unless a line's end follows.
+        if line == b"\\." && (next > end || self.format.encoding == Encoding::Text) {
             self.stage = Stage::Ended;
             return Ok(Taken::Other);
         }
@@ -257,16 +260,20 @@ impl CopyIn {
 
     async fn store(&mut self, ddl: &mut Ddl<'_>) -> Result<()> {
         self.convert(ddl.host.context())?;
+        let layout = match &self.destination {
+            Destination::Loader(loader) => loader.layout(),
+            Destination::Writer { writer, .. } => writer.named_layout(),
+        };
+        layout.fill_defaults(ddl.host, &mut self.values).await?;
         if let Some(filter) = &self.filter
             && !filter.evaluate(ddl.host, &self.values).await?.is_true()
         {
             return Ok(ddl.transaction.breathe().await?);
         }
         match &mut self.destination {
-            Destination::Loader(loader) => loader.push(ddl, &mut self.values).await,
+            Destination::Loader(loader) => loader.push_whole(ddl, &mut self.values).await,
             Destination::Writer { writer, rows, .. } => {
                 ddl.transaction.breathe().await?;
-                writer.layout().fill_defaults(ddl.host, &mut self.values).await?;
                 *rows += u64::from(Box::pin(writer.insert(ddl.host, &mut self.values)).await?);
                 Ok(())
             }
@@ -313,6 +320,29 @@ impl CopyIn {
             error.with_context(format_args!("COPY {}, line {}", self.table.name, self.line_number))
         }
     }
+}
+
+/// Whether an expression that is evaluated for each row must see the rows before it in the table.
+fn minds_earlier_rows(
+    ddl: &Ddl<'_>,
+    statement: &ast::CopyStmt,
+    table: &Arc<Table>,
+) -> Result<bool> {
+    let given = copied_columns(statement, &table.name, &table.columns)?;
+    let filter = bind_filter(ddl, statement, table)?;
+    Ok(TableLayout::new(&ddl.environment(), table, &given)?.minds_earlier_rows()
+        || filter.is_some_and(|it| it.volatility() == Volatility::Volatile))
+}
+
+fn bind_filter(
+    ddl: &Ddl<'_>,
+    statement: &ast::CopyStmt,
+    table: &Table,
+) -> Result<Option<Expression>> {
+    let bind = |node| {
+        Expression::for_table(node, &ddl.environment(), table, Purpose::Check, Some(&Type::Bool))
+    };
+    inner(&statement.where_clause).map(bind).transpose()
 }
 
 enum Taken {

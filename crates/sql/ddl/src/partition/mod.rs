@@ -102,6 +102,11 @@ impl Ddl<'_> {
             );
         }
         let below = self.close_descendants(id).await?;
+        if !parent.foreign_keys.is_empty()
+            || self.catalog().references_into(parent.id).next().is_some()
+        {
+            self.refuse_if_ignoring_keys(id)?;
+        }
         self.align_columns(parent, id, &below).await?;
         let inherited = self.inherit_all(parent, id).await?;
 

@@ -19,9 +19,7 @@ impl Ddl<'_> {
         statement: &ast::AlterTableStmt,
         is_alone: bool,
     ) -> Result<()> {
-        let is_concurrent = each!(statement.cmds, AlterTableCmd)
-            .any(|it| matches!(inner(&it.def), Some(NodeEnum::PartitionCmd(it)) if it.concurrent));
-        if is_concurrent && !is_alone {
+        if is_concurrent_detach(statement) && !is_alone {
             bail!(
                 ACTIVE_SQL_TRANSACTION,
                 "ALTER TABLE ... DETACH CONCURRENTLY cannot run inside a transaction block"
@@ -79,8 +77,16 @@ impl Ddl<'_> {
                         _ => None,
                     });
                     let changes: Vec<_> = changes.collect();
+                    let mut has_new_values = false;
                     for table in &family {
-                        self.change_types(table, &changes).await?;
+                        has_new_values |= self.change_types(table, &changes).await?;
+                    }
+                    // Only now do all the partitions have the new values.
+                    for table in &family {
+                        for (name, _) in &changes {
+                            let position = position_of(&*self.table(table.id)?, name)?;
+                            self.recheck_foreign_keys(table.id, position, has_new_values).await?;
+                        }
                     }
                 }
                 _ => {
@@ -96,6 +102,7 @@ impl Ddl<'_> {
                         if switches_triggers(command) && !is_only {
                             let name = Some(command.name.as_str()).filter(|it| !it.is_empty());
                             self.enable_copies(found.id, name).await?;
+                            self.switch_keys_of_partitions(found.id, command.subtype())?;
                         }
                     }
                 }
@@ -201,21 +208,8 @@ impl Ddl<'_> {
             (AtEnableTrigUser, _) => self.enable_triggers(id, None, Enabled::Origin),
             (AtDisableTrigUser, _) => self.enable_triggers(id, None, Enabled::Never),
             (action @ (AtEnableTrigAll | AtDisableTrigAll), _) => {
-                let (catalog, table) = (self.catalog(), self.table(id)?);
-                let has_keys =
-                    !table.foreign_keys.is_empty() || catalog.references_to(id).next().is_some();
-                if has_keys && !catalog.is_superuser(self.role) {
-                    bail!(
-                        INSUFFICIENT_PRIVILEGE,
-                        "permission denied: a foreign key's trigger is a system trigger"
-                    );
-                }
-                let ignores_foreign_keys = has_keys && action == AtDisableTrigAll;
-                // Rails says this of every table, twice, whenever it loads fixtures.
-                if ignores_foreign_keys != table.ignores_foreign_keys {
-                    self.session.put(Table { ignores_foreign_keys, ..Table::clone(&table) });
-                }
                 let enables = action == AtEnableTrigAll;
+                self.switch_foreign_keys(&*self.table(id)?, enables)?;
                 self.enable_triggers(
                     id,
                     None,
@@ -235,6 +229,62 @@ impl Ddl<'_> {
                 _,
             ) => self.alter_column(id, command).await,
             (other, _) => Err(unsupported(other)),
+        }
+    }
+
+    /// ENABLE or DISABLE TRIGGER ALL, for the keys at either end of which the table is.
+    fn switch_foreign_keys(&self, table: &Table, enables: bool) -> Result<()> {
+        let catalog = self.catalog();
+        let has_keys =
+            !table.foreign_keys.is_empty() || catalog.references_into(table.id).next().is_some();
+        if has_keys && !catalog.is_superuser(self.role) {
+            bail!(
+                INSUFFICIENT_PRIVILEGE,
+                "permission denied: a foreign key's trigger is a system trigger"
+            );
+        }
+        let ignores_foreign_keys = has_keys && !enables;
+        // Rails says this of every table, twice, whenever it loads fixtures.
+        if ignores_foreign_keys != table.ignores_foreign_keys {
+            self.session.put(Table { ignores_foreign_keys, ..table.clone() });
+        }
+        Ok(())
+    }
+
+    /// A table has one switch for all its keys. So a partition with keys of its own, which its
+    /// parent's command is not about, goes on enforcing them all.
+    fn switch_keys_of_partitions(&self, id: ObjectId, action: ast::AlterTableType) -> Result<()> {
+        let catalog = self.catalog();
+        let ancestors = || catalog.ancestors_of(id).map(|it| it.id).chain([id]);
+        for table in catalog.descendants_of(id) {
+            let has_own = table.foreign_keys.iter().any(|key| {
+                let declaring = catalog.declaration_of(table, key.id).0.id;
+                ancestors().all(|it| it != declaring)
+            }) || (catalog.references_into(table.id))
+                .any(|(_, key)| ancestors().all(|it| it != key.parent));
+            match action {
+                AtEnableTrigAll if table.ignores_foreign_keys => {
+                    self.switch_foreign_keys(table, true)?
+                }
+                AtDisableTrigAll if !has_own => self.switch_foreign_keys(table, false)?,
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Before a table and its partitions get another foreign key, at either end. In PostgreSQL that
+    /// one would be enforced, while the others are not.
+    pub fn refuse_if_ignoring_keys(&self, id: ObjectId) -> Result<()> {
+        let catalog = self.catalog();
+        let mut family = catalog.descendants_of(id).into_iter().chain(catalog.table(id));
+        match family.find(|it| it.ignores_foreign_keys) {
+            Some(table) => Err(SqlError::unsupported(format_args!(
+                "a new foreign key while the triggers of \"{}\" are disabled",
+                table.name
+            ))
+            .with_hint("Use ALTER TABLE ... ENABLE TRIGGER ALL first.")),
+            None => Ok(()),
         }
     }
 
@@ -406,6 +456,11 @@ fn descends(command: &ast::AlterTableCmd, is_only: bool) -> bool {
         AtColumnDefault => !is_only,
         _ => false,
     }
+}
+
+pub fn is_concurrent_detach(statement: &ast::AlterTableStmt) -> bool {
+    each!(statement.cmds, AlterTableCmd)
+        .any(|it| matches!(inner(&it.def), Some(NodeEnum::PartitionCmd(it)) if it.concurrent))
 }
 
 fn switches_triggers(command: &ast::AlterTableCmd) -> bool {

@@ -1,6 +1,8 @@
 //! Adding columns, and changing their defaults and types.
 
-use tidepool_catalog::{Collation, Column, ColumnDefault, IndexSource, ObjectId, Relation, Table};
+use tidepool_catalog::{
+    Check, Collation, Column, ColumnDefault, IndexSource, ObjectId, Relation, Table,
+};
 use tidepool_query::ast::ConstrType;
 use tidepool_query::{Expression, NodeEnum, Purpose, ast};
 use tidepool_types::{
@@ -293,11 +295,12 @@ impl Ddl<'_> {
 
     /// ALTER COLUMN TYPE, for all of a statement's columns at once. Each USING reads the row as it
     /// was in `original`, before the statement.
+    /// Returns whether the rows have new values. The caller checks the foreign keys.
     pub(super) async fn change_types(
         &mut self,
         original: &Table,
         changes: &[(&str, &ast::ColumnDef)],
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let old = self.table(original.id)?;
         if self.session.has_deferred_on(old.id) {
             return Err(pending_triggers("ALTER TABLE", &old.name));
@@ -334,6 +337,11 @@ impl Ddl<'_> {
             self.compile(&table, &check.expression, Purpose::Check, Some(&Type::Bool))?;
         }
         if keeps_rows {
+            // The same values may mean something else, as under another collation.
+            let reads_one = |check: &&Check| check.reads.iter().any(|at| positions.contains(at));
+            for check in table.checks.iter().filter(|it| it.validated).filter(reads_one) {
+                self.validate_check(&table, check).await?;
+            }
             self.session.put(table);
         } else {
             positions
@@ -346,10 +354,7 @@ impl Ddl<'_> {
             }
             self.check_exclusions(old.id).await?;
         }
-        for position in positions {
-            self.recheck_foreign_keys(old.id, position, !keeps_rows).await?;
-        }
-        Ok(())
+        Ok(!keeps_rows)
     }
 
     fn refuse_if_type_matters(&self, table: &Table, position: u16) -> Result<()> {
@@ -436,6 +441,9 @@ impl Ddl<'_> {
         let mut has_expression = false;
         for index in indexes.iter_mut().filter(|index| index.reads.contains(&position)) {
             has_expression |= index.predicate.is_some() || index.plain_columns().is_none();
+            if let Some(predicate) = &index.predicate {
+                self.compile(table, predicate, Purpose::Index, Some(&Type::Bool))?;
+            }
             for part in &mut index.parts {
                 part.data_type = match &part.source {
                     IndexSource::Column(column) => table.column(*column).data_type.clone(),

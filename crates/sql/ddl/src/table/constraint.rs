@@ -338,6 +338,8 @@ impl Ddl<'_> {
             comment: None,
         };
         check_types(&table, &key, &parent)?;
+        self.refuse_if_ignoring_keys(id)?;
+        self.refuse_if_ignoring_keys(parent.id)?;
         if key.validated {
             self.validate_foreign_key(&table, &key).await?;
         }

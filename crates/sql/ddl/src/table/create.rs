@@ -145,23 +145,28 @@ impl Ddl<'_> {
         self.new_table(&into.rel, &into.options, into.on_commit(), is_excused).await
     }
 
-    /// PostgreSQL folds a nameless UNIQUE into an earlier key over the same columns.
+    /// PostgreSQL folds a nameless UNIQUE into an earlier key of the statement that is just like it.
     fn repeats_key(&self, id: ObjectId, constraint: &ast::Constraint) -> Result<bool> {
         let table = self.table(id)?;
-        let names = strings(&constraint.keys);
-        let is_same = |columns: &[u16]| columns.iter().map(|&at| &table.column(at).name).eq(&names);
+        let are_named = |columns: &[u16], names| {
+            columns.iter().map(|&at| &table.column(at).name).eq(strings(names))
+        };
+        let is_same = |key: ObjectId, columns: &[u16], included: &[u16]| {
+            table.origin_of(key).is_none()
+                && are_named(columns, &constraint.keys)
+                && are_named(included, &constraint.including)
+        };
+        let is_same_index = |it: &Index| {
+            (it.unique && it.is_constraint && it.nulls_distinct)
+                && it.plain_columns().is_some_and(|columns| is_same(it.id, &columns, &it.included))
+        };
         let is_plain = constraint.conname.is_empty()
             && !constraint.nulls_not_distinct
             && !constraint.deferrable;
         Ok(constraint.contype() == ConstrType::ConstrUnique
             && is_plain
-            && (is_same(table.key_columns())
-                || table
-                    .indexes
-                    .iter()
-                    .filter(|it| it.unique)
-                    .filter_map(Index::plain_columns)
-                    .any(|key| is_same(&key))))
+            && (table.primary_key.iter().any(|it| is_same(it.id, &it.columns, &it.included))
+                || table.indexes.iter().any(is_same_index)))
     }
 
     async fn copy_columns(&mut self, id: ObjectId, like: &ast::TableLikeClause) -> Result<Model> {

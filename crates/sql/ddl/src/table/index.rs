@@ -288,7 +288,7 @@ impl Ddl<'_> {
     }
 
     pub async fn reindex(&mut self, statement: &ast::ReindexStmt, is_alone: bool) -> Result<()> {
-        if !is_alone && each!(statement.params, DefElem).any(|it| it.defname == "concurrently") {
+        if !is_alone && is_concurrent_reindex(statement) {
             bail!(
                 ACTIVE_SQL_TRANSACTION,
                 "REINDEX CONCURRENTLY cannot run inside a transaction block"
@@ -379,4 +379,8 @@ fn indexed_column(table: &Table, name: &str) -> Result<u16> {
         Some((position, _)) => Ok(position),
         None => bail!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"),
     }
+}
+
+pub fn is_concurrent_reindex(statement: &ast::ReindexStmt) -> bool {
+    each!(statement.params, DefElem).any(|it| it.defname == "concurrently")
 }

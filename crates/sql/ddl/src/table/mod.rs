@@ -13,12 +13,12 @@ mod index;
 mod inherit;
 mod truncate;
 
-pub use alter::constraint_named;
+pub use alter::{constraint_named, is_concurrent_detach};
 pub use column::check_column_type;
 pub(crate) use column::refuse_system_name;
 pub use constraint::duplicate_constraint;
 pub use create::output_columns;
-pub use index::check_key_type;
+pub use index::{check_key_type, is_concurrent_reindex};
 use tidepool_catalog::{StoredSql, Table};
 use tidepool_query::{Expression, NodeEnum, Purpose, ast};
 use tidepool_types::{Result, Type, bail, sql_error};

@@ -3,9 +3,12 @@
 mod chains;
 mod extended;
 mod fuzz;
+mod inputs;
 mod limits;
 mod login;
 mod mirror;
 mod panics;
+mod portals;
 mod scenarios;
 mod server;
+mod sessions;

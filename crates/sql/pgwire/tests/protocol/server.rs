@@ -105,3 +105,11 @@ impl Drop for TestServer {
         assert!(std::thread::panicking() || !self.has_panicked(), "a connection panicked");
     }
 }
+
+/// Runs a test against PostgreSQL, to show that it asks for the right answers, and then against tidepool.
+pub fn on_both(test: impl Fn(&dyn Fn() -> RawClient)) {
+    let postgres = tidepool_testbed::Postgres::start();
+    test(&|| RawClient::log_in(postgres.port(), "postgres", "").expect("a login"));
+    let server = TestServer::start();
+    test(&|| server.connect());
+}

@@ -206,7 +206,7 @@ impl<'a> Binder<'a> {
     pub(super) fn resolve_call(&mut self, call: &ast::FuncCall) -> Result<Call> {
         let (schema, name) = syntax::qualified_name(&call.funcname)?;
         let mut arguments = self.arguments(call)?;
-        self.begin_extreme(call, &mut arguments.values)?;
+        self.order_arguments(call, &mut arguments.values)?;
         self.resolve(schema, name, arguments)
     }
 

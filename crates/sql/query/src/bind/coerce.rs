@@ -153,6 +153,7 @@ impl Binder<'_> {
         if from == *to || (*to == Type::RECORD && matches!(from, Type::Record(_))) {
             return Ok(Some(expr.typed(from)));
         }
+        let was_such_a_row = from.same_as(to);
         if let (Type::Unknown, Expr::Parameter(index)) = (&from, &expr) {
             from = self.infer_parameter(*index, to)?;
         }
@@ -164,7 +165,9 @@ impl Binder<'_> {
             for ((value, source), field) in values.drain(..).zip(sources).zip(&target.fields) {
                 cast.push(self.cast(value.typed(source.1.clone()), &field.1, context)?.expr);
             }
-            return Ok(Some(Operation::Row(target.clone()).of(cast).typed(to.clone())));
+            return self
+                .admitted_row(Operation::Row(target.clone()).of(cast).typed(to.clone()))
+                .map(Some);
         }
         let Some(cast) = Cast::find(&from, to, context) else { return Ok(None) };
         let expr = match expr {
@@ -173,7 +176,10 @@ impl Binder<'_> {
             Expr::Constant(literal) if from == Type::Unknown => self.read_literal(literal, cast)?,
             _ => Operation::Cast(Box::new(cast)).of([expr]),
         };
-        Ok(Some(expr.typed(to.clone())))
+        match was_such_a_row {
+            true => Ok(Some(expr.typed(to.clone()))),
+            false => self.admitted_row(expr.typed(to.clone())).map(Some),
+        }
     }
 
     /// A malformed literal is an error even if no row ever reaches it. One whose meaning depends

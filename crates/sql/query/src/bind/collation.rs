@@ -106,6 +106,11 @@ pub fn is_collatable(of: &Type) -> bool {
     *of == Type::Unknown || of.is_collatable()
 }
 
+/// The strings in a `jsonb` are ordered by the database's collation.
+fn has_jsonb(of: &Type) -> bool {
+    *of.element().unwrap_or(of) == Type::Jsonb
+}
+
 impl Binder<'_> {
     /// Binds an expression, and gives it the collation of its parts unless it has its own.
     pub(super) fn deriving_collation(
@@ -155,7 +160,8 @@ impl Binder<'_> {
     fn default_for(&self, values: &[Typed]) -> Collation {
         // The catalogs' names sort by their bytes in any database.
         let has_default = |it: &Typed| {
-            is_collatable(&it.data_type) && !matches!(it.data_type, Type::Name | Type::Char)
+            has_jsonb(&it.data_type)
+                || is_collatable(&it.data_type) && !matches!(it.data_type, Type::Name | Type::Char)
         };
         if values.iter().all(has_default) {
             self.catalog.default_collation()
@@ -205,7 +211,7 @@ impl Binder<'_> {
         let row = of.element().unwrap_or(of);
         row.fields().unwrap_or_default().iter().enumerate().any(|(index, (_, field))| {
             let own = Derivation::of_field(self.catalog, row, index);
-            let is_text = is_collatable(field) && *field != Type::Name;
+            let is_text = has_jsonb(field) || is_collatable(field) && *field != Type::Name;
             let default = if is_text { self.catalog.default_collation() } else { Collation::C };
             own.settled(default, "").map_or(true, |it| self.catalog.locale_of(it).is_some())
                 || self.has_collated_field(field)
@@ -246,13 +252,16 @@ impl Binder<'_> {
         let collation = Derivation::common(values)?.settled(default, "string comparison")?;
         let Some(locale) = self.catalog.locale_of(collation) else { return Ok(false) };
         let has = |of: Type| values.iter().any(|it| it.data_type == of);
-        let ignores_case = has(Type::Citext) && !has(Type::Text);
+        let function = match () {
+            () if has(Type::Jsonb) => "jsonb.sort_key",
+            () if has(Type::Citext) && !has(Type::Text) => "citext.sort_key",
+            () => "tidepool_sort_key",
+        };
         for value in values {
             if value.data_type.element().is_some() {
                 return Err(SqlError::unsupported("ordering arrays by an ICU collation"));
             }
             let locale = Expr::Constant(Value::text(locale)).typed(Type::Text);
-            let function = if ignores_case { "citext.sort_key" } else { "tidepool_sort_key" };
             *value = self.call_named(function, vec![value.clone(), locale])?;
         }
         Ok(true)
@@ -263,7 +272,7 @@ impl Binder<'_> {
         let lost = values
             .iter()
             .map(|it| it.data_type.clone())
-            .find(|of| *of == Type::Citext || of.fields().is_some());
+            .find(|of| matches!(of, Type::Citext | Type::Jsonb) || of.fields().is_some());
         match (self.use_sort_keys(values)?, lost) {
             (true, Some(of)) => Err(SqlError::unsupported(format_args!(
                 "the least or greatest {of} by an ICU collation"
@@ -284,8 +293,8 @@ impl Binder<'_> {
         self.call_named("tidepool_text_of_key", vec![key])
     }
 
-    /// Gives `min` and `max` sort keys, if their argument has an ICU collation.
-    pub(super) fn begin_extreme(
+    /// For the calls that order their arguments, if those have an ICU collation.
+    pub(super) fn order_arguments(
         &mut self,
         call: &ast::FuncCall,
         arguments: &mut [Typed],
@@ -294,6 +303,19 @@ impl Binder<'_> {
         let is_extreme = matches!(name, (None | Some("pg_catalog"), "min" | "max"));
         if is_extreme && arguments.len() == 1 && self.use_reversible_keys(arguments)? {
             self.extremes_of_keys.push(call.location);
+        }
+        if matches!(name, (None | Some("pg_catalog"), "width_bucket")) && arguments.len() == 2 {
+            self.use_sort_keys(arguments)?;
+        }
+        // An aggregate gets its distinct values in order, and most can tell.
+        if call.agg_distinct && !is_extreme && name.1 != "count" {
+            let keys = arguments.iter().map(|it| self.sort_key(it.clone()));
+            let keys = keys.collect::<Result<Vec<_>>>()?;
+            if keys.iter().zip(&*arguments).any(|(key, it)| *key != it.expr) {
+                let typed =
+                    keys.into_iter().zip(&*arguments).filter(|it| it.1.data_type != Type::Unknown);
+                self.distinct_keys.push((call.location, typed.map(|it| it.0).collect()));
+            }
         }
         Ok(())
     }

@@ -90,6 +90,8 @@ impl Binder<'_> {
         let Some(document) = self.try_cast(document, &of, CastContext::Implicit)? else {
             return Ok(None);
         };
+        let domains = arguments.last().map(|base| self.domains_of_row(&base.data_type));
+        let mut domains = domains.into_iter().flatten();
         let defaults = match arguments.pop().filter(|_| has_base) {
             Some(base) if base.data_type.fields().is_none() || !base.expr.is_plain() => {
                 return Ok(None);
@@ -117,8 +119,10 @@ impl Binder<'_> {
         let check = self.if_object(name, &object, Expr::TRUE)?;
         let node =
             Kind::Functions { calls: vec![call], ordinality: None }.over([]).filtered(vec![check]);
-        let member =
-            |default: Column| Ok(Column { value: self.member(&object, &default)?, ..default });
+        let member = |default: Column| {
+            let value = self.member(&object, &default)?;
+            Ok(Column { value: self.admitted(value, domains.next().flatten())?, ..default })
+        };
         Ok(Some((
             name.into(),
             Query { node, columns: defaults.into_iter().map(member).collect::<Result<_>>()? },
@@ -241,6 +245,7 @@ impl Binder<'_> {
             .into_iter()
             .map(|it| Ok(self.member(&document, &it)?.expr));
         let row = Operation::Row(shape).of(members.collect::<Result<Vec<_>>>()?);
+        let row = self.admitted_row(row.typed(base.data_type.clone()))?.expr;
         let row = self.if_object(name, &document, row)?;
         Ok(Operation::Case.of([document.expr.null_test(), base.expr, row]).typed(base.data_type))
     }

@@ -1,7 +1,7 @@
 //! Domains: the checks that a value passes on its way into one.
 
 use pg_query::NodeEnum;
-use tidepool_catalog::{Domain, ObjectId, Relation};
+use tidepool_catalog::{Domain, ObjectId};
 use tidepool_types::{Result, SqlError, Type, Value, quote_identifier, sql_error};
 
 use super::{Binder, Derivation, Typed, resolve_declared_type};
@@ -45,25 +45,64 @@ impl Binder<'_> {
         self.domain_uses += 1;
         let own = self.catalog.domain(domain).and_then(|it| it.collation);
         let value = self.sharing(value, |binder, value| {
-            let arms =
-                binder.domain_checks(domain, &value.expr)?.into_iter().flat_map(|(test, error)| {
-                    [Operation::Is(false).of([test]), Operation::Fail(error).of([])]
-                });
-            let arms: Vec<_> = arms.chain([value.expr]).collect();
+            let mut arms = binder.failing_arms(domain, &value.expr)?;
+            arms.push(value.expr);
             Ok(Operation::Case.of(arms).typed(value.data_type))
         })?;
         Ok(Typed { collation: Derivation::of_column(own), ..value })
     }
 
+    pub(super) fn domains_of_row(&self, of: &Type) -> Vec<Option<ObjectId>> {
+        match of {
+            Type::Record(Some(row)) => self.catalog.domains_of_row(ObjectId(row.oid)),
+            _ => Vec::new(),
+        }
+    }
+
+    /// A value that has just been made a row of a table, as long as its fields pass their domains.
+    pub(super) fn admitted_row(&mut self, value: Typed) -> Result<Typed> {
+        if value.data_type.element().is_some_and(|row| !self.domains_of_row(row).is_empty()) {
+            let is_empty = |expr: &Expr| match expr {
+                Expr::Constant(Value::Array(array)) => array.elements.is_empty(),
+                Expr::Constant(other) => {
+                    other.is_null() || other.as_str().is_ok_and(|it| it == "{}")
+                }
+                _ => false,
+            };
+            return match &value.expr {
+                Expr::Apply(Operation::Cast(_), literal) if is_empty(&literal[0]) => Ok(value),
+                constant if is_empty(constant) => Ok(value),
+                _ => Err(SqlError::unsupported("a cast to an array of rows that have a domain")),
+            };
+        }
+        let domains = self.domains_of_row(&value.data_type);
+        if domains.is_empty() || value.expr == Expr::NULL {
+            return Ok(value);
+        }
+        self.sharing(value, |binder, row| {
+            let mut arms = vec![row.expr.clone().null_test(), Expr::NULL];
+            for (index, domain) in domains.iter().enumerate() {
+                let field = Operation::Field(index).of([row.expr.clone()]);
+                if let Some(domain) = *domain {
+                    arms.extend(binder.failing_arms(domain, &field)?);
+                }
+            }
+            arms.push(row.expr);
+            Ok(Operation::Case.of(arms).typed(row.data_type))
+        })
+    }
+
+    /// The arms of a CASE that fail unless `value` passes the domain.
+    fn failing_arms(&self, domain: ObjectId, value: &Expr) -> Result<Vec<Expr>> {
+        let arms = self.domain_checks(domain, value)?.into_iter().flat_map(|(test, error)| {
+            [Operation::Is(false).of([test]), Operation::Fail(error).of([])]
+        });
+        Ok(arms.collect())
+    }
+
     /// Of a column of a table or view.
     pub(super) fn domain_at(&self, origin: Option<(ObjectId, u16)>) -> Option<&Domain> {
-        let (relation, position) = origin?;
-        let columns = match self.catalog.relation(relation)? {
-            Relation::Table(table) => &table.columns,
-            Relation::View(view) => &view.columns,
-            _ => return None,
-        };
-        self.catalog.domain(columns.get(usize::from(position))?.domain?).map(|it| &**it)
+        self.catalog.domain(self.catalog.domain_of_column(origin?)?).map(|it| &**it)
     }
 
     /// `pg_typeof`, if its argument has to do with a domain. Expressions don't keep track of them.

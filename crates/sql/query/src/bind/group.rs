@@ -2,7 +2,7 @@
 
 use pg_query::NodeEnum;
 use pg_query::protobuf::{self as ast, GroupingSetKind};
-use tidepool_types::{Function, Result, SqlError, Type, bail};
+use tidepool_types::{Function, KeyOrder, Result, SqlError, Type, bail};
 
 use super::coerce::require_comparable;
 use super::scope::Column;
@@ -53,7 +53,7 @@ impl Binder<'_> {
             function.arguments.iter().try_for_each(|of| require_comparable(of, false))?;
             let is_argument = |key: &SortKey| {
                 let is_cast = |it: &Expr| matches!(it, Expr::Apply(crate::expr::Operation::Cast(_), inner) if inner[0] == key.expr);
-                let is_collated = |it: &Expr| matches!(&key.expr, Expr::Apply(crate::expr::Operation::Function(function), inner) if function.name == "tidepool_sort_key" && inner[0] == *it);
+                let is_collated = |it: &Expr| matches!(&key.expr, Expr::Apply(crate::expr::Operation::Function(function), inner) if function.name.ends_with("sort_key") && inner[0] == *it);
                 // An aggregate of the catalog gathers a row of its arguments.
                 let own = if is_defined { arguments[0].arguments() } else { &arguments[..] };
                 own.iter().any(|argument| {
@@ -66,6 +66,9 @@ impl Binder<'_> {
                     "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list"
                 );
             }
+        }
+        if let Some((_, keys)) = self.distinct_keys.pop_if(|it| it.0 == call.location) {
+            order.extend(keys.into_iter().map(|expr| SortKey { expr, order: KeyOrder::ASCENDING }));
         }
         let filter = self.aggregate_filter(call)?;
         let after = self.gathered();

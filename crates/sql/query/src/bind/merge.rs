@@ -48,7 +48,7 @@ impl Binder<'_> {
                 binder.require(of.table.id, Privileges::SELECT)?;
             }
             let joined = source.joined(JoinKind::Left, target, on.clone());
-            binder.finish_write(of, Action::Merge(Merge { on, clauses }), joined, None)
+            binder.finish_write(of, Action::Merge(Merge { on, clauses }), joined, Vec::new())
         })
     }
 

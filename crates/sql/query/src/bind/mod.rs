@@ -85,6 +85,8 @@ pub struct Binder<'a> {
     collation: Derivation,
     /// The places of the calls of `min` and `max` being bound that were given sort keys.
     extremes_of_keys: Vec<i32>,
+    /// Likewise for aggregates with DISTINCT, each with what its values are sorted by.
+    distinct_keys: Vec<(i32, Vec<Expr>)>,
     /// The slots of columns that the role may not read, with their tables.
     unreadable: Vec<(Slot, ObjectId)>,
     /// The tables whose policies are being bound.
@@ -171,6 +173,7 @@ impl<'a> Binder<'a> {
             domain_uses: 0,
             collation: Derivation::Default,
             extremes_of_keys: Vec::new(),
+            distinct_keys: Vec::new(),
             unreadable: Vec::new(),
             guarding: Vec::new(),
             needs: Needs::default(),

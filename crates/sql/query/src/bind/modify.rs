@@ -36,7 +36,8 @@ impl Binder<'_> {
                     None => Expr::Constant(false.into()),
                 });
             let action = Action::Insert { values, conflict };
-            binder.finish_write(of, action, source, insert.returning_clause.as_ref())
+            let returning = binder.returning(insert.returning_clause.as_ref())?;
+            binder.finish_write(of, action, source, returning)
         })
     }
 
@@ -51,15 +52,12 @@ impl Binder<'_> {
                 &update.where_clause,
                 mode,
             )?;
+            // PostgreSQL reads it before SET, which decides the type of a parameter in both.
+            let returning = binder.returning(update.returning_clause.as_ref())?;
             let mut shared = Vec::new();
             let assignments = binder.assignments(&update.target_list, &of, Some(&mut shared))?;
             source = source.projected(shared);
-            binder.finish_write(
-                of,
-                Action::Update(assignments),
-                source,
-                update.returning_clause.as_ref(),
-            )
+            binder.finish_write(of, Action::Update(assignments), source, returning)
         })
     }
 
@@ -74,7 +72,8 @@ impl Binder<'_> {
                 &delete.where_clause,
                 mode,
             )?;
-            binder.finish_write(of, Action::Delete, source, delete.returning_clause.as_ref())
+            let returning = binder.returning(delete.returning_clause.as_ref())?;
+            binder.finish_write(of, Action::Delete, source, returning)
         })
     }
 
@@ -135,32 +134,37 @@ impl Binder<'_> {
         Ok(of.table.key_columns().iter().map(equals).collect())
     }
 
+    fn returning(&mut self, returning: Option<&ast::ReturningClause>) -> Result<Vec<Column>> {
+        let Some(returning) = returning else { return Ok(Vec::new()) };
+        if !returning.options.is_empty() {
+            return Err(SqlError::unsupported("RETURNING WITH"));
+        }
+        let clause = Clause::Plain("RETURNING");
+        let mut columns = self.in_clause(clause, |binder| binder.target_list(&returning.exprs))?;
+        for column in &mut columns {
+            column.value = self.settle_type(column.value.clone())?;
+        }
+        Ok(columns)
+    }
+
+    /// `columns` are those of RETURNING.
     pub(super) fn finish_write(
         &mut self,
         of: TableSlots,
         action: Action,
         source: Node,
-        returning: Option<&ast::ReturningClause>,
+        mut columns: Vec<Column>,
     ) -> Result<Query> {
-        let mut columns = Vec::new();
-        if let Some(returning) = returning {
-            if !returning.options.is_empty() {
-                return Err(SqlError::unsupported("RETURNING WITH"));
-            }
-            let clause = Clause::Plain("RETURNING");
-            columns = self.in_clause(clause, |binder| binder.target_list(&returning.exprs))?;
-        }
         self.needs.writes = true;
         self.needs.writes_lasting |= !of.table.is_temporary();
         let layout = Rc::new(self.layout(&of.table)?);
         let mut computed = Vec::new();
         for column in &mut columns {
-            column.value = self.settle_type(column.value.clone())?;
             self.compute(column, &mut computed);
         }
         let check = self.level().target_view.as_ref().and_then(|view| view.check.clone());
         let check = check.filter(|_| !matches!(action, Action::Delete));
-        let modify = Modify { of: of.clone(), layout, action };
+        let modify = Modify { of: of.clone(), layout, action, may_read_ahead: false };
         let mut node = Kind::Modify(Box::new(modify)).over([source]);
 
         let mut read = Slots::new();
@@ -369,9 +373,11 @@ impl Binder<'_> {
     ) -> Result<Vec<(u16, Expr)>> {
         let table = &of.table;
         let mut assignments: Vec<(u16, Expr)> = Vec::new();
-        let mut tuple = Vec::new().into_iter();
+        // All are read before any is cast, so that a parameter can't take the first column's type
+        // and pass that on to the next.
+        let (mut values, mut tuple) = (Vec::new(), Vec::new().into_iter());
         for target in each!(targets, ResTarget) {
-            let value = match required(&target.val)? {
+            values.push(match required(&target.val)? {
                 NodeEnum::SetToDefault(_) => None,
                 NodeEnum::MultiAssignRef(multiple) => {
                     if multiple.colno == 1 {
@@ -380,7 +386,9 @@ impl Binder<'_> {
                     tuple.next().flatten()
                 }
                 value => Some(self.in_clause(Clause::Plain("UPDATE"), |it| it.expression(value))?),
-            };
+            });
+        }
+        for (target, value) in each!(targets, ResTarget).zip(values) {
             let position = self.target_column(table, target)?;
             self.require_on_column(table, position, Privileges::UPDATE)?;
             let (column, name) = (table.column(position), &target.name);

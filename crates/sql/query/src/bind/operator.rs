@@ -317,8 +317,10 @@ impl Binder<'_> {
             if let Some(array) = array {
                 tests.push(binder.test_elements(symbol, left.clone(), array, all)?);
             }
+            // A parameter that still has no type must get the same one from each of the rest.
+            let left = if tests.is_empty() { left } else { binder.refreshed(left) };
             for item in others {
-                tests.push(binder.test(symbol, binder.refreshed(left.clone()), item)?);
+                tests.push(binder.test(symbol, left.clone(), item)?);
             }
             Ok(combine(tests))
         })

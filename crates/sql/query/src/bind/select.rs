@@ -409,6 +409,7 @@ pub fn lock_over(input: &Node, targets: Vec<LockTarget>, batched: bool) -> Resul
         recheck: Vec::new(),
         fragile: Vec::new(),
         batched,
+        input_has_effects: false,
         is_for_writing: false,
         listed: None,
         only_row: None,

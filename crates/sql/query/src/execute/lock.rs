@@ -5,7 +5,7 @@
 //! and must pass the statement's conditions again. It must be the same row, though: see
 //! [`Departure`].
 
-use tidepool_base::Fields;
+use tidepool_base::{Fields, Key};
 use tidepool_catalog::Departure;
 use tidepool_txn::{EngineError, Isolation, Locked, RowKey, WaitPolicy};
 use tidepool_types::{Result, SqlError, Value, sql_error};
@@ -15,7 +15,7 @@ use super::operator::{Cursor, Operator};
 use super::rows::Rows;
 use super::run::Run;
 use crate::Host;
-use crate::expr::Slot;
+use crate::expr::{Expr, Slot};
 use crate::node::{Lock, LockTarget, Node, TableSlots};
 
 const MAX_BATCH_ROWS: usize = MAX_LISTED_KEYS;
@@ -63,7 +63,8 @@ impl<'p> LockRows<'p> {
             misses: 0,
             may_peek: matches!(&lock.targets[..], [only] if only.wait == WaitPolicy::Skip)
                 && run.view.transaction().isolation() == Isolation::ReadCommitted
-                && !run.program.calls_functions,
+                && !run.program.calls_functions
+                && !lock.input_has_effects,
         }
     }
 
@@ -123,7 +124,9 @@ impl<'p> LockRows<'p> {
 
     /// Locks the rows whose keys are in the slots. Returns whether they still count.
     async fn lock_current(&self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
-        let (used, mut changed): (Vec<_>, _) = (run.read(&self.lock.fragile).collect(), false);
+        let used: Vec<_> = run.read(&self.lock.fragile).collect();
+        // The key of each row that has changed.
+        let mut changed = Vec::new();
         for (number, target) in self.lock.targets.iter().enumerate() {
             let at = current_key(&target.of, run)?;
             let Some(mut locked) = lock_row(target, &at, run).await? else { return Ok(false) };
@@ -146,7 +149,7 @@ impl<'p> LockRows<'p> {
             match locked {
                 Locked { row: Some(row), changed: is_newer, rewritten: false } => {
                     load(&target.of, &row, run)?;
-                    changed |= is_newer;
+                    changed.extend(is_newer.then_some(target.of.key()));
                 }
                 // To skip it would lose this statement's change.
                 Locked { rewritten: true, .. }
@@ -157,10 +160,14 @@ impl<'p> LockRows<'p> {
                 _ => return Ok(false),
             }
         }
-        if changed && !run.read(&self.lock.fragile).eq(used) {
+        if changed.is_empty() {
+            return Ok(true);
+        }
+        let fragile = &self.lock.fragile;
+        if !run.read(fragile).eq(used) || changed.iter().any(|key| fragile.contains(key)) {
             return Err(EngineError::ConcurrentUpdate.into());
         }
-        Ok(!changed || run.all_hold(host, &self.lock.recheck).await?)
+        recheck(&self.lock.recheck, &changed, run, host).await
     }
 }
 
@@ -199,6 +206,24 @@ impl<'p> Operator<'p> for LockRows<'p> {
     fn expect_rows(&mut self, count: usize) {
         self.input.expect_rows(count);
     }
+}
+
+/// Whether conditions still hold of rows that others have changed. A row's key serves as its `ctid`,
+/// but as in PostgreSQL a newer version has another: none that the statement can have read.
+pub async fn recheck<'p>(
+    conditions: &[Expr],
+    changed_keys: &[Slot],
+    run: &mut Run<'p>,
+    host: &mut dyn Host,
+) -> Result<bool> {
+    let keys: Vec<Value> = run.read(changed_keys).collect();
+    for (slot, key) in changed_keys.iter().zip(&keys) {
+        let after_all = [&[u8::MAX; Key::MAX_BYTES][..], key.as_bytes()?].concat();
+        run.slots[slot.0] = Value::Bytea(after_all[..].into());
+    }
+    let holds = run.all_hold(host, conditions).await;
+    run.write(changed_keys, &keys);
+    holds
 }
 
 pub fn current_key(of: &TableSlots, run: &Run<'_>) -> Result<RowKey> {

@@ -7,6 +7,7 @@ mod aggregate;
 mod ahead;
 mod budget;
 mod cte;
+mod current_row;
 mod deferred;
 mod document;
 mod explain;
@@ -41,9 +42,9 @@ mod window;
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use tidepool_catalog::{InUse, ObjectId};
+use tidepool_catalog::InUse;
 use tidepool_txn::View;
-use tidepool_types::{Result, SqlError, Value, bail};
+use tidepool_types::{Result, Value};
 
 use self::budget::Reservation;
 pub(crate) use self::budget::out_of_memory;
@@ -55,7 +56,6 @@ pub(crate) use self::lock_one::{Location, locate};
 use self::operator::Cursor;
 pub(crate) use self::rows::KeyTable;
 use self::run::Run;
-use crate::node::Kind;
 use crate::{Host, Pending, Plan};
 
 /// One run of a [`Plan`].
@@ -126,31 +126,6 @@ impl Execution {
     /// The rows returned so far, or once it has started, all that a write has affected.
     pub fn row_count(&self) -> u64 {
         self.row_count
-    }
-
-    /// A column of the row of `table` that it has locked last. Fails unless it stands on such a
-    /// row.
-    pub fn locked_value(&self, table: ObjectId, position: u16) -> Result<Value> {
-        let Stage::Streaming(running) = &self.stage else {
-            bail!(INVALID_CURSOR_STATE, "the cursor is not positioned on a row")
-        };
-        let mut node = &running.borrow_owner().program.root;
-        while let Kind::Project(_) | Kind::Limit { .. } = node.kind {
-            node = &node.inputs[0];
-        }
-        let Kind::Lock(lock) = &node.kind else {
-            return Err(SqlError::unsupported("WHERE CURRENT OF a cursor without FOR UPDATE"));
-        };
-        match lock.targets.iter().filter(|target| target.of.table.id == table).collect::<Vec<_>>()[..]
-        {
-            [only] => Ok(running.with_dependent(|_, operators| {
-                operators.run.slots[only.of.column(position).0].clone()
-            })),
-            _ => bail!(
-                INVALID_CURSOR_STATE,
-                "the cursor does not have one FOR UPDATE reference to the table"
-            ),
-        }
     }
 
     /// The next row. After an error there are no more.

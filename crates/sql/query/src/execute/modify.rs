@@ -5,7 +5,7 @@ use tidepool_catalog::Departure;
 use tidepool_txn::{EngineError, LockMode, Locked, RowKey, WaitPolicy};
 use tidepool_types::{Result, Value, sql_error};
 
-use super::lock::{current_key, load};
+use super::lock::{current_key, load, recheck};
 use super::operator::{Cursor, Operator};
 use super::run::Run;
 use crate::expr::Expr;
@@ -24,8 +24,6 @@ pub struct Writing<'p> {
     has_begun: bool,
     /// Rows to insert that have been made ahead, so that their keys are locked together.
     ahead: std::vec::IntoIter<Vec<Value>>,
-    /// False if making a row could read the rows before it, by calling a function.
-    may_read_ahead: bool,
     /// ON CONFLICT has not come into play lately, as with idempotency keys.
     expects_no_conflict: bool,
 }
@@ -38,52 +36,33 @@ impl<'p> Writing<'p> {
             }
             _ => 0,
         };
+        let agenda = run.agenda.get_or_insert_default().clone();
+        let assigned = modify.action.parts().flat_map(Action::assignments).map(|it| it.0);
+        let mut writer = TableWriter::sharing(modify.layout.clone(), agenda).setting(assigned);
+        writer.stays_in_partition = matches!(modify.action, Action::Insert { .. });
         Writing {
             expects_no_conflict: doubt == 0,
             modify,
             input: Cursor::below(node, run),
-            writer: TableWriter::new(modify.layout.clone()),
+            writer,
             has_begun: false,
             ahead: Default::default(),
-            may_read_ahead: matches!(modify.action, Action::Insert { .. })
-                && !run.program.calls_functions,
         }
     }
 
     /// Fires the BEFORE STATEMENT triggers of each thing that the statement may do.
     async fn begin(&mut self, host: &mut dyn Host) -> Result<()> {
-        let actions: Vec<&Action> = match &self.modify.action {
-            Action::Merge(merge) => {
-                merge.clauses.iter().flat_map(|clause| &clause.action).collect()
-            }
-            only => vec![only],
-        };
-        let assignments = actions.iter().flat_map(|action| match action {
-            Action::Insert { conflict: Some(Conflict { update: Some(update), .. }), .. } => {
-                &update.assignments[..]
-            }
-            Action::Update(assignments) => assignments,
-            _ => &[],
-        });
-        let assigned: Vec<u16> = assignments.map(|assignment| assignment.0).collect();
-        if actions.iter().any(|action| matches!(action, Action::Insert { .. })) {
-            self.writer.begin(host, Event::Insert, &[]).await?;
+        let actions = || self.modify.action.parts();
+        if actions().any(|action| matches!(action, Action::Insert { .. })) {
+            self.writer.begin(host, Event::Insert).await?;
         }
-        if !assigned.is_empty() {
-            self.writer.begin(host, Event::Update, &assigned).await?;
+        if actions().any(|action| !action.assignments().is_empty()) {
+            self.writer.begin(host, Event::Update).await?;
         }
-        if actions.iter().any(|action| matches!(action, Action::Delete)) {
-            self.writer.begin(host, Event::Delete, &[]).await?;
+        if actions().any(|action| matches!(action, Action::Delete)) {
+            self.writer.begin(host, Event::Delete).await?;
         }
         Ok(())
-    }
-
-    /// Leaves the checks and triggers that wait for the end of the statement to `run`.
-    fn end(&mut self, run: &mut Run<'p>) {
-        if self.writer.has_work_left() {
-            let fresh = TableWriter::new(self.modify.layout.clone());
-            run.writers.push(std::mem::replace(&mut self.writer, fresh));
-        }
     }
 
     async fn next_to_insert(
@@ -93,7 +72,7 @@ impl<'p> Writing<'p> {
         host: &mut dyn Host,
     ) -> Result<Option<Vec<Value>>> {
         if self.ahead.len() == 0 {
-            let is_batched = self.may_read_ahead && !self.modify.layout.has_any_triggers();
+            let is_batched = self.modify.may_read_ahead;
             let (mut rows, mut memory) = (Vec::new(), run.reservation());
             while (rows.is_empty()
                 || is_batched && rows.len() < MAX_BATCH_ROWS && memory.bytes() < MAX_BATCH_BYTES)
@@ -295,7 +274,8 @@ impl<'p> Writing<'p> {
                     load(of, &row, run)?;
                     match chosen {
                         _ if changed && !is_newest => {
-                            (matched, is_newest) = (run.all_hold(host, &merge.on).await?, true);
+                            let holds = recheck(&merge.on, &[of.key()], run, host).await?;
+                            (matched, is_newest) = (holds, true);
                         }
                         Some(Action::Update(assignments)) => {
                             return self.update(assignments, run, host).await;
@@ -313,7 +293,7 @@ impl<'p> Operator<'p> for Writing<'p> {
     fn try_end(&mut self, run: &mut Run<'p>) -> bool {
         let has_ended = self.has_begun && self.ahead.len() == 0 && self.input.try_end(run);
         if has_ended {
-            self.end(run);
+            self.writer.end();
         }
         has_ended
     }
@@ -340,7 +320,7 @@ impl<'p> Operator<'p> for Writing<'p> {
                 return Ok(true);
             }
         }
-        self.end(run);
+        self.writer.end();
         Ok(false)
     }
 }

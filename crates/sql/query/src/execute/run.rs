@@ -14,10 +14,11 @@ use super::budget::{Budget, Reservation};
 use super::cte::CteRows;
 use super::deferred::Remembered;
 use super::explain::Profile;
+use crate::Host;
 use crate::evaluate::{Answers, Inputs, Stop};
 use crate::expr::{Expr, Slot};
 use crate::node::{Program, TableSlots};
-use crate::{Host, TableWriter};
+use crate::write::Agenda;
 
 pub struct Run<'p> {
     pub program: &'p Program,
@@ -31,8 +32,8 @@ pub struct Run<'p> {
     /// Recent results of the others, by the subquery and the outer values that it reads.
     pub memoized: BTreeMap<(usize, Vec<Value>), Value>,
     pub ctes: Vec<CteRows<'p>>,
-    /// Those that have written their last row.
-    pub writers: Vec<TableWriter>,
+    /// What its writes have left for its end.
+    pub agenda: Option<Agenda>,
     /// The rows that it has updated or deleted itself, if [`Self::may_be_overtaken`].
     written: BTreeSet<RowKey>,
     /// What [`super::ahead::ReadAhead`] has started for the current outer rows.
@@ -59,7 +60,7 @@ impl<'p> Run<'p> {
             view: view.unwrap_or_else(|| host.transaction().view()),
             subqueries: program.subqueries.iter().map(|_| None).collect(),
             ctes: program.ctes.iter().map(|_| CteRows::default()).collect(),
-            writers: Vec::new(),
+            agenda: None,
             written: BTreeSet::new(),
             started_scans: Vec::new(),
             repetitions: BTreeMap::new(),
@@ -174,8 +175,8 @@ impl<'p> Run<'p> {
         for (id, _) in self.program.ctes.iter().enumerate().filter(|(_, cte)| cte.writes) {
             while self.extend_cte(host, id).await? {}
         }
-        for mut writer in std::mem::take(&mut self.writers) {
-            Box::pin(writer.finish(host)).await?;
+        if let Some(agenda) = self.agenda.take().filter(|it| !it.is_empty()) {
+            Box::pin(agenda.work_off(host)).await?;
         }
         Ok(())
     }

@@ -6,6 +6,7 @@
 
 mod access;
 mod ahead;
+mod effects;
 mod equalities;
 mod estimate;
 mod increment;
@@ -98,6 +99,8 @@ pub fn improve(program: &mut Program, evidence: Evidence<'_>) -> Result<()> {
         improve_tree(node, outputs, &planner, &mut reached)?;
     }
     *calls_functions = reached.calls_functions;
+    effects::keep_order_of_effects(program);
+    let Program { root, ctes, .. } = program;
     if reached.seen.iter().all(|tree| matches!(tree, Tree::Cte(_))) {
         shortcut::skip_snapshot(root, reached.seen.is_empty());
         for cte in ctes.iter_mut().filter(|cte| cte.writes) {

@@ -1,6 +1,6 @@
 //! Drops what nothing reads, and tells each operator which slots matter above it.
 
-use crate::expr::Slots;
+use crate::expr::{Expr, Slots};
 use crate::node::{Kind, Node};
 use crate::parse::with_room;
 
@@ -15,9 +15,11 @@ pub fn prune(node: &mut Node, needed: &Slots) {
                     return prune(node, needed);
                 }
             }
-            Kind::Aggregate(aggregate) => {
-                aggregate.calls.retain(|call| needed.contains(&call.output))
-            }
+            Kind::Aggregate(aggregate) => aggregate.calls.retain(|call| {
+                let order = call.order.iter().map(|key| &key.expr);
+                let mut parts = call.arguments.iter().chain(&call.filter).chain(order);
+                needed.contains(&call.output) || parts.any(Expr::is_volatile)
+            }),
             _ => {}
         }
         node.carried = needed.intersection(&node.filled()).copied().collect();

@@ -1,74 +1,45 @@
 //! What a statement's writes mean for foreign keys: checks, and actions on children.
 //!
-//! Both wait for the end of the statement, as in PostgreSQL. An action's own writes join the same
-//! queue, so a cascade of any depth needs no recursion.
+//! Both wait in the [`Agenda`] for the end of the statement, as in PostgreSQL.
 
-use std::collections::VecDeque;
+use std::sync::Arc;
 
-use tidepool_catalog::{Cause, ForeignKey, Link, ObjectId, Obligation, ReferentialAction};
+use tidepool_catalog::{Cause, ForeignKey, Link, ObjectId, Obligation, ReferentialAction, Table};
 use tidepool_txn::LockMode;
 use tidepool_types::{Cast, CastContext, Result, SqlError, Value};
 
-use super::{TableLayout, TableWriter};
+use super::{Agenda, TableLayout, TableWriter};
 use crate::{Event, Host};
 
-/// A statement tries its checks whenever it has this many, so that they don't fill its memory.
-const CHECKS_AT_ONCE: usize = 4096;
-
-#[derive(Default)]
-pub(super) struct Consequences {
-    checks: Vec<Obligation>,
-    actions: VecDeque<Action>,
-    has_failed_early: bool,
-    /// While a row leaves its partition for another: what it will be there.
-    pub moving: Option<Vec<Value>>,
-}
-
 /// A parent was deleted or changed its key, and its children must follow.
-struct Action {
+pub(super) struct Action {
     orphaned: Obligation,
     action: ReferentialAction,
     new_key: Option<Vec<Value>>,
 }
 
-impl Consequences {
-    pub fn is_empty(&self) -> bool {
-        self.checks.is_empty() && self.actions.is_empty()
-    }
+/// The writers of a statement's actions: one for each key and each of deleting and updating.
+#[derive(Default)]
+pub(super) struct Cascades(Vec<((ObjectId, bool), TableWriter)>);
 
-    pub fn are_many(&self) -> bool {
-        self.checks.len() >= CHECKS_AT_ONCE && !self.has_failed_early
-    }
-
-    /// A check that holds now holds at the end of the statement, unless a later write makes a check
-    /// of its own. One that fails may yet be mended.
-    pub async fn check_early(&mut self, host: &mut dyn Host) -> Result<()> {
-        let (session, transaction) = (host.catalog_session(), host.transaction());
-        match session.check_references(transaction, &self.checks, host.context()).await {
-            Ok(()) => self.checks.clear(),
-            Err(error) if error.constraint.is_some() => self.has_failed_early = true,
-            Err(error) => return Err(error),
-        }
-        Ok(())
-    }
-
+impl TableWriter {
     /// Notes one write, given the row before and after it.
-    pub fn note(
-        &mut self,
+    pub(super) fn note_consequences(
+        &self,
         host: &dyn Host,
-        layout: &TableLayout,
         old: Option<&[Value]>,
         new: Option<&[Value]>,
-    ) -> Result<()> {
+    ) {
+        let layout = &*self.layout;
         if layout.table.ignores_foreign_keys || host.is_replica() {
-            return Ok(());
+            return;
         }
         let is_same = |new: Option<&[Value]>, columns: &[u16]| {
             old.zip(new).is_some_and(|(old, new)| {
                 columns.iter().all(|&at| old[usize::from(at)] == new[usize::from(at)])
             })
         };
-        let (is_kept, moving) = (|columns: &[u16]| is_same(new, columns), self.moving.take());
+        let (is_kept, moving) = (|columns: &[u16]| is_same(new, columns), &self.moving);
         let pick = |row: &[Value], columns: &[u16]| {
             columns.iter().map(|&at| row[usize::from(at)].clone()).collect::<Vec<_>>()
         };
@@ -100,11 +71,11 @@ impl Consequences {
             match if new.is_some() { key.on_update } else { key.on_delete } {
                 ReferentialAction::NoAction => self.require(host, key, orphaned),
                 ReferentialAction::Restrict => {
-                    self.checks.push(Obligation { cause: Cause::ParentRestricted, ..orphaned })
+                    self.agenda.add_check(Obligation { cause: Cause::ParentRestricted, ..orphaned })
                 }
                 action => {
                     let new_key = new.map(|new| pick(new, &key.parent_columns));
-                    self.actions.push_back(Action { orphaned, action, new_key });
+                    self.agenda.add_action(Action { orphaned, action, new_key });
                 }
             }
         }
@@ -124,82 +95,66 @@ impl Consequences {
                 let obligation = Obligation { child: table.id, key: index.id, reference, cause };
                 match cause == Cause::KeyTaken && session.defers(index.id, index.deferrable) {
                     true => session.defer(obligation),
-                    false => self.checks.push(obligation),
+                    false => self.agenda.add_check(obligation),
                 }
             }
         }
         for key in table.foreign_keys.iter().filter(|key| !is_kept(&key.columns)) {
-            if let Some(reference) =
-                new.map(|new| key.reference_in(table, new)).transpose()?.flatten()
-            {
+            if let Some(reference) = new.and_then(|new| key.values_to_check(new)) {
+                let cause = Cause::ChildWritten;
                 self.require(
                     host,
                     key,
-                    Obligation {
-                        child: table.id,
-                        key: key.id,
-                        reference,
-                        cause: Cause::ChildWritten,
-                    },
+                    Obligation { child: table.id, key: key.id, reference, cause },
                 );
             }
         }
-        Ok(())
     }
 
-    fn require(&mut self, host: &dyn Host, key: &ForeignKey, obligation: Obligation) {
-        if host.catalog_session().defers(key.id, key.deferrability()) {
-            host.catalog_session().defer(obligation);
-        } else if self.checks.last() != Some(&obligation) {
-            self.checks.push(obligation);
+    fn require(&self, host: &dyn Host, key: &ForeignKey, obligation: Obligation) {
+        match host.catalog_session().defers(key.id, key.deferrability()) {
+            true => host.catalog_session().defer(obligation),
+            false => self.agenda.add_check(obligation),
         }
     }
+}
 
-    /// Takes the actions, and then makes the checks. Returns the writers of the actions, whose
-    /// AFTER triggers are still to fire.
-    pub async fn settle(&mut self, host: &mut dyn Host) -> Result<Vec<TableWriter>> {
-        let mut writers: Vec<((ObjectId, bool), TableWriter)> = Vec::new();
-        while let Some(action) = self.actions.pop_front() {
-            Box::pin(self.act(host, action, &mut writers)).await?;
-        }
-        host.catalog_session()
-            .check_references(host.transaction(), &self.checks, host.context())
-            .await?;
-        self.checks.clear();
-        Ok(writers.into_iter().map(|(_, writer)| writer).collect())
-    }
-
-    /// `writers` has one for each key and each of deleting and updating.
-    async fn act(
+impl Cascades {
+    /// As in PostgreSQL, an action is a statement on the table that declares the key, and not on
+    /// the partition that has a copy of it.
+    pub async fn act(
         &mut self,
         host: &mut dyn Host,
+        agenda: &Agenda,
         action: Action,
-        writers: &mut Vec<((ObjectId, bool), TableWriter)>,
     ) -> Result<()> {
         let (Action { orphaned, action, new_key }, transaction) =
             (action, host.transaction().clone());
+        let Some((declaring, declared)) = enter_declaring_table(host, &orphaned).await? else {
+            return Ok(());
+        };
         let Some(link) =
             Link::enter(host.catalog_session(), &transaction, orphaned.child, orphaned.key).await?
         else {
             return Ok(());
         };
-        let deletes = action == ReferentialAction::Cascade && new_key.is_none();
-        let position = match writers
-            .iter()
-            .position(|(purpose, _)| *purpose == (orphaned.key, deletes))
-        {
-            Some(position) => position,
-            None => {
-                writers.push(((orphaned.key, deletes), begin_writing(host, &link, deletes).await?));
-                writers.len() - 1
-            }
-        };
-        let (writer, key) = (&mut writers[position].1, link.key());
+        let (key, deletes) =
+            (link.key(), action == ReferentialAction::Cascade && new_key.is_none());
+        let known = self.0.iter().position(|(purpose, writer)| {
+            *purpose == (declared, deletes) && writer.named.has_current(&link.child)
+        });
+        if known.is_none() {
+            self.0.push(((declared, deletes), writer_for(host, &declaring, key, agenda)?));
+        }
+        let position = known.unwrap_or(self.0.len() - 1);
+        let writer = &mut self.0[position].1;
+        writer.begin(host, if deletes { Event::Delete } else { Event::Update }).await?;
         let mut children = link.children(&transaction, &orphaned.reference);
         while let Some((at, old)) = children
             .lock_next(if deletes { LockMode::Delete } else { LockMode::NoKeyUpdate })
             .await?
         {
+            writer.aim_at(&link.child);
             if deletes {
                 writer.delete(host, &at, &old).await?;
                 continue;
@@ -224,40 +179,50 @@ impl Consequences {
                 };
             }
             if action == ReferentialAction::SetDefault {
-                writer.layout().fill_defaults(host, &mut new).await?;
+                writer.named.fill_defaults(host, &mut new).await?;
             }
-            writer.update(host, &at, &old, &mut new).await.map_err(|error| {
-                match error.message.ends_with("violates partition constraint") {
-                    true => tidepool_types::SqlError::unsupported(
-                        "a foreign key's action that moves a row to another partition",
-                    ),
-                    false => error,
-                }
-            })?;
+            writer.update(host, &at, &old, &mut new).await?;
         }
-        self.checks.append(&mut writer.consequences.checks);
-        self.actions.append(&mut writer.consequences.actions);
         // The default may be the very key that has gone, and a trigger may have kept a child.
         if action == ReferentialAction::SetDefault || !link.child.triggers.is_empty() {
-            self.checks.push(orphaned);
+            agenda.add_check(orphaned);
         }
+        writer.end();
         Ok(())
     }
 }
 
+/// The table that declares an obligation's key, and the key's id there. `None` if it was dropped.
+async fn enter_declaring_table(
+    host: &dyn Host,
+    obligation: &Obligation,
+) -> Result<Option<(Arc<Table>, ObjectId)>> {
+    let (session, mut entered) = (host.catalog_session(), None);
+    let mut catalog = session.last_seen();
+    loop {
+        let Some(child) = catalog.table(obligation.child) else { return Ok(None) };
+        let (table, key) = catalog.declaration_of(child, obligation.key);
+        // Until it is entered, the partition could be attached or detached.
+        if entered.replace(table.id) == Some(table.id) {
+            return Ok(Some((table.clone(), key)));
+        }
+        let locks = [table.id.table_lock(), table.id.writers_lock()];
+        catalog = session.enter(host.transaction(), &locks).await?;
+    }
+}
+
 /// An action needs no privilege of the statement's role.
-async fn begin_writing(host: &mut dyn Host, link: &Link, deletes: bool) -> Result<TableWriter> {
+fn writer_for(
+    host: &dyn Host,
+    table: &Arc<Table>,
+    key: &ForeignKey,
+    agenda: &Agenda,
+) -> Result<TableWriter> {
     let mut environment = host.environment();
     (environment.viewer.catalog, environment.viewer.role) =
         (host.catalog_session().last_seen(), ObjectId::FIRST_ROLE);
-    let columns = &link.key().columns;
-    let others: Vec<u16> = link
-        .child
-        .live_columns()
-        .map(|column| column.0)
-        .filter(|at| !columns.contains(at))
-        .collect();
-    let mut writer = TableWriter::new(TableLayout::new(&environment, &link.child, &others)?);
-    writer.begin(host, if deletes { Event::Delete } else { Event::Update }, columns).await?;
-    Ok(writer)
+    let columns = table.live_columns().map(|column| column.0);
+    let others: Vec<u16> = columns.filter(|at| !key.columns.contains(at)).collect();
+    let layout = TableLayout::new(&environment, table, &others)?;
+    Ok(TableWriter::sharing(layout, agenda.clone()).setting(key.columns.iter().copied()))
 }

@@ -125,6 +125,16 @@ impl TableLayout {
         &self.table
     }
 
+    /// Whether a default or a check could see the rows that are written before its own.
+    pub fn minds_earlier_rows(&self) -> bool {
+        let mut defaults = self.defaults.iter().map(|it| &it.1);
+        defaults.any(Expr::observes_effects) || self.constraints().any(Expr::observes_effects)
+    }
+
+    pub(crate) fn constraints(&self) -> impl Iterator<Item = &Expr> {
+        self.checks.iter().chain(self.domain_checks.iter().map(|it| &it.test))
+    }
+
     pub async fn fill_defaults(&self, host: &mut dyn Host, row: &mut [Value]) -> Result<()> {
         for (position, default) in &self.defaults {
             row[usize::from(*position)] = evaluate_alone(default, &[], &[], host).await?;
@@ -132,13 +142,34 @@ impl TableLayout {
         Ok(())
     }
 
-    /// Computes the generated columns, and then checks NOT NULL and CHECK.
+    /// Whether an UPDATE that names the columns `assigned` sets this one. As in PostgreSQL, it sets
+    /// a generated column if it names one that this is computed from, or if a trigger could.
+    pub(super) fn is_set(&self, column: u16, assigned: &[u16]) -> bool {
+        let Some((_, expr)) = self.generated.iter().find(|it| it.0 == column) else {
+            return assigned.contains(&column);
+        };
+        expr.reads(|slot| assigned.contains(&(slot.0 as u16)))
+            || self.table.triggers.iter().any(|it| it.before && it.for_each_row && it.on_update)
+    }
+
+    /// Computes a new row's generated columns, and then checks domains, NOT NULL and CHECK.
     pub async fn validate(&self, host: &mut dyn Host, row: &mut [Value]) -> Result<()> {
-        for (position, expr) in &self.generated {
+        self.validate_columns(host, row, &|_| true, &|_| true).await
+    }
+
+    /// The same, but only some generated columns are computed, and only some domains checked.
+    pub(super) async fn validate_columns(
+        &self,
+        host: &mut dyn Host,
+        row: &mut [Value],
+        is_computed: &dyn Fn(u16) -> bool,
+        is_checked: &dyn Fn(u16) -> bool,
+    ) -> Result<()> {
+        for (position, expr) in self.generated.iter().filter(|it| is_computed(it.0)) {
             row[usize::from(*position)] = evaluate_alone(expr, row, &[], host).await?;
         }
         if !self.domain_checks.is_empty() {
-            Box::pin(self.check_domains(host, row, true)).await?;
+            Box::pin(self.check_domains(host, row, is_checked)).await?;
         }
         let table = &self.table;
         for (column, value) in table.columns.iter().zip(&*row) {
@@ -167,16 +198,16 @@ impl TableLayout {
         Ok(())
     }
 
-    /// A BEFORE trigger gets only valid values too, but the generated ones are still to come.
     pub(super) async fn check_domains(
         &self,
         host: &mut dyn Host,
         row: &[Value],
-        has_generated: bool,
+        is_checked: &dyn Fn(u16) -> bool,
     ) -> Result<()> {
         for DomainCheck { column, test, error } in &self.domain_checks {
-            let is_known = has_generated || self.generated.iter().all(|it| it.0 != *column);
-            if is_known && evaluate_alone(test, row, &[], host).await? == Value::Bool(false) {
+            if is_checked(*column)
+                && evaluate_alone(test, row, &[], host).await? == Value::Bool(false)
+            {
                 return Err(error.clone());
             }
         }

@@ -1,5 +1,6 @@
 //! Writing one row of a table: its constraints, its index entries and its triggers.
 
+mod agenda;
 mod exclusion;
 mod foreign_keys;
 mod layout;
@@ -7,6 +8,7 @@ mod routing;
 mod triggers;
 mod writer;
 
+pub(crate) use agenda::Agenda;
 pub use layout::TableLayout;
 pub(crate) use layout::{DomainCheck, IndexShape};
 pub use triggers::fire_deferred;

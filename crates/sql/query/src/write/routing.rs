@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use tidepool_base::Key;
 use tidepool_catalog::{Departure, ObjectId, Table, value_list};
@@ -36,10 +37,10 @@ impl TableLayout {
         Err(error.with_table(self.schema.as_str(), &table.name))
     }
 
-    /// Counting those of its partitions.
-    pub(crate) fn has_any_triggers(&self) -> bool {
-        let mut leaves = self.leaves.values();
-        !self.table.triggers.is_empty() || leaves.any(|leaf| !leaf.table.triggers.is_empty())
+    /// Whether it was made from this very definition of itself, or of one of its partitions.
+    pub(super) fn has_current(&self, table: &Arc<Table>) -> bool {
+        let own = self.leaves.get(&table.id).map_or(self, |leaf| leaf);
+        table.partitioning.is_some() || Arc::ptr_eq(&own.table, table)
     }
 
     /// Whether a row lies within the table's bounds, if it is a partition.
@@ -126,12 +127,18 @@ impl TableWriter {
         old: &[Value],
         new: &mut [Value],
     ) -> Result<Option<Key>> {
+        if self.stays_in_partition {
+            let error = sql_error!(FEATURE_NOT_SUPPORTED, "invalid ON UPDATE specification");
+            return Err(error.with_detail(
+                "The result tuple would appear in a different partition than the original tuple.",
+            ));
+        }
         host.transaction().lock_newest(at, LockMode::Delete).await?;
-        (self.is_moving, self.consequences.moving) = (true, Some(new.to_vec()));
+        self.moving = Some(new.to_vec());
         let goes_on = self.remove(host, &at.key, old, Departure::Moved).await?
             && self.prepare_insert(host, new).await?;
         let key = if goes_on { Some(self.store_new(host, new).await?) } else { None };
-        (self.is_moving, self.consequences.moving) = (false, None);
+        self.moving = None;
         Ok(key)
     }
 }

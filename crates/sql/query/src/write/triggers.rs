@@ -26,9 +26,13 @@ pub(super) struct Queued {
 }
 
 impl Occasion<'_> {
-    fn concerns(&self, trigger: &Trigger) -> bool {
-        let sets_one =
-            || trigger.update_columns.iter().any(|column| self.assigned.contains(column));
+    fn concerns(&self, trigger: &Trigger, layout: &TableLayout) -> bool {
+        let sets_one = || {
+            trigger
+                .update_columns
+                .iter()
+                .any(|&at| self.assigned.contains(&at) || layout.is_set(at, self.assigned))
+        };
         trigger.for_each_row == (self.old.is_some() || self.new.is_some())
             && match self.event {
                 Event::Insert => trigger.on_insert,
@@ -43,15 +47,23 @@ impl Occasion<'_> {
 
 impl Queued {
     /// A statement's trigger that asks for them gets arrays of the rows, in place of one row.
-    pub fn add_transition_tables(&mut self, table: &Table, written: &[(Event, Value, Value)]) {
-        if table.transition(table.triggers[self.trigger].id).is_some() {
-            let own = written.iter().filter(|it| it.0 == self.event);
+    /// Returns whether this one does.
+    pub fn add_transition_tables(&mut self, table: &Table, written: &[(Value, Value)]) -> bool {
+        let asks = table.transition(table.triggers[self.trigger].id).is_some();
+        if asks {
             let gather = |rows: &mut dyn Iterator<Item = &Value>| {
                 Value::array(rows.filter(|it| !it.is_null()).cloned().collect())
             };
-            (self.old, self.new) =
-                (gather(&mut own.clone().map(|it| &it.1)), gather(&mut own.map(|it| &it.2)));
+            self.old = gather(&mut written.iter().map(|it| &it.0));
+            self.new = gather(&mut written.iter().map(|it| &it.1));
         }
+        asks
+    }
+
+    /// A row's triggers fire in the order of their names, and PostgreSQL enforces foreign keys by
+    /// triggers whose names start like this.
+    pub fn precedes_foreign_keys(&self, table: &Table) -> bool {
+        table.triggers[self.trigger].name.as_str() < "RI_ConstraintTrigger"
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -68,7 +80,12 @@ impl TableLayout {
         mut new: Option<&mut [Value]>,
     ) -> Result<bool> {
         if let Some(new) = new.as_deref() {
-            self.check_domains(host, new, false).await?;
+            // A trigger gets only valid values too, but the generated ones are still to come.
+            let is_given = |at| {
+                (occasion.old.is_none() || occasion.assigned.contains(&at))
+                    && self.generated.iter().all(|it| it.0 != at)
+            };
+            self.check_domains(host, new, &is_given).await?;
         }
         for index in 0..self.table.triggers.len() {
             let occasion = Occasion { new: new.as_deref(), ..occasion };
@@ -94,16 +111,16 @@ impl TableLayout {
         Ok(true)
     }
 
-    pub(super) async fn queue_after(
+    pub(super) async fn after_triggers(
         &self,
         host: &mut dyn Host,
         occasion: Occasion<'_>,
-        queue: &mut Vec<Queued>,
-    ) -> Result<()> {
+    ) -> Result<Vec<Queued>> {
+        let mut calls = Vec::new();
         for index in 0..self.table.triggers.len() {
-            queue.extend(self.prepare(host, index, false, occasion).await?);
+            calls.extend(self.prepare(host, index, false, occasion).await?);
         }
-        Ok(())
+        Ok(calls)
     }
 
     pub(super) async fn fire(&self, host: &mut dyn Host, call: Queued) -> Result<Value> {
@@ -139,7 +156,7 @@ impl TableLayout {
     ) -> Result<Option<Queued>> {
         let trigger = &self.table.triggers[index];
         if trigger.before != before
-            || !occasion.concerns(trigger)
+            || !occasion.concerns(trigger, self)
             || !trigger.fires(host.is_replica())
         {
             return Ok(None);

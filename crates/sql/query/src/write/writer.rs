@@ -5,15 +5,14 @@
 
 use std::rc::Rc;
 
+use smallvec::SmallVec;
 use tidepool_base::Key;
 use tidepool_catalog::{Departure, Index, IndexEntry};
 use tidepool_txn::{EngineError, LockMode, RowKey};
 use tidepool_types::{Result, SqlError, Value, sql_error};
 
-use super::TableLayout;
-use super::foreign_keys::Consequences;
-use super::triggers::{Occasion, Queued};
-use crate::execute::out_of_memory;
+use super::triggers::Occasion;
+use super::{Agenda, TableLayout};
 use crate::{Event, Host};
 
 /// Call [`Self::begin`] before the first row and [`Self::finish`] after the last, even if there
@@ -23,86 +22,76 @@ pub struct TableWriter {
     pub(super) named: Rc<TableLayout>,
     /// Of the table that the present row is stored in, which may be a partition of that.
     pub(super) layout: Rc<TableLayout>,
-    /// What the statement does, each with the columns that it sets.
-    events: Vec<(Event, Vec<u16>)>,
-    after: Vec<(Rc<TableLayout>, Queued)>,
-    after_bytes: usize,
-    /// For transition tables: each row that was written, as it was and as it is.
-    transitions: Vec<(Event, Value, Value)>,
-    pub(super) is_moving: bool,
-    pub(super) consequences: Consequences,
+    /// The columns that it sets when it updates.
+    assigned: SmallVec<[u16; 8]>,
+    /// What it does, each with its batch in the agenda. Only if the named table has triggers.
+    batches: Vec<(Event, usize)>,
+    /// While a row leaves its partition for another: what it will be there.
+    pub(super) moving: Option<Vec<Value>>,
+    /// ON CONFLICT may not move a row.
+    pub(crate) stays_in_partition: bool,
+    pub(super) agenda: Agenda,
 }
 
 impl TableWriter {
+    /// For a statement that has no other writer.
     pub fn new(layout: Rc<TableLayout>) -> TableWriter {
+        TableWriter::sharing(layout, Agenda::default())
+    }
+
+    pub(crate) fn sharing(layout: Rc<TableLayout>, agenda: Agenda) -> TableWriter {
         TableWriter {
             named: layout.clone(),
             layout,
-            events: Vec::new(),
-            after: Vec::new(),
-            after_bytes: 0,
-            transitions: Vec::new(),
-            is_moving: false,
-            consequences: Consequences::default(),
+            assigned: SmallVec::new(),
+            batches: Vec::new(),
+            moving: None,
+            stays_in_partition: false,
+            agenda,
         }
+    }
+
+    /// Says which columns its updates set.
+    pub(crate) fn setting(self, columns: impl IntoIterator<Item = u16>) -> TableWriter {
+        TableWriter { assigned: columns.into_iter().collect(), ..self }
     }
 
     pub fn layout(&self) -> &Rc<TableLayout> {
         &self.layout
     }
 
-    /// Fires the BEFORE STATEMENT triggers. `assigned` has the columns that an UPDATE sets.
-    pub async fn begin(
-        &mut self,
-        host: &mut dyn Host,
-        event: Event,
-        assigned: &[u16],
-    ) -> Result<()> {
-        if self.named.has_any_triggers() {
-            self.events.push((event, assigned.to_vec()));
-            let occasion = Occasion { event, old: None, new: None, assigned };
+    pub fn named_layout(&self) -> &Rc<TableLayout> {
+        &self.named
+    }
+
+    /// Fires the BEFORE STATEMENT triggers, unless another part of the statement has.
+    pub async fn begin(&mut self, host: &mut dyn Host, event: Event) -> Result<()> {
+        if self.named.table.triggers.is_empty() {
+            return Ok(());
+        }
+        let (batch, is_first) = self.agenda.join_batch(&self.named, event);
+        self.batches.push((event, batch));
+        if is_first {
+            let occasion = Occasion { event, old: None, new: None, assigned: &self.assigned };
             Box::pin(self.named.fire_before(host, occasion, None)).await?;
         }
         Ok(())
     }
 
-    /// Whether [`Self::finish`] may have anything to do.
-    pub(crate) fn has_work_left(&self) -> bool {
-        !(self.consequences.is_empty() && self.events.is_empty() && self.after.is_empty())
+    /// Queues the AFTER STATEMENT triggers. Whoever shares the agenda then works it off.
+    pub(crate) fn end(&mut self) {
+        for (_, batch) in self.batches.drain(..).rev() {
+            self.agenda.end_round(batch, &self.assigned);
+        }
     }
 
     /// Enforces foreign keys, and fires the AFTER triggers.
     pub async fn finish(&mut self, host: &mut dyn Host) -> Result<()> {
-        if !self.consequences.is_empty() {
-            for mut cascaded in Box::pin(self.consequences.settle(host)).await? {
-                cascaded.fire_after(host).await?;
-            }
+        self.end();
+        if !self.agenda.is_empty() {
+            Box::pin(self.agenda.work_off(host)).await?;
         }
-        self.fire_after(host).await
-    }
-
-    /// Those of the rows, and then those of the statement.
-    async fn fire_after(&mut self, host: &mut dyn Host) -> Result<()> {
-        if self.events.is_empty() && self.after.is_empty() {
-            return Ok(());
-        }
-        Box::pin(async {
-            for (event, assigned) in self.events.drain(..).rev() {
-                let occasion = Occasion { event, old: None, new: None, assigned: &assigned };
-                let mut queued = Vec::new();
-                self.named.queue_after(host, occasion, &mut queued).await?;
-                for call in &mut queued {
-                    call.add_transition_tables(&self.named.table, &self.transitions);
-                }
-                self.after.extend(queued.into_iter().map(|call| (self.named.clone(), call)));
-            }
-            for (layout, call) in self.after.drain(..) {
-                host.transaction().breathe().await?;
-                layout.fire(host, call).await?;
-            }
-            Ok(())
-        })
-        .await
+        Ok(())
     }
 
     /// Inserts a row whose defaults are filled in, and leaves it as it was stored. Returns false
@@ -272,8 +261,12 @@ impl TableWriter {
         let layout = self.layout.clone();
         let table = &layout.table;
         let at = RowKey { tree: table.tree, key: key.into() };
+        let assigned = &self.assigned[..];
+        // As in PostgreSQL, `SET c = DEFAULT` by itself does not compute a generated column again.
+        for (position, _) in &layout.generated {
+            new[usize::from(*position)] = old[usize::from(*position)].clone();
+        }
         if self.has_triggers() {
-            let assigned = self.assigned();
             let occasion = Occasion { event: Event::Update, old: Some(old), new: None, assigned };
             if !Box::pin(layout.fire_before(host, occasion, Some(new))).await? {
                 return Ok(false);
@@ -283,7 +276,12 @@ impl TableWriter {
         if self.is_routing() && !Box::pin(layout.admits(host, new)).await? {
             return Ok(Box::pin(self.move_row(host, &at, old, new)).await?.is_some());
         }
-        layout.validate(host, new).await?;
+        let is_set = |column| layout.is_set(column, assigned);
+        let domains = layout.domain_checks.iter().map(|check| check.column);
+        let checked: SmallVec<[u16; 8]> = domains
+            .filter(|&at| is_set(at) || old[usize::from(at)] != new[usize::from(at)])
+            .collect();
+        layout.validate_columns(host, new, &is_set, &|column| checked.contains(&column)).await?;
 
         let differs = |&position: &u16| old[usize::from(position)] != new[usize::from(position)];
         let moved = if table.key_columns().iter().any(differs) { table.key_of(new)? } else { None };
@@ -440,46 +438,29 @@ impl TableWriter {
         if !self.layout.table.exclusions.is_empty() {
             Box::pin(self.layout.keep_exclusions(host, old, new)).await?;
         }
-        if !self.named.table.transitions.is_empty() {
-            self.note_transition(host, event, old, new)?;
+        // The two halves of a move to another partition count as an update.
+        let whole = if self.moving.is_some() { Event::Update } else { event };
+        if !self.named.table.transitions.is_empty()
+            && let Some(&(_, batch)) = self.batches.iter().find(|it| it.0 == whole)
+        {
+            let row = (self.named.record(old), self.named.record(new));
+            self.agenda.add_transition(host, batch, row)?;
         }
-        self.consequences.note(host, &self.layout, old, new)?;
-        if self.consequences.are_many() {
-            Box::pin(self.consequences.check_early(host)).await?;
-        }
+        let mut calls = Vec::new();
         if self.has_triggers() {
-            let mut queued = Vec::new();
-            let occasion = Occasion { event, old, new, assigned: self.assigned() };
-            Box::pin(self.layout.queue_after(host, occasion, &mut queued)).await?;
-            self.after_bytes += queued.iter().map(Queued::size_bytes).sum::<usize>();
-            self.after.extend(queued.into_iter().map(|call| (self.layout.clone(), call)));
-            if self.after_bytes > host.memory_limit_bytes() {
-                return Err(out_of_memory(host.memory_limit_bytes()));
-            }
+            let occasion = Occasion { event, old, new, assigned: &self.assigned };
+            calls = Box::pin(self.layout.after_triggers(host, occasion)).await?;
+        }
+        let early = calls.partition_point(|call| call.precedes_foreign_keys(&self.layout.table));
+        let (mut calls, queue) =
+            (calls.into_iter(), |call| self.agenda.add_trigger(host, &self.layout, call));
+        calls.by_ref().take(early).try_for_each(queue)?;
+        self.note_consequences(host, old, new);
+        calls.try_for_each(queue)?;
+        if self.agenda.has_many_checks() {
+            Box::pin(self.agenda.check_early(host)).await?;
         }
         Ok(())
-    }
-
-    fn note_transition(
-        &mut self,
-        host: &dyn Host,
-        event: Event,
-        old: Option<&[Value]>,
-        new: Option<&[Value]>,
-    ) -> Result<()> {
-        let (old, new) = (self.named.record(old), self.named.record(new));
-        self.after_bytes += old.size_bytes() + new.size_bytes();
-        // The two halves of a move to another partition count as an update.
-        self.transitions.push((if self.is_moving { Event::Update } else { event }, old, new));
-        if self.after_bytes > host.memory_limit_bytes() {
-            Err(out_of_memory(host.memory_limit_bytes()))
-        } else {
-            Ok(())
-        }
-    }
-
-    fn assigned(&self) -> &[u16] {
-        self.events.iter().find(|it| it.0 == Event::Update).map_or(&[], |it| &it.1)
     }
 
     fn has_triggers(&self) -> bool {

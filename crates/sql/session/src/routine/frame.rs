@@ -220,7 +220,7 @@ impl<'call> Frame<'call> {
             return self.evaluate(expr).await;
         }
         let (value, from) = Box::pin(self.evaluate_typed(expr)).await?;
-        convert(value, &from, to, &self.session.context)
+        self.convert(value, &from, to).await
     }
 
     /// Stores a value that already has the variable's type.
@@ -243,7 +243,8 @@ impl<'call> Frame<'call> {
     pub async fn assign(&mut self, target: &Target, value: Value, from: &Type) -> Result<()> {
         let declared = &self.routine.variables[target.slot].data_type;
         if target.field.is_none() && target.subscript.is_none() {
-            return self.set(target.slot, convert(value, from, declared, &self.session.context)?);
+            let value = self.convert(value, from, declared).await?;
+            return self.set(target.slot, value);
         }
         let subscript = match &target.subscript {
             Some(_) if self.is_jsonb(target) => {
@@ -256,6 +257,9 @@ impl<'call> Frame<'call> {
         let (mut to, name) = (self.type_of(target.slot), &self.routine.variables[target.slot].name);
         if target.field.is_some() && to == Type::RECORD {
             return Err(self.unassigned(target.slot));
+        }
+        if let (Some(field), None) = (&target.field, &subscript) {
+            self.check_field(&to, field, &value, from).await?;
         }
         let mut place = &mut self.values[target.slot];
         if let Some(field) = &target.field {
@@ -317,20 +321,24 @@ impl<'call> Frame<'call> {
         shape: &Arc<RecordType>,
         row: Option<Vec<Value>>,
     ) -> Result<()> {
+        let has_row = row.is_some();
         let row = row.unwrap_or_else(|| vec![Value::Null; shape.fields.len()]);
         if let [target @ Target { slot, field: None, subscript: None }] = targets
             && let Type::Record(_) = self.routine.variables[*slot].data_type
         {
             let nests =
                 shape.fields.iter().any(|(_, of)| matches!(of, Type::Record(_) | Type::Array(_)));
+            let declared = &self.routine.variables[*slot].data_type;
+            let is_checked = has_row && self.has_domains(declared);
             // A row of the very types needs no conversion, whatever its fields are called.
-            let shape = match &self.routine.variables[*slot].data_type {
+            let shape = match declared {
                 Type::Record(Some(own))
-                    if own
-                        .fields
-                        .iter()
-                        .map(|it| &it.1)
-                        .eq(shape.fields.iter().map(|it| &it.1)) =>
+                    if !is_checked
+                        && own
+                            .fields
+                            .iter()
+                            .map(|it| &it.1)
+                            .eq(shape.fields.iter().map(|it| &it.1)) =>
                 {
                     own
                 }
@@ -341,7 +349,11 @@ impl<'call> Frame<'call> {
                 check_nesting(shape, MAX_RECORD_DEPTH)?;
                 record = record.within_limits()?;
             }
-            return self.assign(target, record, &Type::RECORD).await;
+            return match has_row {
+                true => self.assign(target, record, &Type::RECORD).await,
+                false => self
+                    .set(*slot, convert(record, &Type::RECORD, declared, &self.session.context)?),
+            };
         }
         let mut values = row.into_iter().zip(&shape.fields).map(|(value, field)| (value, &field.1));
         for target in targets {
@@ -370,10 +382,13 @@ fn check_nesting(shape: &RecordType, levels_left: usize) -> Result<()> {
 }
 
 pub(super) fn shape_of(columns: &[OutputColumn]) -> Arc<RecordType> {
-    RecordType::collated(
+    let mut shape = RecordType::collated(
         columns.iter().map(|it| (it.name.clone(), it.data_type.clone())).collect(),
         columns.iter().map(|it| it.collation.map(|it| it.0)).collect(),
-    )
+    );
+    let origins = columns.iter().map(|it| it.origin.map(|(table, position)| (table.0, position)));
+    Arc::make_mut(&mut shape).origins = origins.collect();
+    shape
 }
 
 /// PL/pgSQL's assignment. Rows convert field by field, and missing fields are null.

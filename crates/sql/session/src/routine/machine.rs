@@ -1,5 +1,6 @@
 //! Runs a routine's instructions.
 
+use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -7,14 +8,14 @@ use tidepool_query::ast::FetchDirection;
 use tidepool_query::{Command, Host, NodeEnum};
 use tidepool_types::{RecordType, Result, SqlError, SqlState, Type, Value, bail};
 
-use super::frame::{Frame, convert, shape_of};
+use super::frame::{Frame, shape_of};
 use super::program::{Address, Count, Expr, Handler, Instruction, Operation, Query, Slot, Target};
 use crate::block::Phase;
 use crate::cursor::{Cursor, Movement};
 use crate::dispatch::writing_command;
 use crate::rows::{Caller, Sink, StoredRows, too_large_to_keep};
 use crate::statement::{Action, Parsed, Statement};
-use crate::{Formats, Prepared};
+use crate::{Formats, Prepared, Session};
 
 pub(super) struct Machine<'call> {
     pub frame: Frame<'call>,
@@ -48,10 +49,46 @@ pub(super) enum Source {
         last: i64,
         step: i64,
     },
-    Rows(Box<Cursor>, Arc<RecordType>),
+    Rows(Box<LoopRows>),
     /// A declared cursor, which the loop's body may use by its name too.
     Portal(String),
     Elements(std::vec::IntoIter<Value>, Type),
+}
+
+/// The rows of a loop's query.
+pub(super) struct LoopRows {
+    cursor: Cursor,
+    shape: Arc<RecordType>,
+    fetched: VecDeque<Vec<Value>>,
+    /// How many rows to fetch when those run out. None, once the query has ended.
+    batch_rows: usize,
+}
+
+impl LoopRows {
+    /// PostgreSQL fetches rows ahead in just these numbers, unless the routine may commit. That
+    /// shows: FOR UPDATE passes over a row that the loop's body has written before it is fetched.
+    const FIRST_BATCH_ROWS: usize = 10;
+    const LATER_BATCH_ROWS: usize = 50;
+
+    fn new(cursor: Cursor, shape: Arc<RecordType>, may_commit: bool) -> Box<LoopRows> {
+        let batch_rows = if may_commit { 1 } else { Self::FIRST_BATCH_ROWS };
+        Box::new(LoopRows { cursor, shape, fetched: VecDeque::new(), batch_rows })
+    }
+
+    async fn next(&mut self, session: &mut Session) -> Result<Option<Vec<Value>>> {
+        if self.fetched.is_empty() {
+            while self.fetched.len() < self.batch_rows {
+                match self.cursor.next(session).await? {
+                    Some(row) => self.fetched.push_back(row.to_vec()),
+                    None => self.batch_rows = 0,
+                }
+            }
+            if self.batch_rows > 1 {
+                self.batch_rows = Self::LATER_BATCH_ROWS;
+            }
+        }
+        Ok(self.fetched.pop_front())
+    }
 }
 
 impl<'call> Machine<'call> {
@@ -191,7 +228,7 @@ impl<'call> Machine<'call> {
             }
             Operation::StartRows(query) => {
                 let (cursor, shape) = self.open_rows(query).await?;
-                self.start_loop(Source::Rows(Box::new(cursor), shape));
+                self.start_loop(Source::Rows(LoopRows::new(cursor, shape, self.may_commit)));
             }
             Operation::StartCursor(cursor) => {
                 self.start_loop(Source::Portal(self.cursor_name(*cursor)?))
@@ -447,7 +484,8 @@ impl<'call> Machine<'call> {
         let (count, shape, is_write) = match (&prepared.action, &prepared.columns) {
             (Action::Query(plan), Some(columns)) => {
                 session.check_writes(plan)?;
-                let most_rows = 1 + u64::from(is_strict);
+                // EXECUTE runs its query to the end, and so calls its functions for every row.
+                let most_rows = if is_static { 1 + u64::from(is_strict) } else { u64::MAX };
                 let count =
                     plan.run_for_first_row(*session, arguments, most_rows, &mut row).await?;
                 let is_write = !matches!(plan.command(), Command::Select | Command::Explain);
@@ -546,11 +584,11 @@ impl<'call> Machine<'call> {
                 };
                 self.frame.assign_row(targets, &shape_of(columns), Some(row)).await?;
             }
-            Source::Rows(cursor, shape) => {
-                let row = cursor.next(self.frame.session).await?.map(<[Value]>::to_vec);
+            Source::Rows(rows) => {
+                let row = rows.next(self.frame.session).await?;
                 let is_over = row.is_none();
                 if !(is_over && *has_run) {
-                    self.frame.assign_row(targets, shape, row).await?;
+                    self.frame.assign_row(targets, &rows.shape, row).await?;
                 }
                 if is_over {
                     return Ok(false);
@@ -595,7 +633,7 @@ impl<'call> Machine<'call> {
                 bail!(DATATYPE_MISMATCH, "returned record type does not match expected record type")
             }
             (Value::Null | Value::Record(_), _) => {
-                convert(value, &Type::RECORD, result, &self.frame.session.context)
+                self.frame.convert(value, &Type::RECORD, result).await
             }
             _ => bail!(
                 DATATYPE_MISMATCH,
@@ -655,7 +693,7 @@ impl<'call> Machine<'call> {
                     "function return row and query-specified return row do not match"
                 );
             }
-            let value = convert(value, from, &routine.result, &self.frame.session.context)?;
+            let value = self.frame.convert(value, from, &routine.result).await?;
             if !routine.returns_set {
                 return Ok(Some(value));
             }
@@ -673,10 +711,10 @@ impl<'call> Machine<'call> {
             if let Source::Portal(name) = source {
                 let cursor = self.frame.session.detach_cursor(name).await?;
                 let shape = shape_of(cursor.columns.as_deref().unwrap_or_default());
-                *source = Source::Rows(cursor, shape);
+                *source = Source::Rows(LoopRows::new(*cursor, shape, true));
             }
-            if let Source::Rows(cursor, _) = source {
-                cursor.store(self.frame.session).await?;
+            if let Source::Rows(rows) = source {
+                rows.cursor.store(self.frame.session).await?;
             }
         }
         Ok(())

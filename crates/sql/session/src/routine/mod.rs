@@ -8,6 +8,7 @@
 pub(crate) mod cache;
 mod compiler;
 mod constants;
+mod domains;
 mod frame;
 mod machine;
 mod program;

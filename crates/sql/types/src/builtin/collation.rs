@@ -9,12 +9,17 @@ use icu_locale_core::{LanguageIdentifier, Locale};
 use unicode_segmentation::UnicodeSegmentation;
 
 use super::{Builtin, scalar};
-use crate::{Context, Result, SqlError, Value};
+use crate::{Context, Json, Result, SqlError, Text, Value};
 
 pub(super) const TABLE: &[Builtin] = &[
     scalar("tidepool_sort_key", "text, text -> text", sort_key),
     scalar("citext.sort_key", "text, text -> text", |args, context| {
         sort_key(&[crate::letters::to_lower(args[0].as_str()?).into(), args[1].clone()], context)
+    }),
+    scalar("jsonb.sort_key", "jsonb, text -> jsonb", |args, context| {
+        let key_of =
+            |text: &str| Ok(sort_key(&[text.into(), args[1].clone()], context)?.as_str()?.into());
+        Ok(Value::Jsonb(with_keys(args[0].as_jsonb()?, &key_of)?.into()))
     }),
     scalar("tidepool_text_of_key", "text -> text", |args, _| {
         Ok(Value::text(args[0].as_str()?.split_once(' ').unwrap_or_default().1))
@@ -38,6 +43,22 @@ pub(super) const TABLE: &[Builtin] = &[
     }),
     scalar("tidepool_padded", "bpchar -> text", |args, _| Ok(args[0].as_str()?.into())),
 ];
+
+/// A document with a sort key in place of each string. Its members stay in their order.
+fn with_keys(document: &Json, key_of: &dyn Fn(&str) -> Result<Text>) -> Result<Json> {
+    Ok(match document {
+        Json::String(text) => Json::String(key_of(text)?),
+        Json::Array(elements) => {
+            Json::Array(elements.iter().map(|it| with_keys(it, key_of)).collect::<Result<_>>()?)
+        }
+        Json::Object(members) => {
+            let member =
+                |(name, value): &(Text, Json)| Ok((key_of(name)?, with_keys(value, key_of)?));
+            Json::Object(members.iter().map(member).collect::<Result<_>>()?)
+        }
+        other => other.clone(),
+    })
+}
 
 fn lower(text: &str, language: &LanguageIdentifier) -> String {
     CaseMapper::new().lowercase_to_string(text, language).into_owned()

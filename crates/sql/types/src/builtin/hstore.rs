@@ -65,7 +65,8 @@ pub(super) const TABLE: &[Builtin] = &[
         let row = args[0].as_record()?;
         let text = |field: &Value| (!field.is_null()).then(|| field.to_text(context).into());
         Hstore::value(row.of.fields.iter().map(|it| it.0.clone()).zip(row.values.iter().map(text)))
-    }),
+    })
+    .stable(),
     scalar("hstore.akeys", "hstore -> text[]", |args, _| Ok(Value::array(column(&args[0], 0)?))),
     scalar("hstore.avals", "hstore -> text[]", |args, _| Ok(Value::array(column(&args[0], 1)?))),
     set("hstore.skeys", "hstore -> text", |args, _| rows(column(&args[0], 0)?)),

@@ -6,7 +6,7 @@ use tidepool_base::{Amount, Field, Fields, Row};
 
 use super::binary::{interval_bytes, take_interval, take_zoned_time, zoned_time_bytes};
 use crate::{
-    Array, Boxed, Context, Dimension, Json, Network, Numeric, Result, Type, Value, sql_error,
+    Array, Boxed, Context, Dimension, Json, Network, Numeric, Result, Type, Value, bail, sql_error,
 };
 
 impl Value {
@@ -70,6 +70,18 @@ impl Value {
         value.ok_or_else(|| sql_error!(DATA_CORRUPTED, "a stored value is not of type {of}"))
     }
 
+    /// Fails unless `field`, which this value has written, can be read again. Those of the larger
+    /// kinds are read by parsers, whose limits a computed value may have passed.
+    pub fn check_readable(&self, field: Field<'_>, of: &Type) -> Result<()> {
+        use Value::{Array, Boxed, Jsonb, Numeric, Record};
+        let is_parsed = matches!(self, Array(_) | Boxed(_) | Jsonb(_) | Numeric(_) | Record(_));
+        if is_parsed && matches!(field, Field::Bytes(_)) && Value::from_field(field, of).is_err() {
+            crate::check_interrupt()?;
+            bail!(PROGRAM_LIMIT_EXCEEDED, "this value of type {of} is too large to be stored");
+        }
+        Ok(())
+    }
+
     /// An integer or numeric, if it is small enough for escrow.
     pub fn to_amount(&self) -> Option<Amount> {
         match self {
@@ -124,7 +136,7 @@ pub(super) fn from_bytes(mut bytes: &[u8], of: &Type) -> Option<Value> {
         | Type::RefCursor => text()?.into(),
         Type::Bpchar(_) => Value::Bpchar(text()?.into()),
         Type::Json => Value::Json(text()?.into()),
-        Type::Jsonb => Value::Jsonb(Arc::new(Json::parse(text()?).ok()?)),
+        Type::Jsonb => Value::Jsonb(Arc::new(Json::parse_stored(text()?).ok()?)),
         Type::Numeric(_) => Numeric::parse(text()?).ok()?.into(),
         Type::Float4 => f32::from_le_bytes(bytes.try_into().ok()?).into(),
         Type::Float8 => f64::from_le_bytes(bytes.try_into().ok()?).into(),
@@ -151,8 +163,8 @@ fn from_nested(mut fields: Fields<'_>, of: &Type) -> Option<Value> {
                     let pair = i64::from_be_bytes(pair);
                     Dimension { lower: (pair >> 32) as i32, length: pair as u32 as usize }
                 };
-                Array::shaped(&Vec::from_iter(bounds.as_chunks().0.iter().map(dimension)), elements)
-                    .ok()?
+                let dimensions = Vec::from_iter(bounds.as_chunks().0.iter().map(dimension));
+                Array::fitted(&dimensions, elements).ok()?
             }
             _ => return None,
         };

@@ -13,9 +13,12 @@ pub(crate) fn validate(text: &str) -> Result<()> {
 
 impl Json {
     pub fn parse(text: &str) -> Result<Json> {
-        let mut scanner = Scanner::new(text);
-        let document = scanner.read_value()?;
-        scanner.finish().map(|()| document)
+        Scanner::new(text).read_document()
+    }
+
+    /// What a row holds must be readable, so it meets no limit on size, and no interrupt.
+    pub(crate) fn parse_stored(text: &str) -> Result<Json> {
+        Scanner { is_stored: true, ..Scanner::new(text) }.read_document()
     }
 }
 
@@ -50,11 +53,17 @@ struct Scanner<'text> {
     depth: usize,
     /// About the memory taken by what has been built so far.
     bytes: usize,
+    is_stored: bool,
 }
 
 impl<'text> Scanner<'text> {
     fn new(text: &'text str) -> Scanner<'text> {
-        Scanner { rest: text, depth: 0, bytes: 0 }
+        Scanner { rest: text, depth: 0, bytes: 0, is_stored: false }
+    }
+
+    fn read_document(mut self) -> Result<Json> {
+        let document = self.read_value()?;
+        self.finish().map(|()| document)
     }
 
     fn peek(&mut self) -> Option<u8> {
@@ -95,8 +104,10 @@ impl<'text> Scanner<'text> {
                 return Err(self.unexpected());
             }
             self.bytes += size_of::<T>();
-            check_limits(self.bytes, self.depth)?;
-            crate::check_interrupt()?;
+            check_limits(if self.is_stored { 0 } else { self.bytes }, self.depth)?;
+            if !self.is_stored {
+                crate::check_interrupt()?;
+            }
             items.push(item(self)?);
         }
         self.depth -= 1;

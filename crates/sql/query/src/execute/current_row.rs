@@ -1,0 +1,55 @@
+//! WHERE CURRENT OF: the row that a cursor stands on.
+//!
+//! It is found by its primary key. That is right only while no row has left the key since the
+//! cursor began, which the marks of [`Departure`] tell.
+
+use tidepool_catalog::{Departure, ObjectId};
+use tidepool_txn::{Locked, WaitPolicy};
+use tidepool_types::{Result, SqlError, Value, bail};
+
+use super::lock::current_key;
+use super::{Execution, Stage};
+use crate::node::Kind;
+
+impl Execution {
+    /// A column of the row of `table` that it has locked last, or NULL if that row has been
+    /// deleted. Fails unless it stands on such a row.
+    pub async fn locked_value(&self, table: ObjectId, position: u16) -> Result<Value> {
+        let Stage::Streaming(running) = &self.stage else {
+            bail!(INVALID_CURSOR_STATE, "the cursor is not positioned on a row")
+        };
+        let mut node = &running.borrow_owner().program.root;
+        while let Kind::Project(_) | Kind::Limit { .. } = node.kind {
+            node = &node.inputs[0];
+        }
+        let Kind::Lock(lock) = &node.kind else {
+            return Err(SqlError::unsupported("WHERE CURRENT OF a cursor without FOR UPDATE"));
+        };
+        let mut targets = lock.targets.iter().filter(|target| target.of.table.id == table);
+        let (Some(target), None) = (targets.next(), targets.next()) else {
+            bail!(
+                INVALID_CURSOR_STATE,
+                "the cursor does not have one FOR UPDATE reference to the table"
+            )
+        };
+        let (view, at, holder, value) = running.with_dependent(|_, operators| {
+            let (run, of) = (&operators.run, &target.of);
+            let value = run.slots[of.column(position).0].clone();
+            (run.view.clone(), current_key(of, run), run.holder(of).clone(), value)
+        });
+        let at = at?;
+        // ROLLBACK TO may have given up the lock, and let others at the row.
+        let locked = view.lock(&at, target.mode, WaitPolicy::Wait).await?;
+        let Some(Locked { row, changed, rewritten }) = locked else { return Ok(Value::Null) };
+        if changed && view.has_snapshot() && Departure::check(&view, &holder, &at).await? {
+            return Ok(Value::Null);
+        }
+        let has_left = |way: Departure| rewritten && way.is_own(view.transaction(), &at);
+        if has_left(Departure::Moved) || row.is_some() && has_left(Departure::Deleted) {
+            return Err(SqlError::unsupported(
+                "WHERE CURRENT OF a row whose primary key the transaction has changed or used again",
+            ));
+        }
+        Ok(value)
+    }
+}

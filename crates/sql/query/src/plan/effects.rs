@@ -1,0 +1,66 @@
+//! Deciding which locks and inserts may take many rows from their input at once.
+//!
+//! PostgreSQL deals with each row before it reads the next, and a volatile function sees that. So
+//! reading ahead is only for expressions that can't tell.
+
+use crate::expr::{Deferred, Expr, Operation};
+use crate::node::{Action, Kind, Modify, Node, Program};
+
+pub(super) fn keep_order_of_effects(program: &mut Program) {
+    let mut in_program = 0;
+    program.for_each(&mut |node| node.kind.each_expr(&mut |expr| in_program += effects_in(expr)));
+    let in_ctes = program.ctes.iter().any(|cte| has_effects(&cte.node, false));
+    let calls_functions = program.calls_functions;
+    program.for_each_mut(&mut |node| match &mut node.kind {
+        Kind::Lock(lock) => {
+            lock.input_has_effects = has_effects(&node.inputs[0], in_ctes);
+            lock.batched &= !lock.input_has_effects;
+        }
+        Kind::Modify(modify) => {
+            modify.may_read_ahead =
+                !calls_functions && only_draws(modify, &node.inputs[0], in_program);
+        }
+        _ => {}
+    });
+}
+
+/// The CTEs make their rows as they are read.
+fn has_effects(tree: &Node, in_ctes: bool) -> bool {
+    let mut found = false;
+    tree.for_each(&mut |node| {
+        found |= in_ctes && matches!(node.kind, Kind::ReadCte { .. });
+        node.kind.each_expr(&mut |expr| found |= expr.has_effects());
+    });
+    found
+}
+
+/// Those of a subquery are counted where its own tree is.
+fn effects_in(expr: &Expr) -> usize {
+    let mut count = 0;
+    expr.for_each(&mut |part| {
+        count += usize::from(match part {
+            Expr::Apply(Operation::Deferred(Deferred::Subquery { .. }), _) => false,
+            Expr::Apply(operation, _) => operation.has_effects(),
+            _ => false,
+        });
+    });
+    count
+}
+
+/// Whether it is an INSERT, and all of the statement's effects are draws that make its rows. Those
+/// keep their order, and nothing that runs once a row is written can see them.
+fn only_draws(modify: &Modify, input: &Node, effects_in_program: usize) -> bool {
+    let Action::Insert { values, .. } = &modify.action else { return false };
+    let mut draws = 0;
+    let mut count = |expr: &Expr| {
+        if !expr.observes_effects() {
+            draws += effects_in(expr);
+        }
+    };
+    values.iter().for_each(&mut count);
+    input.for_each(&mut |node| node.kind.each_expr(&mut count));
+    let mut layouts = modify.layout.leaves.values().chain([&modify.layout]);
+    draws == effects_in_program
+        && layouts
+            .all(|it| it.table.triggers.is_empty() && !it.constraints().any(Expr::has_effects))
+}

@@ -1,0 +1,228 @@
+//! [`Agenda`]: what waits for the end of a statement.
+//!
+//! As in PostgreSQL there is one queue for the whole statement, its WITH queries and the cascades
+//! that they cause. AFTER triggers and foreign keys' actions are in it in the order of the writes.
+//! An action's own writes join its end, so a cascade of any depth needs no recursion.
+//!
+//! Checks are kept apart, so that many can be made in one round trip. One that holds early holds
+//! for good, since any write that could break it makes a check of its own. One that fails may yet
+//! be mended, and is final only before the first trigger that was queued after it, or at the end.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use tidepool_catalog::Obligation;
+use tidepool_types::{Result, Value};
+
+use super::TableLayout;
+use super::foreign_keys::{Action, Cascades};
+use super::triggers::{Occasion, Queued};
+use crate::execute::out_of_memory;
+use crate::{Event, Host};
+
+/// A statement tries its checks whenever it has this many, so that they don't fill its memory.
+const CHECKS_AT_ONCE: usize = 4096;
+
+/// Clones share it. It is never borrowed while anything waits.
+#[derive(Clone, Default)]
+pub struct Agenda(Rc<RefCell<State>>);
+
+#[derive(Default)]
+struct State {
+    /// Each with the number of checks that were asked for before it.
+    steps: VecDeque<(Step, usize)>,
+    checks: Vec<Obligation>,
+    /// How many have passed, and left `checks`.
+    checks_made: usize,
+    has_failed_early: bool,
+    batches: Vec<Batch>,
+    bytes: usize,
+}
+
+enum Step {
+    Action(Action),
+    RowTrigger(Rc<TableLayout>, Queued),
+    /// The AFTER STATEMENT triggers, unless more has been written to the batch since this `round`.
+    StatementTriggers {
+        batch: usize,
+        round: usize,
+        assigned: Vec<u16>,
+    },
+}
+
+/// All the writes of one kind to one table. To its statement triggers they are one statement.
+struct Batch {
+    layout: Rc<TableLayout>,
+    event: Event,
+    /// For transition tables: each row as it was and as it is.
+    rows: Vec<(Value, Value)>,
+    round: usize,
+    /// A trigger has been shown the rows, so later ones begin another batch.
+    is_closed: bool,
+}
+
+impl State {
+    fn push(&mut self, step: Step) {
+        self.steps.push_back((step, self.checks_made + self.checks.len()));
+    }
+
+    fn reserve(&mut self, bytes: usize, host: &dyn Host) -> Result<()> {
+        self.bytes += bytes;
+        match self.bytes > host.memory_limit_bytes() {
+            true => Err(out_of_memory(host.memory_limit_bytes())),
+            false => Ok(()),
+        }
+    }
+}
+
+impl Agenda {
+    pub(super) fn add_check(&self, obligation: Obligation) {
+        let checks = &mut self.0.borrow_mut().checks;
+        if checks.last() != Some(&obligation) {
+            checks.push(obligation);
+        }
+    }
+
+    pub(super) fn add_action(&self, action: Action) {
+        self.0.borrow_mut().push(Step::Action(action));
+    }
+
+    pub(super) fn add_trigger(
+        &self,
+        host: &dyn Host,
+        layout: &Rc<TableLayout>,
+        call: Queued,
+    ) -> Result<()> {
+        let mut state = self.0.borrow_mut();
+        state.reserve(call.size_bytes(), host)?;
+        state.push(Step::RowTrigger(layout.clone(), call));
+        Ok(())
+    }
+
+    /// The number of the batch that such writes belong to, and whether it is new.
+    pub(super) fn join_batch(&self, layout: &Rc<TableLayout>, event: Event) -> (usize, bool) {
+        let batches = &mut self.0.borrow_mut().batches;
+        let is_open = |it: &Batch| {
+            it.layout.table.id == layout.table.id && it.event == event && !it.is_closed
+        };
+        if let Some(open) = batches.iter().position(is_open) {
+            return (open, false);
+        }
+        let layout = layout.clone();
+        batches.push(Batch { layout, event, rows: Vec::new(), round: 0, is_closed: false });
+        (batches.len() - 1, true)
+    }
+
+    pub(super) fn add_transition(
+        &self,
+        host: &dyn Host,
+        batch: usize,
+        (old, new): (Value, Value),
+    ) -> Result<()> {
+        let mut state = self.0.borrow_mut();
+        state.reserve(old.size_bytes() + new.size_bytes(), host)?;
+        state.batches[batch].rows.push((old, new));
+        Ok(())
+    }
+
+    /// Moves the batch's AFTER STATEMENT triggers to the end of the queue.
+    pub(super) fn end_round(&self, batch: usize, assigned: &[u16]) {
+        let mut state = self.0.borrow_mut();
+        state.batches[batch].round += 1;
+        let round = state.batches[batch].round;
+        state.push(Step::StatementTriggers { batch, round, assigned: assigned.to_vec() });
+    }
+
+    pub(super) fn has_many_checks(&self) -> bool {
+        let state = self.0.borrow();
+        state.checks.len() >= CHECKS_AT_ONCE && !state.has_failed_early
+    }
+
+    pub(super) async fn check_early(&self, host: &mut dyn Host) -> Result<()> {
+        match self.check_through(host, usize::MAX).await {
+            Err(error) if error.constraint.is_some() => self.0.borrow_mut().has_failed_early = true,
+            outcome => outcome?,
+        }
+        Ok(())
+    }
+
+    /// Makes the checks up to the statement's `last`, and keeps them if one fails.
+    async fn check_through(&self, host: &mut dyn Host, last: usize) -> Result<()> {
+        let (mut checks, made) = {
+            let state = &mut *self.0.borrow_mut();
+            (std::mem::take(&mut state.checks), state.checks_made)
+        };
+        let (session, count) =
+            (host.catalog_session(), last.saturating_sub(made).min(checks.len()));
+        let outcome =
+            session.check_references(host.transaction(), &checks[..count], host.context()).await;
+        let state = &mut *self.0.borrow_mut();
+        if outcome.is_ok() {
+            state.checks_made += checks.drain(..count).len();
+        }
+        state.checks = checks;
+        outcome
+    }
+
+    /// Before a trigger that was queued after so many checks.
+    async fn check_before_trigger(&self, host: &mut dyn Host, due: usize) -> Result<()> {
+        let is_worth_trying_all = {
+            let state = self.0.borrow();
+            due > state.checks_made && !state.has_failed_early
+        };
+        if is_worth_trying_all {
+            self.check_early(host).await?;
+        }
+        self.check_through(host, due).await
+    }
+
+    pub fn is_empty(&self) -> bool {
+        let state = self.0.borrow();
+        state.steps.is_empty() && state.checks.is_empty()
+    }
+
+    /// Enforces foreign keys, and fires the AFTER triggers.
+    pub async fn work_off(&self, host: &mut dyn Host) -> Result<()> {
+        let (mut cascades, next) = (Cascades::default(), || self.0.borrow_mut().steps.pop_front());
+        while let Some((step, checks_due)) = next() {
+            host.transaction().breathe().await?;
+            match step {
+                Step::Action(action) => Box::pin(cascades.act(host, self, action)).await?,
+                Step::RowTrigger(layout, call) => {
+                    Box::pin(self.check_before_trigger(host, checks_due)).await?;
+                    Box::pin(layout.fire(host, call)).await?;
+                }
+                Step::StatementTriggers { batch, round, assigned } => {
+                    if round == self.0.borrow().batches[batch].round {
+                        Box::pin(self.fire_batch(host, batch, &assigned, checks_due)).await?;
+                    }
+                }
+            }
+        }
+        self.check_through(host, usize::MAX).await
+    }
+
+    async fn fire_batch(
+        &self,
+        host: &mut dyn Host,
+        batch: usize,
+        assigned: &[u16],
+        checks_due: usize,
+    ) -> Result<()> {
+        let (layout, event) = {
+            let batch = &self.0.borrow().batches[batch];
+            (batch.layout.clone(), batch.event)
+        };
+        let occasion = Occasion { event, old: None, new: None, assigned };
+        for mut call in layout.after_triggers(host, occasion).await? {
+            self.check_before_trigger(host, checks_due).await?;
+            {
+                let batch = &mut self.0.borrow_mut().batches[batch];
+                batch.is_closed |= call.add_transition_tables(&layout.table, &batch.rows);
+            }
+            layout.fire(host, call).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,70 @@
+//! The domains of a table's columns, for a routine's values of the table's row type.
+//!
+//! Types don't know their domains, so a value is checked when it is made such a row. As in
+//! PostgreSQL, a field that comes straight from a column of that domain is not checked again.
+
+use tidepool_catalog::ObjectId;
+use tidepool_query::{Expression, Host};
+use tidepool_types::{Result, Type, Value};
+
+use super::frame::{Frame, convert};
+
+impl Frame<'_> {
+    fn domains_of(&self, of: &Type) -> Vec<Option<ObjectId>> {
+        match of {
+            Type::Record(Some(row)) => {
+                self.session.catalog.last_seen().domains_of_row(ObjectId(row.oid))
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    pub fn has_domains(&self, of: &Type) -> bool {
+        !self.domains_of(of).is_empty()
+    }
+
+    /// [`convert`], and the checks if that makes a table's row of another.
+    pub async fn convert(&mut self, value: Value, from: &Type, to: &Type) -> Result<Value> {
+        let origins = match (&value, to) {
+            (Value::Record(record), Type::Record(Some(row))) if record.of.oid != row.oid => {
+                Some(record.of.clone())
+            }
+            _ => None,
+        };
+        let is_new = origins.is_some() || !matches!(value, Value::Record(_));
+        let value = convert(value, from, to, &self.session.context)?;
+        if let (true, Value::Record(record), Some(fields)) = (is_new, &value, to.fields()) {
+            let catalog = self.session.catalog.last_seen();
+            for (index, domain) in self.domains_of(to).into_iter().enumerate() {
+                let origin = origins.as_ref().and_then(|shape| *shape.origins.get(index)?);
+                let had =
+                    origin.and_then(|(table, at)| catalog.domain_of_column((ObjectId(table), at)));
+                if let Some(domain) = domain.filter(|_| had != domain) {
+                    Box::pin(self.check(domain, &fields[index].1, &record.values[index])).await?;
+                }
+            }
+        }
+        Ok(value)
+    }
+
+    /// Before `value` is assigned to one field of a `row`.
+    pub async fn check_field(
+        &mut self,
+        row: &Type,
+        name: &str,
+        value: &Value,
+        from: &Type,
+    ) -> Result<()> {
+        let mut fields = row.fields().unwrap_or_default().iter().zip(self.domains_of(row));
+        if let Some(((_, to), Some(domain))) = fields.find(|(field, _)| field.0 == name) {
+            let value = convert(value.clone(), from, to, &self.session.context)?;
+            Box::pin(self.check(domain, to, &value)).await?;
+        }
+        Ok(())
+    }
+
+    async fn check(&mut self, domain: ObjectId, base: &Type, value: &Value) -> Result<()> {
+        let check = Expression::for_domain(&self.session.environment(), base, domain)?;
+        check.evaluate(self.session, std::slice::from_ref(value)).await.map(drop)
+    }
+}

@@ -1,0 +1,14 @@
+# Each part of a statement fired its triggers by itself
+
+Area: statements. Kind: wrong. Outcome: fixed.
+
+Shown by `statements/statement_triggers_fire_per_writer.py`. Transition tables came in halves, and all
+cascades came before the parent's first trigger.
+
+`write/agenda.rs` is now one queue for the statement, its WITH queries and its cascades, as in PostgreSQL.
+Keys act where a trigger named `RI_...` would. Statement triggers fire once for each table and event, unless
+one has already been shown its transition table. Checks are still made many at a time: one that passes early
+is done with, and one that fails is made again in its turn.
+
+Test: `crates/sql/pgwire/tests/scenarios/alone/trigger-queue.txt`. It was played against `01ec486`, and failed
+there. Cost: one more allocation for each statement that writes.
