@@ -212,10 +212,9 @@ impl Operator {
         self.ask_any(Task::Snapshot).await
     }
 
-    /// Whether these are of a superuser or a member of `pg_monitor`.
-    pub async fn accepts_login(&self, user: &str, password: &str) -> Result<bool, ServerError> {
-        let verifier: Option<Verifier> = self.ask_any(Task::Verifier(user.to_owned())).await?;
-        Ok(verifier.is_some_and(|verifier| verifier.accepts(password)))
+    /// Of the password of a superuser or a member of `pg_monitor`, if it may log in with that.
+    pub async fn console_verifier(&self, user: &str) -> Result<Option<Verifier>, ServerError> {
+        self.ask_any(Task::Verifier(user.to_owned())).await
     }
 
     pub async fn mark(&self) -> Result<Mark, ServerError> {

@@ -57,6 +57,7 @@ impl Catalog {
         schema: Option<&str>,
         name: &str,
     ) -> Result<Collation> {
+        self.require_schema(path, schema)?;
         match self.find_collation(path, schema, name) {
             Some(found) => Ok(found),
             // PostgreSQL has one for each locale of its machine, such as `en_US`.

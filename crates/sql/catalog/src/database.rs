@@ -59,31 +59,42 @@ impl Database {
     }
 }
 
+/// For each id in a template, that in its copy.
+pub type NewIds = BTreeMap<ObjectId, ObjectId>;
+
 /// A template's objects, with a new id in place of each of their own, for a copy of the database.
 /// `new_id` draws one. Their trees are still the template's.
 pub async fn renumbered(
     objects: Vec<Object>,
     roles: &[ObjectId],
     new_id: impl AsyncFn() -> Result<ObjectId>,
-) -> Result<Vec<Object>> {
+) -> Result<(Vec<Object>, NewIds)> {
     // The generic form reaches every id, also in kinds of object that are added later.
+    // It lacks the triggers of views, which are stored beside the rest.
+    let triggers = |object: &Object| object.query().map(|view| view.triggers.clone());
+    let objects: Vec<_> = objects.iter().map(|object| (object, triggers(object))).collect();
     let mut tree = serde_json::to_value(objects).map_err(SqlError::internal)?;
     let mut places = Vec::new();
     find_ids(&mut tree, &mut places);
     let is_own = |id: &ObjectId| *id >= ObjectId::FIRST_UNRESERVED && !roles.contains(id);
     let id_at = |place: &Json| place.as_u64().map(|id| ObjectId(id as u32)).filter(is_own);
     // In order, since the age of a type says what it can depend on.
-    let mut new_ids: BTreeMap<_, _> =
-        places.iter().filter_map(|it| Some((id_at(it)?, 0))).collect();
+    let mut new_ids: NewIds = places.iter().filter_map(|it| id_at(it)).map(|id| (id, id)).collect();
     for id in new_ids.values_mut() {
-        *id = new_id().await?.0;
+        *id = new_id().await?;
     }
     for place in places {
         if let Some(old) = id_at(place) {
-            *place = new_ids[&old].into();
+            *place = new_ids[&old].0.into();
         }
     }
-    serde_json::from_value(tree).map_err(SqlError::internal)
+    let copies: Vec<(Object, Option<_>)> =
+        serde_json::from_value(tree).map_err(SqlError::internal)?;
+    let joined = copies.into_iter().map(|(mut object, triggers)| {
+        object.query_mut().zip(triggers).into_iter().for_each(|(view, it)| view.triggers = it);
+        object
+    });
+    Ok((joined.collect(), new_ids))
 }
 
 fn find_ids<'a>(node: &'a mut Json, places: &mut Vec<&'a mut Json>) {

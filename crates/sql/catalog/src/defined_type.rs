@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidepool_base::TreeId;
 use tidepool_types::{DefinedRange, EnumType, RangeType, RecordType, Type};
 
-use crate::{Access, Catalog, Check, Collation, Column, ObjectId, SearchPath, StoredSql, Table};
+use crate::{Access, Catalog, Check, Collation, Column, ObjectId, StoredSql, Table};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Enum {
@@ -77,6 +77,13 @@ impl Range {
 }
 
 impl Catalog {
+    /// [`Self::definition_of`], or else the table or view whose row it is.
+    pub fn source_of(&self, data_type: &Type) -> Option<ObjectId> {
+        let id = ObjectId(data_type.element().unwrap_or(data_type).oid());
+        self.definition_of(data_type)
+            .or(self.relation(id).filter(|_| id >= ObjectId::FIRST_UNRESERVED).map(|_| id))
+    }
+
     /// The object without which there would be no such type, or no such element of an array.
     pub fn definition_of(&self, data_type: &Type) -> Option<ObjectId> {
         match data_type.element().unwrap_or(data_type) {
@@ -89,20 +96,6 @@ impl Catalog {
             }
             of => Some(self.extension_named(of.extension()?)?.id),
         }
-    }
-
-    pub fn find_implied_type(
-        &self,
-        path: &SearchPath,
-        schema: Option<&str>,
-        name: &str,
-    ) -> Option<Type> {
-        self.schemas_to_search(path, schema).into_iter().find_map(|schema| {
-            self.implied_types
-                .iter()
-                .find(|it| it.1 == schema && it.0.name() == name)
-                .map(|it| it.0.clone())
-        })
     }
 }
 

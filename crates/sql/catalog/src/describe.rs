@@ -97,12 +97,12 @@ impl Function {
 impl Catalog {
     /// A type's name, which means the same under any search path.
     pub fn full_type_name(&self, of: &Type) -> String {
-        Describer { catalog: self, path: &SearchPath::parse("", "") }.data_type(of)
+        Describer { catalog: self, path: &SearchPath::stored() }.data_type(of)
     }
 
     /// The CREATE statement of a function, which means the same under any search path.
     pub fn function_definition(&self, function: &Function) -> String {
-        let describer = Describer { catalog: self, path: &SearchPath::parse("", "") };
+        let describer = Describer { catalog: self, path: &SearchPath::stored() };
         let kind = if function.is_procedure { "PROCEDURE" } else { "FUNCTION" };
         let name = describer.qualified(function.schema, &function.name);
         let mut text =
@@ -209,8 +209,7 @@ impl Describer<'_> {
     pub fn is_function_visible(self, function: &Function) -> bool {
         self.catalog
             .find_functions(self.path, None, &function.name)
-            .iter()
-            .any(|it| it.id == function.id)
+            .is_ok_and(|all| all.iter().any(|it| it.id == function.id))
     }
 
     pub fn function(self, function: &Function) -> String {
@@ -222,7 +221,7 @@ impl Describer<'_> {
             of if let Some(visible) = self.is_defined_type_visible(ObjectId(of.oid())) => visible,
             Type::Record(Some(row)) => self.is_relation_visible(ObjectId(row.oid)).unwrap_or(true),
             of if self.catalog.definition_of(of).is_some() => {
-                self.catalog.find_implied_type(self.path, None, &of.name()).as_ref() == Some(of)
+                self.type_named(&of.name()).is_some_and(|found| found.data_type == *of)
             }
             _ => true,
         }
@@ -231,7 +230,11 @@ impl Describer<'_> {
     /// `None` unless it is an enum, a domain or a composite type.
     pub fn is_defined_type_visible(self, id: ObjectId) -> Option<bool> {
         let object = self.catalog.object(id).filter(|it| it.data_type().is_some())?;
-        Some(self.catalog.find_type(self.path, None, object.name()).is_some_and(|it| it.id() == id))
+        Some(self.type_named(object.name()).is_some_and(|it| it.object == Some(id)))
+    }
+
+    fn type_named(self, name: &str) -> Option<crate::FoundType> {
+        self.catalog.find_type(self.path, None, name).ok()?
     }
 
     pub fn defined_type(self, id: ObjectId) -> Option<String> {
@@ -285,19 +288,15 @@ impl Describer<'_> {
             let word = piece.trim_end_matches(|letter| !is_in_name(letter));
             let is_visible = |&(schema, name): &(&str, &str)| {
                 let found = if short.ends_with("::") {
-                    let implied = self.catalog.find_implied_type(self.path, None, name);
-                    let implied = implied
-                        .and_then(|of| self.catalog.object(self.catalog.definition_of(&of)?));
-                    self.catalog
-                        .find_type(self.path, None, name)
-                        .or(implied)
-                        .and_then(|it| it.schema())
+                    self.type_named(name).map(|it| it.schema)
                 } else if piece.ends_with('(') && !tidepool_types::Function::exists(name) {
                     let extension =
                         self.catalog.find_extension(self.path, None, name).map(|it| it.schema);
                     self.catalog
                         .find_functions(self.path, None, name)
-                        .first()
+                        .ok()
+                        .as_deref()
+                        .and_then(<[_]>::first)
                         .map(|it| it.schema)
                         .or(extension)
                 } else {

@@ -28,6 +28,7 @@ mod partition;
 mod policy;
 mod quota;
 mod references;
+mod resolver;
 mod sequence;
 mod session;
 mod snapshot;
@@ -47,7 +48,7 @@ pub use access::{Access, DefaultGrants, Grantable, Privileges, Role};
 pub use annotations::{FunctionAnnotations, ReplicaIdentity, TableAnnotations};
 pub use cache::{CatalogCache, NodeCatalog, Spawner};
 pub use collation::{Collation, DefinedCollation};
-pub use database::{Database, renumbered};
+pub use database::{Database, NewIds, renumbered};
 pub use deferral::{Event, Firing};
 pub use defined_type::{Composite, Domain, Enum, Range};
 pub use departure::Departure;
@@ -69,9 +70,10 @@ pub use partition::{
 };
 pub use policy::Policy;
 pub use references::{Cause, Children, Link, Obligation};
+pub use resolver::{FoundType, SearchPath};
 pub use sequence::sequence_position;
 pub use session::{CatalogSession, InUse, Mark};
-pub use snapshot::{Catalog, Relation, SearchPath};
+pub use snapshot::{Catalog, Relation};
 pub use statistics::Statistics;
 pub use stored::{GARBAGE, OBJECTS};
 pub use stored_sql::StoredSql;
@@ -81,6 +83,7 @@ pub use table::{
     Transition, Trigger,
 };
 pub use table_locks::hashed_lock;
+pub use type_links::row_type;
 pub use verifier::{Verifier, VerifierParts};
 pub use virtual_table::{PendingRows, Viewer, VirtualTable};
 

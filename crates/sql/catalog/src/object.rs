@@ -190,6 +190,20 @@ impl Object {
         }
     }
 
+    /// Hands it over, along with all that its owner had been granted on it or its columns.
+    pub fn set_owner(&mut self, owner: ObjectId) {
+        if let Object::Table(table) = self {
+            let Table { columns, access, .. } = Arc::make_mut(table);
+            for column in columns {
+                let mut own =
+                    Access { owner: access.owner, grants: std::mem::take(&mut column.grants) };
+                own.set_owner(owner);
+                column.grants = own.grants;
+            }
+        }
+        self.access_mut().into_iter().for_each(|access| access.set_owner(owner));
+    }
+
     /// `None` for a role or an extension.
     pub fn grantable(&self) -> Option<Grantable> {
         Some(match self {

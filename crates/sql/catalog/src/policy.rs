@@ -38,6 +38,12 @@ impl Catalog {
             && (table.forces_row_security || !self.acts_as(role, table.access.owner))
     }
 
+    /// Whether the role may be shown whatever is in a table, in an error's detail or as a key.
+    pub fn may_read_every_row(&self, role: ObjectId, table: ObjectId) -> bool {
+        self.privileges(role, table).contains(Privileges::SELECT)
+            && !self.table(table).is_some_and(|it| self.applies_policies(role, it))
+    }
+
     /// Those that are granted on the column itself, and not on its table.
     pub fn column_privileges(&self, role: ObjectId, column: &Column) -> Privileges {
         let grants = column.grants.iter().filter(|grant| self.acts_as(role, grant.0));

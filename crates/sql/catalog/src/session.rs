@@ -13,8 +13,8 @@ use crate::drawing::Attempt;
 use crate::quota::Quota;
 use crate::temporary::Temporary;
 use crate::{
-    Catalog, CatalogCache, Object, ObjectId, Privileges, Sequence, Table, garbage, sequence,
-    stored, table_locks,
+    Catalog, CatalogCache, Object, ObjectId, Sequence, Table, garbage, sequence, stored,
+    table_locks,
 };
 
 /// End each transaction through [`Self::commit`] or [`Self::rollback`], and mirror its savepoints
@@ -91,10 +91,7 @@ impl CatalogSession {
     /// Otherwise the right to update a table would be the right to read it.
     pub fn discreetly(&self, table: ObjectId, mut error: SqlError) -> SqlError {
         let catalog = self.last_seen();
-        let may_read = |role| {
-            catalog.privileges(role, table).contains(Privileges::SELECT)
-                && !catalog.table(table).is_some_and(|it| catalog.applies_policies(role, it))
-        };
+        let may_read = |role| catalog.may_read_every_row(role, table);
         // A table that the catalog doesn't have yet is being made by this very statement.
         if catalog.object(table).is_some() && !self.listener.get().is_none_or(may_read) {
             error.detail = None;

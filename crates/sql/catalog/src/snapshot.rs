@@ -1,4 +1,4 @@
-//! [`Catalog`]: all definitions as of one moment, and how names resolve to them.
+//! [`Catalog`]: all definitions as of one moment.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -11,44 +11,6 @@ use crate::{
     Composite, Database, DefinedCollation, Domain, Enum, Extension, ForeignKey, Function, Object,
     ObjectId, Privileges, Range, Role, Schema, Sequence, Table, View, VirtualTable,
 };
-
-/// The schemas in which to look for a name that has none, in order. Some may not exist.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct SearchPath {
-    names: Rc<[String]>,
-    /// Schemas that this role may not use are passed over.
-    role: ObjectId,
-}
-
-impl SearchPath {
-    /// Reads the value of the setting `search_path`, in which `$user` stands for `user`.
-    pub fn parse(setting: &str, user: &str) -> SearchPath {
-        let names = crate::names::split_identifiers(setting, ',').unwrap_or_default().into_iter();
-        let names = names.map(|name| if name == "$user" { user.to_owned() } else { name });
-        SearchPath { names: names.collect(), role: ObjectId::FIRST_ROLE }
-    }
-
-    pub fn starting_with(&self, schema: &str) -> SearchPath {
-        SearchPath {
-            names: [schema.to_owned()].into_iter().chain(self.names.iter().cloned()).collect(),
-            role: self.role,
-        }
-    }
-
-    pub fn for_role(self, role: ObjectId) -> SearchPath {
-        SearchPath { role, ..self }
-    }
-
-    pub fn names(&self) -> &[String] {
-        &self.names
-    }
-}
-
-impl Default for SearchPath {
-    fn default() -> SearchPath {
-        SearchPath::parse("public", "")
-    }
-}
 
 /// Whatever has a name among a schema's tables.
 #[derive(Clone, Copy, Debug)]
@@ -78,6 +40,16 @@ impl<'catalog> Relation<'catalog> {
             Relation::View(view) => view.schema,
             Relation::Sequence(sequence) => sequence.schema,
             Relation::Virtual(table) => table.schema,
+        }
+    }
+
+    /// With those that have been dropped. `None` for what has no row type.
+    pub fn columns(self) -> Option<&'catalog [crate::Column]> {
+        match self {
+            Relation::Table(table) => Some(&table.columns),
+            Relation::View(view) => Some(&view.columns),
+            Relation::Virtual(table) => Some(&table.columns),
+            Relation::Sequence(_) | Relation::Index(..) => None,
         }
     }
 
@@ -295,34 +267,6 @@ impl Catalog {
         self.object(id).map_or("", Object::name)
     }
 
-    /// The schemas to look in for `schema`.name, in order. The temporary schema and
-    /// `pg_catalog` come first unless the path places them.
-    pub fn schemas_to_search(&self, path: &SearchPath, schema: Option<&str>) -> Vec<ObjectId> {
-        if let Some(schema) = schema {
-            return self.schemas.get(schema).copied().into_iter().collect();
-        }
-        let mut found: Vec<_> = self.usable_schemas(path).collect();
-        if !found.contains(&ObjectId::SYSTEM_SCHEMA) {
-            found.insert(0, ObjectId::SYSTEM_SCHEMA);
-        }
-        if self.objects.contains_key(&ObjectId::TEMPORARY_SCHEMA)
-            && !found.contains(&ObjectId::TEMPORARY_SCHEMA)
-        {
-            found.insert(0, ObjectId::TEMPORARY_SCHEMA);
-        }
-        found
-    }
-
-    /// Where new objects go: the first schema of the path that exists and may be used.
-    pub fn current_schema(&self, path: &SearchPath) -> Option<&Arc<Schema>> {
-        self.schema(self.usable_schemas(path).next()?)
-    }
-
-    fn usable_schemas(&self, path: &SearchPath) -> impl Iterator<Item = ObjectId> {
-        let schemas = path.names().iter().filter_map(|name| self.schemas.get(name).copied());
-        schemas.filter(|&schema| self.privileges(path.role, schema).contains(Privileges::USAGE))
-    }
-
     pub fn relation_in(&self, schema: ObjectId, name: &str) -> Option<Relation<'_>> {
         self.relation(*self.names.get(&schema)?.relations.get(name)?)
     }
@@ -335,52 +279,6 @@ impl Catalog {
     pub fn functions_in(&self, schema: ObjectId, name: &str) -> Vec<&Arc<Function>> {
         let ids = self.names.get(&schema).and_then(|names| names.functions.get(name));
         ids.into_iter().flatten().filter_map(|&id| self.function(id)).collect()
-    }
-
-    pub fn find_relation(
-        &self,
-        path: &SearchPath,
-        schema: Option<&str>,
-        name: &str,
-    ) -> Option<Relation<'_>> {
-        self.schemas_to_search(path, schema).into_iter().find_map(|id| self.relation_in(id, name))
-    }
-
-    /// Like [`Catalog::find_relation`], with PostgreSQL's error.
-    pub fn resolve_relation(
-        &self,
-        path: &SearchPath,
-        schema: Option<&str>,
-        name: &str,
-    ) -> Result<Relation<'_>> {
-        self.find_relation(path, schema, name).ok_or_else(|| {
-            if crate::system::is_missing(schema, name) {
-                return SqlError::unsupported(format_args!("the system catalog {name}"));
-            }
-            let prefix = schema.map(|schema| format!("{schema}.")).unwrap_or_default();
-            let message = format!("relation \"{prefix}{name}\" does not exist");
-            SqlError::new(SqlState::UNDEFINED_TABLE, message)
-        })
-    }
-
-    /// Resolves a name as written in a string, as in `nextval('bank."Ids"')` or a `regclass`.
-    pub fn resolve_relation_text(&self, path: &SearchPath, text: &str) -> Result<Relation<'_>> {
-        match crate::names::split_identifiers(text, '.').as_deref() {
-            Some([name]) => self.resolve_relation(path, None, name),
-            Some([schema, name] | [_, schema, name]) => {
-                self.resolve_relation(path, Some(schema), name)
-            }
-            _ => Err(SqlError::new(SqlState::INVALID_NAME, "invalid name syntax")),
-        }
-    }
-
-    pub fn find_type(
-        &self,
-        path: &SearchPath,
-        schema: Option<&str>,
-        name: &str,
-    ) -> Option<&Object> {
-        self.schemas_to_search(path, schema).into_iter().find_map(|id| self.type_in(id, name))
     }
 
     pub fn extension_named(&self, name: &str) -> Option<&Arc<Extension>> {
@@ -396,41 +294,9 @@ impl Catalog {
             .filter_map(|it| if let Object::Collation(found) = it { Some(found) } else { None })
     }
 
-    /// The extension that has a function of this name.
-    pub fn find_extension(
-        &self,
-        path: &SearchPath,
-        schema: Option<&str>,
-        function: &str,
-    ) -> Option<&Arc<Extension>> {
-        let name = tidepool_types::Function::extension_of(function)?;
-        let extension = self.extension_named(name)?;
-        self.schemas_to_search(path, schema).contains(&extension.schema).then_some(extension)
-    }
-
     /// The queries of all views, materialized or not.
     pub fn queries(&self) -> impl Iterator<Item = &View> {
         self.objects().filter_map(Object::query)
-    }
-
-    /// All overloads, but for those hidden by one with the same inputs in an earlier schema.
-    pub fn find_functions(
-        &self,
-        path: &SearchPath,
-        schema: Option<&str>,
-        name: &str,
-    ) -> Vec<&Arc<Function>> {
-        let mut found: Vec<&Arc<Function>> = Vec::new();
-        // Anyone may make a temporary function, so one is never found by way of the path.
-        let is_searched = |id: &ObjectId| schema.is_some() || *id != ObjectId::TEMPORARY_SCHEMA;
-        for schema in self.schemas_to_search(path, schema).into_iter().filter(is_searched) {
-            for function in self.functions_in(schema, name) {
-                if !found.iter().any(|earlier| earlier.has_inputs_of(function)) {
-                    found.push(function);
-                }
-            }
-        }
-        found
     }
 
     pub fn is_superuser(&self, role: ObjectId) -> bool {

@@ -10,7 +10,21 @@ use std::sync::Arc;
 
 use tidepool_types::{EnumType, RecordType, Type};
 
-use crate::{Object, ObjectId};
+use crate::{Catalog, Column, Object, ObjectId};
+
+/// The type of the rows of a table or view: a record of its live columns.
+pub fn row_type(relation: ObjectId, name: &str, columns: &[Column]) -> Arc<RecordType> {
+    let live = columns.iter().filter(|column| !column.dropped);
+    let fields = live.map(|it| (it.name.as_str().into(), it.data_type.clone())).collect();
+    Arc::new(RecordType::named(relation.0, Type::RECORD.array_oid(), name, fields))
+}
+
+impl Catalog {
+    pub fn row_type_of(&self, relation: ObjectId) -> Option<Type> {
+        let relation = self.relation(relation)?;
+        Some(Type::Record(Some(row_type(relation.id(), relation.name(), relation.columns()?))))
+    }
+}
 
 impl Object {
     /// The types of its columns, fields, parameters and result.

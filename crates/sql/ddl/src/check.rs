@@ -18,7 +18,7 @@ impl Ddl<'_> {
     pub async fn check_table(&mut self, id: ObjectId) -> Result<Option<String>> {
         self.require_owner(Found { id, holder: id })?;
         self.rely_on(&[id]).await?;
-        self.as_owner(self.table(id)?.access.owner, async |ddl| ddl.find_fault(id).await).await
+        self.as_owner(&*self.table(id)?, async |ddl| ddl.find_fault(id).await).await
     }
 
     async fn find_fault(&mut self, id: ObjectId) -> Result<Option<String>> {

@@ -24,7 +24,7 @@ impl Ddl<'_> {
                     && let Ok(Name { schema, name, .. }) = Name::from_parts(holder)
                     && self.catalog().find_relation(&self.path, schema, name).is_none()
                     && let Some(Object::Composite(found)) =
-                        self.catalog().find_type(&self.path, schema, name) =>
+                        self.catalog().find_defined_type(&self.path, schema, name) =>
             {
                 return self.comment_on_field(found.id, field, text).await;
             }

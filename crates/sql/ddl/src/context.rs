@@ -7,6 +7,7 @@ use tidepool_catalog::{
     Catalog, CatalogSession, Function, MAX_NAME_BYTES, Object, ObjectId, Privileges, Relation,
     SearchPath, Table,
 };
+use tidepool_query::Acting;
 use tidepool_query::{Environment, Host, NodeEnum, ast};
 use tidepool_txn::Transaction;
 use tidepool_types::{Result, SqlError, SqlState, Type, bail, sql_error};
@@ -56,21 +57,41 @@ impl<'a> Ddl<'a> {
         environment
     }
 
-    /// For binding what is already in the catalog, whoever's privileges made it.
+    /// For looking into what is already in the catalog, whoever's privileges made it. What is bound
+    /// so must not be run if it may call a user's function.
     pub fn trusted_environment(&self) -> Environment {
         let mut environment = self.environment();
-        environment.viewer.role = ObjectId::FIRST_ROLE;
+        (environment.viewer.role, environment.viewer.path) =
+            (ObjectId::FIRST_ROLE, SearchPath::stored());
         environment
     }
 
-    /// Runs work that evaluates a table's expressions. Their functions are its owner's to write,
-    /// and must not get the rights of a superuser who merely rebuilds or checks it.
+    /// Does work that binds and runs a table's expressions. Their functions are its owner's to
+    /// write, and must not get the rights of a superuser who merely rebuilds or checks it.
     pub async fn as_owner<T>(
         &mut self,
-        owner: ObjectId,
+        table: &Table,
         work: impl AsyncFnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {
-        self.host.act_as(owner);
+        // A parent's owner writes the functions in its partitions' indexes, but need not own those.
+        let has_domain = table.live_columns().any(|(_, column)| column.domain.is_some());
+        let is_function = |id: &ObjectId| {
+            self.catalog().function(*id).is_some() || self.catalog().domain(*id).is_some()
+        };
+        if has_domain || table.clone().texts_mut().any(|text| text.uses.iter().any(is_function)) {
+            self.require_owner(Found { id: table.id, holder: table.id })?;
+        }
+        self.acting_as(table.access.owner, Acting::Restricted, work).await
+    }
+
+    /// All that `work` binds in [`Self::environment`], and all that it runs, has the role's rights.
+    pub async fn acting_as<T>(
+        &mut self,
+        role: ObjectId,
+        acting: Acting,
+        work: impl AsyncFnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        self.host.act_as(role, acting);
         let outcome = work(self).await;
         self.host.resume_own_role();
         outcome
@@ -141,7 +162,7 @@ impl<'a> Ddl<'a> {
     /// A type, and the domain if it names one.
     pub async fn resolve_type(&self, name: &ast::TypeName) -> Result<(Type, Option<ObjectId>)> {
         let found = tidepool_query::resolve_declared_type(&self.environment(), name)?;
-        match found.1.or(self.catalog().definition_of(&found.0)) {
+        match found.1.or(self.catalog().source_of(&found.0)) {
             Some(id) => self.rely_on(&[id]).await?,
             None => return Ok(found),
         }
@@ -277,12 +298,22 @@ impl<'a> Ddl<'a> {
                 catalog.resolve_collation(&self.path, name.schema, name.name)?.id()
             }
             (ObjectType | ObjectDomain, _) => {
-                match catalog.find_type(&self.path, name.schema, name.name) {
-                    Some(found) if kind == ObjectDomain && !matches!(found, Object::Domain(_)) => {
+                let Some(found) = catalog.find_type(&self.path, name.schema, name.name)? else {
+                    bail!(UNDEFINED_OBJECT, "type \"{name}\" does not exist")
+                };
+                match found.object.filter(|&id| catalog.relation(id).is_none()) {
+                    _ if kind == ObjectDomain && found.domain.is_none() => {
                         bail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a domain")
                     }
-                    Some(found) => found.id(),
-                    None => bail!(UNDEFINED_OBJECT, "type \"{name}\" does not exist"),
+                    Some(id) => id,
+                    None if found.object.is_some() => {
+                        bail!(WRONG_OBJECT_TYPE, "{name} is a table's row type")
+                    }
+                    None => {
+                        return Err(SqlError::unsupported(format_args!(
+                            "changing type {name} by itself"
+                        )));
+                    }
                 }
             }
             (
@@ -339,7 +370,7 @@ impl<'a> Ddl<'a> {
         // As in the SQL standard, a list without modes may have the outputs too.
         let has_no_modes = each!(written.objfuncargs, FunctionParameter)
             .all(|it| it.mode() == ast::FunctionParameterMode::FuncParamDefault);
-        let mut found = catalog.find_functions(&self.path, name.schema, name.name);
+        let mut found = catalog.find_functions(&self.path, name.schema, name.name)?;
         found.retain(|function| {
             let inputs = function.inputs().map(|input| input.data_type.oid());
             let all = function.parameters.iter().map(|parameter| parameter.data_type.oid());
@@ -386,6 +417,7 @@ impl<'a> Ddl<'a> {
         if !matches!(name.schema.or(first), Some("pg_temp" | "pg_temp_1")) {
             return self.lasting_home_for(name).await;
         }
+        self.host.require_unrestricted("create temporary table")?;
         let catalog = self.catalog();
         if catalog.require(self.role, catalog.own_database(), Privileges::TEMPORARY).is_err() {
             let database = catalog.database_name();
@@ -464,7 +496,11 @@ impl<'a> Ddl<'a> {
         let name = match role.roletype() {
             ast::RoleSpecType::RolespecPublic => "public",
             ast::RoleSpecType::RolespecCstring => &role.rolename,
-            _ => return Ok(self.role),
+            special => {
+                let is_session = special == ast::RoleSpecType::RolespecSessionUser;
+                let id = if is_session { self.host.session_role() } else { self.role };
+                return self.rely_on(&[id]).await.map(|()| id);
+            }
         };
         let Some(id) = self.catalog().role_named(name).map(|role| role.id) else {
             refuse(name.starts_with("pg_"), format_args!("the predefined role {name}"))?;

@@ -9,12 +9,14 @@ use tidepool_base::{Change, Key, Row, TreeId};
 use tidepool_catalog::{
     Collation, Database, Errand, Object, ObjectId, Role, renumbered, sequence_position,
 };
+use tidepool_catalog::{DefaultGrants, NewIds};
 use tidepool_query::{Execution, Plan, ast};
 use tidepool_txn::{Claim, RowKey, TableLockMode, Write};
 use tidepool_types::{Result, SqlError, bail, quote_literal, sql_error};
 
 use crate::bulk::TreeRows;
 use crate::context::Ddl;
+use crate::context::Found;
 use crate::syntax::{self, each, option_boolean, option_text, refuse};
 
 /// How long other sessions get to leave a database, as in PostgreSQL, and in how many looks.
@@ -97,13 +99,14 @@ impl Ddl<'_> {
         for option in options.iter().filter(|it| !settled.contains(&it.defname.as_str())) {
             apply_first_option(&mut database, option)?;
         }
-        let objects = self.copy_of(template, owner).await?;
+        let (objects, new_ids) = self.copy_of(template, owner).await?;
+        self.copy_default_grants(template.id, database.id, &new_ids).await?;
         self.session.populate(database.id, &objects);
         self.session.put(database);
         Ok(())
     }
 
-    fn require_database_creator(&self) -> Result<()> {
+    pub fn require_database_creator(&self) -> Result<()> {
         if self.catalog().role(self.role).is_some_and(|it| it.superuser || it.can_create_databases)
         {
             return Ok(());
@@ -119,7 +122,11 @@ impl Ddl<'_> {
     }
 
     /// The template's objects and rows, under new ids and in new trees.
-    async fn copy_of(&mut self, template: &Database, owner: ObjectId) -> Result<Vec<Object>> {
+    async fn copy_of(
+        &mut self,
+        template: &Database,
+        owner: ObjectId,
+    ) -> Result<(Vec<Object>, NewIds)> {
         let is_empty = |all: &[Object]| all.iter().all(|it| it.id() < ObjectId::FIRST_UNRESERVED);
         let mut objects = self.session.cache().objects_of(template.id).await?;
         if !is_empty(&objects) {
@@ -130,6 +137,7 @@ impl Ddl<'_> {
                 Object::Table(table) => {
                     let table = Arc::make_mut(table);
                     table.rebuilds = 0;
+
                     for tree in
                         table.indexes.iter_mut().map(|it| &mut it.tree).chain([&mut table.tree])
                     {
@@ -153,6 +161,35 @@ impl Ddl<'_> {
         let roles: Vec<_> = self.session.current().await?.roles().map(|role| role.id).collect();
         self.rely_on(&roles).await?;
         renumbered(objects, &roles, async || self.session.new_id().await).await
+    }
+
+    /// Default privileges are kept with the roles that they are for.
+    async fn copy_default_grants(
+        &self,
+        from: ObjectId,
+        to: ObjectId,
+        new_ids: &NewIds,
+    ) -> Result<()> {
+        let copy = |old: &DefaultGrants| {
+            let schema = match old.schema {
+                Some(id) if id >= ObjectId::FIRST_UNRESERVED => Some(*new_ids.get(&id)?),
+                built_in => built_in,
+            };
+            (old.database == from).then(|| DefaultGrants { database: to, schema, ..old.clone() })
+        };
+        for role in self
+            .catalog()
+            .roles()
+            .filter(|it| it.default_grants.iter().any(|it| it.database == from))
+        {
+            let catalog = self.session.close_definition(&self.transaction, role.id).await?;
+            if let Some(old) = catalog.role(role.id) {
+                let mut role = Role::clone(old);
+                role.default_grants.extend(old.default_grants.iter().filter_map(copy));
+                self.session.put(role);
+            }
+        }
+        Ok(())
     }
 
     async fn copy_of_tree(&self, from: TreeId) -> Result<TreeId> {
@@ -231,15 +268,15 @@ impl Ddl<'_> {
 
     /// Closes the definition of a database that the role owns. Its users need not wait.
     pub async fn own_database(&self, name: &str) -> Result<Database> {
-        let id = self.catalog().database_named(name)?.id;
-        let catalog = self.session.close_definition(&self.transaction, id).await?;
-        let Some(database) = catalog.database(id).filter(|it| it.name == name) else {
-            bail!(INVALID_CATALOG_NAME, "database \"{name}\" does not exist");
-        };
-        if !catalog.acts_as(self.role, database.access.owner) {
-            bail!(INSUFFICIENT_PRIVILEGE, "must be owner of database {name}");
+        let mut closed = None;
+        loop {
+            let database = Database::clone(self.catalog().database_named(name)?);
+            self.require_owner(Found { id: database.id, holder: database.id })?;
+            if closed.replace(database.id) == Some(database.id) {
+                return Ok(database);
+            }
+            self.session.close_definition(&self.transaction, database.id).await?;
         }
-        Ok(Database::clone(database))
     }
 
     pub async fn drop_database(&mut self, statement: &ast::DropdbStmt) -> Result<()> {

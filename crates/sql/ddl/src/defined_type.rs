@@ -136,7 +136,7 @@ impl Ddl<'_> {
         crate::table::check_key_type(&subtype)?;
         if let Some(name) = &difference {
             refuse(
-                !catalog.find_functions(&self.path, None, name).is_empty(),
+                !catalog.find_functions(&self.path, None, name)?.is_empty(),
                 "a subtype_diff that is not built in",
             )?;
             let function = Function::resolve(name, &[subtype.clone(), subtype.clone()])?;
@@ -175,10 +175,7 @@ impl Ddl<'_> {
     /// Each table and view is also a type.
     pub async fn take_type_name(&self, schema: ObjectId, name: &str) -> Result<()> {
         let catalog = self.close_name(schema, name).await?;
-        let is_implied =
-            catalog.find_implied_type(&self.path, Some(catalog.name_of(schema)), name).is_some();
-        if is_implied
-            || catalog.type_in(schema, name).is_some()
+        if catalog.type_named_in(schema, name)?.is_some()
             || catalog.relation_in(schema, name).is_some()
         {
             bail!(DUPLICATE_OBJECT, "type \"{name}\" already exists");

@@ -149,7 +149,7 @@ impl Ddl<'_> {
         self.close_tables_with(domain.id).await?;
         let not_null = StoredSql::plain("value IS NOT NULL");
         let text = check.map_or(&not_null, |check| &check.expression);
-        let test = self.compile(&domain.as_table(), text, Purpose::Check, Some(&Type::Bool))?;
+        let test = self.compile_to_run(&domain.as_table(), text, Purpose::Check, &Type::Bool)?;
         for table in self.catalog().tables() {
             for position in columns_of(table, domain.id) {
                 let mut rows = self.rows_of(table);

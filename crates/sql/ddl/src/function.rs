@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidepool_catalog::{
-    Function, Grantable, Language, Object, ObjectId, Parameter, ParameterMode, Relation, Returns,
+    Function, Grantable, Language, Object, ObjectId, Parameter, ParameterMode, Returns,
 };
 use tidepool_query::{Expression, NodeEnum, Plan, Precedence, Variables, ast};
 use tidepool_types::{
@@ -226,13 +226,9 @@ impl Ddl<'_> {
             Type::Trigger => Returns::Trigger,
             Type::Record(None) => Returns::Record,
             Type::Record(Some(row)) if implied.is_none() && !row.is_composite() => {
-                let name = Name::from_parts(&strings(&written.names))?;
-                let relation = self
-                    .catalog()
-                    .find_relation(&self.path, name.schema, name.name)
-                    .map(Relation::id);
-                self.rely_on(relation.as_slice()).await?;
-                relation.map_or(Returns::Value(Type::Record(Some(row))), Returns::RowOf)
+                let relation = ObjectId(row.oid);
+                self.rely_on(&[relation]).await?;
+                Returns::RowOf(relation)
             }
             other => Returns::Value(other.without_typmod()),
         };

@@ -57,8 +57,11 @@ impl Ddl<'_> {
     async fn populate(&mut self, id: ObjectId) -> Result<u64> {
         let table = self.table(id)?;
         let view = &required(&table.materialized)?.view;
-        let plan = self.enter_plan(|it| Plan::of_view(view, table.access.owner, it)).await?;
-        self.as_owner(table.access.owner, async |ddl| ddl.store_rows(id, plan, &[]).await).await
+        let filling = async |ddl: &mut Self| {
+            let plan = ddl.enter_plan(|it| Plan::of_view(view, table.access.owner, it)).await?;
+            ddl.store_rows(id, plan, &[]).await
+        };
+        self.as_owner(&table, filling).await
     }
 }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tidepool_catalog::{Object, ObjectId, Privileges, Role};
 use tidepool_query::ast;
+use tidepool_types::sql_error;
 use tidepool_types::{Result, bail};
 
 use crate::context::Ddl;
@@ -28,10 +29,26 @@ impl Ddl<'_> {
             self.owned_by(&roles).into_iter().filter(|id| self.catalog().database(*id).is_none());
         self.drop_parts(owned.map(Part::Object).collect(), cascades(statement.behavior())).await?;
         let database = self.catalog().own_database();
-        let has_grants = |object: &&Object| without_grants(object, &roles, database) != **object;
-        for id in self.catalog().objects().filter(has_grants).map(Object::id) {
-            let object = self.close(id).await?;
-            self.session.put(without_grants(&object, &roles, database));
+        let catalog = self.catalog();
+        for object in catalog.objects() {
+            // A privilege is revoked only by the owner who granted it.
+            let is_owned = object.access().is_none_or(|it| catalog.acts_as(self.role, it.owner));
+            let stripped = |object: &Object| without_grants(object, &roles, database);
+            if stripped(object) == *object {
+                continue;
+            } else if !is_owned {
+                let name = object.name();
+                self.notices
+                    .push(sql_error!(WARNING, "no privileges could be revoked for \"{name}\""));
+                continue;
+            }
+            match object {
+                Object::Role(_) => {
+                    _ = self.session.close_definition(&self.transaction, object.id()).await?
+                }
+                _ => _ = self.close(object.id()).await?,
+            }
+            self.session.put(stripped(&self.object(object.id())?));
         }
         Ok(())
     }

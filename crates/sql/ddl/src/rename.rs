@@ -53,11 +53,28 @@ impl Ddl<'_> {
             _ => self.close_subject(kind, &statement.relation, &statement.object).await,
         };
         let Some(found) = self.if_exists(statement.missing_ok, found)? else { return Ok(()) };
+        self.require_room_for_name(kind, found)?;
         let before = self.catalog().table(found.holder).cloned();
         self.rename_found(kind, found, old, new).await?;
         match before {
             Some(before) => self.pass_down(&before, false).await,
             None => Ok(()),
+        }
+    }
+
+    /// A new name is like a new object, in that others' searches may come upon it.
+    fn require_room_for_name(&self, kind: Kinds, found: Found) -> Result<()> {
+        let (catalog, object) = (self.catalog(), self.object(found.holder)?);
+        match (kind, object.schema()) {
+            (ObjectColumn | ObjectTabconstraint | ObjectTrigger | ObjectPolicy, _) => Ok(()),
+            (_, Some(ObjectId::TEMPORARY_SCHEMA)) => {
+                self.host.require_unrestricted("rename a temporary object")
+            }
+            (_, place) => catalog.require(
+                self.role,
+                place.unwrap_or(catalog.own_database()),
+                Privileges::CREATE,
+            ),
         }
     }
 
@@ -73,6 +90,7 @@ impl Ddl<'_> {
                 bail!(INVALID_TABLE_DEFINITION, "cannot rename inherited column \"{old}\"")
             }
             ObjectColumn => {
+                self.require_owner_of_descendants(found.holder)?;
                 for id in self.close_descendants(found.holder).await? {
                     self.rename_column(id, old, new).await?;
                 }
@@ -462,15 +480,17 @@ impl Ddl<'_> {
                     catalog.name_of(owner)
                 );
             }
-            object
-                .schema()
-                .map_or(Ok(()), |schema| catalog.require(owner, schema, Privileges::CREATE))?;
+            match (&object, object.schema()) {
+                (Object::Database(_), _) => self.require_database_creator()?,
+                (_, Some(schema)) => catalog.require(owner, schema, Privileges::CREATE)?,
+                (_, None) => {
+                    catalog.require(self.role, catalog.own_database(), Privileges::CREATE)?
+                }
+            }
         }
         for id in catalog.sequences_owned_by(id).map(|sequence| sequence.id).chain([id]) {
             let mut object = self.close(id).await?;
-            if let Some(access) = object.access_mut() {
-                access.set_owner(owner);
-            }
+            object.set_owner(owner);
             self.session.put(object);
         }
         Ok(())

@@ -50,12 +50,20 @@ impl Ddl<'_> {
         let is_own_password = id == self.role
             && each!(statement.options, DefElem).all(|option| option.defname == "password");
         let role = self.close_role_by_id(id, is_own_password).await?;
+        if role.can_replicate && !is_own_password && !self.catalog().is_superuser(self.role) {
+            bail!(INSUFFICIENT_PRIVILEGE, "must be superuser to alter replication roles");
+        }
         self.configure_role(Role::clone(&role), &statement.options, statement.action >= 0).await
     }
 
+    /// For dropping or renaming it, which waits for whoever is granting it something.
     pub async fn close_role(&self, name: &str) -> Result<Arc<Role>> {
         match self.catalog().role_named(name) {
-            Some(role) => self.close_role_by_id(role.id, false).await,
+            Some(role) => {
+                self.require_changeable(role.id, false)?;
+                self.close(role.id).await?;
+                self.close_role_by_id(role.id, false).await
+            }
             None if name.starts_with("pg_") => Err(tidepool_types::SqlError::unsupported(
                 format_args!("the predefined role {name}"),
             )),
@@ -63,16 +71,26 @@ impl Ddl<'_> {
         }
     }
 
+    /// Closes only the role's definition. Anyone can enter its table lock, by granting it something.
     async fn close_role_by_id(&self, id: ObjectId, is_allowed: bool) -> Result<Arc<Role>> {
+        self.require_changeable(id, is_allowed)?;
+        self.session.close_definition(&self.transaction, id).await?;
+        // It may have been made a superuser meanwhile.
+        self.require_changeable(id, is_allowed)?;
+        match self.object(id)? {
+            Object::Role(role) => Ok(role),
+            _ => Err(SqlError::internal("a role's id names another kind of object")),
+        }
+    }
+
+    fn require_changeable(&self, id: ObjectId, is_allowed: bool) -> Result<()> {
         if id != ObjectId::FIRST_ROLE && id < ObjectId::FIRST_UNRESERVED {
             bail!(RESERVED_NAME, "role name \"{}\" is reserved", self.catalog().name_of(id));
         }
-        if !is_allowed {
-            self.require_role_manager(self.catalog().role(id).map(|role| &**role))?;
-        }
-        match self.close(id).await? {
-            Object::Role(role) => Ok(role),
-            _ => Err(SqlError::internal("a role's id names another kind of object")),
+        if is_allowed {
+            Ok(())
+        } else {
+            self.require_role_manager(self.catalog().role(id).map(|role| &**role))
         }
     }
 
@@ -213,7 +231,7 @@ impl Ddl<'_> {
     pub async fn rename_role(&mut self, old: &str, new: &str) -> Result<()> {
         let role = self.close_role(old).await?;
         refuse(
-            role.id == self.role || role.id == ObjectId::FIRST_ROLE,
+            [self.role, self.host.session_role(), ObjectId::FIRST_ROLE].contains(&role.id),
             "renaming the current or the first role",
         )?;
         self.take_role_name(new).await?;
@@ -226,7 +244,7 @@ impl Ddl<'_> {
         for written in each!(statement.roles, RoleSpec) {
             let found = self.close_role(&written.rolename).await;
             let Some(role) = self.if_exists(statement.missing_ok, found)? else { continue };
-            if role.id == self.role {
+            if [self.role, self.host.session_role()].contains(&role.id) {
                 bail!(OBJECT_IN_USE, "current user cannot be dropped");
             }
             let catalog = self.catalog();

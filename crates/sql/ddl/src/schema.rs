@@ -32,11 +32,13 @@ impl Ddl<'_> {
             );
             self.session.put(Schema { id, name: name.to_owned(), access, comment: None });
         }
-        let path = self.path.starting_with(name);
+        let path = self.path.starting_with(name).for_role(owner);
         let own =
             (std::mem::replace(&mut self.path, path), std::mem::replace(&mut self.role, owner));
         let outcome = self
-            .as_owner(owner, async |ddl| ddl.create_elements(name, &statement.schema_elts).await)
+            .acting_as(owner, tidepool_query::Acting::Freely, async |ddl| {
+                ddl.create_elements(name, &statement.schema_elts).await
+            })
             .await;
         (self.path, self.role) = own;
         outcome

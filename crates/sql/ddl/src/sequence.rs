@@ -188,7 +188,9 @@ impl Ddl<'_> {
             _ => bail!(SYNTAX_ERROR, "invalid OWNED BY option"),
         };
         let id = catalog.resolve_relation(&self.path, table.schema, table.name)?.id();
-        self.rely_on(&[id]).await?;
+        if self.table(id)?.access.owner == sequence.access.owner {
+            self.rely_on(&[id]).await?;
+        }
         let table = self.table(id)?;
         if table.access.owner != sequence.access.owner {
             bail!(

@@ -112,7 +112,7 @@ impl Ddl<'_> {
         let own = self.host.context();
         let mut value = Value::parse(literal, &of.without_typmod(), own)?;
         let mut viewer = self.environment().viewer;
-        viewer.path = SearchPath::parse("", "");
+        viewer.path = SearchPath::stored();
         let neutral = Context {
             time_zone: own.time_zone.clone(),
             names: Some(Rc::new(viewer)),

@@ -8,7 +8,7 @@ use std::ops::Range;
 use serde_json::Value as Json;
 use tidepool_catalog::{Catalog, Relation, SearchPath};
 use tidepool_query::{NodeEnum, ast};
-use tidepool_types::{Result, SqlError, Type, quote_identifier, quote_literal};
+use tidepool_types::{Result, SqlError, quote_identifier, quote_literal};
 
 /// What turns an expression into a statement.
 const SELECT: &str = "SELECT ";
@@ -81,14 +81,10 @@ pub fn qualifier(
             Kind::Relation | Kind::QuotedRelation => {
                 catalog.find_relation(path, None, name).map(Relation::schema)
             }
-            Kind::Type if !matches!(Type::from_name(name), Ok(None)) => None,
-            Kind::Type => match catalog.find_type(path, None, name) {
-                Some(found) => found.schema(),
-                None if let Some(implied) = catalog.find_implied_type(path, None, name) => {
-                    catalog.object(catalog.definition_of(&implied)?)?.schema()
-                }
-                None => catalog.find_relation(path, None, name).map(Relation::schema),
-            },
+            Kind::Type => {
+                let found = catalog.find_type(path, None, name).ok()??;
+                found.object.or(catalog.definition_of(&found.data_type)).map(|_| found.schema)
+            }
             Kind::Collation => {
                 Some(catalog.collation(catalog.find_collation(path, None, name)?.id())?.schema)
             }

@@ -110,8 +110,7 @@ impl Ddl<'_> {
             self.session.put(View { triggers: table.triggers, ..View::clone(&view) });
             return Ok(());
         }
-        // Compiles the condition, so that a wrong one fails now and not at the next write.
-        self.layout_of(&table)?;
+
         let before = self.table(table.id)?;
         self.session.put(table);
         self.pass_down(&before, false).await
@@ -119,7 +118,7 @@ impl Ddl<'_> {
 
     async fn trigger_function(&self, name: Name<'_>) -> Result<ObjectId> {
         let catalog = self.catalog();
-        let found = catalog.find_functions(&self.path, name.schema, name.name);
+        let found = catalog.find_functions(&self.path, name.schema, name.name)?;
         let Some(function) = found.into_iter().find(|function| function.inputs().next().is_none())
         else {
             refuse(name.name == "suppress_redundant_updates_trigger", name)?;

@@ -12,8 +12,16 @@ use crate::Worker;
 use crate::server::random_bytes;
 
 impl Worker {
-    /// `None` unless the role may log in, and may watch what all others do.
+    /// `None` unless the role may log in with a password alone, and may watch what all others do.
     pub async fn verifier_of(&self, user: &str) -> Result<Option<Verifier>> {
+        if self
+            .server
+            .options
+            .client_certificate
+            .is_some_and(|it| it != crate::ClientCertificates::OrPassword)
+        {
+            return Ok(None);
+        }
         let role = self.sessions.role_for_login(user).await?.filter(|role| role.can_login);
         let role = role.filter(|role| self.sessions.may_monitor(role));
         Ok(role.and_then(|role| self.server.verifier_of(&role)))

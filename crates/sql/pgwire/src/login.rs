@@ -149,7 +149,13 @@ impl Login<'_> {
             let decoy = || scram::decoy(&user, first_verifier.as_bytes());
             self.authenticate(&user, verifier.unwrap_or_else(decoy)).await?;
         }
-        let Some(role) = role else {
+        // The client chose how long that took, and the role may have been locked out meanwhile.
+        let is_same = |now: &std::sync::Arc<tidepool_catalog::Role>| {
+            let has_password =
+                |then| !needs_password || server.verifier_of(now) == server.verifier_of(then);
+            role.as_ref().is_some_and(|then| then.id == now.id && has_password(then))
+        };
+        let Some(role) = sessions.role_for_login(&user).await?.filter(is_same) else {
             bail!(INVALID_AUTHORIZATION_SPECIFICATION, "role \"{user}\" does not exist");
         };
         if !role.can_login {

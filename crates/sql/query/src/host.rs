@@ -116,6 +116,16 @@ impl IndexProgress {
     }
 }
 
+/// What code that runs as another role may leave behind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Acting {
+    /// All that a SECURITY DEFINER function may.
+    Freely,
+    /// Nothing in the connection, whose own role would later come upon it: no setting, temporary
+    /// object, prepared statement or work for the commit. This is for maintenance.
+    Restricted,
+}
+
 /// A connection, lent to a statement for one step at a time.
 pub trait Host {
     /// The host has begun the statement, and entered the table locks of its plan.
@@ -146,16 +156,19 @@ pub trait Host {
         arguments: Vec<Value>,
     ) -> Pending<'a, Value>;
 
-    /// Until [`Host::resume_own_role`], functions run as if within a SECURITY DEFINER of `role`.
-    fn act_as(&mut self, _role: ObjectId) {}
+    /// Until [`Host::resume_own_role`], all is bound and run as within a SECURITY DEFINER of `role`.
+    fn act_as(&mut self, _role: ObjectId, _acting: Acting) {}
 
-    /// Also undoes whatever those functions have SET.
     fn resume_own_role(&mut self) {}
 
-    /// Whether it is between those two. Nothing may then be left to run at the commit, since that
-    /// would have the rights of the connection's own role.
-    fn is_acting(&self) -> bool {
-        false
+    /// Fails during [`Acting::Restricted`]. `deed` is something that would outlast it.
+    fn require_unrestricted(&self, _deed: &str) -> Result<()> {
+        Ok(())
+    }
+
+    /// The role that SESSION_USER stands for.
+    fn session_role(&self) -> ObjectId {
+        self.environment().viewer.role
     }
 
     /// Others see it until the statement ends.

@@ -35,8 +35,8 @@ pub use bind::{
 pub use execute::{Budget, Execution, Extent, WorkSpace};
 pub use expression::{Expression, Purpose};
 pub use host::{
-    CURRENT_OF, Environment, Host, HostFunction, INSTEAD_OF, IndexProgress, Pending, Precedence,
-    TriggerCall, Variables, transition_variable,
+    Acting, CURRENT_OF, Environment, Host, HostFunction, INSTEAD_OF, IndexProgress, Pending,
+    Precedence, TriggerCall, Variables, transition_variable,
 };
 pub use parse::{
     Statement, check_stack_depth, deparse, deparse_expression, parse, parse_as, parse_expression,

@@ -186,6 +186,8 @@ pub struct PartitionScan {
 #[derive(Clone, Debug)]
 pub struct Scan {
     pub of: TableSlots,
+    /// Policies hide some of its rows, which the planner must then not look at either.
+    pub is_guarded: bool,
     pub alias: Text,
     /// One for each of the table's indexes.
     pub indexes: Rc<[IndexShape]>,
@@ -446,6 +448,21 @@ pub struct Modify {
     pub action: Action,
     /// Whether nothing can tell if an INSERT makes many rows before it writes the first.
     pub may_read_ahead: bool,
+    pub policies: NewRowPolicies,
+}
+
+/// What row-level security asks of a new row before it is written. Each test reads the row in the
+/// table's slots, and is true or fails.
+#[derive(Clone, Debug, Default)]
+pub struct NewRowPolicies {
+    pub inserted: Option<Expr>,
+    pub updated: Option<Expr>,
+}
+
+impl NewRowPolicies {
+    pub fn is_empty(&self) -> bool {
+        self.inserted.is_none() && self.updated.is_none()
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -788,7 +805,11 @@ macro_rules! each_expr {
                         [count, offset].into_iter().chain(ties).for_each(visit);
                     }
                     Kind::Lock(lock) => lock.recheck.$iter().for_each(visit),
-                    Kind::Modify(modify) => modify.action.$name(visit),
+                    Kind::Modify(modify) => {
+                        modify.action.$name(visit);
+                        let NewRowPolicies { inserted, updated } = &$($mutable)? modify.policies;
+                        inserted.$iter().chain(updated).for_each(visit);
+                    }
                     Kind::Unit | Kind::Computed { .. } | Kind::ReadCte { .. } | Kind::Append => {}
                     Kind::SetOperation { .. } | Kind::Recursive { .. } | Kind::With(_) => {}
                     Kind::Barrier => {}

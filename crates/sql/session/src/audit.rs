@@ -1,12 +1,11 @@
 //! The log of who changed the schema, the roles or their grants, and who was denied something.
 
-use parking_lot::Mutex;
 use tidepool_base::TransactionId;
 use tidepool_query::NodeEnum;
 use tidepool_query::ast::Token::{CComment, Sconst, SqlComment, Usconst};
 use tidepool_types::{SqlError, SqlState};
 
-use crate::activity::Activity;
+use crate::Session;
 use crate::login::Login;
 
 /// When the statement has run. Its transaction may still roll back.
@@ -34,23 +33,20 @@ pub(crate) fn definition(
     );
 }
 
-/// For any error that the client is about to hear.
-pub(crate) fn denial(
-    login: &Login,
-    role: impl Fn() -> String,
-    activity: &Mutex<Activity>,
-    error: &SqlError,
-) {
-    if error.state == SqlState::INSUFFICIENT_PRIVILEGE {
-        tracing::warn!(
-            target: "audit",
-            user = login.role.name,
-            role = role(),
-            client = login.address.map(tracing::field::display),
-            reason = error.message,
-            statement = crate::statistics::text::normalize(&activity.lock().query),
-            "denied"
-        );
+impl Session {
+    /// For any error that the client is about to hear, or that a function catches.
+    pub(crate) fn audit_denial(&self, error: &SqlError) {
+        if error.state == SqlState::INSUFFICIENT_PRIVILEGE {
+            tracing::warn!(
+                target: "audit",
+                user = self.login.role.name,
+                role = self.settings.role_name(self.binder.role()),
+                client = self.login.address.map(tracing::field::display),
+                reason = error.message,
+                statement = crate::statistics::text::normalize(&self.activity.lock().query),
+                "denied"
+            );
+        }
     }
 }
 

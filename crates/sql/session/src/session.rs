@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidepool_base::prefetch;
 use tidepool_catalog::{CatalogSession, Function, ObjectId, Role, VirtualTable};
+use tidepool_query::Acting;
 use tidepool_query::{Environment, Host, HostFunction, Pending, TriggerCall};
 use tidepool_txn::{Interrupt, Transaction};
 use tidepool_types::{Context, Result, SqlError, Value};
@@ -68,8 +69,8 @@ pub(crate) struct Calls {
     pub constants: crate::routine::Constants,
     /// The owner of the innermost function that is SECURITY DEFINER.
     pub definer: Option<ObjectId>,
-    /// What [`Host::act_as`] has put aside.
-    own_roles: Vec<(Option<ObjectId>, Layers)>,
+    /// What [`Host::act_as`] has put aside: the definer, and the settings if they are to come back.
+    own_roles: Vec<(Option<ObjectId>, Option<Layers>)>,
 }
 
 impl Session {
@@ -250,19 +251,30 @@ impl Host for Session {
         &self.catalog
     }
 
-    fn act_as(&mut self, role: ObjectId) {
-        self.calls.own_roles.push((self.calls.definer.replace(role), self.settings.layers.clone()));
+    fn act_as(&mut self, role: ObjectId, acting: Acting) {
+        let settings = (acting == Acting::Restricted).then(|| self.settings.layers.clone());
+        self.calls.own_roles.push((self.calls.definer.replace(role), settings));
         self.apply_role();
     }
 
-    fn is_acting(&self) -> bool {
-        !self.calls.own_roles.is_empty()
+    fn require_unrestricted(&self, deed: &str) -> Result<()> {
+        if self.calls.own_roles.iter().any(|(_, settings)| settings.is_some()) {
+            tidepool_types::bail!(
+                INSUFFICIENT_PRIVILEGE,
+                "cannot {deed} within security-restricted operation"
+            );
+        }
+        Ok(())
+    }
+
+    fn session_role(&self) -> ObjectId {
+        self.settings.session_role()
     }
 
     fn resume_own_role(&mut self) {
         let (definer, settings) = self.calls.own_roles.pop().expect("it was acting as another");
         self.calls.definer = definer;
-        self.restore_settings(settings);
+        settings.into_iter().for_each(|settings| self.restore_settings(settings));
         self.apply_role();
     }
 

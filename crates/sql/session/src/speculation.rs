@@ -11,10 +11,10 @@ use tidepool_query::Host;
 use tidepool_txn::{EngineError, Transaction};
 use tidepool_types::{Result, SqlError};
 
+use crate::Session;
 use crate::block::Phase;
 use crate::portals::Portal;
 use crate::rerun::{Midway, RerunPoint, Speculation, is_fatal};
-use crate::{Session, audit};
 
 /// What the connection must do about an error.
 #[derive(Debug)]
@@ -122,12 +122,7 @@ impl Session {
             self.return_to_rerun_point(&error).await;
             return Failure::Rerun;
         }
-        audit::denial(
-            &self.login,
-            || self.settings.role_name(self.binder.role()),
-            &self.activity,
-            &error,
-        );
+        self.audit_denial(&error);
         self.end_speculation();
         self.enter_failure().await;
         self.alarm.interrupt.clear();

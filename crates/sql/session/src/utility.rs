@@ -67,6 +67,9 @@ impl Session {
             }
             _ => self.give_up_rerun().await?,
         }
+        if changes_connection(node) {
+            self.require_unrestricted(&format!("execute {}", first_words(prepared.parsed.text())))?;
+        }
         // They read nothing, but in PostgreSQL they fix the snapshot all the same.
         if matches!(
             node,
@@ -77,7 +80,9 @@ impl Session {
         match node {
             NodeEnum::VariableSetStmt(set) => self.run_set(set).await,
             NodeEnum::CreateTableAsStmt(create) if let Action::Fill(..) = prepared.action => {
-                self.fill(prepared, create, arguments).await
+                let outcome = self.fill(prepared, create, arguments).await;
+                self.audit_definition(prepared, node, outcome.as_ref().err());
+                outcome
             }
             NodeEnum::PrepareStmt(prepare) => self.run_prepare(prepared, prepare).await,
             NodeEnum::DeallocateStmt(ast::DeallocateStmt { isall: true, .. }) => {
@@ -154,14 +159,7 @@ impl Session {
             }
         }
         let outcome = self.run_definition(prepared, node, caller).await;
-        crate::audit::definition(
-            &self.login,
-            &self.settings.role_name(self.binder.role()),
-            self.transaction().id(),
-            node,
-            prepared.parsed.text(),
-            outcome.as_ref().err(),
-        );
+        self.audit_definition(prepared, node, outcome.as_ref().err());
         // An index that is built or dropped online has committed in transactions of its own.
         if caller == Caller::Client
             && !self.block.is_in_block()
@@ -173,6 +171,15 @@ impl Session {
             (self.transaction, self.block.has_queried) = (None, false);
         }
         outcome
+    }
+
+    fn audit_definition(&self, prepared: &Prepared, node: &NodeEnum, error: Option<&SqlError>) {
+        // Without a transaction, the statement was turned away before it began.
+        if let Some(transaction) = &self.transaction {
+            let (role, text) =
+                (self.settings.role_name(self.binder.role()), prepared.parsed.text());
+            crate::audit::definition(&self.login, &role, transaction.id(), node, text, error);
+        }
     }
 
     async fn run_definition(
@@ -293,11 +300,8 @@ impl Session {
         arguments: &[Value],
     ) -> Result<Outcome> {
         let has = |option| declare.options & option != 0;
-        if has(WITH_HOLD) && tidepool_query::Host::is_acting(self) {
-            bail!(
-                INSUFFICIENT_PRIVILEGE,
-                "cannot create a cursor WITH HOLD within security-restricted operation"
-            );
+        if has(WITH_HOLD) {
+            self.require_unrestricted("create a cursor WITH HOLD")?;
         }
         if !has(WITH_HOLD) && self.calls.routine_depth == 0 {
             self.block.require_block("DECLARE CURSOR")?;
@@ -418,6 +422,22 @@ impl Session {
         self.client.end_copy_out();
         Ok(Outcome::counted("COPY", copy.row_count()))
     }
+}
+
+/// Whether it changes what the connection's later statements find.
+fn changes_connection(node: &NodeEnum) -> bool {
+    use NodeEnum::{
+        ClosePortalStmt, DeallocateStmt, DiscardStmt, ListenStmt, PrepareStmt, UnlistenStmt,
+    };
+    matches!(
+        node,
+        PrepareStmt(_)
+            | DeallocateStmt(_)
+            | ClosePortalStmt(_)
+            | DiscardStmt(_)
+            | ListenStmt(_)
+            | UnlistenStmt(_)
+    )
 }
 
 /// What to call a statement that is refused before anyone has looked at it.

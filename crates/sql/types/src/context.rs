@@ -6,10 +6,12 @@ use std::rc::Rc;
 use sha2::{Digest, Sha256};
 
 use crate::search::Configuration;
+use crate::value::ObjectName;
 use crate::{Allowance, Oid, PatternCache, Result, SqlError, Text, TimeZone, Type, Value, integer};
 
 /// Enough for a function with all its arguments.
 const MAX_NAME_BYTES: usize = 64 << 10;
+const FIRST_DEFINED_OID: Oid = 16384;
 
 /// A connection keeps one and updates it. The default will do for immutable functions.
 #[derive(Clone, Default)]
@@ -89,6 +91,17 @@ impl Context {
             _ => self.names.as_ref().and_then(|names| names.name_of(kind, oid)),
         };
         Value::object(oid, name.unwrap_or_else(|| oid.to_string().into()))
+    }
+
+    /// What an object is called now. A value has the name of when it was made, which for a stored
+    /// one may be long ago. No two users' objects share a number, whatever their kinds.
+    pub(crate) fn present_name(&self, ObjectName { oid, name }: &ObjectName) -> Text {
+        let may_change = *oid >= FIRST_DEFINED_OID && name.parse::<Oid>().is_err();
+        let Some(names) = self.names.as_ref().filter(|_| may_change) else { return name.clone() };
+        let function = if name.ends_with(')') { Type::RegProcedure } else { Type::RegProc };
+        let kinds = [Type::RegClass, Type::RegType, Type::RegNamespace, Type::RegRole, function];
+        let found = kinds.iter().find_map(|kind| names.name_of(kind, *oid));
+        found.unwrap_or_else(|| oid.to_string().into())
     }
 
     pub(crate) fn clock_time(&self) -> i64 {

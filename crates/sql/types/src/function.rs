@@ -88,6 +88,14 @@ impl Function {
         builtin::EXTENSIONS.iter().find(|extension| has(extension.1)).map(|extension| extension.0)
     }
 
+    /// Those among which [`Self::resolve`] would choose.
+    pub fn signatures(name: &str, arguments: &[Type]) -> Vec<crate::Signature> {
+        let overloads = builtin::candidates(name, arguments).into_iter();
+        let operator = builtin::operator_called(name).filter(|_| !Function::exists(name));
+        let operator = operator.map(|(_, operands)| crate::Signature::new(operands, Type::Void));
+        overloads.map(|overload| overload.signature.clone()).chain(operator).collect()
+    }
+
     /// A function or aggregate, by its name in `pg_catalog`. `count(*)` has no arguments. Fails
     /// with 42883 or 42725, or with 0A000 if PostgreSQL has the function and we don't.
     pub fn resolve(name: &str, arguments: &[Type]) -> Result<Function> {

@@ -48,6 +48,15 @@ impl Signature {
         }
     }
 
+    /// Whether the two want the same of a call with so many arguments.
+    pub fn wants_the_same(&self, other: &Signature, count: usize) -> bool {
+        let is_same = |position| match (self.parameter(position), other.parameter(position)) {
+            (own, Parameter::Exact(theirs)) => own.is(theirs),
+            (own, theirs) => own == theirs,
+        };
+        self.takes(count) && other.takes(count) && (0..count).all(is_same)
+    }
+
     fn takes(&self, count: usize) -> bool {
         let declared = self.parameters.len();
         count + self.defaults >= declared && (count <= declared || self.variadic && declared > 0)

@@ -77,7 +77,10 @@ impl Pair {
             compares_modifiers: true,
             report: Report::default(),
         };
-        pair.on_both(&format!("CREATE SCHEMA {}", pair.schema))?;
+        pair.on_both(&format!(
+            "CREATE SCHEMA {0}; GRANT USAGE ON SCHEMA {0} TO PUBLIC",
+            pair.schema
+        ))?;
         pair.on_both(&format!("SET search_path = {}; SET TimeZone = 'UTC'", pair.schema))?;
         Ok(pair)
     }

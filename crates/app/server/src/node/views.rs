@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidepool_base::TreeId;
 use tidepool_base::control::Member;
-use tidepool_catalog::{Catalog, Column, ObjectId, Privileges, Viewer, VirtualTable};
+use tidepool_catalog::{Catalog, Column, ObjectId, Viewer, VirtualTable};
 use tidepool_node::{HotPage, QueuedRow};
 use tidepool_pgwire::Activity;
 use tidepool_types::{Context, KeyOrder, Type, Value};
@@ -174,6 +174,11 @@ fn query(viewer: &Viewer, activity: &Activity) -> String {
     }
 }
 
+/// Where a session comes from is as private as its query.
+fn address(viewer: &Viewer, activity: &Activity) -> Option<std::net::SocketAddr> {
+    activity.address.filter(|_| viewer.may_watch(activity.role))
+}
+
 async fn activity(process: &Process, viewer: &Viewer) -> Rows {
     let mut rows = Vec::new();
     for (member, answer) in ask_members::<Sessions>(process, || ForNode::Sessions).await {
@@ -184,7 +189,7 @@ async fn activity(process: &Process, viewer: &Viewer) -> Rows {
                 activity.process_id,
                 viewer.catalog.name_of(activity.role),
                 &activity.application,
-                activity.address.map(|address| address.to_string()),
+                address(viewer, &activity).map(|address| address.to_string()),
                 activity.state(),
                 activity.transaction.map(|transaction| transaction.to_string()),
                 activity.transaction_began.map(Value::TimestampTz),
@@ -210,8 +215,8 @@ async fn postgres_activity(process: &Process, viewer: &Viewer) -> Rows {
             activity.role.0,
             viewer.catalog.name_of(activity.role),
             &activity.application,
-            activity.address.map(|address| address.ip().to_string()),
-            activity.address.map(|address| i32::from(address.port())),
+            address(viewer, &activity).map(|address| address.ip().to_string()),
+            address(viewer, &activity).map(|address| i32::from(address.port())),
             Value::TimestampTz(activity.connected),
             activity.transaction_began.map(Value::TimestampTz),
             activity.query_began.map(Value::TimestampTz),
@@ -339,8 +344,7 @@ impl Tree {
 
     /// Keys are data.
     fn show_to(&self, viewer: &Viewer, key: &[u8]) -> Option<String> {
-        let privileges = viewer.catalog.privileges(viewer.role, self.table);
-        privileges.contains(Privileges::SELECT).then(|| self.show(key))?
+        viewer.catalog.may_read_every_row(viewer.role, self.table).then(|| self.show(key))?
     }
 
     /// A page's bound may be cut short, in the middle of a value. Then the rest is in hexadecimal.

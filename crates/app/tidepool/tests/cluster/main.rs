@@ -24,6 +24,7 @@ mod notifications;
 mod open_transactions;
 mod operating;
 mod payday;
+mod privileges;
 mod queues;
 mod schema;
 mod sequences;

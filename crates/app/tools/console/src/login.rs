@@ -1,6 +1,6 @@
 //! Tokens, which open only the read-only console, on any process of the cluster, until they expire.
 //!
-//! A role gets one for its password. A holder of the cluster's secret can make one directly, which
+//! A role gets one for its password, which is good only while that password would still be. A holder of the cluster's secret can make one directly, which
 //! works even while the cluster is down.
 
 use std::time::{Duration, SystemTime};
@@ -8,19 +8,45 @@ use std::time::{Duration, SystemTime};
 use subtle::ConstantTimeEq;
 use tidepool_net::Secret;
 
+/// The role that a token was given to, and a mark of the password that it had.
+#[derive(Debug, PartialEq)]
+pub(crate) struct Holder {
+    pub user: String,
+    mark: String,
+}
+
+impl Holder {
+    pub fn new(secret: &Secret, user: &str, verifier: &str) -> Holder {
+        let mark = hex::encode(&secret.derive("console password", verifier.as_bytes())[..8]);
+        Holder { user: user.to_owned(), mark }
+    }
+}
+
+/// A token that belongs to no role.
 pub fn token(secret: &Secret, life: Duration) -> String {
-    signed(secret, unix_time() + life.as_secs())
+    signed(secret, &(unix_time() + life.as_secs()).to_string())
 }
 
-pub(crate) fn is_valid(secret: &Secret, token: &str) -> bool {
-    let expiry = token.split_once('-').and_then(|(expiry, _)| expiry.parse().ok());
-    expiry.is_some_and(|expiry| {
-        unix_time() < expiry && signed(secret, expiry).as_bytes().ct_eq(token.as_bytes()).into()
-    })
+pub(crate) fn token_for(secret: &Secret, life: Duration, holder: &Holder) -> String {
+    let (expiry, user) = (unix_time() + life.as_secs(), hex::encode(&holder.user));
+    signed(secret, &format!("{expiry}.{user}.{}", holder.mark))
 }
 
-fn signed(secret: &Secret, expiry: u64) -> String {
-    format!("{expiry}-{}", hex::encode(&secret.derive("console", &expiry.to_be_bytes())[..16]))
+/// `None` unless the token is of this cluster and has not expired. Otherwise its holder, if any.
+pub(crate) fn read(secret: &Secret, token: &str) -> Option<Option<Holder>> {
+    let claims = token.split_once('-')?.0;
+    let is_ours: bool = signed(secret, claims).as_bytes().ct_eq(token.as_bytes()).into();
+    let mut claims = claims.split('.');
+    if !is_ours || unix_time() >= claims.next()?.parse().ok()? {
+        return None;
+    }
+    let Some(user) = claims.next() else { return Some(None) };
+    let user = String::from_utf8(hex::decode(user).ok()?).ok()?;
+    Some(Some(Holder { user, mark: claims.next()?.to_owned() }))
+}
+
+fn signed(secret: &Secret, claims: &str) -> String {
+    format!("{claims}-{}", hex::encode(&secret.derive("console token", claims.as_bytes())[..16]))
 }
 
 fn unix_time() -> u64 {
@@ -34,6 +60,7 @@ mod tests {
     #[test]
     fn only_a_fresh_token_of_this_cluster_is_valid() {
         let [ours, theirs] = [b'a', b'b'].map(|letter| Secret::new(&[letter; 32]).unwrap());
+        let is_valid = |secret, token: &str| read(secret, token).is_some();
         let fresh = token(&ours, Duration::from_secs(60));
         assert!(is_valid(&ours, &fresh));
         assert!(!is_valid(&theirs, &fresh));

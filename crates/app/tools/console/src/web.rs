@@ -22,7 +22,8 @@ const SESSIONS_PATIENCE: Duration = Duration::from_secs(5);
 const POLICY: &str = "default-src 'self'; style-src 'self' 'unsafe-inline'; frame-ancestors 'none'";
 const HEADERS: [(HeaderName, &str); 2] =
     [(header::CONTENT_SECURITY_POLICY, POLICY), (header::CACHE_CONTROL, "no-store")];
-/// Nothing ends a login early, so it is no longer than a shift.
+const ROLE_PATIENCE: Duration = Duration::from_secs(1);
+/// No longer than a shift.
 const LOGIN_LIFE: Duration = Duration::from_hours(8);
 /// Every wrong password takes this long, whatever was wrong, and they are tried one at a time.
 const LOGIN_PAUSE: Duration = Duration::from_millis(100);
@@ -88,7 +89,7 @@ async fn log_in_by_link(
     let Some(token) = token.filter(|_| is_private(caller)) else {
         return login_page(caller, "");
     };
-    if login::is_valid(&console.secret, token) {
+    if login::read(&console.secret, token).is_some() {
         tracing::info!(client = %caller.address, "console login with a link");
         return admit(caller, token);
     }
@@ -108,12 +109,13 @@ async fn log_in_by_password(
     let (user, password, client) = (field("user"), field("password"), caller.address);
     let _turn = console.login_turn.lock().await;
     let pause = tokio::time::sleep(LOGIN_PAUSE);
-    let (reason, complaint) = match console.operator.accepts_login(&user, &password).await {
-        Ok(true) => {
+    let (reason, complaint) = match console.operator.console_verifier(&user).await {
+        Ok(Some(verifier)) if verifier.accepts(&password) => {
+            let holder = login::Holder::new(&console.secret, &user, &verifier.0);
             tracing::info!(?user, %client, "console login");
-            return admit(caller, &login::token(&console.secret, LOGIN_LIFE));
+            return admit(caller, &login::token_for(&console.secret, LOGIN_LIFE, &holder));
         }
-        Ok(false) => (
+        Ok(_) => (
             "a wrong user or password, or no pg_monitor".to_owned(),
             "The user or the password is wrong, or the user is not in pg_monitor.",
         ),
@@ -130,15 +132,24 @@ async fn require_login(
     request: Request,
     next: Next,
 ) -> Response {
-    let is_valid = |cookie: &str| {
-        cookie
-            .trim()
-            .strip_prefix("tidepool=")
-            .is_some_and(|it| login::is_valid(&console.secret, it))
-    };
+    let read =
+        |cookie: &str| login::read(&console.secret, cookie.trim().strip_prefix("tidepool=")?);
     let cookies = request.headers().get(header::COOKIE).and_then(|cookies| cookies.to_str().ok());
-    if !is_private(caller) || !cookies.is_some_and(|cookies| cookies.split(';').any(is_valid)) {
-        return login_page(caller, "");
+    let holder = cookies.and_then(|cookies| cookies.split(';').find_map(read));
+    let Some(holder) = holder.filter(|_| is_private(caller)) else { return login_page(caller, "") };
+    if let Some(holder) = holder {
+        let asking = console.operator.console_verifier(&holder.user);
+        match tokio::time::timeout(ROLE_PATIENCE, asking).await {
+            Ok(Ok(now)) => {
+                let now = now.map(|it| login::Holder::new(&console.secret, &holder.user, &it.0));
+                if now != Some(holder) {
+                    return login_page(caller, "");
+                }
+            }
+            // The graphs matter most while no node answers, and they show no one's statements.
+            _ if request.uri().path() != "/sessions" => {}
+            _ => return (StatusCode::SERVICE_UNAVAILABLE, "no node answers").into_response(),
+        }
     }
     (HEADERS, next.run(request).await).into_response()
 }

@@ -417,7 +417,12 @@ fn find(viewer: &Viewer, arguments: &[Value], kind: Type) -> Result<Value> {
     match viewer.oid_of(&kind, arguments[0].as_str()?) {
         Ok(oid) => Ok(Value::object(oid, viewer.name_of(&kind, oid).unwrap_or_default())),
         Err(error)
-            if [SqlState::INVALID_NAME, SqlState::FEATURE_NOT_SUPPORTED].contains(&error.state) =>
+            if [
+                SqlState::INVALID_NAME,
+                SqlState::FEATURE_NOT_SUPPORTED,
+                SqlState::INSUFFICIENT_PRIVILEGE,
+            ]
+            .contains(&error.state) =>
         {
             Err(error)
         }

@@ -16,27 +16,20 @@ fn split_name(text: &str) -> Result<(Option<String>, String)> {
 }
 
 impl Viewer {
-    fn type_named(&self, text: &str) -> Result<Type> {
+    /// With the domain, if it names one.
+    fn type_named(&self, text: &str) -> Result<(Type, Option<ObjectId>)> {
         let element = text.trim_end_matches(['[', ']', ' ']);
-        let defined = || {
-            let (schema, name) = split_name(element).ok()?;
-            let enumeration =
-                self.catalog.find_type(&self.path, schema.as_deref(), &name).map(Object::id);
-            let relation = || {
-                self.catalog.find_relation(&self.path, schema.as_deref(), &name).map(|it| it.id())
-            };
-            let implied = self.catalog.find_implied_type(&self.path, schema.as_deref(), &name);
-            implied.or_else(|| type_with_oid(&self.catalog, enumeration.or_else(relation)?.0))
+        if let Some(built_in) = Type::from_sql(text.trim_start_matches("pg_catalog.")) {
+            return Ok((built_in, None));
+        }
+        let found = match split_name(element) {
+            Ok((schema, name)) => self.catalog.find_type(&self.path, schema.as_deref(), &name)?,
+            Err(_) => None,
         };
-        match Type::from_sql(text.trim_start_matches("pg_catalog.")) {
-            Some(built_in) => Ok(built_in),
-            None => match defined() {
-                Some(found) => Ok(if text.ends_with(']') { found.array() } else { found }),
-                None => {
-                    Type::from_name(element)?;
-                    bail!(UNDEFINED_OBJECT, "type \"{text}\" does not exist")
-                }
-            },
+        match found {
+            Some(found) if !text.ends_with(']') => Ok((found.data_type, found.domain)),
+            Some(found) if found.domain.is_none() => Ok((found.data_type.array(), None)),
+            _ => bail!(UNDEFINED_OBJECT, "type \"{text}\" does not exist"),
         }
     }
 
@@ -48,7 +41,7 @@ impl Viewer {
         if let Some(known) = INPUT_FUNCTIONS.iter().find(|known| known.1 == name) {
             return Ok(known.0);
         }
-        let mut found = self.catalog.find_functions(&self.path, schema.as_deref(), &name);
+        let mut found = self.catalog.find_functions(&self.path, schema.as_deref(), &name)?;
         if let Some(inputs) = inputs {
             let types = inputs
                 .trim_end()
@@ -57,7 +50,7 @@ impl Viewer {
                 .map(str::trim)
                 .filter(|it| !it.is_empty());
             let oids =
-                types.map(|name| Ok(self.type_named(name)?.oid())).collect::<Result<Vec<_>>>()?;
+                types.map(|name| Ok(self.type_named(name)?.0.oid())).collect::<Result<Vec<_>>>()?;
             found.retain(|function| {
                 function.inputs().map(|it| it.data_type.oid()).eq(oids.iter().copied())
             });
@@ -89,14 +82,10 @@ impl ObjectNames for Viewer {
         let Viewer { catalog, path, .. } = self;
         match kind {
             Type::RegClass => Ok(catalog.resolve_relation_text(path, text)?.id().0),
-            Type::RegType
-                if let Ok((schema, name)) = split_name(text)
-                    && let Some(Object::Domain(domain)) =
-                        catalog.find_type(path, schema.as_deref(), &name) =>
-            {
-                Ok(domain.id.0)
+            Type::RegType => {
+                let (of, domain) = self.type_named(text)?;
+                Ok(domain.map_or(of.oid(), |id| id.0))
             }
-            Type::RegType => Ok(self.type_named(text)?.oid()),
             Type::RegNamespace | Type::RegRole if split_name(text)?.0.is_some() => {
                 bail!(INVALID_NAME, "invalid name syntax")
             }

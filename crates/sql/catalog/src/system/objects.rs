@@ -119,7 +119,9 @@ fn types(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
             Category::Pseudo | Category::Unknown => ("p", None),
             _ => ("b", None),
         };
-        let routine = |suffix: &str| Value::object(of.oid(), format!("{}{suffix}", of.name()));
+        // Under a user's number, a function would be shown by the name of that type.
+        let number = if of.oid() < ObjectId::FIRST_UNRESERVED.0 { of.oid() } else { 1 };
+        let routine = |suffix: &str| Value::object(number, format!("{}{suffix}", of.name()));
         row!(rows, oid: of.oid(), typname: of.name(), typnamespace: schema, typowner: owner, typtype: kind);
         fill!(rows, typlen: of.length(), typbyval: (1..=8).contains(&of.length()), typalign: alignment, typstorage: storage);
         fill!(rows, typcategory: char::from(of.category() as u8).to_string(), typispreferred: of.is_preferred());

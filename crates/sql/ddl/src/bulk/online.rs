@@ -47,7 +47,9 @@ impl Ddl<'_> {
         let Some((table, index)) = announced else { return Ok(()) };
         let owner = self.session.cache().current().await?.table(table).map(|it| it.access.owner);
         let completing = async |ddl: &mut Self| ddl.complete_index(table, index).await;
-        let built = self.as_owner(owner.unwrap_or(self.role), completing).await;
+        let built = self
+            .acting_as(owner.unwrap_or(self.role), tidepool_query::Acting::Restricted, completing)
+            .await;
         if built.is_err() && !statement.concurrent {
             // CONCURRENTLY leaves an invalid index, as in PostgreSQL. Otherwise none may be left.
             let own = self.transaction.clone();

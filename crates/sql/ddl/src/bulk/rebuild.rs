@@ -29,8 +29,7 @@ impl Ddl<'_> {
         table: Table,
         conversion: Conversion,
     ) -> Result<()> {
-        self.as_owner(old.access.owner, async |ddl| ddl.move_rows(old, table, conversion).await)
-            .await
+        self.as_owner(old, async |ddl| ddl.move_rows(old, table, conversion).await).await
     }
 
     async fn move_rows(
@@ -94,7 +93,12 @@ impl Ddl<'_> {
         }
         let given: Vec<u16> =
             table.live_columns().map(|column| column.0).filter(|&at| Some(at) != added).collect();
-        TableLayout::new(&self.trusted_environment(), &Arc::new(table), &given)
+        let mut environment = self.environment();
+        // A new column's default is the statement's own expression.
+        if added.is_some() {
+            environment.viewer.role = self.role;
+        }
+        TableLayout::new(&environment, &Arc::new(table), &given)
     }
 
     /// For index entries and triggers' conditions, which need no defaults.
@@ -104,7 +108,7 @@ impl Ddl<'_> {
 
     /// Fills the empty trees of the indexes `built`, and stores the definition.
     pub async fn fill_indexes(&mut self, table: Table, built: &[ObjectId]) -> Result<()> {
-        self.as_owner(table.access.owner, async |ddl| ddl.index_rows(table, built).await).await
+        self.as_owner(&table.clone(), async |ddl| ddl.index_rows(table, built).await).await
     }
 
     async fn index_rows(&mut self, table: Table, built: &[ObjectId]) -> Result<()> {

@@ -71,7 +71,7 @@ impl Ddl<'_> {
             }
             let old = self.table(id)?;
             let mut table = Table::clone(&old);
-            table.columns.push(Column { not_null: false, ..column.clone() });
+            table.columns.push(Column { not_null: false, grants: Vec::new(), ..column.clone() });
             match column.missing.is_empty() && (column.default.is_some() || column.domain.is_some())
             {
                 true => self.rewrite(&old, table, Conversion::Default(position)).await?,

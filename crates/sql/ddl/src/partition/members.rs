@@ -199,6 +199,7 @@ impl Ddl<'_> {
                 )
             }
             Member::Trigger(trigger) => {
+                catalog.require(self.role, id, tidepool_catalog::Privileges::TRIGGER)?;
                 let id = self.session.new_id().await?;
                 table.triggers.push(Trigger { id, comment: None, ..trigger.clone() });
                 table.triggers.sort_by(|left, right| left.name.cmp(&right.name));

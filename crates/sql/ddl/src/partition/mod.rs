@@ -17,6 +17,7 @@ use tidepool_catalog::{
 use tidepool_query::{NodeEnum, TableLayout, ast};
 use tidepool_types::{Result, SqlError, bail, sql_error};
 
+use crate::context::Found;
 use crate::context::{ANY_RELATION, Ddl};
 use crate::syntax::{refuse, required};
 
@@ -53,12 +54,19 @@ impl Ddl<'_> {
         Ok(found)
     }
 
+    /// For a change to a table's columns or constraints, which is made in its partitions too.
+    pub fn require_owner_of_descendants(&self, id: ObjectId) -> Result<()> {
+        let catalog = self.catalog();
+        let mut below = catalog.descendants_of(id).into_iter();
+        below.try_for_each(|table| self.require_owner(Found { id: table.id, holder: table.id }))
+    }
+
     /// Gives a new table, which has no columns yet, those of its parent.
     pub fn take_columns_of(&self, id: ObjectId, parent: &Table) -> Result<()> {
         let mut table = Table::clone(&*self.table(id)?);
         table.columns = parent.columns.clone();
         for column in &mut table.columns {
-            column.comment = None;
+            (column.comment, column.grants) = Default::default();
             column.default.take_if(|default| matches!(default, ColumnDefault::Identity { .. }));
         }
         self.session.put(table);
@@ -173,7 +181,7 @@ impl Ddl<'_> {
                 continue;
             }
             let all: Vec<u16> = table.live_columns().map(|column| column.0).collect();
-            let layout = TableLayout::new(&self.trusted_environment(), &table, &all)?;
+            let layout = TableLayout::new(&self.environment(), &table, &all)?;
             let mut rows = self.rows_of(&table);
             while let Some((_, values)) = rows.next().await? {
                 if !layout.admits(self.host, values).await? {
@@ -187,8 +195,7 @@ impl Ddl<'_> {
     /// The table keeps its rows, indexes and constraints, and loses its parent's triggers.
     pub async fn detach(&mut self, parent: ObjectId, command: &ast::PartitionCmd) -> Result<()> {
         let name = NodeEnum::RangeVar(required(&command.name)?.clone());
-        let found = self.close_if(ANY_RELATION, &name, |_, _| Ok(())).await?;
-        let (parent, mut table) = (self.table(parent)?, Table::clone(&*self.table(found.id)?));
+        let parent = self.table(parent)?;
         let Some(partitioning) = &parent.partitioning else {
             bail!(INVALID_OBJECT_DEFINITION, "table \"{}\" is not partitioned", parent.name);
         };
@@ -202,14 +209,20 @@ impl Ddl<'_> {
                 "cannot detach partitions concurrently when a default partition exists"
             );
         }
-        let Some(partition) = table.partition.take_if(|it| it.parent == parent.id) else {
-            bail!(
-                UNDEFINED_TABLE,
-                "relation \"{}\" is not a partition of relation \"{}\"",
-                table.name,
-                parent.name
-            );
+        let is_partition = |ddl: &Self, found: Found| {
+            let (table, parent_name) = (ddl.table(found.id)?, &parent.name);
+            if table.partition.as_ref().is_none_or(|it| it.parent != parent.id) {
+                let name = &table.name;
+                bail!(
+                    UNDEFINED_TABLE,
+                    "relation \"{name}\" is not a partition of relation \"{parent_name}\""
+                );
+            }
+            Ok(())
         };
+        let found = self.close_if(ANY_RELATION, &name, is_partition).await?;
+        let mut table = Table::clone(&*self.table(found.id)?);
+        let partition = table.partition.take().expect("it was checked behind its table lock");
         let triggers = table.triggers.iter().map(|trigger| trigger.id);
         let lost: Vec<_> = (triggers
             .filter(|&id| partition.inherited.iter().any(|it| it.own == id)))

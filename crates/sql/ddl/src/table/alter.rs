@@ -61,6 +61,9 @@ impl Ddl<'_> {
                 self.check_partition_command(table, command, is_only)?;
                 self.check_inheritance_command(table, command, is_only)?;
             }
+            if !is_only && commands.iter().any(|command| reaches_partitions(command)) {
+                self.require_owner_of_descendants(table.id)?;
+            }
             if commands.iter().any(|command| descends(command, is_only)) {
                 for id in self.close_descendants(table.id).await? {
                     family.push(self.table(id)?);
@@ -461,6 +464,12 @@ fn descends(command: &ast::AlterTableCmd, is_only: bool) -> bool {
 pub fn is_concurrent_detach(statement: &ast::AlterTableStmt) -> bool {
     each!(statement.cmds, AlterTableCmd)
         .any(|it| matches!(inner(&it.def), Some(NodeEnum::PartitionCmd(it)) if it.concurrent))
+}
+
+fn reaches_partitions(command: &ast::AlterTableCmd) -> bool {
+    let is_listed =
+        [AtAddColumn, AtDropColumn, AtAddConstraint, AtDropConstraint].contains(&command.subtype());
+    is_listed || descends(command, false)
 }
 
 fn switches_triggers(command: &ast::AlterTableCmd) -> bool {

@@ -147,9 +147,11 @@ impl Ddl<'_> {
         node: &NodeEnum,
     ) -> Result<Option<ColumnDefault>> {
         let data_type = &table.column(position).data_type;
-        let (_, text) =
+        let (default, text) =
             self.admit_expression(table, node, Purpose::Default, Some(data_type)).await?;
-        if let Some(name) = sequence_drawn_by(node).filter(|_| data_type.is_integer())
+        let is_built_in = default.resolution().calls.is_empty();
+        if let Some(name) =
+            sequence_drawn_by(node).filter(|_| is_built_in && data_type.is_integer())
             && let Relation::Sequence(sequence) =
                 self.catalog().resolve_relation_text(&self.path, &name)?
         {
@@ -241,7 +243,7 @@ impl Ddl<'_> {
             _ if column.domain.is_some() => false,
             Some(ColumnDefault::Expression(text)) => {
                 let default =
-                    self.compile(&table, text, Purpose::Default, Some(&column.data_type))?;
+                    self.compile_to_run(&table, text, Purpose::Default, &column.data_type)?;
                 let is_constant = default.volatility() != Volatility::Volatile;
                 if is_constant {
                     let value = default.evaluate(self.host, &[]).await?;
@@ -526,6 +528,12 @@ fn sequence_drawn_by(node: &NodeEnum) -> Option<String> {
         return None;
     };
     match argument.node.as_ref()? {
+        // A name that is cast to text is looked up at each call.
+        NodeEnum::TypeCast(cast)
+            if strings(&cast.type_name.as_ref()?.names).pop() != Some("regclass") =>
+        {
+            None
+        }
         NodeEnum::TypeCast(cast) => constant_text(inner(&cast.arg)?),
         constant => constant_text(constant),
     }

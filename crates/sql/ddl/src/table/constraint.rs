@@ -224,7 +224,7 @@ impl Ddl<'_> {
         check: &Check,
         mut rows: crate::bulk::TableRows,
     ) -> Result<()> {
-        let test = self.compile(table, &check.expression, Purpose::Check, Some(&Type::Bool))?;
+        let test = self.compile_to_run(table, &check.expression, Purpose::Check, &Type::Bool)?;
         while let Some((_, values)) = rows.next().await? {
             let outcome = match test.evaluate_now(values, self.host.context())? {
                 Some(outcome) => outcome,

@@ -175,8 +175,8 @@ impl Ddl<'_> {
         if source == id {
             bail!(UNDEFINED_TABLE, "relation \"{}\" does not exist", self.table(id)?.name);
         }
-        self.rely_on(&[source]).await?;
         self.catalog().require(self.role, source, Privileges::SELECT)?;
+        self.rely_on(&[source]).await?;
         refuse(self.catalog().table(source).is_none(), "LIKE of anything but a table")?;
         let mut model =
             Model { source: self.table(source)?, including: like.options, positions: Vec::new() };

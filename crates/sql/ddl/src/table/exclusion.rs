@@ -88,10 +88,8 @@ impl Ddl<'_> {
             table.indexes.iter().enumerate().filter(|it| table.exclusion(it.1.id).is_some())
         {
             let all: Vec<u16> = table.live_columns().map(|column| column.0).collect();
-            let (layout, mut rows) = (
-                TableLayout::new(&self.trusted_environment(), &table, &all)?,
-                self.rows_of(&table),
-            );
+            let (layout, mut rows) =
+                (TableLayout::new(&self.environment(), &table, &all)?, self.rows_of(&table));
             while let Some((_, values)) = rows.next().await? {
                 layout.check_exclusion(self.host, position, values).await.map_err(
                     |mut error| {

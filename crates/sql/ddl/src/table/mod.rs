@@ -114,6 +114,17 @@ impl Ddl<'_> {
         Ok(StoredSql { text, uses: stored.uses.clone() })
     }
 
+    /// [`Self::compile`], with the rights of whoever will run it.
+    pub fn compile_to_run(
+        &self,
+        table: &Table,
+        text: &StoredSql,
+        purpose: Purpose,
+        wanted: &Type,
+    ) -> Result<Expression> {
+        Expression::for_stored(text, &self.environment(), table, purpose, Some(wanted))
+    }
+
     /// Compiles an expression that the catalog keeps.
     pub fn compile(
         &self,

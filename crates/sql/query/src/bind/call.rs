@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use pg_query::NodeEnum;
 use pg_query::protobuf as ast;
-use tidepool_catalog::{self as catalog, ParameterMode, Privileges, Relation, Returns};
+use tidepool_catalog::{self as catalog, ParameterMode, Privileges, Returns};
 use tidepool_types::{
     CastContext, Function, RecordType, Result, Signature, SqlError, SqlState, Text, Type, Value,
     bail, choose, sql_error,
 };
 
-use super::coerce::{find_type, row_type_of};
+use super::coerce::row_type_of;
+use super::overloads::Overload;
 use super::syntax::{self, inner, required};
 use super::{Binder, Clause, ResolvedCall, Typed};
 use crate::expr::{Deferred, Expr, Fold, Operation};
@@ -19,7 +20,7 @@ use crate::parse_expression;
 
 const MAX_ARGUMENTS: usize = 100;
 
-const SEQUENCE_FUNCTIONS: [(&str, &str); 5] = [
+pub(super) const SEQUENCE_FUNCTIONS: [(&str, &str); 5] = [
     ("nextval", "regclass -> int8"),
     ("currval", "regclass -> int8"),
     ("lastval", " -> int8"),
@@ -28,7 +29,7 @@ const SEQUENCE_FUNCTIONS: [(&str, &str); 5] = [
 ];
 
 /// The built-ins whose parameters have names, by how their own names start, with any defaults.
-const PARAMETER_NAMES: [(&str, &str); 8] = [
+pub(super) const PARAMETER_NAMES: [(&str, &str); 8] = [
     ("make_interval", "years=0 months=0 weeks=0 days=0 hours=0 mins=0 secs=0"),
     ("make_date", "year month day"),
     ("make_timestamp", "year month mday hour min sec timezone"),
@@ -72,18 +73,18 @@ impl Finish {
     }
 }
 
-struct Arguments<'n> {
+pub(super) struct Arguments<'n> {
     values: Vec<Typed>,
     /// Of the last few.
-    names: Vec<&'n str>,
+    pub names: Vec<&'n str>,
     /// The last is written VARIADIC, and is the whole array.
-    spread: bool,
+    pub spread: bool,
     /// Where the call starts in the text.
     location: i32,
 }
 
 impl Arguments<'_> {
-    fn types(&self) -> Vec<Type> {
+    pub fn types(&self) -> Vec<Type> {
         self.values.iter().map(|value| value.data_type.clone()).collect()
     }
 }
@@ -118,18 +119,21 @@ impl<'a> Binder<'a> {
         {
             bail!(SYNTAX_ERROR, "syntax error at or near \"LOCAL\"");
         }
-        if let ("pg_typeof", [argument]) = (name, &call.args[..])
+        let built_in = syntax::built_in_name(call);
+        if let (Some("pg_typeof"), [argument]) = (built_in, &call.args[..])
             && let Some(domain) = self.domain_of(inner(argument)?)?
         {
             return Ok(domain);
         }
         if call.agg_within_group {
-            return self.ordered_set_aggregate(name, call);
+            return self.ordered_set_aggregate(built_in.unwrap_or("of the catalog"), call);
         }
         if let Some(window) = &call.over {
             return self.window_call(name, call, window);
         }
-        if super::window::is_window_function(name) && !self.is_user_function(name) {
+        if built_in.is_some_and(super::window::is_window_function)
+            && self.functions_named(None, name)?.is_empty()
+        {
             bail!(WRONG_OBJECT_TYPE, "window function {name} requires an OVER clause");
         }
         let before = self.gathered();
@@ -176,18 +180,15 @@ impl<'a> Binder<'a> {
         Ok(Expr::Slot(output).typed(data_type))
     }
 
-    fn is_user_function(&self, name: &str) -> bool {
-        !self.functions_named(None, name).is_empty()
-    }
-
     /// The catalog's functions that a call may mean. Stored SQL calls those that it always has.
-    fn functions_named(&self, schema: Option<&str>, name: &str) -> Vec<&'a Arc<catalog::Function>> {
-        let catalog = self.catalog;
-        let Some(uses) = &self.stored_uses else {
-            return catalog.find_functions(&self.environment.viewer.path, schema, name);
-        };
-        let used = uses.iter().filter_map(|&id| catalog.function(id));
-        used.filter(|it| it.name == name && Some(catalog.name_of(it.schema)) == schema).collect()
+    pub(super) fn functions_named(
+        &self,
+        schema: Option<&str>,
+        name: &str,
+    ) -> Result<Vec<&'a Arc<catalog::Function>>> {
+        let mut found = self.catalog.find_functions(self.path(), schema, name)?;
+        found.retain(|it| self.stored_uses.as_ref().is_none_or(|uses| uses.contains(&it.id)));
+        Ok(found)
     }
 
     fn note_call(&mut self, location: i32, object: catalog::ObjectId, casts: Vec<Option<Type>>) {
@@ -200,11 +201,11 @@ impl<'a> Binder<'a> {
     /// A function of `pg_catalog`.
     pub(super) fn call_named(&mut self, name: &str, values: Vec<Typed>) -> Result<Typed> {
         let arguments = Arguments { values, names: Vec::new(), spread: false, location: -1 };
-        Ok(self.resolve(Some("pg_catalog"), name, arguments)?.value)
+        Ok(self.built_in_call(Some("pg_catalog"), name, arguments)?.value)
     }
 
     pub(super) fn resolve_call(&mut self, call: &ast::FuncCall) -> Result<Call> {
-        let (schema, name) = syntax::qualified_name(&call.funcname)?;
+        let (schema, name) = self.catalog.split_name(&syntax::strings(&call.funcname))?;
         let mut arguments = self.arguments(call)?;
         self.order_arguments(call, &mut arguments.values)?;
         self.resolve(schema, name, arguments)
@@ -241,65 +242,42 @@ impl<'a> Binder<'a> {
         Ok(Arguments { values, names, spread: call.func_variadic, location: call.location })
     }
 
-    /// A built-in wins if it fits exactly, or if none of the catalog's functions fits at all.
     fn resolve(
         &mut self,
         schema: Option<&str>,
         name: &str,
         arguments: Arguments<'_>,
     ) -> Result<Call> {
-        let types = arguments.types();
-        let may_be_builtin = matches!(schema, None | Some("pg_catalog"))
-            || (schema == Some("information_schema") && name.starts_with("_pg_"));
         if let Some(schema) = schema.filter(|it| self.catalog.schema_named(it).is_none()) {
             bail!(INVALID_SCHEMA_NAME, "schema \"{schema}\" does not exist");
         }
-
-        let (defined, location) = (self.functions_named(schema, name), arguments.location);
-        let extension = self.catalog.find_extension(&self.environment.viewer.path, schema, name);
-        let is_cast = name == "hstore" && matches!(types[..], [Type::Unknown | Type::Text]);
-        if let Some(extension) =
-            extension.filter(|_| !(is_cast || may_be_builtin && Function::exists(name)))
-            && self.choose_defined(name, &defined, &arguments, false).is_err()
-        {
-            return self.extension_call(extension, name, arguments);
-        }
-        let names_type =
-            defined.is_empty() && matches!(find_type(self.environment, schema, name), Ok(Some(_)));
-        if !defined.is_empty() || !(may_be_builtin || names_type) {
-            let fits_exactly = |builtin: Function| {
-                builtin.arguments.iter().zip(&types).all(|(wanted, given)| wanted.same_as(given))
-            };
-            let has_builtin = may_be_builtin && Function::exists(name);
-            if !(has_builtin && Function::resolve(name, &types).is_ok_and(fits_exactly)) {
-                match self.choose_defined(name, &defined, &arguments, false) {
-                    Err(error) if has_builtin && error.state == SqlState::UNDEFINED_FUNCTION => {}
-                    chosen => return self.defined_call(chosen?, arguments),
+        match self.choose_overload(schema, name, &arguments) {
+            Ok(Overload::BuiltIn) => self.built_in_call(schema, name, arguments),
+            Ok(Overload::Defined(function)) => {
+                let chosen = self.choose_defined(name, &[function], &arguments, false)?;
+                self.defined_call(chosen, arguments)
+            }
+            Ok(Overload::Extension(extension)) => self.extension_call(extension, name, arguments),
+            Ok(Overload::Constructor(of)) => {
+                if let Some(defined) = self.catalog.definition_of(&of) {
+                    self.note_call(arguments.location, defined, Vec::new());
                 }
+                Ok(Call { value: self.construct_range(&of, arguments.values)?, returns_set: false })
             }
-        }
-        if let Ok(Some((of, None))) = find_type(self.environment, schema, name)
-            && of.range_type().is_some()
-            && !(matches!(of, Type::Range(_)) && types.len() == 1)
-        {
-            if let Some(defined) = self.catalog.definition_of(&of) {
-                self.note_call(location, defined, Vec::new());
+            Err(error) if error.state == SqlState::UNDEFINED_FUNCTION => {
+                self.cast_by_call(schema, name, arguments.values, arguments.location, error)
             }
-            return Ok(Call {
-                value: self.construct_range(&of, arguments.values)?,
-                returns_set: false,
-            });
+            Err(error) => Err(error),
         }
-        if !may_be_builtin {
-            let error = self.choose_defined(name, &[], &arguments, false).err();
-            return self.cast_by_call(
-                schema,
-                name,
-                arguments.values,
-                location,
-                error.unwrap_or_else(syntax::malformed),
-            );
-        }
+    }
+
+    fn built_in_call(
+        &mut self,
+        schema: Option<&str>,
+        name: &str,
+        arguments: Arguments<'_>,
+    ) -> Result<Call> {
+        let (types, location) = (arguments.types(), arguments.location);
         if Function::exists(name) && !arguments.names.is_empty() {
             return self.call_with_names(name, arguments);
         }
@@ -351,8 +329,8 @@ impl<'a> Binder<'a> {
         location: i32,
         error: SqlError,
     ) -> Result<Call> {
-        match (values.pop(), find_type(self.environment, schema, name)) {
-            (Some(value), Ok(Some((to, domain))))
+        match (values.pop(), self.catalog.find_called_type(self.path(), schema, name)) {
+            (Some(value), Some(catalog::FoundType { data_type: to, domain, .. }))
                 if values.is_empty()
                     && to.fields().is_none()
                     && !matches!(value.data_type, Type::Record(_))
@@ -383,7 +361,7 @@ impl<'a> Binder<'a> {
                 extension.name
             )));
         }
-        self.require_schema(extension.schema)?;
+
         self.note_call(arguments.location, extension.id, Vec::new());
         let function = Function::resolve(&full_name, &arguments.types())?;
         let (values, result) =
@@ -414,7 +392,7 @@ impl<'a> Binder<'a> {
             bail!(UNDEFINED_FUNCTION, "{function} has no free parameter \"{name}\"");
         }
         let arguments = Arguments { values, names: Vec::new(), spread: false, location: -1 };
-        self.resolve(Some("pg_catalog"), function, arguments)
+        self.built_in_call(Some("pg_catalog"), function, arguments)
     }
 
     /// A function of the host or of sequences, if there is one of this name.
@@ -430,12 +408,9 @@ impl<'a> Binder<'a> {
         }
         let chosen = choose(name, &signatures, &arguments.types())?;
         let values = self.coerce_all(arguments.values.clone(), &chosen.arguments)?;
-        if let ("nextval", [Expr::Apply(Operation::Cast(_), literal)]) = (name, &values[..])
-            && let Some(Ok(text)) = literal[0].as_constant().map(|literal| literal.as_str())
-            && let Ok(Relation::Sequence(sequence)) =
-                self.catalog.resolve_relation_text(&self.environment.viewer.path, text)
+        if let ("nextval", [Expr::Constant(Value::Object(named))]) = (name, &values[..])
+            && let Some(sequence) = self.catalog.sequence(catalog::ObjectId(named.oid))
         {
-            self.require_schema(sequence.schema)?;
             return Ok(Some(self.next_value(sequence, true)?.typed(Type::Int8)));
         }
         let operation = Operation::Deferred(operations.swap_remove(chosen.index));
@@ -458,7 +433,7 @@ impl<'a> Binder<'a> {
         &mut self,
         call: &ast::FuncCall,
     ) -> Result<(Arc<catalog::Function>, Vec<Typed>)> {
-        let (schema, name) = syntax::qualified_name(&call.funcname)?;
+        let (schema, name) = self.catalog.split_name(&syntax::strings(&call.funcname))?;
 
         self.in_level(|binder| {
             let clause = Clause::Plain("CALL arguments");
@@ -466,7 +441,7 @@ impl<'a> Binder<'a> {
             if arguments.values.iter().any(|value| value.expr.has_subquery()) {
                 bail!(FEATURE_NOT_SUPPORTED, "cannot use subquery in CALL argument");
             }
-            let defined = binder.functions_named(schema, name);
+            let defined = binder.functions_named(schema, name)?;
             let chosen =
                 binder.choose_defined(name, &defined, &arguments, true).map_err(|mut error| {
                     error.message = error.message.replacen("function", "procedure", 1);
@@ -620,7 +595,7 @@ impl<'a> Binder<'a> {
     fn arrange(&mut self, chosen: &Candidate, arguments: Arguments<'_>) -> Result<Vec<Typed>> {
         let function = &chosen.function;
         self.catalog.require(self.environment.viewer.role, function.id, Privileges::EXECUTE)?;
-        self.require_schema(function.schema)?;
+
         let cast = |(value, (_, to)): (&Typed, &(usize, Type))| {
             (!value.data_type.same_as(to) && to.category() != tidepool_types::Category::Pseudo)
                 .then(|| to.clone())
@@ -677,16 +652,16 @@ fn about_type(name: &str, arguments: &[Type]) -> Result<Option<Typed>> {
 }
 
 /// A function of the catalog, as one call would use it.
-struct Candidate {
+pub(super) struct Candidate {
     function: Arc<catalog::Function>,
     /// For each argument, the position of its parameter and the type that it needs.
     places: Vec<(usize, Type)>,
-    signature: Signature,
+    pub signature: Signature,
 }
 
 impl Candidate {
     /// A CALL has arguments for the output parameters too.
-    fn fit(
+    pub fn fit(
         function: &Arc<catalog::Function>,
         arguments: &Arguments<'_>,
         is_call: bool,

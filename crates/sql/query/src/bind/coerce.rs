@@ -1,34 +1,20 @@
 //! Type names, and the casts that the binder inserts.
 
-use std::sync::Arc;
+use std::rc::Rc;
 
 use pg_query::protobuf as ast;
-use tidepool_catalog::{Catalog, Column, ObjectId, Relation};
+use tidepool_catalog::{Catalog, ObjectId};
+use tidepool_catalog::{FoundType, Object, SearchPath, Viewer};
 use tidepool_types::{
-    Cast, CastContext, Context, RecordType, Result, SqlError, Type, Value, bail, common_type,
-    sql_error,
+    Cast, CastContext, Context, Result, SqlError, Type, Value, bail, common_type, sql_error,
 };
 
 use super::{Binder, Typed, syntax};
 use crate::Environment;
 use crate::expr::{Expr, Operation};
 
-/// The type of the rows of a table or view: a record of its live columns.
-pub fn row_type(relation: ObjectId, name: &str, columns: &[Column]) -> Arc<RecordType> {
-    let live = columns.iter().filter(|column| !column.dropped);
-    let fields = live.map(|it| (it.name.as_str().into(), it.data_type.clone())).collect();
-    Arc::new(RecordType::named(relation.0, Type::RECORD.array_oid(), name, fields))
-}
-
 pub fn row_type_of(catalog: &Catalog, relation: ObjectId) -> Option<Type> {
-    let relation = catalog.relation(relation)?;
-    let columns = match relation {
-        Relation::Table(table) => &table.columns,
-        Relation::View(view) => &view.columns,
-        Relation::Virtual(table) => &table.columns,
-        Relation::Sequence(_) | Relation::Index(..) => return None,
-    };
-    Some(Type::Record(Some(row_type(relation.id(), relation.name(), columns))))
+    catalog.row_type_of(relation)
 }
 
 /// A type, and the domain if its name is a domain's.
@@ -44,10 +30,14 @@ pub fn without_domain((of, domain): Declared) -> Result<Type> {
 }
 
 pub fn resolve_declared_type(environment: &Environment, name: &ast::TypeName) -> Result<Declared> {
+    declared_type(&environment.viewer.catalog, &environment.viewer.path, name)
+}
+
+fn declared_type(catalog: &Catalog, path: &SearchPath, name: &ast::TypeName) -> Result<Declared> {
     let resolved = if name.pct_type {
-        type_of_column(environment, &syntax::strings(&name.names))
+        type_of_column(catalog, path, &syntax::strings(&name.names))
     } else {
-        named_type(environment, name)
+        named_type(catalog, path, name)
     };
     match resolved.map_err(|error| error.at(name.location))? {
         declared if name.array_bounds.is_empty() => Ok(declared),
@@ -56,12 +46,11 @@ pub fn resolve_declared_type(environment: &Environment, name: &ast::TypeName) ->
     }
 }
 
-fn named_type(environment: &Environment, name: &ast::TypeName) -> Result<Declared> {
-    let (schema, base) = syntax::qualified_name(&name.names)?;
-    let Some((found, domain)) = find_type(environment, schema, base)? else {
-        if let Some(schema) =
-            schema.filter(|it| environment.viewer.catalog.schema_named(it).is_none())
-        {
+fn named_type(catalog: &Catalog, path: &SearchPath, name: &ast::TypeName) -> Result<Declared> {
+    let (schema, base) = catalog.split_name(&syntax::strings(&name.names))?;
+    let Some(FoundType { data_type: found, domain, .. }) = catalog.find_type(path, schema, base)?
+    else {
+        if let Some(schema) = schema.filter(|it| catalog.schema_named(it).is_none()) {
             bail!(INVALID_SCHEMA_NAME, "schema \"{schema}\" does not exist");
         }
         if base == "any" || schema == Some("information_schema") {
@@ -84,31 +73,8 @@ fn named_type(environment: &Environment, name: &ast::TypeName) -> Result<Declare
     ))
 }
 
-pub fn find_type(
-    environment: &Environment,
-    schema: Option<&str>,
-    name: &str,
-) -> Result<Option<Declared>> {
-    let (catalog, path) = (&environment.viewer.catalog, &environment.viewer.path);
-    if matches!(schema, None | Some("pg_catalog"))
-        && let Some(builtin) = Type::from_name(name)?
-    {
-        return Ok(Some((builtin, None)));
-    }
-    if let Some(defined) = catalog.find_type(path, schema, name) {
-        let domain = catalog.domain(defined.id()).map(|domain| domain.id);
-        return Ok(defined.data_type().map(|of| (of, domain)));
-    }
-    if let Some(implied) = catalog.find_implied_type(path, schema, name) {
-        return Ok(Some((implied, None)));
-    }
-    let relation = catalog.find_relation(path, schema, name);
-    Ok(relation.and_then(|it| row_type_of(catalog, it.id())).map(|of| (of, None)))
-}
-
 /// `table.column%TYPE`.
-fn type_of_column(environment: &Environment, names: &[&str]) -> Result<Declared> {
-    let (catalog, path) = (&environment.viewer.catalog, &environment.viewer.path);
+fn type_of_column(catalog: &Catalog, path: &SearchPath, names: &[&str]) -> Result<Declared> {
     let [schema @ .., table, column] = names else {
         bail!(SYNTAX_ERROR, "improper %TYPE reference (too few dotted names)");
     };
@@ -128,12 +94,7 @@ fn type_of_column(environment: &Environment, names: &[&str]) -> Result<Declared>
 
 impl Binder<'_> {
     pub(super) fn type_named(&mut self, name: &ast::TypeName) -> Result<Declared> {
-        if let Some(schema) =
-            syntax::qualified_name(&name.names)?.0.and_then(|it| self.catalog.schema_named(it))
-        {
-            self.require_schema(schema.id)?;
-        }
-        let (found, domain) = resolve_declared_type(self.environment, name)?;
+        let (found, domain) = declared_type(self.catalog, self.path(), name)?;
         let own = ObjectId(found.element().unwrap_or(&found).oid());
         let defined = self.catalog.definition_of(&found).unwrap_or(own);
         if defined >= ObjectId::FIRST_UNRESERVED {
@@ -185,18 +146,10 @@ impl Binder<'_> {
     /// A malformed literal is an error even if no row ever reaches it. One whose meaning depends
     /// on the connection, as a timestamp's does on the time zone, is read again when it runs.
     fn read_literal(&mut self, literal: Value, cast: Cast) -> Result<Expr> {
-        if cast.to == Type::RegClass
-            && let Ok(name) = literal.as_str()
-            && name.parse::<u32>().is_err()
-            && name != "-"
-        {
-            let relation =
-                self.catalog.resolve_relation_text(&self.environment.viewer.path, name)?;
-            self.require_schema(relation.schema())?;
-            self.depend_on(relation.id());
-        }
-        let mut known = None;
-        if cast.to == Type::RegConfig || !cast.to.element().unwrap_or(&cast.to).is_object_name() {
+        let (mut known, element) = (None, cast.to.element().unwrap_or(&cast.to));
+        if *element != Type::RegConfig && element.is_object_name() {
+            known = Some(self.objects_named(&literal, &cast)?);
+        } else {
             match cast.apply(literal.clone(), &Context::default()) {
                 Ok(value) if cast.reads_alike_everywhere(&literal) => {
                     return Ok(Expr::Constant(value));
@@ -218,6 +171,32 @@ impl Binder<'_> {
             || Operation::Cast(Box::new(cast)).of([Expr::Constant(literal)]),
             Expr::Constant,
         ))
+    }
+
+    /// The names in a literal of `regclass` or its kin are resolved like the statement's own.
+    fn objects_named(&mut self, literal: &Value, cast: &Cast) -> Result<Value> {
+        let viewer = Viewer { path: self.path().clone(), ..self.environment.viewer.clone() };
+        let context = Context { names: Some(Rc::new(viewer)), ..Context::default() };
+        let value = cast.apply(literal.clone(), &context)?;
+        let objects = match &value {
+            Value::Array(array) => &array.elements[..],
+            only => std::slice::from_ref(only),
+        };
+        for id in objects.iter().filter_map(|it| Some(ObjectId(it.as_int().ok()? as u32))) {
+            let is_it = |object: &&Object| {
+                object.data_type().is_some_and(|of| of.array_oid() == id.0)
+                    && id >= ObjectId::FIRST_UNRESERVED
+            };
+            match self.catalog.object(id) {
+                _ if self.catalog.relation(id).is_some() => self.depend_on(id),
+                Some(object) if object.is_shared() => {}
+                found => found
+                    .or_else(|| self.catalog.objects().find(is_it))
+                    .into_iter()
+                    .for_each(|it| self.depend_on(it.id())),
+            }
+        }
+        Ok(value)
     }
 
     fn infer_parameter(&mut self, index: usize, to: &Type) -> Result<Type> {

@@ -142,8 +142,7 @@ impl Binder<'_> {
             bail!(DATATYPE_MISMATCH, "collations are not supported by type {}", value.data_type);
         }
         let (schema, name) = syntax::qualified_name(&collate.collname)?;
-        let collation =
-            self.catalog.resolve_collation(&self.environment.viewer.path, schema, name)?;
+        let collation = self.catalog.resolve_collation(self.path(), schema, name)?;
         if let Some(defined) = self.catalog.collation(collation.id()) {
             self.depend_on(defined.id);
         }

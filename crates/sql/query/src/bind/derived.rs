@@ -73,7 +73,7 @@ impl Binder<'_> {
         else {
             return Ok(None);
         };
-        let name = syntax::qualified_name(&call.funcname)?.1;
+        let Some(name) = syntax::built_in_name(call) else { return Ok(None) };
         let (kind, of, form) = match name.split_once('_') {
             Some(("json", form)) => ("json", Type::Json, form),
             Some(("jsonb", form)) => ("jsonb", Type::Jsonb, form),
@@ -133,20 +133,7 @@ impl Binder<'_> {
     pub(super) fn construct_range(&mut self, of: &Type, values: Vec<Typed>) -> Result<Typed> {
         let (name, range) = (of.name(), of.range_type().ok_or_else(syntax::malformed)?);
         let types: Vec<_> = values.iter().map(|it| it.data_type.clone()).collect();
-        let signature = match of {
-            Type::Range(_) => Signature {
-                defaults: 1,
-                ..Signature::new([range.subtype(), range.subtype(), Type::Text], of.clone())
-            },
-            _ if types == [Type::Range(range.clone()).array()] => {
-                Signature::new(types.clone(), of.clone())
-            }
-            _ => Signature {
-                defaults: 1,
-                variadic: true,
-                ..Signature::new([Type::Range(range.clone())], of.clone())
-            },
-        };
+        let signature = constructor_of(of, &types).ok_or_else(syntax::malformed)?;
         let wanted = choose(&name, [&signature], &types)?.arguments;
         let values = self.coerce_all(values, &wanted)?;
         let (function, empty) = match of {
@@ -183,8 +170,13 @@ impl Binder<'_> {
         };
         let is_own = ["%", "<->", "<%", "%>", "<<%", "%>>", "<<->", "<->>", "<<<->", "<->>>"]
             .contains(&symbol);
-        let extension =
-            self.catalog.find_extension(&self.environment.viewer.path, None, "similarity");
+        // Stored SQL has no way to give an operator its schema.
+        let extension = match &self.stored_uses {
+            Some(uses) => {
+                self.catalog.extension_named("pg_trgm").filter(|it| uses.contains(&it.id))
+            }
+            None => self.catalog.find_extension(self.path(), None, "similarity"),
+        };
         let Some(extension) = extension.filter(|_| is_own && operands.iter().all(is_text)) else {
             return Ok(None);
         };
@@ -285,6 +277,19 @@ impl Binder<'_> {
         let arms = [absent, default.value.expr.clone(), null, Expr::NULL, value.expr];
         Ok(Operation::Case.of(arms).typed(of.clone()))
     }
+}
+
+/// The constructor of a range or multirange type that a call with these arguments may mean.
+pub(super) fn constructor_of(of: &Type, arguments: &[Type]) -> Option<Signature> {
+    let (subtype, range) = (of.range_type()?.subtype(), Type::Range(of.range_type()?.clone()));
+    Some(match of {
+        Type::Range(_) => Signature {
+            defaults: 1,
+            ..Signature::new([subtype.clone(), subtype, Type::Text], range)
+        },
+        _ if arguments == [range.clone().array()] => Signature::new(arguments.to_vec(), of.clone()),
+        _ => Signature { defaults: 1, variadic: true, ..Signature::new([range], of.clone()) },
+    })
 }
 
 fn text(text: &str) -> Typed {

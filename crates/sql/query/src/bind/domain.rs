@@ -4,7 +4,7 @@ use pg_query::NodeEnum;
 use tidepool_catalog::{Domain, ObjectId};
 use tidepool_types::{Result, SqlError, Type, Value, quote_identifier, sql_error};
 
-use super::{Binder, Derivation, Typed, resolve_declared_type};
+use super::{Binder, Derivation, Typed};
 use crate::expr::{Expr, Operation, Slot};
 
 impl Binder<'_> {
@@ -115,7 +115,7 @@ impl Binder<'_> {
         let domain = match argument {
             NodeEnum::ColumnRef(_) => self.domain_at(origin).map(|domain| domain.id),
             NodeEnum::TypeCast(cast) if let Some(name) = &cast.type_name => {
-                resolve_declared_type(self.environment, name)?.1
+                self.type_named(name)?.1
             }
             _ if self.domain_uses == before => None,
             _ => return Err(SqlError::unsupported("pg_typeof of an expression over a domain")),

@@ -8,7 +8,7 @@ use tidepool_catalog::{self as catalog, ObjectId, Privileges, Relation, Table, V
 use tidepool_types::{Result, SqlError, Text, Type, bail, common_type, sql_error};
 
 use super::call::Call;
-use super::coerce::row_type;
+use super::row_type;
 use super::scope::{Column, Item};
 use super::sets::slots_of;
 use super::syntax::{self, each, inner, required};
@@ -54,15 +54,12 @@ impl<'a> Binder<'a> {
 
     pub(super) fn find_relation(&mut self, name: &ast::RangeVar) -> Result<Relation<'a>> {
         let schema = Some(name.schemaname.as_str()).filter(|schema| !schema.is_empty());
-        if let Some(schema) = schema.and_then(|name| self.catalog.schema_named(name)) {
-            self.require_schema(schema.id)?;
-        }
+
         if !["", self.catalog.database_name()].contains(&name.catalogname.as_str()) {
             return Err(SqlError::unsupported("a reference to another database"));
         }
 
-        let path = &self.environment.viewer.path;
-        let relation = self.catalog.resolve_relation(path, schema, &name.relname);
+        let relation = self.catalog.resolve_relation(self.path(), schema, &name.relname);
         let relation = relation.map_err(|error| error.at(name.location))?;
         self.depend_on(relation.id());
         if !matches!(relation, Relation::Virtual(_)) {
@@ -208,7 +205,8 @@ impl<'a> Binder<'a> {
             }
         }
         let row_type = Some(Type::Record(Some(row_type(id, name, definitions))));
-        Item { row_type, added_columns, ..Item::new(name, columns) }
+        let schema = self.catalog.relation(id).map(Relation::schema);
+        Item { schema, row_type, added_columns, ..Item::new(name, columns) }
     }
 
     /// `descends` is false for ONLY.
@@ -242,6 +240,7 @@ impl<'a> Binder<'a> {
         let (access, filter, columns) = (Access::default(), Vec::new(), Vec::new());
         let scan = Scan {
             of,
+            is_guarded: false,
             alias,
             indexes: indexes.into(),
             access,
@@ -334,7 +333,10 @@ impl<'a> Binder<'a> {
     ) -> Result<Node> {
         self.finish_columns(&mut query)?;
         query.columns.iter_mut().for_each(|it| it.value.collation = it.value.collation.weakened());
-        let mut item = Item { row_type, ..Item::new(name, query.columns) }.aliased(alias)?;
+        let relation = row_type.as_ref().and_then(|of| self.catalog.relation(ObjectId(of.oid())));
+        let schema = relation.map(Relation::schema);
+        let mut item =
+            Item { schema, row_type, ..Item::new(name, query.columns) }.aliased(alias)?;
         let presence = self.new_slot(&format!("{}.*", item.name));
         item.presence = Some(presence);
         self.add_item(item)?;

@@ -8,7 +8,7 @@ use pg_query::protobuf as ast;
 use tidepool_catalog::{Event, Privileges, Relation, View};
 use tidepool_types::{Result, SqlError, Type};
 
-use super::coerce::row_type;
+use super::row_type;
 use super::{Binder, Clause, Query, scope};
 use crate::expr::{Deferred, Expr, Operation};
 use crate::node::{Node, TableSlots};

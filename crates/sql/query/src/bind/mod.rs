@@ -14,6 +14,7 @@ mod instead;
 mod merge;
 mod modify;
 mod operator;
+mod overloads;
 mod partitions;
 mod sample;
 mod scalar;
@@ -32,12 +33,13 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use pg_query::NodeEnum;
-use tidepool_catalog::{Catalog, ObjectId, Privileges};
+pub use tidepool_catalog::row_type;
+use tidepool_catalog::{Catalog, ObjectId, Privileges, SearchPath};
 use tidepool_txn::TableLock;
 use tidepool_types::{Result, Text, Type, Value, bail};
 
 pub use self::call::is_built_in;
-pub use self::coerce::{resolve_declared_type, resolve_type, row_type, row_type_of};
+pub use self::coerce::{resolve_declared_type, resolve_type, row_type_of};
 pub use self::collation::Derivation;
 pub(crate) use self::modify::unique_indexes;
 pub use self::scope::Clause;
@@ -69,6 +71,7 @@ pub struct Binder<'a> {
     barrier: Option<usize>,
     /// Inside stored SQL, the only objects that its calls may resolve to.
     stored_uses: Option<Vec<ObjectId>>,
+    stored_path: SearchPath,
     /// Inside a view, how many columns it sees of each relation.
     widths: Vec<(ObjectId, u16)>,
     depth: usize,
@@ -163,6 +166,7 @@ impl<'a> Binder<'a> {
             levels: Vec::new(),
             barrier: None,
             stored_uses: variables.and_then(|it| it.stored_uses()).map(<[_]>::to_vec),
+            stored_path: SearchPath::stored(),
             widths: Vec::new(),
             depth: 0,
             parts: Rc::default(),
@@ -300,9 +304,9 @@ impl<'a> Binder<'a> {
         self.catalog.require(self.role, object, privileges)
     }
 
-    /// Only a name that the statement itself gives needs the right to its schema.
-    fn require_schema(&self, schema: ObjectId) -> Result<()> {
-        if self.stored_uses.is_some() { Ok(()) } else { self.require(schema, Privileges::USAGE) }
+    /// Stored SQL names all that is not built in with its schema, and so needs no reader's path.
+    fn path(&self) -> &SearchPath {
+        if self.stored_uses.is_some() { &self.stored_path } else { &self.environment.viewer.path }
     }
 
     fn depend_on(&mut self, object: ObjectId) {

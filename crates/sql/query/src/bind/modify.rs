@@ -162,25 +162,35 @@ impl Binder<'_> {
         for column in &mut columns {
             self.compute(column, &mut computed);
         }
-        let check = self.level().target_view.as_ref().and_then(|view| view.check.clone());
-        let check = check.filter(|_| !matches!(action, Action::Delete));
-        let modify = Modify { of: of.clone(), layout, action, may_read_ahead: false };
+        let checks =
+            self.level().target_view.as_ref().filter(|_| !matches!(action, Action::Delete));
+        let checks = checks.map(|view| view.checks.clone()).unwrap_or_default();
+        let modify = Modify {
+            of: of.clone(),
+            layout,
+            action,
+            may_read_ahead: false,
+            policies: Default::default(),
+        };
         let mut node = Kind::Modify(Box::new(modify)).over([source]);
 
         let mut read = Slots::new();
         node.for_each(&mut |node| node.kind.each_expr(&mut |expr| expr.add_slots_to(&mut read)));
         computed.iter().for_each(|(_, expr)| expr.add_slots_to(&mut read));
-        let reads = read.iter().any(|&slot| of.contains(slot));
+        let (catalog, view) = (self.catalog, self.level().target_view.as_ref());
+        let reads = view.map_or(read.iter().any(|&slot| of.contains(slot)), |view| view.is_read);
         if reads {
-            let named = self.level().target_view.as_ref().map_or(of.table.id, |view| view.id);
-            self.require_on_any_column(named, Privileges::SELECT)?;
+            match view {
+                Some(view) => view.require_select(catalog)?,
+                None => self.require_on_any_column(of.table.id, Privileges::SELECT)?,
+            }
             for (position, _) in
                 of.table.live_columns().filter(|it| read.contains(&of.column(it.0)))
             {
                 self.require_on_column(&of.table, position, Privileges::SELECT)?;
             }
         }
-        let checks = self.guard_write(&mut node, reads)?.into_iter().chain(check).collect();
+        self.guard_write(&mut node, reads)?;
         Ok(Query { node: node.filtered(checks).projected(computed), columns })
     }
 

@@ -47,6 +47,8 @@ pub struct Level {
 pub struct Item {
     /// Empty for a join that has no alias.
     pub name: Text,
+    /// Of a relation that has no alias, which a column may also name with its schema.
+    pub schema: Option<ObjectId>,
     pub columns: Vec<Column>,
     /// It is part of a join, which shows its columns in its place.
     pub only_qualified: bool,
@@ -115,6 +117,7 @@ impl Item {
         let name = name.into();
         Item {
             name,
+            schema: None,
             columns,
             only_qualified: false,
             row_type: None,
@@ -126,7 +129,7 @@ impl Item {
 
     pub fn aliased(mut self, alias: Option<&ast::Alias>) -> Result<Item> {
         let Some(alias) = alias else { return Ok(self) };
-        self.name = alias.aliasname.as_str().into();
+        (self.name, self.schema) = (alias.aliasname.as_str().into(), None);
         let names = syntax::strings(&alias.colnames);
         if names.len() > self.columns.len() {
             let (name, available, given) = (&self.name, self.columns.len(), names.len());
@@ -208,7 +211,12 @@ impl Binder<'_> {
     pub(super) fn add_item(&mut self, item: Item) -> Result<()> {
         let (name, level) = (&item.name, self.levels.len() - 1);
         let Level { items, unique_from, .. } = self.level();
-        if !name.is_empty() && items[*unique_from..].iter().any(|other| other.name == *name) {
+        // Tables of one name in different schemas can be told apart by those.
+        let clashes = |other: &Item| {
+            other.name == *name
+                && item.schema.zip(other.schema).is_none_or(|(own, other)| own == other)
+        };
+        if !name.is_empty() && items[*unique_from..].iter().any(clashes) {
             bail!(DUPLICATE_ALIAS, "table name \"{name}\" specified more than once");
         }
         for column in &item.columns {
@@ -223,16 +231,33 @@ impl Binder<'_> {
         Ok(())
     }
 
-    fn find_item(&self, name: &str) -> Option<&Item> {
-        let mut items =
-            self.visible_levels().flat_map(|level| level.items[level.visible_from..].iter().rev());
-        items.find(|item| item.name == name)
+    /// The item that `name` or `schema.name` means, in the innermost level that has one.
+    fn find_item(&self, qualifier: &[&str]) -> Result<Option<&Item>> {
+        if qualifier.is_empty() {
+            return Ok(None);
+        }
+        let (schema, name) = self.catalog.split_name(qualifier)?;
+        let schema = schema.map(|name| self.catalog.schema_named(name).map(|it| it.id));
+        let is_meant = |item: &&Item| {
+            item.name == name && schema.is_none_or(|id| id.is_some() && item.schema == id)
+        };
+        for level in self.visible_levels() {
+            let mut meant = level.items[level.visible_from..].iter().rev().filter(is_meant);
+            match (meant.next(), meant.next()) {
+                (Some(one), Some(other)) if one.schema.and(other.schema).is_some() => {
+                    bail!(AMBIGUOUS_ALIAS, "table reference \"{name}\" is ambiguous")
+                }
+                (Some(item), _) => return Ok(Some(item)),
+                (None, _) => {}
+            }
+        }
+        Ok(None)
     }
 
     /// A whole row of `t AS x (a, b)` has the fields of `t`, except in `(x).a` and `(x).*`.
     pub(super) fn with_aliases(&self, written: &NodeEnum, value: Typed) -> Typed {
         let NodeEnum::ColumnRef(reference) = written else { return value };
-        let item = syntax::strings(&reference.fields).pop().and_then(|name| self.find_item(name));
+        let item = self.find_item(&syntax::strings(&reference.fields)).ok().flatten();
         match item.filter(|item| item.row_type.is_some() && item.whole_row().expr == value.expr) {
             Some(item) => item.row_as(record_of(&item.columns)),
             None => value,
@@ -269,11 +294,12 @@ impl Binder<'_> {
             return Ok(Some(column));
         }
         match *names {
-            [name] => Ok(self
-                .find_unqualified(name)?
-                .or_else(|| Some(Column::new(name, self.find_item(name)?.whole_row())))),
-            [.., item, name] => {
-                self.find_item(item).map_or(Ok(None), |item| only_named(&item.columns, name))
+            [name] => match self.find_unqualified(name)? {
+                None => Ok(self.find_item(names)?.map(|item| Column::new(name, item.whole_row()))),
+                found => Ok(found),
+            },
+            [ref qualifier @ .., name] => {
+                self.find_item(qualifier)?.map_or(Ok(None), |item| only_named(&item.columns, name))
             }
             [] => Ok(None),
         }
@@ -286,7 +312,7 @@ impl Binder<'_> {
                 [only] => only,
                 _ => return None,
             },
-            [.., item, "ctid"] => self.find_item(item)?,
+            [ref qualifier @ .., "ctid"] => self.find_item(qualifier).ok()??,
             _ => return None,
         };
         let mut tables = self.levels.iter().flat_map(|level| &level.tables);
@@ -300,7 +326,7 @@ impl Binder<'_> {
     fn find_table_oid(&self, names: &[&str]) -> Option<Column> {
         let item = match *names {
             ["tableoid"] => self.levels.last()?.items.iter().find(|it| it.row_type.is_some())?,
-            [.., item, "tableoid"] => self.find_item(item)?,
+            [ref qualifier @ .., "tableoid"] => self.find_item(qualifier).ok()??,
             _ => return None,
         };
         let is_hidden = item.columns.iter().any(|column| column.name == "tableoid");
@@ -351,7 +377,7 @@ impl Binder<'_> {
         let names = syntax::strings(&reference.fields);
         let last = names.last().copied().unwrap_or_default();
         if syntax::ends_with_star(&reference.fields) {
-            let item = self.find_item(last).map(Item::whole_row);
+            let item = self.find_item(&names)?.map(Item::whole_row);
             let row =
                 item.or(self.find_variable(&names)?).ok_or_else(|| self.missing_item(last))?;
             return Ok(Column::new(last, row));
@@ -371,7 +397,7 @@ impl Binder<'_> {
             (Some(column), _) => Ok(column),
             (None, variable) => match (variable?, &names[..]) {
                 (Some(variable), _) => Ok(Column::new(last, variable)),
-                (None, [.., item, _]) if self.find_item(item).is_none() => {
+                (None, [.., item, _]) if self.find_item(&names[..names.len() - 1])?.is_none() => {
                     Err(self.missing_item(item))
                 }
                 (None, _) if is_system_column(last) && self.levels.iter().any(has_table) => {
@@ -392,15 +418,16 @@ impl Binder<'_> {
     fn is_function_of_row(&self, name: &str) -> bool {
         let takes_row =
             |input: &tidepool_catalog::Parameter| matches!(input.data_type, Type::Record(_));
-        let defined = self.catalog.find_functions(&self.environment.viewer.path, None, name);
+        let defined = self.functions_named(None, name).unwrap_or_default();
         defined.iter().any(|function| function.inputs().next().is_some_and(takes_row))
             || tidepool_types::Function::resolve(name, &[Type::RECORD]).is_ok()
     }
 
     /// `*` or `name.*`.
     pub(super) fn star(&mut self, reference: &ast::ColumnRef) -> Result<Vec<Column>> {
-        let columns: Vec<Column> = match syntax::strings(&reference.fields).last() {
-            Some(name) => match self.find_item(name) {
+        let qualifier = syntax::strings(&reference.fields);
+        let columns: Vec<Column> = match qualifier.last() {
+            Some(_) => match self.find_item(&qualifier)? {
                 Some(item) => item.columns.clone(),
                 None => return fields(self.catalog, self.column(reference)?.value),
             },
@@ -421,6 +448,10 @@ impl Binder<'_> {
         if self.barrier.is_none() {
             self.needs.columns.extend(column.origin);
         }
+        self.levels
+            .iter_mut()
+            .flat_map(|it| &mut it.target_view)
+            .for_each(|it| it.note_read(column));
         self.check_readable(&column.value.expr)
     }
 }

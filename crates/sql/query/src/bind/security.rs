@@ -1,8 +1,9 @@
 //! Row-level security, and privileges on single columns.
 //!
 //! A table's policies become a filter on its scan, under a [`Kind::Barrier`], so that a condition
-//! such as `1 / (salary - 5000) = 0` never meets a hidden row. New rows pass a filter after they
-//! are written, which fails the statement if a policy refuses them.
+//! such as `1 / (salary - 5000) = 0` never meets a hidden row. A new row is tested after the
+//! BEFORE triggers and before anything else looks at it, so that it can neither vouch for itself nor
+//! collide with a hidden row.
 
 use tidepool_catalog::{ObjectId, Policy, Privileges, StoredSql, Table};
 use tidepool_types::{Result, SqlError, bail, sql_error};
@@ -30,17 +31,15 @@ impl Binder<'_> {
         })
     }
 
-    /// Through a view, it is the view's privileges that count.
+    /// Through a view it is the view's privileges that count, and then its owner's on the table.
     pub(super) fn require_on_column(
         &mut self,
         table: &Table,
         position: u16,
         wanted: Privileges,
     ) -> Result<()> {
-        match self.level().target_view {
-            Some(_) => Ok(()),
-            None => self.catalog.require_on_column(self.role, table, position, wanted),
-        }
+        let role = self.level().target_view.as_ref().map(|view| view.table_role);
+        self.catalog.require_on_column(role.unwrap_or(self.role), table, position, wanted)
     }
 
     pub(super) fn hide_unreadable(&mut self, of: &TableSlots) {
@@ -61,7 +60,7 @@ impl Binder<'_> {
         }
     }
 
-    fn is_guarded(&self, table: &Table) -> Result<bool> {
+    pub(super) fn is_guarded(&self, table: &Table) -> Result<bool> {
         let applies = self.catalog.applies_policies(self.role, table);
         if applies && !self.environment.viewer.accepts_policies {
             bail!(
@@ -81,16 +80,16 @@ impl Binder<'_> {
         if locks {
             conditions.extend(self.permitted(of, Privileges::UPDATE, Side::Using)?);
         }
-        Ok(Kind::Barrier.over([scan.filtered(conditions)]))
+        Ok(guarded(scan, conditions))
     }
 
-    /// Limits a [`Kind::Modify`] to the rows that it may change, and returns the test of its new
+    /// Limits a [`Kind::Modify`] to the rows that it may change, and gives it the tests of its new
     /// rows. If the statement `reads` the table, the policies for SELECT count too.
-    pub(super) fn guard_write(&mut self, node: &mut Node, reads: bool) -> Result<Option<Expr>> {
-        let Kind::Modify(modify) = &mut node.kind else { return Ok(None) };
+    pub(super) fn guard_write(&mut self, node: &mut Node, reads: bool) -> Result<()> {
+        let Kind::Modify(modify) = &mut node.kind else { return Ok(()) };
         let of = modify.of.clone();
         if self.level().target_view.is_some() || !self.is_guarded(&of.table)? {
-            return Ok(None);
+            return Ok(());
         }
         let permitted = |binder: &mut Self, command, side, reads| -> Result<Vec<Expr>> {
             let mut conditions = binder.permitted(&of, command, side)?;
@@ -103,49 +102,38 @@ impl Binder<'_> {
             Action::Merge(_) => {
                 return Err(SqlError::unsupported("MERGE under row-level security"));
             }
-            Action::Update(_) => Privileges::UPDATE,
+            Action::Update(_) => {
+                let updated = permitted(self, Privileges::UPDATE, Side::Check, reads)?;
+                modify.policies.updated = Some(insist(&of, "", updated));
+                Privileges::UPDATE
+            }
             Action::Delete => Privileges::DELETE,
             Action::Insert { conflict, .. } => {
                 let reads = reads || conflict.as_ref().is_some_and(|it| it.is_inferred);
-                let inserted =
-                    insist(&of, "", permitted(self, Privileges::INSERT, Side::Check, reads)?);
+                let inserted = permitted(self, Privileges::INSERT, Side::Check, reads)?;
+                modify.policies.inserted = Some(insist(&of, "", inserted));
                 let Some(update) = conflict.as_mut().and_then(|it| it.update.as_mut()) else {
-                    return Ok(Some(inserted));
+                    return Ok(());
                 };
                 // Before the statement's own condition, which must not see a hidden row.
                 let old = permitted(self, Privileges::UPDATE, Side::Using, true)?;
                 update.condition.insert(0, insist(&of, " (USING expression)", old));
-                // Or the error would tell a role whether a key that it may not insert is taken.
-                let mut proposed =
-                    self.permitted(&update.excluded, Privileges::INSERT, Side::Check)?;
-                if reads {
-                    proposed.extend(self.permitted(
-                        &update.excluded,
-                        Privileges::SELECT,
-                        Side::Using,
-                    )?);
-                }
-                update.condition.insert(0, insist(&of, "", proposed));
-                let updated =
-                    insist(&of, "", permitted(self, Privileges::UPDATE, Side::Check, true)?);
-                let was_inserted = Expr::Slot(update.excluded.key()).null_test();
-                return Ok(Some(Operation::Case.of([was_inserted, inserted, updated])));
+                let updated = permitted(self, Privileges::UPDATE, Side::Check, true)?;
+                modify.policies.updated = Some(insist(&of, "", updated));
+                return Ok(());
             }
         };
         let visible = permitted(self, command, Side::Using, reads)?;
         node.for_each_mut(&mut |node| match &mut node.kind {
             Kind::Scan(scan) if scan.of.first == of.first => {
-                *node = Kind::Barrier.over([std::mem::take(node).filtered(visible.clone())]);
+                *node = guarded(std::mem::take(node), visible.clone());
             }
             Kind::Lock(lock) if lock.targets.iter().any(|it| it.of.first == of.first) => {
                 lock.recheck.splice(..0, visible.clone());
             }
             _ => {}
         });
-        if command == Privileges::DELETE {
-            return Ok(None);
-        }
-        Ok(Some(insist(&of, "", permitted(self, command, Side::Check, reads)?)))
+        Ok(())
     }
 
     /// What a row must meet: one of the permissive policies, and all the others.
@@ -200,6 +188,16 @@ impl Binder<'_> {
         self.guarding.pop();
         condition
     }
+}
+
+/// Those of `rows` that meet the conditions, before any other condition sees them.
+fn guarded(mut rows: Node, conditions: Vec<Expr>) -> Node {
+    rows.for_each_mut(&mut |node| {
+        if let Kind::Scan(scan) = &mut node.kind {
+            scan.is_guarded = true;
+        }
+    });
+    Kind::Barrier.over([rows.filtered(conditions)])
 }
 
 /// True of a row that meets the conditions, and an error for any other.

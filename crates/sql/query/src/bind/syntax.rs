@@ -47,6 +47,14 @@ pub fn qualified_name(list: &[ast::Node]) -> Result<(Option<&str>, &str)> {
     }
 }
 
+/// The function's name, unless the call gives it a schema other than `pg_catalog`.
+pub fn built_in_name(call: &ast::FuncCall) -> Option<&str> {
+    match strings(&call.funcname)[..] {
+        [name] | [.., "pg_catalog", name] => Some(name),
+        _ => None,
+    }
+}
+
 pub fn list_items(node: &NodeEnum) -> Result<&[ast::Node]> {
     if let NodeEnum::List(list) = node { Ok(&list.items) } else { Err(malformed()) }
 }

@@ -9,7 +9,7 @@ use pg_query::NodeEnum;
 use tidepool_catalog::{Column, ColumnDefault, IndexSource, StoredSql, Table};
 use tidepool_types::{Result, SqlState, Type, Volatility, bail, sql_error};
 
-use super::coerce::row_type;
+use super::row_type;
 use super::{Binder, Clause, Typed};
 use crate::expr::{Expr, Slot};
 use crate::plan::simplify;
@@ -120,6 +120,7 @@ impl Binder<'_> {
         self.in_level(|binder| {
             for name in names {
                 let mut item = binder.stored_item(table.id, &table.name, &table.columns);
+                item.schema.take_if(|_| *name != table.name);
                 item.name = (*name).into();
                 binder.add_item(item)?;
             }

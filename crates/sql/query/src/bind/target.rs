@@ -2,14 +2,16 @@
 
 use pg_query::NodeEnum;
 use pg_query::protobuf as ast;
+use tidepool_catalog::Catalog;
 use tidepool_catalog::{ObjectId, Privileges, Relation, Table, View};
 use tidepool_types::{Result, SqlError, Text, Type, bail, sql_error};
 
-use super::coerce::row_type;
+use super::row_type;
 use super::scope::Item;
+use super::scope::{Clause, Column};
 use super::{Binder, Query, syntax};
 use crate::expr::{Expr, Operation};
-use crate::node::{Kind, Node, TableSlots};
+use crate::node::{Node, TableSlots};
 use crate::parse::parse;
 
 /// A view through which a statement writes.
@@ -18,8 +20,15 @@ pub struct TargetView {
     name: Text,
     /// Each with its position in the table, unless it is computed.
     columns: Vec<(Text, Option<u16>)>,
-    /// WITH CHECK OPTION: true of a row that the view shows, and an error for any other.
-    pub check: Option<Expr>,
+    /// WITH CHECK OPTION, of it and of the views below it. Each is true, or fails.
+    pub checks: Vec<Expr>,
+    /// It and each view below it, with the role whose privileges on that view count.
+    levels: Vec<(ObjectId, ObjectId)>,
+    /// Whose privileges on the table count.
+    pub table_role: ObjectId,
+    of: TableSlots,
+    /// Whether the statement itself reads any of its columns.
+    pub is_read: bool,
 }
 
 impl Binder<'_> {
@@ -55,99 +64,110 @@ impl Binder<'_> {
     ) -> Result<(TableSlots, Node)> {
         let alias = name.and_then(|name| name.alias.as_ref());
         if let Relation::View(view) = self.find_relation(name.ok_or_else(syntax::malformed)?)? {
-            return self.target_view(view, alias, privilege);
+            return self.target_view(view, alias, privilege, false);
         }
         let of = self.target_table(name, privilege)?;
         Ok((of.clone(), self.scan(of)?))
     }
 
-    /// Whether a view names one table, or one such view, with no subquery or WITH in between.
-    fn reads_directly(&mut self, view: &View) -> Result<bool> {
-        let Some(NodeEnum::SelectStmt(select)) = parse(&view.query)?.pop().map(|it| it.node) else {
-            return Err(syntax::malformed());
-        };
-        let ([ast::Node { node: Some(NodeEnum::RangeVar(name)) }], None) =
-            (&select.from_clause[..], &select.with_clause)
-        else {
-            return Ok(false);
-        };
-        match self.find_relation(name)? {
-            Relation::View(inner) if !inner.triggers.is_empty() => {
-                Err(SqlError::unsupported("writing through a view to one with triggers"))
-            }
-            Relation::View(inner) => self.reads_directly(inner),
-            _ => Ok(true),
-        }
-    }
-
+    /// `is_checked` says that a view above this one has a CHECK OPTION that cascades.
     fn target_view(
         &mut self,
         view: &View,
         alias: Option<&ast::Alias>,
         privilege: Privileges,
+        is_checked: bool,
     ) -> Result<(TableSlots, Node)> {
-        let Query { mut node, mut columns } =
-            self.behind_barrier(self.role_in(view), &view.depends_on, |it| it.view(view, None))?;
-        // Computed columns must be computed again from the row that is locked, or written.
-        if let Kind::Project(computed) = &node.kind {
-            for column in &mut columns {
-                let source =
-                    computed.iter().find(|(slot, _)| column.value.expr == Expr::Slot(*slot));
-                source.into_iter().for_each(|(_, expr)| column.value.expr = expr.clone());
-            }
-            node = node.inputs.remove(0);
-        }
-        if let Kind::Sort { .. } = node.kind {
-            node = node.inputs.remove(0);
-        }
-        let source = if let Kind::Filter(_) = node.kind { &node.inputs[0] } else { &node };
-        let name = view.name.as_str();
-        let is_direct = self
-            .behind_barrier(self.role_in(view), &view.depends_on, |it| it.reads_directly(view))?;
-        let of = match &source.kind {
-            Kind::Scan(scan) if is_direct && scan.of.table.materialized.is_none() => {
-                scan.of.clone()
-            }
-            Kind::Project(_) | Kind::Barrier | Kind::Append if is_direct => {
-                return Err(SqlError::unsupported("writing to this view"));
-            }
-            _ => {
-                return Err(sql_error!(
-                    OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "cannot change view \"{name}\""
-                )
-                .with_detail(
-                    "Only a view that shows some rows and columns of one table is updatable.",
-                ));
-            }
+        let Some(NodeEnum::SelectStmt(select)) = parse(&view.query)?.pop().map(|it| it.node) else {
+            return Err(syntax::malformed());
         };
+        let widths = std::mem::replace(&mut self.widths, view.widths.clone());
+        let shown = self.behind_barrier(self.role_in(view), &view.depends_on, |binder| {
+            binder.in_level(|binder| binder.shown_rows(view, &select, privilege, is_checked))
+        });
+        self.widths = widths;
+        let (mut target, Query { node, mut columns }) = shown?;
         self.require(view.id, privilege)?;
-        self.catalog.require(self.role_in(view), of.table.id, privilege)?;
-
-        let check = match &node.kind {
-            Kind::Filter(conditions) if view.options.check.is_some() => {
-                let error = sql_error!(
-                    WITH_CHECK_OPTION_VIOLATION,
-                    "new row violates check option for view \"{name}\""
-                );
-                Some(Operation::Case.of([
-                    Operation::And.of(conditions.clone()),
-                    Expr::TRUE,
-                    Operation::Fail(error).of([]),
-                ]))
-            }
-            _ => None,
+        let (of, name) = (target.of.clone(), view.name.as_str());
+        columns.truncate(view.columns.len());
+        for ((position, column), own) in (0..).zip(&mut columns).zip(&view.columns) {
+            (column.name, column.origin) = (own.name.as_str().into(), Some((view.id, position)));
+        }
+        let position = |expr: &Expr| {
+            let slot = expr.as_slot().filter(|slot| of.columns().contains(&slot.0))?;
+            Some((slot.0 - of.first.0) as u16)
         };
-        let position = |expr: &Expr| Some((expr.as_slot()?.0 - of.first.0) as u16);
-        let positions =
+        target.columns =
             columns.iter().map(|it| (it.name.clone(), position(&it.value.expr))).collect();
-        self.level().target_view =
-            Some(TargetView { id: view.id, name: name.into(), columns: positions, check });
+        target.levels.push((view.id, self.role));
+        (target.id, target.name, target.is_read) = (view.id, name.into(), false);
+        self.level().target_view = Some(target);
         let row_type = Some(Type::Record(Some(row_type(view.id, name, &view.columns))));
-        self.add_item(Item { row_type, ..Item::new(name, columns) }.aliased(alias)?)?;
+        let item = Item { schema: Some(view.schema), row_type, ..Item::new(name, columns) };
+        self.add_item(item.aliased(alias)?)?;
         let level = self.levels.len() - 1;
         of.all().for_each(|slot| self.slot_levels[slot.0] = level);
         Ok((of, node))
+    }
+
+    /// What a view shows of the table or view below it. Its columns stay expressions over the
+    /// table's row, since they must be computed again from the row that is locked, or written.
+    fn shown_rows(
+        &mut self,
+        view: &View,
+        select: &ast::SelectStmt,
+        privilege: Privileges,
+        is_checked: bool,
+    ) -> Result<(TargetView, Query)> {
+        let not_updatable = || {
+            sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "cannot change view \"{}\"", view.name)
+                .with_detail(
+                    "Only a view that shows some rows and columns of one table is updatable.",
+                )
+        };
+        let name = only_source(select).ok_or_else(not_updatable)?;
+        let (of, rows) = match self.find_relation(name)? {
+            Relation::View(inner) if !inner.triggers.is_empty() => {
+                return Err(SqlError::unsupported("writing through a view to one with triggers"));
+            }
+            Relation::View(inner) => {
+                let cascades = is_checked || view.options.check == Some(true);
+                self.target_view(inner, name.alias.as_ref(), privilege, cascades)?
+            }
+            Relation::Table(table) if table.materialized.is_none() => {
+                let of = self.target_table(Some(name), privilege)?;
+                if self.is_guarded(table)? || !select.locking_clause.is_empty() {
+                    return Err(SqlError::unsupported("writing to this view"));
+                }
+                (of.clone(), self.scan(of)?)
+            }
+            _ => return Err(not_updatable()),
+        };
+        let mut columns = self.target_list(&select.target_list)?;
+        for column in &mut columns {
+            column.value = self.settle_type(column.value.clone())?;
+        }
+        let conditions = self.conditions(&select.where_clause, Clause::Plain("WHERE"))?;
+        let (table_role, level) = (self.role, self.level());
+        if !(level.aggregates.is_empty() && level.windows.is_empty() && level.set_calls.is_empty())
+        {
+            return Err(not_updatable());
+        }
+        let (id, name, shown, checks, levels, is_read) = Default::default();
+        let lowest =
+            TargetView { id, name, columns: shown, checks, levels, table_role, of, is_read };
+        let mut target = level.target_view.take().unwrap_or(lowest);
+        if !conditions.is_empty() && (is_checked || view.options.check.is_some()) {
+            let name = &view.name;
+            let error = sql_error!(
+                WITH_CHECK_OPTION_VIOLATION,
+                "new row violates check option for view \"{name}\""
+            );
+            let (holds, fails) =
+                (Operation::And.of(conditions.clone()), Operation::Fail(error).of([]));
+            target.checks.push(Operation::Case.of([holds, Expr::TRUE, fails]));
+        }
+        Ok((target, Query { node: rows.filtered(conditions), columns }))
     }
 
     /// The position in the table of a column that the statement names.
@@ -180,7 +200,35 @@ impl Binder<'_> {
     }
 }
 
+/// The one relation that a query names in FROM, if it neither groups nor limits its rows.
+fn only_source(select: &ast::SelectStmt) -> Option<&ast::RangeVar> {
+    let is_plain = select.with_clause.is_none()
+        && select.distinct_clause.is_empty()
+        && select.group_clause.is_empty()
+        && [&select.having_clause, &select.limit_count, &select.limit_offset]
+            .iter()
+            .all(|it| it.is_none());
+    match &select.from_clause[..] {
+        [ast::Node { node: Some(NodeEnum::RangeVar(name)) }] if is_plain => Some(name),
+        _ => None,
+    }
+}
+
 impl TargetView {
+    pub fn note_read(&mut self, column: &Column) {
+        self.is_read |= column.origin.is_some_and(|origin| origin.0 == self.id)
+            || column.value.data_type.oid() == self.id.0
+            || column.value.expr.reads(|slot| self.of.contains(slot));
+    }
+
+    /// For a statement that reads what it writes.
+    pub fn require_select(&self, catalog: &Catalog) -> Result<()> {
+        self.levels
+            .iter()
+            .rev()
+            .try_for_each(|&(view, role)| catalog.require(role, view, Privileges::SELECT))
+    }
+
     fn writable(&self, (name, position): &(Text, Option<u16>)) -> Result<u16> {
         position.ok_or_else(|| {
             sql_error!(

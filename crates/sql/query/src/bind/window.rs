@@ -109,7 +109,7 @@ impl Binder<'_> {
         call: &ast::FuncCall,
     ) -> Result<(WindowFunction, Vec<Expr>, Type, Finish)> {
         let (mut functions, signatures): (Vec<_>, Vec<_>) = (FUNCTIONS.into_iter())
-            .filter(|known| known.0 == name)
+            .filter(|known| Some(known.0) == super::syntax::built_in_name(call))
             .map(|(_, signature, function)| (function, Signature::declare(signature)))
             .unzip();
         if functions.is_empty() {

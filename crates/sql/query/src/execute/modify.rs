@@ -9,7 +9,9 @@ use super::lock::{current_key, load, recheck};
 use super::operator::{Cursor, Operator};
 use super::run::Run;
 use crate::expr::Expr;
+use crate::node::TableSlots;
 use crate::node::{Action, Conflict, ConflictUpdate, Merge, Modify, Node};
+use crate::write::RowPolicy;
 use crate::{Event, Host, TableWriter};
 
 const MAX_BATCH_ROWS: usize = 256;
@@ -26,6 +28,24 @@ pub struct Writing<'p> {
     ahead: std::vec::IntoIter<Vec<Value>>,
     /// ON CONFLICT has not come into play lately, as with idempotency keys.
     expects_no_conflict: bool,
+}
+
+/// Tries a new row against one of the statement's policies, if it has that.
+struct Guard<'r, 'p> {
+    of: &'p TableSlots,
+    test: Option<&'p Expr>,
+    run: &'r mut Run<'p>,
+}
+
+impl RowPolicy for Guard<'_, '_> {
+    async fn admit(&mut self, host: &mut dyn Host, row: &mut [Value]) -> Result<()> {
+        let Some(test) = self.test else { return Ok(()) };
+        self.run.slots[self.of.columns()].swap_with_slice(row);
+        let outcome = Box::pin(self.run.evaluate(host, test)).await;
+        self.run.slots[self.of.columns()].swap_with_slice(row);
+
+        outcome.map(drop)
+    }
 }
 
 impl<'p> Writing<'p> {
@@ -89,7 +109,8 @@ impl<'p> Writing<'p> {
                 true => run.view.has_snapshot() && host.transaction().fixed_snapshot().is_none(),
                 false => rows.len() > 1,
             };
-            if is_plain && is_worthwhile {
+            // A row that a policy will refuse must not wait for a hidden one's key.
+            if is_plain && is_worthwhile && self.modify.policies.is_empty() {
                 self.writer.lock_ahead(host, rows.iter().map(Vec::as_slice)).await?;
             }
             self.ahead = rows.into_iter();
@@ -105,7 +126,9 @@ impl<'p> Writing<'p> {
         run: &mut Run<'p>,
         host: &mut dyn Host,
     ) -> Result<bool> {
-        if !self.writer.prepare_insert(host, &mut row).await? {
+        let guard =
+            &mut Guard { of: &self.modify.of, test: self.modify.policies.inserted.as_ref(), run };
+        if !self.writer.prepare_insert(host, &mut row, guard).await? {
             return Ok(false);
         }
         run.note_partition(&self.modify.of, self.writer.layout().table.id);
@@ -195,7 +218,14 @@ impl<'p> Writing<'p> {
         if !self.is_as_locked(&at, run, host).await? {
             return Ok(false);
         }
-        let written = self.writer.update(host, &at.key, &run.slots[of.columns()], &mut new).await?;
+        let written = match &self.modify.policies.updated {
+            None => self.writer.update(host, &at.key, &run.slots[of.columns()], &mut new).await?,
+            test => {
+                let old = run.slots[of.columns()].to_vec();
+                let guard = &mut Guard { of, test: test.as_ref(), run };
+                Box::pin(self.writer.update_under(host, &at.key, &old, &mut new, guard)).await?
+            }
+        };
         run.slots[of.columns()].swap_with_slice(&mut new);
         run.note_written(of, at);
         run.note_partition(of, self.writer.layout().table.id);

@@ -34,6 +34,8 @@ pub struct Estimator<'a> {
     tables: Vec<(TableSlots, Option<&'a Statistics>)>,
     /// The slots that are plain copies of others.
     sources: BTreeMap<Slot, Slot>,
+    /// The places among the tables of those that policies guard.
+    guarded: Vec<usize>,
     parameters: Option<&'a [Value]>,
     slot_count: usize,
     measured: RefCell<Vec<(Vec<Expr>, f64)>>,
@@ -48,12 +50,13 @@ struct Origin {
 
 impl<'a> Estimator<'a> {
     pub fn new(program: &Program, evidence: Evidence<'a>) -> Estimator<'a> {
-        let (mut tables, mut sources) = (Vec::new(), BTreeMap::new());
+        let (mut tables, mut sources, mut guarded) = (Vec::new(), BTreeMap::new(), Vec::new());
         program.for_each(&mut |node: &Node| {
             let columns = match &node.kind {
                 Kind::Scan(scan) => {
                     let known = evidence.statistics.iter().find(|it| it.0 == scan.of.table.id);
                     let known = known.map(|it| &*it.1).filter(|it| it.has_rows());
+                    guarded.extend(scan.is_guarded.then_some(tables.len()));
                     return tables.push((scan.of.clone(), known));
                 }
                 Kind::Project(columns) => columns,
@@ -63,7 +66,7 @@ impl<'a> Estimator<'a> {
             sources.extend(columns.iter().filter_map(|(to, from)| Some((*to, from.as_slot()?))));
         });
         let (parameters, slot_count) = (evidence.parameters, program.labels.len());
-        Estimator { tables, sources, parameters, slot_count, measured: RefCell::default() }
+        Estimator { tables, sources, guarded, parameters, slot_count, measured: RefCell::default() }
     }
 
     pub fn has_parameters(&self) -> bool {
@@ -209,7 +212,9 @@ impl<'a> Estimator<'a> {
             ),
             Expr::Operand => true,
         };
-        (condition.size() <= 32 && !condition.any(is_beyond)).then_some(table)
+        // An estimate would tell whether hidden rows meet the condition.
+        let is_open = !self.guarded.contains(&table);
+        (is_open && condition.size() <= 32 && !condition.any(is_beyond)).then_some(table)
     }
 
     fn measure(&self, table: usize, conditions: Vec<Expr>) -> f64 {

@@ -71,6 +71,7 @@ impl IncrementPlan {
         if table.key_columns().iter().chain(referring).any(is_changed)
             || indexed.any(|expr| expr.reads(|slot| is_changed(&(slot.0 as u16))))
             || !modify.layout.generated.is_empty()
+            || !modify.policies.is_empty()
             || modify.layout.partitions.as_ref().is_some_and(|partitions| {
                 assignments.iter().any(|assignment| partitions.depend_on(assignment.0))
             })

@@ -37,7 +37,9 @@ impl Shortcut {
             return None;
         };
         let triggers = || modify.of.table.triggers.iter().filter(|trigger| trigger.may_fire());
-        if modify.layout.leaves.values().any(|leaf| !leaf.table.triggers.is_empty()) {
+        if !modify.policies.is_empty()
+            || modify.layout.leaves.values().any(|leaf| !leaf.table.triggers.is_empty())
+        {
             return None;
         }
         match (&modify.action, &input.kind) {

@@ -9,6 +9,7 @@ use tidepool_txn::LockMode;
 use tidepool_types::{Cast, CastContext, Result, SqlError, Value};
 
 use super::{Agenda, TableLayout, TableWriter};
+use crate::Acting;
 use crate::{Event, Host};
 
 /// A parent was deleted or changed its key, and its children must follow.
@@ -128,11 +129,24 @@ impl Cascades {
         agenda: &Agenda,
         action: Action,
     ) -> Result<()> {
-        let (Action { orphaned, action, new_key }, transaction) =
-            (action, host.transaction().clone());
-        let Some((declaring, declared)) = enter_declaring_table(host, &orphaned).await? else {
+        let Some(declaration) = enter_declaring_table(host, &action.orphaned).await? else {
             return Ok(());
         };
+        // The child's checks, defaults and BEFORE triggers are its owner's, and so are their rights.
+        host.act_as(declaration.0.access.owner, Acting::Freely);
+        let outcome = self.write_children(host, agenda, action, declaration).await;
+        host.resume_own_role();
+        outcome
+    }
+
+    async fn write_children(
+        &mut self,
+        host: &mut dyn Host,
+        agenda: &Agenda,
+        Action { orphaned, action, new_key }: Action,
+        (declaring, declared): (Arc<Table>, ObjectId),
+    ) -> Result<()> {
+        let transaction = host.transaction().clone();
         let Some(link) =
             Link::enter(host.catalog_session(), &transaction, orphaned.child, orphaned.key).await?
         else {
@@ -211,16 +225,13 @@ async fn enter_declaring_table(
     }
 }
 
-/// An action needs no privilege of the statement's role.
 fn writer_for(
     host: &dyn Host,
     table: &Arc<Table>,
     key: &ForeignKey,
     agenda: &Agenda,
 ) -> Result<TableWriter> {
-    let mut environment = host.environment();
-    (environment.viewer.catalog, environment.viewer.role) =
-        (host.catalog_session().last_seen(), ObjectId::FIRST_ROLE);
+    let environment = host.environment();
     let columns = table.live_columns().map(|column| column.0);
     let others: Vec<u16> = columns.filter(|at| !key.columns.contains(at)).collect();
     let layout = TableLayout::new(&environment, table, &others)?;

@@ -37,6 +37,20 @@ pub struct TableLayout {
     pub(crate) leaves: BTreeMap<ObjectId, Rc<TableLayout>>,
 }
 
+/// Row-level security's test of a row that is about to be written.
+pub(crate) trait RowPolicy {
+    /// Fails if the row is refused, and otherwise leaves it as it is.
+    async fn admit(&mut self, host: &mut dyn Host, row: &mut [Value]) -> Result<()>;
+}
+
+pub(crate) struct NoPolicy;
+
+impl RowPolicy for NoPolicy {
+    async fn admit(&mut self, _: &mut dyn Host, _: &mut [Value]) -> Result<()> {
+        Ok(())
+    }
+}
+
 /// What a column's domain asks of its value.
 #[derive(Debug)]
 pub(crate) struct DomainCheck {
@@ -154,7 +168,17 @@ impl TableLayout {
 
     /// Computes a new row's generated columns, and then checks domains, NOT NULL and CHECK.
     pub async fn validate(&self, host: &mut dyn Host, row: &mut [Value]) -> Result<()> {
-        self.validate_columns(host, row, &|_| true, &|_| true).await
+        self.validate_under(host, row, &mut NoPolicy).await
+    }
+
+    /// The same, but that a policy has its say before any constraint does.
+    pub(crate) async fn validate_under(
+        &self,
+        host: &mut dyn Host,
+        row: &mut [Value],
+        policy: &mut impl RowPolicy,
+    ) -> Result<()> {
+        self.validate_columns(host, row, &|_| true, &|_| true, policy).await
     }
 
     /// The same, but only some generated columns are computed, and only some domains checked.
@@ -164,6 +188,7 @@ impl TableLayout {
         row: &mut [Value],
         is_computed: &dyn Fn(u16) -> bool,
         is_checked: &dyn Fn(u16) -> bool,
+        policy: &mut impl RowPolicy,
     ) -> Result<()> {
         for (position, expr) in self.generated.iter().filter(|it| is_computed(it.0)) {
             row[usize::from(*position)] = evaluate_alone(expr, row, &[], host).await?;
@@ -171,6 +196,7 @@ impl TableLayout {
         if !self.domain_checks.is_empty() {
             Box::pin(self.check_domains(host, row, is_checked)).await?;
         }
+        policy.admit(host, row).await?;
         let table = &self.table;
         for (column, value) in table.columns.iter().zip(&*row) {
             if value.is_null() && column.not_null && !column.dropped {

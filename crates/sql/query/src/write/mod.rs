@@ -14,3 +14,5 @@ pub(crate) use layout::{DomainCheck, IndexShape};
 pub use triggers::fire_deferred;
 pub use writer::TableWriter;
 pub(crate) use writer::already_modified;
+
+pub(crate) use layout::{NoPolicy, RowPolicy};

@@ -126,6 +126,7 @@ impl TableWriter {
         at: &RowKey,
         old: &[Value],
         new: &mut [Value],
+        policy: &mut impl super::RowPolicy,
     ) -> Result<Option<Key>> {
         if self.stays_in_partition {
             let error = sql_error!(FEATURE_NOT_SUPPORTED, "invalid ON UPDATE specification");
@@ -136,7 +137,7 @@ impl TableWriter {
         host.transaction().lock_newest(at, LockMode::Delete).await?;
         self.moving = Some(new.to_vec());
         let goes_on = self.remove(host, &at.key, old, Departure::Moved).await?
-            && self.prepare_insert(host, new).await?;
+            && self.prepare_insert(host, new, policy).await?;
         let key = if goes_on { Some(self.store_new(host, new).await?) } else { None };
         self.moving = None;
         Ok(key)

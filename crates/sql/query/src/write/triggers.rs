@@ -129,12 +129,7 @@ impl TableLayout {
         if !session.defers(trigger.id, trigger.deferrable) {
             return host.fire_trigger(TriggerCall { table, trigger, event, old, new }).await;
         }
-        if host.is_acting() {
-            tidepool_types::bail!(
-                INSUFFICIENT_PRIVILEGE,
-                "cannot fire deferred trigger within security-restricted operation"
-            );
-        }
+        host.require_unrestricted("fire deferred trigger")?;
         let firing = Firing { table: table.id, trigger: trigger.id, event, old, new };
         if session.defer_firing(firing) > host.memory_limit_bytes() {
             return Err(out_of_memory(host.memory_limit_bytes()));

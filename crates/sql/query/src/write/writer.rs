@@ -13,6 +13,7 @@ use tidepool_types::{Result, SqlError, Value, sql_error};
 
 use super::triggers::Occasion;
 use super::{Agenda, TableLayout};
+use super::{NoPolicy, RowPolicy};
 use crate::{Event, Host};
 
 /// Call [`Self::begin`] before the first row and [`Self::finish`] after the last, even if there
@@ -97,7 +98,7 @@ impl TableWriter {
     /// Inserts a row whose defaults are filled in, and leaves it as it was stored. Returns false
     /// if a trigger skipped it.
     pub async fn insert(&mut self, host: &mut dyn Host, row: &mut [Value]) -> Result<bool> {
-        let goes_on = self.prepare_insert(host, row).await?;
+        let goes_on = self.prepare_insert(host, row, &mut NoPolicy).await?;
         if goes_on {
             self.store_new(host, row).await?;
         }
@@ -141,6 +142,7 @@ impl TableWriter {
         &mut self,
         host: &mut dyn Host,
         row: &mut [Value],
+        policy: &mut impl RowPolicy,
     ) -> Result<bool> {
         if self.is_routing() {
             Box::pin(self.route(host, row)).await?;
@@ -151,7 +153,7 @@ impl TableWriter {
                 return Ok(false);
             }
         }
-        self.layout.validate(host, row).await.map(|()| true)
+        self.layout.validate_under(host, row, policy).await.map(|()| true)
     }
 
     /// Returns the row's key.
@@ -258,6 +260,17 @@ impl TableWriter {
         old: &[Value],
         new: &mut [Value],
     ) -> Result<bool> {
+        self.update_under(host, key, old, new, &mut NoPolicy).await
+    }
+
+    pub(crate) async fn update_under(
+        &mut self,
+        host: &mut dyn Host,
+        key: &[u8],
+        old: &[Value],
+        new: &mut [Value],
+        policy: &mut impl RowPolicy,
+    ) -> Result<bool> {
         let layout = self.layout.clone();
         let table = &layout.table;
         let at = RowKey { tree: table.tree, key: key.into() };
@@ -274,14 +287,16 @@ impl TableWriter {
             Box::pin(self.expect_unchanged(host, &at, old)).await?;
         }
         if self.is_routing() && !Box::pin(layout.admits(host, new)).await? {
-            return Ok(Box::pin(self.move_row(host, &at, old, new)).await?.is_some());
+            return Ok(Box::pin(self.move_row(host, &at, old, new, policy)).await?.is_some());
         }
         let is_set = |column| layout.is_set(column, assigned);
         let domains = layout.domain_checks.iter().map(|check| check.column);
         let checked: SmallVec<[u16; 8]> = domains
             .filter(|&at| is_set(at) || old[usize::from(at)] != new[usize::from(at)])
             .collect();
-        layout.validate_columns(host, new, &is_set, &|column| checked.contains(&column)).await?;
+        layout
+            .validate_columns(host, new, &is_set, &|column| checked.contains(&column), policy)
+            .await?;
 
         let differs = |&position: &u16| old[usize::from(position)] != new[usize::from(position)];
         let moved = if table.key_columns().iter().any(differs) { table.key_of(new)? } else { None };

@@ -97,7 +97,7 @@ impl Session {
         .await;
         self.calls.definer = definer;
         if !function.settings.is_empty() {
-            self.restore_local_settings(settings);
+            self.undo_set_clauses(&function.settings, settings);
         }
         self.apply_role();
         result
@@ -284,7 +284,7 @@ impl Session {
                     Ok(())
                 }
             });
-        self.restore_local_settings(settings);
+        self.undo_set_clauses(&function.settings, settings);
         checked.map_err(without_position)
     }
 

@@ -34,7 +34,7 @@ impl Session {
                 Err(error) => vec![error],
             };
         errors.extend(self.missing_calls(&function.body));
-        self.restore_local_settings(settings);
+        self.undo_set_clauses(&function.settings, settings);
         errors.retain(|error| error.state == SqlState::FEATURE_NOT_SUPPORTED);
         let messages: BTreeSet<_> = errors.into_iter().map(|error| error.message.clone()).collect();
         Ok(Value::array(messages.into_iter().map(Value::from).collect()))

@@ -93,9 +93,23 @@ impl Session {
         }
     }
 
-    /// Undoes a function's SET clauses, and any SET LOCAL within it.
-    pub(crate) fn restore_local_settings(&mut self, Layers { local, .. }: Layers) {
-        self.restore_settings(Layers { session: self.settings.layers.session.clone(), local });
+    /// Undoes a function's SET clauses, and any SET LOCAL of the same settings within it. What
+    /// it has set for the session stays, and so do its other SET LOCALs.
+    pub(crate) fn undo_set_clauses(&mut self, clauses: &[(String, String)], before: Layers) {
+        let mut layers = self.settings.layers.clone();
+        let mut keys: Vec<_> = clauses.iter().map(|(name, _)| name.to_ascii_lowercase()).collect();
+        if keys.iter().any(|key| key == "session_authorization") {
+            keys.push("role".to_owned());
+        }
+        keys.sort_unstable();
+        keys.dedup();
+        let local = Rc::make_mut(&mut layers.local);
+        for key in keys {
+            if let (Some(_), Some(old)) = (local.remove(&key), before.local.get(&key)) {
+                local.insert(key, old.clone());
+            }
+        }
+        self.restore_settings(layers);
     }
 
     pub(crate) fn apply_role(&mut self) {

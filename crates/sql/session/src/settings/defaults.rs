@@ -1,7 +1,5 @@
 //! The settings that new sessions start with: ALTER DATABASE and ALTER ROLE ... SET.
 
-use std::sync::Arc;
-
 use tidepool_catalog::{Database, Errand, ObjectId, Role, standby_mark};
 use tidepool_query::Host;
 use tidepool_query::ast::{self, RoleSpecType, VariableSetKind};
@@ -82,13 +80,16 @@ impl Session {
         role: ObjectId,
         set: Option<&ast::VariableSetStmt>,
     ) -> Result<()> {
-        let id = self.catalog.current().await?.database_named(name)?.id;
-        let catalog = self.catalog.close_definition(self.transaction(), id).await?;
-        let mut database: Database = Arc::unwrap_or_clone(catalog.database_named(name)?.clone());
-        if role == ObjectId::EVERYONE && !catalog.acts_as(self.binder.role(), database.access.owner)
-        {
-            bail!(INSUFFICIENT_PRIVILEGE, "must be owner of database {name}");
-        }
+        let own = self.binder.role();
+        let find = |catalog: &tidepool_catalog::Catalog| {
+            let database = catalog.database_named(name)?;
+            if role == ObjectId::EVERYONE && !catalog.acts_as(own, database.access.owner) {
+                bail!(INSUFFICIENT_PRIVILEGE, "must be owner of database {name}");
+            }
+            Ok(Database::clone(database))
+        };
+        let id = find(&*self.catalog.current().await?)?.id;
+        let mut database = find(&*self.catalog.close_definition(self.transaction(), id).await?)?;
         let mut values =
             database.settings.extract_if(.., |it| it.0 == role).map(|it| (it.1, it.2)).collect();
         self.change_defaults(&mut values, set)?;

@@ -167,7 +167,7 @@ impl Value {
                 )
             }
             Value::Jsonb(document) => document.write(output, None),
-            Value::Object(object) => output.write_str(&object.name),
+            Value::Object(object) => output.write_str(&context.present_name(object)),
             Value::Enum(label) => output.write_str(&label.name),
             Value::Boxed(boxed) => boxed.write(output, context),
             Value::Array(array) => composite::write_array(output, array, context),
