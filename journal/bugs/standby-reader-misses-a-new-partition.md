@@ -2,8 +2,8 @@
 
 Area: backups. Kind: wrong. Outcome: left.
 
-Newly found, by `scripts/audit-bank`: readers at the standby counted between 28 and 63 of 40 coins that move between partitions, while readers at
-the first site always counted 40. `tests/known-issues/backups/standby_reader_misses_a_new_partition.py` shows it with no fault.
+Newly found, by `scripts/audit-bank`: readers at the standby counted between 28 and 63 of 40 coins that move between partitions.
+That happened dozens of times in a run, and at the first site once in all runs (`snapshots/new_partition_is_missed.py`). `tests/known-issues/backups/standby_reader_misses_a_new_partition.py` shows it with no fault.
 
 The likely cause, which was read and not proved: a standby applies many commits as one turn. So adding a partition and moving rows into it,
 which were two commits, become one, and the turn does not close the parent's lock. A statement that lists the partitions before the turn and

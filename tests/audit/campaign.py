@@ -18,6 +18,7 @@ SURGE_SECONDS = 8
 def create_schema(endpoint, options):
     connection = Connection(endpoint)
     connection.ok('create table probes (id int primary key, n bigint); insert into probes select g, 0 from generate_series(0, 99) g')
+    connection.ok('create table filler (text text)')
     for workload in WORKLOADS: connection.ok(workload.schema(options))
 
 
@@ -101,7 +102,9 @@ class Campaign:
         surge = surging and Surge(self.options, cluster.endpoints(), SURGE_SECONDS)
         time.sleep(SURGE_SECONDS / 2 if surging else 1.5)
         folders = self.folders()
-        fault = dict(name=name, start=time.time(), **FAULTS[name](cluster, self.random), begin=time.time())
+        fault = dict(name=name, start=time.time(), disks_full=name.startswith('fill-all'))
+        with self.promising('Live'): fault.update(FAULTS[name](cluster, self.random))
+        fault['begin'] = time.time()
         self.shake_standby()
         if not fault.get('outage'):
             bystanders = [node for node in cluster.nodes if node not in fault.get('victims', ())]

@@ -3,12 +3,13 @@
     victims    nodes that need not serve; some other node must commit, unless `outage` is set
     leaseless  nodes that reach no store, from `begin` to `end`
     gentle     no reason for the archive to start a new folder
-    disks_full commits may fail with 53100, but reads must go on
 
+While all disks are full, commits may fail with 53100, but reads must go on.
 The campaign ends every fault in the same way: it heals, resumes, frees and restarts everything.
 """
 import signal, time
 
+from client import Connection
 from cluster import wait_until
 
 FAULTS = {}
@@ -185,13 +186,18 @@ def fill_one_disk(cluster, random):
 @fault
 def fill_all_disks(cluster, random):
     for disk in cluster.disks.values(): disk.fill()
-    time.sleep(8)
-    return dict(disks_full=True)
+    # The stores have some space in hand, so the fault begins only when that is gone too.
+    connection = Connection(cluster.endpoint(cluster.nodes[0]))
+    insert = 'insert into filler select md5(random()::text) from generate_series(1, 20000)'
+    wait_until(lambda: connection.query(insert)[-1].state == '53100', 'a commit to fail on full disks')
+    connection.close()
+    time.sleep(3)
+    return {}
 
 
 @fault
 def fill_all_disks_and_kill_node(cluster, random):
-    notes = fill_all_disks(cluster, random)
+    fill_all_disks(cluster, random)
     victims = [random.choice(cluster.nodes)]
     cluster.kill(victims)
-    return dict(notes, victims=victims)
+    return dict(victims=victims)

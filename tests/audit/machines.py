@@ -1,5 +1,5 @@
 """Hosts made of network namespaces, and disks made of loop devices. Both end with the audit's own namespaces."""
-import os, subprocess
+import os, subprocess, threading
 
 
 def run(*command, script=None):
@@ -47,7 +47,7 @@ class Network:
 class Disk:
     "An ext4 file system, whose image is a sparse file."
     def __init__(self, image, path):
-        self.image, self.path = image, path
+        self.image, self.path, self.filler = image, path, None
         path.mkdir(parents=True)
         self.format()
 
@@ -65,10 +65,20 @@ class Disk:
         run('xfs_io', '-x', '-c', 'shutdown', self.path)
 
     def fill(self):
-        with open(self.path / 'ballast', 'ab') as ballast:
-            step = 1 << 30
-            while step >= 4096:
-                try: os.posix_fallocate(ballast.fileno(), os.fstat(ballast.fileno()).st_size, step)
-                except OSError: step //= 2
+        "Takes all the space that is left, and whatever comes free, until `free`."
+        def keep_full():
+            with open(self.path / 'ballast', 'ab') as ballast:
+                while not self.freeing.wait(0.05):
+                    step = 1 << 30
+                    while step >= 4096:
+                        try: os.posix_fallocate(ballast.fileno(), os.fstat(ballast.fileno()).st_size, step)
+                        except OSError: step //= 4
+        self.freeing, self.filler = threading.Event(), threading.Thread(target=keep_full, daemon=True)
+        self.filler.start()
 
-    def free(self): (self.path / 'ballast').unlink(missing_ok=True)
+    def free(self):
+        if not self.filler: return
+        self.freeing.set()
+        self.filler.join()
+        self.filler = None
+        (self.path / 'ballast').unlink()

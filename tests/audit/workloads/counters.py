@@ -5,7 +5,7 @@ from .outcomes import check_count, check_order, check_outcomes
 
 KINDS = ['raise', 'counter', 'spend', 'guard', 'draw']
 BOOKS = {'counter': 'select n from counter', 'raises': 'select id from raises', 'guards': 'select count(*) from guards where on_duty',
-         'limits': 'select day, spent from limits'}
+         'limits': 'select day, spent from limits', 'tallies': 'select day, spent from tallies'}
 # How each way begins, and how it reads. Those that lock no row rely on their isolation or on the advisory lock.
 WAYS = {
     'for update': ('begin; select pg_advisory_xact_lock_shared(1)', 'select n from counter where id = 1 for update'),
@@ -25,6 +25,8 @@ def schema(options):
         insert into guards values (0, true), (1, true);
         create table limits (id int primary key, day int not null, spent bigint not null check (spent <= 100));
         insert into limits values (1, 0, 0);
+        create table tallies (id int primary key, day int, spent bigint);
+        insert into tallies values (1, 0, 0);
         create sequence tickets'''
 
 
@@ -42,7 +44,9 @@ def read_counter(client, connection):
 
 def spend(client, connection):
     change = 'day = day + 1, spent = 0' if client.random.random() < 0.1 else 'spent = spent + 25'
-    with client.operation('spend', is_new_day='day' in change, provokes=['23514']): connection.ok(f'update limits set {change} where id = 1')
+    table = client.random.choice(['limits', 'tallies'])
+    with client.operation('spend', table=table, is_new_day='day' in change, provokes=['23514']):
+        connection.ok(f'update {table} set {change} where id = 1')
 
 
 def guard(client, connection):
@@ -64,10 +68,11 @@ def check_books(record, books):
     tables = books['tables']
     yield from check_outcomes(record.all('raise'), [id for id, in tables['raises']], books)
     if tables['counter'] != [[len(tables['raises'])]]: yield 'Atomic', f"{len(tables['raises'])} raises made {tables['counter']}"
-    (day, spent), = tables['limits']
-    days = [it for it in record.all('spend') if it['is_new_day'] and it['outcome'] != 'failed']
-    least = sum(it['outcome'] == 'ok' and it['end'] < books.get('whole_until', math.inf) for it in days)
-    if not least <= day <= len(days) or spent > 100: yield 'Atomic', f'the limit is {day, spent} after {least} to {len(days)} days'
+    for table in 'limits', 'tallies':
+        days = [it for it in record.all('spend') if it['table'] == table and it['is_new_day'] and it['outcome'] != 'failed']
+        least = sum(it['outcome'] == 'ok' and it['end'] < books.get('whole_until', math.inf) for it in days)
+        if not least <= tables[table][0][0] <= len(days): yield 'Atomic', f'{table} has {tables[table]} after {least} to {len(days)} days'
+    if tables['limits'][0][1] > 100: yield 'Atomic', f"the limit is passed: {tables['limits']}"
     if tables['guards'] == [[0]]: yield 'Serializable', 'no guard is on duty'
 
 

@@ -1,6 +1,6 @@
 """At a standby, a query on a partitioned table loses rows when the first site adds a partition and later moves rows into it.
 
-At the first site these are separate commits, and readers there are right. The standby applies a second's commits as one turn, and does
+At the first site these are separate commits. The standby applies a second's commits as one turn, and does
 not hold up the parent's readers. So a statement can list the partitions before the turn, and take its snapshot after it.
 
 Should: clients "always see a state that the first site had" (operations.md). A 40001 would be right too.
