@@ -86,7 +86,7 @@ class Campaign:
                 if time.time() - self.began > options.seconds:
                     self.say(f'no time is left for {options.faults[number:]}')
                     break
-                self.inflict(name, surging=options.surge_clients and number % 5 == 1)
+                self.inflict(name, surging=options.surge_clients and (number - 1) % options.surge_every == 0)
         self.mend()
         with self.promising('Backup'): self.wait_for_archive(time.time())
         # A moment under load, for a restore to aim at.
@@ -121,7 +121,9 @@ class Campaign:
         finally:
             fault['mended'] = time.time()
             write(self.file, 'fault', fault)
-            if surge: write(self.file, 'surge', dict(acknowledged=(surged := surge.acknowledged())))
+            runs = surge.runs() if surge else []
+            for entry in runs: write(self.file, 'surge', entry)
+        surged = sum(entry['acknowledged'] for entry in runs)
         self.say(f"{name}{f' in a surge of {surged:,}' if surge else ''}: served after {fault.get('served_after', '-')} s, "
                  f"whole {fault['mended'] - fault['end']:.1f} s after its end, starved {fault['starved']:.0%}")
         if fault.get('outage') and self.folders() == folders: time.sleep(3)
@@ -195,12 +197,12 @@ class Campaign:
         finally: self.discard(cluster)
 
     def keep_books(self, cluster, name, promise, is_copy, **bounds):
-        "Books that should equal the final ones are kept only if they don't, and `promise` is what their faults break."
+        "A copy of the final books is kept only if it differs. `promise` is what a mistake in these books breaks."
         tables = read_books(cluster.endpoint(cluster.nodes[-1]))
         if name == 'final': self.final = tables
         write(self.file, 'books', dict(name=name, promise=promise, is_copy=is_copy, **bounds,
                                        tables=None if is_copy and tables == self.final else tables))
-        with self.promising(promise or 'Consistent'): cluster.tool('check')
+        with self.promising('Consistent'): cluster.tool('check')
         self.say(f'read the books of {name}')
 
     def close_the_books(self, moment):

@@ -43,7 +43,7 @@ for kind in ['transfer', 'batch', 'call', 'add-shelf', 'move', 'import', 'enqueu
         lie(promise)(tell)
 
 @lie('Durable')
-def surge_is_lost(record): record.surges.append(dict(acknowledged=1))
+def surge_is_lost(record): record.surges.append(dict(amount=9999, acknowledged=1, end=0))
 @lie('Durable')
 def power_cut_loses_a_row(record): copy_of_the_books(record, 'Durable')['events'].pop()
 @lie('Atomic')

@@ -46,22 +46,27 @@ class Load:
 
 class Surge:
     "As many transfers as the cluster will take, with prepared statements. The styles take turns at each node."
+    amounts = itertools.count(ledger.LARGEST_AMOUNT + 1)
+
     def __init__(self, options, endpoints, seconds):
         self.clients, self.end = options.surge_clients, time.time() + seconds
         scripts = list(ledger.write_pgbench_scripts(options.dir, options.accounts))
         pool = ThreadPoolExecutor(len(endpoints))
-        self.counts = [pool.submit(self.press, endpoint, itertools.islice(itertools.cycle(scripts), number, None))
-                       for number, endpoint in enumerate(endpoints.values())]
+        self.pressing = [pool.submit(self.press, endpoint, itertools.islice(itertools.cycle(scripts), number, None))
+                         for number, endpoint in enumerate(endpoints.values())]
         pool.shutdown(wait=False)
 
     def press(self, endpoint, scripts):
-        "A client of pgbench gives up at its first failure, so each run is short."
-        count = 0
+        "A client of pgbench gives up at its first failure, so each run is short. Its transfers are known by an amount of their own."
+        runs = []
         while time.time() < self.end:
+            script, amount, begin = next(scripts), next(self.amounts), time.time()
             done = subprocess.run(['timeout', str(PATIENCE), 'pgbench', '--no-vacuum', '--protocol=prepared', f'--client={self.clients}',
-                                   '--time=3', f'--file={next(scripts)}', url(endpoint)], text=True, capture_output=True)
-            count += sum(map(int, re.findall(r'actually processed: (\d+)', done.stdout)))
+                                   '--time=3', '--random-seed=rand', f'--define=amount={amount}', f'--file={script}', url(endpoint)],
+                                  text=True, capture_output=True)
+            runs.append(dict(amount=amount, style=script.stem, endpoint=endpoint, begin=begin, end=time.time(), errors=done.stderr[:300],
+                             acknowledged=sum(map(int, re.findall(r'actually processed: (\d+)', done.stdout)))))
             if done.returncode: time.sleep(0.2)
-        return count
+        return runs
 
-    def acknowledged(self): return sum(count.result() for count in self.counts)
+    def runs(self): return [run for pressing in self.pressing for run in pressing.result()]

@@ -29,7 +29,7 @@ def parse():
                               accounts='at least 60', rows='that a large transaction writes', surge_clients="pgbench's, at each node",
                               seconds='after which no further fault begins').items():
         run.add_argument('--' + name.replace('_', '-'), type=int, help=meaning)
-    for name, default in dict(seed=1, threads=1, cache_mib=64, placement='adaptive', relay='auto').items():
+    for name, default in dict(seed=1, surge_every=5, threads=1, cache_mib=64, placement='adaptive', relay='auto').items():
         run.add_argument('--' + name.replace('_', '-'), type=type(default), default=default, help=f'[default: {default}]')
     run.add_argument('--without', nargs='+', default=[], metavar='TURN', help='clients to leave out, whose known bug hides others')
     run.set_defaults(turns=math.inf)

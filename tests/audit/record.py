@@ -13,7 +13,7 @@ class Record:
     fault      name, begin, end, and what faults.py noted
     books      name, tables; has all that was acknowledged before `whole_until`, and nothing begun after `nothing_after`
     event      promise, evidence: what the audit itself saw go wrong, such as a crash
-    surge      acknowledged: a count of transfers that pgbench made
+    surge      one run of pgbench: the amount of all its transfers, and how many were acknowledged
     """
     PARTS = ('operation', 'fault', 'books', 'event', 'surge')
 

@@ -3,6 +3,7 @@
 The style `touched` writes no statement, so it has its own accounts: the fee accounts 5 to 8, and the last quarter of the rest.
 A recorded transfer's request is its operation's id, and pgbench's are hashes.
 """
+import math
 from collections import Counter, defaultdict
 from pathlib import Path
 
@@ -12,7 +13,7 @@ from .outcomes import check_order, check_outcomes
 
 BENCHMARK = Path(__file__).resolve().parents[3] / 'benchmarks/ledger'
 STYLES = ['journal', 'journal-hot', 'orm', 'outbox', 'browse', 'touched']
-OPENING, FIRST_CUSTOMER = 10**9, 9
+OPENING, FIRST_CUSTOMER, LARGEST_AMOUNT = 10**9, 9, 5000
 KINDS = ['transfer', 'balance', 'total', 'send']
 
 
@@ -53,7 +54,6 @@ def write_pgbench_scripts(directory, accounts):
         path.write_text(f'''\\set src random({first}, {last})
             \\set dst {first} + (:src - {first} + random(1, {count} - 1)) % {count}
             \\set request random(0, 9000000000000000000)
-            \\set amount random(1, 5000)
             \\set fee case when random(1, 100) <= 6 then random(1, 50) else 0 end
             \\set fee_account {fee_account} + random(0, 3)
             \\set low least(:src, :dst)
@@ -68,7 +68,7 @@ def transfer(client, connection):
     first, last, fee_account = customers(style, client.accounts)
     # Half of the transfers are among a few customers, so that they meet each other and the readers.
     src, dst = random.sample(range(first, min(last, first + 30) if random.random() < 0.5 else last), 2)
-    amount, fee, fee_account = random.randint(1, 5000), random.randint(1, 50) * (random.random() < 0.2), fee_account + random.randrange(4)
+    amount, fee, fee_account = random.randint(1, LARGEST_AMOUNT), random.randint(1, 50) * (random.random() < 0.2), fee_account + random.randrange(4)
     if style == 'journal-hot': fee, fee_account = 1, 1
     with client.operation('transfer', style=style, terms=[src, dst, amount, fee]) as operation:
         request = f"'00000000-0000-0000-0000-{operation['id']:012}'"
@@ -130,8 +130,10 @@ def check_books(record, books):
     tables, sent = books['tables'], {operation['id']: operation for operation in record.all('transfer')}
     requests = [request for _, request, *_ in tables['transfers'] if request]
     yield from check_outcomes(sent.values(), requests, books)
-    surged, acknowledged = len(tables['transfers']) - len(requests), sum(surge['acknowledged'] for surge in record.surges)
-    if 'whole_until' not in books and surged < acknowledged: yield 'Durable', f"{surged} of pgbench's {acknowledged} transfers are there"
+    surged = Counter(amount for *_, amount, _ in tables['transfers'])
+    for run in record.surges:
+        if surged[run['amount']] < run['acknowledged'] and run['end'] < books.get('whole_until', math.inf):
+            yield 'Durable', f"only {surged[run['amount']]} transfers are there of pgbench's {run}"
 
     border, lines, gains = len(tables['accounts']) * 3 // 4, defaultdict(list), Counter()
     for account, _, posted, amount, _ in tables['entries']: lines[posted].append((max(account, FIRST_CUSTOMER - 1), amount))
