@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tidepool_base::control::Member;
 use tidepool_base::{ClusterId, StoreId};
 use tidepool_membership::Command;
 use tidepool_net::{Greeting, Link, NetError, Party, Secret, Service, connect};
@@ -73,7 +74,7 @@ pub(crate) async fn ask_store<Answer: DeserializeOwned>(
     secret: &Secret,
     question: ForStore,
 ) -> Result<Answer, ServerError> {
-    ask(address, Party::Anyone, secret, Question::Store(question), PATIENCE).await
+    ask(address, secret, Question::Store(question)).await
 }
 
 pub(crate) async fn ask_node<Answer: DeserializeOwned>(
@@ -81,24 +82,55 @@ pub(crate) async fn ask_node<Answer: DeserializeOwned>(
     secret: &Secret,
     question: ForNode,
 ) -> Result<Answer, ServerError> {
-    ask(address, Party::Anyone, secret, Question::Node(question), PATIENCE).await
+    ask(address, secret, Question::Node(question)).await
 }
 
-pub(crate) async fn ask<Answer: DeserializeOwned>(
+async fn ask<Answer: DeserializeOwned>(
+    address: &str,
+    secret: &Secret,
+    question: Question,
+) -> Result<Answer, ServerError> {
+    let asking =
+        async { send(address, Party::Anyone, secret, question).await?.receiver.message().await };
+    within(PATIENCE, address, asking).await
+}
+
+/// A member sends `None` now and then while a long task lasts, and `patience` is for its silence.
+pub(crate) async fn ask_member<Answer: DeserializeOwned>(
+    member: &Member,
+    secret: &Secret,
+    task: Task,
+    patience: Duration,
+) -> Result<Answer, ServerError> {
+    let (address, callee) = (&member.peer_address, Party::Node(member.incarnation));
+    let sending = send(address, callee, secret, Question::Member(task));
+    let mut link = within(patience, address, sending).await?;
+    loop {
+        if let Some(answer) = within(patience, address, link.receiver.message()).await? {
+            return Ok(answer);
+        }
+    }
+}
+
+async fn send(
     address: &str,
     callee: Party,
     secret: &Secret,
     question: Question,
+) -> Result<Link, NetError> {
+    let greeting = Greeting { callee, ..Greeting::anonymous(Service::Admin) };
+    let link = connect(address, secret, greeting).await?;
+    link.sender.send_message(&question);
+    Ok(link)
+}
+
+async fn within<T>(
     patience: Duration,
-) -> Result<Answer, ServerError> {
-    let asking = async {
-        let greeting = Greeting { callee, ..Greeting::anonymous(Service::Admin) };
-        let mut link = connect(address, secret, greeting).await?;
-        link.sender.send_message(&question);
-        link.receiver.message().await
-    };
-    let answer = timeout(patience, asking).await.unwrap_or(Err(NetError::Timeout));
-    answer.map_err(|source| ServerError::Unreachable { address: address.to_owned(), source })
+    address: &str,
+    step: impl Future<Output = Result<T, NetError>>,
+) -> Result<T, ServerError> {
+    let outcome = timeout(patience, step).await.unwrap_or(Err(NetError::Timeout));
+    outcome.map_err(|source| ServerError::Unreachable { address: address.to_owned(), source })
 }
 
 /// Sends the answer, and keeps the link until the asker has read it and hung up.

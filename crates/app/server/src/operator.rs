@@ -10,16 +10,18 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidepool_base::control::{Member, View};
 use tidepool_base::storage::LogIndex;
-use tidepool_base::{Change, Incarnation, Key, KeyRange, RowBatch, StoreId, Timestamp, TreeId};
-use tidepool_catalog::Verifier;
-use tidepool_membership::{Command, voters};
+use tidepool_base::{
+    Change, ClusterId, Incarnation, Key, KeyRange, RowBatch, StoreId, Timestamp, TreeId,
+};
+use tidepool_catalog::{ObjectId, Verifier};
+use tidepool_membership::{Command, State, voters};
 use tidepool_net::{Dialer, Greeting, Party, Secret, Service};
 use tidepool_node::HotPage;
 use tidepool_store_client::{Lane, Layout, Spread};
 use tidepool_txn::RowKey;
 use tokio::time::{Instant, sleep};
 
-use crate::admin::{self, ForNode, ForStore, Question, ask_store};
+use crate::admin::{self, ForNode, ForStore, ask_store};
 use crate::status::{ask_nodes, ask_stores, spread_of};
 use crate::{ClusterOptions, Milestone, ServerError, cluster_status};
 
@@ -44,19 +46,21 @@ pub(crate) enum Task {
     /// `Option<Witness>`
     HoldLogs { holder: u64, after: Timestamp },
     /// `()`
-    ReleaseLogs { holder: u64 },
+    ReleaseLogs { holder: u64, after: Timestamp },
     /// `(Vec<Bytes>, Option<LogIndex>)`
     LoggedAfter(Timestamp, LogIndex),
     /// `bool`
     Turn(Arc<Turn>),
-    /// `Vec<String>`
-    Query(String),
+    /// `Vec<String>`, from the database with that id.
+    Query(ObjectId, String),
     /// `()`
     StartOver,
     /// `Timestamp`
     Snapshot,
     /// `Option<Verifier>`, of a role that may log in and monitor.
     Verifier(String),
+    /// `Vec<String>`, the node's `--stores`.
+    Stores,
 }
 
 /// The rows of a tree from `start` up to `next`, as of one snapshot.
@@ -77,8 +81,6 @@ pub struct Turn {
     pub lane: Key,
     /// From 1.
     pub number: u64,
-    /// Rows to put, in order of key. Only the last release's restores send any.
-    pub runs: Vec<(TreeId, RowBatch)>,
     pub changes: Vec<(RowKey, Change)>,
 }
 
@@ -169,11 +171,30 @@ impl Operator {
         }
     }
 
-    pub fn store_dialer(&self, visitor: Incarnation, store: StoreId, lane: Lane) -> Dialer {
+    /// Its own list, and then the stores that have been added since that was made.
+    pub async fn all_stores(&self) -> Result<Vec<String>, ServerError> {
+        let mut stores = self.options.stores.clone();
+        if let Err(ServerError::UnlistedStores(_)) = self.spread().await {
+            let listed: Vec<String> = self.ask_any(Task::Stores).await?;
+            stores.extend(listed.into_iter().skip(stores.len()));
+        }
+        Ok(stores)
+    }
+
+    pub fn store_dialer(
+        &self,
+        visitor: Incarnation,
+        (store, address): (StoreId, &str),
+        lane: Lane,
+    ) -> Dialer {
         let service = if lane == Lane::Log { Service::Log } else { Service::Page };
         let (caller, callee) = (Party::Node(visitor), Party::Store(store));
         let greeting = Greeting { service, caller, callee, cluster: None };
-        Dialer::new(&self.options.stores[usize::from(store.0)], self.secret.clone(), greeting)
+        Dialer::new(address, self.secret.clone(), greeting)
+    }
+
+    pub async fn cluster(&self) -> Result<ClusterId, ServerError> {
+        self.state().await?.cluster.ok_or(ServerError::Refused("there is no cluster yet".into()))
     }
 
     /// The newest that any store knows, [by shard](View::by_shard): each has a log, and takes tasks.
@@ -182,10 +203,14 @@ impl Operator {
     }
 
     async fn view_of_nodes(&self) -> Result<View, ServerError> {
+        Ok(self.state().await?.view)
+    }
+
+    async fn state(&self) -> Result<State, ServerError> {
         let stores = ask_stores(&self.options.stores, &self.secret).await?;
         let states = stores.into_iter().filter_map(|it| Some(it.status.ok()?.control?.state));
         let newest = states.max_by_key(|state| state.revision);
-        newest.map(|state| state.view).ok_or(ServerError::Refused("no store answers".into()))
+        newest.ok_or(ServerError::Refused("no store answers".into()))
     }
 
     /// Every tree that matters as of a new snapshot, with its name.
@@ -193,7 +218,7 @@ impl Operator {
         self.ask_any(Task::Inventory).await
     }
 
-    /// About a MiB of rows, or `None` if the tree has been dropped.
+    /// About a MiB of rows, or fewer if they are slow to find. `None` if the tree has been dropped.
     pub async fn scan(&self, tree: TreeId, range: KeyRange) -> Result<Option<Piece>, ServerError> {
         self.ask_any(Task::Scan(tree, range)).await
     }
@@ -230,8 +255,13 @@ impl Operator {
         self.ask(member, Task::HoldLogs { holder, after }, READ_PATIENCE).await
     }
 
-    pub async fn release_logs(&self, member: &Member, holder: u64) -> Result<(), ServerError> {
-        self.ask(member, Task::ReleaseLogs { holder }, READ_PATIENCE).await
+    pub async fn release_logs(
+        &self,
+        member: &Member,
+        holder: u64,
+        after: Timestamp,
+    ) -> Result<(), ServerError> {
+        self.ask(member, Task::ReleaseLogs { holder, after }, READ_PATIENCE).await
     }
 
     pub async fn logged_after(
@@ -256,7 +286,15 @@ impl Operator {
 
     /// Runs a statement that only reads, for as long as it takes. Returns the texts in its rows.
     pub async fn query(&self, sql: String) -> Result<Vec<String>, ServerError> {
-        self.ask_next(Task::Query(sql), Duration::MAX).await
+        self.query_in(ObjectId::FIRST_DATABASE, sql).await
+    }
+
+    pub async fn query_in(
+        &self,
+        database: ObjectId,
+        sql: String,
+    ) -> Result<Vec<String>, ServerError> {
+        self.ask_next(Task::Query(database, sql), Duration::MAX).await
     }
 
     /// With the names of their owners.
@@ -338,10 +376,8 @@ impl Operator {
         task: Task,
         patience: Duration,
     ) -> Result<Answer, ServerError> {
-        let question = Question::Member(task);
-        let callee = Party::Node(member.incarnation);
         let answer: Result<Answer, String> =
-            admin::ask(&member.peer_address, callee, &self.secret, question, patience).await?;
+            admin::ask_member(member, &self.secret, task, patience).await?;
         answer.map_err(|why| ServerError::Refused(format!("{}: {why}", member.name)))
     }
 }

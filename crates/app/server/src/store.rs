@@ -212,7 +212,9 @@ impl Store {
             (ForStore::Status, _) => admin::answer(link, &self.status()).await,
             (ForStore::History, _) => admin::answer(link, &self.recorder.history()).await,
             (ForStore::Note(milestone, time), _) => {
+                // One in the future came from a wrong clock, and must not hide later news.
                 let known = self.milestones.lock().remove(&milestone);
+                let known = known.filter(|known| known.elapsed().is_ok());
                 self.milestones
                     .lock()
                     .extend(time.map(|it| (milestone, known.map_or(it, |known| it.max(known)))));

@@ -4,9 +4,7 @@ use std::cell::Cell;
 use std::process::ExitCode;
 
 use clap::Args;
-use tidepool_backup::{
-    BackupOptions, PromoteOptions, Promoted, RestoreOptions, Restored, StandbyOptions,
-};
+use tidepool_backup::{BackupOptions, PromoteOptions, Promoted, RestoreOptions, StandbyOptions};
 use tidepool_server::StopSignals;
 
 use crate::operate::Whereabouts;
@@ -67,11 +65,11 @@ impl Restore {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let Restore { options, cluster } = self;
         let cluster = (!options.dry_run).then(|| cluster.find()).transpose()?;
-        let Restored { series, time } = block_on(tidepool_backup::restore(cluster, &options))?;
-        match options.dry_run {
+        let announce = |series: &str, time| match options.dry_run {
             true => println!("Backup {series} is intact, and can be restored as of {time:.3}."),
             false => println!("Restored backup {series} as of {time:.3}."),
-        }
+        };
+        block_on(tidepool_backup::restore(cluster, &options, announce))?;
         Ok(ExitCode::SUCCESS)
     }
 }

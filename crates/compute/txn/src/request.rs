@@ -317,6 +317,9 @@ pub struct Commit {
     pub is_tentative: bool,
     /// Whether the rows that it holds may go to [`Need::Successor`]s before it is durable.
     pub may_pass_on: bool,
+    /// It repeats a commit of another cluster, with a little added. That one kept to the limit on a
+    /// record's size, so this one is not refused for it.
+    pub is_history: bool,
 }
 
 #[derive(Clone, Debug)]

@@ -163,7 +163,16 @@ impl Errand {
     /// Starts the commit at once, so that the caller can work while it runs. The future says
     /// whether all claims held.
     pub fn commit(self, writes: Vec<Write>) -> impl Future<Output = Result<bool>> + use<> {
-        self.engine.submit(self.id, Request::Commit(Commit { writes, ..Commit::default() }));
+        self.submit(Commit { writes, ..Commit::default() })
+    }
+
+    /// The same for a restore or a standby: see [`Commit::is_history`].
+    pub async fn commit_history(self, writes: Vec<Write>) -> Result<bool> {
+        self.submit(Commit { writes, is_history: true, ..Commit::default() }).await
+    }
+
+    fn submit(self, commit: Commit) -> impl Future<Output = Result<bool>> + use<> {
+        self.engine.submit(self.id, Request::Commit(commit));
         async move {
             match self.reply().await {
                 Ok(reply) => Ok(reply == Reply::Committed),

@@ -1,13 +1,13 @@
 //! Which trees a database has, for tools that copy or check them without knowing tables.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tidepool_base::{KeyRange, Timestamp, TreeId};
+use tidepool_base::{Change, KeyRange, Row, Timestamp, TreeId};
 use tidepool_txn::{RowKey, TableLock};
 use tidepool_types::Result;
 
 use crate::stored::{self, GARBAGE, OBJECT_IDS, OBJECTS, TRANSACTION_NUMBERS};
-use crate::{Errand, Object};
+use crate::{Errand, Object, ObjectId};
 
 /// The reserved trees whose rows must last. All are empty until the first DDL.
 pub const CATALOG_TREES: [TreeId; 5] =
@@ -21,10 +21,35 @@ pub fn standby_mark() -> RowKey {
     RowKey { tree: RESTORE_STATE, key: b"standby"[..].into() }
 }
 
-/// What a writer of this row must close, if it is an object's definition.
-pub fn table_lock_of_row(row: &RowKey) -> Option<TableLock> {
-    let id = *row.key.last_chunk().filter(|_| row.tree == OBJECTS)?;
-    Some(crate::ObjectId(u32::from_be_bytes(id)).table_lock())
+/// What whoever makes these changes must close, in that order. As for DDL, that is the table lock of
+/// each definition, and first those of a partition's ancestors, old and new.
+pub async fn table_locks_of_changes(
+    errand: &Errand,
+    changes: &[(RowKey, Change)],
+) -> Result<Vec<TableLock>> {
+    let parent_in = |row: Option<&Row>| -> Result<Option<ObjectId>> {
+        let Some(Some(Object::Table(table))) = row.map(|it| stored::decode(it)).transpose()? else {
+            return Ok(None);
+        };
+        Ok(table.partition.as_ref().map(|partition| partition.parent))
+    };
+    let (mut table_locks, mut seen) = (Vec::new(), BTreeSet::new());
+    for (row, change) in changes.iter().filter(|(row, _)| row.tree == OBJECTS) {
+        let ([database, id], []) = row.key.as_chunks() else { continue };
+        let [database, id] = [database, id].map(|it| ObjectId(u32::from_be_bytes(*it)));
+        let new = if let Change::Put(new) = change { Some(new) } else { None };
+        let (mut unseen, mut found) = (Vec::from_iter(parent_in(new)?), Vec::new());
+        unseen.push(id);
+        while let Some(id) = unseen.pop() {
+            if seen.insert((database, id)) {
+                found.push(id.table_lock());
+                let old = errand.read(stored::row_key(database, id), None).await?;
+                unseen.extend(parent_in(old.as_ref())?);
+            }
+        }
+        table_locks.extend(found.into_iter().rev());
+    }
+    Ok(table_locks)
 }
 
 /// Every tree that has rows at `snapshot` and may still be needed, with a name for people. Any

@@ -56,7 +56,7 @@ pub use describe::value_list;
 pub use errand::Errand;
 pub use garbage::{collect_garbage, entry as garbage_entry, listed_tree};
 pub use inventory::{
-    CATALOG_TREES, RESTORE_STATE, inventory, standby_mark, table_lock_of_row, trees_named_by,
+    CATALOG_TREES, RESTORE_STATE, inventory, standby_mark, table_locks_of_changes, trees_named_by,
 };
 pub use layout::IndexEntry;
 pub use names::{MAX_NAME_BYTES, split_identifiers};

@@ -29,14 +29,14 @@ impl Worker {
 
     /// Runs one statement as the first role, rolls it back, and returns the texts in its rows that
     /// are not null.
-    pub async fn query(&self, sql: &str) -> Result<Vec<String>> {
+    pub async fn query(&self, database: ObjectId, sql: &str) -> Result<Vec<String>> {
         let texts = Rc::<Texts>::default();
         // With an empty search path, no role's function can stand in for one of the system's.
         let settings = [("statement_timeout", "0"), ("search_path", "")]
             .map(|(name, value)| (name.to_owned(), value.to_owned()));
+        let identity = Identity { database, ..first_role(random_bytes()) };
         let mut session =
-            Session::start(&self.sessions, texts.clone(), first_role(random_bytes()), &settings)
-                .await?;
+            Session::start(&self.sessions, texts.clone(), identity, &settings).await?;
         let script = session.script(sql).await?;
         session.run(&script, 0).await?;
         Ok(texts.0.take())

@@ -52,6 +52,11 @@ impl Background {
         }
     }
 
+    /// Whether it prints one more line on standard output before it ends.
+    pub fn has_output_line(&mut self) -> bool {
+        (&mut self.output).lines().next().is_some()
+    }
+
     /// Its next line on standard error.
     #[track_caller]
     pub fn error_line(&mut self) -> String {

@@ -1,11 +1,15 @@
 //! The node's side of an [`crate::Operator`]'s tasks.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidepool_base::{Change, Field, Incarnation, Key, KeyRange, Moment, Row, RowBatch, TreeId};
-use tidepool_catalog::{Errand, RESTORE_STATE, inventory, table_lock_of_row};
+use serde::Serialize;
+use tidepool_base::{
+    Change, Edit, Field, Incarnation, Key, KeyRange, Moment, Row, RowBatch, TreeId,
+};
+use tidepool_catalog::{Errand, RESTORE_STATE, inventory, table_locks_of_changes};
 use tidepool_net::Link;
 use tidepool_node::LiveShard;
 use tidepool_pgwire::Worker;
@@ -22,6 +26,14 @@ use crate::{Mark, Piece, Turn, Witness};
 const PIECE_BYTES: usize = 1 << 20;
 /// Enough for most of a piece to come in one round trip.
 const ROWS_PER_SCAN: usize = 8192;
+/// The larger the rows are beyond this, the fewer are asked for at once.
+const LARGE_ROW_BYTES: usize = 8 << 10;
+/// Well within a frame. So is a single row that is larger.
+const MOST_PIECE_BYTES: usize = 16 << 20;
+/// Ends a piece among leaves that show nothing, so that a failure does not undo much work.
+const MOST_SCANS_PER_PIECE: usize = 32;
+const SIGN_OF_LIFE: Duration = Duration::from_secs(1);
+const NO_ROW: &str = "a row to add to is missing";
 const WATERMARK_POLLS: usize = 400;
 
 type Outcome<T> = Result<T, Box<dyn std::error::Error>>;
@@ -34,9 +46,6 @@ pub(super) async fn perform(
     me: Incarnation,
     mut link: Link,
 ) {
-    async fn reply(link: Link, outcome: Outcome<impl serde::Serialize>) {
-        answer(link, &outcome.map_err(|error| error.to_string())).await;
-    }
     let Ok(Question::Member(task)) = link.receiver.message().await else { return };
     let tasks = Tasks { process, engine, me };
     match task {
@@ -46,9 +55,9 @@ pub(super) async fn perform(
                 let snapshot = errand.snapshot().await?;
                 Ok((snapshot, inventory(&errand, snapshot).await?))
             };
-            reply(link, listing.await).await;
+            reply_in_time(link, listing).await;
         }
-        Task::Scan(tree, range) => reply(link, tasks.scan(tree, range).await).await,
+        Task::Scan(tree, range) => reply_in_time(link, tasks.scan(tree, range)).await,
         Task::LastKey(tree, range) => reply(link, tasks.last_key(tree, range).await).await,
         Task::Snapshot => reply(link, async { Ok(tasks.begin()?.snapshot().await?) }.await).await,
         Task::Verifier(user) => {
@@ -63,14 +72,17 @@ pub(super) async fn perform(
             )
             .await;
         }
-        Task::ReleaseLogs { holder } => {
-            reply(link, tasks.with_live(|node, _| node.release_logs(holder))).await;
+        Task::ReleaseLogs { holder, after } => {
+            reply(link, tasks.with_live(|node, _| node.release_logs(holder, after))).await;
         }
         Task::LoggedAfter(after, from) => {
             reply(link, tasks.with_live(|node, _| node.logged_after(after, from))).await;
         }
-        Task::Turn(turn) => reply(link, tasks.take_turn(&turn).await).await,
-        Task::Query(sql) => reply(link, worker.query(&sql).await.map_err(Into::into)).await,
+        Task::Turn(turn) => reply_in_time(link, tasks.take_turn(&turn)).await,
+        Task::Query(database, sql) => {
+            reply(link, worker.query(database, &sql).await.map_err(Into::into)).await
+        }
+        Task::Stores => reply(link, Ok(&tasks.process.options.cluster.stores)).await,
         Task::StartOver => {
             let outcome = tasks.with_live(|_, _| ());
             if outcome.is_ok() {
@@ -78,6 +90,22 @@ pub(super) async fn perform(
                 tasks.process.supervisor.lock().surrender(tidepool_net::now());
             }
             reply(link, outcome).await;
+        }
+    }
+}
+
+async fn reply(link: Link, outcome: Outcome<impl Serialize>) {
+    answer(link, &Some(outcome.map_err(|error| error.to_string()))).await;
+}
+
+/// For work that may rightly take long. It is given up if the asker hangs up.
+async fn reply_in_time<T: Serialize>(mut link: Link, work: impl Future<Output = Outcome<T>>) {
+    let mut work = std::pin::pin!(work);
+    loop {
+        tokio::select! {
+            outcome = &mut work => return reply(link, outcome).await,
+            _ = link.receiver.receive() => return,
+            () = sleep(SIGN_OF_LIFE) => link.sender.send_message(&None::<()>),
         }
     }
 }
@@ -105,15 +133,22 @@ impl Tasks {
         let errand = self.begin()?;
         let snapshot = errand.snapshot().await?;
         let (start, mut rest) = (range.start.clone(), Some(range));
-        let mut rows = RowBatch::default();
-        while rest.is_some() && rows.size_bytes() < PIECE_BYTES {
-            match errand.scan(tree, &mut rest, snapshot, ROWS_PER_SCAN).await {
+        // A request reads as many leaves as are usual for `wanted_rows`, however large they are.
+        let (mut rows, mut wanted_rows) = (RowBatch::default(), 1);
+        for _ in 0..MOST_SCANS_PER_PIECE {
+            match errand.scan(tree, &mut rest, snapshot, wanted_rows).await {
                 Err(EngineError::TreeDropped) => return Ok(None),
                 more => rows.append(more?.unwrap_or_default()),
             }
+            if rest.is_none() || rows.size_bytes() >= PIECE_BYTES {
+                break;
+            }
+            let row_bytes = rows.size_bytes() / rows.len().max(1);
+            wanted_rows = ROWS_PER_SCAN / (1 + row_bytes / LARGE_ROW_BYTES);
             tokio::task::yield_now().await;
         }
-        Ok(Some(Piece { tree, start, next: rest.map(|rest| rest.start), snapshot, rows }))
+        let next = cut_short(&mut rows).or(rest.map(|rest| rest.start));
+        Ok(Some(Piece { tree, start, next, snapshot, rows }))
     }
 
     async fn last_key(&self, tree: TreeId, range: KeyRange) -> Outcome<Option<Key>> {
@@ -152,25 +187,47 @@ impl Tasks {
             return Ok(false);
         }
         // As DDL does, it waits for those who are using a definition that it changes.
-        for table_lock in turn.changes.iter().filter_map(|(row, _)| table_lock_of_row(row)) {
+        for table_lock in table_locks_of_changes(&errand, &turn.changes).await? {
             errand.close(table_lock, true).await?;
         }
         let change = Change::Put(Row::from_iter([Field::Integer(number)]));
         let mut writes = vec![Write { row: lane, change, claim: Claim::Held }];
-        for &(tree, ref rows) in &turn.runs {
-            writes.extend(rows.iter().map(|(key, row)| Write {
-                row: RowKey { tree, key: key.into() },
-                change: Change::Put(row.into()),
-                claim: Claim::Any,
-            }));
+        for (row, change) in turn.changes.iter().cloned() {
+            writes.push(match change {
+                Change::Edit(ref edits) if has_distinct_columns(edits) => {
+                    Write { row, change, claim: Claim::Escrow(Vec::new()) }
+                }
+                Change::Edit(edits) => {
+                    let found = errand.lock(row.clone()).await?;
+                    let edited = found.and_then(|found| Edit::apply_all(&edits, &found));
+                    Write { row, change: Change::Put(edited.ok_or(NO_ROW)?), claim: Claim::Held }
+                }
+                _ => Write { row, change, claim: Claim::Any },
+            });
         }
-        writes.extend(turn.changes.iter().cloned().map(|(row, change)| match change {
-            Change::Edit(_) => Write { row, change, claim: Claim::Escrow(Vec::new()) },
-            _ => Write { row, change, claim: Claim::Any },
-        }));
-        match errand.commit(writes).await? {
+        match errand.commit_history(writes).await? {
             true => Ok(true),
-            false => Err("a row to add to is missing".into()),
+            false => Err(NO_ROW.into()),
         }
     }
+}
+
+/// Escrow admits such edits whenever they can be made to the row, and need not fetch it.
+fn has_distinct_columns(edits: &[Edit]) -> bool {
+    edits.len() == 1 || BTreeSet::from_iter(edits.iter().map(Edit::column)).len() == edits.len()
+}
+
+/// Keeps as many rows as fit into a piece, at least one, and returns the key of the next.
+fn cut_short(rows: &mut RowBatch) -> Option<Key> {
+    if rows.size_bytes() <= MOST_PIECE_BYTES {
+        return None;
+    }
+    let all = std::mem::take(rows);
+    for (key, row) in all.iter() {
+        if !rows.is_empty() && rows.size_bytes() + row.len() > MOST_PIECE_BYTES {
+            return Some(key.into());
+        }
+        rows.push(key, row);
+    }
+    None
 }

@@ -18,13 +18,13 @@ pub fn follow(cluster: &Cluster, to: &Path) -> Background {
     )
 }
 
-fn restore(from: &Path, arguments: &[&str]) -> Cluster {
+pub fn restore(from: &Path, arguments: &[&str]) -> Cluster {
     let cluster = start("--nodes 2");
     succeed(cluster.tidepool(&["restore", "--from"]).arg(from).args(arguments));
     cluster
 }
 
-fn files(dir: &Path) -> Vec<PathBuf> {
+pub fn files(dir: &Path) -> Vec<PathBuf> {
     let mut files: Vec<_> = std::fs::read_dir(dir).unwrap().map(|it| it.unwrap().path()).collect();
     files.sort();
     files

@@ -2,14 +2,17 @@
 //! linking.
 
 mod applications;
+mod archives;
 mod audit;
 mod backups;
 mod big_transactions;
 mod chains;
+mod checks;
 mod clients;
 mod commands;
 mod constraints;
 mod control;
+mod copies;
 mod crashes;
 mod databases;
 mod differential;
@@ -32,6 +35,7 @@ mod short_queries;
 mod standby;
 mod stores;
 mod strangers;
+mod takeovers;
 mod threads;
 mod upgrades;
 mod views;

@@ -18,7 +18,7 @@ use crate::{Load, start, start_with_bank};
 const TOTAL: &str =
     "SELECT (SELECT sum(balance) FROM accounts) + (SELECT sum(balance) FROM fee_accounts)";
 
-fn eventually_has(client: &mut Client, sql: &str, expected: &[String]) {
+pub fn eventually_has(client: &mut Client, sql: &str, expected: &[String]) {
     eventually(sql, || client.simple_query(sql).is_ok() && rows(client, sql) == expected);
 }
 

@@ -7,20 +7,20 @@ use tidepool_testbed::{Cluster, eventually, fail, rows, succeed};
 
 use crate::{Load, start_with_bank};
 
-fn edit_manifest(cluster: &Cluster, edit: impl FnOnce(&mut Manifest)) {
+pub fn edit_manifest(cluster: &Cluster, edit: impl FnOnce(&mut Manifest)) {
     let mut manifest = cluster.manifest();
     edit(&mut manifest);
     let text = serde_json::to_string(&manifest).unwrap();
     std::fs::write(cluster.dir().join("cluster.json"), text).unwrap();
 }
 
-fn set_flag(process: &mut Process, flag: &str, value: &str) {
+pub fn set_flag(process: &mut Process, flag: &str, value: &str) {
     let position = process.argv.iter().position(|word| word == flag).unwrap();
     process.argv[position + 1] = value.to_owned();
 }
 
 /// Like `first`, but `offset` further on in the list of `stores`.
-fn another_store(first: &Process, offset: u16, stores: &str) -> Process {
+pub fn another_store(first: &Process, offset: u16, stores: &str) -> Process {
     let shifted = |address: &str| {
         let (host, port) = address.rsplit_once(':').unwrap();
         format!("{host}:{}", port.parse::<u16>().unwrap() + offset)

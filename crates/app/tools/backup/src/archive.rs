@@ -12,7 +12,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tidepool_base::{Change, Incarnation, Timestamp};
+use tidepool_base::{Change, ClusterId, Incarnation, Timestamp};
 use tidepool_net::Secret;
 use tidepool_txn::RowKey;
 
@@ -24,7 +24,7 @@ const PUT_PATIENCE: Duration = Duration::from_secs(15);
 const SLOWEST_BYTES_PER_SECOND: usize = 64 << 10;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
-#[derive(Clone, clap::Args)]
+#[derive(Clone, Default, clap::Args)]
 pub struct KeyOptions {
     /// The key that the backup is encrypted with: at least 32 random characters, in a file of mode 0600
     #[arg(long, value_name = "FILE", env = "TIDEPOOL_BACKUP_KEY_FILE")]
@@ -32,7 +32,7 @@ pub struct KeyOptions {
 }
 
 /// Says that a *base* is complete: all rows, and enough log to make them one moment's.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Manifest {
     /// The first segment that it needs. The base goes by this number.
     pub base: u64,
@@ -62,6 +62,12 @@ pub(crate) struct Segment {
     pub writes: Vec<(Timestamp, RowKey, Change)>,
 }
 
+impl Segment {
+    pub fn end(&self) -> Moment {
+        Moment { asked: self.time, answered: self.until, snapshot: self.through }
+    }
+}
+
 /// A place within a segment where a restore can stop: a snapshot, and when it was taken.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Moment {
@@ -74,6 +80,8 @@ pub(crate) struct Moment {
 
 #[derive(Clone)]
 pub(crate) struct Archive {
+    /// As the operator has named it.
+    pub place: Arc<str>,
     store: Arc<dyn ObjectStore>,
     /// The same without a time limit for requests, since a large file on a slow link needs longer.
     for_puts: Arc<dyn ObjectStore>,
@@ -86,6 +94,7 @@ impl Archive {
     /// `place` is a directory, or `s3://BUCKET/PREFIX` with the usual `AWS_` variables.
     pub fn open(place: &str, options: &KeyOptions, create: bool) -> Result<Archive, Error> {
         let key = options.key_file.as_deref().map(Secret::from_file).transpose()?;
+        let name = Arc::from(place);
         let Some(path) = place.strip_prefix("s3://") else {
             let place = place.strip_prefix("file://").unwrap_or(place);
             match create {
@@ -95,7 +104,13 @@ impl Archive {
                 false => {}
             }
             let store = Arc::new(LocalFileSystem::new_with_prefix(place)?.with_fsync(true));
-            return Ok(Archive { for_puts: store.clone(), store, key, outlasts_outages: false });
+            return Ok(Archive {
+                place: name,
+                for_puts: store.clone(),
+                store,
+                key,
+                outlasts_outages: false,
+            });
         };
         #[allow(deprecated, reason = "it lacks post-quantum algorithms, but builds without CMake")]
         rustls::crypto::ring::default_provider().install_default().ok();
@@ -104,6 +119,7 @@ impl Archive {
         let bucket = AmazonS3Builder::from_env().with_allow_http(true).with_bucket_name(bucket);
         let timeout = AmazonS3ConfigKey::Client(ClientConfigKey::Timeout);
         Ok(Archive {
+            place: name,
             store: Arc::new(PrefixStore::new(bucket.clone().build()?, prefix)),
             for_puts: Arc::new(PrefixStore::new(
                 bucket.with_config(timeout, "1d").build()?,
@@ -114,16 +130,16 @@ impl Archive {
         })
     }
 
-    pub fn new_series(&self) -> Series {
-        let name = jiff::Timestamp::now().strftime("%Y-%m-%dT%H-%M-%S%.3fZ").to_string();
-        self.series(name)
+    pub fn new_series(&self, Origin { cluster, start }: Origin) -> Series {
+        let time = jiff::Timestamp::now().strftime("%Y-%m-%dT%H-%M-%S%.3fZ");
+        self.series(format!("{time}_{cluster}_{start}"))
     }
 
     pub fn series(&self, name: String) -> Series {
         Series { archive: self.clone(), name }
     }
 
-    /// Complete or not, oldest first.
+    /// Complete or not.
     pub async fn all_series(&self) -> Result<Vec<Series>, Error> {
         let mut names = self.store.list_with_delimiter(None).await?.common_prefixes;
         names.sort();
@@ -164,7 +180,21 @@ pub(crate) struct Series {
     pub name: String,
 }
 
+/// Whose a series is, and where it starts. Its name says so, which needs no key to be read, and which
+/// every file's checksum covers. The time of day in the name is only for people.
+#[derive(Clone, Copy)]
+pub(crate) struct Origin {
+    pub cluster: ClusterId,
+    pub start: Timestamp,
+}
+
 impl Series {
+    /// `None` for a series of the last release.
+    pub fn origin(&self) -> Option<Origin> {
+        let mut numbers = self.name.split('_').skip(1).map(|it| it.parse().ok());
+        Some(Origin { cluster: ClusterId(numbers.next()??), start: Timestamp(numbers.next()??) })
+    }
+
     fn path(&self, file: File) -> String {
         match file {
             File::Manifest { base } => format!("{}/manifests/{base:010}", self.name),
@@ -240,13 +270,20 @@ impl Series {
         self.read(File::Log(number)).await
     }
 
-    /// Of its complete bases, oldest first.
-    pub async fn manifests(&self) -> Result<Vec<Manifest>, Error> {
-        let mut manifests = Vec::new();
+    pub async fn segment_without_writes(&self, number: u64) -> Result<Segment, Error> {
+        self.read_with(File::Log(number), |it| Segment { writes: Vec::new(), ..it }).await
+    }
+
+    /// Of its complete bases, oldest first, and what is wrong with the newest that can't be read.
+    pub async fn manifests(&self) -> Result<(Vec<Manifest>, Option<Error>), Error> {
+        let (mut manifests, mut flaw) = (Vec::new(), None);
         for (base, _) in self.list("manifests", 0).await? {
-            manifests.push(self.read(File::Manifest { base }).await?);
+            match self.read(File::Manifest { base }).await {
+                Err(error) if error.is_of_one_file() => flaw = Some(error),
+                manifest => manifests.push(manifest?),
+            }
         }
-        Ok(manifests)
+        Ok((manifests, flaw))
     }
 
     /// The highest number that any segment has, if it is at least `least`.

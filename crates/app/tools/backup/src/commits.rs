@@ -6,6 +6,7 @@ use futures_util::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use tidepool_base::control::Member;
 use tidepool_base::{Incarnation, Timestamp};
+use tidepool_catalog::RESTORE_STATE;
 use tidepool_node::{LoggedWrite, LoggedWrites};
 use tidepool_server::{Mark, Operator, ServerError, Witness};
 
@@ -25,6 +26,8 @@ pub(crate) struct Commits<'a> {
     /// While one of these lasts, no commit above `archived` has left the logs.
     witnesses: BTreeSet<Witness>,
     pub archived: Timestamp,
+    /// Where the holds stand: at `archived`, or at the start of the last segment.
+    held_after: Timestamp,
     finished_logs: BTreeSet<Incarnation>,
 }
 
@@ -33,16 +36,19 @@ impl<'a> Commits<'a> {
     pub async fn hold(operator: &'a Operator) -> Result<Commits<'a>, ServerError> {
         let (witnesses, finished_logs) = Default::default();
         let (holder, archived) = (rand::random(), Timestamp::ZERO);
-        let mut commits = Commits { operator, holder, witnesses, archived, finished_logs };
+        let held_after = archived;
+        let mut commits =
+            Commits { operator, holder, witnesses, archived, held_after, finished_logs };
         commits.witnesses = commits.renew(&operator.view().await?.members).await?;
         Ok(commits)
     }
 
     /// Takes over from a run that has stored the log up to `archived`. The next segment will tell
-    /// whether its holds have lasted.
+    /// whether its holds have lasted, and have not moved past that.
     pub fn resume(operator: &'a Operator, holds: Holds, archived: Timestamp) -> Commits<'a> {
         let Holds { holder, witnesses } = holds;
-        Commits { operator, holder, witnesses, archived, finished_logs: BTreeSet::new() }
+        let (held_after, finished_logs) = (archived, BTreeSet::new());
+        Commits { operator, holder, witnesses, archived, held_after, finished_logs }
     }
 
     async fn renew(&self, members: &[Member]) -> Result<BTreeSet<Witness>, ServerError> {
@@ -85,10 +91,10 @@ impl<'a> Commits<'a> {
     pub async fn change_holder(&mut self) -> Result<(), Error> {
         let (members, next) = (self.operator.view().await?.members, self.holder.wrapping_add(1));
         let witnesses = self.renew_as(next, self.archived, &members).await?;
-        let still = self.renew_as(self.holder, Timestamp::ZERO, &members).await?;
+        let still = self.renew_as(self.holder, self.held_after, &members).await?;
         self.check_witnesses(&still, &members)?;
         self.release().await;
-        (self.holder, self.witnesses) = (next, witnesses);
+        (self.holder, self.witnesses, self.held_after) = (next, witnesses, self.archived);
         Ok(())
     }
 
@@ -101,6 +107,7 @@ impl<'a> Commits<'a> {
         let time = jiff::Timestamp::now();
         let Mark { through, view, newest_incarnation } = operator.mark().await?;
         let until = jiff::Timestamp::now();
+        self.held_after = after;
         let before = self.renew(&view.members).await?;
 
         let own_logs = view.members.iter().map(|member| operator.logged_after(member, after));
@@ -127,6 +134,10 @@ impl<'a> Commits<'a> {
         });
         let unreadable = || ServerError::Refused("a log is from another release".into());
         let writes = decoding.await.ok_or_else(unreadable)?;
+        // A restore writes its pages past the logs.
+        if writes.iter().any(|(_, row, _)| row.tree == RESTORE_STATE) {
+            return Err(Error::Gap);
+        }
 
         // Former members committed only in earlier epochs.
         if through.epoch() >= view.epoch {
@@ -144,7 +155,7 @@ impl<'a> Commits<'a> {
     /// Saves the cluster from waiting for the holds to lapse.
     pub async fn release(&self) {
         let members = self.operator.view().await.unwrap_or_default().members;
-        join_all(members.iter().map(|member| self.operator.release_logs(member, self.holder)))
-            .await;
+        let release = |member| self.operator.release_logs(member, self.holder, self.held_after);
+        join_all(members.iter().map(release)).await;
     }
 }

@@ -17,7 +17,10 @@ use tidepool_net::Secret;
 use crate::Error;
 
 const MAGIC: &[u8] = b"tidepool backup";
-const FORMAT: u8 = 3;
+/// The files of format 3 have the same shape, and are read too. But its release would misread rows
+/// that this one writes.
+const FORMAT: u8 = 4;
+const OLDEST_FORMAT: u8 = 3;
 const PLAIN: u8 = 0;
 const ENCRYPTED: u8 = 1;
 /// Higher levels gain little on rows, and a backup would wait for them.
@@ -51,12 +54,19 @@ pub(crate) fn open<Contents: DeserializeOwned>(
     let damaged = |problem| Error::Damaged { file: name.to_owned(), problem };
     let locked = |problem| Error::Key { file: name.to_owned(), problem };
     let intact = file.split_last_chunk().filter(|(rest, sum)| **sum == checksum(name, rest));
+    let rest = match intact.and_then(|(rest, _)| rest.strip_prefix(MAGIC)) {
+        Some([OLDEST_FORMAT..=FORMAT, rest @ ..]) => rest,
+        Some(&[found, ..]) => {
+            return Err(Error::Format { file: name.to_owned(), found, expected: FORMAT });
+        }
+        _ => return Err(damaged("fails its checksum")),
+    };
     let decrypted;
-    let body = match (intact.and_then(|(rest, _)| rest.strip_prefix(MAGIC)), key) {
-        (Some([FORMAT, PLAIN, body @ ..]), None) => body,
-        (Some([FORMAT, PLAIN, ..]), Some(_)) => return Err(locked("is not encrypted")),
-        (Some([FORMAT, ENCRYPTED, ..]), None) => return Err(locked("needs its --key-file")),
-        (Some([FORMAT, ENCRYPTED, rest @ ..]), Some(key)) => {
+    let body = match (rest, key) {
+        ([PLAIN, body @ ..], None) => body,
+        ([PLAIN, ..], Some(_)) => return Err(locked("is not encrypted")),
+        ([ENCRYPTED, ..], None) => return Err(locked("needs its --key-file")),
+        ([ENCRYPTED, rest @ ..], Some(key)) => {
             let (salt, sealed) = rest.split_first_chunk().ok_or(damaged("is cut short"))?;
             let mut sealed = sealed.to_vec();
             let opened =
@@ -65,10 +75,7 @@ pub(crate) fn open<Contents: DeserializeOwned>(
             decrypted = sealed;
             &decrypted[..length]
         }
-        (Some(&[found, ..]), _) if found != FORMAT => {
-            return Err(Error::Format { file: name.to_owned(), found, expected: FORMAT });
-        }
-        _ => return Err(damaged("fails its checksum")),
+        _ => return Err(damaged("is cut short")),
     };
     let encoded = decompress(body).ok_or(damaged("cannot be decompressed"))?;
     postcard::from_bytes(&encoded).map_err(|_| damaged("cannot be decoded"))

@@ -16,6 +16,15 @@ pub enum Error {
     Gap,
     #[error("another backup is writing to {0}")]
     Rival(String),
+    #[error(
+        "{place} has {series}, a backup of another cluster. Give each cluster a place of its own"
+    )]
+    ForeignPlace { place: String, series: String },
+    #[error(
+        "this cluster is a standby, or is being restored. Back up the first site, or this one once \
+         it takes writes"
+    )]
+    IsCopying,
     #[error("the key file cannot be used")]
     KeyFile(#[from] tidepool_net::SecretError),
     #[error("{file} {problem}")]
@@ -34,8 +43,45 @@ pub enum Error {
     Catalog(String),
     #[error("no backup covers {wanted}; there are {covered}")]
     NotCovered { wanted: jiff::Timestamp, covered: String },
+    #[error(
+        "the backup noted no moment shortly before {wanted}, since it or the cluster stood still. \
+         The nearest that can be restored are {nearest}"
+    )]
+    NoMoment { wanted: jiff::Timestamp, nearest: String },
+    #[error(
+        "the clock of the backup's machine was set back, and showed {0} twice. Choose a time that \
+         it showed once"
+    )]
+    Ambiguous(jiff::Timestamp),
+    #[error(
+        "{0} and {1} may be backups of different clusters. Move the unwanted one's folders away"
+    )]
+    Mixed(String, String),
+    #[error("no `tidepool backup --follow` has completed a backup in {0}, so none can be followed")]
+    NotFollowed(String),
     #[error("this cluster has been used; restore into a new one")]
     NotEmpty,
+    #[error(
+        "this cluster was restored from {series} as of {time:.3}. For anything else, restore into \
+         a new one"
+    )]
+    Restored { series: String, time: jiff::Timestamp },
+    #[error("an earlier release began to restore this cluster; restore into a new one")]
+    BegunEarlier,
+    #[error(
+        "this cluster's restore began with a backup that {place} lacks: {file} is missing. If that \
+         is the right place, and --keep has deleted it, restore into a new one"
+    )]
+    Vanished { place: String, file: String },
+    #[error(
+        "{place} lacks {series} as far as this standby has it. Is it the right place, and mounted?"
+    )]
+    WrongPlace { place: String, series: String },
+    #[error(
+        "{0} goes further than this standby, which can't follow it. Restore that into a new cluster, \
+         or promote without --from to do without its commits"
+    )]
+    Overtaken(String),
     #[error("the restore failed part-way; the same command goes on from there")]
     Interrupted(#[source] Box<Error>),
     #[error("this cluster is not a standby, or has not yet got all its rows")]
@@ -47,4 +93,14 @@ pub enum Error {
          be promoted. To follow again, start with a new cluster"
     )]
     Abandoned(jiff::Timestamp),
+}
+
+impl Error {
+    /// Whether the archive answered, and its other files may well be readable.
+    pub(crate) fn is_of_one_file(&self) -> bool {
+        matches!(
+            self,
+            Error::Key { .. } | Error::Format { .. } | Error::Damaged { .. } | Error::Missing(_)
+        )
+    }
 }

@@ -6,6 +6,7 @@ mod commits;
 mod envelope;
 mod error;
 mod former_log;
+mod moments;
 mod pace;
 mod pages;
 mod plan;
@@ -13,8 +14,11 @@ mod restore;
 mod rows;
 mod standby;
 mod stores;
+mod survey;
 mod take;
 mod target;
+#[cfg(test)]
+mod tests;
 mod trees;
 mod uplink;
 
@@ -22,7 +26,7 @@ use std::num::NonZeroUsize;
 use std::time::Duration;
 
 pub use error::Error;
-pub use restore::{RestoreOptions, Restored, restore};
+pub use restore::{RestoreOptions, restore};
 pub use standby::{PromoteOptions, Promoted, StandbyOptions, promote, standby};
 pub use take::{BackupOptions, backup};
 use tokio::time::{Instant, sleep};

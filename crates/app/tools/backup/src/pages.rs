@@ -47,7 +47,7 @@ pub(crate) async fn write(
     let write_file = async |number| {
         if !taken.contains(&Lane::Rows(number).key()) {
             let stores = idle.borrow_mut().pop();
-            let mut stores = stores.unwrap_or_else(|| Stores::connect(&target.operator));
+            let mut stores = stores.unwrap_or_else(|| target.connect_to_stores());
             let (series, blueprints) = (plan.series.clone(), Arc::clone(&plan.blueprints));
             let file = File::Rows { base: plan.goal.manifest.base, number };
             let writing = tokio::spawn(async move {
@@ -68,7 +68,7 @@ pub(crate) async fn write(
     let upper = aside(move || {
         blueprints.iter().flat_map(|(&tree, it)| encode(tree, it.upper_pages())).collect()
     });
-    store(&mut Stores::connect(&target.operator), version, upper.await).await?;
+    store(&mut target.connect_to_stores(), version, upper.await).await?;
     expect_no_other_writer(target, &plan.blueprints, true).await?;
     target.apply(Lane::Trees, 1, Vec::new()).await.map(drop)
 }
@@ -111,7 +111,7 @@ async fn expect_no_other_writer(
 ) -> Result<(), Error> {
     let listed = target.read(GARBAGE, KeyRange::default()).await?;
     let listed: BTreeSet<_> = listed.iter().filter_map(|(key, _)| listed_tree(key)).collect();
-    let mut stores = Stores::connect(&target.operator);
+    let mut stores = target.connect_to_stores();
     for &tree in blueprints.keys() {
         for number in [ROOT, FIRST_LEAF] {
             stores.command(StorageCommand::ReadPage { page: PageId { tree, number } });
@@ -127,7 +127,9 @@ async fn expect_no_other_writer(
             StoredPage::Dropped => false,
         };
         if !is_ours || listed.contains(&page.tree) {
-            return Err(Error::NotEmpty);
+            // Another run may have got as far as the log, which nodes write to these pages.
+            let is_overtaken = target.taken_lanes().await?.contains(&Lane::Trees.key());
+            return if is_overtaken { Ok(()) } else { Err(Error::NotEmpty) };
         }
     }
     Ok(())

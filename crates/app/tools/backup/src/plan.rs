@@ -1,6 +1,6 @@
 //! Choosing what to restore, and reading all of it once to see that it is whole.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
@@ -12,16 +12,17 @@ use tidepool_catalog::{CATALOG_TREES, GARBAGE};
 use tidepool_server::{Piece, progress_bar};
 use tidepool_txn::RowKey;
 
-use crate::archive::{Archive, File, Manifest, Segment, Series};
+use crate::archive::{Archive, File, Manifest, Moment, Segment, Series};
 use crate::changes::Changes;
 use crate::pages::Blueprints;
+use crate::survey::Survey;
 use crate::trees::Trees;
-use crate::{Error, cores, jobs_for};
+use crate::{Error, cores, jobs_for, moments, survey};
 
 const SEGMENTS_READ_AHEAD: usize = 4;
 
-/// A base, and where to stop in its log.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// A base, and where to stop in its log. Runs with the same goal take the same turns.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Goal {
     pub series: String,
     pub manifest: Manifest,
@@ -34,72 +35,40 @@ pub(crate) struct Goal {
     pub is_for_standby: bool,
 }
 
-/// The latest moment, or the last before `at`, by way of the newest base that leads there. `place` is
-/// for errors.
-pub(crate) async fn choose(
-    archive: &Archive,
-    place: &str,
-    at: Option<jiff::Timestamp>,
-) -> Result<Goal, Error> {
-    let (mut goals, mut covered, mut unreadable) = (Vec::new(), Vec::new(), None);
-    for series in archive.all_series().await? {
-        let mut manifests = match series.manifests().await {
-            // A place may hold series with several keys, or from several releases.
-            Err(error @ (Error::Key { .. } | Error::Format { .. })) => {
-                unreadable = Some((series.name, error));
-                continue;
-            }
-            manifests => manifests?,
-        };
-        let Some(newest) = manifests.last().map(|manifest| manifest.first_restorable) else {
-            tracing::warn!("passing over {}, which was never completed", series.name);
-            continue;
-        };
-        let last = series.last_segment(newest).await?.unwrap_or(newest);
-        let (latest, mut earliest) = (series.segment(last).await?.time, None);
-        while let Some(manifest) = manifests.pop() {
-            let first = *earliest.insert(series.segment(manifest.first_restorable).await?.time);
-            if at.is_none_or(|wanted| (first..=latest).contains(&wanted)) {
-                goals.push(aim(&series, manifest, last, at).await?);
-                break;
-            }
-        }
-        covered.extend(earliest.map(|earliest| format!("{earliest:.3} to {latest:.3}")));
-    }
-    match (goals.into_iter().max_by_key(|goal| goal.time), unreadable, at) {
-        // An older backup must not pass for the latest.
-        (Some(goal), Some((name, error)), None) if name > goal.series => Err(error),
-        (Some(goal), ..) => Ok(goal),
-        (None, Some((_, error)), _) => Err(error),
-        (None, _, Some(wanted)) if !covered.is_empty() => {
-            Err(Error::NotCovered { wanted, covered: covered.join(", ") })
-        }
-        _ => Err(Error::NoBackup(place.to_owned())),
-    }
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Wish {
+    Latest,
+    At(jiff::Timestamp),
+    /// The latest of a series that is followed.
+    Standby,
 }
 
-async fn aim(
-    series: &Series,
-    manifest: Manifest,
-    end: u64,
-    at: Option<jiff::Timestamp>,
-) -> Result<Goal, Error> {
-    let (mut first, mut last) = (manifest.first_restorable, end);
-    while let Some(wanted) = at.filter(|_| first < last) {
-        match (first + last).div_ceil(2) {
-            middle if series.segment(middle).await?.time <= wanted => first = middle,
-            middle => last = middle - 1,
-        }
+impl Goal {
+    pub fn new(series: &Series, manifest: Manifest, last_segment: u64, end: Moment) -> Goal {
+        let (series, through, time) = (series.name.clone(), end.snapshot, end.asked);
+        Goal { series, manifest, last_segment, through, time, at: None, is_for_standby: false }
     }
-    let Segment { mut time, mut through, .. } = series.segment(last).await?;
-    if let Some(wanted) = at.filter(|_| last < end) {
-        let next = series.segment(last + 1).await?;
-        if let Some(moment) = next.moments.iter().rfind(|moment| moment.answered <= wanted) {
-            (last, time, through) = (last + 1, time.max(moment.asked), moment.snapshot);
+
+    pub async fn choose(archive: &Archive, wish: Wish) -> Result<Goal, Error> {
+        let mut surveys = survey::complete(archive).await?;
+        match wish {
+            Wish::At(wanted) => return moments::aim(surveys, wanted).await,
+            Wish::Standby => surveys.retain(|it| it.is_followed() || it.end.is_none()),
+            Wish::Latest => {}
         }
+        let Some(Survey { series, manifests, end: Some((last, end)), .. }) =
+            survey::latest(surveys)?
+        else {
+            return Err(Error::NotFollowed(archive.place.to_string()));
+        };
+        let newest = *manifests.last().expect("it is complete, and has no flaw");
+        let is_for_standby = wish == Wish::Standby;
+        Ok(Goal { is_for_standby, ..Goal::new(&series, newest, last, end.end()) })
     }
-    let series = series.name.clone();
-    Ok(Goal { series, manifest, last_segment: last, through, time, at, is_for_standby: false })
+
+    pub fn wish(&self) -> Wish {
+        if self.is_for_standby { Wish::Standby } else { self.at.map_or(Wish::Latest, Wish::At) }
+    }
 }
 
 /// A goal whose files have all been read, and what that taught.
@@ -143,8 +112,7 @@ impl Plan {
         drop(files);
         plan.snapshots = snapshots;
 
-        let (mut reached, mut newest, mut added_to) =
-            (plan.goal.manifest.start, Incarnation(0), BTreeSet::new());
+        let (mut reached, mut newest) = (plan.goal.manifest.start, Incarnation(0));
         let mut segments = Box::pin(plan.segments());
         while let Some((number, segment)) = segments.try_next().await? {
             if segment.after != std::mem::replace(&mut reached, segment.through) {
@@ -153,23 +121,21 @@ impl Plan {
                     .damaged(File::Log(number), "does not follow the one before"));
             }
             newest = newest.max(segment.newest_incarnation);
-            added_to.extend(
-                segment
-                    .writes
-                    .iter()
-                    .filter(|it| matches!(it.2, Change::Edit(_)))
-                    .map(|it| it.1.tree),
-            );
-            plan.fold(&mut catalog, number, segment, is_catalog)?;
+            for (row, change) in plan.writes(number, segment).filter(|it| is_catalog(it.0.tree)) {
+                match change {
+                    // The new cluster has no such row.
+                    Change::Delete => _ = catalog.by_key.remove(&row),
+                    _ => catalog
+                        .add(row, change)
+                        .map_err(|it| it.in_segment(&plan.series, number))?,
+                }
+            }
             progress.inc(1);
         }
         drop(segments);
         progress.abandon();
 
         plan.trees.follow(catalog.by_key.iter())?;
-        // A dropped table's trees are listed like those that are being filled, and may be half read.
-        // That matters only to increments, which no filling makes.
-        plan.trees.filling.retain(|tree| plan.goal.is_for_standby && !added_to.contains(tree));
         catalog.by_key.retain(|row, _| row.tree != GARBAGE);
         outlines.retain(|&tree, outlines| plan.is_written_early(tree) && !outlines.is_empty());
         let blueprints = outlines.into_iter().map(|(tree, it)| (tree, Blueprint::new(it)));
@@ -177,9 +143,13 @@ impl Plan {
         Ok(Plan { newest_incarnation: newest, catalog, blueprints, ..plan })
     }
 
-    /// The catalog's trees are written last, in one commit.
+    /// The catalog's trees are written last.
     pub fn is_written_early(&self, tree: TreeId) -> bool {
-        self.trees.is_kept(tree) && !CATALOG_TREES.contains(&tree)
+        let is_needed = match self.goal.is_for_standby {
+            true => self.trees.is_kept(tree),
+            false => self.trees.is_named(tree),
+        };
+        is_needed && !CATALOG_TREES.contains(&tree)
     }
 
     pub fn progress(&self, doing: &'static str) -> ProgressBar {
@@ -197,29 +167,16 @@ impl Plan {
             .buffered(SEGMENTS_READ_AHEAD)
     }
 
-    /// Adds a segment's writes to `changes`, except those that their pieces have already seen.
-    pub fn fold(
-        &self,
-        changes: &mut Changes,
-        number: u64,
-        segment: Segment,
-        is_wanted: impl Fn(TreeId) -> bool,
-    ) -> Result<(), Error> {
+    /// A segment's writes up to the goal, except those that their pieces have already seen.
+    pub fn writes(&self, number: u64, segment: Segment) -> impl Iterator<Item = (RowKey, Change)> {
         let may_be_seen = number <= self.goal.manifest.first_restorable;
-        for (timestamp, row, change) in segment.writes {
+        segment.writes.into_iter().filter_map(move |(timestamp, row, change)| {
             let is_seen = || {
                 let piece = self.snapshots.range(..=&row).next_back();
                 piece.is_some_and(|(start, &at)| start.tree == row.tree && timestamp <= at)
             };
-            if timestamp <= self.goal.through && is_wanted(row.tree) && !(may_be_seen && is_seen())
-            {
-                let added = changes.add(row, change);
-                added.map_err(|_| {
-                    self.series.damaged(File::Log(number), "adds to what is no number")
-                })?;
-            }
-        }
-        Ok(())
+            (timestamp <= self.goal.through && !(may_be_seen && is_seen())).then_some((row, change))
+        })
     }
 }
 

@@ -4,19 +4,20 @@ use std::num::NonZeroUsize;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
-use tidepool_base::{Change, Row};
-use tidepool_catalog::standby_mark;
+use tidepool_base::{Change, Row, TreeId};
+use tidepool_catalog::{OBJECTS, standby_mark};
 use tidepool_server::ClusterOptions;
 
 use crate::archive::{Archive, KeyOptions};
-use crate::changes::{Changes, size_bytes};
-use crate::plan::{Goal, Plan, choose};
+use crate::changes::{Changes, parts};
+use crate::plan::{Goal, Plan, Wish};
 use crate::target::{Lane, Position, Stage, State, Target};
 use crate::{Error, cores, jobs_for, pages};
 
 /// A run that goes on from another must cut the log as that one did, so these are part of the format.
 const BYTES_PER_PART: usize = 512 << 10;
 const BYTES_PER_ROUND: usize = 32 << 20;
+const BYTES_OF_DEFINITIONS: usize = 64 << 20;
 
 #[derive(Clone, clap::Args)]
 pub struct RestoreOptions {
@@ -37,72 +38,97 @@ pub struct RestoreOptions {
     jobs: Option<NonZeroUsize>,
 }
 
-pub struct Restored {
-    pub series: String,
-    /// It has every commit that was acknowledged before this.
-    pub time: jiff::Timestamp,
-}
-
-/// Without a cluster, it only checks the backup.
+/// Calls `on_restored` with the name of the series, and a time before which it has every acknowledged
+/// commit. Without a cluster, it only checks the backup.
 pub async fn restore(
     cluster: Option<ClusterOptions>,
     options: &RestoreOptions,
-) -> Result<Restored, Error> {
-    let (target, state) = match cluster {
-        Some(cluster) => {
-            let target = Target::open(cluster).await?;
-            let state = target.state().await?;
-            (Some(target), state)
-        }
-        None => (None, None),
-    };
+    on_restored: impl FnOnce(&str, jiff::Timestamp),
+) -> Result<(), Error> {
+    let wish = options.at.map_or(Wish::Latest, Wish::At);
     let archive = Archive::open(&options.from, &options.key, false)?;
-    let goal = match state.map(|state| state.stage) {
-        None => choose(&archive, &options.from, options.at).await?,
-        Some(Stage::Restoring(goal)) if goal.at == options.at && !goal.is_for_standby => goal,
-        Some(_) => return Err(Error::NotEmpty),
+    let Some(cluster) = cluster else {
+        let Plan { goal, .. } = Plan::check(&archive, Goal::choose(&archive, wish).await?).await?;
+        on_restored(&goal.series, goal.time);
+        return Ok(());
     };
-    let restored = Restored { series: goal.series.clone(), time: goal.time };
-    let plan = Plan::check(&archive, goal).await?;
-    if let Some(target) = &target {
-        write(target, plan, options.jobs).await?;
+    let target = Target::open(cluster).await?;
+    match fill(&target, &archive, wish, options.jobs).await? {
+        Stage::Restored { goal, is_reported: false } if goal.wish() == wish => {
+            on_restored(&goal.series, goal.time);
+            let stage = Stage::Restored { goal, is_reported: true };
+            target.advance(&State { turn: 3, stage }, Vec::new()).await.map(drop)
+        }
+        Stage::Restored { goal: Goal { series, time, .. }, .. } => {
+            Err(Error::Restored { series, time })
+        }
+        _ => Err(Error::NotEmpty),
     }
-    Ok(restored)
 }
 
-/// Whatever an earlier run with the same goal has written is passed over.
-pub(crate) async fn write(
+/// Restores a new cluster, or goes on with a restore that had the same wish. Returns the stage that
+/// the cluster has then, which may be of any other work.
+pub(crate) async fn fill(
+    target: &Target,
+    archive: &Archive,
+    wish: Wish,
+    jobs: Option<NonZeroUsize>,
+) -> Result<Stage, Error> {
+    loop {
+        let plan = match target.stage().await? {
+            None => Plan::check(archive, Goal::choose(archive, wish).await?).await?,
+            Some(Stage::Restoring(goal)) if goal.wish() == wish => {
+                Plan::check(archive, goal).await.map_err(|error| match error {
+                    Error::Missing(file) => {
+                        Error::Vanished { place: archive.place.to_string(), file }
+                    }
+                    _ => error,
+                })?
+            }
+            Some(Stage::EarlierRestoringRows(_) | Stage::EarlierRestoringPages(_)) => {
+                return Err(Error::BegunEarlier);
+            }
+            Some(stage) => return Ok(stage),
+        };
+        if begin(target, &plan).await? {
+            return write(target, plan, jobs).await.map_err(|error| match error {
+                Error::NotEmpty => error,
+                Error::Missing(file) => Error::Vanished { place: archive.place.to_string(), file },
+                _ => Error::Interrupted(Box::new(error)),
+            });
+        }
+    }
+}
+
+/// Says whether the plan's goal is now the cluster's. Another run may have stored its own first.
+async fn begin(target: &Target, plan: &Plan) -> Result<bool, Error> {
+    if target.state().await?.is_none() {
+        target.operator.skip_incarnations(plan.newest_incarnation).await?;
+        let mark = plan.goal.is_for_standby.then(|| (standby_mark(), Change::Put(Row::new())));
+        let begun = State { turn: 1, stage: Stage::Restoring(plan.goal.clone()) };
+        target.advance(&begun, mark.into_iter().collect()).await?;
+    }
+    let stage = target.state().await?.map(|state| state.stage);
+    Ok(matches!(stage, Some(Stage::Restoring(stored)) if stored == plan.goal))
+}
+
+/// Whatever another run has written is passed over.
+async fn write(
     target: &Target,
     mut plan: Plan,
     jobs: Option<NonZeroUsize>,
-) -> Result<(), Error> {
-    target.operator.skip_incarnations(plan.newest_incarnation).await?;
-    let read_only = plan.goal.is_for_standby.then(|| (standby_mark(), Change::Put(Row::new())));
-    let begun = State { turn: 1, stage: Stage::Restoring(plan.goal.clone()) };
-    if !target.advance(&begun, read_only.into_iter().collect()).await? {
-        let Some(Stage::Restoring(stored)) = target.state().await?.map(|state| state.stage) else {
-            return Err(Error::NotEmpty);
-        };
-        // Another run began at the same time.
-        if (&stored.series, stored.through) != (&plan.goal.series, plan.goal.through) {
-            return Err(Error::NotEmpty);
-        }
+) -> Result<Stage, Error> {
+    if plan.goal.is_for_standby {
+        target.end_all_sessions().await?;
     }
-    let writing = async {
-        if plan.goal.is_for_standby {
-            target.end_all_sessions().await?;
-        }
-        let progress = plan.progress("Restoring");
-        pages::write(target, &plan, jobs_for(cores(), jobs), &progress).await?;
-        write_log(target, &plan, jobs_for(target.shards().await?, jobs), &progress).await?;
-        progress.abandon();
-        let catalog = std::mem::take(&mut plan.catalog.by_key).into_iter().collect();
-        target.advance(&State { turn: 2, stage: last_stage(plan).await? }, catalog).await
-    };
-    writing.await.map(drop).map_err(|error| match error {
-        Error::NotEmpty => error,
-        _ => Error::Interrupted(Box::new(error)),
-    })
+    let progress = plan.progress("Restoring");
+    pages::write(target, &plan, jobs_for(cores(), jobs), &progress).await?;
+    write_log(target, &plan, jobs_for(target.shards().await?, jobs), &progress).await?;
+    progress.abandon();
+    let catalog = std::mem::take(&mut plan.catalog);
+    let last = State { turn: 2, stage: last_stage(plan).await? };
+    write_catalog(target, catalog, &last).await?;
+    Ok(last.stage)
 }
 
 /// In rounds, each of which changes a key at most once, so that its parts can go in any order.
@@ -114,19 +140,13 @@ async fn write_log(
 ) -> Result<(), Error> {
     let (mut segments, mut round) = (Box::pin(plan.segments()), Changes::default());
     while let Some((number, segment)) = segments.try_next().await? {
-        plan.fold(&mut round, number, segment, |tree| plan.is_written_early(tree))?;
+        for (row, change) in plan.writes(number, segment) {
+            if plan.is_written_early(row.tree) && plan.trees.keeps(&row, &change) {
+                round.add(row, change).map_err(|it| it.in_segment(&plan.series, number))?;
+            }
+        }
         if round.added_bytes >= BYTES_PER_ROUND || number == plan.goal.last_segment {
-            let mut changes = std::mem::take(&mut round).by_key.into_iter();
-            let parts = std::iter::from_fn(|| {
-                let (mut part, mut bytes) = (Vec::new(), 0);
-                while bytes < BYTES_PER_PART
-                    && let Some((row, change)) = changes.next()
-                {
-                    bytes += size_bytes(&row, &change);
-                    part.push((row, change));
-                }
-                (!part.is_empty()).then_some(part)
-            });
+            let parts = parts(std::mem::take(&mut round).by_key, BYTES_PER_PART);
             let apply = |(lane, part)| target.apply(Lane::Log(lane), number + 1, part);
             let turns = stream::iter((0..).zip(parts)).map(apply).buffer_unordered(jobs);
             turns.try_for_each(async |_| Ok(())).await?;
@@ -136,10 +156,25 @@ async fn write_log(
     Ok(())
 }
 
+/// The notes of intents follow the outcomes, since a sweep may start as soon as it finds one. The
+/// definitions come last, and in one commit if they fit.
+async fn write_catalog(target: &Target, catalog: Changes, last: &State) -> Result<(), Error> {
+    let (definitions, mut others): (Vec<_>, Vec<_>) =
+        catalog.by_key.into_iter().partition(|(row, _)| row.tree == OBJECTS);
+    others.sort_by_key(|(row, _)| row.tree == TreeId::UNSWEPT);
+    let mut definitions: Vec<_> = parts(definitions, BYTES_OF_DEFINITIONS).collect();
+    let last_part = definitions.pop().unwrap_or_default();
+    for (number, part) in (1..).zip(parts(others, BYTES_PER_PART).chain(definitions)) {
+        target.apply(Lane::Catalog, number, part).await?;
+    }
+    target.advance(last, last_part).await.map(drop)
+}
+
 async fn last_stage(plan: Plan) -> Result<Stage, Error> {
-    let Goal { series, last_segment, through, time, is_for_standby: true, .. } = plan.goal else {
-        return Ok(Stage::Restored);
-    };
+    if !plan.goal.is_for_standby {
+        return Ok(Stage::Restored { goal: plan.goal, is_reported: false });
+    }
+    let Goal { series, last_segment, through, time, .. } = plan.goal;
     Ok(Stage::Following(Position {
         series,
         next_segment: last_segment + 1,
@@ -147,6 +182,6 @@ async fn last_stage(plan: Plan) -> Result<Stage, Error> {
         time,
         until: plan.series.segment(last_segment).await?.until,
         newest_incarnation: plan.newest_incarnation,
-        filling: plan.trees.filling,
+        listed: plan.trees.listed,
     }))
 }

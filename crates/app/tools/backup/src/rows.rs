@@ -103,7 +103,12 @@ impl Copying<'_> {
                 let scanning = tokio::spawn(async move { operator.scan(tree, range).await });
                 Ok(scanning.await.expect("it does not panic")?)
             });
-            let Some(piece) = scanned.await? else { return Ok(()) };
+            let Some(piece) = scanned.await? else {
+                // The base is whole only from a moment at which the catalog no longer names the tree.
+                let dropped = persist(async || Ok(self.operator.snapshot().await?)).await?;
+                self.newest_snapshot.update(|newest| newest.max(dropped));
+                return Ok(());
+            };
             let (bytes, next) = (piece.rows.size_bytes(), piece.next.clone());
             self.newest_snapshot.update(|newest| newest.max(piece.snapshot));
             self.progress.inc(bytes as u64);

@@ -7,18 +7,19 @@ use std::cell::Cell;
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
-use tidepool_base::{Change, KeyRange, Row};
+use tidepool_base::{Change, KeyRange, Row, TreeId};
 use tidepool_catalog::{OBJECTS, garbage_entry, standby_mark};
 use tidepool_server::{ClusterOptions, Milestone};
 use tidepool_txn::RowKey;
 use tokio::time::{Instant, sleep};
 
 use crate::archive::{Archive, File, KeyOptions, Segment, Series};
-use crate::changes::Changes;
-use crate::plan::{Goal, Plan, choose};
+use crate::changes::{Changes, size_bytes};
+use crate::plan::Wish;
+use crate::survey::Survey;
 use crate::target::{Position, Stage, State, Target};
 use crate::trees::Trees;
-use crate::{Error, restore};
+use crate::{Error, restore, survey};
 
 const POLL: Duration = Duration::from_millis(100);
 /// After this long without a segment, it looks for a series that has taken the place of its own.
@@ -66,18 +67,15 @@ pub async fn standby(
 ) -> Result<(), Error> {
     let (target, archive) =
         (Target::open(cluster).await?, Archive::open(&options.from, &options.key, false)?);
-    let unwritten = match target.state().await?.map(|state| state.stage) {
-        None => Some(Goal { is_for_standby: true, ..choose(&archive, &options.from, None).await? }),
-        Some(Stage::Restoring(goal)) if goal.is_for_standby => Some(goal),
-        Some(Stage::Restoring(_) | Stage::RestoringRows(_) | Stage::Restored) => {
-            return Err(Error::NotEmpty);
-        }
-        Some(_) => None,
+    restore::fill(&target, &archive, Wish::Standby, options.jobs).await?;
+    let mut follower = match Follower::load(&target, &archive).await {
+        Err(Error::NoStandby) => return Err(Error::NotEmpty),
+        follower => follower?,
     };
-    if let Some(goal) = unwritten {
-        restore::write(&target, Plan::check(&archive, goal).await?, options.jobs).await?;
+    match follower.last_segment().await {
+        Ok(_) | Err(Error::Storage(_)) => {}
+        Err(error) => return Err(error),
     }
-    let mut follower = Follower::load(&target, &archive).await?;
     on_serving(follower.position.time);
     let mut heard = Instant::now();
     while !stop.get() {
@@ -109,24 +107,12 @@ pub async fn promote(cluster: ClusterOptions, options: &PromoteOptions) -> Resul
 
 async fn take_over(target: &Target, archive: Option<&Archive>) -> Result<Promoted, Error> {
     loop {
-        let state = match target.state().await {
-            Err(Error::NotEmpty) => None,
-            state => state?,
-        };
-        let State { turn, stage } = state.ok_or(Error::NoStandby)?;
+        let State { turn, stage } = target.state().await?.ok_or(Error::NoStandby)?;
         let (turn, stage, changes) = match stage {
-            Stage::Restoring(_) | Stage::RestoringRows(_) | Stage::Restored => {
-                return Err(Error::NoStandby);
-            }
             Stage::Following(position) => match archive {
                 Some(archive) => {
                     let mut follower = Follower::load(target, archive).await?;
-                    let last = follower.series.last_segment(position.next_segment).await?;
-                    while Some(follower.position.next_segment) <= last {
-                        if !follower.step().await? {
-                            return Err(follower.missing());
-                        }
-                    }
+                    follower.catch_up().await?;
                     (follower.turn, Stage::Promoting(follower.position), Vec::new())
                 }
                 None => (turn, Stage::Promoting(position), Vec::new()),
@@ -134,7 +120,8 @@ async fn take_over(target: &Target, archive: Option<&Archive>) -> Result<Promote
             Stage::Promoting(position) => {
                 target.operator.skip_incarnations(position.newest_incarnation).await?;
                 // No one will finish what the first site was loading.
-                let unfinished = position.filling.iter().map(|&tree| garbage(tree));
+                let unfinished =
+                    trees_at(target, &position).await?.unnamed().into_iter().map(garbage);
                 let changes = unfinished.chain([(standby_mark(), Change::Delete)]).collect();
                 (turn, Stage::Promoted(position), changes)
             }
@@ -143,6 +130,7 @@ async fn take_over(target: &Target, archive: Option<&Archive>) -> Result<Promote
                 target.operator.forget(Milestone::Standby).await;
                 return Ok(Promoted { time, until });
             }
+            _ => return Err(Error::NoStandby),
         };
         // The follower may have taken this turn. The next reading tells.
         target.advance(&State { turn: turn + 1, stage }, changes).await?;
@@ -150,8 +138,21 @@ async fn take_over(target: &Target, archive: Option<&Archive>) -> Result<Promote
 }
 
 /// Leaves a tree to the cluster's own garbage collector.
-fn garbage(tree: tidepool_base::TreeId) -> (RowKey, Change) {
+fn garbage(tree: TreeId) -> (RowKey, Change) {
     (garbage_entry(tree), Change::Put(Row::new()))
+}
+
+async fn trees_at(target: &Target, position: &Position) -> Result<Trees, Error> {
+    let (mut rows, mut trees) = (Vec::new(), Trees::default());
+    for tree in [OBJECTS, TreeId::UNSWEPT] {
+        let put = |(key, row): (&[u8], &[u8])| {
+            (RowKey { tree, key: key.into() }, Change::Put(row.into()))
+        };
+        rows.extend(target.read(tree, KeyRange::default()).await?.iter().map(put));
+    }
+    trees.follow(rows.iter().map(|(row, change)| (row, change)))?;
+    trees.listed.clone_from(&position.listed);
+    Ok(trees)
 }
 
 struct Follower<'a> {
@@ -174,13 +175,7 @@ impl<'a> Follower<'a> {
             _ => return Err(Error::NoStandby),
         };
         // If another run changes the catalog meanwhile, it takes the next turn too, and ours fails.
-        let objects = target.read(OBJECTS, KeyRange::default()).await?;
-        let put = |(key, row): (&[u8], &[u8])| {
-            (RowKey { tree: OBJECTS, key: key.into() }, Change::Put(row.into()))
-        };
-        let (objects, mut trees) = (Vec::from_iter(objects.iter().map(put)), Trees::default());
-        trees.follow(objects.iter().map(|(row, change)| (row, change)))?;
-        trees.filling.clone_from(&position.filling);
+        let trees = trees_at(target, &position).await?;
         target.operator.note(Milestone::Standby, crate::system_time(position.time)).await;
         Ok(Follower {
             target,
@@ -212,9 +207,9 @@ impl<'a> Follower<'a> {
 
     /// Returns false if some turn was not ours, or may not have been.
     async fn apply(&mut self, segment: Segment) -> Result<bool, Error> {
-        let (file, applied) = (File::Log(self.position.next_segment), self.position.through);
+        let (number, applied) = (self.position.next_segment, self.position.through);
         if !(segment.after..=segment.through).contains(&applied) {
-            return Err(self.series.damaged(file, "does not follow the one before"));
+            return Err(self.series.damaged(File::Log(number), "does not follow the one before"));
         }
         self.position.until = segment.until;
         self.position.newest_incarnation =
@@ -222,19 +217,19 @@ impl<'a> Follower<'a> {
         let mut writes = segment.writes.into_iter().filter(|write| write.0 > applied).peekable();
         let (mut changes, mut dead, mut commit) = (Changes::default(), Vec::new(), Vec::new());
         while let Some(&(timestamp, ..)) = writes.peek() {
-            if changes.added_bytes >= BYTES_PER_TURN
+            let of_commit = std::iter::from_fn(|| writes.next_if(|write| write.0 == timestamp));
+            commit.extend(of_commit.map(|(_, row, change)| (row, change)));
+            // A large commit goes alone: beside others it might not fit into a record.
+            let bytes: usize = commit.iter().map(|(row, change)| size_bytes(row, change)).sum();
+            if changes.added_bytes > 0
+                && changes.added_bytes + bytes > BYTES_PER_TURN
                 && !self.take_turn(std::mem::take(&mut changes), std::mem::take(&mut dead)).await?
             {
                 return Ok(false);
             }
-            commit.extend(std::iter::from_fn(|| writes.next_if(|write| write.0 == timestamp)));
-            dead.extend(self.trees.follow(commit.iter().map(|(_, row, change)| (row, change)))?);
-            for (_, row, change) in
-                commit.drain(..).filter(|write| self.trees.is_kept(write.1.tree))
-            {
-                changes
-                    .add(row, change)
-                    .map_err(|_| self.series.damaged(file, "adds to what is no number"))?;
+            dead.extend(self.trees.follow(commit.iter().map(|(row, change)| (row, change)))?);
+            for (row, change) in commit.drain(..).filter(|it| self.trees.keeps(&it.0, &it.1)) {
+                changes.add(row, change).map_err(|it| it.in_segment(&self.series, number))?;
             }
             self.position.through = timestamp;
         }
@@ -243,12 +238,8 @@ impl<'a> Follower<'a> {
         self.take_turn(changes, dead).await
     }
 
-    async fn take_turn(
-        &mut self,
-        changes: Changes,
-        dead: Vec<tidepool_base::TreeId>,
-    ) -> Result<bool, Error> {
-        self.position.filling.clone_from(&self.trees.filling);
+    async fn take_turn(&mut self, changes: Changes, dead: Vec<TreeId>) -> Result<bool, Error> {
+        self.position.listed.clone_from(&self.trees.listed);
         self.turn += 1;
         let state = State { turn: self.turn, stage: Stage::Following(self.position.clone()) };
         let kept = changes.by_key.into_iter().filter(|(row, _)| self.trees.is_kept(row.tree));
@@ -256,31 +247,57 @@ impl<'a> Follower<'a> {
         self.target.advance(&state, kept.chain(dead.into_iter().map(garbage)).collect()).await
     }
 
+    /// Of its series. A place that lacks what the standby has can't tell what else there is.
+    async fn last_segment(&self) -> Result<u64, Error> {
+        let last = self.series.last_segment(self.position.next_segment - 1).await?;
+        last.ok_or_else(|| Error::WrongPlace {
+            place: self.archive.place.to_string(),
+            series: self.series.name.clone(),
+        })
+    }
+
+    /// The other series that go further than the standby has come.
+    async fn later_series(&self) -> Result<Vec<Survey>, Error> {
+        let (mut all, reach) =
+            (survey::all(self.archive).await?, survey::reach(&self.series, self.position.through));
+        all.retain(|other| other.series.name != self.series.name && other.reach() > reach);
+        Ok(all)
+    }
+
+    /// Returns once the standby has every commit that the archive could restore.
+    async fn catch_up(&mut self) -> Result<(), Error> {
+        let last = self.last_segment().await?;
+        while self.position.next_segment <= last {
+            if !self.step().await? {
+                return Err(self
+                    .series
+                    .damaged(File::Log(self.position.next_segment), "is missing"));
+            }
+        }
+        match self.later_series().await?.into_iter().find(Survey::is_complete) {
+            Some(later) => Err(Error::Overtaken(later.series.name)),
+            None => Ok(()),
+        }
+    }
+
     /// Fails if the next segment will never come.
     async fn check_series(&self) -> Result<(), Error> {
         let next = self.position.next_segment;
         let looking = async {
-            if self.series.last_segment(next + 1).await?.is_some() {
+            if self.last_segment().await? >= next {
                 return self.series.segment(next).await.map(drop);
             }
-            for newer in
-                self.archive.all_series().await?.iter().filter(|it| it.name > self.series.name)
-            {
-                if let Some(last) = newer.last_segment(0).await?
-                    && newer.segment(last).await?.holds.is_some()
-                {
-                    return Err(Error::Abandoned(self.position.time));
-                }
+            match self.later_series().await?.iter().any(Survey::is_followed) {
+                true => Err(Error::Abandoned(self.position.time)),
+                false => Ok(()),
             }
-            Ok(())
         };
         match looking.await {
-            Err(Error::Storage(_)) => Ok(()),
+            Err(error @ (Error::Storage(_) | Error::WrongPlace { .. })) => {
+                tracing::warn!(%error, "cannot read the archive");
+                Ok(())
+            }
             outcome => outcome,
         }
-    }
-
-    fn missing(&self) -> Error {
-        self.series.damaged(File::Log(self.position.next_segment), "is missing")
     }
 }

@@ -30,11 +30,12 @@ pub(crate) struct Stores {
 }
 
 impl Stores {
-    pub fn connect(operator: &Operator) -> Stores {
-        let (me, layout) = (Operator::visitor(), operator.layout());
+    pub fn connect(operator: &Operator, addresses: &[String]) -> Stores {
+        let (me, config) = (Operator::visitor(), Config::new(addresses.len()));
         let ((report, news), mut links) = (mpsc::channel(16), JoinSet::new());
-        for (store, lane) in layout.stores().flat_map(|store| Lane::ALL.map(|lane| (store, lane))) {
-            let (mut dialer, report) = (operator.store_dialer(me, store, lane), report.clone());
+        let stores = config.layout.stores().zip(addresses.iter().map(String::as_str));
+        for (to @ (store, _), lane) in stores.flat_map(|it| Lane::ALL.map(|lane| (it, lane))) {
+            let (mut dialer, report) = (operator.store_dialer(me, to, lane), report.clone());
             links.spawn(async move {
                 loop {
                     let Link { sender, mut receiver, .. } = dialer.dial().await;
@@ -46,7 +47,7 @@ impl Stores {
                 }
             });
         }
-        let config = Config { backlog_bytes: BACKLOG_BYTES, ..Config::new(layout.store_count()) };
+        let config = Config { backlog_bytes: BACKLOG_BYTES, ..config };
         let client = QuorumClient::new(config, me, now());
         Stores { client, news, senders: BTreeMap::new(), ticked: Instant::now(), _links: links }
     }

@@ -4,16 +4,18 @@ use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidepool_base::Timestamp;
+use tidepool_base::{ClusterId, Timestamp};
 use tidepool_server::{ClusterOptions, Milestone, Operator};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::archive::{Archive, File, KeyOptions, Manifest, Moment, Series};
+use crate::archive::{Archive, File, KeyOptions, Manifest, Moment, Origin, Series};
 use crate::commits::Commits;
 use crate::pace::Pace;
+use crate::survey::Survey;
+use crate::target::{Stage, Target};
 use crate::uplink::{Backlog, Unstored};
-use crate::{Error, jobs_for, persist, rows};
+use crate::{Error, jobs_for, moments, persist, rows, survey};
 
 const SEGMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// After a segment this big, the next follows at once.
@@ -21,7 +23,6 @@ const BUSY_SEGMENT_BYTES: usize = 8 << 20;
 /// How long the next segment waits for the last to be stored. A load waits with it, and so goes at
 /// the archive's pace, but the cluster can't keep its logs for much longer.
 const ARCHIVE_PATIENCE: Duration = Duration::from_secs(5);
-const MOMENT_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Clone, clap::Args)]
 pub struct BackupOptions {
@@ -89,9 +90,9 @@ pub async fn backup(
 ) -> Result<(), Error> {
     let mut archive = Archive::open(&options.to, &options.key, true)?;
     archive.outlasts_outages = options.follow;
+    let source = Target::open(cluster.clone()).await?;
     let operator = &Arc::new(Operator::new(cluster)?);
-    // If nothing answers now, the addresses are more likely wrong than the cluster briefly down.
-    operator.view().await?;
+    let cluster = check_source(&source, &archive).await?;
     let mut earlier =
         if options.follow { find_earlier_run(operator, &archive).await? } else { None };
     loop {
@@ -100,13 +101,18 @@ pub async fn backup(
             None => {
                 let mut commits = persist(async || Ok(Commits::hold(operator).await?)).await?;
                 commits.archived = persist(async || Ok(operator.snapshot().await?)).await?;
-                (archive.new_series(), 0, commits)
+                // A restore that begins after this shows in the log.
+                if let Err(error) = check_source(&source, &archive).await {
+                    commits.release().await;
+                    return Err(error);
+                }
+                (archive.new_series(Origin { cluster, start: commits.archived }), 0, commits)
             }
         };
         let run = Run {
             operator,
             options,
-            manifests: RefCell::new(series.manifests().await?),
+            manifests: RefCell::new(series.manifests().await?.0),
             series,
             archived: watch::Sender::new(Archived {
                 segments,
@@ -121,7 +127,7 @@ pub async fn backup(
         let outcome = tokio::select! {
             outcome = run.archive_log(&mut commits) => outcome,
             outcome = run.take_bases() => outcome,
-            () = run.note_moments(), if options.follow => unreachable!(),
+            () = moments::note(operator, &run.moments), if options.follow => unreachable!(),
         };
         // Otherwise the holds are left for the next run to take over, until they lapse.
         if !options.follow || matches!(outcome, Err(Error::Gap)) {
@@ -129,6 +135,11 @@ pub async fn backup(
         }
         match outcome {
             Err(Error::Gap) if options.follow && !stop.get() => {
+                // The holds may have moved on because another run has.
+                let next = run.archived.borrow().segments;
+                if run.series.last_segment(next).await.is_ok_and(|last| last.is_some()) {
+                    return Err(Error::Rival(run.series.name));
+                }
                 tracing::warn!("starting a new series: {}", Error::Gap);
             }
             outcome => return outcome,
@@ -136,24 +147,44 @@ pub async fn backup(
     }
 }
 
-/// The newest series that was followed, with its number of segments.
+/// Fails unless the cluster's logs have all that is written to it, and the place is its own.
+async fn check_source(source: &Target, archive: &Archive) -> Result<ClusterId, Error> {
+    let copied = match source.state().await?.map(|state| state.stage) {
+        None | Some(Stage::EarlierRestored) => None,
+        Some(Stage::Restored { goal, .. }) => Some(goal.series),
+        Some(Stage::Promoted(position)) => Some(position.series),
+        Some(_) => return Err(Error::IsCopying),
+    };
+    let cluster = persist(async || Ok(source.operator.cluster().await?)).await?;
+    // A series of the last release does not say whose it is, but none is of its own copy.
+    let is_foreign = |series: &Series| match series.origin() {
+        Some(origin) => origin.cluster != cluster,
+        None => copied.as_ref() == Some(&series.name),
+    };
+    match archive.all_series().await?.into_iter().find(is_foreign) {
+        Some(Series { name, .. }) => {
+            Err(Error::ForeignPlace { place: archive.place.to_string(), series: name })
+        }
+        None => Ok(cluster),
+    }
+}
+
+/// The latest series that was followed, with its number of segments.
 async fn find_earlier_run<'a>(
     operator: &'a Operator,
     archive: &Archive,
 ) -> Result<Option<(Series, u64, Commits<'a>)>, Error> {
-    for series in archive.all_series().await?.into_iter().rev() {
-        let Some(last) = series.last_segment(0).await? else { continue };
-        let segment = match series.segment(last).await {
-            Err(Error::Key { .. } | Error::Format { .. } | Error::Damaged { .. }) => {
-                return Ok(None);
-            }
-            segment => segment?,
-        };
-        if let Some(holds) = segment.holds {
-            return Ok(Some((series, last + 1, Commits::resume(operator, holds, segment.through))));
-        }
+    let followed = survey::all(archive).await?.into_iter().filter(Survey::is_followed);
+    let Some(Survey { series, end: Some((last, end)), .. }) = followed.max_by_key(Survey::reach)
+    else {
+        return Ok(None);
+    };
+    let is_damaged = |error| matches!(error, Error::Damaged { .. });
+    // After a damaged segment, nothing more of the series could be restored.
+    if series.origin().is_none() || series.segment(last + 1).await.is_err_and(is_damaged) {
+        return Ok(None);
     }
-    Ok(None)
+    Ok(end.holds.map(|holds| (series, last + 1, Commits::resume(operator, holds, end.through))))
 }
 
 impl Run<'_> {
@@ -181,6 +212,7 @@ impl Run<'_> {
             let is_covered = |moment: &mut Moment| moment.snapshot <= segment.through;
             segment.moments = self.moments.borrow_mut().extract_if(.., is_covered).collect();
             segment.moments.retain(|moment| moment.snapshot >= segment.after);
+            segment.moments.sort_by_key(|moment| moment.snapshot);
             segment.holds.take_if(|_| !self.options.follow);
             let (through, time) = (segment.through, segment.time);
             let file = self.series.seal(File::Log(number), segment).await;
@@ -230,7 +262,9 @@ impl Run<'_> {
         loop {
             let last = self.manifests.borrow().last().copied();
             if let Some(Manifest { began, .. }) = last {
-                let left = self.options.every - began.duration_until(jiff::Timestamp::now());
+                // A time in the future is from a wrong clock.
+                let age = began.duration_until(jiff::Timestamp::now());
+                let left = self.options.every - age.max(jiff::SignedDuration::ZERO);
                 sleep(left.try_into().unwrap_or_default()).await;
             }
             // An earlier run may have left the rows of a base at the segment where it stopped.
@@ -280,17 +314,5 @@ impl Run<'_> {
         self.series.write(&self.series.seal(File::Manifest { base }, manifest).await).await?;
         self.manifests.borrow_mut().push(manifest);
         Ok(end.time.expect("a segment has been stored since the start"))
-    }
-
-    /// Commits carry no time of day. This keeps asking where they have got to, for ever.
-    async fn note_moments(&self) {
-        loop {
-            let asked = jiff::Timestamp::now();
-            if let Ok(snapshot) = self.operator.snapshot().await {
-                let answered = jiff::Timestamp::now();
-                self.moments.borrow_mut().push(Moment { asked, answered, snapshot });
-            }
-            sleep(MOMENT_INTERVAL).await;
-        }
     }
 }

@@ -13,6 +13,8 @@ use tidepool_txn::RowKey;
 use tokio::time::{sleep, timeout};
 
 use crate::plan::Goal;
+use crate::stores::Stores;
+use crate::trees::Listed;
 use crate::{Error, persist};
 
 const STATE_KEY: &[u8] = b"state";
@@ -29,6 +31,8 @@ pub(crate) enum Lane {
     Trees,
     /// The changes of some segments are cut into parts, which go side by side.
     Log(u64),
+    /// Its turns have all of the catalog but the last part.
+    Catalog,
 }
 
 impl Lane {
@@ -37,6 +41,7 @@ impl Lane {
             Lane::State => "lane".to_owned(),
             Lane::Rows(file) => format!("lane rows {file:010}"),
             Lane::Trees => "lane trees".to_owned(),
+            Lane::Catalog => "lane catalog".to_owned(),
             Lane::Log(part) => format!("lane log {part:010}"),
         };
         name.as_bytes().into()
@@ -52,14 +57,20 @@ pub(crate) struct State {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Stage {
-    /// A restore of the last release, which wrote rows and not pages. This one can't go on from it.
-    RestoringRows(Goal),
-    Restored,
+    /// Earlier releases cut a restore into other turns, so this one can't go on from theirs.
+    EarlierRestoringRows(Goal),
+    EarlierRestored,
     Following(Position),
     /// No more is applied, but the cluster is still read-only.
     Promoting(Position),
     Promoted(Position),
+    EarlierRestoringPages(Goal),
     Restoring(Goal),
+    Restored {
+        goal: Goal,
+        /// Until a run has said that it succeeded, the same command succeeds again.
+        is_reported: bool,
+    },
 }
 
 /// How far a standby has come.
@@ -73,7 +84,7 @@ pub(crate) struct Position {
     pub time: jiff::Timestamp,
     pub until: jiff::Timestamp,
     pub newest_incarnation: Incarnation,
-    pub filling: BTreeSet<TreeId>,
+    pub listed: Listed,
 }
 
 pub(crate) struct Target {
@@ -86,6 +97,10 @@ impl Target {
         // If nothing answers now, the addresses are more likely wrong than the cluster briefly down.
         operator.view().await?;
         Ok(Target { operator })
+    }
+
+    pub fn connect_to_stores(&self) -> Stores {
+        Stores::connect(&self.operator, &self.operator.options().stores)
     }
 
     pub async fn shards(&self) -> Result<usize, Error> {
@@ -104,18 +119,24 @@ impl Target {
         Ok(all)
     }
 
-    /// `None` for a cluster that has never been used.
+    /// `None` unless the cluster is or has been the target of a restore or a standby.
     pub async fn state(&self) -> Result<Option<State>, Error> {
         let stored = self.read(RESTORE_STATE, KeyRange::only(STATE_KEY.into())).await?;
-        if let Some((_, row)) = stored.iter().next() {
-            return Ok(Some(decode(row).ok_or(Error::NotEmpty)?));
-        }
+        stored.iter().next().map(|(_, row)| decode(row).ok_or(Error::NotEmpty)).transpose()
+    }
+
+    /// `None` for a cluster that has never been used.
+    pub async fn stage(&self) -> Result<Option<Stage>, Error> {
+        // Another run may begin meanwhile, and writes its state before any of these.
+        let mut is_used = false;
         for tree in CATALOG_TREES {
-            if !self.read(tree, KeyRange::default()).await?.is_empty() {
-                return Err(Error::NotEmpty);
-            }
+            let first = persist(async || Ok(self.operator.scan(tree, KeyRange::default()).await?));
+            is_used |= first.await?.is_some_and(|it| !it.rows.is_empty() || it.next.is_some());
         }
-        Ok(None)
+        match self.state().await? {
+            None if is_used => Err(Error::NotEmpty),
+            state => Ok(state.map(|state| state.stage)),
+        }
     }
 
     /// The keys of the lanes in which some turn has been taken.
@@ -132,8 +153,7 @@ impl Target {
         number: u64,
         changes: Vec<(RowKey, Change)>,
     ) -> Result<bool, Error> {
-        let turn =
-            std::sync::Arc::new(Turn { lane: lane.key(), number, runs: Vec::new(), changes });
+        let turn = std::sync::Arc::new(Turn { lane: lane.key(), number, changes });
         persist(async || Ok(self.operator.take_turn(turn.clone()).await?)).await
     }
 
@@ -183,7 +203,10 @@ impl Target {
 
 fn decode(row: &[u8]) -> Option<State> {
     match tidepool_base::Fields::of(row).next()? {
-        tidepool_base::Field::Bytes(encoded) => postcard::from_bytes(encoded).ok(),
+        // The last release's position ended before its list of temporary trees.
+        tidepool_base::Field::Bytes(encoded) => {
+            postcard::from_bytes(&[encoded, &[0]].concat()).ok()
+        }
         _ => None,
     }
 }

@@ -16,8 +16,19 @@ use crate::Findings;
 
 const PATIENCE: Duration = Duration::from_secs(10);
 
+pub(crate) trait Copies {
+    fn quorum(&self) -> usize;
+
+    /// For each page, what each store of its group says.
+    async fn read(
+        &mut self,
+        pages: &[PageId],
+        findings: &mut Findings,
+    ) -> Vec<Vec<(StoreId, PageCopy)>>;
+}
+
 pub(crate) struct Stores {
-    pub layout: Layout,
+    layout: Layout,
     spread: Spread,
     /// A store that fails once is reported once, and left out from then on.
     links: Vec<(StoreId, Link)>,
@@ -27,8 +38,9 @@ pub(crate) struct Stores {
 impl Stores {
     pub async fn connect(operator: &Operator, spread: Spread, findings: &mut Findings) -> Stores {
         let (me, layout) = (Operator::visitor(), operator.layout());
-        let dial = async |store| {
-            let mut dialer = operator.store_dialer(me, store, Lane::Page);
+        let dial = async |store: StoreId| {
+            let address = &operator.options().stores[usize::from(store.0)];
+            let mut dialer = operator.store_dialer(me, (store, address), Lane::Page);
             (store, timeout(PATIENCE / 5, dialer.dial()).await)
         };
         let mut links = Vec::new();
@@ -40,9 +52,14 @@ impl Stores {
         }
         Stores { layout, spread, links, calls: 0 }
     }
+}
 
-    /// For each page, what each store of its group says.
-    pub async fn read(
+impl Copies for Stores {
+    fn quorum(&self) -> usize {
+        self.layout.quorum()
+    }
+
+    async fn read(
         &mut self,
         pages: &[PageId],
         findings: &mut Findings,

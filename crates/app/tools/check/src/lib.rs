@@ -5,19 +5,23 @@
 //! lower fence never changes, and a new page is on a quorum before any stored page points to it.
 //! So each level must read as one chain from the lowest key to the highest, and every link from the
 //! level above must lead to a page of that chain, which starts where the link says. Or it leads
-//! to a retired page, and a page is retired on a quorum before it leaves the chain.
+//! to a retired page, and a page is retired on a quorum before it leaves the chain. What was read of a
+//! chain before the link to a page may lack that page, so a break is reported only if it is read again.
 
 mod copies;
 mod walk;
 
 use std::time::Duration;
 
+use indicatif::ProgressBar;
+use tidepool_catalog::ObjectId;
 use tidepool_server::{ClusterOptions, Operator, ServerError, progress_bar};
 
 use crate::copies::Stores;
 
+const DATABASES: &str = "SELECT oid::text, datname::text FROM pg_database";
 const TABLES: &str =
-    "SELECT oid::text, relname::text FROM pg_class WHERE relkind = 'r' AND oid >= 16384";
+    "SELECT oid::text, relname::text FROM pg_class WHERE relkind IN ('r', 'm') AND oid >= 16384";
 
 #[derive(Debug, Default)]
 pub struct Findings {
@@ -46,16 +50,42 @@ pub async fn check(cluster: ClusterOptions) -> Result<Findings, ServerError> {
         findings.trees += 1;
     }
     progress.enable_steady_tick(Duration::from_millis(100));
-    for table in operator.query(TABLES.into()).await?.chunks_exact(2) {
-        let (id, name) = (&table[0], &table[1]);
-        progress.set_message(format!("the indexes of {name}"));
-        let sql = format!("SELECT tidepool_check_table(oid) FROM pg_class WHERE oid = {id}");
-        match operator.query(sql).await {
-            Ok(faults) => findings.problems.extend(faults),
-            Err(error) => findings.problems.push(format!("{name} could not be checked: {error}")),
-        }
-        findings.tables += 1;
+    for database in operator.query(DATABASES.into()).await?.chunks_exact(2) {
+        let id = database[0].parse().map(ObjectId);
+        let id = id.map_err(|_| ServerError::Refused("a database has no id".into()))?;
+        check_tables(&operator, id, &database[1], &mut findings, &progress).await?;
     }
     progress.finish_and_clear();
     Ok(findings)
+}
+
+async fn check_tables(
+    operator: &Operator,
+    database: ObjectId,
+    database_name: &str,
+    findings: &mut Findings,
+    progress: &ProgressBar,
+) -> Result<(), ServerError> {
+    // It may have been dropped since it was listed.
+    let query = async |sql: String| match operator.query_in(database, sql).await {
+        Err(error) => {
+            let listing = format!("{DATABASES} WHERE oid = {}", database.0);
+            if operator.query(listing).await?.is_empty() { Ok(Vec::new()) } else { Err(error) }
+        }
+        texts => texts,
+    };
+    let place = match database {
+        ObjectId::FIRST_DATABASE => String::new(),
+        _ => format!("in the database {database_name}, "),
+    };
+    for table in query(TABLES.into()).await?.chunks_exact(2) {
+        let (id, name) = (&table[0], &table[1]);
+        progress.set_message(format!("{place}the indexes of {name}"));
+        let sql = format!("SELECT tidepool_check_table(oid) FROM pg_class WHERE oid = {id}");
+        let faults = (query(sql).await)
+            .unwrap_or_else(|error| vec![format!("{name} could not be checked: {error}")]);
+        findings.problems.extend(faults.into_iter().map(|fault| format!("{place}{fault}")));
+        findings.tables += 1;
+    }
+    Ok(())
 }

@@ -111,8 +111,8 @@ impl LiveShard {
         (is_counted && now < standing.lease_until).then_some(since)
     }
 
-    pub fn release_logs(&mut self, holder: u64) {
-        self.reporter.holds.release(holder);
+    pub fn release_logs(&mut self, holder: u64, after: Timestamp) {
+        self.reporter.holds.release(holder, after);
     }
 
     /// Every commit at or below this is durable, and no more will be made there.

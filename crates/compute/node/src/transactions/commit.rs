@@ -126,7 +126,8 @@ impl Committing {
 
 impl Transaction {
     pub fn start_commit(&mut self, shard: &mut Services, mut commit: Commit) {
-        if commit.writes.iter().map(record_bytes).sum::<usize>() > MAX_RECORD_BYTES {
+        let bytes = commit.writes.iter().map(record_bytes).sum::<usize>();
+        if bytes > MAX_RECORD_BYTES && !commit.is_history {
             self.turn_down(shard, &commit);
             return self.reply(shard, Err(EngineError::TooLarge));
         } else if shard.log.stores_are_full && !commit.writes.is_empty() && self.closed.is_empty() {

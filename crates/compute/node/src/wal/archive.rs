@@ -39,10 +39,14 @@ impl Holds {
         self.0.values().map(|hold| hold.after).min().unwrap_or(Timestamp::MAX)
     }
 
-    /// Starts or renews a hold, and returns when it started.
+    /// Starts or renews a hold, and returns since when it has kept every commit above `after`.
     pub fn hold(&mut self, now: Moment, holder: u64, after: Timestamp) -> Moment {
         let new = Hold { after, since: now, renewed: now, moved: now };
         let hold = self.0.entry(holder).or_insert(new);
+        // Another run has moved it on, so some of those commits may be gone.
+        if after < hold.after {
+            return now;
+        }
         hold.renewed = now;
         if after > hold.after {
             (hold.after, hold.moved) = (after, now);
@@ -50,8 +54,9 @@ impl Holds {
         hold.since
     }
 
-    pub fn release(&mut self, holder: u64) {
-        self.0.remove(&holder);
+    /// Leaves alone a hold that another run has moved past `after`.
+    pub fn release(&mut self, holder: u64, after: Timestamp) {
+        self.0.retain(|name, hold| *name != holder || hold.after > after);
     }
 }
 

@@ -511,7 +511,7 @@ impl Transaction {
         let snapshot = state.snapshot.filter(|_| !ranges.is_empty() && !writes.is_empty());
         let reads = snapshot.map(|snapshot| ReadSet { snapshot, ranges });
         let may_pass_on = state.increments != Increments::Locked;
-        Ok(Some(Commit { writes, required, reads, is_tentative, may_pass_on }))
+        Ok(Some(Commit { writes, required, reads, is_tentative, may_pass_on, is_history: false }))
     }
 
     /// Ends the transaction now, whatever handles are left. Their calls fail from here on.

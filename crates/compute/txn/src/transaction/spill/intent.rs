@@ -110,6 +110,13 @@ impl Intent {
         is_intent(row).then(|| Intent::read(Fields::of(&row[1..])).expect("an intent is whole"))
     }
 
+    /// A base is older than its intent. But in a restored cluster, its timestamp is another cluster's.
+    pub fn of_locked(stored: &LockedRow) -> Option<Intent> {
+        let mut intent = Intent::decode(stored.row.as_deref()?)?;
+        intent.base.changed = intent.base.changed.min(stored.changed);
+        Some(intent)
+    }
+
     fn read(mut fields: Fields<'_>) -> Option<Intent> {
         let (writer, mode) =
             (WriterId(take(&mut fields)?), *MODES.get(take(&mut fields)? as usize)?);
@@ -157,6 +164,15 @@ fn take(fields: &mut Fields<'_>) -> Option<u64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_restored_intent_has_no_base_that_is_newer_than_itself() {
+        let base = LockedRow { row: Some(Row::new()), changed: Timestamp(900) };
+        let (versions, marks) = Default::default();
+        let intent = Intent { writer: WriterId(1), mode: LockMode::Update, base, versions, marks };
+        let stored = LockedRow { row: Some(intent.encode()), changed: Timestamp(3) };
+        assert_eq!(Intent::of_locked(&stored).unwrap().base.changed, Timestamp(3));
+    }
 
     #[test]
     fn an_intent_comes_back_as_written_and_shows_no_fields() {

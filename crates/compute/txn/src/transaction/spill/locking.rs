@@ -245,7 +245,7 @@ impl Transaction {
         let (mut next, mut at_work, mut skipped) = (0, Vec::new(), Vec::new());
         let is_skipping = matches!(wait, WaitPolicy::Skip | WaitPolicy::Peek);
         while let Some(answer) = answers.get_mut(next) {
-            let intent = answer.as_ref().and_then(|it| Intent::decode(it.row.as_deref()?));
+            let intent = answer.as_ref().and_then(Intent::of_locked);
             let obstacle = match intent {
                 None if answer.is_none() && !is_skipping => Some(Obstacle::Unanswered),
                 Some(intent) => self

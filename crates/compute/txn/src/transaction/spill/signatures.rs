@@ -35,7 +35,9 @@ impl Transaction {
             let slot = &state.buffer.slots()[position];
             (slot.row.clone(), slot.met_intent, slot.committed().expect("it is locked").clone())
         };
-        let seen = self.intent_at(&at, snapshot).await?.map(|it| (it.writer, it.base.changed));
+        // A restored intent's base has another cluster's timestamp.
+        let seen = self.intent_at(&at, snapshot).await?;
+        let seen = seen.map(|it| (it.writer, it.base.changed.min(snapshot)));
         let mut changed = locked.changed;
         for (writer, before) in met.into_iter().chain(seen) {
             let signatures = [true, false].map(|has_written| signature(&at, writer, has_written));

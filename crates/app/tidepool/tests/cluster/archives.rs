@@ -1,0 +1,263 @@
+//! An archive is a true copy of one cluster, or the command says that it is not.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use tidepool_base::KeyRange;
+use tidepool_server::{ClusterOptions, Operator};
+use tidepool_testbed::{Background, Cluster, eventually, fail, rows, succeed};
+
+use crate::backups::{files, restore, wait_for_the_archive};
+use crate::start;
+use crate::stores::{another_store, edit_manifest, set_flag};
+
+/// Returns once it has a base.
+pub fn followed(cluster: &Cluster, to: &Path) -> Background {
+    let mut backup = Background::start(cluster.tidepool(&["backup", "--follow", "--to"]).arg(to));
+    backup.output_line();
+    backup
+}
+
+pub fn stop(tool: Background) {
+    tool.terminate();
+    tool.finish();
+}
+
+pub fn now() -> String {
+    succeed(Command::new("date").args(["--utc", "+%FT%T.%NZ"])).trim().to_owned()
+}
+
+#[test]
+fn a_table_that_is_dropped_before_it_is_read_is_not_restored_empty() {
+    let (cluster, archive) = (start("--nodes 1"), tempfile::tempdir().unwrap());
+    for number in 0..4 {
+        let table = format!("CREATE TABLE document{number} AS SELECT repeat('x', 970000)");
+        rows(&mut cluster.connect(0), &table);
+    }
+    rows(&mut cluster.connect(0), "CREATE TABLE ledger (id int); INSERT INTO ledger VALUES (1)");
+    // The second start has nothing to replay, and so leaves the ledger out of the cache.
+    for _ in 0..2 {
+        let is_saved = || cluster.metric("tidepool_untrimmed_log_bytes") == 0.0;
+        eventually("the pages are stored", is_saved);
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        cluster.down();
+        cluster.up();
+    }
+    // It takes 3.7 s over the documents, and so comes to the ledger before its fifth segment.
+    let mut backup = cluster.tidepool(&["backup", "--mib-per-second", "1", "--jobs", "1", "--to"]);
+    let backup = Background::start(backup.arg(archive.path()).args(["--percent", "100"]));
+    let has_four = |series: &PathBuf| series.join("log/0000000003").exists();
+    eventually("it has four segments", || files(archive.path()).iter().any(has_four));
+    rows(&mut cluster.connect(0), "DROP TABLE ledger");
+    backup.finish();
+
+    let restored = restore(archive.path(), &[]);
+    let client = &mut restored.connect(0);
+    if client.simple_query("TABLE ledger").is_ok() {
+        assert_eq!(rows(client, "TABLE ledger"), ["1"]);
+    }
+}
+
+#[test]
+fn a_backup_does_not_go_on_in_an_archive_that_has_lost_its_end() {
+    let (cluster, archive) = (start("--nodes 1"), tempfile::tempdir().unwrap());
+    let (teller, short) = (&mut cluster.connect(0), cluster.scratch().join("short"));
+    rows(teller, "CREATE TABLE payments (id int PRIMARY KEY)");
+    stop(followed(&cluster, archive.path()));
+    succeed(Command::new("cp").arg("-r").args([archive.path(), &short]));
+    let first = followed(&cluster, archive.path());
+    rows(teller, "INSERT INTO payments VALUES (1)");
+    eventually("the logs are trimmed", || cluster.metric("tidepool_untrimmed_log_bytes") == 0.0);
+    stop(followed(&cluster, &short));
+    assert_eq!(rows(&mut restore(&short, &[]).connect(0), "TABLE payments"), ["1"]);
+
+    wait_for_the_archive(archive.path());
+    stop(first);
+    assert_eq!(files(archive.path()).len(), 1, "the first run was not disturbed");
+}
+
+#[test]
+fn a_place_takes_backups_of_one_cluster_only() {
+    let (production, archive) = (start("--nodes 1"), tempfile::tempdir().unwrap());
+    succeed(production.tidepool(&["backup", "--to"]).arg(archive.path()));
+    let drill = restore(archive.path(), &[]);
+    let refusal = fail(drill.tidepool(&["backup", "--to"]).arg(archive.path()));
+    assert!(refusal.contains("a backup of another cluster"), "{refusal}");
+    succeed(drill.tidepool(&["backup", "--to"]).arg(drill.scratch().join("own")));
+}
+
+#[test]
+fn a_backup_that_runs_beside_a_restore_does_not_pass_for_one_of_its_rows() {
+    let (first, second) = (start("--nodes 1"), start("--nodes 1"));
+    let (archive, copy) = (first.scratch().join("archive"), second.scratch().join("copy"));
+    rows(&mut first.connect(0), "CREATE TABLE ledger AS SELECT 1");
+    succeed(first.tidepool(&["backup", "--to"]).arg(&archive));
+    // Then its node need not join again, and keeps its hold on the logs.
+    second.terminate("node0");
+    second.up();
+    let mut early = followed(&second, &copy);
+    early.pause();
+    succeed(second.tidepool(&["restore", "--from"]).arg(&archive));
+    early.resume();
+    early.terminate();
+    while early.has_output_line() {}
+    let restored = restore(&copy, &[]);
+    let client = &mut restored.connect(0);
+    if client.simple_query("TABLE ledger").is_ok() {
+        assert_eq!(rows(client, "TABLE ledger"), ["1"]);
+    }
+}
+
+#[test]
+fn two_runs_of_a_restore_add_once() {
+    let (first, second) = (start("--nodes 1"), start("--nodes 1"));
+    let (archive, teller) = (first.scratch().join("archive"), &mut first.connect(0));
+    rows(teller, "CREATE TABLE accounts (id int PRIMARY KEY, balance bigint, holder text)");
+    let fill = "SELECT n, 100, repeat(md5(n::text), 30) FROM generate_series(1, 60000) n";
+    rows(teller, &format!("INSERT INTO accounts {fill}"));
+    eventually("it is swept", || first.metric("tidepool_untrimmed_log_bytes") == 0.0);
+    let _backup = followed(&first, &archive);
+    rows(teller, "UPDATE accounts SET balance = balance + 25 WHERE id = 7");
+    wait_for_the_archive(&archive);
+
+    // The first has chosen its goal, and the second, with a later one, stores it before.
+    let mut command = second.tidepool(&["restore", "--jobs", "1", "--from"]);
+    let mut one = Background::start(command.arg(&archive));
+    eventually("it joins anew", || second.process("node0").log_tail(50).contains("for a restore"));
+    one.pause();
+    wait_for_the_archive(&archive);
+    second.wait_until_ready("node0");
+    let commits = second.metric("tidepool_commits_total");
+    let mut two = Background::start(&mut command);
+    eventually("it has begun", || second.metric("tidepool_commits_total") > commits);
+    two.pause();
+    one.resume();
+    let has_restored = one.has_output_line();
+    two.resume();
+    assert!(has_restored | two.has_output_line());
+    let balance = "SELECT balance FROM accounts WHERE id = 7";
+    assert_eq!(rows(&mut second.connect(0), balance), ["125"]);
+}
+
+#[test]
+fn a_restore_that_could_not_say_that_it_is_done_says_so_when_run_again() {
+    let (first, second) = (start("--nodes 1"), start("--nodes 1"));
+    let archive = first.scratch().join("archive");
+    succeed(first.tidepool(&["backup", "--to"]).arg(&archive));
+    let command = || {
+        let mut command = second.tidepool(&["restore", "--from"]);
+        command.arg(&archive);
+        command
+    };
+    let nowhere = File::options().write(true).open("/dev/full").unwrap();
+    assert!(!command().stdout(nowhere).output().unwrap().status.success());
+    assert!(succeed(&mut command()).contains("Restored backup"));
+    assert!(fail(&mut command()).contains("this cluster was restored from"));
+}
+
+#[test]
+fn a_restore_does_not_repeat_the_deletions_of_transaction_ids() {
+    let (cluster, archive) = (start("--nodes 1"), tempfile::tempdir().unwrap());
+    let backup = followed(&cluster, archive.path());
+    let work = "DO $$ BEGIN FOR i IN 1..200 LOOP PERFORM txid_current(); COMMIT; END LOOP; END $$";
+    std::thread::scope(|scope| {
+        (0..30).for_each(|_| _ = scope.spawn(|| rows(&mut cluster.connect(0), work)));
+    });
+    // This sweeps what a slow client has held up.
+    (0..2).for_each(|_| drop(rows(&mut cluster.connect(0), work)));
+    stop(backup);
+    let restored = restore(archive.path(), &[]);
+    let logged = restored.metric("tidepool_log_appended_bytes_total");
+    assert!((1.0..30_000.0).contains(&logged), "{logged} bytes for 6,400 ids");
+    assert_eq!(rows(&mut restored.connect(0), "SELECT txid_current() > 6400"), ["t"]);
+}
+
+#[test]
+fn a_time_at_which_the_backup_was_down_is_refused_with_the_nearest_ones() {
+    let (cluster, archive) = (start("--nodes 1"), tempfile::tempdir().unwrap());
+    stop(followed(&cluster, archive.path()));
+    rows(&mut cluster.connect(0), "CREATE TABLE payments AS SELECT 1; COMMIT; SELECT pg_sleep(1)");
+    let moment = now();
+    stop(followed(&cluster, archive.path()));
+    let mut command = cluster.tidepool(&["restore", "--dry-run", "--at", &moment, "--from"]);
+    let refusal = fail(command.arg(archive.path()));
+    assert!(refusal.contains("no moment shortly before"), "{refusal}");
+    let later = refusal.trim().rsplit(' ').next().unwrap();
+    let restored = restore(archive.path(), &["--at", later]);
+    assert_eq!(rows(&mut restored.connect(0), "TABLE payments"), ["1"]);
+}
+
+#[test]
+fn rows_that_are_larger_together_than_a_frame_are_backed_up() {
+    let (cluster, archive) =
+        (start("--nodes 1 --threads 1 --cache-mib 512"), tempfile::tempdir().unwrap());
+    let clerk = &mut cluster.connect(0);
+    rows(clerk, "CREATE TABLE documents (id int PRIMARY KEY, body text)");
+    for id in 0..16 {
+        rows(clerk, &format!("INSERT INTO documents VALUES ({id}, repeat(md5('{id}'), 400000))"));
+    }
+    let summary = "SELECT count(*), sum(id * ascii(body)), sum(length(body)) FROM documents";
+    eventually("the leaves are split", || cluster.metric("tidepool_untrimmed_log_bytes") == 0.0);
+    let expected = rows(clerk, summary);
+    succeed(cluster.tidepool(&["backup", "--to"]).arg(archive.path()));
+    assert_eq!(rows(&mut restore(archive.path(), &[]).connect(0), summary), expected);
+}
+
+#[test]
+fn a_piece_ends_among_leaves_that_show_nothing() {
+    let cluster = start("--nodes 1");
+    let (clerk, report) = (&mut cluster.connect(0), &mut cluster.connect(0));
+    rows(clerk, "CREATE TABLE events (id int PRIMARY KEY, body text)");
+    let each_part = |clerk: &mut _, sql: &str| {
+        (0..8).for_each(|it| drop(rows(clerk, &sql.replace("$1", &(2000 * it).to_string()))));
+    };
+    each_part(
+        clerk,
+        "INSERT INTO events SELECT $1 + n, repeat('x', 4200) FROM generate_series(1, 2000) n",
+    );
+    rows(report, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    each_part(clerk, "DELETE FROM events WHERE id BETWEEN $1 AND $1 + 2000");
+
+    let stores = cluster.manifest().shape.store_addresses().split(',').map(String::from).collect();
+    let secret_file = cluster.dir().join("secret");
+    let options =
+        ClusterOptions { stores, secret_file, encrypt_loopback: false, newest_format: None };
+    let operator = Operator::new(options).unwrap();
+    let piece = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let (_, trees) = operator.inventory().await.unwrap();
+        let (tree, _) = trees.into_iter().find(|(_, name)| name == "events").unwrap();
+        operator.scan(tree, KeyRange::default()).await.unwrap().unwrap()
+    });
+    assert!(piece.rows.is_empty() && piece.next.is_some(), "{piece:?}");
+}
+
+#[test]
+fn a_backup_that_lists_only_the_first_stores_reads_the_log_of_a_dead_node() {
+    let (cluster, archive) = (start("--nodes 2"), tempfile::tempdir().unwrap());
+    let backup = followed(&cluster, archive.path());
+    edit_manifest(&cluster, |manifest| {
+        manifest.shape.stores = 6;
+        let (first, all) = (cluster.process("store0"), manifest.shape.store_addresses());
+        manifest.processes.extend((3..6).map(|offset| another_store(&first, offset, &all)));
+    });
+    ["store3", "store4", "store5"].into_iter().for_each(|name| cluster.restart(name));
+    for node in ["node0", "node1"] {
+        cluster.terminate(node);
+        edit_manifest(&cluster, |manifest| {
+            let all = manifest.shape.store_addresses();
+            let process = manifest.processes.iter_mut().find(|process| process.name == node);
+            set_flag(process.unwrap(), "--stores", &all);
+        });
+        cluster.restart(node);
+        cluster.wait_until_ready(node);
+        wait_for_the_archive(archive.path());
+    }
+    succeed(&mut cluster.tidepool(&["add-stores"]));
+    rows(&mut cluster.connect(1), "CREATE TABLE payments AS SELECT 1");
+    cluster.kill("node1");
+    wait_for_the_archive(archive.path());
+    stop(backup);
+    assert_eq!(files(archive.path()).len(), 1);
+    assert_eq!(rows(&mut restore(archive.path(), &[]).connect(0), "TABLE payments"), ["1"]);
+}

@@ -1,0 +1,146 @@
+//! From a time of day to a place in the log.
+//!
+//! Commits carry no time of day, so a backup keeps noting snapshots, with the time by its own clock.
+//! That clock may be set, forwards or back, so nothing here takes the times to rise. A time is restored
+//! only if the backup noted a snapshot just before it, and its clock passed it once.
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use futures_util::stream::FuturesUnordered;
+use futures_util::{StreamExt, stream};
+use jiff::SignedDuration;
+use tidepool_server::Operator;
+use tokio::time::{sleep, timeout};
+
+use crate::Error;
+use crate::archive::{Manifest, Moment, Series};
+use crate::plan::Goal;
+use crate::survey::Survey;
+
+const INTERVAL: Duration = Duration::from_millis(20);
+/// After this long without an answer, the next node is asked too.
+const PATIENCE: Duration = Duration::from_millis(50);
+/// The longest that the last snapshot before a time may be before it.
+const TOLERANCE: SignedDuration = SignedDuration::from_millis(500);
+/// A clock that shows a time this soon after another has passed that one, and not leapt over it.
+const SOON: SignedDuration = SignedDuration::from_secs(60);
+const SEGMENTS_READ_AHEAD: usize = 16;
+
+/// Runs for ever.
+pub(crate) async fn note(operator: &Operator, moments: &RefCell<Vec<Moment>>) {
+    let mut asking = FuturesUnordered::new();
+    loop {
+        asking.push(async {
+            let asked = jiff::Timestamp::now();
+            if let Ok(snapshot) = operator.snapshot().await {
+                let answered = jiff::Timestamp::now();
+                moments.borrow_mut().push(Moment { asked, answered, snapshot });
+            }
+        });
+        _ = tokio::join!(timeout(PATIENCE, asking.by_ref().count()), sleep(INTERVAL));
+    }
+}
+
+/// The state just before `wanted`, by way of the newest base that leads there.
+pub(crate) async fn aim(surveys: Vec<Survey>, wanted: jiff::Timestamp) -> Result<Goal, Error> {
+    let (mut search, mut covered, mut flaw) = (Search::new(wanted), Vec::new(), None);
+    for Survey { series, manifests, end, flaw: own } in surveys {
+        flaw = own.or(flaw);
+        let Some((mut last, end)) = end else { continue };
+        let (mut until, mut earliest) = (end.until, None);
+        for manifest in manifests.into_iter().rev() {
+            if manifest.first_restorable > last {
+                continue;
+            }
+            let searching = async {
+                let first = series.segment_without_writes(manifest.first_restorable).await?;
+                if (first.time..=until).contains(&wanted) {
+                    search.look_through(&series, manifest, last).await?;
+                }
+                Ok::<_, Error>(first)
+            };
+            match searching.await {
+                Ok(first) => {
+                    (last, until, earliest) =
+                        (manifest.first_restorable, first.until, Some(first.until));
+                }
+                Err(error) if error.is_of_one_file() => flaw = Some(error),
+                Err(error) => return Err(error),
+            }
+        }
+        covered.extend(earliest.map(|earliest| format!("{earliest} to {}", end.time)));
+    }
+    match (search.conclude()?, flaw) {
+        (Ok(goal), _) => Ok(goal),
+        (Err(_), Some(flaw)) => Err(flaw),
+        (Err(nearest), None) if nearest.is_empty() => {
+            Err(Error::NotCovered { wanted, covered: covered.join(", ") })
+        }
+        (Err(nearest), None) => Err(Error::NoMoment { wanted, nearest: nearest.join(" and ") }),
+    }
+}
+
+struct Search {
+    wanted: jiff::Timestamp,
+    best: Option<Goal>,
+    /// The least snapshot that was asked for soon after the wanted time.
+    passed: Option<tidepool_base::Timestamp>,
+    /// The nearest times on either side that can be restored.
+    before: Option<jiff::Timestamp>,
+    after: Option<jiff::Timestamp>,
+}
+
+impl Search {
+    fn new(wanted: jiff::Timestamp) -> Search {
+        Search { wanted, best: None, passed: None, before: None, after: None }
+    }
+
+    async fn look_through(
+        &mut self,
+        series: &Series,
+        manifest: Manifest,
+        last: u64,
+    ) -> Result<(), Error> {
+        let read = async |number| (number, series.segment_without_writes(number).await);
+        let numbers = stream::iter(manifest.first_restorable..=last);
+        let mut segments = numbers.map(read).buffered(SEGMENTS_READ_AHEAD);
+        while let Some((number, segment)) = segments.next().await {
+            let mut segment = segment?;
+            segment.moments.retain(|_| number > manifest.first_restorable);
+            for &moment in segment.moments.iter().chain([&segment.end()]) {
+                self.consider(moment, || Goal::new(series, manifest, number, moment));
+            }
+        }
+        Ok(())
+    }
+
+    fn consider(&mut self, moment: Moment, goal: impl FnOnce() -> Goal) {
+        let (Moment { asked, answered, snapshot }, wanted) = (moment, self.wanted);
+        if asked > wanted && wanted.duration_until(asked) <= SOON {
+            self.passed = Some(self.passed.map_or(snapshot, |least| least.min(snapshot)));
+        }
+        if !(SignedDuration::ZERO..=TOLERANCE).contains(&asked.duration_until(answered)) {
+            return;
+        } else if answered > wanted {
+            self.after = Some(self.after.map_or(answered, |least| least.min(answered)));
+        } else if asked.duration_until(wanted) > TOLERANCE {
+            self.before = self.before.max(Some(answered));
+        } else if self.best.as_ref().is_none_or(|it| (it.through, it.time) < (snapshot, asked)) {
+            self.best = Some(Goal { at: Some(wanted), ..goal() });
+        }
+    }
+
+    /// The goal, or else the nearest times.
+    fn conclude(self) -> Result<Result<Goal, Vec<String>>, Error> {
+        match self.best {
+            Some(best) if self.passed.is_some_and(|passed| passed < best.through) => {
+                Err(Error::Ambiguous(self.wanted))
+            }
+            Some(best) => Ok(Ok(best)),
+            None => {
+                Ok(Err(self.before.iter().chain(&self.after).map(|it| it.to_string()).collect()))
+            }
+        }
+    }
+}

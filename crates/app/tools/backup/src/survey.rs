@@ -1,0 +1,114 @@
+//! What a place holds, and which of its series is the latest.
+//!
+//! A place belongs to one cluster, whose timestamps put its series in order. No clock has a say.
+
+use tidepool_base::Timestamp;
+
+use crate::Error;
+use crate::archive::{Archive, Manifest, Segment, Series};
+
+/// How many of a series' last segments are tried, to find one that can be read.
+const TAIL_SEGMENTS: usize = 64;
+
+/// A series from outside. The damage of one does not stand in the way of the others.
+pub(crate) struct Survey {
+    pub series: Series,
+    /// Those that can be read, oldest first.
+    pub manifests: Vec<Manifest>,
+    /// The last segment that can be read, without its writes.
+    pub end: Option<(u64, Segment)>,
+    /// Why it can't be restored to its end, though it was completed.
+    pub flaw: Option<Error>,
+}
+
+/// How far a series is known to go. Those of the last release come before all that name their cluster.
+pub(crate) fn reach(series: &Series, through: Timestamp) -> (bool, Timestamp) {
+    let origin = series.origin();
+    (origin.is_some(), origin.map_or(through, |origin| origin.start.max(through)))
+}
+
+impl Survey {
+    async fn of(series: Series) -> Result<Survey, Error> {
+        let (manifests, flaw) = series.manifests().await?;
+        let mut flaw = flaw.filter(|_| manifests.is_empty());
+        let needed = manifests.last().map(|manifest| manifest.first_restorable);
+        let (last, mut end) = (series.last_segment(needed.unwrap_or(0)).await?.or(needed), None);
+        for number in last.into_iter().flat_map(|last| (0..=last).rev()).take(TAIL_SEGMENTS) {
+            match series.segment_without_writes(number).await {
+                Err(error) if error.is_of_one_file() => {
+                    let is_locked = matches!(error, Error::Key { .. } | Error::Format { .. });
+                    flaw = flaw.or(needed.and(Some(error)));
+                    if is_locked {
+                        break;
+                    }
+                }
+                segment => {
+                    end = Some((number, segment?));
+                    break;
+                }
+            }
+        }
+        Ok(Survey { series, manifests, end, flaw })
+    }
+
+    pub fn is_complete(&self) -> bool {
+        !self.manifests.is_empty() || self.flaw.is_some()
+    }
+
+    pub fn is_followed(&self) -> bool {
+        self.end.as_ref().is_some_and(|(_, end)| end.holds.is_some())
+    }
+
+    pub fn reach(&self) -> (bool, Timestamp) {
+        reach(&self.series, self.end.as_ref().map_or(Timestamp::ZERO, |(_, end)| end.through))
+    }
+
+    fn is_later_by_the_clock(&self, other: &Survey) -> bool {
+        match (&self.end, &other.end) {
+            (Some((_, own)), Some((_, others))) => own.time > others.time,
+            _ => self.series.name > other.series.name,
+        }
+    }
+}
+
+pub(crate) async fn all(archive: &Archive) -> Result<Vec<Survey>, Error> {
+    let mut surveys = Vec::new();
+    for series in archive.all_series().await? {
+        surveys.push(Survey::of(series).await?);
+    }
+    Ok(surveys)
+}
+
+/// Those that were completed: at least one, and all of one cluster.
+pub(crate) async fn complete(archive: &Archive) -> Result<Vec<Survey>, Error> {
+    let (surveys, others): (Vec<_>, _) =
+        all(archive).await?.into_iter().partition(Survey::is_complete);
+    for Survey { series, .. } in others {
+        tracing::warn!("passing over {}, which was never completed", series.name);
+    }
+    let mut owned = surveys.iter().filter_map(|it| Some((it.series.origin()?.cluster, &it.series)));
+    if let Some((cluster, one)) = owned.next()
+        && let Some((_, other)) = owned.find(|(other, _)| *other != cluster)
+    {
+        return Err(Error::Mixed(one.name.clone(), other.name.clone()));
+    }
+    if surveys.is_empty() { Err(Error::NoBackup(archive.place.to_string())) } else { Ok(surveys) }
+}
+
+/// The one that goes furthest. If that has a flaw, an older one must not pass for the latest.
+pub(crate) fn latest(mut surveys: Vec<Survey>) -> Result<Option<Survey>, Error> {
+    surveys.sort_by_key(Survey::reach);
+    let Some(mut latest) = surveys.pop() else { return Ok(None) };
+    if let Some(flaw) = latest.flaw.take() {
+        return Err(flaw);
+    }
+    for other in surveys {
+        // The last release let clusters share a place, and their timestamps can't be compared.
+        if other.series.origin().is_none() && other.is_later_by_the_clock(&latest) {
+            return Err(other.flaw.unwrap_or(Error::Mixed(other.series.name, latest.series.name)));
+        } else if let Some(error) = other.flaw {
+            tracing::warn!(%error, "passing over {}, which is older", other.series.name);
+        }
+    }
+    Ok(Some(latest))
+}

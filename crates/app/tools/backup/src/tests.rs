@@ -1,0 +1,143 @@
+//! Which goal is chosen from archives whose clocks and files have gone wrong.
+
+use jiff::SignedDuration;
+use tempfile::TempDir;
+use tidepool_base::{ClusterId, Incarnation, Timestamp};
+
+use crate::Error;
+use crate::archive::{Archive, File, KeyOptions, Manifest, Moment, Origin, Segment, Series};
+use crate::plan::{Goal, Wish};
+
+const HOUR: i64 = 3_600_000;
+
+/// The cluster's timestamps here are the true time, in milliseconds.
+struct Place(Archive, TempDir);
+
+fn time(milliseconds: i64) -> jiff::Timestamp {
+    jiff::Timestamp::UNIX_EPOCH + SignedDuration::from_millis(1000 * HOUR + milliseconds)
+}
+
+impl Place {
+    fn new() -> Place {
+        let directory = TempDir::new().unwrap();
+        let place = directory.path().to_str().unwrap();
+        Place(Archive::open(place, &KeyOptions::default(), true).unwrap(), directory)
+    }
+
+    fn series(&self, cluster: u64, start: u64) -> Series {
+        self.0.new_series(Origin { cluster: ClusterId(cluster), start: Timestamp(start) })
+    }
+
+    async fn through(&self, wish: Wish) -> Result<u64, Error> {
+        Ok(Goal::choose(&self.0, wish).await?.through.0)
+    }
+
+    fn damage(&self, series: &Series, file: &str) {
+        std::fs::write(self.1.path().join(&series.name).join(file), "rot").unwrap();
+    }
+}
+
+/// A segment for each of these seconds. `noted` says when a snapshot was asked for and answered.
+async fn write(
+    series: &Series,
+    seconds: std::ops::Range<u64>,
+    noted: impl Fn(i64) -> Option<(i64, i64)>,
+) {
+    let moment = |snapshot: u64| {
+        let (asked, answered) = noted(snapshot as i64)?;
+        Some(Moment { asked: time(asked), answered: time(answered), snapshot: Timestamp(snapshot) })
+    };
+    let (start, mut after) = (Timestamp(1000 * seconds.start), 1000 * seconds.start);
+    let ends = seconds.filter_map(|second| moment(1000 * (second + 1)));
+    for (number, end) in (0..).zip(ends) {
+        let segment = Segment {
+            after: Timestamp(after),
+            through: end.snapshot,
+            time: end.asked,
+            until: end.answered,
+            holds: None,
+            newest_incarnation: Incarnation(1),
+            moments: (after..end.snapshot.0).step_by(20).skip(1).filter_map(moment).collect(),
+            writes: Vec::new(),
+        };
+        series.write(&series.seal(File::Log(number), segment).await).await.unwrap();
+        after = end.snapshot.0;
+    }
+    let manifest = Manifest { base: 0, start, began: time(0), row_files: 0, first_restorable: 0 };
+    series.write(&series.seal(File::Manifest { base: 0 }, manifest).await).await.unwrap();
+}
+
+fn off_by(error: i64) -> impl Fn(i64) -> Option<(i64, i64)> {
+    move |now| Some((now + error, now + error + 1))
+}
+
+#[tokio::test]
+async fn the_latest_backup_is_the_latest_by_the_clusters_timestamps() {
+    let place = Place::new();
+    write(&place.series(1, 0), 0..1, off_by(HOUR)).await;
+    write(&place.series(1, 9000), 9..10, off_by(-HOUR)).await;
+    write(&place.series(1, 5000), 5..6, off_by(0)).await;
+    assert_eq!(place.through(Wish::Latest).await.unwrap(), 10_000);
+
+    write(&place.series(2, 0), 0..1, off_by(0)).await;
+    assert!(matches!(place.through(Wish::Latest).await, Err(Error::Mixed(..))));
+}
+
+#[tokio::test]
+async fn series_that_name_no_cluster_must_agree_with_the_clock() {
+    let place = Place::new();
+    write(&place.0.series("first".into()), 5..6, off_by(0)).await;
+    write(&place.0.series("second".into()), 7..8, off_by(0)).await;
+    assert_eq!(place.through(Wish::Latest).await.unwrap(), 8000);
+    write(&place.0.series("of-an-heir".into()), 0..1, off_by(HOUR)).await;
+    assert!(matches!(place.through(Wish::Latest).await, Err(Error::Mixed(..))));
+}
+
+#[tokio::test]
+async fn a_time_is_found_though_the_clock_was_wrong_for_a_while() {
+    for error in [-HOUR, HOUR] {
+        let place = Place::new();
+        let clock = |now| off_by(if (6000..12_000).contains(&now) { error } else { 0 })(now);
+        write(&place.series(1, 0), 0..16, clock).await;
+        for wanted in [3510, 14_510] {
+            assert_eq!(place.through(Wish::At(time(wanted))).await.unwrap() as i64, wanted - 10);
+        }
+        assert!(matches!(place.through(Wish::At(time(9000))).await, Err(Error::NoMoment { .. })));
+    }
+}
+
+#[tokio::test]
+async fn a_time_that_the_clock_showed_twice_is_refused() {
+    let place = Place::new();
+    write(&place.series(1, 0), 0..12, |now| off_by(if now < 6000 { 0 } else { -2000 })(now)).await;
+    assert!(matches!(place.through(Wish::At(time(5000))).await, Err(Error::Ambiguous(_))));
+    assert_eq!(place.through(Wish::At(time(7010))).await.unwrap(), 9000);
+}
+
+#[tokio::test]
+async fn a_segment_that_was_slow_to_end_is_not_taken_for_an_earlier_time() {
+    let place = Place::new();
+    // The end of the third segment is asked for at 2 s, and comes at 7 s.
+    let stalled = |now| match now {
+        7000 => Some((2005, 7001)),
+        3000 | 4000 | 5000 | 6000 => None,
+        _ => off_by(0)(now),
+    };
+    write(&place.series(1, 0), 0..9, stalled).await;
+    assert_eq!(place.through(Wish::At(time(2510))).await.unwrap(), 2500);
+}
+
+#[tokio::test]
+async fn damage_is_in_the_way_only_of_what_needs_the_file() {
+    let place = Place::new();
+    let (old, new) = (place.series(1, 0), place.series(1, 5000));
+    write(&old, 0..3, off_by(0)).await;
+    write(&new, 5..9, off_by(0)).await;
+    for file in ["log/0000000002", "log/0000000000", "manifests/0000000000"] {
+        place.damage(&old, file);
+        assert_eq!(place.through(Wish::Latest).await.unwrap(), 9000);
+    }
+    place.damage(&new, "log/0000000003");
+    assert!(matches!(place.through(Wish::Latest).await, Err(Error::Damaged { .. })));
+    assert_eq!(place.through(Wish::At(time(7010))).await.unwrap(), 7000);
+}
