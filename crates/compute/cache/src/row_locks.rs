@@ -137,7 +137,7 @@ impl RowLocks {
         let mut holder = Holder { is_brief, may_take_row, ..Holder::new(caller, mode) };
         match &want.condition {
             Condition::Any | Condition::Entry => {
-                holder.only_takes = want.mode == LockMode::Update;
+                holder.only_takes = want.is_claim && want.mode == LockMode::Update;
                 holder.is_entry = matches!(want.condition, Condition::Entry);
             }
             Condition::Vacant { .. } => unreachable!("a gap is not a row"),

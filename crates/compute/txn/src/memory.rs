@@ -42,6 +42,7 @@ struct Database {
     pushdown: Option<Box<dyn Pushdown>>,
     dispenser: Option<Dispenser>,
     has_lost_sequencer: bool,
+    are_disks_full: bool,
 }
 
 /// Oldest first.
@@ -103,6 +104,11 @@ impl MemoryEngine {
         self.0.borrow_mut().has_lost_sequencer = true;
     }
 
+    /// From now on no commit can write.
+    pub fn fill_disks(&self) {
+        self.0.borrow_mut().are_disks_full = true;
+    }
+
     /// How many requests have been submitted: a watchdog for round trips.
     pub fn requests(&self) -> u64 {
         self.0.borrow().requests
@@ -132,7 +138,8 @@ impl Engine for MemoryEngine {
 
     fn submit(&self, transaction: TransactionId, request: Request) {
         let database = &mut *self.0.borrow_mut();
-        database.requests += u64::from(!matches!(request, Request::Guess | Request::Sample { .. }));
+        database.requests +=
+            u64::from(!matches!(request, Request::Guess | Request::Sample { .. } | Request::LetGo));
         if let Request::Sequence(_, SequenceCall::GiveBack(..)) = request {
             _ = database.attempt(transaction, &request);
             return;
@@ -253,7 +260,9 @@ impl Database {
             Request::Guess => Reply::Guess(Timestamp(self.clock)),
             Request::Sample { tree, leaves } => Reply::Sampled(self.sample(*tree, *leaves)?),
             Request::Read { rows, snapshot, is_guess } => {
-                assert!(*is_guess || self.open(id).snapshots.contains(snapshot));
+                assert!(
+                    *is_guess || self.may_read_at(id, rows.iter().map(|it| it.tree), *snapshot)
+                );
                 for row in rows.iter().filter(|_| *is_guess) {
                     self.confirm(row.tree, &KeyRange::only(row.key.clone()), *snapshot)?;
                 }
@@ -272,7 +281,8 @@ impl Database {
                 if holder.doomed {
                     return Err(Stop::Failed(EngineError::Recovery));
                 }
-                assert!(scan.is_guess || holder.snapshots.contains(&scan.snapshot));
+                let holder = scan.lender.unwrap_or(id);
+                assert!(scan.is_guess || self.may_read_at(holder, [scan.tree], scan.snapshot));
                 if scan.is_guess {
                     self.confirm(scan.tree, &scan.range, scan.snapshot)?;
                 }
@@ -321,6 +331,8 @@ impl Database {
                 Reply::Reserved
             }
             Request::LeaveChains | Request::Unfollow => Reply::Unlocked,
+            // There is no one to tell: its locks are gone as soon as it has ended.
+            Request::LetGo => Reply::Released,
             Request::Acquire(needs) => self.acquire(id, needs)?,
             Request::TableLock { table_lock, mode, wait } => {
                 let entered = self.enter(id, *table_lock, *mode);
@@ -644,7 +656,23 @@ impl Database {
         })
     }
 
+    /// The catalog's errands read its own trees at the snapshots of others.
+    fn may_read_at(
+        &self,
+        id: TransactionId,
+        trees: impl IntoIterator<Item = TreeId>,
+        snapshot: Timestamp,
+    ) -> bool {
+        let may_borrow = trees.into_iter().all(|tree| tree < TreeId::FIRST_UNRESERVED);
+        let mut holders =
+            self.transactions.iter().filter(|(holder, _)| may_borrow || **holder == id);
+        holders.any(|(_, open)| open.snapshots.contains(&snapshot))
+    }
+
     fn commit(&mut self, id: TransactionId, commit: &Commit) -> Result<Reply, Stop> {
+        if self.are_disks_full && !commit.writes.is_empty() {
+            return Err(Stop::Failed(EngineError::DiskFull));
+        }
         for write in &commit.writes {
             let row = &write.row;
             let mode = match write.change {

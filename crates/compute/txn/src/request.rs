@@ -113,6 +113,10 @@ pub enum Request {
     /// Whatever the reply, the transaction can do nothing more afterwards, unless the commit
     /// [`Commit::is_tentative`].
     Commit(Commit),
+    /// A transaction's last request, whether it has committed, failed or neither. It gives up its
+    /// locks, and waits until their owners have, so that no one who is told of its end and then asks
+    /// without waiting finds them taken. It waits a second at most. The reply is `Released`.
+    LetGo,
 }
 
 #[derive(Clone, Debug)]
@@ -164,6 +168,7 @@ pub enum Reply {
     Locked(Vec<Option<LockedRow>>),
     Sampled(Vec<SampledLeaf>),
     Unlocked,
+    Released,
     Reserved,
     Entered(crate::SchemaVersion),
     Accompanied,

@@ -127,6 +127,11 @@ impl CatalogCache {
         self.catalog.borrow().clone()
     }
 
+    /// Has the next statement read the catalog again.
+    pub(crate) fn expire(&self) {
+        self.version.set(None);
+    }
+
     pub(crate) fn version(&self) -> SchemaVersion {
         self.version.get().unwrap_or_default()
     }

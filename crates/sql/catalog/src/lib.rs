@@ -18,6 +18,7 @@ mod departure;
 mod describe;
 mod drawing;
 mod errand;
+mod exports;
 mod foreign_key;
 mod garbage;
 mod inventory;

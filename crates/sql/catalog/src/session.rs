@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use tidepool_base::{Change, Key, Row, Timestamp, TreeId};
-use tidepool_txn::{EngineError, Isolation, TableLock, TableLockMode, Transaction, ViewAge};
+use tidepool_txn::{EngineError, Isolation, TableLock, TableLockMode, Transaction, View, ViewAge};
 use tidepool_types::{Context, Result, SqlError, bail};
 
 use crate::deferral::{DeferralMark, Deferrals};
@@ -192,6 +192,27 @@ impl CatalogSession {
         Ok(())
     }
 
+    /// Fails unless a plan that has this definition of a table knows all the partitions that `view`
+    /// sees. A partition may be added while its parent is in use, and rows moved into it.
+    ///
+    /// Since it reads the definition through the view, a SERIALIZABLE commit checks it again.
+    pub async fn check_partitions(&self, view: &View, table: &Table) -> Result<()> {
+        let row = view.get(&stored::row_key(self.cache.database, table.id)).await?;
+        match row.map(|row| stored::decode(&row)).transpose()?.flatten() {
+            Some(Object::Table(seen)) if seen.attachments > table.attachments => {
+                // The schema version may not have risen yet.
+                self.cache.expire();
+                let mut error = SqlError::from(EngineError::TreeDropped);
+                error.message = format!(
+                    "could not serialize access because table \"{}\" got a partition concurrently",
+                    table.name
+                );
+                Err(error)
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn overlay(&self, committed: Rc<Catalog>) -> Rc<Catalog> {
         let committed = self.temporary.borrow_mut().lay_over(committed, &self.cache);
         let draft = &mut *self.draft.borrow_mut();
@@ -251,14 +272,10 @@ impl CatalogSession {
 
     /// Commits the transaction along with its DDL, and ends it as [`Transaction::commit`] does.
     pub async fn commit(&self, transaction: &Transaction) -> Result<()> {
-        if self.id.get().is_some() {
-            let marked = Box::pin(self.mark_ended(transaction)).await;
-            self.id.set(None);
-            marked.inspect_err(|_| {
-                transaction.rollback();
-                self.rollback();
-            })?;
-        }
+        self.mark_ended(transaction).inspect_err(|_| {
+            transaction.rollback();
+            self.rollback();
+        })?;
         let deferred: Vec<_> = self.deferrals.take().unchecked().cloned().collect();
         if !deferred.is_empty() {
             let context = Context::default();
@@ -400,19 +417,16 @@ impl CatalogSession {
 /// Changing definitions. To change or drop an object, first close its table lock, and then read it from
 /// the catalog that comes back. To take or free a name, first close the name.
 impl CatalogSession {
-    /// A partition's users may have entered only an ancestor, so those are closed first. While this
-    /// waits, the table may be attached to another.
+    /// The users of a table's rows may have entered only an ancestor, or only a partition, so its
+    /// whole lineage is closed. While this waits, that may change.
     pub async fn close(&self, transaction: &Transaction, object: ObjectId) -> Result<Rc<Catalog>> {
-        let ancestors = |catalog: &Catalog| -> Vec<ObjectId> {
-            catalog.ancestors_of(object).map(|table| table.id).collect()
-        };
+        let mut catalog = self.last_seen();
         loop {
-            let known = ancestors(&self.last_seen());
-            for &ancestor in known.iter().rev() {
-                self.close_alone(transaction, ancestor).await?;
+            let known = catalog.lineage(object);
+            for &member in &known {
+                catalog = self.close_alone(transaction, member).await?;
             }
-            let catalog = self.close_alone(transaction, object).await?;
-            if ancestors(&catalog) == known {
+            if catalog.lineage(object) == known {
                 return Ok(catalog);
             }
         }
@@ -469,11 +483,7 @@ impl CatalogSession {
     ) -> Result<Rc<Catalog>> {
         if !self.is_own(object) {
             transaction
-                .hold_table_lock(
-                    table_locks::for_definition(object),
-                    TableLockMode::Exclusive,
-                    true,
-                )
+                .hold_table_lock(object.definition_lock(), TableLockMode::Exclusive, true)
                 .await?;
         }
         self.current().await

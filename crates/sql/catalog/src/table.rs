@@ -57,6 +57,8 @@ pub struct Table {
     pub exclusions: Vec<Exclusion>,
     /// What its triggers call their transition tables.
     pub transitions: Vec<Transition>,
+    /// Counts the partitions that it has been given. See [`crate::CatalogSession::check_partitions`].
+    pub attachments: u32,
 }
 
 /// What makes a table a materialized view.
@@ -131,6 +133,7 @@ impl Table {
             copied_members: Vec::new(),
             exclusions: Vec::new(),
             transitions: Vec::new(),
+            attachments: 0,
         }
     }
 

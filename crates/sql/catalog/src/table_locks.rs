@@ -39,8 +39,10 @@ pub(crate) fn for_tree(tree: TreeId) -> TableLock {
     TableLock { space: TREES, id: tree.0 }
 }
 
-/// Closed by everyone who changes a definition, and entered by no one. It keeps apart changes that
-/// need not wait for the object's users, such as GRANT.
-pub(crate) fn for_definition(object: ObjectId) -> TableLock {
-    TableLock { space: DEFINITIONS, id: object.0.into() }
+impl ObjectId {
+    /// Closed by everyone who changes a definition, and entered by no one. It keeps apart changes that
+    /// need not wait for the object's users, such as GRANT.
+    pub fn definition_lock(self) -> TableLock {
+        TableLock { space: DEFINITIONS, id: self.0.into() }
+    }
 }

@@ -13,7 +13,9 @@
 use std::rc::Rc;
 
 use tidepool_base::{Change, Field, Key, KeyRange, Row, Timestamp};
-use tidepool_txn::{Claim, Engine, EngineError, LockMode, RowKey, Transaction, WaitPolicy, Write};
+use tidepool_txn::{
+    Claim, Engine, EngineError, LockMode, RowKey, Transaction, View, WaitPolicy, Write,
+};
 use tidepool_types::{Result, Snapshot};
 
 use crate::stored::TRANSACTION_NUMBERS;
@@ -56,6 +58,7 @@ impl CatalogSession {
         loop {
             let id = self.draw_unremembered(transaction, &ids).await? as u64;
             if claim(transaction, id).await? {
+                transaction.keep_lock(&mark_key(id));
                 self.id.set(Some(id));
                 if id.is_multiple_of(IDS_PER_SWEEP) {
                     transaction.wait_for(sweep(engine)).await??;
@@ -73,30 +76,41 @@ impl CatalogSession {
         }
     }
 
-    /// Adds the mark to the commit. A rollback to a savepoint may have let go of its lock.
-    pub(crate) async fn mark_ended(&self, transaction: &Transaction) -> Result<()> {
-        let Some(id) = self.id.get() else { return Ok(()) };
-        if transaction.lock_held(&mark_key(id)).is_none() && !claim(transaction, id).await? {
-            return Err(EngineError::ConcurrentUpdate.into());
-        }
+    /// Adds the mark to the commit.
+    pub(crate) fn mark_ended(&self, transaction: &Transaction) -> Result<()> {
+        let Some(id) = self.id.take() else { return Ok(()) };
         Ok(transaction.put(&mark_key(id), row_of(id))?)
     }
 
-    /// `pg_current_snapshot()`, for the statement whose view has been lent.
+    /// `pg_current_snapshot()`, for the current statement. What a sweep finds depends on when it
+    /// looks, so this is worked out only once for each snapshot.
     pub async fn current_snapshot(&self, transaction: &Transaction) -> Result<Snapshot> {
-        let (view, engine) = (transaction.view(), &self.cache.engine);
-        let (floor, ended) = read_marks(&Errand::begin(engine)?, view.snapshot().await?).await?;
-        let next = ended.last().map_or(floor, |last| last + 1);
-        let mut running = gaps(floor, &ended);
-        if !running.is_empty() {
-            // Those that rolled back wrote nothing, so they have ended for any snapshot.
-            let failed = transaction.wait_for(sweep(engine)).await??;
-            running.retain(|id| failed.binary_search(id).is_err());
-        }
-        let oldest = running.first().copied().unwrap_or(next);
-        running.retain(|id| Some(*id) != self.id.get());
-        Ok(Snapshot { oldest, next, running })
+        let view = transaction.current_view();
+        let known = view.memo().as_ref().and_then(|it| it.downcast_ref::<Snapshot>()).cloned();
+        let mut snapshot = match known {
+            Some(known) => known,
+            None => {
+                let found = ended_at(&view).await?;
+                *view.memo() = Some(Rc::new(found.clone()));
+                found
+            }
+        };
+        snapshot.running.retain(|id| Some(*id) != self.id.get());
+        Ok(snapshot)
     }
+}
+
+async fn ended_at(view: &View) -> Result<Snapshot> {
+    let (transaction, engine) = (view.transaction(), view.transaction().engine());
+    let (floor, ended) = read_marks(&Errand::begin(engine)?, view.snapshot().await?).await?;
+    let next = ended.last().map_or(floor, |last| last + 1);
+    let mut running = gaps(floor, &ended);
+    if !running.is_empty() {
+        // Those that rolled back wrote nothing, so they have ended for any snapshot.
+        let failed = transaction.wait_for(sweep(engine)).await??;
+        running.retain(|id| failed.binary_search(id).is_err());
+    }
+    Ok(Snapshot { oldest: running.first().copied().unwrap_or(next), next, running })
 }
 
 /// Locks an id's mark. Returns false if a sweep has taken the id for one that had ended.
@@ -171,5 +185,13 @@ async fn sweep(engine: &Rc<dyn Engine>) -> Result<Vec<u64>> {
             .map(|id| held(mark_key(*id), Change::Put(row_of(*id)))),
     );
     let is_worthwhile = raised > floor || !failed.is_empty();
-    Ok(if is_worthwhile && errand.commit(writes).await? { failed } else { Vec::new() })
+    if !is_worthwhile {
+        return Ok(Vec::new());
+    }
+    match errand.commit(writes).await {
+        Ok(true) => Ok(failed),
+        // Reads go on while the disks are full. The ids count as running until there is room.
+        Ok(false) | Err(EngineError::DiskFull) => Ok(Vec::new()),
+        Err(error) => Err(error.into()),
+    }
 }

@@ -118,3 +118,16 @@ async fn an_interrupt_ends_the_wait_for_the_counter() {
     drop(holder);
     assert_eq!(node.next_value(&transaction, &sequence).await.unwrap(), 1);
 }
+
+#[tokio::test]
+async fn ended_transactions_can_be_listed_while_the_disks_are_full() {
+    let memory = MemoryEngine::new();
+    let engine: Rc<dyn Engine> = memory.clone();
+    let (session, doomed, writer) = (connect(&engine), begin(&engine), begin(&engine));
+    let id = connect(&engine).transaction_id(&doomed).await.unwrap();
+    session.transaction_id(&writer).await.unwrap();
+    session.commit(&writer).await.unwrap();
+    doomed.rollback();
+    memory.fill_disks();
+    assert_eq!(session.current_snapshot(&begin(&engine)).await.unwrap().oldest, id);
+}

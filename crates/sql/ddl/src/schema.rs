@@ -179,10 +179,12 @@ impl Ddl<'_> {
             _ => (TableLockMode::Exclusive, writing),
         };
         for relation in each!(statement.relations, RangeVar) {
-            let (name, mut locked) = (NodeEnum::RangeVar(relation.clone()), None);
+            let (name, mut locked) = (NodeEnum::RangeVar(relation.clone()), Vec::new());
             loop {
                 let id = self.find(ANY_RELATION, &name)?.id;
-                if locked.replace(id) == Some(id) {
+                // While it waits, the name may pass to another table, and that may get other relatives.
+                let family = self.family_of(id, relation.inh);
+                if std::mem::replace(&mut locked, family) == locked {
                     break;
                 }
                 refuse(self.catalog().view(id).is_some(), "LOCK TABLE of a view")?;
@@ -190,16 +192,17 @@ impl Ddl<'_> {
                 if !self.catalog().privileges(self.role, self.table(id)?.id).intersects(enough) {
                     return Err(self.catalog().permission_denied(id));
                 }
-                // The users of a partition may have entered only an ancestor, or only a descendant.
-                let catalog = self.catalog();
-                let mut family: Vec<_> = catalog.ancestors_of(id).map(|it| it.id).collect();
-                family.reverse();
-                family.push(id);
-                family.extend(catalog.descendants_of(id).iter().map(|it| it.id));
-                for each in family {
-                    self.transaction
-                        .hold_table_lock(each.table_lock(), mode, !statement.nowait)
-                        .await?;
+                for &each in &locked {
+                    let wait = !statement.nowait;
+                    self.transaction.hold_table_lock(each.table_lock(), mode, wait).await?;
+                    // Or it could be given a partition, which anyone may write to.
+                    if mode == TableLockMode::Exclusive
+                        && self.catalog().table(each).is_some_and(|it| it.partitioning.is_some())
+                    {
+                        self.transaction
+                            .hold_table_lock(each.definition_lock(), mode, wait)
+                            .await?;
+                    }
                 }
                 if (statement.mode, mode) == (SHARE_UPDATE_EXCLUSIVE, TableLockMode::Shared) {
                     self.session.close_definition(&self.transaction, id).await?;
@@ -208,5 +211,17 @@ impl Ddl<'_> {
             }
         }
         Ok(())
+    }
+
+    /// All the tables by which someone may reach the rows that a table shows.
+    fn family_of(&self, id: ObjectId, with_children: bool) -> Vec<ObjectId> {
+        let catalog = self.catalog();
+        let (mut family, mut next) = (catalog.lineage(id), 0);
+        while let Some(table) = family.get(next).filter(|_| with_children) {
+            let children = catalog.table(*table).into_iter().flat_map(|it| catalog.children_of(it));
+            family.extend(children.map(|child| child.id).collect::<Vec<_>>());
+            next += 1;
+        }
+        family
     }
 }

@@ -280,6 +280,37 @@ impl Expr {
         self.any(&mut |part| matches!(part, Expr::Apply(Operation::Deferred(_), _)))
     }
 
+    /// Whether any part of it may read at its statement's snapshot.
+    pub fn reads_tables(&self) -> bool {
+        self.has_subquery() || self.calls_reader()
+    }
+
+    /// Whether any part of it calls a function that may read at its statement's snapshot.
+    pub fn calls_reader(&self) -> bool {
+        self.any(&mut |part| match part {
+            Expr::Apply(Operation::Deferred(deferred), _) => match deferred {
+                Deferred::Fold(_) => true,
+                Deferred::Function(function) => function.volatility != Volatility::Volatile,
+                Deferred::Host(function) => function.name.ends_with("_current_snapshot"),
+                Deferred::Subquery { .. } | Deferred::NextValue(_) | Deferred::Sequence(_) => false,
+            },
+            _ => false,
+        })
+    }
+
+    /// Whether any part of it calls what may wait for others, or read at a snapshot of its own.
+    pub fn calls_volatile(&self) -> bool {
+        self.any(&mut |part| match part {
+            Expr::Apply(
+                call @ Operation::Deferred(
+                    Deferred::Function(_) | Deferred::Host(_) | Deferred::Fold(_),
+                ),
+                _,
+            ) => call.volatility() == Volatility::Volatile,
+            _ => false,
+        })
+    }
+
     /// Whether evaluating it once more, or once less, costs little and changes nothing.
     pub fn is_plain(&self) -> bool {
         !self.may_wait() && !self.is_volatile()

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use pg_query::{NodeEnum, protobuf as ast};
 use tidepool_catalog::{Function, ObjectId, StoredSql, Table};
-use tidepool_txn::TableLock;
+use tidepool_txn::{Loan, TableLock};
 use tidepool_types::{CastContext, Context, Result, Type, Value, Volatility};
 
 use crate::bind::{Binder, Clause, Needs, Typed};
@@ -140,8 +140,12 @@ impl Expression {
     ) -> Result<(Arc<Function>, Vec<Expression>, Vec<Type>)> {
         let mut binder = Binder::new(environment, parameters, variables);
         let (procedure, arguments) = binder.procedure_call(call)?;
-        let arguments = arguments.into_iter().map(|each| Expression::of(each.expr, each.data_type));
-        let (_, parameters, _) = binder.finish(Node::default(), Vec::new())?;
+        let (_, parameters, Needs { reuses_inferred_type, .. }) =
+            binder.finish(Node::default(), Vec::new())?;
+        let arguments = arguments.into_iter().map(|each| Expression {
+            needs: Needs { reuses_inferred_type, ..Needs::default() },
+            ..Expression::of(each.expr, each.data_type)
+        });
         Ok((procedure, arguments.collect(), parameters))
     }
 
@@ -197,6 +201,23 @@ impl Expression {
         &self.needs.table_locks
     }
 
+    /// See [`Plan::suits_literals`].
+    pub fn suits_literals(&self) -> bool {
+        !self.needs.reuses_inferred_type
+    }
+
+    /// Makes one statement of some expressions that stand outside any, for as long as the result lives.
+    pub async fn begin_statement(all: &[Expression], host: &dyn Host) -> Result<Option<Loan>> {
+        if !all.iter().any(|each| each.expr.reads_tables()) {
+            return Ok(None);
+        }
+        let view = host.transaction().current_view();
+        if all.iter().any(|each| each.expr.calls_volatile()) {
+            view.snapshot().await?;
+        }
+        Ok(Some(view.make_current()))
+    }
+
     /// Whether only [`Self::evaluate`] can evaluate it.
     pub fn needs_host(&self) -> bool {
         self.may_wait
@@ -219,6 +240,7 @@ impl Expression {
 
     pub async fn evaluate(&self, host: &mut dyn Host, inputs: &[Value]) -> Result<Value> {
         let Some(query) = &self.query else {
+            let _statement = Expression::begin_statement(std::slice::from_ref(self), host).await?;
             return evaluate_alone(&self.expr, inputs, inputs, host).await;
         };
         Box::pin(async {

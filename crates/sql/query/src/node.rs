@@ -28,6 +28,12 @@ pub struct Program {
     pub ctes: Vec<Cte>,
     /// Whether it calls any function of the catalog, which may read and write anything.
     pub calls_functions: bool,
+    /// Whether it takes its snapshot as it starts, and not at its first read: see `plan/moment.rs`.
+    pub takes_snapshot_first: bool,
+    /// The tables of which it may read any row at its snapshot.
+    pub scanned_trees: Vec<tidepool_base::TreeId>,
+    /// The partitioned tables that it reads, at every level, as they were when it was bound.
+    pub partitioned: Vec<Arc<Table>>,
     /// A name for each slot.
     pub labels: Vec<Text>,
 }
@@ -200,6 +206,9 @@ pub struct Scan {
     pub alone: bool,
     /// The rows are the head of a queue: it locks them like this as it goes, and skips locked ones.
     pub takes: Option<LockMode>,
+    /// Its rows will be locked without waiting. Reading each first waits for a writer that has been
+    /// acknowledged, so an index's entry won't do.
+    pub must_read_rows: bool,
 }
 
 /// The conditions of a scan that depend on the outer row.
@@ -615,11 +624,12 @@ impl Scan {
     /// Whether all its columns can be had from the entries of an index, without the rows.
     pub fn is_covered_by(&self, index: usize) -> bool {
         let table = &self.of.table;
-        self.columns.iter().all(|&at| {
-            let is_part = self.indexes[index].parts.contains(&Expr::Slot(self.of.column(at)));
-            (is_part || table.key_columns().contains(&(at as u16)))
-                && table.columns[at].data_type.survives_key()
-        })
+        !self.must_read_rows
+            && self.columns.iter().all(|&at| {
+                let is_part = self.indexes[index].parts.contains(&Expr::Slot(self.of.column(at)));
+                (is_part || table.key_columns().contains(&(at as u16)))
+                    && table.columns[at].data_type.survives_key()
+            })
     }
 
     /// The parts of the primary key, if it reads just one.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use pg_query::NodeEnum;
 use tidepool_catalog::{Function, ObjectId, View};
-use tidepool_txn::TableLock;
+use tidepool_txn::{TableLock, Transaction};
 use tidepool_types::{Context, Result, Text, Type, Value, Volatility};
 
 use crate::bind::{Binder, Needs};
@@ -214,6 +214,29 @@ impl Plan {
         self.needs.writes && self.needs.writes_lasting
     }
 
+    /// Call this before the plan is checked against the catalog. The locks that earlier statements have
+    /// only assumed may take long, and what was allowed before that wait may not be after it. A
+    /// statement that locks rows shares their request, as it may have to wait itself.
+    pub async fn await_earlier_statements(&self, transaction: &Transaction) -> Result<()> {
+        if !transaction.is_unverified() {
+            return Ok(());
+        }
+        let (mut reads_others, mut locks) = (false, false);
+        self.program.for_each(&mut |node| match &node.kind {
+            Kind::Scan(scan) => reads_others |= !transaction.has_touched(scan.of.table.tree),
+            kind => locks |= matches!(kind, Kind::Lock(_)),
+        });
+        if self.program.takes_snapshot_first || reads_others && !locks {
+            transaction.settle().await?;
+        }
+        Ok(())
+    }
+
+    /// Whether it would mean the same with a literal in place of each parameter.
+    pub fn suits_literals(&self) -> bool {
+        !self.needs.reuses_inferred_type
+    }
+
     /// Whether each of its scans finds one row by a unique key, which no other index could better.
     pub fn reads_only_by_keys(&self) -> bool {
         plan::reads_only_by_keys(&self.program)
@@ -281,10 +304,12 @@ fn only_calls(program: &Program) -> Option<Vec<Call>> {
         else {
             return None;
         };
-        // A function that only reads must share one snapshot with all the rest of the statement.
-        let is_plain =
-            function.volatility == Volatility::Volatile && !arguments.iter().any(Expr::may_wait);
-        if arguments.iter().any(Expr::has_subquery) || (columns.len() > 1 && !is_plain) {
+        // These calls have no statement around them. So at most one may need its snapshot.
+        let is_volatile = function.volatility == Volatility::Volatile;
+        if arguments.iter().any(Expr::reads_tables)
+            || (columns.len() > 1 && !is_volatile)
+            || (!is_volatile && arguments.iter().any(Expr::may_wait))
+        {
             return None;
         }
         let typed = arguments.iter().zip(function.inputs());

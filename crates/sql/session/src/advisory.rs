@@ -87,7 +87,18 @@ impl AdvisoryLocks {
     }
 
     pub async fn end_transaction(&mut self) {
-        while let Some((key, mode)) = self.lent.pop() {
+        self.roll_back_to(0).await;
+    }
+
+    /// For [`Self::roll_back_to`].
+    pub fn mark(&self) -> usize {
+        self.lent.len()
+    }
+
+    pub async fn roll_back_to(&mut self, mark: usize) {
+        while self.lent.len() > mark
+            && let Some((key, mode)) = self.lent.pop()
+        {
             // If the holder has failed, the next transaction will find out.
             _ = Box::pin(self.release(key, mode)).await;
         }
@@ -99,6 +110,10 @@ impl AdvisoryLocks {
         match self.held.get_mut(&lock) {
             Some(count @ 2..) => *count -= 1,
             _ => drop(self.held.remove(&lock)),
+        }
+        let is_held = |mode| self.held.contains_key(&(lock.0.clone(), mode));
+        if mode == LockMode::Update && !is_held(mode) && is_held(LockMode::Share) {
+            holder.weaken(&lock.0, LockMode::Share).await.map_err(lost)?;
         }
         self.holder.take_if(|_| self.held.is_empty());
         Ok(())
@@ -169,6 +184,9 @@ impl AdvisoryLocks {
             }
         };
         self.activity.lock().lock_holder = Some(holder.id());
+        if holder.lock_held(key) > Some(mode) {
+            holder.lock_beneath(key, mode).await?;
+        }
         let is_locked = holder.view().lock(key, mode, wait).await?.is_some();
         if is_locked {
             self.holder = Some(holder);

@@ -1,6 +1,6 @@
 //! The state of a session's transaction block, and what it allows. `control.rs` changes it.
 
-use tidepool_txn::Isolation;
+use tidepool_txn::{EngineError, Isolation};
 use tidepool_types::{Result, SqlError, bail, sql_error};
 
 use crate::client::Status;
@@ -40,6 +40,8 @@ pub(crate) struct Block {
     pub is_shared: bool,
     /// Its one statement "cannot run inside a transaction block", and so commits as soon as it ends.
     pub must_commit: bool,
+    /// A routine has committed part of the work that the client sent as one transaction.
+    pub has_committed_part: bool,
 }
 
 impl Block {
@@ -49,6 +51,19 @@ impl Block {
             Phase::Explicit => Status::InTransaction,
             Phase::Failed => Status::Failed,
         }
+    }
+
+    /// Some errors say that nothing has committed, and a client that believes so would repeat it all.
+    pub fn qualify(&mut self, error: SqlError) -> SqlError {
+        let says_undone = error.engine.is_some_and(|cause| {
+            matches!(cause.sqlstate(), "40001" | "40P01" | "53100" | "57014" | "57P03")
+        });
+        if !(std::mem::take(&mut self.has_committed_part) && says_undone) {
+            return error;
+        }
+        let mut qualified = SqlError::from(EngineError::OutcomeUnknown(""));
+        qualified.message = "a procedure failed after it had committed part of its work".to_owned();
+        qualified.with_detail(format!("The cause: {} ({}).", error.message, error.state.as_str()))
     }
 
     pub fn is_in_block(&self) -> bool {

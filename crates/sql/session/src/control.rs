@@ -97,7 +97,9 @@ impl Session {
         self.give_up_rerun().await?;
         let given = u64::from_str_radix(name, 16).ok().filter(|_| name.len() == 16);
         match given.map(tidepool_base::Timestamp) {
-            Some(snapshot) if self.transaction().import_snapshot(snapshot).await? => {
+            Some(snapshot)
+                if self.catalog.import_snapshot(self.transaction(), snapshot).await? =>
+            {
                 self.block.has_queried = true;
                 Ok(())
             }
@@ -111,8 +113,7 @@ impl Session {
             if !self.speculation.wants_rerun(self.transaction.as_ref(), &self.block, &error)
                 && !is_fatal(self.transaction.as_ref(), &error)
             {
-                self.abort();
-                self.close_block();
+                self.roll_back().await;
             }
             return Err(error);
         }
@@ -123,6 +124,7 @@ impl Session {
         self.end_settings(true);
         self.advisory.end_transaction().await;
         self.close_block();
+        self.block.has_committed_part = false;
         Ok(())
     }
 
@@ -200,6 +202,7 @@ impl Session {
             }
             (Phase::Explicit, None) => {
                 let portals = self.portals.failed_after(&self.statements, 0);
+                self.let_go().await;
                 self.abort();
                 portals.into_iter().for_each(|(name, portal)| self.portals.put(&name, portal));
                 self.advisory.end_transaction().await;
@@ -209,7 +212,15 @@ impl Session {
         }
     }
 
+    /// Comes before the transaction's work is discarded, if anyone will hear of that.
+    pub(crate) async fn let_go(&self) {
+        if let Some(transaction) = &self.transaction {
+            transaction.let_go().await;
+        }
+    }
+
     pub(crate) async fn roll_back(&mut self) {
+        self.let_go().await;
         self.abort();
         self.advisory.end_transaction().await;
         self.close_block();
@@ -222,6 +233,7 @@ impl Session {
             writes: self.transaction().savepoint(),
             definitions: self.catalog.mark(),
             notifications: self.notifications.mark(),
+            advisory_locks: self.advisory.mark(),
             settings: self.settings.layers.clone(),
             read_only: self.block.modes.read_only,
             portal_count: self.portals.count,
@@ -245,7 +257,9 @@ impl Session {
         self.block.modes.read_only = read_only;
         self.portals.close_after(portal_count);
         self.catalog.rollback_to(definitions);
-        Ok(self.transaction().rollback_to(writes).await?)
+        self.transaction().rollback_to(writes).await?;
+        self.advisory.roll_back_to(self.subtransactions[depth].advisory_locks).await;
+        Ok(())
     }
 
     pub(crate) async fn control(&mut self, statement: &ast::TransactionStmt) -> Result<Outcome> {
@@ -315,6 +329,7 @@ impl Session {
             "COMMIT" => self.commit().await?,
             _ => self.roll_back().await,
         }
+        self.block.has_committed_part = false;
         if chains {
             self.open_block();
             (self.block.phase, self.block.modes) = (Phase::Explicit, modes);

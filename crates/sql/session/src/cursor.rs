@@ -160,7 +160,7 @@ impl Session {
             Some(plan) => {
                 self.block.has_writer |= plan.writes();
                 self.check_writes(plan)?;
-                let execution = Execution::new(plan.clone(), arguments.to_vec());
+                let execution = Execution::new(plan.clone(), arguments.to_vec()).read_in_part();
                 (prepared.columns.clone(), Source::Running(Box::new(execution)), None)
             }
             None => {

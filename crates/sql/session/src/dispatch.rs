@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use smallvec::SmallVec;
-use tidepool_query::{Command, Execution, Host, NodeEnum, Plan};
+use tidepool_query::{Command, Execution, Expression, Host, NodeEnum, Plan};
 use tidepool_types::{Result, Value};
 
 use crate::block::Phase;
@@ -81,9 +81,10 @@ impl Session {
 
     pub(crate) async fn evaluate_all(
         &mut self,
-        expressions: &[tidepool_query::Expression],
+        expressions: &[Expression],
         inputs: &[Value],
     ) -> Result<Vec<Value>> {
+        let _statement = Expression::begin_statement(expressions, self).await?;
         // With room for the variables of the routine that these become the arguments of.
         let mut values = Vec::with_capacity(expressions.len() + 8);
         for expression in expressions {

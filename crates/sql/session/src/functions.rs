@@ -181,7 +181,7 @@ impl Session {
             ("pg_sleep", [seconds]) => self.sleep(seconds.as_float()?).await?,
             ("pg_export_snapshot", []) => {
                 self.give_up_rerun().await?;
-                format!("{:016X}", self.transaction().export_snapshot().await?.0).into()
+                format!("{:016X}", self.catalog.export_snapshot(self.transaction()).await?.0).into()
             }
             ("pg_trigger_depth", []) => self.calls.trigger_depth.into(),
             ("version", []) => {

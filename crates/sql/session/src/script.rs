@@ -5,8 +5,7 @@ use std::pin::pin;
 use std::rc::Rc;
 
 use smallvec::SmallVec;
-use tidepool_query::Host;
-use tidepool_query::Plan;
+use tidepool_query::{Expression, Host, Plan};
 use tidepool_types::{Result, Type, Value};
 
 use crate::literals::{self, Literal, Literals};
@@ -159,6 +158,7 @@ impl Session {
         self.begin_query(&statement.parsed).await?;
         loop {
             let prepared = self.binder.prepare(statement, types).await?;
+            prepared.await_earlier_statements(self.transaction()).await?;
             if self.binder.enter(self.transaction(), prepared.basis, prepared.table_locks()).await?
             {
                 return Ok(prepared);
@@ -200,7 +200,11 @@ impl Session {
             // How an interval's text reads depends on the fields of the column that it is for.
             let is_interval = |of: &Type| matches!(of.element().unwrap_or(of), Type::Interval(_));
             let suits = !prepared.parameters().iter().any(is_interval)
-                && !matches!(&prepared.action, Action::Query(plan) if self.needs_constants(plan));
+                && match &prepared.action {
+                    Action::Query(plan) => plan.suits_literals() && !self.needs_constants(plan),
+                    Action::Call(_, arguments) => arguments.iter().all(Expression::suits_literals),
+                    Action::Fill(..) | Action::Other => false,
+                };
             statement.verdict.set(Some((prepared.basis, suits)));
         }
         for (literal, of) in literals.iter().zip(prepared.parameters()) {

@@ -54,7 +54,8 @@ pub struct Session {
     pub(crate) portals: Portals,
     /// An empty vector whose allocation the next Bind can use.
     pub(crate) spare_arguments: Vec<Value>,
-    pub(crate) copy_in: Option<Box<tidepool_ddl::CopyIn>>,
+    /// With the view of its statement.
+    pub(crate) copy_in: Option<(Box<tidepool_ddl::CopyIn>, tidepool_txn::View)>,
 
     pub(crate) samples: Samples,
     /// For `pg_blocking_pids`: when a statement began, and what it found.

@@ -123,6 +123,7 @@ impl Session {
             return Failure::Rerun;
         }
         self.audit_denial(&error);
+        let error = self.block.qualify(error);
         self.end_speculation();
         self.enter_failure().await;
         self.alarm.interrupt.clear();
@@ -149,6 +150,8 @@ impl Session {
                 _ = self.transaction().return_to_rerun_point().await;
             }
             None => {
+                // The next run may try for a lock that this one holds.
+                self.let_go().await;
                 self.discard_work();
                 self.subtransactions.clear();
             }

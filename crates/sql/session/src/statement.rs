@@ -13,7 +13,7 @@ use tidepool_catalog::Function;
 use tidepool_query::ast::TransactionStmtKind;
 use tidepool_query::{Expression, NodeEnum, OutputColumn, Plan};
 use tidepool_txn::panics::contain;
-use tidepool_txn::{Interrupt, TableLock};
+use tidepool_txn::{Interrupt, TableLock, Transaction};
 use tidepool_types::{RecordType, Result, SqlError, Type};
 use tokio::sync::Semaphore;
 
@@ -217,6 +217,13 @@ impl Prepared {
 
     pub fn parameters(&self) -> &[Type] {
         &self.parameters
+    }
+
+    pub(crate) async fn await_earlier_statements(&self, transaction: &Transaction) -> Result<()> {
+        match &self.action {
+            Action::Query(plan) => plan.await_earlier_statements(transaction).await,
+            _ => Ok(()),
+        }
     }
 
     pub(crate) fn table_locks(&self) -> &[TableLock] {

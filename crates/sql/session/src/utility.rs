@@ -195,6 +195,7 @@ impl Session {
         }
         let (is_alone, mut notices) =
             (caller == Caller::Client && !self.block.is_in_block(), Vec::new());
+        let _current = self.transaction().view().make_current();
         let tag =
             tidepool_ddl::execute(self, node, prepared.parsed.text(), is_alone, &mut notices).await;
         for notice in &notices {
@@ -288,8 +289,11 @@ impl Session {
         let inputs = nodes.zip(prepared.parameters()).map(|(node, wanted)| {
             Expression::new(node, &environment, &[], None, Some((wanted, CastContext::Assignment)))
         });
-        let arguments =
-            self.evaluate_all(&inputs.collect::<Result<Vec<_>>>()?, outer_arguments).await?;
+        let inputs = inputs.collect::<Result<Vec<_>>>()?;
+        // The arguments and the query are one statement.
+        let statement = Expression::begin_statement(&inputs, self).await?;
+        let _loan = statement.as_ref().map(|_| self.transaction().current_view().lend());
+        let arguments = self.evaluate_all(&inputs, outer_arguments).await?;
         Box::pin(self.perform(&prepared, &arguments, sink, caller)).await
     }
 
@@ -372,23 +376,27 @@ impl Session {
     async fn start_copy_in(&mut self, statement: &ast::CopyStmt) -> Result<Outcome> {
         self.block.refuse_if_read_only("COPY FROM")?;
         let is_first = !self.block.is_in_block();
+        let view = self.transaction().view();
+        let _current = view.make_current();
         let copy = CopyIn::start(self, statement, is_first).await?;
         let outcome = Outcome::CopyIn { is_binary: copy.is_binary(), columns: copy.column_count() };
-        self.copy_in = Some(Box::new(copy));
+        self.copy_in = Some((Box::new(copy), view));
         Ok(outcome)
     }
 
     /// Takes the next bytes of a COPY FROM STDIN, cut anywhere.
     pub async fn copy_data(&mut self, data: &[u8]) -> Result<()> {
-        let mut copy = self.copy_in.take().expect("a COPY has begun");
+        let (mut copy, view) = self.copy_in.take().expect("a COPY has begun");
+        let _current = view.make_current();
         self.alarm.clone().watch(pin!(copy.feed(self, data))).await?;
-        self.copy_in = Some(copy);
+        self.copy_in = Some((copy, view));
         Ok(())
     }
 
     /// `commits` says that [`Self::sync`] comes next.
     pub async fn copy_done(&mut self, commits: bool) -> Result<Outcome> {
-        let copy = self.copy_in.take().expect("a COPY has begun");
+        let (copy, view) = self.copy_in.take().expect("a COPY has begun");
+        let _current = view.make_current();
         // A COPY that commits by itself tries again after a failure, which advisory locks may not
         // outlive.
         let may_commit = commits

@@ -101,6 +101,7 @@ impl Cause {
             | Request::Acquire(_)
             | Request::LeaveChains
             | Request::Unfollow
+            | Request::LetGo
             | Request::Accompany(_)
             | Request::LockFor(_) => Cause::Lock,
             Request::TableLock { .. } => Cause::TableLock,

@@ -32,6 +32,7 @@ mod queues;
 mod schema;
 mod sequences;
 mod short_queries;
+mod snapshots;
 mod standby;
 mod stores;
 mod strangers;

@@ -19,6 +19,7 @@ use crate::services::Services;
 use crate::transactions::acquire::{Acquisition, Item, Purpose};
 use crate::transactions::claims::{Terms, claims, filling};
 use crate::transactions::held::Held;
+use crate::transactions::parting::Parting;
 use crate::transactions::read::error_of;
 use crate::transactions::{Transaction, Work, index_of, ticket_at};
 use crate::transport::message::Message;
@@ -81,12 +82,13 @@ impl Committing {
         Acquisition::new(Purpose::Commit(commit), claims, WaitPolicy::Wait)
     }
 
-    fn release_required(&mut self, shard: &mut Services, id: TransactionId) {
+    fn release_required(&mut self, shard: &mut Services, id: TransactionId, parting: &mut Parting) {
         let (mut claims, required) = (std::mem::take(&mut self.claims), self.required);
         for item in claims.drain(claims.len() - required..) {
             let (grant, location) = item.grant().expect("it was claimed");
-            let release = Action::Release { key: item.row.key, locks: Locks::One(grant) };
+            let release = Action::Release { key: item.row.key.clone(), locks: Locks::One(grant) };
             shard.cache.submit(id, Ticket::NONE, item.row.tree, Some(location), release);
+            parting.note_release(item.row, location, Locks::One(grant));
         }
     }
 
@@ -298,7 +300,7 @@ impl Transaction {
             self.held.insert(rest[0].row.clone(), Held::at(location));
             rest = &rest[rows..];
         }
-        committing.release_required(shard, self.id);
+        committing.release_required(shard, self.id, &mut self.parting);
         self.conclude(shard);
         self.reply(shard, Err(error));
     }
@@ -346,6 +348,7 @@ impl Transaction {
         let timestamp = committing.timestamp;
         let mut writes = std::mem::take(&mut committing.writes).into_iter();
         for (index, &Place { location, rows }) in committing.places.iter().enumerate() {
+            self.parting.note_install(&writes.as_slice()[0].row, location);
             let filling = (rows > 1).then(|| filling(&writes.as_slice()[..rows]));
             let Write { row: RowKey { tree, key }, change, claim } =
                 writes.next().expect("it has a place");
@@ -361,7 +364,7 @@ impl Transaction {
             writes.by_ref().take(rows - 1).for_each(drop);
             shard.cache.submit(id, ticket_at(first, index), tree, Some(location), install);
         }
-        committing.release_required(shard, id);
+        committing.release_required(shard, id, &mut self.parting);
         self.release_rows(shard);
         // Until an install arrives its lock stands, and any reader of the row waits for it.
         if self.closed.is_empty() {

@@ -12,6 +12,7 @@ pub(crate) mod forwarding;
 pub(crate) mod held;
 pub(crate) mod horizon;
 pub(crate) mod open;
+pub(crate) mod parting;
 pub(crate) mod queue;
 pub(crate) mod read;
 pub(crate) mod sample;
@@ -88,6 +89,7 @@ pub struct Transaction {
     /// Its reservations that others are likely to be waiting for.
     pub in_demand: Vec<(RowKey, Location)>,
     pub chains: following::Chains,
+    pub parting: parting::Parting,
     pub early: Option<Early>,
     pub early_draw: Option<drawing::EarlyDraw>,
     pub scan_pace: read::ScanPace,
@@ -118,6 +120,7 @@ impl Transaction {
             held: FxHashMap::default(),
             in_demand: Vec::new(),
             chains: Default::default(),
+            parting: Default::default(),
             early: None,
             early_draw: None,
             scan_pace: read::ScanPace::default(),
@@ -230,11 +233,15 @@ impl Transaction {
                 self.reply(shard, Ok(Reply::Accompanied));
             }
             Request::Commit(commit) => self.start_commit(shard, commit),
+            Request::LetGo => unreachable!("it is never put off"),
         }
     }
 
     pub fn handle_answer(&mut self, shard: &mut Services, from: Incarnation, answer: Answer) {
         let Answer { ticket, outcome, .. } = answer;
+        if self.parting.awaits(ticket) {
+            return self.handle_parted(shard);
+        }
         let location = Location { page: answer.page.number, node: from };
         let cost = &mut self.cost;
         *if from == shard.me { &mut cost.local_hits } else { &mut cost.remote_operations } += 1;
@@ -350,9 +357,10 @@ impl Transaction {
         self.snapshots.clear();
         self.waste_early_draw(shard);
         (self.early, self.chains) = Default::default();
-        for (RowKey { tree, key }, Held { location, .. }) in self.held.drain() {
-            let release = Action::Release { key, locks: Locks::All };
-            shard.cache.submit(self.id, Ticket::NONE, tree, Some(location), release);
+        for (row, Held { location, .. }) in self.held.drain() {
+            let release = Action::Release { key: row.key.clone(), locks: Locks::All };
+            shard.cache.submit(self.id, Ticket::NONE, row.tree, Some(location), release);
+            self.parting.note_release(row, location, Locks::All);
         }
         self.leave_table_locks(shard);
     }

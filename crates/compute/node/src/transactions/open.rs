@@ -99,6 +99,9 @@ impl Transactions {
     }
 
     pub fn submit(&mut self, shard: &mut Services, now: Moment, number: u64, request: Request) {
+        if matches!(request, Request::LetGo) {
+            return self.with(number, |transaction| transaction.let_go(shard, now));
+        }
         let is_forsaken = self.is_forsaken(shard, &request);
         let is_declined =
             matches!(request, Request::DrawEarly(_)) && self.open.len() < LEAST_OPEN_TO_DRAW_EARLY;
@@ -161,7 +164,7 @@ impl Transactions {
         // The caller may have read its clock before the request came.
         let has_lease = now.max(shard.now) < shard.standing.lease_until;
         let failure = match (&reply, transaction.failure) {
-            (Ok(Reply::Committed) | Err(_), _) => return Some(reply),
+            (Ok(Reply::Committed | Reply::Released) | Err(_), _) => return Some(reply),
             (Ok(Reply::Refused), Some(COMMIT_IS_OVER)) | (_, None) if has_lease => {
                 return Some(reply);
             }
@@ -276,7 +279,10 @@ impl Transactions {
                 );
             }
             TableLockMessage::Opened { closer } => {
-                self.with(closer, |closer| closer.stop_awaiting(shard, |it| it == from));
+                self.with(closer, |closer| match closer.work {
+                    Work::Idle => closer.handle_parted(shard),
+                    _ => closer.stop_awaiting(shard, |it| it == from),
+                });
             }
         }
     }
@@ -289,6 +295,7 @@ impl Transactions {
     pub fn enter_era(&mut self, shard: &mut Services) {
         shard.stamps.forget_requests();
         self.open.values_mut().for_each(|transaction| transaction.early_draw = None);
+        self.with_each(|_| true, |it| it.stop_parting(shard));
         shard.table_locks.open_all();
         self.with_each(|_| true, |it| it.enter_era(shard));
     }
@@ -329,6 +336,7 @@ impl Transactions {
             self.fail_all(shard, reason);
         }
         let (now, patience) = (shard.now, shard.config.patience * READ_PATIENCE_FACTOR);
+        self.with_each(|it| it.has_parted_for_too_long(now), |it| it.stop_parting(shard));
         let lock_patience = shard.patience.for_lock();
         self.with_each(
             |it| it.has_stalled(now, lock_patience),

@@ -56,6 +56,8 @@ pub(super) struct Slot {
     /// How many callers rely on the lock.
     pub users: u32,
     pub assumption: Option<Assumption>,
+    /// If its reservation has become a lock: when the row that it was added to was written.
+    pub rebased_at: Timestamp,
     /// Its lock is the locker's, not the transaction's own. See `spill/README.md`.
     pub is_spillable: bool,
     /// The writer of another's intent that a lock has found here, and when its base was written. A
@@ -88,6 +90,14 @@ impl Slot {
     /// Whether the row's value is known only as additions to whatever is there.
     pub fn is_increment(&self) -> bool {
         matches!(self.versions.first(), Some((_, Change::Edit(_))))
+    }
+
+    pub fn was_rebased_after(&self, moment: Option<Timestamp>) -> bool {
+        moment.is_some_and(|moment| self.rebased_at > moment)
+    }
+
+    pub fn may_be_held(&self) -> bool {
+        self.mode.is_some() || self.requested_at.is_some()
     }
 
     pub fn committed(&self) -> Option<&LockedRow> {
@@ -204,6 +214,7 @@ impl Buffer {
             is_known_present: false,
             users: 0,
             assumption: None,
+            rebased_at: Timestamp::ZERO,
             is_spillable: self.residents.is_some() && row.tree >= TreeId::FIRST_UNRESERVED,
             met_intent: None,
             spilled_mode: None,

@@ -133,6 +133,27 @@ impl Transaction {
         self.state().buffer.find(row)?.mode
     }
 
+    /// Keeps a lock that it holds until the transaction ends, whatever is rolled back before.
+    pub fn keep_lock(&self, row: &RowKey) {
+        let buffer = &mut self.state().buffer;
+        buffer.slot(buffer.position(row).expect("it is locked")).requested_at = None;
+    }
+
+    /// Takes a lock beside a stronger one that it holds, so that [`Self::weaken`] can go back to it.
+    pub async fn lock_beneath(&self, row: &RowKey, mode: LockMode) -> Result<()> {
+        let lock = Request::Lock { rows: vec![row.clone()], mode, wait: WaitPolicy::Wait };
+        self.request(lock).await.map(drop)
+    }
+
+    /// Gives up the locks on a key that are stronger than one which it has also taken.
+    pub async fn weaken(&self, row: &RowKey, mode: LockMode) -> Result<()> {
+        {
+            let buffer = &mut self.usable_state()?.buffer;
+            buffer.slot(buffer.position(row).expect("it is locked")).mode = Some(mode);
+        }
+        self.request(Request::Weaken(vec![(row.clone(), mode)])).await.map(drop)
+    }
+
     /// Gives back a lock that turned out not to be needed, because the row is absent or does not
     /// match. Does nothing if the row was written, or was locked for another reason too.
     pub async fn unlock_unused(&self, row: &RowKey) -> Result<()> {
@@ -217,6 +238,7 @@ impl Transaction {
     /// the statement has updated one row. If false nothing was done: use an ordinary lock.
     pub async fn increment(&self, row: &RowKey, increment: Increment) -> Result<bool> {
         self.give_back_spare_values();
+        self.settle_earlier_requirement(row).await?;
         let position = {
             let mut state = self.usable_state()?;
             if !state.may_escrow() {
@@ -240,7 +262,7 @@ impl Transaction {
         match Box::pin(self.request(reserve)).await? {
             Reply::Reserved => {
                 let mut state = self.state();
-                state.has_reserved = true;
+                state.note_reserved(position);
                 state.write(position, Change::Edit(edits)).map(|()| true)
             }
             Reply::Refused => Ok(false),
@@ -358,6 +380,20 @@ impl Transaction {
         Err(self.fail(EngineError::Rerun))
     }
 
+    /// A stronger lock usually stands in for a foreign key's check that was only assumed. But if a
+    /// savepoint lies between them, a rollback needs the weaker lock to go back to.
+    #[inline]
+    async fn settle_earlier_requirement(&self, row: &RowKey) -> Result<()> {
+        let is_earlier = {
+            let state = self.state();
+            state.savepoints.last().is_some_and(|&(savepoint, _)| {
+                let assumption = state.buffer.find(row).and_then(|slot| slot.assumption.as_ref());
+                matches!(assumption, Some(&Assumption::Present(step)) if step < savepoint)
+            })
+        };
+        if is_earlier { self.settle().await } else { Ok(()) }
+    }
+
     /// Like [`Self::acquire`], but it waits as [`Need::Incumbent`] does, and skips if refused.
     pub(super) async fn acquire_incumbent(
         &self,
@@ -365,6 +401,7 @@ impl Transaction {
         mode: LockMode,
         forecast: Option<Increment>,
     ) -> Result<Option<usize>> {
+        self.settle_earlier_requirement(row).await?;
         let position = self.usable_state()?.buffer.touch(row)?;
         if mode == LockMode::KeyShare
             || self.has_spilled()
@@ -385,6 +422,7 @@ impl Transaction {
     pub async fn lock_incumbents(&self, rows: &[RowKey], mode: LockMode) -> Result<bool> {
         let mut wanted = SmallVec::new();
         for row in rows {
+            self.settle_earlier_requirement(row).await?;
             let mut state = self.usable_state()?;
             if state.has_spilled || !state.is_untouched(row) {
                 return Ok(false);
@@ -410,6 +448,7 @@ impl Transaction {
             Need::Reservation { .. } => None,
         };
         let modes: SmallVec<[_; 8]> = needs.iter().map(mode_of).collect();
+
         let answers = match self.request(Request::Acquire(needs)).await {
             Ok(Reply::Locked(answers)) => answers,
             Ok(Reply::Refused) => return Ok(false),
@@ -438,7 +477,8 @@ impl Transaction {
                     slot.is_known_present = true;
                 }
                 (None, _) => {
-                    (state.buffer.slot(position).assumption, state.has_reserved) = (None, true)
+                    state.buffer.slot(position).assumption = None;
+                    state.note_reserved(position);
                 }
             }
         }
@@ -492,6 +532,7 @@ impl State {
     fn assume(&mut self, position: usize, assumption: Assumption) {
         self.note_touched(position);
         let slot = self.buffer.slot(position);
+        slot.forget_vain_request();
         match slot.assumption.replace(assumption) {
             // The new one implies it, but a rollback of the new one must not release the row.
             Some(Assumption::Present(step)) => slot.requested_at = slot.requested_at.or(Some(step)),
@@ -585,7 +626,18 @@ impl State {
         self.note_touched(position);
         let now = self.buffer.take_step();
         let slot = self.buffer.slot(position);
+        slot.forget_vain_request();
         slot.requested_at = slot.requested_at.or(slot.first_step()).or(Some(now));
+    }
+
+    /// A reservation is one more grant, which a rollback must take from a row that stays required.
+    fn note_reserved(&mut self, position: usize) {
+        self.has_reserved = true;
+        if !self.savepoints.is_empty()
+            && let Some(before) = self.buffer.slot(position).mode
+        {
+            self.upgrades.push((self.buffer.take_step(), position, before));
+        }
     }
 
     /// Returns false if the row is not as was assumed.
@@ -611,6 +663,9 @@ impl State {
             _ => None,
         };
         let assumption = slot.assumption.take();
+        if sum.is_some() && assumption.is_none() && !locked.is_provisional() {
+            slot.rebased_at = locked.changed;
+        }
         slot.users += u32::from(assumption.is_some());
         let holds = match assumption {
             None => !slot.is_increment() || !mode.writes() || sum.is_some(),
@@ -631,6 +686,13 @@ impl State {
 impl Slot {
     fn is_blank(&self) -> bool {
         self.newest().is_none() && self.mode.is_none() && self.assumption.is_none()
+    }
+
+    /// A request that was skipped or refused must not make a later lock seem older than it is.
+    fn forget_vain_request(&mut self) {
+        if self.is_blank() {
+            self.requested_at = None;
+        }
     }
 
     /// Whether the transaction has done no more than check a foreign key against the row.

@@ -104,14 +104,17 @@ struct State {
     assumed: SmallVec<[usize; 8]>,
     /// Whether any slot may hold a reservation.
     has_reserved: bool,
+    /// Whether it has taken rows from the head of a queue.
+    has_taken: bool,
     /// Of the requests that other transactions have carried for it.
     carried_cost: Cost,
     increment_habits: habit::IncrementHabits,
     views: SmallVec<[ViewState; 2]>,
-    /// The view that all statements get for now. See [`View::lend`].
-    lent: Option<usize>,
+    offered: view::Offered,
     /// Of the whole transaction, above READ COMMITTED.
     snapshot: Option<Timestamp>,
+    /// See [`View::memo`].
+    memo: Option<Rc<dyn std::any::Any>>,
     reads: Reads,
     draws: Draws,
     /// The step of each savepoint, and how long `touched` was then.
@@ -433,7 +436,7 @@ impl Transaction {
             while let Some((_, position, mode)) = state.upgrades.pop_if(|it| it.0 >= step) {
                 let slot = state.buffer.slot(position);
                 // A write from before the savepoint may have had its lock only after it.
-                if slot.mode > Some(mode) && (mode.writes() || slot.newest().is_none()) {
+                if slot.mode >= Some(mode) && (mode.writes() || slot.newest().is_none()) {
                     slot.mode = Some(mode);
                     weakened.insert(slot.row.clone(), mode);
                 }
@@ -459,17 +462,20 @@ impl Transaction {
         if self.state().rerun_point.is_some() && self.state().is_following {
             self.leave_chains().await?;
         }
-        self.send_commit(self.take_commit()).await
+        let leaves_locks = self.state().leaves_locks();
+        self.send_commit(self.take_commit(), leaves_locks).await
     }
 
     /// Like [`Self::commit`], for a load that has made its own writes and claims, which spares
     /// them the buffer. The transaction must have written nothing else.
     pub async fn commit_load(&self, writes: Vec<Write>, required: Vec<RowKey>) -> Result<()> {
         assert_eq!(self.written_bytes(), 0);
-        self.send_commit(Ok(Some(Commit { writes, required, ..Commit::default() }))).await
+        let leaves_locks = !required.is_empty() || self.state().leaves_locks();
+        let commit = Commit { writes, required, ..Commit::default() };
+        self.send_commit(Ok(Some(commit)), leaves_locks).await
     }
 
-    async fn send_commit(&self, commit: Result<Option<Commit>>) -> Result<()> {
+    async fn send_commit(&self, commit: Result<Option<Commit>>, leaves_locks: bool) -> Result<()> {
         let outcome = match commit {
             Ok(Some(commit)) => self.request(Request::Commit(commit)).await,
             Ok(None) => Ok(Reply::Committed),
@@ -479,6 +485,9 @@ impl Transaction {
             self.state().staging = Staging::None;
         }
         if outcome == Ok(Reply::Committed) || !self.may_resume() {
+            if leaves_locks || outcome != Ok(Reply::Committed) {
+                Box::pin(self.await_releases()).await;
+            }
             self.rollback();
         }
         match outcome? {
@@ -512,6 +521,26 @@ impl Transaction {
         let reads = snapshot.map(|snapshot| ReadSet { snapshot, ranges });
         let may_pass_on = state.increments != Increments::Locked;
         Ok(Some(Commit { writes, required, reads, is_tentative, may_pass_on, is_history: false }))
+    }
+
+    /// [`Self::rollback`], for a client that will be told. When this returns, no one finds any of the
+    /// transaction's locks taken.
+    pub async fn let_go(&self) {
+        let may_hold_locks = self.has_closed_table_lock()
+            || self.state().buffer.slots().iter().any(|slot| slot.may_be_held());
+        if may_hold_locks && !self.is_rehearsing() {
+            Box::pin(self.await_releases()).await;
+        }
+        self.rollback();
+    }
+
+    /// Nothing can go wrong any more, and no interrupt stops this.
+    async fn await_releases(&self) {
+        if !self.state().ended {
+            let Shared { engine, id, .. } = &*self.0;
+            engine.submit(*id, Request::LetGo);
+            _ = poll_fn(|context| engine.poll_reply(*id, context)).await;
+        }
     }
 
     /// Ends the transaction now, whatever handles are left. Their calls fail from here on.
@@ -639,6 +668,14 @@ impl State {
                 || rerun_point.is_some_and(|step| above < step && step <= through)
                 || views.iter().any(|view| view.lies_within(above, through))
         })
+    }
+
+    /// Whether its commit frees a key that another would not first read, and so wait for its install.
+    fn leaves_locks(&self) -> bool {
+        let is_only_locked = |slot: &buffer::Slot| {
+            slot.newest().is_none() && (slot.mode.is_some() || slot.assumption.is_some())
+        };
+        self.has_taken || self.buffer.slots().iter().any(is_only_locked)
     }
 
     fn note_touched(&mut self, position: usize) {

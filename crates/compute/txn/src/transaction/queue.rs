@@ -30,7 +30,8 @@ impl View {
         transaction.wait_for_batches(0).await?;
         let reply = transaction.request(Request::LockFirst { tree, range, mode, count }).await?;
         let Reply::Scanned { rows, rest } = reply else { unreachable!("{reply:?} to a lock") };
-        let mut intents = Vec::new();
+        let (mut intents, mut taken) = (Vec::new(), Vec::new());
+        transaction.state().has_taken = true;
         for (key, row) in rows.iter() {
             let (at, mut state) = (RowKey { tree, key: key.into() }, transaction.usable_state()?);
             if is_intent(row) {
@@ -41,9 +42,14 @@ impl View {
             // The transaction has this lock itself, even if it has begun to spill meanwhile.
             state.buffer.slot(position).is_spillable = false;
             state.note_requested(position);
-            // Any snapshot that the statement takes comes after the lock, and so sees this row.
+            // Any snapshot that is taken after the lock sees this row.
             let locked = LockedRow { row: Some(row.into()), changed: Timestamp::ZERO };
             state.record_lock(position, mode, locked);
+            taken.push(position);
+        }
+        // One from before may not, and only an ordinary lock tells when the row was written.
+        if transaction.state().views.iter().any(|view| view.has_own_snapshot()) {
+            Box::pin(transaction.lock_slots(&taken, mode, WaitPolicy::Wait)).await?;
         }
         if intents.is_empty() {
             return Ok((rows, rest));

@@ -1,12 +1,14 @@
 //! What one statement sees: a snapshot, and the transaction's writes from before it began.
 
+use std::any::Any;
 use std::cell::RefMut;
+use std::rc::Rc;
 
 use tidepool_base::{KeyRange, Row, Timestamp, TreeId};
 
 use super::buffer::Step;
 use super::locks::own_row;
-use super::{Isolation, Locked, Result, Scanner, Transaction};
+use super::{Increments, Isolation, Locked, Result, Scanner, Transaction};
 use crate::{EngineError, LockMode, Reply, Request, RowKey, WaitPolicy};
 
 /// Its snapshot is taken at the first read that needs one. Clones share it.
@@ -28,13 +30,23 @@ pub(super) struct ViewState {
     pub is_guessing: bool,
     /// What it then reads at in place of a snapshot, from its first read on.
     pub guess: Option<Timestamp>,
+    memo: Option<Rc<dyn Any>>,
 }
 
-/// While this lives, it decides which view new statements get. Loans end in reverse order.
+/// The positions of the views that others than their own statements may use just now.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct Offered {
+    /// See [`View::make_current`].
+    current: Option<usize>,
+    /// See [`View::lend`].
+    lent: Option<usize>,
+}
+
+/// While this lives, it decides which view is current or lent. Loans end in reverse order.
 pub struct Loan {
     transaction: Transaction,
     _view: Option<View>,
-    previous: Option<usize>,
+    previous: Offered,
 }
 
 /// Orders a transaction's views, and events between them, by when they began.
@@ -46,6 +58,10 @@ impl ViewState {
         (self.handles > 0).then_some(self.step)
     }
 
+    pub fn has_own_snapshot(&self) -> bool {
+        self.snapshot.is_some()
+    }
+
     pub fn lies_within(&self, above: Step, through: Step) -> bool {
         self.handles > 0 && above < self.step && self.step <= through
     }
@@ -54,17 +70,32 @@ impl ViewState {
 impl Transaction {
     /// Begins a statement. It will not see writes that are made from now on.
     pub fn view(&self) -> View {
-        let Some(position) = self.state().lent else {
-            return self.new_view(self.isolation() != Isolation::ReadCommitted);
-        };
+        let lent = self.state().offered.lent;
+        match lent {
+            Some(position) => self.view_at(position),
+            None => self.new_view(self.isolation() != Isolation::ReadCommitted),
+        }
+    }
+
+    /// The view of the statement whose expressions are being evaluated, or else [`Self::view`].
+    pub fn current_view(&self) -> View {
+        let current = self.state().offered.current;
+        current.map_or_else(|| self.view(), |position| self.view_at(position))
+    }
+
+    fn view_at(&self, position: usize) -> View {
         self.state().views[position].handles += 1;
         View { transaction: self.clone(), position }
     }
 
-    /// Lets statements have views of their own again, if one has been lent.
+    /// Lets statements have views of their own again, as those of a VOLATILE function do.
     pub fn suspend_loan(&self) -> Option<Loan> {
-        let previous = Some(self.state().lent.take()?);
-        Some(Loan { transaction: self.clone(), _view: None, previous })
+        let previous = std::mem::take(&mut self.state().offered);
+        (previous != Offered::default()).then(|| Loan {
+            transaction: self.clone(),
+            _view: None,
+            previous,
+        })
     }
 
     /// A view as under READ COMMITTED, whatever the isolation level: for the catalog, and for
@@ -129,7 +160,7 @@ impl Transaction {
     /// transaction's, or that of a view which is lent.
     pub fn inherited_snapshot(&self) -> Option<(Timestamp, ViewAge)> {
         let state = self.state();
-        match state.lent.map(|position| &state.views[position]) {
+        match state.offered.lent.map(|position| &state.views[position]) {
             Some(view) if !view.is_repeatable => Some((view.snapshot?, ViewAge(view.step))),
             _ => Some((state.snapshot?, ViewAge::default())),
         }
@@ -171,13 +202,30 @@ impl View {
         &self.transaction
     }
 
+    /// Makes this the view that [`Transaction::current_view`] gives. A statement does so whenever it
+    /// runs, so that whatever it calls can find its view, wherever the call stands.
+    pub fn make_current(&self) -> Loan {
+        let lent = self.transaction.state().offered.lent;
+        self.offer(Offered { current: Some(self.position), lent })
+    }
+
     /// Makes this the view of every new statement, as a STABLE function sees its caller's.
     pub fn lend(&self) -> Loan {
-        let view = self.clone();
-        let mut state = self.transaction.state();
-        state.views[self.position].was_lent = true;
-        let previous = state.lent.replace(self.position);
-        Loan { transaction: self.transaction.clone(), _view: Some(view), previous }
+        self.own_state().was_lent = true;
+        self.offer(Offered { current: Some(self.position), lent: Some(self.position) })
+    }
+
+    fn offer(&self, offered: Offered) -> Loan {
+        let previous = std::mem::replace(&mut self.transaction.state().offered, offered);
+        Loan { transaction: self.transaction.clone(), _view: Some(self.clone()), previous }
+    }
+
+    /// Where a caller keeps what it has worked out from the snapshot, and must not work out twice.
+    pub fn memo(&self) -> RefMut<'_, Option<Rc<dyn Any>>> {
+        RefMut::map(self.transaction.state(), |state| match &mut state.views[self.position] {
+            ViewState { is_repeatable: true, .. } => &mut state.memo,
+            view => &mut view.memo,
+        })
     }
 
     /// Takes the snapshot now if there is none yet, as a cursor must when it opens.
@@ -313,14 +361,21 @@ impl View {
     /// A row that the transaction has written whole, or holds a lock on. To read that tells it nothing
     /// of others, so its assumptions need not be settled first.
     fn at_hand(&self, row: &RowKey) -> Option<Option<Row>> {
-        let is_whole = !self.transaction.state().buffer.find(row)?.is_increment();
+        let moment = self.moment();
+        let is_whole = (self.transaction.state().buffer.find(row))
+            .is_some_and(|slot| !slot.is_increment() && !slot.was_rebased_after(moment));
         if is_whole && !self.is_repeatable() { self.known(row) } else { None }
+    }
+
+    /// Its snapshot or its guess, if it has either yet.
+    fn moment(&self) -> Option<Timestamp> {
+        let guess = self.own_state().guess;
+        self.known_snapshot().or(guess)
     }
 
     /// The row as this view sees it, if a write or a lock tells.
     fn known(&self, row: &RowKey) -> Option<Option<Row>> {
-        let guess = self.own_state().guess;
-        let (step, snapshot) = (self.step(), self.known_snapshot().or(guess));
+        let (step, snapshot) = (self.step(), self.moment());
         let state = self.transaction.state();
         let slot = state.buffer.find(row)?;
         if let Some(change) = slot.visible_at(step) {
@@ -419,7 +474,21 @@ impl View {
         Ok(answers)
     }
 
-    /// Reserved rows have no one value to read until they are locked.
+    /// For a statement that is about to take its snapshot, and may then come to any row of these
+    /// trees. Others' increments overlap with deferred ones, so those must become locks first.
+    pub async fn lock_deferred_increments(&self, trees: &[TreeId]) -> Result<()> {
+        if self.transaction.state().increments != Increments::Deferred || self.has_snapshot() {
+            return Ok(());
+        }
+        for &tree in trees.iter().filter(|&&tree| self.transaction.has_touched(tree)) {
+            self.transaction.settle().await?;
+            Box::pin(self.lock_reserved(tree, &KeyRange::default())).await?;
+        }
+        Ok(())
+    }
+
+    /// Reserved rows have no one value to read until they are locked. That value includes all that
+    /// others have added by then, so it does not fit with the other rows of an older snapshot.
     pub(super) async fn lock_reserved(&self, tree: TreeId, range: &KeyRange) -> Result<()> {
         let step = self.step();
         let reserved: Vec<usize> = (self.transaction.state().buffer.range(tree, range))
@@ -430,7 +499,10 @@ impl View {
             self.transaction.state().increment_habits.note_read(tree);
         }
         self.transaction.lock_slots(&reserved, LockMode::NoKeyUpdate, WaitPolicy::Wait).await?;
-        Ok(())
+        let moment = self.moment();
+        let is_torn = (self.transaction.state().buffer.range(tree, range))
+            .any(|(_, slot)| slot.was_rebased_after(moment) && slot.visible_at(step).is_some());
+        if is_torn { Err(EngineError::ConcurrentUpdate) } else { Ok(()) }
     }
 
     pub(super) fn note_read(&self, tree: TreeId, range: impl FnOnce() -> KeyRange) {
@@ -443,8 +515,7 @@ impl View {
 
 impl Clone for View {
     fn clone(&self) -> View {
-        self.transaction.state().views[self.position].handles += 1;
-        View { transaction: self.transaction.clone(), position: self.position }
+        self.transaction.view_at(self.position)
     }
 }
 
@@ -466,7 +537,7 @@ impl Drop for View {
 
 impl Drop for Loan {
     fn drop(&mut self) {
-        self.transaction.state().lent = self.previous;
+        self.transaction.state().offered = self.previous;
     }
 }
 

@@ -188,6 +188,16 @@ impl Catalog {
         found
     }
 
+    /// An object, after any tables that it is a partition of and before all that are partitions of it.
+    /// That is the order in which their table locks are closed.
+    pub fn lineage(&self, object: ObjectId) -> Vec<ObjectId> {
+        let mut lineage: Vec<_> = self.ancestors_of(object).map(|table| table.id).collect();
+        lineage.reverse();
+        lineage.push(object);
+        lineage.extend(self.descendants_of(object).iter().map(|table| table.id));
+        lineage
+    }
+
     pub(crate) fn partition_map(
         &self,
         table: ObjectId,

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use tidepool_base::TreeId;
 use tidepool_catalog::{ForeignKey, Table};
 use tidepool_txn::{LockMode, RowKey, View};
 use tidepool_types::{Result, SqlError, Value};
@@ -49,6 +50,32 @@ impl Parents {
             }
         }
         self.read(ddl, view).await
+    }
+
+    /// Fails if any of `rows` has its parent in one of `trees`, which are about to leave the table. A
+    /// key that is NOT VALID may have had orphans all along, and those don't count.
+    pub async fn refuse_any_in(
+        mut self,
+        ddl: &Ddl<'_>,
+        mut rows: TableRows,
+        trees: &[TreeId],
+    ) -> Result<()> {
+        let mut has_more = true;
+        while has_more {
+            has_more =
+                rows.next().await?.map(|(_, values)| self.note(values)).transpose()?.is_some();
+            if has_more && !self.is_full() {
+                continue;
+            }
+            let (keys, values) = self.take_needed(ddl);
+            let (keys, values): (Vec<_>, Vec<_>) =
+                keys.into_iter().zip(values).filter(|it| trees.contains(&it.0.tree)).unzip();
+            let found = ddl.transaction.latest_view().get_all(&keys).await?;
+            if let Some(needed) = found.iter().position(Option::is_some) {
+                return Err(self.violation(ddl, &values[needed]));
+            }
+        }
+        Ok(())
     }
 
     /// The rows, with the values that ask for each.

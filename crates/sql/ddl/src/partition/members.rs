@@ -86,8 +86,10 @@ impl Ddl<'_> {
     /// ONLY leaves out new indexes, which are then attached one by one, as a dump does it.
     pub async fn pass_down(&mut self, before: &Table, is_only: bool) -> Result<()> {
         let parent = self.table(before.id)?;
+        let is_unchanged =
+            || *parent == Table { attachments: parent.attachments, ..before.clone() };
         if parent.partitioning.is_none()
-            || (*parent == *before && self.catalog().partitions_of(parent.id).next().is_some())
+            || (is_unchanged() && self.catalog().partitions_of(parent.id).next().is_some())
         {
             return Ok(());
         }

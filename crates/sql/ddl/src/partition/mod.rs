@@ -1,9 +1,10 @@
 //! PARTITION BY, PARTITION OF, ATTACH and DETACH.
 //!
 //! Creating a partition is creating a table with its parent's columns, and attaching it. Attaching
-//! closes only the parent's *definition*, so the parent's readers and writers go on: no statement
-//! that is under way can miss a row by not knowing of the new partition. If there is a default
-//! partition, though, the new one takes keys from it, and all must wait.
+//! closes only the parent's *definition*, so the parent's readers and writers go on. It also counts
+//! the attachment there, by which a statement can tell that its snapshot has a partition which its
+//! plan lacks. If there is a default partition, though, the new one takes keys from it, and all must
+//! wait.
 
 mod bounds;
 mod columns;
@@ -17,6 +18,7 @@ use tidepool_catalog::{
 use tidepool_query::{NodeEnum, TableLayout, ast};
 use tidepool_types::{Result, SqlError, bail, sql_error};
 
+use crate::bulk::Parents;
 use crate::context::Found;
 use crate::context::{ANY_RELATION, Ddl};
 use crate::syntax::{refuse, required};
@@ -121,6 +123,9 @@ impl Ddl<'_> {
         let mut table = Table::clone(&*self.table(id)?);
         table.partition = Some(Partition { parent: parent.id, bound, inherited });
         self.session.put(table);
+        let mut counted = Table::clone(&*self.table(parent.id)?);
+        counted.attachments += 1;
+        self.session.put(counted);
         if let Some(stray) = self.find_stray(id, below).await? {
             return Err(violated("partition constraint of relation", &stray));
         }
@@ -228,21 +233,25 @@ impl Ddl<'_> {
             .filter(|&id| partition.inherited.iter().any(|it| it.own == id)))
         .map(|trigger| crate::drop::Part::Member(table.id, trigger))
         .collect();
-        let name = table.name.clone();
-        self.session.put(table);
-        let catalog = self.catalog();
-        for (child, key) in catalog.references_into(parent.id).filter(|it| it.1.validated) {
+        let (name, catalog) = (table.name.clone(), self.catalog());
+        let leaving = catalog.descendants_of(table.id).into_iter().map(|it| &**it).chain([&table]);
+        let leaving: Vec<_> = leaving.flat_map(Table::trees).collect();
+        for (child, key) in catalog.references_into(parent.id) {
             let child = self.close_table(child.id).await?;
-            self.validate_foreign_key(&child, key).await.map_err(|mut error| {
-                if error.constraint.is_some() {
-                    error.message = format!(
-                        "removing partition \"{name}\" violates foreign key constraint \"{}\"",
-                        key.name
-                    );
-                }
-                error
-            })?;
+            let parents = Parents::new(&child, key, self.table(key.parent)?);
+            parents.refuse_any_in(self, self.rows_of(&child), &leaving).await.map_err(
+                |mut error| {
+                    if error.constraint.is_some() {
+                        error.message = format!(
+                            "removing partition \"{name}\" violates foreign key constraint \"{}\"",
+                            key.name
+                        );
+                    }
+                    error
+                },
+            )?;
         }
+        self.session.put(table);
         self.drop_parts(lost, false).await
     }
 }

@@ -203,6 +203,7 @@ impl Binder<'_> {
         let Some(known) = self.parameters.get_mut(index) else { return Ok(Type::Unknown) };
         if *known == Type::Unknown {
             *known = to.without_typmod();
+            self.inferred.push(index);
         } else if !known.same_as(to) {
             let number = index + 1;
             let error = sql_error!(

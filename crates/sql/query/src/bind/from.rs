@@ -248,7 +248,15 @@ impl<'a> Binder<'a> {
             columns,
             alone: false,
             takes: None,
+            must_read_rows: false,
         };
+        let family =
+            self.catalog.descendants_of(scan.of.table.id).into_iter().chain([&scan.of.table]);
+        for table in family.filter(|it| it.partitioning.is_some() && !it.is_temporary()) {
+            if self.partitioned.iter().all(|known| known.id != table.id) {
+                self.partitioned.push(table.clone());
+            }
+        }
         Ok(Kind::Scan(Box::new(scan)).over([]))
     }
 

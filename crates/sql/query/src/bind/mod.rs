@@ -64,6 +64,8 @@ pub struct Binder<'a> {
     parameters: Vec<Type>,
     /// Whether `$n` beyond those given is an error, and not one more parameter.
     has_fixed_parameters: bool,
+    /// The parameters that have been given the type of their first use.
+    inferred: Vec<usize>,
     variables: Option<&'a dyn Variables>,
     /// The queries around what is being bound, outermost first.
     levels: Vec<Level>,
@@ -82,6 +84,7 @@ pub struct Binder<'a> {
     slot_levels: Vec<usize>,
     subqueries: Vec<Subquery>,
     ctes: Vec<Cte>,
+    partitioned: Vec<std::sync::Arc<tidepool_catalog::Table>>,
     /// Counts the columns and casts of domains so far.
     domain_uses: usize,
     /// That of the parts bound so far of the expression that is being bound.
@@ -106,6 +109,9 @@ pub struct Needs {
     pub writes: bool,
     /// Whether it writes to, or locks rows of, a table that is not temporary.
     pub writes_lasting: bool,
+    /// Whether a parameter has the type of its first use in another place too. A literal that stood
+    /// for it would be read anew there.
+    pub reuses_inferred_type: bool,
 }
 
 /// What a statement's own names and literals came to, for a definition that will keep its text.
@@ -174,6 +180,8 @@ impl<'a> Binder<'a> {
             slot_levels: Vec::new(),
             subqueries: Vec::new(),
             ctes: Vec::new(),
+            partitioned: Vec::new(),
+            inferred: Vec::new(),
             domain_uses: 0,
             collation: Derivation::Default,
             extremes_of_keys: Vec::new(),
@@ -241,9 +249,9 @@ impl<'a> Binder<'a> {
         }
         self.needs.columns.sort_unstable();
         self.needs.columns.dedup();
-        let Binder { subqueries, ctes, labels, .. } = self;
+        let Binder { subqueries, ctes, labels, partitioned, .. } = self;
         Ok((
-            Program { root, outputs, subqueries, ctes, labels, calls_functions: false },
+            Program { root, outputs, subqueries, ctes, labels, partitioned, ..Program::default() },
             self.parameters,
             self.needs,
         ))

@@ -224,9 +224,10 @@ impl Binder<'_> {
     }
 
     /// A parameter may have been given a type since it was bound.
-    fn refreshed(&self, value: Typed) -> Typed {
+    fn refreshed(&mut self, value: Typed) -> Typed {
         match (&value.expr, &value.data_type) {
             (Expr::Parameter(index), Type::Unknown) if *index < self.parameters.len() => {
+                self.needs.reuses_inferred_type |= self.inferred.contains(index);
                 Expr::Parameter(*index).typed(self.parameters[*index].clone())
             }
             _ => value,

@@ -97,6 +97,7 @@ impl Binder<'_> {
         if index >= self.parameters.len() {
             self.parameters.resize(index + 1, Type::Unknown);
         }
+        self.needs.reuses_inferred_type |= self.inferred.contains(&index);
         Ok(self.variable(index, self.parameters[index].clone()))
     }
 

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use tidepool_catalog::{ObjectId, Privileges, SequencePosition};
-use tidepool_types::{Result, SqlError, Value, Volatility, bail, sql_error};
+use tidepool_types::{Result, SqlError, Value, bail, sql_error};
 
 use super::operator::{Cursor, Operator};
 use super::row_set::RowSet;
@@ -163,13 +163,7 @@ impl<'p> Run<'p> {
         arguments: Vec<Value>,
     ) -> Pending<'a, Value> {
         let Deferred::Subquery { id, .. } = *deferred else {
-            return Box::pin(async move {
-                // A function that only reads sees what its caller does.
-                let only_reads = matches!(deferred, Deferred::Function(it) if it.volatility != Volatility::Volatile)
-                    || matches!(deferred, Deferred::Host(it) if it.name.ends_with("_current_snapshot"));
-                let _loan = only_reads.then(|| self.view.lend());
-                call(host, deferred, arguments).await
-            });
+            return Box::pin(call(host, deferred, arguments));
         };
         Box::pin(async move {
             let subquery = &self.program.subqueries[id];

@@ -128,7 +128,7 @@ pub async fn explain(
         host.transaction().stop_speculating().await?;
         let now = |host: &dyn Host| host.context().clock.map_or(0, |clock| clock());
         let (started, before) = (now(host), host.transaction().cost());
-        let mut run = Run::new(program, parameters, None, host);
+        let mut run = Run::start(program, parameters, None, host).await?;
         run.profile = Some(Profile::default());
         let mut operators = Operators::open(run);
         while operators.next_into(host, &mut Vec::new()).await? {}

@@ -27,7 +27,8 @@ pub struct Guesses {
 impl Guesses {
     /// `None` unless the program reads tables, is short, and does nothing but read.
     pub fn of(program: &Program) -> Option<Guesses> {
-        let (mut needs_snapshot, mut has_effect) = (false, program.calls_functions);
+        let (mut needs_snapshot, mut has_effect) =
+            (false, program.calls_functions || program.takes_snapshot_first);
         program.for_each(&mut |node| {
             needs_snapshot |= matches!(&node.kind, Kind::Scan(scan) if !scan.alone);
             has_effect |=
@@ -52,8 +53,9 @@ pub async fn run(
     if !run.view.guess() {
         return Ok(None);
     }
+    let is_right = run.program.fix_moment(&run.view, host).await.is_ok();
     let (mut operators, mut rows, mut bytes) = (Operators::open(run), VecDeque::new(), 0);
-    while bytes <= MAX_BYTES {
+    while is_right && bytes <= MAX_BYTES {
         let mut row = Vec::new();
         match operators.next_into(host, &mut row).await {
             Ok(true) => {

@@ -6,8 +6,8 @@
 //! [`Departure`].
 
 use tidepool_base::{Fields, Key};
-use tidepool_catalog::Departure;
-use tidepool_txn::{EngineError, Isolation, Locked, RowKey, WaitPolicy};
+use tidepool_catalog::{Departure, Index, Table};
+use tidepool_txn::{EngineError, Isolation, LockMode, Locked, RowKey, View, WaitPolicy};
 use tidepool_types::{Result, SqlError, Value, sql_error};
 
 use super::lock_listed::{MAX_LISTED_KEYS, lock_listed};
@@ -24,7 +24,7 @@ const MAX_SPILLING_BATCH_ROWS: usize = 2048;
 const MISSES_BEFORE_PEEKING: usize = 2;
 
 pub struct LockRows<'p> {
-    /// Until its first rows are read.
+    /// Until its first rows are read, if it may lock them ahead of that.
     unstarted: Option<&'p Node>,
     lock: &'p Lock,
     input: Cursor<'p>,
@@ -35,6 +35,8 @@ pub struct LockRows<'p> {
     /// All that this operator or a write above it overwrites, as the input last left it.
     overwritten: Vec<Slot>,
     newest: Vec<Value>,
+    /// Whether every row is sure to be asked for, so that many may be locked at once.
+    is_batched: bool,
     batch_rows: usize,
     /// For each target and saved row of a batch, what [`Departure::rule_out`] has said.
     ruled_out: Vec<Vec<[bool; 2]>>,
@@ -48,8 +50,10 @@ impl<'p> LockRows<'p> {
     pub fn new(node: &'p Node, lock: &'p Lock, run: &mut Run<'p>) -> Self {
         let carried = &node.inputs[0].carried;
         let targets = lock.targets.iter().flat_map(|target| target.of.all());
+        let is_batched = lock.batched && !run.is_read_in_part;
         LockRows {
-            unstarted: Some(node),
+            unstarted: Some(node).filter(|_| is_batched),
+            is_batched,
             lock,
             input: Cursor::below(node, run),
             carried,
@@ -57,7 +61,7 @@ impl<'p> LockRows<'p> {
             position: 0,
             overwritten: targets.chain(carried.iter().copied()).collect(),
             newest: Vec::new(),
-            batch_rows: if lock.batched { MAX_BATCH_ROWS } else { 1 },
+            batch_rows: if is_batched { MAX_BATCH_ROWS } else { 1 },
             ruled_out: Vec::new(),
             free: Vec::new(),
             misses: 0,
@@ -93,7 +97,7 @@ impl<'p> LockRows<'p> {
         self.newest = run.read(&self.overwritten).collect();
         listed.retain(|row| !keys[0].contains(row));
         host.transaction().unlock_all_unused(&listed).await?;
-        if self.saved.len() > 1 && self.lock.batched {
+        if self.saved.len() > 1 && self.is_batched {
             let transaction = host.transaction();
             self.batch_rows =
                 if transaction.has_spilled() { MAX_SPILLING_BATCH_ROWS } else { MAX_BATCH_ROWS };
@@ -145,6 +149,10 @@ impl<'p> LockRows<'p> {
                     locked.row = None;
                     Box::pin(host.transaction().unlock_unused(&at)).await?;
                 }
+            }
+            if locked.changed && target.mode == LockMode::KeyShare {
+                Box::pin(keep_to_snapshot(&mut locked, &at, run.holder(&target.of), &run.view))
+                    .await?;
             }
             match locked {
                 Locked { row: Some(row), changed: is_newer, rewritten: false } => {
@@ -224,6 +232,27 @@ pub async fn recheck<'p>(
     let holds = run.all_hold(host, conditions).await;
     run.write(changed_keys, &keys);
     holds
+}
+
+/// FOR KEY SHARE holds up no update that leaves the keys alone, so it does not show one either. If it
+/// did, it would show a transfer in the rows that it locks later, and not in the earlier ones.
+async fn keep_to_snapshot(
+    locked: &mut Locked,
+    at: &RowKey,
+    table: &Table,
+    view: &View,
+) -> Result<()> {
+    let Some(newest) = &locked.row else { return Ok(()) };
+    let Some(seen) = view.get(at).await? else { return Ok(()) };
+    let (mut old, mut new) = (Vec::new(), Vec::new());
+    table.decode_row(&seen, &mut old)?;
+    table.decode_row(newest, &mut new)?;
+    let keys = table.indexes.iter().filter(|index| index.unique && index.predicate.is_none());
+    let mut columns = keys.filter_map(Index::plain_columns).flatten().map(usize::from);
+    if columns.all(|column| old[column] == new[column]) {
+        (locked.row, locked.changed) = (Some(seen), false);
+    }
+    Ok(())
 }
 
 pub fn current_key(of: &TableSlots, run: &Run<'_>) -> Result<RowKey> {

@@ -88,8 +88,7 @@ impl<'p> LockOne<'p> {
         if !row.is_alone && run.view.has_snapshot() {
             return Ok(None);
         }
-        // Earlier statements don't hold their locks yet, so the index may be about to change.
-        let is_guess = row.index.is_some() && transaction.is_unverified();
+
         let at = match locate(&target.of.table, row, &run.inputs(host), transaction).await? {
             Location::At(at) => at,
             Location::Nowhere => return Ok(Some(false)),
@@ -116,7 +115,8 @@ impl<'p> LockOne<'p> {
             None if may_wait && !is_sure => Box::pin(self.wait_if_matching(&at, run, host)).await?,
             None => None,
         };
-        Ok(found.filter(|&is_found| is_found || !is_guess && row.is_alone))
+        // An index's entry was not locked, so by now the key may be that of another row.
+        Ok(found.filter(|&is_found| is_found || row.index.is_none() && row.is_alone))
     }
 
     /// Also leaves the row in the slots.

@@ -64,6 +64,7 @@ pub struct Execution {
     row: Vec<Value>,
     row_count: u64,
     in_use: Option<InUse>,
+    is_read_in_part: bool,
 }
 
 enum Stage {
@@ -103,7 +104,12 @@ impl Execution {
     /// There must be a value of the right type for each of the plan's parameters.
     pub fn new(plan: Rc<Plan>, parameters: Vec<Value>) -> Execution {
         let stage = Stage::Ready { plan, parameters, view: None };
-        Execution { stage, row: Vec::new(), row_count: 0, in_use: None }
+        Execution { stage, row: Vec::new(), row_count: 0, in_use: None, is_read_in_part: false }
+    }
+
+    /// For a cursor and its like, which must lock no row before it is asked for.
+    pub fn read_in_part(self) -> Execution {
+        Execution { is_read_in_part: true, ..self }
     }
 
     /// Makes it read what another statement does, as the queries of a STABLE function must.
@@ -118,7 +124,9 @@ impl Execution {
     pub async fn start(&mut self, host: &mut dyn Host) -> Result<()> {
         if let Stage::Ready { view, plan, .. } = &mut self.stage {
             self.in_use = Some(host.catalog_session().start_using(&plan.shared_table_locks));
-            view.get_or_insert_with(|| host.transaction().view()).snapshot().await?;
+            let view = view.get_or_insert_with(|| host.transaction().view());
+            plan.program.fix_moment(view, host).await?;
+            view.snapshot().await?;
         }
         Ok(())
     }
@@ -185,7 +193,7 @@ impl Execution {
         {
             self.row_count = 1;
         } else if plan.must_run_to_end() {
-            let mut operators = Operators::open(Run::new(program, parameters, view, host));
+            let mut operators = Operators::open(Run::start(program, parameters, view, host).await?);
             let (mut rows, mut memory) = (VecDeque::new(), None);
             while operators.next_into(host, &mut self.row).await? {
                 self.row_count += 1;
@@ -203,8 +211,13 @@ impl Execution {
         {
             self.stage = Stage::Guessed(rows);
         } else {
+            let shares_view = view.is_some();
+            let view = view.unwrap_or_else(|| host.transaction().view());
+            program.fix_moment(&view, host).await?;
             self.stage = Stage::Streaming(Running::new(plan, |plan| {
-                Operators::open(Run::new(&plan.program, parameters, view, host))
+                let mut run = Run::new(&plan.program, parameters, Some(view), host);
+                (run.shares_view, run.is_read_in_part) = (shares_view, self.is_read_in_part);
+                Operators::open(run)
             }));
         }
         Ok(())
@@ -238,9 +251,11 @@ pub(crate) async fn run_at_once(
         first.extend(rows.pop_front().into_iter().flatten());
         return Ok(count);
     }
-    let mut run = Run::new(&plan.program, parameters.to_vec(), None, host);
-    let (mut root, mut rows) = (Cursor::open(&plan.program.root, &mut run), 0);
     let most_rows = if plan.must_run_to_end() { u64::MAX } else { most_rows };
+    let mut run = Run::start(&plan.program, parameters.to_vec(), None, host).await?;
+    run.is_read_in_part = most_rows < u64::MAX;
+    let _current = run.view.make_current();
+    let (mut root, mut rows) = (Cursor::open(&plan.program.root, &mut run), 0);
     while rows < most_rows && root.next(&mut run, host).await? {
         if rows == 0 {
             first.extend(run.read(&plan.program.outputs));
@@ -256,6 +271,7 @@ impl<'p> Operators<'p> {
     }
 
     async fn next_into(&mut self, host: &mut dyn Host, row: &mut Vec<Value>) -> Result<bool> {
+        let _current = self.run.view.make_current();
         let found = self.root.next(&mut self.run, host).await?;
         row.clear();
         if found {

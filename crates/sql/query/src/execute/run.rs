@@ -27,6 +27,8 @@ pub struct Run<'p> {
     pub view: View,
     /// Whether other statements read through the view too.
     pub shares_view: bool,
+    /// Whether its caller may stop before the last row, or let others run before it asks for the next.
+    pub is_read_in_part: bool,
     /// The results of the subqueries that run only once.
     pub subqueries: Vec<Option<Remembered>>,
     /// Recent results of the others, by the subquery and the outer values that it reads.
@@ -45,6 +47,20 @@ pub struct Run<'p> {
     budget: Rc<Budget>,
 }
 
+impl Program {
+    /// Takes the snapshot, unless that may be put off, and makes sure that the plan fits it.
+    pub(super) async fn fix_moment(&self, view: &View, host: &dyn Host) -> Result<()> {
+        view.lock_deferred_increments(&self.scanned_trees).await?;
+        if self.takes_snapshot_first {
+            Box::pin(view.snapshot()).await?;
+        }
+        for table in &self.partitioned {
+            Box::pin(host.catalog_session().check_partitions(view, table)).await?;
+        }
+        Ok(())
+    }
+}
+
 impl<'p> Run<'p> {
     pub fn new(
         program: &'p Program,
@@ -57,6 +73,7 @@ impl<'p> Run<'p> {
             slots: vec![Value::Null; program.labels.len()],
             parameters,
             shares_view: view.is_some(),
+            is_read_in_part: false,
             view: view.unwrap_or_else(|| host.transaction().view()),
             subqueries: program.subqueries.iter().map(|_| None).collect(),
             ctes: program.ctes.iter().map(|_| CteRows::default()).collect(),
@@ -69,6 +86,17 @@ impl<'p> Run<'p> {
             profile: None,
             budget: Budget::new(host.work_space().clone(), host.memory_limit_bytes()),
         }
+    }
+
+    /// [`Self::new`], with all that must come before the first operator.
+    pub async fn start(
+        program: &'p Program,
+        parameters: Vec<Value>,
+        view: Option<View>,
+        host: &dyn Host,
+    ) -> Result<Run<'p>> {
+        let run = Run::new(program, parameters, view, host);
+        program.fix_moment(&run.view, host).await.map(|()| run)
     }
 
     /// The table that the row in the slots is stored in: its partition, if it has one.
@@ -172,6 +200,7 @@ impl<'p> Run<'p> {
 
     /// Completes the CTEs that write, whether or not they were read, and fires AFTER triggers.
     pub async fn finish_writes(&mut self, host: &mut dyn Host) -> Result<()> {
+        let _current = self.view.make_current();
         for (id, _) in self.program.ctes.iter().enumerate().filter(|(_, cte)| cte.writes) {
             while self.extend_cte(host, id).await? {}
         }

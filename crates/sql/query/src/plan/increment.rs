@@ -194,8 +194,9 @@ impl IncrementPlan {
 fn addition(column: u16, expr: &Expr, of: &TableSlots) -> Option<Sum> {
     let target = &of.table.column(column).data_type;
     let uncast = match expr {
+        // Only the column's own cast may be left to the guards. Any other rounds or fails in its own way.
         Expr::Apply(Operation::Cast(cast), value)
-            if cast.from.is_integer() == target.is_integer() =>
+            if cast.to == *target && cast.from.is_integer() == target.is_integer() =>
         {
             &value[0]
         }

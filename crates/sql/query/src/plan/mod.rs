@@ -14,6 +14,7 @@ mod inverted;
 mod join;
 mod join_filters;
 mod keys;
+mod moment;
 mod partitions;
 mod prune;
 mod queue;
@@ -100,14 +101,9 @@ pub fn improve(program: &mut Program, evidence: Evidence<'_>) -> Result<()> {
     }
     *calls_functions = reached.calls_functions;
     effects::keep_order_of_effects(program);
-    let Program { root, ctes, .. } = program;
-    if reached.seen.iter().all(|tree| matches!(tree, Tree::Cte(_))) {
-        shortcut::skip_snapshot(root, reached.seen.is_empty());
-        for cte in ctes.iter_mut().filter(|cte| cte.writes) {
-            shortcut::skip_snapshot(&mut cte.node, false);
-        }
-    }
-    queue::mark_queues(program);
+    let has_subqueries = reached.seen.iter().any(|tree| matches!(tree, Tree::Subquery(_)));
+    let has_ctes = reached.seen.iter().any(|tree| matches!(tree, Tree::Cte(_)));
+    moment::choose(program, has_subqueries, has_ctes);
     ahead::mark_read_ahead(program);
     Ok(())
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use tidepool_catalog::Table;
-use tidepool_txn::IncrementHabit;
+use tidepool_txn::{IncrementHabit, LockMode};
 use tidepool_types::{Result, Value};
 
 use super::increment::IncrementPlan;
@@ -36,6 +36,9 @@ impl Shortcut {
         let (Kind::Modify(modify), [input]) = (&program.root.kind, &program.root.inputs[..]) else {
             return None;
         };
+        if program.takes_snapshot_first {
+            return None;
+        }
         let triggers = || modify.of.table.triggers.iter().filter(|trigger| trigger.may_fire());
         if !modify.policies.is_empty()
             || modify.layout.leaves.values().any(|leaf| !leaf.table.triggers.is_empty())
@@ -84,6 +87,7 @@ impl Shortcut {
                 }
             }
             Shortcut::Insert { layout, values } => {
+                let _current = host.transaction().view().make_current();
                 let mut row = SmallVec::<[Value; 8]>::with_capacity(values.len());
                 for expr in values {
                     row.push(match expr {
@@ -107,6 +111,8 @@ impl Shortcut {
 pub(super) fn skip_snapshot(node: &mut Node, is_alone: bool) {
     match (&mut node.kind, &mut node.inputs[..]) {
         (Kind::Scan(scan), _) => scan.alone = is_alone && scan.only_key().is_some(),
+        // That lock doesn't keep the row as it is, so a later snapshot may show it otherwise.
+        (Kind::Lock(lock), _) if !is_alone && lock.targets[0].mode == LockMode::KeyShare => {}
         (Kind::Lock(lock), [Node { kind: Kind::Scan(scan), .. }]) => {
             if let Some(key) = scan.only_entry() {
                 let key = key.into_iter().cloned().collect();
@@ -126,7 +132,9 @@ pub(super) fn skip_snapshot(node: &mut Node, is_alone: bool) {
         }
         (Kind::Lock(_), _) => {}
         (Kind::Modify(modify), [input]) => {
-            skip_snapshot(input, is_alone);
+            // The row of an UPDATE or DELETE is locked, and so fits any snapshot that a trigger takes.
+            let is_locked = matches!(modify.action, Action::Update(_) | Action::Delete);
+            skip_snapshot(input, is_alone && (is_locked || !modify.layout.may_read_tables()));
             if let (Action::Update(assignments), Kind::Lock(lock)) =
                 (&modify.action, &mut input.kind)
             {

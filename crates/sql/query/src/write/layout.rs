@@ -119,6 +119,14 @@ fn implies(known: &Expr, wanted: &Expr) -> bool {
 }
 
 impl TableLayout {
+    /// Whether writing a row may run a function that reads at the statement's snapshot.
+    pub(crate) fn may_read_tables(&self) -> bool {
+        let of_domains = self.domain_checks.iter().map(|check| &check.test);
+        !self.table.triggers.is_empty()
+            || self.checks.iter().chain(of_domains).any(Expr::reads_tables)
+            || self.leaves.values().any(|leaf| leaf.may_read_tables())
+    }
+
     /// For rows in which the columns at `given` have values, and the rest take their defaults.
     pub fn new(
         environment: &Environment,

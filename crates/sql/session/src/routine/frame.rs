@@ -165,6 +165,9 @@ impl<'call> Frame<'call> {
     }
 
     pub async fn prepare(&self, sql: &Sql) -> Result<Rc<Prepared>> {
+        if let Some(prepared) = self.cached(sql) {
+            prepared.await_earlier_statements(self.session.transaction()).await?;
+        }
         self.enter(sql, Prepared::table_locks, |session, types, variables| {
             session.binder.bind_statement(&sql.syntax, types, Some(variables))
         })

@@ -736,15 +736,25 @@ impl<'call> Machine<'call> {
         assert_eq!(session.block.phase, Phase::Implicit);
         let modes = session.block.modes;
         session.give_up_rerun().await?;
+        let has_effect = session.transaction().written_bytes() > 0
+            || session.catalog.has_changes()
+            || session.notifications.mark() > 0;
+        let has_committed_part = session.block.has_committed_part || commits && has_effect;
         if commits {
             session.commit().await?;
         } else {
             session.roll_back().await;
         }
         session.open_block();
+        session.block.has_committed_part = has_committed_part;
         session.context.transaction_time = crate::clock::now();
         if chains {
             session.block.modes = modes;
+        }
+        // A node that has just committed may be unable to begin again, which must not spoil the end.
+        let next = &self.frame.routine.instructions[self.next].operation;
+        if session.calls.routine_depth == 1 && matches!(next, Operation::Return(None)) {
+            return Ok(());
         }
         session.begin(None).await?;
         // SET TRANSACTION may come first, so the snapshot waits for it.

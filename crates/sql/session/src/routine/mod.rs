@@ -120,10 +120,10 @@ impl Session {
         routine.inputs.iter().enumerate().rev().for_each(|(given, &slot)| values.swap(given, slot));
         values[routine.found] = false.into();
         self.calls.routine_depth += 1;
-        // All statements of a STABLE function share one view: its caller's, if that has lent it.
+        // All statements of a STABLE function share one view: that of the statement which calls it.
         let transaction = self.transaction();
         let _loan = if routine.only_reads {
-            Some(transaction.view().lend())
+            Some(transaction.current_view().lend())
         } else {
             transaction.suspend_loan()
         };

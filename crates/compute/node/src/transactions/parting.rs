@@ -1,0 +1,97 @@
+//! [`Request::LetGo`]: waiting until the owners have freed a transaction's locks.
+//!
+//! A transaction's end is decided on its own shard, and its releases are messages. Whoever waits for a
+//! lock can't tell that they come later. But a try-lock, NOWAIT or SKIP LOCKED could overtake them.
+//! So each is sent once more, to be answered, before the client hears of the end.
+//!
+//! A row that was written needs none of this, since a statement reads a row before it tries its lock,
+//! and a read waits for the install. The exception is the head of a queue, which is not read first.
+//!
+//! [`Request::LetGo`]: tidepool_txn::Request::LetGo
+
+use std::time::Duration;
+
+use tidepool_base::Moment;
+use tidepool_cache::{Action, Location, Locks, Ticket};
+use tidepool_txn::{EngineError, Reply, RowKey};
+
+use crate::services::Services;
+use crate::transactions::{Transaction, Work, ticket_at};
+
+/// The outcome is settled, so a dead owner must not keep it from the client. Its locks die with it.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Parting {
+    /// The releases to repeat.
+    releases: Vec<(RowKey, Location, Locks)>,
+    /// The ticket of the first, once they are under way.
+    first: Option<Ticket>,
+    outstanding: usize,
+    /// Whether the transaction has taken rows from the head of a queue.
+    pub has_taken: bool,
+}
+
+impl Parting {
+    pub fn note_release(&mut self, row: RowKey, location: Location, locks: Locks) {
+        self.releases.push((row, location, locks));
+    }
+
+    /// Only its install may free a written row. This releases nothing, and just comes behind that.
+    pub fn note_install(&mut self, row: &RowKey, location: Location) {
+        if self.has_taken {
+            self.note_release(row.clone(), location, Locks::One(Ticket::NONE));
+        }
+    }
+
+    pub fn awaits(&self, ticket: Ticket) -> bool {
+        self.first.is_some_and(|first| ticket >= first)
+    }
+}
+
+impl Transaction {
+    pub fn let_go(&mut self, shard: &mut Services, now: Moment) {
+        if !matches!(self.work, Work::Committing(_)) {
+            if !self.closed.is_empty() {
+                self.parting.outstanding = shard.standing.view.shards().count();
+            }
+            self.failure.get_or_insert(EngineError::Cancelled);
+            self.release_rows(shard);
+            self.reopen_table_locks(shard, true);
+        }
+        self.asked_at = Some(now);
+        let releases = std::mem::take(&mut self.parting.releases);
+        let first = self.take_tickets(releases.len());
+        self.parting.first = Some(first);
+        self.parting.outstanding += releases.len();
+        // During a recovery no one is given an answer about any lock.
+        if self.parting.outstanding == 0 || !shard.standing.is_open() {
+            return self.stop_parting(shard);
+        }
+        for (index, (RowKey { tree, key }, location, locks)) in releases.into_iter().enumerate() {
+            let release = Action::Release { key, locks };
+            shard.cache.submit(self.id, ticket_at(first, index), tree, Some(location), release);
+        }
+    }
+
+    /// For each owner's answer, and each shard's that a table lock is open.
+    pub fn handle_parted(&mut self, shard: &mut Services) {
+        match self.parting.outstanding {
+            0 => {}
+            1 => self.stop_parting(shard),
+            _ => self.parting.outstanding -= 1,
+        }
+    }
+
+    pub fn has_parted_for_too_long(&self, now: Moment) -> bool {
+        self.parting.outstanding > 0 && self.asked_at.is_some_and(|at| now - at > PATIENCE)
+    }
+
+    /// Also for a new era, in which none of the old locks stands.
+    pub fn stop_parting(&mut self, shard: &mut Services) {
+        (self.parting.releases, self.parting.outstanding) = (Vec::new(), 0);
+        if self.parting.first.is_some() {
+            self.reply(shard, Ok(Reply::Released));
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! When a statement takes its snapshot.
+//!
+//! PostgreSQL takes it as the statement starts. Here that is a round trip, so a statement may put it off
+//! until its first read, and may then do without (`shortcut.rs`). It is then as if it had arrived a little
+//! later. That is allowed only if nothing can come between its start and that read, and all that it reads
+//! is in its own plan. So it must call no function, and neither fire a trigger nor write before it reads.
+
+use tidepool_txn::WaitPolicy;
+
+use super::shortcut::skip_snapshot;
+
+use crate::node::{Kind, Program, Scan};
+
+/// `has_subqueries` and `has_ctes` are about those that are left after planning.
+pub(super) fn choose(program: &mut Program, has_subqueries: bool, has_ctes: bool) {
+    let (mut scans, mut calls_read, mut calls_volatile) = (0, false, false);
+    program.for_each(&mut |node| {
+        scans += usize::from(matches!(node.kind, Kind::Scan(_)));
+        node.kind.each_expr(&mut |expr| {
+            calls_read |= expr.calls_reader();
+            calls_volatile |= expr.calls_volatile();
+        });
+        if let Kind::Modify(modify) = &node.kind {
+            let mut triggers = modify.of.table.triggers.iter();
+            calls_volatile |= triggers.any(|it| it.before && !it.for_each_row && it.may_fire());
+        }
+    });
+    program.takes_snapshot_first = match scans {
+        0 => calls_read && calls_volatile,
+        _ => calls_read || calls_volatile,
+    };
+    if !program.takes_snapshot_first && program.partitioned.is_empty() && !has_subqueries {
+        skip_snapshot(&mut program.root, !has_ctes);
+        for cte in program.ctes.iter_mut().filter(|cte| cte.writes) {
+            skip_snapshot(&mut cte.node, false);
+        }
+    }
+    super::queue::mark_queues(program);
+    mark_tried_rows(program);
+
+    let (plain, takes) = plain_scans(program);
+    let is_lookup = scans == 1 && plain.iter().all(|scan| scan.is_by_key());
+    let mut trees: Vec<_> = plain.iter().map(|scan| scan.of.table.tree).collect();
+    // The head of a queue is taken without a wait, and only by a statement with no snapshot yet.
+    let writes_first = program.ctes.iter().any(|cte| cte.writes) && !trees.is_empty() && !takes;
+    program.takes_snapshot_first |= writes_first;
+    trees.retain(|_| program.takes_snapshot_first || !is_lookup);
+    program.scanned_trees = trees;
+}
+
+/// The scans that need the snapshot, and whether there is one that takes the head of a queue.
+fn plain_scans(program: &Program) -> (Vec<&Scan>, bool) {
+    let (mut plain, mut takes, mut is_locked_first) = (Vec::new(), false, false);
+    program.for_each(&mut |node| match &node.kind {
+        // Its scan is its only input, and so comes next.
+        Kind::Lock(lock) => is_locked_first = lock.only_row.is_some() || lock.listed.is_some(),
+        Kind::Scan(scan) => {
+            takes |= scan.takes.is_some();
+            if !std::mem::take(&mut is_locked_first) && !scan.alone && scan.takes.is_none() {
+                plain.push(&**scan);
+            }
+        }
+        _ => {}
+    });
+    (plain, takes)
+}
+
+fn mark_tried_rows(program: &mut Program) {
+    let mut tried = Vec::new();
+    program.for_each(&mut |node| {
+        if let Kind::Lock(lock) = &node.kind {
+            let targets = lock.targets.iter().filter(|target| target.wait != WaitPolicy::Wait);
+            tried.extend(targets.map(|target| target.of.first));
+        }
+    });
+    program.for_each_mut(&mut |node| {
+        if let Kind::Scan(scan) = &mut node.kind {
+            scan.must_read_rows = tried.contains(&scan.of.first);
+        }
+    });
+}
