@@ -190,7 +190,7 @@ impl LockTable {
             return false;
         }
         row.has_had_deleter |= want.may_take_row;
-        let is_upgrade = || row.is_upgrade(transaction);
+        let is_upgrade = || row.is_upgrade(transaction, want);
         // As in PostgreSQL, a foreign key's check doesn't queue behind updates.
         let has_turn = row.waiters.is_empty() || want.mode == LockMode::KeyShare || is_upgrade();
         let absentees = match want.mode == LockMode::Delete && is_upgrade() {
@@ -205,7 +205,7 @@ impl LockTable {
             });
         let Some(outcome) = outcome.or((!wait).then_some(Outcome::Busy)) else {
             let key = key.clone();
-            let is_upgrade = row.is_upgrade(transaction);
+            let is_upgrade = row.is_upgrade(transaction, want);
             let upgrades = row.waiters.iter().take_while(|waiter| waiter.is_upgrade).count();
             let place = if is_upgrade { upgrades } else { row.place_in_queue(want) };
             if let (Condition::Fetch, Some(deleter)) = (&want.condition, row.waiters.front_mut()) {

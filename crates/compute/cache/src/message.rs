@@ -345,6 +345,8 @@ pub struct Want {
     pub may_take_row: bool,
     /// One of very many: it is not to drag its page to a node that has all the SQL to do already.
     pub is_bulk: bool,
+    /// The transaction that it writes intents for. Their locks are not in each other's way.
+    pub principal: Option<TransactionId>,
 }
 
 /// What must be true of the row for a lock to be granted.

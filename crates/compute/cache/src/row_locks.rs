@@ -29,6 +29,8 @@ pub struct Holder {
     pub is_chained: bool,
     /// See [`Condition::Entry`].
     pub is_entry: bool,
+    /// See [`Want::principal`].
+    pub principal: Option<TransactionId>,
     /// See [`Condition::Sweep`].
     pub is_sweep: bool,
     pub reservation: Option<Terms>,
@@ -57,6 +59,7 @@ impl Holder {
             only_takes: false,
             is_chained: false,
             is_entry: false,
+            principal: None,
             is_sweep: false,
             reservation: None,
             turn: Turn::Exclusive,
@@ -71,7 +74,10 @@ impl Holder {
             Condition::Entry => self.is_entry,
             _ => false,
         };
-        self.transaction != transaction && self.mode.conflicts_with(want.mode) && !overlaps
+        let is_own = self.transaction == transaction
+            || want.principal == Some(self.transaction)
+            || self.principal == Some(transaction);
+        !is_own && self.mode.conflicts_with(want.mode) && !overlaps
     }
 }
 
@@ -133,8 +139,8 @@ impl RowLocks {
             return None;
         }
         let mut outcome = Outcome::Granted(None);
-        let Want { mode, is_brief, may_take_row, .. } = *want;
-        let mut holder = Holder { is_brief, may_take_row, ..Holder::new(caller, mode) };
+        let Want { mode, is_brief, may_take_row, principal, .. } = *want;
+        let mut holder = Holder { is_brief, may_take_row, principal, ..Holder::new(caller, mode) };
         match &want.condition {
             Condition::Any | Condition::Entry => {
                 holder.only_takes = want.is_claim && want.mode == LockMode::Update;
@@ -233,8 +239,9 @@ impl RowLocks {
 
     /// Whether a transaction that asks for more goes before the queue, which may be waiting for it.
     /// A foreign key's check is in the way of few, and must not let a whole chain past the others.
-    pub fn is_upgrade(&self, transaction: TransactionId) -> bool {
-        let mut held = self.holders.iter().filter(|holder| holder.transaction == transaction);
+    pub fn is_upgrade(&self, transaction: TransactionId, want: &Want) -> bool {
+        let is_own = |by| by == transaction || Some(by) == want.principal;
+        let mut held = self.holders.iter().filter(|holder| is_own(holder.transaction));
         held.any(|holder| {
             holder.mode > LockMode::KeyShare
                 || self.waiters.iter().any(|waiter| waiter.want().mode.conflicts_with(holder.mode))

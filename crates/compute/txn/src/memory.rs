@@ -60,6 +60,8 @@ struct Open {
     acquired: Vec<(Option<LockedRow>, usize)>,
     blockers: Vec<TransactionId>,
     companion: Option<TransactionId>,
+    /// The companion, if this writes its intents.
+    principal: Option<TransactionId>,
     cancelled: bool,
     /// A recovery took its locks.
     doomed: bool,
@@ -349,6 +351,7 @@ impl Database {
                 Reply::Accompanied
             }
             Request::Accompany(other) | Request::LockFor(other) => {
+                self.open(id).principal = matches!(request, Request::LockFor(_)).then_some(*other);
                 self.open(id).companion = Some(*other);
                 Reply::Accompanied
             }
@@ -428,7 +431,8 @@ impl Database {
         row: &RowKey,
         conflicts: impl Fn(&Hold) -> bool,
     ) -> Result<(), Stop> {
-        let blockers = self.holders(row).filter(|(holder, hold)| *holder != id && conflicts(hold));
+        let is_own = |holder| holder == id || Some(holder) == self.transactions[&id].principal;
+        let blockers = self.holders(row).filter(|(by, hold)| !is_own(*by) && conflicts(hold));
         blocked_by(blockers.map(|(holder, _)| *holder).collect())
     }
 

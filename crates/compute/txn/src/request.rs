@@ -103,6 +103,7 @@ pub enum Request {
     Accompany(TransactionId),
     /// `Accompany`, for a transaction whose locks will become that one's intents. Like a deleter's,
     /// they are not waited for without a snapshot, since the row may then be replaced unannounced.
+    /// It may lock the rows that that one holds.
     LockFor(TransactionId),
     /// A call on the cluster's [`crate::Dispenser`], about the sequence with this tree. One round
     /// trip. [`crate::SequenceCall::GiveBack`] has its effect even if the transaction ends at once.

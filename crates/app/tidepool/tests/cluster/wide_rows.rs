@@ -20,6 +20,8 @@ fn a_statement_may_write_any_number_of_wide_rows() {
         "UPDATE documents SET body = body || 'y'",
         "INSERT INTO archive SELECT * FROM documents",
         "DELETE FROM documents",
+        "INSERT INTO documents SELECT id, '' FROM archive",
+        "UPDATE documents SET body = repeat('z', 300000)",
     ] {
         assert_eq!(client.execute(statement, &[]).expect(statement), 250);
     }

@@ -49,6 +49,7 @@ impl Relock {
                 is_claim: false,
                 may_take_row,
                 is_bulk: true,
+                principal: transaction.principal(),
             };
             let lock = Action::Lock { key: row.key.clone(), want, wait: false };
             let (id, ticket) = (transaction.id, transaction.take_tickets(1));

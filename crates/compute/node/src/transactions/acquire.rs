@@ -67,6 +67,7 @@ impl Item {
                 is_claim: false,
                 may_take_row: mode == LockMode::Delete,
                 is_bulk: false,
+                principal: None,
             },
             gap: None,
             is_mark: false,
@@ -222,7 +223,7 @@ impl Acquisition {
         item.is_some_and(|item| matches!(item.state, State::Asked { .. }))
     }
 
-    fn ask(&mut self, shard: &mut Services, id: TransactionId, index: usize, waits: bool) {
+    fn ask(&mut self, shard: &mut Services, asker: &Transaction, index: usize, waits: bool) {
         let item = &mut self.items[index];
         if matches!(item.state, State::Unasked) {
             item.state = State::Asked { waits };
@@ -231,7 +232,7 @@ impl Acquisition {
                 self.waiting_since = Some(shard.now);
             }
             let is_claim = matches!(self.purpose, Purpose::Commit(_));
-            let mut want = Want { is_claim, ..item.want.clone() };
+            let mut want = Want { is_claim, principal: asker.principal(), ..item.want.clone() };
             if let Condition::Successor { may_follow, after, .. } = &mut want.condition {
                 *may_follow = waits;
                 if !waits {
@@ -239,7 +240,7 @@ impl Acquisition {
                 }
             }
             let lock = Action::Lock { key: item.row.key.clone(), want, wait: waits };
-            shard.cache.submit(id, ticket_at(self.first, index), item.row.tree, None, lock);
+            shard.cache.submit(asker.id, ticket_at(self.first, index), item.row.tree, None, lock);
         }
     }
 
@@ -256,6 +257,11 @@ impl Acquisition {
 }
 
 impl Transaction {
+    /// See [`Want::principal`].
+    pub fn principal(&self) -> Option<TransactionId> {
+        self.companion.filter(|_| self.writes_intents)
+    }
+
     pub fn start_lock(
         &mut self,
         shard: &mut Services,
@@ -440,7 +446,6 @@ impl Transaction {
             _ => {}
         }
 
-        let id = self.id;
         self.cost.round_trips += u64::from(acquisition.first != Ticket::NONE);
         (acquisition.first, acquisition.waiting_since) = (self.take_tickets(count), None);
         match (busy.map(|offset| done + offset), acquisition.withdrawals) {
@@ -449,12 +454,12 @@ impl Transaction {
                 acquisition.wave_size = count.min(2 * acquisition.wave_size);
                 let is_alone = end == done + 1 && (count == 1 || acquisition.withdrawals.is_none());
                 let waits = is_alone && acquisition.policy == WaitPolicy::Wait;
-                (done..end).for_each(|index| acquisition.ask(shard, id, index, waits));
+                (done..end).for_each(|index| acquisition.ask(shard, self, index, waits));
             }
             (Some(busy), None) => {
                 self.give_back(shard, &mut acquisition, busy);
                 acquisition.wave_size = WAVE_AFTER_WAIT;
-                acquisition.ask(shard, id, busy, true);
+                acquisition.ask(shard, self, busy, true);
             }
             (Some(busy), Some(withdrawals)) => {
                 shard.metrics.withdrawals += 1;
@@ -462,7 +467,7 @@ impl Transaction {
                 acquisition.done = 0;
                 acquisition.withdrawals = Some(withdrawals + 1).filter(|&it| it <= MAX_WITHDRAWALS);
                 if acquisition.withdrawals.is_some() {
-                    acquisition.ask(shard, id, busy, true);
+                    acquisition.ask(shard, self, busy, true);
                 } else {
                     acquisition.items.iter_mut().for_each(|item| make_ordinary(&mut item.want));
                 }

@@ -357,6 +357,25 @@ impl Buffer {
         self.residents = first.or(Some(self.slots.len()));
     }
 
+    /// Makes the written slots spillable whose locks the transaction holds itself, as writes that took
+    /// no lock. Returns the keys that it holds. They must be evicted next.
+    pub fn dislodge_residents(&mut self) -> Vec<RowKey> {
+        let mut held = Vec::new();
+        for position in 0..self.slots.len() {
+            let slot = &mut self.slots[position];
+            if slot.row.tree >= TreeId::FIRST_UNRESERVED
+                && slot.newest().is_some()
+                && !slot.is_increment()
+            {
+                slot.is_spillable = true;
+                held.extend(slot.requested_at.map(|_| slot.row.clone()));
+                self.remember(position, None);
+            }
+        }
+        self.residents = Some(0);
+        held
+    }
+
     pub fn finish_spilling(&mut self) {
         self.residents = None;
     }

@@ -339,3 +339,23 @@ fn no_intent_is_larger_than_a_commit() {
     });
     assert_eq!(outcomes, [Ok(()), Ok(()), Ok(()), Err(EngineError::TooLarge)]);
 }
+
+#[test]
+fn rows_that_were_locked_before_the_first_spill_may_grow_to_any_size() {
+    let (engine, wide) = (bank(), Row::from(vec![0; 1 << 20]));
+    let writer = begin(&engine, Isolation::ReadCommitted);
+    writer.set_memory(1 << 20);
+    let keys = Vec::from_iter((0..100).map(key));
+    now(writer.lock_all(&keys, LockMode::NoKeyUpdate));
+    for at in &keys {
+        now(writer.lock_newest(at, LockMode::NoKeyUpdate));
+        writer.put(at, wide.clone()).unwrap();
+        spill(&writer);
+    }
+    let other = begin(&engine, Isolation::ReadCommitted);
+    assert_eq!(committed(&engine, ACCOUNT), Some(100));
+    let mut locking = pin!(other.lock_newest(&keys[1], LockMode::NoKeyUpdate));
+    assert!(attempt(locking.as_mut()).is_none());
+    now(writer.commit());
+    assert!(now(locking).row == Some(wide));
+}

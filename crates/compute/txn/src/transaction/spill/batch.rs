@@ -52,6 +52,14 @@ impl Batch {
     }
 }
 
+/// The intents whose keys the locker does not hold, and whose bases are yet to be found.
+#[derive(Default)]
+struct Blind {
+    /// These probably have none, and no one asks when their keys were last written.
+    inserts: Vec<(RowKey, Intent)>,
+    others: Vec<(RowKey, Intent)>,
+}
+
 /// All that a batch needs of its transaction, which goes on meanwhile.
 pub struct Outgoing {
     pub writer: WriterId,
@@ -67,15 +75,19 @@ pub struct Outgoing {
 impl Outgoing {
     /// `slots` are in key order.
     pub fn start(mut self, slots: Vec<Evicted>) -> Result<Batch> {
-        let (mut ranges, mut locked, mut blind) = (BTreeMap::new(), Vec::new(), Vec::new());
+        let (mut ranges, mut locked, mut blind) = (BTreeMap::new(), Vec::new(), Blind::default());
         for (slot, marks) in slots {
             let range = ranges.entry(slot.row.tree);
             widen(range.or_insert_with(|| KeyRange::only(slot.row.key.clone())), &slot.row.key);
-            let is_locked = slot.is_locked_for_spilling();
+            let (is_locked, was_never_locked) =
+                (slot.is_locked_for_spilling(), slot.mode.is_none());
             let (row, intent) = slot.into_intent(self.writer, marks);
             match is_locked {
                 true => locked.push(write_of(row, &intent, Claim::Held)?),
-                false => blind.push((row, intent)),
+                false if was_never_locked && intent.mode < LockMode::Update => {
+                    blind.inserts.push((row, intent))
+                }
+                false => blind.others.push((row, intent)),
             }
         }
         let notes =
@@ -89,17 +101,9 @@ impl Outgoing {
         Ok(Batch { ranges, hand_over, blind_writes: Box::pin(self.write_blindly(notes, blind)) })
     }
 
-    async fn write_blindly(
-        self,
-        mut notes: Vec<Write>,
-        blind: Vec<(RowKey, Intent)>,
-    ) -> Result<()> {
-        if blind.is_empty() {
-            return Ok(());
-        }
+    async fn write_blindly(self, mut notes: Vec<Write>, blind: Blind) -> Result<()> {
         // Most blind writes are inserts, and a run of those is claimed in one message.
-        let (inserts, mut others): (Vec<_>, Vec<_>) =
-            blind.into_iter().partition(|(_, intent)| intent.mode < LockMode::Update);
+        let Blind { inserts, mut others } = blind;
         let claims =
             inserts.iter().map(|(row, intent)| write_of(row.clone(), intent, Claim::Absent));
         let writes = claims.chain(notes.iter().cloned().map(Ok)).collect::<Result<_>>()?;
@@ -156,8 +160,8 @@ impl Outgoing {
             // While this one has the row's lock, the other has ended or has undone its writes here.
             Some(other) => {
                 self.engine.vouch(Some(self.main))?;
-                let outcome = errand.outcome_at(other.writer, None).await?;
-                intent.base = LockedRow { row: other.into_row(outcome.as_deref()), ..found };
+                let ending = errand.ending_of(other.writer, WaitPolicy::Skip).await?;
+                intent.base = other.into_locked(ending.as_ref());
             }
         }
         Ok(())
@@ -165,7 +169,7 @@ impl Outgoing {
 
     async fn errand(&self) -> Result<Transaction> {
         let errand = Transaction::begin(self.engine.clone(), Isolation::ReadCommitted)?;
-        ask(&errand, Request::Accompany(self.main)).await?;
+        ask(&errand, Request::LockFor(self.main)).await?;
         Ok(errand)
     }
 }

@@ -27,6 +27,15 @@ pub enum Ending {
     RolledBack,
 }
 
+impl Intent {
+    /// What a lock would find in its place. `ending` is `None` while its writer is at work.
+    pub(super) fn into_locked(mut self, ending: Option<&Ending>) -> LockedRow {
+        let Some(&Ending::Committed(changed, ref undone)) = ending else { return self.base };
+        self.forget(undone);
+        self.versions.pop().map_or(self.base, |(_, row)| LockedRow { row, changed })
+    }
+}
+
 /// What a transaction has learnt of the writers whose intents it has met.
 #[derive(Default)]
 pub struct Outcomes {
@@ -331,26 +340,24 @@ impl Transaction {
             state.buffer.slot(position).met_intent = Some((intent.writer, intent.base.changed));
             state.outcomes.ending_of(intent.writer).is_some()
         };
-        Ok(match self.ending_unless_known(intent.writer, at_work).await? {
-            None if intent.mode.conflicts_with(mode) => Err(Obstacle::Pending(intent.writer)),
-            None => {
-                self.note_uncommitted(intent.writer);
-                Ok(intent.base)
+        let ending = self.ending_unless_known(intent.writer, at_work).await?;
+        match &ending {
+            None if intent.mode.conflicts_with(mode) => {
+                return Ok(Err(Obstacle::Pending(intent.writer)));
             }
-            Some(Ending::RolledBack) => Ok(intent.base),
+            None => self.note_uncommitted(intent.writer),
+            Some(Ending::RolledBack) => {}
             // Only this lock lets the writer replace the intent, between the answer and its commit.
-            Some(_) if mode == LockMode::KeyShare && !was_known => Err(Obstacle::Unanswered),
-            Some(Ending::Committed(at, undone)) => {
-                intent.forget(&undone);
-                match intent.versions.pop() {
-                    _ if !intent.marks.is_empty() => {
-                        Err(Obstacle::Unmarked(intent.writer, Ending::Committed(at, undone)))
-                    }
-                    Some((_, row)) => Ok(LockedRow { row, changed: at }),
-                    None => Ok(intent.base),
+            Some(_) if mode == LockMode::KeyShare && !was_known => {
+                return Ok(Err(Obstacle::Unanswered));
+            }
+            Some(committed @ Ending::Committed(_, undone)) => {
+                if intent.marks.iter().any(|(step, _)| !undone.contains(*step)) {
+                    return Ok(Err(Obstacle::Unmarked(intent.writer, committed.clone())));
                 }
             }
-        })
+        }
+        Ok(Ok(intent.into_locked(ending.as_ref())))
     }
 
     /// Whether the row is an intent that stands for another transaction's lock, in conflict with `mode`.

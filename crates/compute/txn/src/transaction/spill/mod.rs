@@ -115,6 +115,7 @@ impl Transaction {
         } else {
             self.wait_for_batches(BATCHES_IN_FLIGHT - 1).await?;
             self.send_batch(true)?;
+            self.limit_residents().await?;
         }
         let state = &mut *self.state();
         let (kept, batch) =
@@ -122,6 +123,22 @@ impl Transaction {
         state.allowance.due_at = kept + batch;
         state.allowance.urgent_at = kept + BATCHES_UNTIL_URGENT * batch;
         Ok(())
+    }
+
+    /// The slots that stay in memory can be written again, and so grow without bound. Their writes are then
+    /// spilled under this transaction's own locks, which it gives up once the intents stand for them.
+    async fn limit_residents(&self) -> Result<()> {
+        let held = {
+            let State { buffer, allowance: Allowance { memory_bytes, .. }, .. } =
+                &mut *self.state();
+            if buffer.written_bytes() <= *memory_bytes + BATCH_BYTES.min(*memory_bytes) {
+                return Ok(());
+            }
+            buffer.dislodge_residents()
+        };
+        self.send_batch(true)?;
+        self.wait_for_batches(0).await?;
+        self.request_raw(Request::Unlock(held)).await.map(drop)
     }
 
     /// The slots so far stay in memory, since this transaction holds their locks itself.
