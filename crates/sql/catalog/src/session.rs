@@ -137,7 +137,7 @@ impl CatalogSession {
         transaction: &Transaction,
         table_locks: &[TableLock],
     ) -> Result<Rc<Catalog>> {
-        self.temporary.borrow().check(transaction)?;
+        self.check_temporary(transaction)?;
         let mut version = None;
         for &table_lock in table_locks {
             version = Some(transaction.enter(table_lock).await?);
@@ -150,6 +150,12 @@ impl CatalogSession {
             Box::pin(self.check_snapshot(transaction, inherited, table_locks)).await?;
         }
         Ok(catalog)
+    }
+
+    /// Ends the connection if its temporary tables may be gone.
+    #[inline]
+    pub fn check_temporary(&self, transaction: &Transaction) -> Result<()> {
+        self.temporary.borrow().check(transaction)
     }
 
     /// Fails if a snapshot that is older than the entry can't read the tables' present trees.

@@ -45,6 +45,14 @@ impl<'a> Ddl<'a> {
         }
     }
 
+    /// For the start of a statement.
+    pub async fn begin(host: &'a mut dyn Host) -> Result<Ddl<'a>> {
+        let ddl = Ddl::new(host);
+        ddl.session.check_temporary(&ddl.transaction)?;
+        ddl.transaction.stop_speculating().await?;
+        Ok(ddl)
+    }
+
     /// True of every object whose table lock the transaction holds.
     pub fn catalog(&self) -> Rc<Catalog> {
         self.session.last_seen()
@@ -240,6 +248,28 @@ impl<'a> Ddl<'a> {
     pub async fn close_relation(&self, relation: &Option<ast::RangeVar>) -> Result<Found> {
         let name = NodeEnum::RangeVar(crate::syntax::required(relation)?.clone());
         self.close_named(ANY_RELATION, &name).await
+    }
+
+    /// Finds a relation, and enters its table lock, and its writers' too if `is_writing`. While this waits
+    /// the name can come to mean something else, so it looks again.
+    pub async fn enter_relation(
+        &self,
+        relation: &Option<ast::RangeVar>,
+        is_writing: bool,
+    ) -> Result<ObjectId> {
+        let name = NodeEnum::RangeVar(crate::syntax::required(relation)?.clone());
+        let mut entered = None;
+        loop {
+            let found = self.find(ANY_RELATION, &name)?;
+            if entered.replace(found) == Some(found) {
+                return Ok(found.id);
+            }
+            self.transaction.enter(found.holder.table_lock()).await?;
+            if is_writing {
+                self.transaction.enter(found.holder.writers_lock()).await?;
+            }
+            self.session.current().await?;
+        }
     }
 
     /// Turns the error for a missing object into a notice, if the statement said IF EXISTS.

@@ -1,5 +1,7 @@
 //! CREATE DOMAIN and ALTER DOMAIN.
 
+use std::collections::BTreeSet;
+
 use tidepool_catalog::{Check, Domain, Grantable, Object, ObjectId, StoredSql, Table};
 use tidepool_query::ast::ConstrType;
 use tidepool_query::{NodeEnum, Purpose, ast};
@@ -94,11 +96,21 @@ impl Ddl<'_> {
 
     /// A writer enters only its table's table lock, and must not go on with the old checks. This
     /// comes as late as it can, so that a statement which fails or changes nothing stops no one.
+    ///
+    /// While it waits for one table, that may get a partition or a child.
     async fn close_tables_with(&mut self, domain: ObjectId) -> Result<()> {
-        for table in self.catalog().tables().filter(|it| columns_of(it, domain).next().is_some()) {
-            self.close(table.id).await?;
+        let mut closed = BTreeSet::new();
+        loop {
+            let catalog = self.catalog();
+            let users = catalog.tables().filter(|it| columns_of(it, domain).next().is_some());
+            let open: Vec<_> = users.map(|it| it.id).filter(|id| closed.insert(*id)).collect();
+            if open.is_empty() {
+                return Ok(());
+            }
+            for table in open {
+                self.session.close(&self.transaction, table).await?;
+            }
         }
-        Ok(())
     }
 
     async fn domain_default(

@@ -128,8 +128,7 @@ pub async fn execute(
     is_alone: bool,
     notices: &mut Vec<SqlError>,
 ) -> Result<String> {
-    let mut ddl = Ddl::new(host);
-    ddl.transaction.stop_speculating().await?;
+    let mut ddl = Ddl::begin(host).await?;
     let database = ddl.session.last_seen().own_database();
     ddl.transaction.enter(database.table_lock()).await?;
     ddl.session.current().await?;
@@ -147,8 +146,7 @@ pub async fn create_table_as(
     plan: std::rc::Rc<tidepool_query::Plan>,
     inputs: &[Value],
 ) -> Result<String> {
-    let mut ddl = Ddl::new(host);
-    ddl.transaction.stop_speculating().await?;
+    let mut ddl = Ddl::begin(host).await?;
     let into = syntax::required(&statement.into)?;
     let query = syntax::inner(&statement.query);
     let query = syntax::required(&query)?;

@@ -276,6 +276,13 @@ impl Expr {
         })
     }
 
+    /// Whether it calls a function that a user has defined.
+    pub fn calls_functions(&self) -> bool {
+        self.any(&mut |part| {
+            matches!(part, Expr::Apply(Operation::Deferred(Deferred::Function(_)), _))
+        })
+    }
+
     pub fn may_wait(&self) -> bool {
         self.any(&mut |part| matches!(part, Expr::Apply(Operation::Deferred(_), _)))
     }

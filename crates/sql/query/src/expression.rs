@@ -184,6 +184,11 @@ impl Expression {
         &self.data_type
     }
 
+    /// Whether it calls a user's function, outside its subqueries.
+    pub fn calls_functions(&self) -> bool {
+        self.expr.calls_functions()
+    }
+
     pub fn volatility(&self) -> Volatility {
         self.expr.volatility()
     }

@@ -177,6 +177,11 @@ impl Plan {
         })
     }
 
+    /// Whether it calls a user's function, which may do anything.
+    pub fn calls_functions(&self) -> bool {
+        self.program.calls_functions
+    }
+
     pub fn command(&self) -> Command {
         self.command
     }

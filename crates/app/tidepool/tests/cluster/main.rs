@@ -6,6 +6,7 @@ mod archives;
 mod audit;
 mod backups;
 mod big_transactions;
+mod bulk_steps;
 mod chains;
 mod checks;
 mod clients;

@@ -158,14 +158,23 @@ fn a_copy_that_commits_by_itself_fails_as_any_other() {
 }
 
 #[test]
-fn a_copy_obeys_a_domain_check_that_overtakes_it() {
+fn a_domain_check_waits_for_a_copy_and_covers_its_rows() {
     let cluster = start("--nodes 2");
     let (mut loader, mut admin) = (cluster.connect(0), cluster.connect(1));
     rows(&mut admin, "CREATE DOMAIN amount AS int; CREATE TABLE t (a amount)");
     let mut copy = loader.copy_in("COPY t FROM STDIN").unwrap();
     copy.write_all(b"-5\n").and_then(|()| copy.flush()).unwrap();
-    rows(&mut admin, "ALTER DOMAIN amount ADD CHECK (value > 0)");
-    assert_eq!(copy.finish().unwrap_err().code().unwrap().code(), "23514");
+    let altering = std::thread::spawn(move || {
+        sqlstate(&mut admin, "ALTER DOMAIN amount ADD CHECK (value > 0)")
+    });
+    await_a_lock_wait(&cluster);
+    assert_eq!(copy.finish().unwrap(), 1);
+    assert_eq!(altering.join().unwrap(), "23514");
+}
+
+fn await_a_lock_wait(cluster: &Cluster) {
+    let (mut observer, waits) = (cluster.connect(0), "SELECT count(*) FROM tidepool_lock_waits");
+    eventually("someone waits", || rows(&mut observer, waits) != ["0"]);
 }
 
 #[test]
@@ -183,7 +192,7 @@ fn an_index_build_finds_a_deadlock_through_its_sessions_advisory_lock() {
 }
 
 #[test]
-fn a_copy_follows_ddl_that_overtakes_it() {
+fn ddl_that_has_waited_for_a_copy_covers_its_rows() {
     let cluster = start("--nodes 2");
     let (mut loader, mut other) = (cluster.connect(0), cluster.connect(1));
     other.batch_execute("CREATE TABLE t (id int, gone text, code int)").unwrap();
@@ -191,8 +200,10 @@ fn a_copy_follows_ddl_that_overtakes_it() {
     copy.write_all(b"1\ta\t10\n2\tb\t20\n").unwrap();
     let change =
         "ALTER TABLE t DROP gone, ADD fee int DEFAULT 3, ADD PRIMARY KEY (id), ADD UNIQUE (code)";
-    other.batch_execute(change).unwrap();
+    let altering = std::thread::spawn(move || other.batch_execute(change).map(|()| other));
+    await_a_lock_wait(&cluster);
     assert_eq!(copy.finish().unwrap(), 2);
+    let mut other = altering.join().unwrap().unwrap();
     assert_eq!(
         rows(&mut other, "SELECT *, tidepool_check_table('t') FROM t WHERE code = 20"),
         ["2|20|3|"]

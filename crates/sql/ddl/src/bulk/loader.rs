@@ -2,14 +2,15 @@
 //!
 //! Rows are checked and encoded as they come, and kept aside. If they all fit, they become ordinary
 //! writes of the transaction, in key order. If not, the load goes *private*: it closes the table's
-//! table lock, copies the table to new trees, and adds the rows there.
+//! table lock, copies the table to new trees, and adds the rows there. One that can't have the table to
+//! itself makes ordinary writes of a part at a time, and so spills like any large transaction.
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use tidepool_base::{Change, Key, Row, TreeId};
-use tidepool_catalog::{ForeignKey, Object, Table};
+use tidepool_catalog::{ForeignKey, InUse, Object, Table};
 use tidepool_query::TableLayout;
 use tidepool_txn::{Claim, EngineError, Isolation, LockMode, MAX_TRANSACTION_BYTES, RowKey, Write};
 use tidepool_types::{Result, SqlError, Value, sql_error};
@@ -25,6 +26,7 @@ const ORDINARY_BYTES: usize = MAX_TRANSACTION_BYTES * 5 / 8;
 const ORDINARY_ENTRIES: u64 = 500_000;
 /// A table that this transaction made or emptied has its table lock closed anyway.
 const ORDINARY_BYTES_IN_NEW_TABLE: usize = 1 << 20;
+const BYTES_PER_PART: usize = 4 << 20;
 const LOCKS_AT_ONCE: usize = 2048;
 
 pub struct Loader {
@@ -34,9 +36,12 @@ pub struct Loader {
     domains: Vec<Option<Object>>,
     runs: Runs,
     rows: u64,
-    /// The most that `runs` may hold before the load goes private.
+    /// The most that `runs` may hold while the load is not private.
     ordinary_bytes: usize,
+    may_go_private: bool,
     private: Option<Filler>,
+    /// Keeps its functions from altering the table.
+    _in_use: Option<InUse>,
 }
 
 pub struct Loaded {
@@ -47,36 +52,44 @@ pub struct Loaded {
 
 impl Loader {
     /// Whether nothing needs to see the table's new rows one by one, or be put off.
-    pub fn suits(table: &Table) -> bool {
+    pub fn suits(layout: &TableLayout) -> bool {
+        let table = layout.table();
         table.partitioning.is_none()
             && !table.ignores_foreign_keys
             && table.exclusions.is_empty()
             && !table.triggers.iter().any(|trigger| trigger.may_fire() && trigger.on_insert)
             && table.indexes.iter().all(|index| index.deferrable.is_none())
             && table.foreign_keys.iter().all(|key| key.validated && !key.deferrable)
+            && !layout.minds_earlier_rows()
+            && !(layout.calls_functions() && refers_to_itself(table))
     }
 
-    /// The caller need not hold the table's table lock. Two loads that held it while they read their
-    /// input would deadlock if both went private.
-    pub fn new(ddl: &Ddl<'_>, table: Arc<Table>, given: Option<&[u16]>) -> Result<Loader> {
-        let all: Vec<u16> = table.live_columns().map(|column| column.0).collect();
-        let layout = TableLayout::new(&ddl.environment(), &table, given.unwrap_or(&all))?;
+    /// The transaction must have entered the table's table locks, or have made the table.
+    /// `calls_functions` says that the rows' source calls a user's function.
+    pub fn new(ddl: &Ddl<'_>, layout: Rc<TableLayout>, calls_functions: bool) -> Loader {
+        // A function could write to the trees that a private load has left.
+        let (table, may_go_private) =
+            (layout.table().clone(), !calls_functions && !layout.calls_functions());
         let is_new = ddl.session.is_new_tree(table.tree)
             && ddl.transaction.isolation() == Isolation::ReadCommitted;
         let ordinary_bytes = match () {
+            () if !may_go_private => BYTES_PER_PART,
             () if can_go_on_filling(ddl, &table) => 0,
             () if is_new && !ddl.transaction.has_touched(table.tree) => ORDINARY_BYTES_IN_NEW_TABLE,
             () => ORDINARY_BYTES.saturating_sub(ddl.transaction.written_bytes()),
         };
-        Ok(Loader {
+        Loader {
             runs: Runs::new(&table),
             domains: domains_of(ddl, &table),
+            _in_use: (!may_go_private)
+                .then(|| ddl.session.start_using(&[table.id.table_lock()].into())),
             table,
             layout,
             rows: 0,
             ordinary_bytes,
+            may_go_private,
             private: None,
-        })
+        }
     }
 
     /// `values` has one for every column. Those that were not given are filled in.
@@ -99,19 +112,28 @@ impl Loader {
         match &mut self.private {
             Some(filler) => filler.relieve(ddl, &mut self.runs).await,
             None if self.runs.size_bytes() <= self.ordinary_bytes
-                && entries <= ORDINARY_ENTRIES =>
+                && (entries <= ORDINARY_ENTRIES || !self.may_go_private) =>
             {
                 Ok(())
             }
-            None => Box::pin(self.go_private(ddl)).await,
+            None if self.may_go_private => Box::pin(self.go_private(ddl)).await,
+            None => Box::pin(self.write_with_locks(ddl)).await,
         }
     }
 
     async fn go_private(&mut self, ddl: &Ddl<'_>) -> Result<()> {
-        let old = ddl.close_table(self.table.id).await?;
-        if !self.fits(ddl, &old) {
-            return Err(altered_concurrently(&old));
-        }
+        let old = match ddl.close_table(self.table.id).await {
+            // Another load, or DDL, is waiting for this one to leave the table. A part's parents
+            // must not lie in a later part.
+            Err(error)
+                if error.engine == Some(EngineError::Deadlock)
+                    && !refers_to_itself(&self.table) =>
+            {
+                (self.may_go_private, self.ordinary_bytes) = (false, BYTES_PER_PART);
+                return self.write_with_locks(ddl).await;
+            }
+            closed => closed?,
+        };
         let mut filler = Filler::new(Table::clone(&old), Activity::Inserting);
         if !can_go_on_filling(ddl, &old) {
             ddl.renew_trees(&mut filler.table)?;
@@ -137,35 +159,6 @@ impl Loader {
         shape(now) == shape(&self.table) && domains_of(ddl, now) == self.domains
     }
 
-    /// Makes the entries again, for a table that was altered while the input was read.
-    async fn refit(&mut self, ddl: &mut Ddl<'_>, now: &Arc<Table>) -> Result<()> {
-        let old = &self.table;
-        let keeps_types = old
-            .columns
-            .iter()
-            .zip(&now.columns)
-            .all(|(old, new)| new.dropped || old.data_type == new.data_type);
-        if !keeps_types || !Loader::suits(now) {
-            return Err(altered_concurrently(now));
-        }
-        let given: Vec<u16> = old.live_columns().map(|column| column.0).collect();
-        let layout = TableLayout::new(&ddl.environment(), now, &given)?;
-        let (mut runs, mut values) = (Runs::new(now), Vec::new());
-        for (_, row) in self.runs.0[0].sorted() {
-            ddl.transaction.breathe().await?;
-            values.clear();
-            now.decode_row(row, &mut values)?;
-            values[old.columns.len()..].fill(Value::Null);
-            layout.fill_defaults(ddl.host, &mut values).await?;
-            layout.validate(ddl.host, &mut values).await?;
-            runs.add_row(ddl, &layout, &values).await?;
-        }
-        runs.0.iter_mut().for_each(Run::close);
-        (self.table, self.layout, self.runs) = (now.clone(), layout, runs);
-        self.domains = domains_of(ddl, now);
-        Ok(())
-    }
-
     /// `may_commit` says that the load is all that its transaction will do.
     pub async fn finish(mut self, ddl: &mut Ddl<'_>, may_commit: bool) -> Result<Loaded> {
         let rows = self.rows;
@@ -177,7 +170,6 @@ impl Loader {
             }
             return Ok(Loaded { rows, has_committed: false });
         }
-        self.runs.0.iter_mut().for_each(Run::close);
         let transaction = ddl.transaction.clone();
         let has_committed = may_commit
             && transaction.isolation() == Isolation::ReadCommitted
@@ -193,6 +185,7 @@ impl Loader {
             {
                 transaction.rollback();
                 ddl.transaction = transaction.begin_separate()?;
+                self.enter_again(ddl).await?;
                 self.write_with_locks(ddl).await?;
                 ddl.transaction.commit().await?;
             }
@@ -201,25 +194,29 @@ impl Loader {
         Ok(Loaded { rows, has_committed })
     }
 
-    /// Enters the table locks of the table and its parents.
-    async fn enter(&mut self, ddl: &mut Ddl<'_>) -> Result<Arc<Table>> {
-        ddl.transaction.enter(self.table.id.writers_lock()).await?;
+    /// For a transaction that takes the place of the one which has read the rows.
+    async fn enter_again(&mut self, ddl: &Ddl<'_>) -> Result<()> {
         ddl.rely_on(&[self.table.id]).await?;
-        let table = ddl.table(self.table.id)?;
-        if !self.fits(ddl, &table) {
-            Box::pin(self.refit(ddl, &table)).await?;
+        ddl.transaction.enter(self.table.id.writers_lock()).await?;
+        ddl.session.current().await?;
+        let now = ddl.table(self.table.id)?;
+        if !self.fits(ddl, &now) {
+            return Err(altered_concurrently(&now));
         }
-        ddl.rely_on(&table.foreign_keys.iter().map(|key| key.parent).collect::<Vec<_>>()).await?;
-        Ok(table)
+        self.table = now;
+        Ok(())
+    }
+
+    /// Sorts the entries, and enters the table locks of the table's parents.
+    async fn prepare_to_write(&mut self, ddl: &Ddl<'_>) -> Result<Arc<Table>> {
+        self.runs.0.iter_mut().for_each(Run::close);
+        ddl.rely_on(&Vec::from_iter(self.table.foreign_keys.iter().map(|key| key.parent))).await?;
+        Ok(self.table.clone())
     }
 
     /// The commit claims the keys itself, and a run of new ones as a whole.
     async fn commit_without_locks(&mut self, ddl: &mut Ddl<'_>) -> Result<()> {
-        let table = self.enter(ddl).await?;
-        if ddl.transaction.written_bytes() > 0 {
-            // A new default has written something of its own, which a second run would lose.
-            return Err(altered_concurrently(&table));
-        }
+        let table = self.prepare_to_write(ddl).await?;
         let mut writes = Vec::with_capacity(self.rows as usize * self.runs.0.len());
         for (tree, run) in table.trees().zip(&self.runs.0) {
             let mut last_key = None;
@@ -253,13 +250,19 @@ impl Loader {
         Ok(ddl.transaction.commit_load(writes, required.into_iter().collect()).await?)
     }
 
-    async fn write_with_locks(&mut self, ddl: &mut Ddl<'_>) -> Result<()> {
-        let table = self.enter(ddl).await?;
-        for (tree, run) in table.trees().zip(&self.runs.0) {
+    /// Makes ordinary writes of the rows that it has kept aside.
+    async fn write_with_locks(&mut self, ddl: &Ddl<'_>) -> Result<()> {
+        let table = self.prepare_to_write(ddl).await?;
+        let runs = std::mem::replace(&mut self.runs, Runs::new(&table));
+        for (tree, run) in table.trees().zip(&runs.0) {
             insert_run(ddl, &table, tree, run).await?;
         }
-        lock_parents(ddl, &table, &self.runs.0[0]).await
+        lock_parents(ddl, &table, &runs.0[0]).await
     }
+}
+
+fn refers_to_itself(table: &Table) -> bool {
+    table.foreign_keys.iter().any(|key| key.parent == table.id)
 }
 
 fn domains_of(ddl: &Ddl<'_>, table: &Table) -> Vec<Option<Object>> {

@@ -186,6 +186,8 @@ impl Ddl<'_> {
     ) -> Result<Option<(ObjectId, ObjectId)>> {
         let Some((id, mut index)) = self.describe_index(statement).await? else { return Ok(None) };
         let mut table = Table::clone(&*self.table(id)?);
+        // The name may have come to mean another table while it waited.
+        crate::syntax::refuse(table.partitioning.is_some(), "CONCURRENTLY on a partitioned table")?;
         self.christen_index(&table, &mut index).await?;
         let announced = (id, index.id);
         table.indexes.push(index);
@@ -223,6 +225,8 @@ impl Ddl<'_> {
         let start = progress.next.clone().filter(|_| progress.trees == trees);
         let (layout, mut shown) = (self.layout_of(&table)?, progress.shown);
         let next = self.index_stretch(&layout, start.unwrap_or_default(), &mut shown).await?;
+        // Errands have done the writing, so no commit will notice if the table lock is gone.
+        self.transaction.vouch()?;
         Ok(Progress { trees, next, shown })
     }
 }

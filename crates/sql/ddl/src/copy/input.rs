@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidepool_base::Row;
 use tidepool_catalog::{InUse, Privileges, Table};
-use tidepool_query::{Event, Expression, Host, NodeEnum, Purpose, TableLayout, TableWriter, ast};
+use tidepool_query::{Event, Expression, Host, Purpose, TableLayout, TableWriter, ast};
 use tidepool_types::{
     Context, Result, SqlError, Type, Value, Volatility, bail, checked_utf8, sql_error,
 };
@@ -12,7 +12,7 @@ use tidepool_types::{
 use super::copied_columns;
 use super::format::{BINARY_SIGNATURE, Encoding, Fields, Format, Header, Search};
 use crate::bulk::{Loaded, Loader};
-use crate::context::{ANY_RELATION, Ddl};
+use crate::context::Ddl;
 use crate::syntax::{inner, required};
 
 /// A line may spell a row in several times the row's size.
@@ -36,7 +36,7 @@ pub struct CopyIn {
 
 enum Destination {
     Loader(Box<Loader>),
-    /// One row after another, for triggers and deferred foreign keys to see.
+    /// One row after another, for triggers, functions and deferred foreign keys to see.
     Writer {
         writer: Box<TableWriter>,
         rows: u64,
@@ -59,12 +59,10 @@ impl CopyIn {
         statement: &ast::CopyStmt,
         is_first: bool,
     ) -> Result<CopyIn> {
-        let ddl = Ddl::new(host);
-        ddl.transaction.stop_speculating().await?;
+        let ddl = Ddl::begin(host).await?;
         ddl.session.current().await?;
-        let id =
-            ddl.find(ANY_RELATION, &NodeEnum::RangeVar(required(&statement.relation)?.clone()))?.id;
-        let Ok(mut table) = ddl.plain_table(id) else {
+        let id = ddl.enter_relation(&statement.relation, true).await?;
+        let Ok(table) = ddl.plain_table(id) else {
             bail!(
                 WRONG_OBJECT_TYPE,
                 "cannot copy to \"{}\", which is not a table",
@@ -85,13 +83,6 @@ impl CopyIn {
             ddl.catalog().applies_policies(ddl.role, &table),
             "COPY FROM under row-level security",
         )?;
-        let is_watched = !Loader::suits(&table) || minds_earlier_rows(&ddl, statement, &table)?;
-        // A partition's bounds could change with no change to its own definition.
-        if is_watched || table.partition.is_some() {
-            ddl.transaction.enter(id.writers_lock()).await?;
-            ddl.rely_on(&[id]).await?;
-            table = ddl.table(id)?;
-        }
         let columns = copied_columns(statement, &table.name, &table.columns)?;
         let names: Vec<&str> =
             columns.iter().map(|&position| table.column(position).name.as_str()).collect();
@@ -112,17 +103,21 @@ impl CopyIn {
                 "generated columns are not supported in COPY FROM WHERE conditions"
             );
         }
+        let layout = TableLayout::new(&ddl.environment(), &table, &columns)?;
+        let is_watched = !Loader::suits(&layout)
+            || filter.iter().any(|it| it.volatility() == Volatility::Volatile);
         let destination = match is_watched {
             true => {
-                let mut writer =
-                    TableWriter::new(TableLayout::new(&ddl.environment(), &table, &columns)?);
-                writer.begin(ddl.host, Event::Insert).await?;
                 let _in_use = ddl.session.start_using(&[id.table_lock()].into());
+                let mut writer = TableWriter::new(layout);
+                writer.begin(ddl.host, Event::Insert).await?;
                 Destination::Writer { writer: Box::new(writer), rows: 0, _in_use }
             }
-            false => {
-                Destination::Loader(Box::new(Loader::new(&ddl, table.clone(), Some(&columns))?))
-            }
+            false => Destination::Loader(Box::new(Loader::new(
+                &ddl,
+                layout,
+                filter.iter().any(Expression::calls_functions),
+            ))),
         };
         let has_header = format.encoding == Encoding::Binary || format.header != Header::Absent;
         Ok(CopyIn {
@@ -320,18 +315,6 @@ impl CopyIn {
             error.with_context(format_args!("COPY {}, line {}", self.table.name, self.line_number))
         }
     }
-}
-
-/// Whether an expression that is evaluated for each row must see the rows before it in the table.
-fn minds_earlier_rows(
-    ddl: &Ddl<'_>,
-    statement: &ast::CopyStmt,
-    table: &Arc<Table>,
-) -> Result<bool> {
-    let given = copied_columns(statement, &table.name, &table.columns)?;
-    let filter = bind_filter(ddl, statement, table)?;
-    Ok(TableLayout::new(&ddl.environment(), table, &given)?.minds_earlier_rows()
-        || filter.is_some_and(|it| it.volatility() == Volatility::Volatile))
 }
 
 fn bind_filter(

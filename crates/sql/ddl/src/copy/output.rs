@@ -6,7 +6,7 @@ use tidepool_types::{Context, Result, Type, Value, bail, quote_identifier, sql_e
 
 use super::copied_columns;
 use super::format::{BINARY_SIGNATURE, Encoding, Format, Header};
-use crate::context::{ANY_RELATION, Ddl};
+use crate::context::Ddl;
 use crate::syntax::{inner, refuse, required};
 
 pub struct CopyOut {
@@ -22,15 +22,14 @@ pub struct CopyOut {
 
 impl CopyOut {
     pub async fn start(host: &mut dyn Host, statement: &ast::CopyStmt) -> Result<CopyOut> {
-        let ddl = Ddl::new(host);
-        ddl.transaction.stop_speculating().await?;
+        let ddl = Ddl::begin(host).await?;
         ddl.session.current().await?;
         let plan = match inner(&statement.query) {
             Some(query) => {
                 refuse(crate::handles(query), "COPY (SELECT INTO)")?;
                 ddl.plan(query).await?
             }
-            None => ddl.plan(&query_for(&ddl, statement)?).await?,
+            None => ddl.plan(&query_for(&ddl, statement).await?).await?,
         };
         let Some(columns) = plan.columns() else {
             bail!(FEATURE_NOT_SUPPORTED, "COPY query must have a RETURNING clause")
@@ -95,10 +94,10 @@ impl CopyOut {
     }
 }
 
-fn query_for(ddl: &Ddl<'_>, statement: &ast::CopyStmt) -> Result<NodeEnum> {
+async fn query_for(ddl: &Ddl<'_>, statement: &ast::CopyStmt) -> Result<NodeEnum> {
+    let id = ddl.enter_relation(&statement.relation, false).await?;
     let (catalog, written) = (ddl.catalog(), required(&statement.relation)?);
-    let relation =
-        catalog.relation(ddl.find(ANY_RELATION, &NodeEnum::RangeVar(written.clone()))?.id);
+    let relation = catalog.relation(id);
     let (schema, columns) = match relation {
         Some(Relation::Table(table))
             if table.materialized.is_none() && table.partitioning.is_none() =>

@@ -11,7 +11,7 @@ use tidepool_types::{Result, Type, Value, bail};
 
 use super::column::{check_column_type, constraints_of};
 use crate::bulk::Loader;
-use crate::context::{ANY_RELATION, Ddl};
+use crate::context::Ddl;
 use crate::syntax::{self, Name, each, inner, refuse, required, strings};
 
 impl Ddl<'_> {
@@ -170,8 +170,7 @@ impl Ddl<'_> {
     }
 
     async fn copy_columns(&mut self, id: ObjectId, like: &ast::TableLikeClause) -> Result<Model> {
-        let source =
-            self.find(ANY_RELATION, &NodeEnum::RangeVar(required(&like.relation)?.clone()))?.id;
+        let source = self.enter_relation(&like.relation, false).await?;
         if source == id {
             bail!(UNDEFINED_TABLE, "relation \"{}\" does not exist", self.table(id)?.name);
         }
@@ -180,6 +179,8 @@ impl Ddl<'_> {
         refuse(self.catalog().table(source).is_none(), "LIKE of anything but a table")?;
         let mut model =
             Model { source: self.table(source)?, including: like.options, positions: Vec::new() };
+        let domains = model.source.live_columns().filter_map(|(_, column)| column.domain);
+        self.rely_on(&Vec::from_iter(domains)).await?;
         for source in &model.source.columns {
             model.positions.push(self.table(id)?.columns.len() as u16);
             if source.dropped {
@@ -357,7 +358,10 @@ impl Ddl<'_> {
         plan: Rc<Plan>,
         inputs: &[Value],
     ) -> Result<u64> {
-        let mut loader = Loader::new(self, self.table(id)?, None)?;
+        let table = self.table(id)?;
+        let all: Vec<u16> = table.live_columns().map(|column| column.0).collect();
+        let layout = tidepool_query::TableLayout::new(&self.environment(), &table, &all)?;
+        let mut loader = Loader::new(self, layout, plan.calls_functions());
         let mut execution = Execution::new(plan, inputs.to_vec());
         let mut values = Vec::new();
         while let Some(row) = execution.next(self.host).await? {

@@ -154,6 +154,9 @@ impl Cascades {
         };
         let (key, deletes) =
             (link.key(), action == ReferentialAction::Cascade && new_key.is_none());
+        // The writer's layout must stay true, whatever its triggers do.
+        let tables = [&declaring, &link.child].map(|table| table.id.table_lock());
+        let _in_use = host.catalog_session().start_using(&tables.into());
         let known = self.0.iter().position(|(purpose, writer)| {
             *purpose == (declared, deletes) && writer.named.has_current(&link.child)
         });

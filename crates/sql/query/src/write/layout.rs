@@ -153,6 +153,11 @@ impl TableLayout {
         defaults.any(Expr::observes_effects) || self.constraints().any(Expr::observes_effects)
     }
 
+    /// Whether a default or a check calls a user's function, which may do anything.
+    pub fn calls_functions(&self) -> bool {
+        self.defaults.iter().map(|it| &it.1).chain(self.constraints()).any(Expr::calls_functions)
+    }
+
     pub(crate) fn constraints(&self) -> impl Iterator<Item = &Expr> {
         self.checks.iter().chain(self.domain_checks.iter().map(|it| &it.test))
     }
