@@ -2,10 +2,15 @@
 //! by the time that their turn comes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use tidepool_base::{Key, PageId, Timestamp};
+use tidepool_base::{Key, Moment, PageId, Timestamp};
 
-const MAX_RETIREMENTS_PER_ROUND: usize = 128;
+/// Each detour in a run of retired leaves walks along it until that is absorbed, so the work grows with
+/// the square of its length. A shard therefore retires no more while this many have yet to find their heirs.
+const MAX_HEIRLESS: usize = 32;
+/// Word of an heir may be lost, or go to another owner of the retired page.
+const PATIENCE_FOR_HEIRS: Duration = Duration::from_secs(2);
 /// A leaf that finds no room in a list is noticed when it is next loaded.
 const MAX_NOTED: usize = 1 << 20;
 
@@ -18,6 +23,8 @@ pub struct Chores {
     deserted: BTreeSet<(Timestamp, PageId)>,
     /// Leaves that had lost many, likewise, each with its lower fence (`shrink.rs`).
     shrunk: BTreeMap<(Timestamp, PageId), Key>,
+    /// The leaves that this shard has retired and that are not known to be absorbed, and when.
+    pub heirless: BTreeMap<PageId, Moment>,
 }
 
 impl Chores {
@@ -27,10 +34,16 @@ impl Chores {
         }
     }
 
-    /// One round's worth of the leaves whose deletions all lie at or below `limit`.
-    pub fn due_deserted(&self, limit: Timestamp) -> Vec<(Timestamp, PageId)> {
+    /// How many more leaves may be retired now.
+    pub fn room_to_retire(&mut self, now: Moment) -> usize {
+        self.heirless.retain(|_, retired| now - *retired < PATIENCE_FOR_HEIRS);
+        MAX_HEIRLESS.saturating_sub(self.heirless.len())
+    }
+
+    /// Some of the leaves whose deletions all lie at or below `limit`.
+    pub fn due_deserted(&self, limit: Timestamp, most: usize) -> Vec<(Timestamp, PageId)> {
         let due = self.deserted.iter().take_while(|(since, _)| *since <= limit);
-        due.take(MAX_RETIREMENTS_PER_ROUND).copied().collect()
+        due.take(most).copied().collect()
     }
 
     pub fn forget_deserted(&mut self, since: Timestamp, page: PageId) {

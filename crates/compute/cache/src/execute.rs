@@ -194,6 +194,7 @@ impl PageCache {
             Action::Detour(_) => return self.pool.inherit(&mut self.site, index, operation),
             Action::NameHeir { heir, is_absorbed_for_good } => {
                 page.name_heir(heir, is_absorbed_for_good);
+                self.pool.chores.heirless.remove(&id);
                 changed_at = Some(None);
             }
         }

@@ -114,6 +114,7 @@ impl Pool {
         self.owned[index].sharers = Default::default();
         let (_, contents) = self.remove(index);
         contents.unsaved.into_iter().for_each(|unsaved| self.checkpoints.release(unsaved.mark));
+        self.chores.heirless.insert(id, site.now);
         site.counters.leaves_retired += 1;
         site.counters.leaves_merged += u64::from(retired.bequest().is_some());
         let link = Link { start: start.clone(), page: id.number };

@@ -7,8 +7,6 @@ use crate::message::Action;
 use crate::page_cache::PageCache;
 use crate::report::Wait;
 
-const MAX_SHRUNK_VISITS_PER_ROUND: usize = 64;
-
 impl PageCache {
     /// Takes in what the last round of reports found. If `is_hurried`, some log is getting long.
     pub fn set_horizon(&mut self, watermark: Timestamp, horizon: Horizon, is_hurried: bool) {
@@ -25,11 +23,12 @@ impl PageCache {
 
     fn retire_deserted_leaves(&mut self, saved_through: Timestamp) {
         let Some(limit) = self.pool.begin_retiring(saved_through) else { return };
-        for (since, id) in self.pool.chores.due_deserted(limit) {
+        let room = self.pool.chores.room_to_retire(self.site.now);
+        for (since, id) in self.pool.chores.due_deserted(limit, room) {
             let visit = self.pool.visit_deserted(&self.site, since, id, limit);
             self.dispatch_all(visit);
         }
-        for _ in 0..MAX_SHRUNK_VISITS_PER_ROUND {
+        for _ in 0..self.pool.chores.room_to_retire(self.site.now) {
             let Some((id, start)) = self.pool.chores.take_shrunk(limit) else { break };
             if self.site.homes.is_staying(self.site.me) {
                 self.dispatch(self.site.errand(id, Action::Retire { start }));

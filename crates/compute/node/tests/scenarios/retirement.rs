@@ -84,3 +84,18 @@ fn a_crash_at_any_step_of_a_merge_loses_no_row() {
         assert_eq!(cluster.scan(3), expected, "after {steps} steps");
     }
 }
+
+#[test]
+fn the_detours_of_a_long_run_of_retirements_do_not_grow_with_its_square() {
+    let mut cluster = Cluster::start(1, |config| config.cache.page_bytes = 256);
+    cluster.spreads_homes = true;
+    cluster.replace(&[], [2, 3, 4]);
+    cluster.commit(1, (0..20_000).map(|number| put(number, 1)));
+    (0..4).for_each(|_| cluster.rest());
+    assert_eq!(cluster.scan(2).len(), 20_000);
+    cluster.commit(1, (1..19_999).map(delete));
+    (0..8).for_each(|_| cluster.rest());
+    assert_eq!(cluster.scan(2), [1, 1]);
+    let (retired, detours) = (leaves_retired(&cluster), cluster.count(|it| it.cache.detours));
+    assert!(retired > 1600 && detours < 30 * retired, "{detours} detours for {retired} leaves");
+}
