@@ -36,6 +36,8 @@ pub struct Metrics {
     pub log_appends: u64,
     pub log_appended_bytes: u64,
     pub untrimmed_log_bytes: u64,
+    /// 1 if its log has not been trimmed for a long time.
+    pub stuck_logs: u64,
     pub open_transactions: u64,
     pub cache: Counters,
 }

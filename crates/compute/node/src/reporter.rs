@@ -32,7 +32,7 @@ impl Reporter {
         let saved_through = shard.progress.saved_through.max(round.saved_through);
         shard.progress.watermark = shard.progress.watermark.max(round.watermark);
         shard.progress.saved_through = saved_through;
-        if let Some(trim) = shard.log.trim(saved_through) {
+        if let Some(trim) = shard.log.trim(shard.now, saved_through) {
             shard.outbox.storage.push_back(trim);
             transactions.unpark(shard);
         }

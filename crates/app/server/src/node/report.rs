@@ -62,6 +62,7 @@ const COUNTERS: &[Metric] = &[
 const GAUGES: &[Metric] = &[
     ("open_transactions", "Transactions that have not ended.", |it| it.open_transactions),
     ("untrimmed_log_bytes", "What a recovery would replay.", |it| it.untrimmed_log_bytes),
+    ("stuck_logs", "Threads whose log has not been trimmed for 15 s.", |it| it.stuck_logs),
     ("owned_pages", "Pages that this node owns.", |it| it.cache.owned_pages),
     ("copied_pages", "Pages that it holds a read right to.", |it| it.cache.copied_pages),
     ("cache_bytes", "Memory taken by pages.", |it| it.cache.cache_bytes),

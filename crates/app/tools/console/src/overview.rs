@@ -70,6 +70,8 @@ pub struct Node {
     pub page_transfers: f64,
     pub store_reads: f64,
     pub lock_waits: usize,
+    /// Whether the log of one of its threads is no longer being trimmed.
+    pub has_stuck_log: bool,
     /// To each node, in the order of the overview's.
     pub sent_bytes: Vec<f64>,
 }
@@ -231,6 +233,11 @@ impl Overview {
         let log_ms = 1e3 * waiting_for_log / self.commits.max(1.0);
         match (busiest, longest) {
             _ if !self.health.is_up => "it is not serving".into(),
+            _ if self.nodes.iter().any(|node| node.has_stuck_log) => {
+                "logs that are not being trimmed, and stop commits when they are full: a page is \
+                 not being written, or a backup is not moving on"
+                    .into()
+            }
             (Some(node), _) if node.processor >= BUSY => {
                 format!(
                     "the processor of {}, which is {:.0}% busy",
@@ -297,6 +304,7 @@ impl Node {
         self.cache_limit_bytes = status.metrics["cache_limit_bytes"];
         self.page_transfers = counter("page_transfers_total");
         self.store_reads = counter("page_reads_total");
+        self.has_stuck_log = status.metrics["stuck_logs"] > 0;
         self.lock_waits = status.lock_waits.len();
         for peer in &cluster.view.members {
             self.sent_bytes.push(readings.rate(|status| {

@@ -52,6 +52,7 @@ impl LiveShard {
             log_appends: log.end(),
             log_appended_bytes: log.appended_bytes,
             untrimmed_log_bytes: log.size_bytes() as u64,
+            stuck_logs: log.is_stuck(self.services.now).into(),
             open_transactions: self.transactions.iter().len() as u64,
             cache: self.services.cache.counters(),
             ..self.services.metrics

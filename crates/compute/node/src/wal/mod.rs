@@ -10,6 +10,7 @@
 pub(crate) mod archive;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
@@ -27,6 +28,8 @@ const FULL_BATCH_BYTES: usize = 1 << 20;
 /// a share of the log of their own, so they wait for checkpoints and for the archive while ordinary
 /// commits go on.
 const BULK_RECORD_BYTES: usize = 32 << 10;
+/// Several times as long as a change waits for its page to be written.
+const LONGEST_WITHOUT_TRIM: Duration = Duration::from_secs(15);
 
 pub fn record_bytes(write: &Write) -> usize {
     let change = match &write.change {
@@ -95,6 +98,8 @@ pub struct Log {
     /// Commits with a write that was not installed where it was locked.
     pub strays: BTreeSet<Timestamp>,
     trimmed: LogIndex,
+    /// When it was last trimmed, or had nothing to trim.
+    kept_up_at: Option<Moment>,
     bytes: usize,
     /// Of the entries and the batch.
     bulk_bytes: usize,
@@ -227,8 +232,14 @@ impl Log {
             .map(|(index, it)| (index, &it.bytes))
     }
 
+    /// Whether trimming has stopped, whatever the reason.
+    pub fn is_stuck(&self, now: Moment) -> bool {
+        !self.entries.is_empty()
+            && self.kept_up_at.is_some_and(|at| now - at > LONGEST_WITHOUT_TRIM)
+    }
+
     /// Drops the entries whose commits are all in the stored pages.
-    pub fn trim(&mut self, saved_through: Timestamp) -> Option<StorageCommand> {
+    pub fn trim(&mut self, now: Moment, saved_through: Timestamp) -> Option<StorageCommand> {
         let before = self.trimmed;
         while self.trimmed < self.durable_end()
             && let Some(entry) = self.entries.pop_front_if(|entry| entry.newest <= saved_through)
@@ -236,6 +247,9 @@ impl Log {
             self.bytes -= entry.bytes.len();
             self.bulk_bytes -= entry.bulk_bytes;
             self.trimmed += 1;
+        }
+        if self.trimmed > before || self.entries.is_empty() || self.kept_up_at.is_none() {
+            self.kept_up_at = Some(now);
         }
         self.strays = self.strays.split_off(&saved_through);
         (self.trimmed > before).then_some(StorageCommand::Trim { before: self.trimmed })
