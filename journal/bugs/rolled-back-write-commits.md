@@ -12,4 +12,7 @@ the steps as undone for the intents, and never visited the slot.
 
 **Test.** `a_rollback_undoes_a_write_that_came_back_under_a_later_savepoint` in `compute/txn/tests/spilling`, which failed before the fix.
 
+The audit found the opposite symptom of the same cause: the undone version was merged into the intent, and pushed out the one from before the savepoint.
+`a_write_that_was_undone_does_not_push_out_the_one_before_it` covers that.
+
 **Cost.** Such a rollback takes about a millisecond more.

@@ -35,6 +35,9 @@ struct Arguments {
     /// Let most transfers take hot rows from each other before they commit
     #[arg(long, conflicts_with = "sql")]
     chains: bool,
+    /// Let the clients speak SQL, and run transactions that spill
+    #[arg(long, conflicts_with_all = ["sql", "chains"])]
+    spills: bool,
     /// Give every seed this one's shape, so that only the course of the run differs
     #[arg(long)]
     like: Option<u64>,
@@ -49,6 +52,7 @@ impl Arguments {
     fn shape_of(&self, seed: u64) -> Shape {
         let shape = Shape::draw(self.like.unwrap_or(seed), self.stack);
         let shape = if self.chains { shape.with_chains() } else { shape };
+        let shape = if self.spills { shape.with_spills() } else { shape };
         let mut shape = if self.sql { shape.with_sql() } else { shape };
         shape.seed = seed;
         shape

@@ -170,6 +170,14 @@ impl Shape {
         self
     }
 
+    /// Like [`Self::with_sql`], under transactions that spill.
+    pub fn with_spills(self) -> Shape {
+        let mut shape = self.with_sql();
+        let random = &mut Random::new(shape.seed.rotate_left(40) ^ 7);
+        shape.sql = shape.sql.map(|workload| workload.with_batches(random));
+        shape
+    }
+
     pub fn with_chains(mut self) -> Shape {
         self.workload.has_chains = true;
         self.workload.hot_percent = self.workload.hot_percent.max(50);
@@ -185,7 +193,8 @@ impl Shape {
     /// The arguments that replay it.
     pub fn name(&self) -> String {
         let stack = format!("{:?}", self.stack).to_lowercase();
-        let sql = if self.sql.is_some() { " --sql" } else { "" };
+        let sql =
+            self.sql.as_ref().map_or("", |it| if it.has_batches { " --spills" } else { " --sql" });
         let chains = if self.workload.has_chains { " --chains" } else { "" };
         let like = (self.drawn_from != self.seed).then(|| format!(" --like {}", self.drawn_from));
         format!("--seed {} --stack {stack}{sql}{chains}{}", self.seed, like.unwrap_or_default())

@@ -31,6 +31,11 @@ fn the_first_seeds_pass_with_chains() {
 }
 
 #[test]
+fn the_first_seeds_pass_with_spills() {
+    assert_all_pass(40, |seed| Shape::draw(seed, None).with_spills());
+}
+
+#[test]
 fn seeds_that_once_failed_pass() {
     let lines = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
     let mut shapes = Vec::new();

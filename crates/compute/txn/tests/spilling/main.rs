@@ -114,6 +114,24 @@ fn a_rollback_undoes_a_write_that_came_back_under_a_later_savepoint() {
 }
 
 #[test]
+fn a_write_that_was_undone_does_not_push_out_the_one_before_it() {
+    let engine = bank();
+    let writer = large(&engine);
+    set(&writer, 105);
+    let outer = writer.savepoint();
+    set(&writer, -2);
+    spill(&writer);
+    let inner = writer.savepoint();
+    set(&writer, 1000);
+    now(writer.rollback_to(inner));
+    now(writer.rollback_to(outer));
+    writer.release(outer);
+    spill(&writer);
+    now(writer.commit());
+    assert_eq!(committed(&engine, ACCOUNT), Some(105));
+}
+
+#[test]
 fn a_batch_does_not_overtake_an_earlier_one() {
     let engine = bank();
     let writer = large(&engine);

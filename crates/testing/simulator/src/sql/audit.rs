@@ -34,7 +34,11 @@ pub async fn audit(mut client: Client) {
         }
         client.query("commit").await?;
         client.check_cards().await?;
-        for table in TABLES.map(|(table, _)| table).into_iter().chain(["cards"]) {
+        let stock = client.workload.has_batches.then_some("stock");
+        if stock.is_some() {
+            client.check_shelves().await?;
+        }
+        for table in TABLES.map(|(table, _)| table).into_iter().chain(["cards"]).chain(stock) {
             let fault =
                 client.value(format!("select length(tidepool_check_table('{table}'))")).await?;
             client.require(fault == NULL, "index", || format!("{table} and its indexes disagree"));

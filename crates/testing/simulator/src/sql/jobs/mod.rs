@@ -1,5 +1,6 @@
 //! What the applications do. `schema.sql` has their tables.
 
+mod batches;
 mod cards;
 mod locks;
 mod migrations;
@@ -32,6 +33,11 @@ pub enum Job {
     Tighten,
     CreateTable,
     Overload,
+
+    Batch,
+    CheckShelves,
+    WatchGauge,
+    TouchStock,
 }
 
 impl Job {
@@ -89,6 +95,8 @@ impl Job {
             Job::HoldRow | Job::TakeTurn | Job::GoOffCall => "jobs: with locks",
             Job::ChangeCards | Job::Book | Job::Offend => "jobs: with triggers",
             Job::Load => "jobs: loads",
+            Job::Batch => "jobs: batches",
+            Job::CheckShelves | Job::WatchGauge | Job::TouchStock => "jobs: beside batches",
             Job::Reindex | Job::Alter | Job::Tighten | Job::CreateTable | Job::Overload => {
                 "jobs: migrations"
             }
@@ -101,6 +109,8 @@ pub struct Workload {
     pub jobs: Mix<Job>,
     /// DDL may cost anyone a deadlock or a retry.
     pub has_migrations: bool,
+    /// Its jobs are those of `batches.rs`, which have tables of their own.
+    pub has_batches: bool,
     /// The last one collects the fees.
     pub accounts: usize,
     pub customers: usize,
@@ -127,6 +137,7 @@ impl Workload {
         Workload {
             jobs: if is_themed { Mix::of_all(random, &jobs) } else { Mix::draw(random, &jobs) },
             has_migrations: jobs.iter().any(|job| Job::MIGRATIONS.contains(job)),
+            has_batches: false,
             accounts: random.scaled(3..=40),
             customers: random.scaled(1..=8),
             opening_balance: random.pick(&[5, 30, 1000, 1000]),
@@ -146,6 +157,16 @@ impl Workload {
             long_pause_per_mille: random.pick(&[0, 0, 2, 10]),
         }
     }
+
+    pub fn with_batches(self, random: &mut Random) -> Workload {
+        let jobs = [Job::Batch, Job::Batch, Job::CheckShelves, Job::WatchGauge, Job::TouchStock];
+        Workload {
+            jobs: Mix::of_all(random, &jobs),
+            has_migrations: false,
+            has_batches: true,
+            ..self
+        }
+    }
 }
 
 /// The statements that make the tables, which blank lines keep apart.
@@ -156,7 +177,8 @@ pub fn schema(workload: &Workload) -> Vec<String> {
         .replace(":accounts", &workload.accounts.to_string())
         .replace(":customers", &workload.customers.to_string())
         .replace(":cache", &workload.cache.to_string());
-    text.split("\n\n").map(str::to_owned).collect()
+    let more = workload.has_batches.then_some(batches::SCHEMA);
+    [&*text].into_iter().chain(more).flat_map(|it| it.split("\n\n")).map(str::to_owned).collect()
 }
 
 impl Client {
@@ -180,6 +202,10 @@ impl Client {
             Job::Alter => self.alter().await,
             Job::Tighten => self.tighten().await,
             Job::CreateTable => self.create_table().await,
+            Job::Batch => self.run_batch().await,
+            Job::CheckShelves => self.check_shelves().await,
+            Job::WatchGauge => self.watch_gauge().await,
+            Job::TouchStock => self.touch_stock().await,
         }
     }
 

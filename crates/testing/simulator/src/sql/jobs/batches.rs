@@ -1,0 +1,163 @@
+//! Transactions that spill, and those who read and write beside them.
+//!
+//! A batch has a shelf of rows to itself, and follows its own statements and savepoints in a model.
+//! It commits the model's digest along with the rows. So whatever became of any batch, every snapshot
+//! must show rows that match their shelf's digest, by the table and by the index.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use crate::sql::client::{Client, Result};
+use crate::sql::connection::{Statement, sql};
+
+pub(super) const SCHEMA: &str = "
+CREATE TABLE shelves (id int PRIMARY KEY, digest bigint NOT NULL);
+
+INSERT INTO shelves VALUES (1, 0), (2, 0);
+
+CREATE TABLE stock (shelf int, id int, n int NOT NULL, PRIMARY KEY (shelf, id));
+
+CREATE INDEX ON stock (n, shelf);
+
+CREATE TABLE gauges (shelf int PRIMARY KEY, level int NOT NULL);
+
+INSERT INTO gauges VALUES (1, 0), (2, 0);";
+
+const SHELVES: usize = 2;
+const ROWS: usize = 24;
+const DIGEST: &str = "coalesce(sum(id::bigint * id * (n + 1)), 0)::bigint";
+
+/// A shelf's rows.
+#[derive(Clone)]
+struct Model(BTreeMap<i64, i64>);
+
+impl Model {
+    fn digest(&self) -> i64 {
+        self.0.iter().map(|(id, n)| id * id * (n + 1)).sum()
+    }
+}
+
+impl Client {
+    pub(super) async fn run_batch(&mut self) -> Result {
+        let (shelf, memory) = (self.up_to(SHELVES), self.random.pick(&[0, 1, 2, 4, 8]));
+        self.query("begin").await?;
+        self.query(sql("select id from shelves where id = $1 for update", [shelf])).await?;
+        self.query(format!("set local tidepool.transaction_memory = {memory}")).await?;
+        let rows = self.query(sql("select id, n from stock where shelf = $1", [shelf])).await?;
+        let mut model = Model(rows.iter().map(|row| (row[0], row[1])).collect());
+        let (mut savepoints, mut unsent) = (Vec::<Model>::new(), Vec::new());
+        for _ in 0..self.random.between(4..=16) {
+            unsent.push(match self.random.below(10) {
+                0..=1 => {
+                    savepoints.push(model.clone());
+                    format!("savepoint s{}", savepoints.len()).into()
+                }
+                2..=3 if !savepoints.is_empty() => {
+                    savepoints.truncate(self.random.between(1..=savepoints.len()));
+                    model = savepoints[savepoints.len() - 1].clone();
+                    format!("rollback to s{}", savepoints.len()).into()
+                }
+                _ => self.any_step(shelf, &mut model),
+            });
+            // Statements that are sent together leave the batches of the first ones in flight.
+            if self.random.percent(40) {
+                self.run_all(&std::mem::take(&mut unsent)).await?;
+                if self.random.percent(30) {
+                    self.compare_with_model(shelf, &model).await?;
+                }
+            }
+        }
+        unsent.push(sql("update shelves set digest = $1 where id = $2", [model.digest(), shelf]));
+        unsent.push(sql("update gauges set level = 0 where shelf = $1", [shelf]));
+        unsent.push(self.random.pick(&["commit", "commit", "commit", "rollback"]).into());
+        self.run_all(&unsent).await.map(drop)
+    }
+
+    fn any_rows(&mut self) -> RangeInclusive<i64> {
+        let first = self.up_to(ROWS);
+        first..=(ROWS as i64).min(first + self.random.scaled(1..=ROWS) as i64 - 1)
+    }
+
+    fn any_step(&mut self, shelf: i64, Model(rows): &mut Model) -> Statement {
+        let (ids, chosen) = (self.any_rows(), "where shelf = $1 and id between $2 and $3");
+        let text = match self.random.below(10) {
+            0..=3 => {
+                rows.range_mut(ids.clone()).for_each(|(_, n)| *n = (*n + 1) % 5);
+                format!("update stock set n = (n + 1) % 5 {chosen}")
+            }
+            4 => {
+                rows.retain(|id, _| !ids.contains(id));
+                format!("delete from stock {chosen}")
+            }
+            5..=6 => {
+                ids.clone().for_each(|id| _ = rows.entry(id).or_insert(0));
+                let new = "select $1::int, generate_series($2::int, $3::int), 0";
+                format!("insert into stock {new} on conflict do nothing")
+            }
+            7 => {
+                let strength = self.random.pick(&["update", "share", "key share"]);
+                format!("select id from stock {chosen} for {strength}")
+            }
+            _ => return sql("update gauges set level = -1 where shelf = $1", [shelf]),
+        };
+        sql(text, [shelf, *ids.start(), *ids.end()])
+    }
+
+    async fn compare_with_model(&mut self, shelf: i64, model: &Model) -> Result {
+        let [_, by_table, by_index] = self.digests(shelf).await?;
+        let expected = model.digest();
+        self.require([by_table, by_index] == [expected; 2], "savepoint", || {
+            format!("its own rows come to {by_table}, and by the index {by_index}, not {expected}")
+        });
+        Ok(())
+    }
+
+    /// As it was committed, as the table gives it, and as the index does.
+    async fn digests(&mut self, shelf: i64) -> Result<[i64; 3]> {
+        let of = |rows: &str| format!("(select {DIGEST} from stock where {rows})");
+        let (by_table, by_index) =
+            (of("shelf = $1"), of("n in (0, 1, 2, 3, 4) and shelf + 0 = $1"));
+        let query = format!("select digest, {by_table}, {by_index} from shelves where id = $1");
+        let row = self.query(sql(query, [shelf])).await?.remove(0);
+        Ok([row[0], row[1], row[2]])
+    }
+
+    pub(in crate::sql) async fn check_shelves(&mut self) -> Result {
+        for shelf in 1..=SHELVES as i64 {
+            let [committed, by_table, by_index] = self.digests(shelf).await?;
+            self.require(by_table == committed, "atomic", || {
+                format!("shelf {shelf} comes to {by_table}, but its batch committed {committed}")
+            });
+            self.require(by_index == by_table, "index", || {
+                format!("shelf {shelf} comes to {by_table}, but by the index to {by_index}")
+            });
+        }
+        Ok(())
+    }
+
+    /// A batch lowers its gauge only in passing.
+    pub(super) async fn watch_gauge(&mut self) -> Result {
+        let (shelf, lock) = (self.up_to(SHELVES), self.random.pick(&["", "", "for key share"]));
+        for _ in 0..self.random.scaled(1..=30) {
+            let read = format!("select level from gauges where shelf = $1 {lock}");
+            let level = self.value(sql(read, [shelf])).await?;
+            self.require(level == 0, "snapshot", || format!("a level of {level} was read"));
+        }
+        Ok(())
+    }
+
+    /// Changes one row and its entries, and changes them back, whoever has the shelf.
+    pub(super) async fn touch_stock(&mut self) -> Result {
+        let row = [self.up_to(SHELVES), self.up_to(ROWS)];
+        let memory = self.random.pick(&[0, 16384]);
+        self.query("begin").await?;
+        self.query(format!("set local tidepool.transaction_memory = {memory}")).await?;
+        let chosen = "where shelf = $1 and id = $2";
+        let change =
+            |by| sql(format!("update stock set n = (n + {by}) % 5 {chosen} returning n"), row);
+        if !self.query(change(1)).await?.is_empty() {
+            self.query(change(4)).await?;
+        }
+        self.query("commit").await.map(drop)
+    }
+}
