@@ -181,7 +181,12 @@ impl Catalog {
             let relation = self.relation_in(schema, name)?.id();
             Some((self.row_type_of(relation)?, relation))
         };
-        Ok(defined.or_else(row).map(|(of, id)| found(of, Some(id))).or_else(|| {
+        let array = || {
+            let element = self.type_named_in(schema, name.strip_prefix('_')?).ok()??;
+            let is_plain = element.domain.is_none() && element.data_type.element().is_none();
+            Some((element.data_type.array(), element.object.filter(|_| is_plain)?))
+        };
+        Ok(defined.or_else(row).or_else(array).map(|(of, id)| found(of, Some(id))).or_else(|| {
             let implied =
                 self.implied_types.iter().find(|it| it.1 == schema && it.0.name() == name);
             implied.map(|it| found(it.0.clone(), None))

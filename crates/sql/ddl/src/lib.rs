@@ -112,6 +112,22 @@ pub fn handles(statement: &NodeEnum) -> bool {
     matches!(statement, NodeEnum::SelectStmt(select) if leftmost(select).into_clause.is_some())
 }
 
+/// The CREATE TABLE AS that a SELECT INTO means.
+pub fn as_create_table(select: &ast::SelectStmt) -> ast::CreateTableAsStmt {
+    let mut query = Box::new(tidepool_query::with_deep_stack(|| select.clone()));
+    let mut first = &mut query;
+    while let (None, true) = (&first.into_clause, first.larg.is_some()) {
+        first = first.larg.get_or_insert_default();
+    }
+    ast::CreateTableAsStmt {
+        into: first.into_clause.take(),
+        query: Some(ast::Node { node: Some(NodeEnum::SelectStmt(query)) }.into()),
+        objtype: ast::ObjectType::ObjectTable.into(),
+        is_select_into: true,
+        ..Default::default()
+    }
+}
+
 fn leftmost(mut select: &ast::SelectStmt) -> &ast::SelectStmt {
     while let Some(left) = &select.larg {
         select = left;
@@ -190,7 +206,9 @@ async fn dispatch(
             }
         }
         CreateTableAsStmt(it) => return ddl.create_table_from(it).await.map(stored),
-        SelectStmt(select) => return ddl.select_into(select).await.map(stored),
+        SelectStmt(select) => {
+            return ddl.create_table_from(&as_create_table(select)).await.map(stored);
+        }
         AlterTableStmt(it) => {
             return ddl.alter_table(it, is_alone).await.map(|()| alter(it.objtype()));
         }

@@ -158,6 +158,7 @@ impl Expression {
         mut binder: Binder<'_>,
         Typed { mut expr, data_type, .. }: Typed,
     ) -> Result<Expression> {
+        data_type.refuse_tid()?;
         let output = binder.new_slot("?column?");
         let root = if expr.has_subquery() {
             Node::default().projected(vec![(output, expr.clone())])

@@ -96,14 +96,7 @@ impl Plan {
         };
         let (command, mut query) = binder.statement(statement)?;
         let outputs = binder.finish_columns(&mut query)?;
-        if query
-            .columns
-            .iter()
-            .map(|it| &it.value.data_type)
-            .any(|of| *of.element().unwrap_or(of) == Type::Tid)
-        {
-            return Err(tidepool_types::SqlError::unsupported("showing a tid"));
-        }
+        query.columns.iter().try_for_each(|it| it.value.data_type.refuse_tid())?;
         let columns = (command == Command::Select || !outputs.is_empty())
             .then(|| query.columns.iter().map(|column| column.describe()).collect());
         let (program, parameters, needs) = binder.finish(query.node, outputs)?;

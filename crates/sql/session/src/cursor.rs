@@ -14,21 +14,16 @@ pub(crate) struct Cursor {
     pub prepared: Rc<Prepared>,
     /// `None` if the statement returns no rows.
     pub columns: Option<Columns>,
-    source: Source,
+    /// Until it has given its last row.
+    running: Option<Box<Execution>>,
+    /// The rows that it keeps, which follow the first `skipped`. One that scrolls keeps all it has made.
+    kept: StoredRows,
+    skipped: u64,
     /// The number of the row last read, from 1, or one more than the last row's at the end.
     position: u64,
     /// How the statement ended, if it has been run to its end already.
     pub outcome: Option<Outcome>,
     pub scroll: Scroll,
-}
-
-enum Source {
-    Running(Box<Execution>),
-    /// The rows after the first `skipped`.
-    Stored {
-        rows: Vec<Vec<Value>>,
-        skipped: u64,
-    },
 }
 
 /// A FETCH, as a jump and then a number of steps that each give a row.
@@ -39,18 +34,17 @@ pub(crate) struct Movement {
 
 impl Cursor {
     pub async fn next(&mut self, session: &mut Session) -> Result<Option<&[Value]>> {
-        match &mut self.source {
-            Source::Running(execution) => {
-                let row = execution.next(session).await?;
-                self.position += 1;
-                Ok(row)
-            }
-            Source::Stored { rows, skipped } => {
-                let index = (self.position - *skipped) as usize;
-                self.position += u64::from(index <= rows.len());
-                Ok(rows.get(index).map(Vec::as_slice))
-            }
+        let index = (self.position - self.skipped) as usize;
+        if self.scroll == Scroll::Yes {
+            self.keep(session, index + 1).await?;
+        } else if let Some(execution) = &mut self.running {
+            let row = execution.next(session).await?;
+            self.position += 1;
+            self.skipped += 1;
+            return Ok(row);
         }
+        self.position += u64::from(index <= self.kept.rows.len());
+        Ok(self.kept.rows.get(index).map(Vec::as_slice))
     }
 
     /// For WHERE CURRENT OF.
@@ -59,11 +53,9 @@ impl Cursor {
         table: tidepool_catalog::ObjectId,
         position: u16,
     ) -> Result<Value> {
-        match &self.source {
-            Source::Running(execution) => execution.locked_value(table, position).await,
-            Source::Stored { .. } => {
-                Err(SqlError::unsupported("WHERE CURRENT OF a cursor whose rows are stored"))
-            }
+        match self.running.as_ref().filter(|_| self.scroll != Scroll::Yes) {
+            Some(execution) => execution.locked_value(table, position).await,
+            None => Err(SqlError::unsupported("WHERE CURRENT OF a cursor whose rows are stored")),
         }
     }
 
@@ -72,17 +64,21 @@ impl Cursor {
     }
 
     pub fn is_running(&self) -> bool {
-        matches!(self.source, Source::Running(_))
+        self.running.is_some()
     }
 
     /// Reads the remaining rows into memory, so that they outlive the transaction.
     pub async fn store(&mut self, session: &mut Session) -> Result<()> {
-        if let Source::Running(execution) = &mut self.source {
-            let mut stored = StoredRows::default();
-            while let Some(row) = execution.next(session).await? {
-                stored.push(row, session.memory_limit_bytes())?;
+        self.keep(session, usize::MAX).await
+    }
+
+    /// Runs the query until it keeps so many rows. No more, since making a row may have effects.
+    async fn keep(&mut self, session: &mut Session, count: usize) -> Result<()> {
+        while let Some(execution) = self.running.as_mut().filter(|_| self.kept.rows.len() < count) {
+            match execution.next(session).await? {
+                Some(row) => self.kept.push(row, session.memory_limit_bytes())?,
+                None => self.running = None,
             }
-            self.source = Source::Stored { rows: stored.rows, skipped: self.position };
         }
         Ok(())
     }
@@ -99,7 +95,11 @@ impl Cursor {
         let here = self.position as i64;
         // Go to just before the first row wanted, in the direction of travel.
         let (first, steps, is_forward) = match (direction, count) {
-            (FetchDirection::FetchAbsolute, ..0) => (self.end()? + count, 1, true),
+            (FetchDirection::FetchAbsolute, ..0) => {
+                self.expect_scroll()?;
+                self.store(session).await?;
+                (self.kept.rows.len() as i64 + 1 + count, 1, true)
+            }
             (FetchDirection::FetchAbsolute, _) => (count, 1, true),
             (FetchDirection::FetchRelative, _) | (_, 0) => (here.saturating_add(count), 1, true),
             _ if (direction == FetchDirection::FetchForward) == (count > 0) => {
@@ -119,7 +119,7 @@ impl Cursor {
     async fn go_to(&mut self, session: &mut Session, number: i64) -> Result<Option<&[Value]>> {
         let number = number.max(0) as u64;
         if number <= self.position && self.position > 0 {
-            self.end()?;
+            self.expect_scroll()?;
             self.position = number.saturating_sub(1);
         }
         if number == 0 {
@@ -133,16 +133,17 @@ impl Cursor {
         self.next(session).await
     }
 
-    /// The position after the last row. Only a cursor that can go backward knows it.
-    fn end(&self) -> Result<i64> {
-        match (&self.source, self.scroll) {
-            (Source::Stored { rows, .. }, Scroll::Yes) => Ok(rows.len() as i64 + 1),
-            (_, Scroll::No) => {
+    fn expect_scroll(&self) -> Result<()> {
+        match self.scroll {
+            Scroll::Yes => Ok(()),
+            Scroll::No => {
                 let error =
                     sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "cursor can only scan forward");
                 Err(error.with_hint("Declare it with SCROLL option to enable backward scan."))
             }
-            _ => Err(SqlError::unsupported("moving backward in a cursor not declared SCROLL")),
+            Scroll::Unspecified => {
+                Err(SqlError::unsupported("moving backward in a cursor not declared SCROLL"))
+            }
         }
     }
 }
@@ -156,25 +157,27 @@ impl Session {
         arguments: &[Value],
         caller: Caller,
     ) -> Result<Cursor> {
-        let (columns, source, outcome) = match prepared.runs_as_read() {
+        let mut kept = StoredRows::default();
+        let (columns, running, outcome) = match prepared.runs_as_read() {
             Some(plan) => {
                 self.block.has_writer |= plan.writes();
                 self.check_writes(plan)?;
                 let execution = Execution::new(plan.clone(), arguments.to_vec()).read_in_part();
-                (prepared.columns.clone(), Source::Running(Box::new(execution)), None)
+                (prepared.columns.clone(), Some(Box::new(execution)), None)
             }
             None => {
-                let mut stored = StoredRows::default();
-                let mut sink = Sink::Store(&mut stored);
+                let mut sink = Sink::Store(&mut kept);
                 let outcome =
                     Box::pin(self.perform(prepared, arguments, &mut sink, caller)).await?;
-                (stored.columns, Source::Stored { rows: stored.rows, skipped: 0 }, Some(outcome))
+                (kept.columns.take(), None, Some(outcome))
             }
         };
         Ok(Cursor {
             prepared: prepared.clone(),
             columns,
-            source,
+            running,
+            kept,
+            skipped: 0,
             position: 0,
             outcome,
             scroll: Scroll::No,
@@ -190,7 +193,7 @@ impl Session {
     ) -> Result<Cursor> {
         let is_query = |plan: &tidepool_query::Plan| plan.command() == Command::Select;
         if !matches!(&prepared.action, Action::Query(plan) if is_query(plan))
-            && prepared.columns.is_none()
+            && self.columns_of(prepared).is_none()
         {
             bail!(
                 INVALID_CURSOR_DEFINITION,
@@ -199,9 +202,8 @@ impl Session {
         }
         let mut cursor = self.open(prepared, arguments, Caller::Function).await?;
         cursor.scroll = scroll;
-        match &mut cursor.source {
-            Source::Running(execution) if scroll != Scroll::Yes => execution.start(self).await?,
-            _ => cursor.store(self).await?,
+        if let Some(execution) = &mut cursor.running {
+            execution.start(self).await?;
         }
         Ok(cursor)
     }

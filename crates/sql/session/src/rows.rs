@@ -52,6 +52,6 @@ pub(crate) fn too_large_to_keep() -> SqlError {
 pub(crate) enum Scroll {
     Unspecified,
     No,
-    /// All rows are stored.
+    /// It keeps the rows that it has made.
     Yes,
 }

@@ -37,6 +37,13 @@ pub(crate) struct Parsed {
 
 impl Parsed {
     pub fn new(source: Rc<str>, span: Range<usize>, node: Option<NodeEnum>) -> Rc<Parsed> {
+        // So that SELECT INTO may have parameters too.
+        let node = node.map(|node| match &node {
+            NodeEnum::SelectStmt(select) if tidepool_ddl::handles(&node) => {
+                NodeEnum::CreateTableAsStmt(tidepool_ddl::as_create_table(select).into())
+            }
+            _ => node,
+        });
         Rc::new(Parsed {
             source,
             span,

@@ -374,7 +374,6 @@ impl Session {
     }
 
     async fn start_copy_in(&mut self, statement: &ast::CopyStmt) -> Result<Outcome> {
-        self.block.refuse_if_read_only("COPY FROM")?;
         let is_first = !self.block.is_in_block();
         let view = self.transaction().view();
         let _current = view.make_current();

@@ -211,9 +211,6 @@ pub(crate) fn convert(
         Value::parse_unfitted(&text, &to.without_typmod(), context)
     };
     Ok(match (&value, to) {
-        _ if to.is_string() && *from.element().unwrap_or(from) == Type::Tid => {
-            return Err(crate::SqlError::unsupported("showing a tid"));
-        }
         (Value::Array(array), Type::OidVector) => Value::vector(array.elements.clone()),
         (Value::Null, _) | (_, Type::Record(None)) if *from != Type::Unknown || value.is_null() => {
             value

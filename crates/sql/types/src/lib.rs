@@ -56,6 +56,7 @@ pub use inverted::{Search, Term, terms_of};
 pub use json::Json;
 pub use network::Network;
 pub use numeric::Numeric;
+pub use pattern::IN_ASCII;
 pub use pattern::PatternCache;
 pub use resolve::{Family, Match, Parameter, Signature, choose, common_type};
 pub use types::{Category, EnumLabel, EnumType, Oid, RecordType, Type, Typmod};

@@ -696,6 +696,14 @@ impl Type {
         matches!(self, Type::Text | Type::Varchar(_) | Type::Bpchar(_) | Type::Name)
     }
 
+    /// Fails if a value holds a `ctid`. That means a row only within the statement that has read it.
+    pub fn refuse_tid(&self) -> crate::Result<()> {
+        match self.element().unwrap_or(self) {
+            Type::Tid => Err(crate::SqlError::unsupported("showing or keeping a tid")),
+            other => other.fields().unwrap_or_default().iter().try_for_each(|it| it.1.refuse_tid()),
+        }
+    }
+
     pub fn is_collatable(&self) -> bool {
         let element = self.element().unwrap_or(self);
         element.is_string() || *element == Type::Citext

@@ -69,6 +69,9 @@ impl CopyIn {
                 required(&statement.relation)?.relname
             );
         };
+        if ddl.host.is_read_only() && !table.is_temporary() {
+            bail!(READ_ONLY_SQL_TRANSACTION, "cannot execute COPY FROM in a read-only transaction");
+        }
         let named = crate::syntax::strings(&statement.attlist);
         for (position, _) in table
             .live_columns()

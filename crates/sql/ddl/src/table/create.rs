@@ -394,16 +394,6 @@ impl Ddl<'_> {
         }
     }
 
-    pub async fn select_into(&mut self, select: &ast::SelectStmt) -> Result<Option<u64>> {
-        let mut query = Box::new(tidepool_query::with_deep_stack(|| select.clone()));
-        let mut first = &mut query;
-        while let (None, true) = (&first.into_clause, first.larg.is_some()) {
-            first = first.larg.get_or_insert_default();
-        }
-        let into = first.into_clause.take();
-        self.create_table_as(required(&into)?, &NodeEnum::SelectStmt(query), false).await
-    }
-
     pub async fn create_table_from(
         &mut self,
         statement: &ast::CreateTableAsStmt,

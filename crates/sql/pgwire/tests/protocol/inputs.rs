@@ -93,3 +93,14 @@ fn a_document_that_has_grown_past_the_parsers_limit_is_read_back() {
     assert_eq!(client.query("UPDATE t SET doc = doc || doc").lines(), ["UPDATE 1"]);
     assert_eq!(client.query("SELECT jsonb_array_length(doc) FROM t").lines()[0], "(160000)");
 }
+
+#[test]
+fn a_transaction_that_only_reads_may_copy_into_a_temporary_table() {
+    on_both(|connect| {
+        let mut client = connect();
+        client.query("CREATE TABLE lasting (a int); CREATE TEMPORARY TABLE t (a int)").lines();
+        client.query("BEGIN READ ONLY").lines();
+        assert_eq!(copy(&mut client, "COPY t FROM STDIN", b"1\n", 100), "COPY 1 ((1))");
+        assert_eq!(client.query("COPY lasting FROM STDIN").lines(), ["ERROR 25006"]);
+    });
+}

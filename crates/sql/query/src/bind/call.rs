@@ -28,6 +28,22 @@ pub(super) const SEQUENCE_FUNCTIONS: [(&str, &str); 5] = [
     ("setval", "regclass, int8, bool -> int8"),
 ];
 
+/// The functions that only count a `ctid` or pass it on.
+const TAKE_TIDS: [&str; 12] = [
+    "min",
+    "max",
+    "count",
+    "array_agg",
+    "unnest",
+    "cardinality",
+    "array_length",
+    "first_value",
+    "last_value",
+    "nth_value",
+    "lag",
+    "lead",
+];
+
 /// The built-ins whose parameters have names, by how their own names start, with any defaults.
 pub(super) const PARAMETER_NAMES: [(&str, &str); 8] = [
     ("make_interval", "years=0 months=0 weeks=0 days=0 hours=0 mins=0 secs=0"),
@@ -207,6 +223,9 @@ impl<'a> Binder<'a> {
     pub(super) fn resolve_call(&mut self, call: &ast::FuncCall) -> Result<Call> {
         let (schema, name) = self.catalog.split_name(&syntax::strings(&call.funcname))?;
         let mut arguments = self.arguments(call)?;
+        if !TAKE_TIDS.contains(&name) {
+            arguments.values.iter().try_for_each(|it| it.data_type.refuse_tid())?;
+        }
         self.order_arguments(call, &mut arguments.values)?;
         self.resolve(schema, name, arguments)
     }
@@ -311,6 +330,10 @@ impl<'a> Binder<'a> {
         };
         if let Some(value) = self.cased(name, &values)? {
             return Ok(Call { value, returns_set: false });
+        }
+        let mut values = values;
+        if function.arguments.get(1) == Some(&Type::Text) {
+            self.mark_pattern(name, &mut values)?;
         }
         let values = self.coerce_all(values, &function.arguments)?;
         let (result, returns_set) = (function.result.clone(), function.returns_set());

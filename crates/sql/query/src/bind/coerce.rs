@@ -131,6 +131,9 @@ impl Binder<'_> {
                 .map(Some);
         }
         let Some(cast) = Cast::find(&from, to, context) else { return Ok(None) };
+        if to.element().unwrap_or(to).is_string() {
+            from.refuse_tid()?;
+        }
         let expr = match expr {
             Expr::Constant(Value::Null) => expr,
             _ if cast.is_identity() => expr,

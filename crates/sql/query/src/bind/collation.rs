@@ -169,6 +169,41 @@ impl Binder<'_> {
         }
     }
 
+    /// The collation that says what a letter is, unless it says the same as C.UTF-8.
+    fn collation_of_letters(&self, values: &[Typed], purpose: &str) -> Result<Option<Collation>> {
+        let derivation = Derivation::common(values)?;
+        let is_by_name =
+            derivation == Derivation::Default && values.iter().any(|it| it.data_type == Type::Name);
+        let default = if is_by_name { Collation::C } else { self.catalog.default_collation() };
+        let collation = derivation.settled(default, purpose)?;
+        let is_like_default =
+            self.catalog.collation(collation.id()).is_some_and(|it| it.locale.contains('.'));
+        Ok((collation != Collation::DEFAULT && !is_like_default).then_some(collation))
+    }
+
+    /// Whether this is a search for a regular expression, and only ASCII has letters for it.
+    pub(super) fn searches_in_ascii(&self, name: &str, values: &[Typed]) -> Result<bool> {
+        let is_text = |it: &Typed| it.data_type.is_string() || it.data_type == Type::Unknown;
+        let is_search =
+            matches!((name, values.len()), ("~" | "~*" | "!~" | "!~*" | "substring", 2))
+                || name.starts_with("regexp_");
+        if !is_search || !values.iter().take(2).all(is_text) {
+            return Ok(false);
+        }
+        let collation = self.collation_of_letters(values, "regular expression")?;
+        Ok(collation.is_some_and(|it| self.catalog.locale_of(it).is_none()))
+    }
+
+    /// Tells such a search so, by way of its pattern.
+    pub(super) fn mark_pattern(&mut self, name: &str, values: &mut [Typed]) -> Result<()> {
+        if self.searches_in_ascii(name, values)? {
+            let mark = Expr::Constant(tidepool_types::IN_ASCII.into()).typed(Type::Text);
+            let pattern = self.coerce(values[1].clone(), &Type::Text)?.typed(Type::Text);
+            values[1] = self.operator("||", Some(mark), pattern)?;
+        }
+        Ok(())
+    }
+
     /// A function or operator that depends on the case of letters, if its collation has rules for
     /// that: under ICU `ß` is `SS` in capitals, and under "C" only ASCII has letters.
     pub(super) fn cased(&mut self, name: &str, values: &[Typed]) -> Result<Option<Typed>> {
@@ -178,15 +213,8 @@ impl Binder<'_> {
         if !(is_test || is_change) || !values.iter().all(is_text) {
             return Ok(None);
         }
-        let has_name = values.iter().any(|it| it.data_type == Type::Name);
-        let default = if has_name { Collation::C } else { self.catalog.default_collation() };
         let purpose = if is_test { "ILIKE".to_owned() } else { format!("{name}() function") };
-        let collation = Derivation::common(values)?.settled(default, &purpose)?;
-        let is_like_default =
-            self.catalog.collation(collation.id()).is_some_and(|it| it.locale.contains('.'));
-        if collation == Collation::DEFAULT || is_like_default {
-            return Ok(None);
-        }
+        let Some(collation) = self.collation_of_letters(values, &purpose)? else { return Ok(None) };
         let locale = Value::text(self.catalog.locale_of(collation).unwrap_or("C"));
         let change = |binder: &mut Self, name: &str, value: &Typed| {
             let locale = Expr::Constant(locale.clone()).typed(Type::Text);

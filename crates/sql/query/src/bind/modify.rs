@@ -573,19 +573,32 @@ impl Binder<'_> {
             simplify(&mut part)?;
             wanted.push(part);
         }
-        let mut known =
-            self.conditions(&infer.where_clause, Clause::Definition("index predicates"))?;
+        let mut known = self.conditions(&infer.where_clause, Clause::Plain("index predicates"))?;
+        if known.iter().any(Expr::has_subquery) {
+            bail!(FEATURE_NOT_SUPPORTED, "cannot use subquery in index predicate");
+        }
         known.iter_mut().try_for_each(simplify)?;
         let mut shapes = self.index_shapes(table)?;
         shapes.iter_mut().for_each(|shape| shape.shift(of.first));
         let key: Vec<_> = table.key_columns().iter().map(|&at| Expr::Slot(of.column(at))).collect();
-        let fits = |index: &Option<usize>| {
-            let parts = index.map_or(&key, |at| &shapes[at].parts);
+        let has_parts = |parts: &[Expr]| {
             parts.iter().all(|part| wanted.contains(part))
                 && wanted.iter().all(|part| parts.contains(part))
+        };
+        let fits = |index: &Option<usize>| {
+            has_parts(index.map_or(&key, |at| &shapes[at].parts))
                 && index.is_none_or(|at| shapes[at].covers(&known))
         };
         let arbiters: Vec<_> = unique_indexes(table).filter(fits).collect();
+        // PostgreSQL may plan with the parameter's value, and so find a partial index.
+        let has_parameter =
+            known.iter().any(|it| it.any(&mut |it| matches!(it, Expr::Parameter(_))));
+        let is_in_doubt = |at: usize| !arbiters.contains(&Some(at)) && has_parts(&shapes[at].parts);
+        if has_parameter && unique_indexes(table).flatten().any(is_in_doubt) {
+            return Err(SqlError::unsupported(
+                "choosing ON CONFLICT's partial index by a parameter",
+            ));
+        }
         if arbiters.is_empty() {
             bail!(
                 INVALID_COLUMN_REFERENCE,

@@ -81,6 +81,12 @@ impl Binder<'_> {
         if let Some(test) = self.cased(symbol, &operands)? {
             return Ok(test);
         }
+        if function.result.is_string() {
+            operands.iter().try_for_each(|it| it.data_type.refuse_tid())?;
+        }
+        if function.arguments.last() == Some(&Type::Text) {
+            self.mark_pattern(symbol, &mut operands)?;
+        }
         let date = operands.iter().position(|operand| operand.data_type == Type::Date);
         let date = date
             .filter(|&at| function.comparison.is_some() && function.arguments[at] != Type::Date);
@@ -262,6 +268,14 @@ impl Binder<'_> {
         {
             let name = self.catalog.collation_name(collation);
             bail!(FEATURE_NOT_SUPPORTED, "ILIKE ANY with collation \"{name}\" is not supported");
+        }
+        let pattern = Typed { data_type: Type::Text, ..array.clone() };
+        if left.data_type != Type::Name
+            && self.searches_in_ascii(symbol, &[left.clone(), pattern])?
+        {
+            return Err(tidepool_types::SqlError::unsupported(
+                "ANY or ALL of regular expressions with collation \"C\"",
+            ));
         }
         let element = match array.data_type.element() {
             Some(element) => element,

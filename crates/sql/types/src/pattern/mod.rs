@@ -11,6 +11,7 @@ use regex_automata::meta::Regex;
 use regex_automata::{Anchored, Input, MatchKind};
 use regex_syntax::hir::{Hir, HirKind, Look};
 
+pub use self::translate::IN_ASCII;
 use self::translate::{Translation, translate};
 use crate::error::check_work;
 use crate::{Result, SqlError, check_interrupt, sql_error};

@@ -1,16 +1,19 @@
 //! From PostgreSQL's regular expressions to the library's. Classes and case are those of the
-//! locale C.UTF-8.
+//! locale C.UTF-8, or of "C" if the pattern starts with [`IN_ASCII`].
 
 use std::fmt::Write;
 
 use super::invalid;
 use crate::{Result, SqlError, bail, letters};
 
+/// The binder puts this before a pattern whose collation is "C". No valid pattern starts so.
+pub const IN_ASCII: &str = "***C";
 const MAX_PATTERN_BYTES: usize = 1 << 16;
 /// Finding the other case of all that a class holds can take milliseconds.
 const MAX_CLASSES_IGNORING_CASE: usize = 200;
 const WORD: &str = r"\p{Alphabetic}\p{Nd}_";
 const NOT_WORD: &str = r"^\p{Alphabetic}\p{Nd}_";
+const NOT_DIGIT: &str = "[:^digit:]";
 const ALPHABETIC: &str = r"[\p{Alphabetic}\p{Nd}]--0-9";
 /// A space that forbids a break is none.
 const SPACE: &str = r"\s--[\x85\xa0\u2007\u202f]";
@@ -48,6 +51,8 @@ struct Translator<'pattern> {
     rest: &'pattern str,
     output: Translation,
     ignores_case: bool,
+    /// Only ASCII has letters, spaces and the like.
+    is_in_ascii: bool,
     /// `^` and `$` match at each line.
     by_line: bool,
     /// `.` and `[^x]` don't match a newline.
@@ -65,13 +70,15 @@ enum Escape {
 }
 
 pub(super) fn translate(pattern: &str, flags: &str) -> Result<Translation> {
+    let is_in_ascii = pattern.starts_with(IN_ASCII);
+    let pattern = pattern.strip_prefix(IN_ASCII).unwrap_or(pattern);
     if pattern.len() > MAX_PATTERN_BYTES {
         return Err(invalid("regular expression is too complex"));
     }
     if pattern.starts_with("***") {
         return Err(unsupported("a director"));
     }
-    let mut translator = Translator { rest: pattern, ..Translator::default() };
+    let mut translator = Translator { rest: pattern, is_in_ascii, ..Translator::default() };
     translator.set_flags(flags)?;
     if let Some((embedded, rest)) = pattern.strip_prefix("(?").and_then(|rest| rest.split_once(')'))
         && embedded.starts_with(|flag: char| flag.is_ascii_alphabetic())
@@ -169,7 +176,7 @@ impl Translator<'_> {
                 '\\' => match self.escape()? {
                     Escape::Character(character) => self.literal(character),
                     Escape::Class(class) => {
-                        self.push(&format!("[{class}]"));
+                        self.push(&self.class(class));
                         true
                     }
                     Escape::Constraint(constraint) => {
@@ -241,12 +248,21 @@ impl Translator<'_> {
         write(first.into(), last.into());
         if self.ignores_case {
             // No later character has a case.
-            for character in first..=last.min('\u{1f000}') {
+            for character in first..=last.min(if self.is_in_ascii { 'z' } else { '\u{1f000}' }) {
                 let cases = [letters::lower(character), letters::upper(character)];
                 for other in cases.into_iter().filter(|other| !(first..=last).contains(other)) {
                     write(other.into(), other.into());
                 }
             }
+        }
+    }
+
+    /// In brackets.
+    fn class(&self, class: &str) -> String {
+        match (self.is_in_ascii, class) {
+            (false, _) => format!("[{class}]"),
+            (true, NOT_WORD | NOT_SPACE | NOT_DIGIT) => format!("[[{class}][:^ascii:]]"),
+            (true, _) => format!("[[{class}]&&[:ascii:]]"),
         }
     }
 
@@ -268,7 +284,7 @@ impl Translator<'_> {
                 (Escape::Character(first), Some(Escape::Character(last))) if first <= last => {
                     self.range(first, last)
                 }
-                (Escape::Class(class), None) => self.push(&format!("[{class}]")),
+                (Escape::Class(class), None) => self.push(&self.class(class)),
                 _ => return Err(invalid("invalid character range")),
             }
         }
@@ -301,7 +317,7 @@ impl Translator<'_> {
         let bad = || invalid("invalid escape \\ sequence");
         Ok(match self.next().ok_or_else(bad)? {
             'd' => Escape::Class("[:digit:]"),
-            'D' => Escape::Class("[:^digit:]"),
+            'D' => Escape::Class(NOT_DIGIT),
             's' => Escape::Class(SPACE),
             'S' => Escape::Class(NOT_SPACE),
             'w' => Escape::Class(WORD),
