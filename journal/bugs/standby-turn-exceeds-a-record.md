@@ -6,4 +6,4 @@ Listed without a script, and confirmed only by reading. A turn took commits unti
 
 A commit that does not fit beside the others now goes alone, and a turn is exempt from the limit, which its commit has met at the first site (`Commit::is_history`). A log entry has 16 MiB to spare.
 
-No test shows it: that needs a record of over 108 MiB, which is more than a transaction may write but through the overhead of millions of tiny rows. `copies.rs` covers the cutting of turns.
+Test: `archives::a_turn_may_be_a_little_larger_than_the_largest_commit` sends such a turn to a node. A real commit that large needs the overhead of millions of tiny rows.

@@ -11,14 +11,17 @@ use std::path::Path;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tidepool_base::Format;
 
 use crate::mutate;
 
 const ROUNDS: usize = 1_000_000;
+const HEADING: &str = "format ";
 const ADVICE: &str = "\
     Two releases would misread each other. Leave what there is as it is, and add a variant at the end of an enum \
-    instead (see `Format`). If only a name has changed, change it in that file. To make a release, or to give up a \
-    rolling upgrade from the last, run `TIDEPOOL_RECORD_FORMAT=1 cargo test --workspace --lib the_last_release`.";
+    instead (see `Format`). If only a name has changed, change it in that file. To give up a rolling upgrade \
+    instead, raise `Format::OLDEST` past the format in its first line. Then, as for a release, run \
+    `TIDEPOOL_RECORD_FORMAT=1 cargo test --workspace --lib the_last_release`.";
 
 /// Panics unless every value in `recorded/{name}.txt` still means what it did.
 pub fn recorded<T: Serialize + DeserializeOwned + Debug>(name: &str) {
@@ -28,20 +31,39 @@ pub fn recorded<T: Serialize + DeserializeOwned + Debug>(name: &str) {
 /// For a type whose reader appends `padding`, so that it may gain fields at its end.
 pub fn recorded_and_padded<T: Serialize + DeserializeOwned + Debug>(name: &str, padding: &[u8]) {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("recorded/{name}.txt"));
-    if std::env::var_os("TIDEPOOL_RECORD_FORMAT").is_some() {
-        let mut text = String::new();
+    let is_recording = std::env::var_os("TIDEPOOL_RECORD_FORMAT").is_some();
+    let text =
+        std::fs::read_to_string(&path).or_else(|error| is_recording.then(String::new).ok_or(error));
+    let text = text.expect("there is a recording");
+    let changed = changes::<T>(&text, padding, is_recording.then_some(Format::OLDEST));
+    assert!(changed.is_empty(), "These of {} have changed: {changed:#?}\n{ADVICE}", path.display());
+    if is_recording {
+        let mut text = format!("{HEADING}{}\n", Format::NEWEST);
         for (word, bytes) in examples::<T>() {
             writeln!(text, "{word} {}", hex::encode(bytes)).expect("a string takes all");
         }
         std::fs::write(&path, text).expect("the recording can be written");
     }
-    let text = std::fs::read_to_string(&path).expect("there is a recording");
+}
+
+/// Some lines that no longer mean the same. That is no matter to a build that records them anew, if its
+/// `oldest` format turns away the release that made the recording.
+fn changes<'a, T: Serialize + DeserializeOwned + Debug>(
+    recording: &'a str,
+    padding: &[u8],
+    oldest: Option<Format>,
+) -> Vec<&'a str> {
+    let mut lines = recording.lines().peekable();
+    let heading = lines.next_if(|line| line.starts_with(HEADING));
+    let newest = heading.map(|it| Format(it[HEADING.len()..].parse().expect("a number")));
+    if oldest > newest {
+        return Vec::new();
+    }
     let is_changed = |line: &&str| {
         let (word, bytes) = line.split_once(' ').expect("a name and a value");
         !is_read_as::<T>(word, &hex::decode(bytes).expect("hexadecimal digits"), padding)
     };
-    let changed: Vec<_> = text.lines().filter(is_changed).take(10).collect();
-    assert!(changed.is_empty(), "These of {} have changed: {changed:#?}\n{ADVICE}", path.display());
+    lines.filter(is_changed).take(10).collect()
 }
 
 fn is_read_as<T: Serialize + DeserializeOwned + Debug>(
@@ -130,6 +152,14 @@ mod tests {
     release!(swapped: Pong, Ping, Lock { key: u64 });
     release!(widened: Ping, Pong, Lock { key: u64, twice: bool });
     release!(narrowed: Ping, Pong, Lock);
+
+    #[test]
+    fn a_change_is_recorded_only_if_the_last_release_is_turned_away() {
+        let (recording, oldest) = ("format 5\n.Pong 01\n", |it| Some(Format(it)));
+        assert_eq!(changes::<swapped::Message>(recording, &[], None), [".Pong 01"]);
+        assert_eq!(changes::<swapped::Message>(recording, &[], oldest(5)), [".Pong 01"]);
+        assert_eq!(changes::<swapped::Message>(recording, &[], oldest(6)), [""; 0]);
+    }
 
     #[test]
     fn only_a_variant_at_the_end_may_be_added() {

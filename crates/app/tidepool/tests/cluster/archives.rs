@@ -4,9 +4,10 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use tidepool_base::KeyRange;
-use tidepool_server::{ClusterOptions, Operator};
+use tidepool_base::{Change, Field, Key, KeyRange, Row, TreeId};
+use tidepool_server::{ClusterOptions, Operator, Turn};
 use tidepool_testbed::{Background, Cluster, eventually, fail, rows, succeed};
+use tidepool_txn::RowKey;
 
 use crate::backups::{files, restore, wait_for_the_archive};
 use crate::start;
@@ -22,6 +23,18 @@ pub fn followed(cluster: &Cluster, to: &Path) -> Background {
 pub fn stop(tool: Background) {
     tool.terminate();
     tool.finish();
+}
+
+fn operator_of(cluster: &Cluster) -> Operator {
+    let stores = cluster.manifest().shape.store_addresses().split(',').map(String::from).collect();
+    let secret_file = cluster.dir().join("secret");
+    Operator::new(ClusterOptions {
+        stores,
+        secret_file,
+        encrypt_loopback: false,
+        newest_format: None,
+    })
+    .unwrap()
 }
 
 pub fn now() -> String {
@@ -219,11 +232,7 @@ fn a_piece_ends_among_leaves_that_show_nothing() {
     rows(report, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
     each_part(clerk, "DELETE FROM events WHERE id BETWEEN $1 AND $1 + 2000");
 
-    let stores = cluster.manifest().shape.store_addresses().split(',').map(String::from).collect();
-    let secret_file = cluster.dir().join("secret");
-    let options =
-        ClusterOptions { stores, secret_file, encrypt_loopback: false, newest_format: None };
-    let operator = Operator::new(options).unwrap();
+    let operator = operator_of(&cluster);
     let piece = tokio::runtime::Runtime::new().unwrap().block_on(async {
         let (_, trees) = operator.inventory().await.unwrap();
         let (tree, _) = trees.into_iter().find(|(_, name)| name == "events").unwrap();
@@ -260,4 +269,18 @@ fn a_backup_that_lists_only_the_first_stores_reads_the_log_of_a_dead_node() {
     stop(backup);
     assert_eq!(files(archive.path()).len(), 1);
     assert_eq!(rows(&mut restore(archive.path(), &[]).connect(0), "TABLE payments"), ["1"]);
+}
+
+#[test]
+fn a_turn_may_be_a_little_larger_than_the_largest_commit() {
+    let cluster = start("--nodes 1 --cache-mib 512");
+    let put = |number: u64| {
+        let row = RowKey { tree: TreeId(1 << 40 | number), key: Key::new() };
+        (row, Change::Put(Row::from_iter([Field::Bytes(&[7; 1 << 20])])))
+    };
+    let turn = Turn { lane: b"lane"[..].into(), number: 1, changes: (0..112).map(put).collect() };
+    let operator = operator_of(&cluster);
+    assert!(
+        tokio::runtime::Runtime::new().unwrap().block_on(operator.take_turn(turn.into())).unwrap()
+    );
 }

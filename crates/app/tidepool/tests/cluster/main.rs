@@ -23,6 +23,7 @@ mod greedy_reads;
 mod importing;
 mod interleavings;
 mod isolation;
+mod last_release;
 mod monitoring;
 mod moving;
 mod notifications;

@@ -1,0 +1,12 @@
+SELECT count(*), md5(string_agg(a::text, '' ORDER BY id)) FROM bank.accounts a;
+SELECT tableoid::regclass::text, count(*), sum(amount) FROM bank.entries GROUP BY 1 ORDER BY 1;
+SELECT * FROM bank.totals ORDER BY 1;
+TABLE bank.seventh;
+TABLE bank.opening;
+TABLE bank.bookings;
+SELECT count(*) FROM bank.accounts WHERE extra @> '{"a": [1]}';
+SELECT datname FROM pg_database ORDER BY 1;
+SHOW lock_timeout;
+SET ROLE teller;
+SELECT count(*) FROM bank.accounts;
+RESET ROLE;
