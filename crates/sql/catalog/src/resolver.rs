@@ -181,12 +181,7 @@ impl Catalog {
             let relation = self.relation_in(schema, name)?.id();
             Some((self.row_type_of(relation)?, relation))
         };
-        let array = || {
-            let element = self.type_named_in(schema, name.strip_prefix('_')?).ok()??;
-            let is_plain = element.domain.is_none() && element.data_type.element().is_none();
-            Some((element.data_type.array(), element.object.filter(|_| is_plain)?))
-        };
-        Ok(defined.or_else(row).or_else(array).map(|(of, id)| found(of, Some(id))).or_else(|| {
+        Ok(defined.or_else(row).map(|(of, id)| found(of, Some(id))).or_else(|| {
             let implied =
                 self.implied_types.iter().find(|it| it.1 == schema && it.0.name() == name);
             implied.map(|it| found(it.0.clone(), None))
@@ -200,7 +195,15 @@ impl Catalog {
         name: &str,
     ) -> Result<Option<FoundType>> {
         self.require_schema(path, schema)?;
-        self.first_type(self.schemas_to_search(path, schema), name)
+        let named = |name| self.first_type(self.schemas_to_search(path, schema), name);
+        // `_name` is the array of a defined type, unless it is something's own name.
+        let array = || {
+            let element = named(name.strip_prefix('_')?).ok()??;
+            let is_defined = element.object.is_some() && element.domain.is_none();
+            let data_type = element.data_type.array();
+            is_defined.then_some(FoundType { data_type, object: None, ..element })
+        };
+        Ok(named(name)?.or_else(array))
     }
 
     /// A type whose name is called: a cast, or the constructor of a range.

@@ -75,10 +75,13 @@ pub const FUNCTIONS: &[CatalogFunction] = functions! {
     pg_is_other_temp_schema "oid -> bool" |_, _| Ok(false.into());
     pg_relation_is_publishable "regclass -> bool" |_, _| Ok(false.into());
     pg_tablespace_location "oid -> text" |_, _| Ok("".into());
+    pg_get_ruledef "oid, bool? -> text" |viewer, arguments| match viewer.catalog.object(id(&arguments[0])?).and_then(Object::query) {
+        Some(_) => Err(tidepool_types::SqlError::unsupported("printing a view's rule")),
+        None => Ok(Value::Null),
+    };
 
     // No oid names any of the things that these describe.
 
-    pg_get_ruledef "oid, bool? -> text" nothing;
     pg_get_statisticsobjdef "oid -> text" nothing;
     pg_get_statisticsobjdef_columns "oid -> text" nothing;
     pg_statistics_obj_is_visible "oid -> bool" nothing;

@@ -378,6 +378,9 @@ fn triggers(viewer: &Viewer, rows: &mut Rows) {
                 fill!(rows, action_statement: viewer.describer().trigger_action(trigger));
                 fill!(rows, action_orientation: if trigger.for_each_row { "ROW" } else { "STATEMENT" });
                 fill!(rows, action_timing: viewer.catalog.timing_of(&table, trigger));
+                if let Some(names) = table.transition(trigger.id) {
+                    fill!(rows, action_reference_old_table: names.old.as_deref(), action_reference_new_table: names.new.as_deref());
+                }
             }
         }
     }

@@ -63,6 +63,9 @@ impl CopyIn {
         ddl.session.current().await?;
         let id = ddl.enter_relation(&statement.relation, true).await?;
         let Ok(table) = ddl.plain_table(id) else {
+            let has_trigger =
+                ddl.catalog().view(id).is_some_and(|it| it.triggers.iter().any(|it| it.on_insert));
+            crate::syntax::refuse(has_trigger, "COPY into a view")?;
             bail!(
                 WRONG_OBJECT_TYPE,
                 "cannot copy to \"{}\", which is not a table",

@@ -63,7 +63,11 @@ pub async fn call(
         Deferred::Function(function) => host.call_function(function, arguments).await,
         Deferred::Host(function) if function.strict && has_null => Ok(Value::Null),
         Deferred::Host(function) => host.call_host_function(function, arguments).await,
-        Deferred::NextValue(_) if host.is_read_only() => Err(read_only("nextval")),
+        Deferred::NextValue(sequence)
+            if host.is_read_only() && sequence.schema != ObjectId::TEMPORARY_SCHEMA =>
+        {
+            Err(read_only("nextval"))
+        }
         Deferred::NextValue(sequence) => {
             host.catalog_session().next_value(host.transaction(), sequence).await.map(Value::Int)
         }

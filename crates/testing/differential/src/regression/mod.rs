@@ -3,6 +3,7 @@
 //! The tests build on each other, so both databases must go on holding the same things. A statement
 //! that tidepool refuses is not sent to PostgreSQL, and one that fails is rolled back there.
 
+mod rules;
 mod script;
 
 use std::collections::BTreeMap;
@@ -10,8 +11,8 @@ use std::path::Path;
 use std::{fmt, fs, io};
 
 use postgres::Config;
-use regex_automata::meta::Regex;
 
+use self::rules::{Latitude, Rule};
 use self::script::Step;
 use crate::client::{Answer, Client};
 use crate::{describe, ends_with_order_by};
@@ -37,12 +38,13 @@ pub fn replay_regression(
                 continue;
             };
             let place = format!("{test}:{line}: {sql}");
-            let outcome = sessions.compare(&sql, &data).or_else(|error| {
+            let rules: Vec<_> = rules.iter().filter(|rule| rule.covers(test, line, &sql)).collect();
+            let outcome = sessions.compare(&sql, &data, &rules).or_else(|error| {
                 sessions = Sessions::connect(postgres, tidepool)
                     .map_err(|_| io::Error::other(format!("{place}: {error}")))?;
                 io::Result::Ok(Outcome::Different(Difference::LostConnection, error.to_string()))
             })?;
-            findings.add(place, outcome, &rules);
+            findings.add(place, outcome);
         }
     }
     Ok(findings)
@@ -52,6 +54,8 @@ enum Outcome {
     Same,
     Refused(String),
     Different(Difference, String),
+    /// With the reason why it may differ.
+    Unspecified(&'static str, String),
 }
 
 /// The worst first.
@@ -79,7 +83,7 @@ impl Sessions {
         Ok(Sessions { postgres: connect(postgres)?, tidepool: connect(tidepool)? })
     }
 
-    fn compare(&mut self, sql: &str, data: &[u8]) -> io::Result<Outcome> {
+    fn compare(&mut self, sql: &str, data: &[u8], rules: &[&Rule]) -> io::Result<Outcome> {
         let mut ours = self.tidepool.ask_with_data(sql, data)?;
         let mut theirs = match ours.sqlstate.as_deref() {
             Some("0A000") => {
@@ -103,7 +107,52 @@ impl Sessions {
             _ => return Ok(Outcome::Same),
         };
         let (left, right) = (describe(&theirs, &ours), describe(&ours, &theirs));
-        Ok(Outcome::Different(difference, format!("postgres: {left}\n  tidepool: {right}")))
+        let answers = format!("postgres: {left}\n  tidepool: {right}");
+        for rule in rules {
+            if self.is_within(&rule.latitude, &theirs, &ours)? {
+                return Ok(Outcome::Unspecified(rule.reason, answers));
+            }
+        }
+        Ok(Outcome::Different(difference, answers))
+    }
+
+    fn is_within(
+        &mut self,
+        latitude: &Latitude,
+        theirs: &Answer,
+        ours: &Answer,
+    ) -> io::Result<bool> {
+        let ([left], [right], None, None) =
+            (&theirs.results[..], &ours.results[..], &theirs.sqlstate, &ours.sqlstate)
+        else {
+            return Ok(matches!(latitude, Latitude::Any));
+        };
+        Ok(match latitude {
+            Latitude::Any => true,
+            _ if left.columns != right.columns => false,
+            Latitude::Rows => !right.rows.is_empty(),
+            Latitude::Columns(free) => rules::without(left, free) == rules::without(right, free),
+            Latitude::Wording => match (&left.rows.concat()[..], &right.rows.concat()[..]) {
+                ([Some(left)], [Some(right)]) => {
+                    let plan = self.plan_of(left)?;
+                    plan.is_some() && plan == self.plan_of(right)?
+                }
+                _ => false,
+            },
+        })
+    }
+
+    /// What PostgreSQL makes of a query, in full. `None` if it fails.
+    fn plan_of(&mut self, query: &[u8]) -> io::Result<Option<Vec<Vec<Option<Vec<u8>>>>>> {
+        let (begin, end) = match self.postgres.is_in_block() {
+            true => ("SAVEPOINT wording", "ROLLBACK TO wording; RELEASE wording"),
+            false => ("BEGIN", "ROLLBACK"),
+        };
+        let explain = format!("EXPLAIN (VERBOSE, COSTS OFF) {}", String::from_utf8_lossy(query));
+        self.postgres.rows(begin)?;
+        let mut answer = self.postgres.ask_with_data(&explain, &[])?;
+        self.postgres.rows(end)?;
+        Ok(answer.results.pop().map(|plan| plan.rows))
     }
 
     /// Asks PostgreSQL about a statement that has failed on tidepool, and undoes it.
@@ -133,27 +182,6 @@ impl Sessions {
     }
 }
 
-/// Why some statements may be answered differently.
-struct Rule {
-    reason: &'static str,
-    statements: Regex,
-}
-
-impl Rule {
-    fn parse(text: &'static str) -> Vec<Rule> {
-        let (mut rules, mut reason) = (Vec::new(), "");
-        for line in text.lines().filter(|line| !line.is_empty() && !line.starts_with('#')) {
-            let Some(pattern) = line.strip_prefix("    ") else {
-                reason = line;
-                continue;
-            };
-            let statements = Regex::new(&format!("(?is){pattern}"));
-            rules.push(Rule { reason, statements: statements.expect("a valid pattern") });
-        }
-        rules
-    }
-}
-
 #[derive(Default)]
 pub struct Findings {
     statements: usize,
@@ -165,19 +193,18 @@ pub struct Findings {
 }
 
 impl Findings {
-    fn add(&mut self, place: String, outcome: Outcome, rules: &[Rule]) {
+    fn add(&mut self, place: String, outcome: Outcome) {
         self.statements += 1;
-        let (difference, answers) = match outcome {
-            Outcome::Same => return,
-            Outcome::Refused(message) => return *self.refusals.entry(message).or_default() += 1,
-            Outcome::Different(difference, answers) => (difference, answers),
-        };
-        let text = format!("{place}\n  {answers}");
-        match rules.iter().find(|rule| rule.statements.is_match(&place)) {
-            Some(rule) if difference != Difference::LostConnection => {
-                self.unspecified.entry(rule.reason).or_default().push(text);
+        let text = |answers| format!("{place}\n  {answers}");
+        match outcome {
+            Outcome::Same => {}
+            Outcome::Refused(message) => *self.refusals.entry(message).or_default() += 1,
+            Outcome::Different(difference, answers) => {
+                self.differences.entry(difference).or_default().push(text(answers))
             }
-            _ => self.differences.entry(difference).or_default().push(text),
+            Outcome::Unspecified(reason, answers) => {
+                self.unspecified.entry(reason).or_default().push(text(answers))
+            }
         }
     }
 
