@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidepool_base::control::Member;
 use tidepool_base::{ClusterId, StoreId};
 use tidepool_membership::Command;
-use tidepool_net::{Greeting, Link, NetError, Party, Secret, Service, connect};
+use tidepool_net::{Greeting, Link, NetError, Party, Secret, Service, connect, resolve};
 use tidepool_store_client::Spread;
 use tokio::time::timeout;
 
@@ -129,6 +129,8 @@ async fn within<T>(
     address: &str,
     step: impl Future<Output = Result<T, NetError>>,
 ) -> Result<T, ServerError> {
+    // The first lookup of a name may take longer than the step is allowed to.
+    resolve(address).await.ok();
     let outcome = timeout(patience, step).await.unwrap_or(Err(NetError::Timeout));
     outcome.map_err(|source| ServerError::Unreachable { address: address.to_owned(), source })
 }

@@ -37,6 +37,7 @@ pub(crate) async fn commit(
 pub async fn upgrade(options: &ClusterOptions) -> Result<Format, ServerError> {
     let format = *options.admission()?.formats().end();
     let status = cluster_status(options).await?;
+    status.health.check_list()?;
     let obstacles = status.newest_formats().filter_map(|(name, known)| match known {
         None => Some(format!("{name} does not answer")),
         Some(known) => (known < format).then(|| format!("{name} knows no format after {known}")),
@@ -50,7 +51,8 @@ pub async fn upgrade(options: &ClusterOptions) -> Result<Format, ServerError> {
 /// Has the node called `name` hand over its work and exit, and waits until it is no member.
 /// Returns whether the others were spared a recovery. A dead node is just no longer expected back.
 pub async fn drain(options: &ClusterOptions, name: &str) -> Result<bool, ServerError> {
-    let ClusterStatus { view: before, dead, .. } = cluster_status(options).await?;
+    let ClusterStatus { view: before, dead, health, .. } = cluster_status(options).await?;
+    health.check_list()?;
     if dead.iter().any(|member| member.name == name) {
         commit(options, Command::Forget { name: name.to_owned() }).await?;
         return Ok(false);

@@ -164,11 +164,8 @@ impl Operator {
 
     /// Which stores hold which pages.
     pub async fn spread(&self) -> Result<Spread, ServerError> {
-        match spread_of(&ask_stores(&self.options.stores, &self.secret).await?) {
-            Some(spread) if spread.fits(self.layout()) => Ok(spread),
-            Some(spread) => Err(ServerError::UnlistedStores(spread.store_count())),
-            None => Err(ServerError::Refused("no store answers".into())),
-        }
+        let stores = ask_stores(&self.options.stores, &self.secret).await?;
+        spread_of(&stores).ok_or(ServerError::Refused("no store answers".into()))
     }
 
     /// Its own list, and then the stores that have been added since that was made.

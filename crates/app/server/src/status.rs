@@ -12,7 +12,7 @@ use tidepool_net::Secret;
 use tidepool_node::Wait;
 use tidepool_raft::ControlStatus;
 use tidepool_store::Condition;
-use tidepool_store_client::{Layout, Spread};
+use tidepool_store_client::{COPIES, Layout, Spread};
 
 use crate::admin::{ForNode, ForStore, ask_node, ask_store};
 use crate::{ClusterOptions, Histogram, ServerError, advice};
@@ -43,8 +43,12 @@ pub struct Reached<Status> {
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Health {
-    /// Whether any node serves. If stores are full, it may still refuse to commit.
+    /// Whether any node serves, and can commit.
     pub is_up: bool,
+    /// Nodes serve, but the stores are too full for a commit.
+    pub is_read_only: bool,
+    /// How many stores the cluster has, if `--stores` lists too few.
+    pub unlisted_stores: Option<usize>,
     /// How many more stores, whichever they are, may fail before the cluster stops.
     pub spare_stores: usize,
     /// How many more nodes may fail before none serves.
@@ -134,6 +138,16 @@ impl StoreStatus {
         Some(format!("its control plane waits for {waiting_for}"))
     }
 
+    /// Whether it can be at this place in a list of `listed` stores. Lists differ while stores are added.
+    pub(crate) fn fits(&self, position: usize, listed: usize) -> bool {
+        usize::from(self.id.0) == position && (self.stores == 1) == (listed == 1)
+    }
+
+    /// Whether so many stores hold all the pages, as far as it knows.
+    pub(crate) fn is_covered_by(&self, listed: usize) -> bool {
+        self.data.spread().zip(Layout::new(listed)).is_none_or(|(spread, list)| spread.fits(list))
+    }
+
     pub(crate) fn is_starting(&self) -> bool {
         [&self.data.logs, &self.data.pages].iter().any(|lane| lane.condition == Condition::Starting)
     }
@@ -142,7 +156,8 @@ impl StoreStatus {
 /// Asks every store, and then every member. Fails only if the options are wrong.
 pub async fn cluster_status(options: &ClusterOptions) -> Result<ClusterStatus, ServerError> {
     let secret = options.admission()?;
-    let stores = ask_stores(&options.stores, &secret).await?;
+    // A store's own console may well have a list from before the cluster grew.
+    let stores = ask_listed_stores(&options.stores, &secret).await?;
     let controls =
         || stores.iter().filter_map(|store| store.status.as_ref().ok()?.control.as_ref());
     let state = controls().map(|control| &control.state).max_by_key(|state| state.revision);
@@ -162,12 +177,42 @@ pub async fn cluster_status(options: &ClusterOptions) -> Result<ClusterStatus, S
     })
 }
 
+/// Refuses a list that is not the cluster's.
 pub(crate) async fn ask_stores(
     addresses: &[String],
     secret: &Secret,
 ) -> Result<Vec<Reached<StoreStatus>>, ServerError> {
+    let stores = ask_listed_stores(addresses, secret).await?;
+    unlisted_stores(&stores).map_or(Ok(stores), |count| Err(ServerError::UnlistedStores(count)))
+}
+
+fn unlisted_stores(stores: &[Reached<StoreStatus>]) -> Option<usize> {
+    let layout = Layout::new(stores.len())?;
+    spread_of(stores).filter(|spread| !spread.fits(layout)).map(Spread::store_count)
+}
+
+/// The same, but the list may stop short of the last groups.
+async fn ask_listed_stores(
+    addresses: &[String],
+    secret: &Secret,
+) -> Result<Vec<Reached<StoreStatus>>, ServerError> {
     let asking = addresses.iter().map(|address| ask_store(address, secret, ForStore::Status));
-    let mut answers = join_all(asking).await;
+    let mut answers: Vec<Result<StoreStatus, _>> = join_all(asking).await;
+    let positions = Vec::from_iter(0..addresses.len());
+    for group in positions.chunks(COPIES) {
+        let answering = group.iter().filter_map(|&at| Some((at, answers[at].as_ref().ok()?)));
+        let (fitting, misplaced): (Vec<_>, Vec<_>) =
+            answering.partition(|(at, status)| status.fits(*at, addresses.len()));
+        // If more agree with the list, it is the other that is wrong.
+        let is_list_wrong = misplaced.len() >= fitting.len();
+        for at in Vec::from_iter(misplaced.into_iter().map(|(at, _)| at)) {
+            let error = ServerError::OtherStores(addresses[at].clone());
+            if is_list_wrong {
+                return Err(error);
+            }
+            answers[at] = Err(error);
+        }
+    }
     let is_our_fault =
         |answer: &Result<_, _>| answer.as_ref().is_err_and(ServerError::is_misconfiguration);
     if !answers.iter().any(Result::is_ok)
@@ -210,7 +255,26 @@ impl<Status> Reached<Status> {
     }
 }
 
+/// A sentence for each pair of running voters that could not elect a leader without the third.
+fn cuts_between_voters(statuses: &[(StoreId, Option<&StoreStatus>)]) -> Vec<String> {
+    let control = |store: StoreId| statuses.get(usize::from(store.0))?.1?.control.as_ref();
+    let mut cuts = Vec::new();
+    for (store, own) in statuses.iter().filter_map(|(store, _)| Some((store, control(*store)?))) {
+        let votes = |other: &&StoreId| control(**other).is_some_and(|it| it.waiting_for.is_none());
+        let unreached = own.unreached.iter().filter(votes);
+        cuts.extend(unreached.map(|other| format!("store {store} can't reach store {other}")));
+        let out = own.does_without.iter().filter(votes);
+        cuts.extend(out.map(|other| format!("store {store} takes store {other} for dead")));
+    }
+    cuts
+}
+
 impl Health {
+    /// For a command, which must know of every store.
+    pub fn check_list(&self) -> Result<(), ServerError> {
+        self.unlisted_stores.map_or(Ok(()), |count| Err(ServerError::UnlistedStores(count)))
+    }
+
     fn of(
         state: Option<&State>,
         stores: &[Reached<StoreStatus>],
@@ -255,13 +319,19 @@ impl Health {
             )
         });
         let advice = groups().filter_map(advice::about_group);
+        let (cuts, unlisted_stores) = (cuts_between_voters(&statuses), unlisted_stores(stores));
+        let serves = healthy(&of_nodes) > 0 && weakest_group >= layout.quorum();
+        let spare_stores = with_space.unwrap_or(0).checked_sub(layout.quorum());
         Health {
-            is_up: healthy(&of_nodes) > 0 && weakest_group >= layout.quorum(),
-            spare_stores: with_space.unwrap_or(0).saturating_sub(layout.quorum()),
+            is_up: serves && spare_stores.is_some(),
+            is_read_only: serves && spare_stores.is_none(),
+            unlisted_stores,
+            spare_stores: spare_stores.filter(|_| cuts.is_empty()).unwrap_or(0),
             spare_nodes: healthy(&of_nodes).saturating_sub(1),
             problems: problems
                 .chain(dead)
                 .chain(full)
+                .chain(cuts)
                 .chain(no_node)
                 .chain(numbers)
                 .chain(advice)

@@ -160,6 +160,9 @@ impl Store {
         let (id, count, control_directory) = (config.me, stores.len(), directory.control());
         let pages = directory.lane(tidepool_store_client::Lane::Page);
         let marker = directory.marker();
+        if count == 1 {
+            marker.raise()?;
+        }
         let data = DataPath::start(directory, config, &stores, &secret)?;
         let config = tidepool_raft::Config {
             me: id,
@@ -196,7 +199,7 @@ impl Store {
             (Service::Lease | Service::Consensus, Some(control)) => control.accept(link),
             (Service::Log | Service::Page, _) if !greeting.cluster.is_some_and(is_foreign) => {
                 // One that is alone among stores of the last release serves no one, and may go back.
-                let may_serve = self.stores == 1 || matches!(greeting.caller, Party::Store(_));
+                let may_serve = matches!(greeting.caller, Party::Store(_));
                 match if may_serve { self.marker.raise() } else { Ok(()) } {
                     Ok(()) => self.data.accept(link),
                     Err(error) => tracing::error!(%error, "cannot mark the directory's format"),
@@ -232,6 +235,9 @@ impl Store {
                 admin::answer(link, &outcome.map_err(|error| error.to_string())).await;
             }
             (ForStore::AcceptLoss { without, leap }, control) => {
+                if let Err(error) = self.marker.raise() {
+                    return tracing::error!(%error, "cannot mark the directory's format");
+                }
                 self.data.accept_loss(&without);
                 control.iter().for_each(|control| control.accept_loss(&without, leap));
                 admin::answer(link, &()).await;

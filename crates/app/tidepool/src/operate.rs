@@ -60,6 +60,7 @@ pub struct Status {
 impl Status {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let overview = block_on(Overview::take(&self.cluster.find()?))?;
+        overview.health.check_list()?;
         let text = match self.json {
             true => serde_json::to_string_pretty(&overview)? + "\n",
             false => overview.to_string(),

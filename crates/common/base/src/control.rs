@@ -83,6 +83,12 @@ impl View {
         is_older && self.member_with(shard).is_none()
     }
 
+    /// For a shard whose commit has been read here. It had joined by this view, since no epoch opens
+    /// until every member has entered it.
+    pub fn has_left(&self, writer: Incarnation) -> bool {
+        self.member_with(writer).is_none()
+    }
+
     /// For tools that deal with each log: every shard, as if it were a member of its own.
     pub fn by_shard(&self) -> View {
         let split = |member: &Member| -> Vec<_> {

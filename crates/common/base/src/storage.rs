@@ -3,6 +3,8 @@
 //! The quorum client turns these into messages for the stores. It retries for as long as it takes,
 //! so every command is answered in the end, unless the incarnation is [`StorageEvent::Fenced`].
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +41,18 @@ pub enum StoredPage {
     Dropped,
 }
 
+/// How much of its reserve a store with a full disk may spend on a write of a page.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Urgency {
+    /// None.
+    #[default]
+    Routine,
+    /// Half. It is among the last that keep the logs from being trimmed.
+    FreesLogs,
+    /// Nearly all. A read or a recovery waits for it.
+    Awaited,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum StorageCommand {
     /// Appends the next entry, of at most 128 MiB, to the node's own log. Several may be in flight.
@@ -61,6 +75,8 @@ pub enum StorageCommand {
     ReadPage { page: PageId },
     /// A node has at most one read or write of a page in flight. Writes to a dropped tree succeed.
     WritePage { page: PageId, version: PageVersion, write: PageWrite },
+    /// For writes that are in flight, and began as routine. It may have to be repeated. Not answered.
+    Hasten { pages: BTreeMap<PageId, Urgency> },
     /// Frees all pages of a tree, for good. Not answered.
     DropTree { tree: TreeId },
 }

@@ -11,7 +11,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::{Greeting, Link, NetError, Secret, handshake};
+use crate::{Greeting, Link, NetError, Secret, handshake, resolve};
 
 /// Just under the kernel's first retransmission, after which it would back off for ever longer.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
@@ -24,7 +24,8 @@ const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Calls `address` (host:port) once.
 pub async fn connect(address: &str, secret: &Secret, greeting: Greeting) -> Result<Link, NetError> {
-    let connecting = timeout(CONNECT_TIMEOUT, TcpStream::connect(address));
+    let addresses = resolve(address).await?;
+    let connecting = timeout(CONNECT_TIMEOUT, TcpStream::connect(&addresses[..]));
     let stream = connecting.await.map_err(|_| NetError::Timeout)??;
     // A call to a free port of this machine can, rarely, be answered by itself.
     if stream.local_addr()? == stream.peer_addr()? {

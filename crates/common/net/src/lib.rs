@@ -15,6 +15,7 @@ mod encryption;
 mod error;
 mod handshake;
 mod link;
+mod names;
 mod secret;
 
 pub use clock::now;
@@ -22,4 +23,5 @@ pub use connect::{Dialer, Listener, connect};
 pub use error::NetError;
 pub use handshake::{Greeting, Party, Service};
 pub use link::{Link, MAX_FRAME_BYTES, Receiver, Sender};
+pub use names::resolve;
 pub use secret::{Secret, SecretError};

@@ -3,6 +3,7 @@
 //! A frame is a little-endian `u32` length and that many bytes. The greatest length stands for a
 //! heartbeat, which has no bytes and which the receiver never shows.
 
+use std::io::ErrorKind::{Interrupted, WouldBlock};
 use std::io::{self, Read};
 use std::net::Shutdown;
 use std::sync::Arc;
@@ -198,6 +199,16 @@ impl Sender {
         self.0.close(&mut self.0.output.lock(), "this end hung up");
     }
 
+    pub async fn closed(&self) {
+        loop {
+            let drained = self.0.drained.notified();
+            if self.is_closed() {
+                return;
+            }
+            drained.await;
+        }
+    }
+
     pub fn is_closed(&self) -> bool {
         self.0.output.lock().closed.is_some()
     }
@@ -367,11 +378,19 @@ impl Receiver {
     }
 
     /// Reads what the socket has, without waiting and without the runtime that the link belongs to.
-    /// A link that has ended is left for [`Receiver::receive`] to report.
+    /// A link that has ended is closed, for [`Receiver::receive`] to report.
     pub fn receive_now(&mut self) {
         while let Ok(false) = self.has_frame() {
             let room = room(&mut self.buffer[self.end..], &mut self.ciphertext);
-            let Ok(bytes @ 1..) = (&*SockRef::from(&self.shared.socket)).read(room) else { return };
+            let bytes = match (&*SockRef::from(&self.shared.socket)).read(room) {
+                Ok(bytes @ 1..) => bytes,
+                Err(error) if matches!(error.kind(), WouldBlock | Interrupted) => return,
+                _ => {
+                    return self
+                        .shared
+                        .close(&mut self.shared.output.lock(), "the other end hung up");
+                }
+            };
             self.shared.silent_beats.store(0, Relaxed);
             if self.take_in(bytes).is_err() {
                 return self

@@ -64,7 +64,7 @@ impl Pool {
         };
         let (mut written, mut postponed) = (0, Vec::new());
         while written < MAX_WRITES_PER_UPKEEP
-            && self.checkpoints.writes_in_flight < MAX_WRITES_IN_FLIGHT
+            && self.checkpoints.writes_in_flight.len() < MAX_WRITES_IN_FLIGHT
             && let batch = self.checkpoints.take_due(site.now + early)
             && !batch.is_empty()
         {
@@ -86,7 +86,9 @@ impl Pool {
     }
 
     pub fn write_if_there_is_room(&mut self, site: &mut Site, index: usize) {
-        if self.checkpoints.writes_in_flight < MAX_WRITES_IN_FLIGHT && self.make_fit(site, index) {
+        if self.checkpoints.writes_in_flight.len() < MAX_WRITES_IN_FLIGHT
+            && self.make_fit(site, index)
+        {
             self.write(site, index);
         }
     }
@@ -163,14 +165,14 @@ impl Pool {
         };
         *count += 1;
         site.counters.page_bytes_written += bytes.len() as u64;
-        self.checkpoints.writes_in_flight += 1;
+        self.checkpoints.writes_in_flight.insert(page, bytes.len());
         site.outbox.storage.push_back(StorageCommand::WritePage { page, version, write });
     }
 
     /// The image also takes the changes made since the delta. Their mark stays held, which costs
     /// one empty delta later and is simpler than being exact.
     pub fn handle_page_needs_image(&mut self, site: &mut Site, id: PageId) {
-        self.checkpoints.writes_in_flight -= 1;
+        self.checkpoints.writes_in_flight.remove(&id);
         let index = self.owned.get_index_of(&id).expect("a page being written stays put");
         if !self.put_off_image(index) {
             self.write_image(site, index);

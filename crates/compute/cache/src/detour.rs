@@ -105,3 +105,55 @@ pub fn take_shortcut(outbox: &mut Outbox, mut operation: Operation, reached: Lin
     (detour.came_from, detour.furthest) = (None, Some(reached));
     walk_to(outbox, found.page, operation);
 }
+
+#[cfg(test)]
+mod tests {
+    use tidepool_base::{Incarnation, KeyRange, Moment, TreeId};
+    use tidepool_btree::{Body, Leaf, Page, ROOT};
+
+    use super::*;
+    use crate::Config;
+    use crate::message::{Detour, Estate};
+    use crate::router::Router;
+
+    fn link(start: u8, page: u64) -> Link {
+        Link { start: [start][..].into(), page }
+    }
+
+    fn retired_from(start: u8) -> Page {
+        let range = KeyRange { start: [start][..].into(), end: Some([start + 1][..].into()) };
+        let leaf = Page { range, right: Some(99), body: Body::Leaf(Leaf::default()) };
+        leaf.to_retired().expect("it is empty")
+    }
+
+    fn requeued(site: &mut Site) -> Operation {
+        match site.outbox.own.pop_back() {
+            Some(Message::Operation(operation)) => operation,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    #[test]
+    fn a_shortcut_that_ends_at_a_retired_page_resumes_the_walk() {
+        let page = |number| PageId { tree: TreeId(1), number };
+        let mut site = Site::new(Config::default(), Incarnation(1), Moment::ZERO);
+        // The routes know only the first leaf, and one that has since been retired.
+        let (mut router, first) = (Router::default(), Link { start: Default::default(), page: 10 });
+        router.routes.insert(page(ROOT), Page::root(1, &[first, link(150, 70)]), site.now);
+        let detour = Detour {
+            operation: site.errand(page(80), Action::Glimpse { key: [200][..].into() }),
+            first: Estate { number: 80, page: retired_from(200) },
+            other: None,
+            came_from: None,
+            steps_right: 64,
+            furthest: None,
+        };
+        let detour = site.errand(page(49), Action::Detour(Box::new(detour)));
+
+        assert!(router.route(&mut site, detour, Some(link(100, 50))).is_none());
+        let detour = requeued(&mut site);
+        assert_eq!(detour.page, page(70));
+        let routed = router.turn_left(&mut site, retired_from(150), detour);
+        assert_eq!(routed.unwrap_or_else(|| requeued(&mut site)).page, page(50));
+    }
+}

@@ -6,7 +6,6 @@ use tidepool_base::{Change, KeyRange, PageId, Row, RowBatch, Timestamp, Transact
 use tidepool_btree::{Leaf, Page};
 use tidepool_txn::LockMode;
 
-use crate::config::Config;
 use crate::contents::Contents;
 use crate::hollow::is_blind_lock;
 use crate::locks::{LockTable, misses_row};
@@ -18,6 +17,7 @@ use crate::pool::Owned;
 use crate::programs::Programs;
 use crate::sample::continue_sample;
 use crate::sharers::Revoked;
+use crate::site::Site;
 use crate::survey::survey;
 
 /// The most that one operation reads from a page that has stretched.
@@ -58,9 +58,7 @@ impl PageCache {
             owned.deferred.push(operation);
             return self.pool.revoke(&mut self.site, index, revoked);
         }
-        if operation.action.installs()
-            && must_not_grow(owned, operation.transaction, &self.site.config)
-        {
+        if operation.action.installs() && must_not_grow(owned, operation.transaction, &self.site) {
             return owned.deferred.push(operation);
         }
         let advice =
@@ -269,11 +267,14 @@ fn rights_in_the_way(action: &Action, contents: &mut Contents) -> Option<Revoked
 
 /// A write in flight may yet take an image of the page: the last step of a split does, and so does a
 /// delta that the stores refuse. That image must fit into a frame.
-fn must_not_grow(owned: &Owned, writer: TransactionId, config: &Config) -> bool {
-    let Contents { page, locks, .. } = &owned.contents;
+///
+/// Full stores take no split, and a replay must end all the same.
+fn must_not_grow(owned: &Owned, writer: TransactionId, site: &Site) -> bool {
+    let (Contents { page, locks, .. }, config) = (&owned.contents, &site.config);
     let is_past = |stretch| page.size_bytes() > stretch * config.page_bytes;
     is_past(MAX_STRETCH)
         && owned.will_split()
+        && !site.stores_are_full
         && (is_past(MAX_STRETCH_FOR_READERS) || !locks.keeps_a_reader_waiting(writer))
         || owned.writing.is_some() && page.memory_bytes() > config.max_page_bytes
 }

@@ -23,6 +23,7 @@ mod escrow;
 mod eviction;
 mod execute;
 mod floor;
+mod full_stores;
 mod handover;
 mod hollow;
 mod intake;

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::binary_heap::PeekMut;
 use std::collections::{BTreeMap, BinaryHeap};
 
+use rustc_hash::FxHashMap;
 use tidepool_base::{Moment, PageId, Timestamp};
 use tidepool_btree::Horizon;
 
@@ -25,7 +26,8 @@ pub struct Checkpoints {
     pub handed_over: Vec<Timestamp>,
     /// Entries are stale if the page is gone, or due at another time.
     pub due: BinaryHeap<Reverse<(Moment, PageId)>>,
-    pub writes_in_flight: usize,
+    /// Each with its size.
+    pub writes_in_flight: FxHashMap<PageId, usize>,
     pub tidying_hand: usize,
 }
 

@@ -31,6 +31,7 @@ pub struct PageCache {
     pub(crate) splits: Splits,
     pub(crate) programs: Programs,
     next_upkeep: Moment,
+    pub(crate) next_hastening: Moment,
 }
 
 /// Upkeep is done in steps this far apart, so that its writes share their messages and syncs.
@@ -53,6 +54,7 @@ impl PageCache {
             splits: Splits::default(),
             programs: Programs::new(pushdown),
             next_upkeep: now,
+            next_hastening: now,
         }
     }
 
@@ -193,7 +195,7 @@ impl PageCache {
     }
 
     fn handle_page_written(&mut self, id: PageId) {
-        self.pool.checkpoints.writes_in_flight -= 1;
+        self.pool.checkpoints.writes_in_flight.remove(&id);
         let Some((index, _, owned)) = self.pool.owned.get_full_mut(&id) else {
             return match self.loads.handle_written(&mut self.site, &mut self.pool, id) {
                 Some(waiting) => self.dispatch_all(waiting),

@@ -20,6 +20,7 @@ pub struct Site {
     pub directory: Directory,
     /// Whether this epoch's directory is complete. Until then, no operation runs.
     pub is_open: bool,
+    pub stores_are_full: bool,
     pub owner_hints: OwnerHints,
     pub floors: Floors,
     pub dropped: DroppedTrees,
@@ -49,6 +50,7 @@ impl Site {
             homes: Homes::default(),
             directory: Directory::default(),
             is_open: false,
+            stores_are_full: false,
             owner_hints: OwnerHints::default(),
             floors: Floors::default(),
             dropped: DroppedTrees::default(),

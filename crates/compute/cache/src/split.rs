@@ -66,6 +66,11 @@ pub struct Splits {
 }
 
 impl Splits {
+    /// The page whose split is making this one, if any is.
+    pub fn source_of(&self, piece: PageId) -> Option<PageId> {
+        self.pieces.get(&piece).map(|piece| piece.of)
+    }
+
     /// Starts a split that is wanted, or else puts it off. Returns the operations that waited for
     /// one which turns out to be needless.
     pub fn try_split(&mut self, site: &mut Site, pool: &mut Pool, id: PageId) -> Vec<Operation> {

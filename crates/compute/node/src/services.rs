@@ -160,6 +160,10 @@ impl Services {
         self.stall(Duration::ZERO).or(leaving)
     }
 
+    pub fn is_log_overdue(&self) -> bool {
+        self.log.waiting_since().is_some_and(|since| self.now - since > self.config.patience)
+    }
+
     /// Why no transaction can go on.
     pub fn stall(&self, lease_grace: Duration) -> Option<&'static str> {
         let is_overdue = |since: Moment| self.now - since > self.config.patience;
@@ -167,7 +171,7 @@ impl Services {
             Some(EVICTED)
         } else if self.now >= self.standing.lease_until + lease_grace {
             Some(NO_LEASE)
-        } else if self.log.waiting_since().is_some_and(is_overdue) {
+        } else if self.is_log_overdue() {
             Some(NO_LOG)
         } else {
             self.standing.step.waiting_for().filter(|_| is_overdue(self.standing.closed_at))

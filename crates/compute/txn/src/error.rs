@@ -57,6 +57,10 @@ pub enum EngineError {
 }
 
 impl EngineError {
+    /// A request has waited for as long as is promised, most likely for a page.
+    pub const NO_ANSWER: EngineError =
+        EngineError::NotServing("the cluster did not answer in time");
+
     pub fn sqlstate(self) -> &'static str {
         match self {
             Self::ReadsChanged | Self::SnapshotTooOld | Self::Recovery | Self::TreeDropped => {

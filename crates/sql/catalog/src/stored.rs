@@ -20,7 +20,7 @@ pub const OBJECTS: TreeId = TreeId(1);
 /// The counter of the sequence that numbers objects.
 pub(crate) const OBJECT_IDS: TreeId = TreeId(2);
 /// See [`crate::garbage`].
-pub const GARBAGE: TreeId = TreeId(3);
+pub const GARBAGE: TreeId = TreeId::GARBAGE;
 /// See [`crate::transaction_ids`].
 pub(crate) const TRANSACTION_NUMBERS: TreeId = TreeId(4);
 

@@ -103,6 +103,8 @@ impl Speculation {
             self.has_failed_late || transaction.is_some_and(Transaction::is_unverified);
         self.rerun_point.is_some()
             && !may_have_committed
+            // A second run would wait as long again.
+            && error.engine != Some(EngineError::NO_ANSWER)
             && !is_fatal(transaction, error)
             && ((is_unverified && !self.has_missed) || self.hides_abort(transaction, block, error))
     }

@@ -9,13 +9,13 @@
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tidepool_base::storage::{LogIndex, PageVersion, PageWrite};
+use tidepool_base::storage::{LogIndex, PageVersion, PageWrite, Urgency};
 use tidepool_base::{ClusterId, Incarnation, PageId, TreeId};
 
 use crate::{COPIES, RangeSet, Spread};
 
 /// The first byte of every frame.
-pub const VERSION: u8 = 3;
+pub const VERSION: u8 = 4;
 pub const MAX_ENTRY_BYTES: usize = 128 << 20;
 /// A read of a log stops at the first entry that takes it past this size.
 pub const RUN_BYTES: usize = 1 << 20;
@@ -29,11 +29,19 @@ pub const RUN_BYTES: usize = 1 << 20;
 /// Boots have even numbers. An odd one means that the store's peers have written it off.
 pub type Boots = [u64; COPIES];
 
+/// How far a store's disk has come: its last boot that served, and a count of its synced batches.
+/// A store that hears of more than its disk has knows that the disk is old.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Progress {
+    pub boot: u64,
+    pub batches: u64,
+}
+
 /// Pairs a response with its request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Ticket(pub u64);
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Call {
     pub number: u64,
     /// The cluster whose stores have answered this node so far.
@@ -41,6 +49,8 @@ pub struct Call {
     /// A store that knows a later one ignores the requests for pages.
     pub spread: Option<Spread>,
     pub boots: Boots,
+    /// The most that the node has heard of each seat.
+    pub progress: [Progress; COPIES],
     /// Incarnations to fence before the requests are served. This is how a read fences.
     pub fenced: RangeSet,
     pub requests: Vec<(Ticket, Request)>,
@@ -51,6 +61,7 @@ pub struct Reply {
     pub number: u64,
     /// The store is working on no call below this. If one is unanswered, it or its reply was lost.
     pub oldest_owed: u64,
+    pub progress: [Progress; COPIES],
     pub outcome: Outcome,
 }
 
@@ -58,9 +69,11 @@ pub struct Reply {
 pub enum Outcome {
     Served {
         cluster: ClusterId,
+        /// The cluster has one store, where others have three in each group.
+        is_alone: bool,
         spread: Spread,
         boots: Boots,
-        /// Its disk is full, so it passes over page writes, and soon over appends too.
+        /// Its disk is full, so it passes over routine page writes, and soon over all data.
         is_full: bool,
         responses: Vec<(Ticket, Response)>,
     },
@@ -118,6 +131,7 @@ pub enum Request {
     WritePage {
         page: PageId,
         piece: Piece,
+        urgency: Urgency,
     },
     DropTree {
         tree: TreeId,
@@ -245,6 +259,17 @@ pub enum PageCopy {
     /// The store had this version, and can't read it.
     Lost(PageVersion),
     Sent(Piece),
+}
+
+impl PageCopy {
+    /// Whether a write of `version` is as good as done.
+    pub fn covers(&self, version: PageVersion) -> bool {
+        match self {
+            PageCopy::Dropped => true,
+            PageCopy::Held(held) | PageCopy::Sent(Piece { version: held, .. }) => *held >= version,
+            PageCopy::Absent | PageCopy::Lost(_) => false,
+        }
+    }
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]

@@ -9,6 +9,9 @@
 //! members are evicted. Say that A serves alone, and B and C reach each other but not A. Then A
 //! goes, and B and C join. If B and C don't reach each other either, A stays. Each such exchange
 //! makes the cluster larger, so it can't go back and forth while the network stays as it is.
+//!
+//! A member that has lost the stores can't commit, so it counts for nothing. Once evicted, it does not
+//! apply until it has them back.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -58,6 +61,7 @@ impl Appeals {
         &mut self,
         now: Moment,
         renewing: impl Fn(Incarnation) -> bool,
+        is_useful: impl Fn(Incarnation) -> bool,
     ) -> BTreeSet<Incarnation> {
         self.appellants.retain(|_, it| now - it.last < APPEAL_LIFE);
         self.ousted.retain(|_, until| now < *until);
@@ -73,8 +77,8 @@ impl Appeals {
         // The best faction is a largest clique, which is hard to find. Real cuts are simple, though.
         while !appeals.is_empty() {
             let mut faction = Faction::default();
-            appeals.retain(|appeal| faction.prevails() || !faction.take(appeal));
-            if faction.prevails() {
+            appeals.retain(|appeal| faction.prevails(&is_useful) || !faction.take(appeal));
+            if faction.prevails(&is_useful) {
                 let obstacles = faction.obstacles;
                 self.appellants.clear();
                 return obstacles;
@@ -104,7 +108,7 @@ impl<'a> Faction<'a> {
         fits
     }
 
-    fn prevails(&self) -> bool {
-        self.appeals.len() > self.obstacles.len()
+    fn prevails(&self, is_useful: impl Fn(Incarnation) -> bool) -> bool {
+        self.appeals.len() > self.obstacles.iter().filter(|member| is_useful(**member)).count()
     }
 }

@@ -16,6 +16,9 @@ use crate::{Application, Identity, State, voters};
 
 /// With no grant for this long, followers are asked to relay.
 const RELAY_AFTER: Duration = Duration::from_millis(300);
+/// They are also asked while some keeper has missed this many requests, since that may be the leader.
+/// Otherwise it would hear only one renewal in three, and take the node for one that is dying.
+const RELAY_AFTER_UNANSWERED: u32 = 2;
 const MAX_UNANSWERED: u32 = 5;
 /// Every eviction costs the others a recovery. A node whose incarnations keep ending this young
 /// waits longer and longer before the next.
@@ -361,7 +364,10 @@ impl LeaseClient {
             Phase::Member(_) if is_cut_off => {}
             Phase::Member(me) => {
                 let granted_lately = now + LEASE < me.lease_until + RELAY_AFTER;
-                request.relay = !granted_lately && now - me.joined > RENEWAL_INTERVAL;
+                let misses_a_keeper =
+                    self.unanswered.values().any(|it| *it > RELAY_AFTER_UNANSWERED);
+                request.relay =
+                    misses_a_keeper || (!granted_lately && now - me.joined > RENEWAL_INTERVAL);
                 request.renewal = Some(Renewal {
                     incarnation: me.incarnation,
                     sent_nanos: now.as_nanos(),

@@ -18,7 +18,8 @@ use crate::message::{Appeal, Departure, Renewal, Request, Response, encode};
 use crate::ration::JoinRation;
 use crate::suspicion::Suspicions;
 use crate::timing::{
-    EXPIRY_SPREAD, LEASE, LEASE_WAIT, LOSS_STANDING, LOSS_STANDING_AFTER_OUTAGE, RENEWAL_INTERVAL,
+    APPEAL_STANDING, EXPIRY_SPREAD, LEASE, LEASE_WAIT, LOSS_STANDING, LOSS_STANDING_AFTER_OUTAGE,
+    RENEWAL_INTERVAL,
 };
 use crate::{Changes, Command, Proposal, State, Term};
 
@@ -97,6 +98,8 @@ struct Lease {
     standing: Standing,
     /// As of its last renewal.
     reach: Reach,
+    /// When it last said that it had not lost the stores.
+    reached: Moment,
     /// If it has lost the stores, by when it must have found them.
     lost_until: Option<Moment>,
 }
@@ -266,6 +269,7 @@ impl Keeper {
                 renewed: now,
                 standing: Standing::Good,
                 reach: Reach::Slow,
+                reached: now,
                 lost_until: None,
             };
             reign.leases.entry(member.incarnation).or_insert(presumed);
@@ -290,6 +294,9 @@ impl Keeper {
             reign.suspicions.note_faltering(now, incarnation);
         }
         (lease.renewed, lease.reach) = (now, reach);
+        if reach != Reach::Lost {
+            lease.reached = now;
+        }
         match departure {
             Departure::Leaving if !member.leaving => reign.wishes.start_leaving.insert(incarnation),
             Departure::Finished => reign.wishes.finish_leaving.insert(incarnation),
@@ -354,8 +361,11 @@ impl Reign {
 
     fn hear_appeals(&mut self, now: Moment, state: &State) {
         let is_renewing = |member| self.leases.get(&member).is_some_and(|it| it.is_renewing(now));
-        for incarnation in self.appeals.hear(now, is_renewing) {
-            tracing::warn!(%incarnation, "evicting a node that keeps a larger number of nodes out");
+        let is_useful = |member| {
+            self.leases.get(&member).is_some_and(|it| it.renewed - it.reached < APPEAL_STANDING)
+        };
+        for incarnation in self.appeals.hear(now, is_renewing, is_useful) {
+            tracing::warn!(%incarnation, "evicting a node that keeps more or fitter nodes out");
             self.leases.get_mut(&incarnation).expect("it renews").standing = Standing::Condemned;
             self.appeals.note_ousted(now, &state.member(incarnation).expect("it renews").name);
         }

@@ -10,6 +10,7 @@ use tidepool_base::storage::Reach;
 use tidepool_base::{ClusterId, Epoch, Incarnation, Moment, StoreId};
 use tidepool_membership::{
     Caller, Command, Identity, Keeper, KeeperOutput, LeaseClient, LeaseEvent, Proposal, State,
+    wants_relay,
 };
 
 const STEP_MILLIS: u64 = 5;
@@ -26,6 +27,8 @@ struct Node {
     deaf: bool,
     /// It reaches the first so many stores.
     stores: u16,
+    /// Store 1 passes on to store 0 what the node asks it to, and the answers.
+    is_cut_from_leader: bool,
     inbox: Vec<(StoreId, Bytes)>,
 }
 
@@ -84,6 +87,7 @@ impl Cluster {
             speed: 100,
             deaf: false,
             stores: 3,
+            is_cut_from_leader: false,
             inbox: Vec::new(),
         });
     }
@@ -182,7 +186,8 @@ impl Cluster {
         let node = &mut self.nodes[number];
         for (store, frame) in node.inbox.drain(..) {
             if !node.deaf && store.0 < node.stores {
-                node.client.handle_frame(now, store, &frame);
+                let is_relayed = node.is_cut_from_leader && store.0 == 0;
+                node.client.handle_frame(now, if is_relayed { StoreId(1) } else { store }, &frame);
             }
         }
         node.client.handle_tick(now);
@@ -200,7 +205,8 @@ impl Cluster {
             }
         }
         while let Some((store, frame)) = node.client.poll_frame() {
-            if self.keepers_running && store.0 < node.stores {
+            let is_lost = node.is_cut_from_leader && store.0 == 0 && !wants_relay(&frame);
+            if self.keepers_running && store.0 < node.stores && !is_lost {
                 let keeper = &mut self.keepers[usize::from(store.0)];
                 keeper.handle_frame(at(self.millis), Caller(number as u64), &frame);
             }
@@ -542,4 +548,24 @@ fn the_last_epochs_admit_no_one_and_the_members_serve_on() {
     cluster.start("late");
     cluster.run(2000);
     assert_eq!((cluster.names().as_str(), cluster.serving()), ("node0", 1));
+}
+
+#[test]
+fn complaints_count_against_a_node_whose_renewals_are_relayed() {
+    let mut cluster = Cluster::of(2);
+    cluster.nodes[1].is_cut_from_leader = true;
+    cluster.part(&[0], &[1]);
+    cluster.run_until(3000, |cluster| cluster.state.view.members.len() == 1);
+}
+
+#[test]
+fn a_member_that_has_lost_the_stores_gives_way_to_a_node_that_has_them() {
+    let mut cluster = Cluster::of(2);
+    cluster.part(&[0], &[1]);
+    cluster.run(10_000);
+    assert_eq!(cluster.names(), "node0");
+    cluster.nodes[0].client.handle_reach(Reach::Lost);
+    cluster.run_until(6000, |cluster| cluster.names() == "node1");
+    cluster.run(20_000);
+    assert_eq!(cluster.evictions(), 2);
 }

@@ -38,6 +38,11 @@ pub(crate) enum ToVoter {
     },
 }
 
+/// Drawn at each start, and the first frame that each end of a link sends. Two processes that both
+/// take themselves for one store are told apart by it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ProcessId(pub u64);
+
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Call {
     /// Asks for the voter's record. It is answered also while the voter recovers.
@@ -47,6 +52,8 @@ pub(crate) enum Call {
     Vote(VoteRequest<Types>),
     Snapshot(VoteOf<Types>, SnapshotMetaOf<Types>, State),
     Transfer(TransferLeaderRequest<Types>),
+    /// Asks whether the voter has a link to this third one.
+    Reaches(StoreId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -68,6 +75,8 @@ pub(crate) struct Peer(Arc<Mutex<Calls>>);
 #[derive(Default)]
 struct Calls {
     sender: Option<Sender>,
+    /// The last that answered at the store's address.
+    process: Option<ProcessId>,
     last_answer: Option<Instant>,
     refuses_calls: bool,
     next_id: u64,
@@ -76,10 +85,18 @@ struct Calls {
 
 impl Peer {
     /// Keeps a link up for ever. `relayed` gets the leader's answers to nodes.
-    pub async fn stay_connected(self, mut dialer: Dialer, relayed: impl Fn(u32, &[u8])) {
+    pub async fn stay_connected(
+        self,
+        me: ProcessId,
+        mut dialer: Dialer,
+        relayed: impl Fn(u32, &[u8]),
+    ) {
         loop {
             let mut link = dialer.dial_noting_refusals(|| self.0.lock().refuses_calls = true).await;
             self.0.lock().refuses_calls = false;
+            link.sender.send_message(&me);
+            let Ok(process) = link.receiver.message().await else { continue };
+            self.0.lock().process = Some(process);
             self.0.lock().sender = Some(link.sender);
             while let Ok(message) = link.receiver.message().await {
                 match message {
@@ -93,6 +110,10 @@ impl Peer {
             calls.sender = None;
             calls.waiting.clear();
         }
+    }
+
+    pub fn is(&self, process: ProcessId) -> bool {
+        self.0.lock().process == Some(process)
     }
 
     pub fn is_connected(&self) -> bool {

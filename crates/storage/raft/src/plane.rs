@@ -1,6 +1,7 @@
 //! One voter of the control plane, from boot to shutdown.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, RandomState};
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -20,7 +21,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::disk::{Disk, Record};
 use crate::leases::{Leases, caller};
-use crate::peers::{Call, FromVoter, Peer, Peers, ToVoter};
+use crate::peers::{Call, FromVoter, Peer, Peers, ProcessId, ToVoter};
 use crate::recovery::{Recovery, recover, reinstate};
 use crate::storage::{Log, Machine};
 use crate::voters::{follow_attendance, settled_voters};
@@ -47,6 +48,8 @@ pub struct ControlStatus {
     pub waiting_for: Option<String>,
     /// A dead store that the other can now boot without.
     pub does_without: Option<StoreId>,
+    /// The other voters to which it has no link.
+    pub unreached: Vec<StoreId>,
     /// Nothing has ever been written to its log.
     pub is_blank: bool,
     pub term: Term,
@@ -59,6 +62,7 @@ pub struct ControlStatus {
 
 pub(crate) struct Plane {
     config: Config,
+    process: ProcessId,
     log: Log,
     pub peers: Peers,
     /// Unset until the record has been recovered.
@@ -74,6 +78,7 @@ impl ControlPlane {
         let (disk, record) = Disk::open(&config.directory)?;
         let others = voters(config.stores.len()).filter(|&store| store != config.me);
         Ok(ControlPlane(Arc::new(Plane {
+            process: ProcessId(RandomState::new().hash_one(config.me)),
             log: Log::new(disk, record),
             peers: Peers(others.map(|store| (store, Peer::default())).collect()),
             raft: OnceLock::new(),
@@ -118,6 +123,9 @@ impl ControlPlane {
                     .then(|| "both other stores to make it a voter again".to_owned()),
             },
             does_without: voters(self.0.config.stores.len()).filter(|it| *it != me).find(is_out),
+            unreached: (self.0.peers.0.iter())
+                .filter_map(|(store, peer)| (!peer.is_connected()).then_some(*store))
+                .collect(),
             is_blank: self.0.log.record().last_log_id().is_none(),
             term: raft.map_or(0, |raft| raft.metrics().borrow_watched().current_term),
             leader: self.0.leader(),
@@ -204,7 +212,7 @@ impl Plane {
             };
             let dialer = Dialer::new(&stores[usize::from(store.0)], secret.clone(), greeting);
             let plane = self.clone();
-            peer.clone().stay_connected(dialer, move |link, frame| {
+            peer.clone().stay_connected(self.process, dialer, move |link, frame| {
                 plane.leases.lock().send(caller(link, None), frame);
             })
         };
@@ -252,9 +260,29 @@ impl Plane {
     }
 
     async fn serve_voter(self: Arc<Self>, mut link: Link) {
+        link.sender.send_message(&self.process);
+        let (Party::Store(store), Ok(process)) =
+            (link.greeting.caller, link.receiver.message().await)
+        else {
+            return;
+        };
+        // Only whoever answers at a store's address speaks for it. Our own call there may still be on its way.
+        let is_that_store = || self.peers.0.get(&store).is_some_and(|peer| peer.is(process));
+        let identifying = async {
+            while !is_that_store() {
+                sleep(RETRY / 4).await;
+            }
+        };
+        if timeout(3 * PATIENCE, identifying).await.is_err() {
+            return tracing::error!(
+                %store,
+                "refused a caller that is not the process at that store's address; compare --stores"
+            );
+        }
         let link_id = self.leases.lock().add_link(link.sender.clone());
         while let Ok(message) = link.receiver.message().await {
             match message {
+                _ if !is_that_store() => break,
                 ToVoter::Call { id, call } => {
                     let (plane, sender) = (self.clone(), link.sender.clone());
                     tokio::spawn(async move {
@@ -277,6 +305,9 @@ impl Plane {
         let raft = self.raft.get();
         match call {
             Call::Recover => encode::<()>(Ok(self.log.record())),
+            Call::Reaches(store) => {
+                encode::<()>(Ok(self.peers.0.get(&store).is_some_and(Peer::is_connected)))
+            }
             Call::Append(request) => {
                 let answer = raft?.append_entries(request).await;
                 encode(answer.map(|appended| appended.map_err(StreamAppendError::from)))

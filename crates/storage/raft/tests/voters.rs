@@ -9,7 +9,7 @@ use tidepool_base::{ClusterId, StoreId};
 use tidepool_membership::{Changes, Command, State};
 use tidepool_net::{Listener, Secret};
 use tidepool_raft::{Config, ControlPlane, ControlStatus};
-use tidepool_testbed::Ports;
+use tidepool_testbed::{Ports, Relay};
 use tokio::runtime::{Builder, Runtime};
 
 struct Voters {
@@ -21,11 +21,15 @@ struct Voters {
 }
 
 impl Voters {
-    fn created() -> Voters {
+    fn unstarted() -> Voters {
         let ports = Ports::reserve();
         let addresses = (ports.first..).take(3).map(|port| format!("127.0.0.1:{port}")).collect();
         let (directory, running) = (tempfile::tempdir().unwrap(), vec![None, None, None]);
-        let mut voters = Voters { directory, addresses, running, leaps: 0, _ports: ports };
+        Voters { directory, addresses, running, leaps: 0, _ports: ports }
+    }
+
+    fn created() -> Voters {
+        let mut voters = Voters::unstarted();
         (0..3).for_each(|store| voters.start(store));
         eventually(|| (0..3).all(|store| voters.votes(store)));
         let (runtime, plane) = voters.running[0].as_ref().unwrap();
@@ -40,11 +44,15 @@ impl Voters {
     }
 
     fn start(&mut self, store: usize) {
+        self.start_with(store, self.addresses.clone());
+    }
+
+    fn start_with(&mut self, store: usize, stores: Vec<String>) {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let secret = Secret::new(&[b's'; 32]).unwrap();
         let listener = Listener::bind(&self.addresses[store], secret.clone());
         let mut listener = runtime.block_on(listener).unwrap();
-        let (me, stores) = (StoreId(store as u16), self.addresses.clone());
+        let me = StoreId(store as u16);
         let plane =
             ControlPlane::open(Config { me, stores, secret, directory: self.path(store) }).unwrap();
         let (running, accepting) = (plane.clone(), plane.clone());
@@ -256,4 +264,41 @@ fn a_leader_that_steps_down_has_a_successor() {
     eventually(|| {
         voters.status(first).unwrap().leader.is_some_and(|id| usize::from(id.0) != first)
     });
+}
+
+#[test]
+fn a_voter_that_only_the_leader_cannot_reach_keeps_its_vote() {
+    let mut voters = Voters::created();
+    // Each calls the next by way of a relay.
+    let relays = [1, 2, 0].map(|next| Relay::to(&voters.addresses[next]));
+    (0..3).for_each(|store| voters.stop(store));
+    for (store, relay) in relays.iter().enumerate() {
+        let mut list = voters.addresses.clone();
+        list[(store + 1) % 3] = relay.address();
+        voters.start_with(store, list);
+    }
+    voters.advance();
+    eventually(|| (0..3).all(|store| voters.votes(store)));
+    let leader = voters.leader();
+    let third = (leader + 2) % 3;
+    relays[leader].refuse();
+    eventually(|| !voters.status(leader).unwrap().unreached.is_empty());
+    thread::sleep(Duration::from_millis(500));
+    assert_eq!(voters.status(third).unwrap().does_without, None);
+
+    voters.stop(leader);
+    voters.advance();
+}
+
+#[test]
+fn a_second_process_that_takes_itself_for_a_voter_has_no_say() {
+    let mut voters = Voters::created();
+    let leader = voters.leader();
+    let mut twin = Voters::unstarted();
+    let mut list = voters.addresses.clone();
+    list[leader] = twin.addresses[leader].clone();
+    twin.start_with(leader, list);
+    thread::sleep(Duration::from_secs(2));
+    assert!(!twin.votes(leader));
+    voters.advance();
 }

@@ -64,6 +64,7 @@ impl Store {
             boots: Default::default(),
             fenced: Default::default(),
             requests: (1..).map(Ticket).zip(requests).collect(),
+            ..Call::default()
         };
         self.replica.handle_tick(now);
         self.replica.handle_frame(now, NODE, &protocol::encode(&call, 0));
@@ -91,7 +92,11 @@ fn write(page: PageId, counter: u64) -> Request {
         true => PageWrite::Image(bytes),
         false => PageWrite::Delta { base: version(counter - 1), bytes },
     };
-    Request::WritePage { page, piece: Piece::of(version(counter), write) }
+    Request::WritePage {
+        page,
+        piece: Piece::of(version(counter), write),
+        urgency: Default::default(),
+    }
 }
 
 fn main() -> Result<()> {

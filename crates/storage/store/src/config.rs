@@ -10,7 +10,8 @@ use tidepool_store_client::{Lane, Layout};
 pub struct Config {
     pub me: StoreId,
     pub layout: Layout,
-    /// Must differ between boots: it keeps a late answer to one from being taken by the next.
+    /// Must differ between boots: it keeps a late answer to one from being taken by the next. No
+    /// client may be able to guess it, since a new journal marks its batches with it.
     pub seed: u64,
     pub log_segment_bytes: u64,
     /// A small store's segments are smaller, down to this.
@@ -34,6 +35,9 @@ pub struct Config {
     pub scrub_bytes_per_second: u64,
     /// A peer that is silent for this long is taken for dead.
     pub silence_limit: Duration,
+    /// If two stores boot at once, only the nodes may know that a disk is old. They have this long
+    /// to say so, which must be more than the time between their heartbeats.
+    pub hearing: Duration,
 }
 
 impl Config {
@@ -56,6 +60,7 @@ impl Config {
             comparison_interval: Duration::from_secs(2),
             scrub_bytes_per_second: 8 << 20,
             silence_limit: Duration::from_secs(30),
+            hearing: Duration::from_millis(800),
         }
     }
 
@@ -72,6 +77,7 @@ impl Config {
             copy_bytes_per_second: 1 << 20,
             comparison_interval: Duration::from_millis(300),
             scrub_bytes_per_second: 1 << 20,
+            hearing: Duration::from_millis(80),
             ..Config::new(me, stores, seed)
         }
     }

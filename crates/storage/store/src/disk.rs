@@ -31,6 +31,14 @@ pub trait Disk: Send + Sync {
     /// Need not be durable.
     fn remove(&self, file: FileId) -> io::Result<()>;
 
+    /// Notes, apart from the file, that it has synced bytes. Need not be durable.
+    fn note_begun(&self, _file: FileId) {}
+
+    /// The last file of which that note was made before the disk was opened, or an earlier one.
+    fn last_begun(&self) -> Option<FileId> {
+        None
+    }
+
     /// A number that differs in a copy of the files, as far as the disk can tell.
     fn birth(&self) -> u64 {
         0

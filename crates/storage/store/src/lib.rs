@@ -22,6 +22,7 @@ mod record;
 mod replica;
 mod status;
 mod store;
+mod tree_set;
 
 pub use crate::process::scheduling::prefer_short_slices;
 pub use config::Config;

@@ -3,17 +3,19 @@
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::storage::{LogIndex, PageVersion};
-use tidepool_base::{Incarnation, PageId, TreeId};
-use tidepool_store_client::protocol::{LogState, PageCopy, Run};
-use tidepool_store_client::{RangeSet, Seat};
+use tidepool_base::{Incarnation, PageId};
+use tidepool_store_client::protocol::{LogState, PageCopy, Progress, Run};
+use tidepool_store_client::{COPIES, RangeSet, Seat};
 
 use crate::record::Standing;
+use crate::tree_set::TreeSet;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct PeerMessage {
     /// An answer repeats its question's.
     pub number: u64,
     pub sender: Standing,
+    pub progress: [Progress; COPIES],
     /// The sender serves, and has lost no entry or page.
     pub is_whole: bool,
     /// The one peer that the sender takes for dead.
@@ -75,5 +77,5 @@ pub(crate) enum Answer {
     },
     /// As many of the pages as there was room for, in order.
     Pages(Vec<PageCopy>),
-    Dropped(Vec<TreeId>),
+    Dropped(TreeSet),
 }

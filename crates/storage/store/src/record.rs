@@ -1,15 +1,17 @@
 //! What a replica writes in its journal. Replaying the records in order rebuilds its memory.
 //!
 //! Changing any of these types, or any that they hold, changes the format of the data directory.
+//! Variants are only ever added, at the end, so that the earlier format can still be read.
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::storage::{LogIndex, PageVersion};
 use tidepool_base::{ClusterId, Incarnation, PageId, StoreId, TreeId};
-use tidepool_store_client::protocol::{Boots, LogMarks};
+use tidepool_store_client::protocol::{Boots, LogMarks, Progress};
 use tidepool_store_client::{RangeSet, Seat, Spread};
 
 use crate::FileId;
 use crate::journal::Location;
+use crate::tree_set::TreeSet;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Record {
@@ -80,6 +82,12 @@ pub(crate) enum Record {
         lost: PageVersion,
         remains: Option<PageVersion>,
     },
+
+    /// The closed segments that a boot replays, with their lengths. Replaces the previous one.
+    Segments(Vec<(FileId, u64)>),
+    /// Of the replica itself, which every batch has, or of a peer.
+    Progress(Seat, Progress),
+    TreeRangesDropped(TreeSet),
 }
 
 impl Record {

@@ -79,6 +79,8 @@ pub enum Condition {
     /// Its reserve is gone too.
     DiskFull,
     Serving,
+    /// Its disk has not finished a write, or its thread has not come back from one.
+    Stalled,
 }
 
 impl LaneStatus {
@@ -159,6 +161,7 @@ impl fmt::Display for Condition {
             ),
             Condition::ShortOfSpace => write!(formatter, "has a full disk, and takes no more data"),
             Condition::DiskFull => write!(formatter, "waits for space on its disk"),
+            Condition::Stalled => write!(formatter, "waits for its disk, which does not answer"),
             Condition::Serving => write!(formatter, "is serving"),
         }
     }

@@ -6,6 +6,7 @@ pub mod ghosts;
 pub mod handover;
 pub mod retiring;
 pub mod sealing;
+pub mod standing_in;
 
 use std::fmt::Debug;
 use std::hash::Hash;

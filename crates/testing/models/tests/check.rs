@@ -2,7 +2,7 @@
 
 use std::fmt::Debug;
 
-use tidepool_models::{chains, ghosts, handover, refute, retiring, sealing, verify};
+use tidepool_models::{chains, ghosts, handover, refute, retiring, sealing, standing_in, verify};
 
 fn expect_violation(without: impl Debug, found: Option<(&str, Vec<impl Debug>)>) {
     let (property, steps) = found.unwrap_or_else(|| panic!("nothing fails without {without:?}"));
@@ -95,5 +95,18 @@ fn chains_need_each_safeguard() {
     use chains::Safeguard::*;
     for safeguard in [AwaitPredecessor, KeepOffer, CompareInstall, DropOvertaken, AskTheLog] {
         expect_violation(safeguard, refute(chains::Chains { without: Some(safeguard) }));
+    }
+}
+
+#[test]
+fn standing_in_is_safe() {
+    println!("standing in: {} states", verify(standing_in::StandingIn { without: None }));
+}
+
+#[test]
+fn standing_in_needs_each_safeguard() {
+    use standing_in::Safeguard::*;
+    for safeguard in [PeersWord, ServingSource] {
+        expect_violation(safeguard, refute(standing_in::StandingIn { without: Some(safeguard) }));
     }
 }

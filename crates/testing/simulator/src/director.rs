@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::check::{Verdict, require};
 use crate::client::{Ambush, Client, Job, audit};
 use crate::faults::Saboteur;
-use crate::full::add_stores;
+use crate::full::{Trial, add_stores};
 use crate::random::Random;
 use crate::shape::{Shape, Stack, Weather};
 use crate::sql;
@@ -17,9 +17,9 @@ use crate::world::{World, note};
 const PATIENCE: Duration = seconds(40);
 
 pub struct Director {
-    world: Handle,
+    pub world: Handle,
     shape: Shape,
-    random: Random,
+    pub random: Random,
 }
 
 impl Director {
@@ -49,6 +49,11 @@ impl Director {
                 |world: &mut World| (!world.tasks.has_ended(task)).then(|| "not done".to_owned());
             self.demand("adding stores", obstacle).await?;
         }
+        for trial in self.shape.trials.clone() {
+            self.hold(trial).await?;
+            self.boot_nodes().await;
+            self.demand_progress().await?;
+        }
         self.world.with(|world| {
             world.clients.stopping = true;
             world.start_rush();
@@ -61,9 +66,13 @@ impl Director {
             self.demand("nothing is left behind", World::why_not_at_rest).await?;
         }
         self.announce("the last power cut");
+        if self.shape.trials.contains(&Trial::FullDisks) {
+            self.world.with(World::fill_disks);
+        }
         self.saboteur().power_loss().await;
         self.boot_nodes().await;
         self.audit().await?;
+        self.world.with(World::add_space);
         self.demand("nothing is left behind", World::why_not_at_rest).await
     }
 
@@ -143,7 +152,7 @@ impl Director {
         self.demand("audit", World::why_clients_remain).await
     }
 
-    async fn demand_progress(&mut self) -> Verdict {
+    pub async fn demand_progress(&mut self) -> Verdict {
         let since = self.world.now();
         self.world.with(|world| world.clients.must_commit = true);
         self.demand("progress", |world| world.why_no_progress(since)).await?;
@@ -152,7 +161,11 @@ impl Director {
     }
 
     /// Waits until `obstacle` finds none.
-    async fn demand(&self, what: &str, obstacle: impl Fn(&mut World) -> Option<String>) -> Verdict {
+    pub async fn demand(
+        &self,
+        what: &str,
+        obstacle: impl Fn(&mut World) -> Option<String>,
+    ) -> Verdict {
         let deadline = self.world.now() + PATIENCE;
         while let Some(obstacle) = self.world.with(&obstacle) {
             require!(

@@ -90,6 +90,9 @@ pub enum Packet {
         frame: Bytes,
     },
     Lease(Bytes),
+    /// Between a follower and the leader, for a node's process.
+    RelayedRequest(usize, Bytes),
+    RelayedAnswer(usize, Bytes),
     /// A node that wants to join calls a member, and the member answers.
     Probe(tidepool_node::Probe),
     Reached(tidepool_node::Probe),
@@ -103,7 +106,7 @@ impl Packet {
         match self {
             Packet::Peer { .. } => 0,
             Packet::Storage { lane, .. } | Packet::BetweenStores { lane, .. } => *lane as usize,
-            Packet::Lease(_) | Packet::Probe(_) | Packet::Reached(_) => 2,
+            _ => 2,
         }
     }
 }

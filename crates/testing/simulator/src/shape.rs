@@ -8,7 +8,7 @@ use tidepool_txn::Pushdown;
 use crate::client::schema::KeyFilter;
 use crate::client::{Ambush, Job};
 use crate::faults::Fault;
-use crate::full::StoreFault;
+use crate::full::{StoreFault, Trial};
 use crate::network::Latency;
 use crate::random::{Mix, Random};
 use crate::sql;
@@ -66,6 +66,7 @@ pub struct Shape {
     pub(crate) faults: Mix<Fault>,
     /// What follows the last round.
     pub(crate) ambushes: Vec<Ambush>,
+    pub(crate) trials: Vec<Trial>,
     pub(crate) workload: Workload,
     /// If there is one, the clients do this, and `workload` only sets their pace.
     pub(crate) sql: Option<sql::Workload>,
@@ -152,6 +153,12 @@ impl Shape {
             rounds: random.between(2..=8),
             faults: faults(&mut random.fork(), stack, weather, broken_clocks),
             ambushes: ambushes(&mut Random::new(seed.rotate_left(32) ^ 2), weather),
+            trials: match (stack, weather) {
+                (Stack::Full, Weather::Stormy) => {
+                    Trial::draw(&mut Random::new(seed.rotate_left(32) ^ 4))
+                }
+                _ => Vec::new(),
+            },
             workload: Workload::draw(random, seed, nodes),
             sql: None,
         }

@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
@@ -17,6 +17,7 @@ pub struct Relay {
     address: SocketAddr,
     /// A bit for each service.
     cuts: Arc<AtomicU8>,
+    is_refusing: Arc<AtomicBool>,
 }
 
 impl Relay {
@@ -28,10 +29,11 @@ impl Relay {
     pub fn slow(target: &str, delay: Duration) -> Relay {
         let listener = TcpListener::bind("127.0.0.1:0").expect("a free port");
         let address = listener.local_addr().expect("an address");
-        let relay = Relay { address, cuts: Arc::default() };
+        let relay = Relay { address, cuts: Arc::default(), is_refusing: Arc::default() };
         let (target, cuts) = (target.to_owned(), relay.cuts.clone());
+        let is_refusing = relay.is_refusing.clone();
         thread::spawn(move || {
-            for near in listener.incoming().flatten() {
+            for near in listener.incoming().flatten().take_while(|_| !is_refusing.load(Relaxed)) {
                 let Ok(far) = TcpStream::connect(&target) else { continue };
                 let cuts = cuts.clone();
                 thread::spawn(move || {
@@ -54,6 +56,13 @@ impl Relay {
 
     pub fn cut(&self) {
         self.cuts.store(u8::MAX, Relaxed);
+    }
+
+    /// A cut for good, after which calls find the port closed.
+    pub fn refuse(&self) {
+        self.cut();
+        self.is_refusing.store(true, Relaxed);
+        TcpStream::connect(self.address).ok();
     }
 
     /// Leaves the store's control plane, and its pages, within reach.

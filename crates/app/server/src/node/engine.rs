@@ -67,7 +67,7 @@ impl Engine for LocalEngine {
     }
 
     fn has_left(&self, node: Incarnation) -> bool {
-        self.hub.core.lock().shard.view().has_lost(node)
+        self.hub.core.lock().shard.view().has_left(node)
     }
 
     fn new_tree(&self) -> Result<TreeId, EngineError> {

@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::thread;
 
 use parking_lot::Mutex;
-use tidepool_net::Link;
+use tidepool_net::{Link, Party};
 use tidepool_pgwire::{Courier, Worker};
-use tokio::runtime::{Builder, LocalOptions, LocalRuntime};
+use tokio::runtime::{Builder, Handle, LocalOptions, LocalRuntime};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_local;
 
@@ -42,25 +42,28 @@ impl Inbox {
     }
 }
 
-/// Starts the thread of one shard, which takes the links that come by `calls`.
+/// Starts the thread of one shard, which performs the operators' tasks that come by `calls`.
 pub(super) async fn start(
     process: Arc<Process>,
     hub: Arc<Hub>,
     calls: mpsc::Receiver<Link>,
-) -> Result<Inbox, ServerError> {
+) -> Result<(Inbox, Arc<Links>), ServerError> {
     let ((sender, clients), (report, started)) = (mpsc::channel(128), oneshot::channel());
+    let main_loop = Handle::current();
     let thread = thread::Builder::new().name(format!("shard {}", hub.index));
     thread.stack_size(STACK_BYTES).spawn(move || {
         if let Some(share) = process.options.core_share {
             share.enter(hub.index, process.hubs.len());
         }
         match paced_event_loop(hub.clone()) {
-            Ok(event_loop) => event_loop.block_on(run(process, hub, calls, clients, report)),
+            Ok(event_loop) => {
+                event_loop.block_on(run(process, hub, main_loop, calls, clients, report));
+            }
             Err(error) => drop(report.send(Err(error.into()))),
         }
     })?;
-    started.await.expect("a thread that panics ends the process")?;
-    Ok(Inbox { sender, presence: Presence::default() })
+    let links = started.await.expect("a thread that panics ends the process")?;
+    Ok((Inbox { sender, presence: Presence::default() }, links))
 }
 
 fn paced_event_loop(hub: Arc<Hub>) -> std::io::Result<LocalRuntime> {
@@ -82,9 +85,10 @@ fn paced_event_loop(hub: Arc<Hub>) -> std::io::Result<LocalRuntime> {
 async fn run(
     process: Arc<Process>,
     hub: Arc<Hub>,
+    main_loop: Handle,
     calls: mpsc::Receiver<Link>,
     mut clients: mpsc::Receiver<(TcpStream, Presence)>,
-    report: oneshot::Sender<Result<(), ServerError>>,
+    report: oneshot::Sender<Result<Arc<Links>, ServerError>>,
 ) {
     let views = super::views::all(&process);
     let courier: Option<Rc<dyn Courier>> = Some(Rc::new(super::courier::Calls(process.clone())));
@@ -96,10 +100,11 @@ async fn run(
     if hub.index == 0 {
         spawn_local(keep_collecting_garbage(engine.clone()));
     }
-    Links::start(process.clone(), engine, worker.clone(), calls);
+    let links = Links::start(process.clone(), hub.clone(), main_loop);
+    spawn_local(perform_tasks(process.clone(), engine, worker.clone(), calls));
     let same_hub = hub.clone();
     spawn_local(async move { same_hub.keep_making_rounds(&process.hubs).await });
-    report.send(Ok(())).ok();
+    report.send(Ok(links)).ok();
 
     while let Some((stream, presence)) = clients.recv().await {
         let serve = async move |worker: Rc<Worker>, hub: Arc<Hub>| {
@@ -113,6 +118,20 @@ async fn run(
     }
     // The loop has other work, until the process ends.
     std::future::pending().await
+}
+
+async fn perform_tasks(
+    process: Arc<Process>,
+    engine: Rc<LocalEngine>,
+    worker: Rc<Worker>,
+    mut calls: mpsc::Receiver<Link>,
+) {
+    while let Some(link) = calls.recv().await {
+        if let (Party::Node(me), Ok(link)) = (link.greeting.callee, link.move_here()) {
+            let (process, engine) = (process.clone(), engine.clone());
+            spawn_local(super::tasks::perform(process, engine, worker.clone(), me, link));
+        }
+    }
 }
 
 /// Frees the trees of loads and drops that a failure cut short.

@@ -3,27 +3,26 @@
 //!
 //! Of two nodes, the younger makes their link. A link names the incarnations that it is for, and
 //! ends with either.
+//!
+//! The thread may be held up by its SQL for any length of time, so it only reads its links. The main
+//! thread makes them, and puts them where the watchdog finds them too.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::pin;
-use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidepool_base::control::Member;
 use tidepool_base::{Epoch, Incarnation, StoreId};
-use tidepool_net::{Dialer, Greeting, Link, Party, Service};
+use tidepool_net::{Dialer, Greeting, Link, Party, Sender, Service};
 use tidepool_node::{Shard, StorageRoute};
-use tidepool_pgwire::Worker;
 use tidepool_store_client::Lane;
-use tokio::sync::mpsc;
-use tokio::task::{JoinHandle, spawn_local};
+use tokio::runtime::Handle;
+use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::MissedTickBehavior;
 
-use super::engine::LocalEngine;
 use super::hub::Hub;
 use super::switch::{Posted, Route};
 use super::{Process, relay};
@@ -33,8 +32,20 @@ const TICK: Duration = Duration::from_millis(5);
 
 pub(super) struct Links {
     process: Arc<Process>,
-    hub: Arc<Hub>,
-    dialing: RefCell<Dialing>,
+    pub hub: Arc<Hub>,
+    /// The event loops of the shard's thread and of the main one.
+    own_loop: Handle,
+    main_loop: Handle,
+    dialing: Mutex<Dialing>,
+}
+
+/// Ends a link when whoever made it is no longer wanted.
+struct HangUp(Sender);
+
+impl Drop for HangUp {
+    fn drop(&mut self) {
+        self.0.close();
+    }
 }
 
 #[derive(Default)]
@@ -45,19 +56,15 @@ struct Dialing {
 }
 
 impl Links {
-    pub fn start(
-        process: Arc<Process>,
-        engine: Rc<LocalEngine>,
-        worker: Rc<Worker>,
-        calls: mpsc::Receiver<Link>,
-    ) {
-        let hub = engine.hub.clone();
-        let links = Rc::new(Links { process, hub, dialing: RefCell::default() });
-        spawn_local(links.clone().answer_calls(engine, worker, calls));
-        spawn_local(links.keep_time());
+    /// On the shard's own thread.
+    pub fn start(process: Arc<Process>, hub: Arc<Hub>, main_loop: Handle) -> Arc<Links> {
+        let (own_loop, dialing) = (Handle::current(), Mutex::default());
+        let links = Arc::new(Links { process, hub, own_loop, main_loop, dialing });
+        tokio::spawn(links.clone().keep_time());
+        links
     }
 
-    async fn keep_time(self: Rc<Self>) {
+    async fn keep_time(self: Arc<Self>) {
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -69,10 +76,10 @@ impl Links {
     }
 
     /// Dials exactly the routes that the shard now has.
-    fn follow_membership(self: &Rc<Self>) {
+    pub fn follow_membership(self: &Arc<Self>) {
         let core = &mut *self.hub.core.lock();
         let (me, view) = (core.shard.member(), core.shard.view());
-        let mut dialing = self.dialing.borrow_mut();
+        let mut dialing = self.dialing.lock();
         let storage_caller = core.shard.storage_caller();
         let membership = ([me, storage_caller], view.epoch);
         if dialing.membership.replace(membership) == Some(membership) {
@@ -90,7 +97,9 @@ impl Links {
             task.abort();
         }
         for (route, dialer) in calls {
-            dialing.tasks.insert(route, spawn_local(self.clone().stay_connected(route, dialer)));
+            dialing
+                .tasks
+                .insert(route, self.main_loop.spawn(self.clone().stay_connected(route, dialer)));
         }
     }
 
@@ -129,20 +138,40 @@ impl Links {
         calls
     }
 
-    async fn stay_connected(self: Rc<Self>, route: Route, mut dialer: Dialer) {
+    async fn stay_connected(self: Arc<Self>, route: Route, mut dialer: Dialer) {
         loop {
-            let link = dialer.dial().await;
-            if matches!(route, Route::Relay { .. }) {
-                relay::introduce(&link, self.hub.switch.mailboxes.len());
+            let (link, links) = (dialer.dial().await, self.clone());
+            let adopting = spawn_blocking(move || links.adopt(route, link).map(HangUp));
+            if let Ok(Some(link)) = adopting.await {
+                link.0.closed().await;
             }
-            self.clone().carry(route, link).await;
         }
     }
 
-    async fn carry(self: Rc<Self>, route: Route, Link { sender, receiver, .. }: Link) {
-        let receiver = Arc::new(Mutex::new(receiver));
+    /// The main thread has checked that the call is for this node, and chosen this thread.
+    pub fn answer(self: Arc<Self>, local: Incarnation, remote: Incarnation, link: Link) {
+        spawn_blocking(move || {
+            if self.hub.input(|core, _| core.shard.member()) == Some(local) {
+                self.adopt(Route::Peer { local, remote }, link);
+            }
+        });
+    }
+
+    /// Makes the link the thread's, without its help. It waits for the shard, which may be in a long step.
+    fn adopt(self: Arc<Self>, route: Route, link: Link) -> Option<Sender> {
+        let _on_own_loop = self.own_loop.enter();
+        let link = link.move_here().ok()?;
+        if matches!(route, Route::Relay { .. }) {
+            relay::introduce(&link, self.hub.switch.mailboxes.len());
+        }
+        let (sender, receiver) = (link.sender, Arc::new(Mutex::new(link.receiver)));
         self.hub.vitals.share(route, sender.clone(), &receiver);
-        self.hub.core.lock().outbox.port(route).attach(sender);
+        self.hub.core.lock().outbox.port(route).attach(sender.clone());
+        tokio::spawn(self.clone().carry(route, receiver));
+        Some(sender)
+    }
+
+    async fn carry(self: Arc<Self>, route: Route, receiver: Arc<Mutex<tidepool_net::Receiver>>) {
         let error = loop {
             let receiving = poll_fn(|context| pin!(receiver.lock().receive()).poll(context));
             if let Err(error) = receiving.await {
@@ -151,32 +180,6 @@ impl Links {
             self.hub.deliver(self.hub.take_in(route, &receiver, |_| {}), &self.process.hubs);
         };
         tracing::debug!(?route, %error, "a link ended");
-    }
-
-    /// The main thread has checked that each call is for this node, and chosen this thread.
-    async fn answer_calls(
-        self: Rc<Self>,
-        engine: Rc<LocalEngine>,
-        worker: Rc<Worker>,
-        mut calls: mpsc::Receiver<Link>,
-    ) {
-        while let Some(link) = calls.recv().await {
-            let Ok(link) = link.move_here() else { continue };
-            let Greeting { service, caller, callee: Party::Node(me), .. } = link.greeting else {
-                continue;
-            };
-            let member = self.hub.input(|core, _| core.shard.member());
-            match (service, caller) {
-                (Service::Admin, _) => {
-                    let (process, engine) = (self.process.clone(), engine.clone());
-                    spawn_local(super::tasks::perform(process, engine, worker.clone(), me, link));
-                }
-                (Service::Peer, Party::Node(remote)) if member == Some(me) => {
-                    spawn_local(self.clone().carry(Route::Peer { local: me, remote }, link));
-                }
-                _ => tracing::debug!(greeting = ?link.greeting, "refused a call for another"),
-            }
-        }
     }
 }
 

@@ -5,7 +5,7 @@
 //! | one for each shard | the shard, its clients' SQL, its links | `event_loop`, `hub`, `links` |
 //! | supervisor | the node's membership and lease | `supervision` |
 //! | watchdog | any shard whose thread is held up | `watchdog` |
-//! | main | accepts clients and links, answers questions, handles signals | this one |
+//! | main | accepts clients, makes links, answers questions, handles signals | this one |
 
 mod cores;
 mod courier;
@@ -43,11 +43,13 @@ use tokio::time::sleep;
 pub use self::cores::CoreShare;
 use self::event_loop::Inbox;
 use self::hub::Hub;
+use self::links::Links;
 use self::switch::Switch;
-use crate::admin::{self, ForStore, ask_store};
+use crate::admin;
 use crate::http::Monitored;
 use crate::process::{self, StopSignals};
-use crate::{NodeOptions, ServerError, StoreStatus, http};
+use crate::status::ask_stores;
+use crate::{NodeOptions, ServerError, http};
 
 /// A shard's buffers and untrimmed log. All but the first pay for them out of `--cache-mib`.
 const SHARD_OVERHEAD_MIB: usize = 96;
@@ -86,14 +88,16 @@ pub fn run_node(options: NodeOptions, console: Router) -> Result<(), ServerError
         }
         let http = process::listen(&node.options.http).await?;
         let peers = Listener::bind(&node.options.listen, node.secret.clone()).await?;
-        let (mut inboxes, mut doors) = (Vec::new(), Vec::new());
+        let (mut inboxes, mut doors, mut links) = (Vec::new(), Vec::new(), Vec::new());
         for hub in &node.hubs {
             let (door, calls) = mpsc::channel(WAITING_CALLS);
-            inboxes.push(event_loop::start(node.clone(), hub.clone(), calls).await?);
+            let (inbox, its_links) = event_loop::start(node.clone(), hub.clone(), calls).await?;
+            inboxes.push(inbox);
+            links.push(its_links);
             doors.push(door);
         }
         supervision::start(node.clone(), reports)?;
-        watchdog::start(node.hubs.clone())?;
+        watchdog::start(links.clone())?;
         let NodeOptions { name, listen, sql: address, .. } = &node.options;
         let threads = node.hubs.len();
         tracing::info!(name, listen, sql = address, threads, "the node has started");
@@ -101,7 +105,7 @@ pub fn run_node(options: NodeOptions, console: Router) -> Result<(), ServerError
         tokio::spawn(node.clone().log_obstacles());
         http::start(http, node.clone(), console, node.clients.tls().clone())?;
         tokio::spawn(accept_clients(sql, inboxes));
-        tokio::spawn(node.clone().accept_calls(peers, doors));
+        tokio::spawn(node.clone().accept_calls(peers, doors, links));
         tokio::spawn(node.clients.clone().keep_time());
         tokio::spawn(memory::keep_within(node.options.clone(), node.clients.clone()));
         tokio::select! {
@@ -111,7 +115,10 @@ pub fn run_node(options: NodeOptions, console: Router) -> Result<(), ServerError
                 node.quit().await;
                 return Err(ServerError::UnlistedStores(count));
             }
-            error = node.refusal_by_the_stores() => return Err(error),
+            error = node.refusal_by_the_stores() => {
+                node.quit().await;
+                return Err(error);
+            }
         }
         tokio::select! {
             () = node.leave() => {}
@@ -182,7 +189,12 @@ impl Process {
     }
 
     /// Takes each call to the thread that it is for.
-    async fn accept_calls(self: Arc<Self>, mut listener: Listener, doors: Vec<mpsc::Sender<Link>>) {
+    async fn accept_calls(
+        self: Arc<Self>,
+        mut listener: Listener,
+        doors: Vec<mpsc::Sender<Link>>,
+        links: Vec<Arc<Links>>,
+    ) {
         let mut relay = None;
         loop {
             let link = listener.accept().await;
@@ -199,8 +211,8 @@ impl Process {
                     doors[index.unwrap_or(0)].try_send(link).ok();
                 }
                 (Service::Admin, ..) => drop(tokio::spawn(self.clone().answer(link))),
-                (Service::Peer, Party::Node(remote), _) if is_for_me => {
-                    doors[self.switch.reader_of(remote)].try_send(link).ok();
+                (Service::Peer, Party::Node(remote), Party::Node(local)) if is_for_me => {
+                    links[self.switch.reader_of(remote)].clone().answer(local, remote, link);
                 }
                 // A node that wants to join is finding out whether it can reach this one.
                 (Service::Peer, ..) if is_for_me || is_ours && callee == Party::Anyone => {
@@ -245,22 +257,13 @@ impl Process {
     async fn refusal_by_the_stores(&self) -> ServerError {
         let stores = &self.options.cluster.stores;
         loop {
-            sleep(Duration::from_secs(1)).await;
-            if self.supervisor.lock().cluster().cluster.is_some() {
-                return std::future::pending().await;
-            }
-            let mut refusals = Vec::new();
-            for (position, address) in stores.iter().enumerate() {
-                match ask_store::<StoreStatus>(address, &self.secret, ForStore::Status).await {
-                    Ok(it) if usize::from(it.id.0) != position => {
-                        refusals.push(ServerError::OtherStores(address.clone()));
-                    }
-                    Err(error) if error.is_misconfiguration() => refusals.push(error),
-                    _ => {}
+            let has_heard_of_cluster = self.supervisor.lock().cluster().cluster.is_some();
+            match ask_stores(stores, &self.secret).await {
+                Err(error) if !(has_heard_of_cluster && error.is_misconfiguration()) => {
+                    return error;
                 }
-            }
-            if refusals.len() > stores.len() / 2 {
-                return refusals.swap_remove(0);
+                _ if has_heard_of_cluster => return std::future::pending().await,
+                _ => sleep(Duration::from_secs(1)).await,
             }
         }
     }

@@ -9,6 +9,7 @@ use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use tidepool_base::{Moment, StoreId};
 use tidepool_membership::voters;
 use tidepool_net::{Dialer, Greeting, Link, Party, Sender, Service, now};
@@ -16,9 +17,11 @@ use tidepool_node::{Probe, Report, Supervisor};
 use tokio::runtime::{Builder, LocalOptions};
 use tokio::sync::mpsc;
 use tokio::task::spawn_local;
-use tokio::time::{MissedTickBehavior, timeout};
+use tokio::time::{MissedTickBehavior, sleep, timeout};
 
 use super::Process;
+use crate::StoreStatus;
+use crate::admin::{ForStore, ask_store};
 
 const TICK: Duration = Duration::from_millis(20);
 const PROBE_PATIENCE: Duration = Duration::from_secs(2);
@@ -46,9 +49,7 @@ pub(super) fn start(
 
 impl Supervision {
     async fn run(self: Rc<Self>, mut reports: mpsc::UnboundedReceiver<(usize, Report)>) {
-        for store in voters(self.process.options.cluster.stores.len()) {
-            spawn_local(self.clone().stay_connected(store));
-        }
+        spawn_local(self.clone().call_voters());
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -108,6 +109,25 @@ impl Supervision {
                 ..Greeting::anonymous(Service::Peer)
             };
             spawn_local(timeout(PROBE_PATIENCE, self.clone().probe(probe, greeting)));
+        }
+    }
+
+    /// A node whose list of stores is not the cluster's must not join, so it asks a majority first.
+    async fn call_voters(self: Rc<Self>) {
+        let (stores, secret) = (&self.process.options.cluster.stores, &self.process.secret);
+        let confirmation = async |store: StoreId| {
+            let position = usize::from(store.0);
+            let fits =
+                |it: StoreStatus| it.fits(position, stores.len()) && it.is_covered_by(stores.len());
+            while !ask_store(&stores[position], secret, ForStore::Status).await.is_ok_and(fits) {
+                sleep(TICK).await;
+            }
+        };
+        let asking: FuturesUnordered<_> = voters(stores.len()).map(confirmation).collect();
+        let majority = asking.len() / 2 + 1;
+        asking.take(majority).count().await;
+        for store in voters(stores.len()) {
+            spawn_local(self.clone().stay_connected(store));
         }
     }
 

@@ -25,6 +25,7 @@ use tidepool_node::sign_of_life;
 
 use super::event_loop::STACK_BYTES;
 use super::hub::Hub;
+use super::links::Links;
 use super::switch::Route;
 
 /// A thread that is awake and ends no round between two looks is held up.
@@ -99,20 +100,22 @@ impl Vitals {
     }
 }
 
-pub(super) fn start(hubs: Vec<Arc<Hub>>) -> std::io::Result<()> {
+pub(super) fn start(threads: Vec<Arc<Links>>) -> std::io::Result<()> {
     let thread = thread::Builder::new().name("watchdog".to_owned()).stack_size(STACK_BYTES);
-    thread.spawn(move || keep_watch(&hubs)).map(drop)
+    thread.spawn(move || keep_watch(&threads)).map(drop)
 }
 
-fn keep_watch(hubs: &[Arc<Hub>]) -> ! {
+fn keep_watch(threads: &[Arc<Links>]) -> ! {
     tidepool_store::prefer_short_slices();
-    let (mut watches, mut pause) = (vec![Watch::default(); hubs.len()], WATCH_INTERVAL);
+    let (mut watches, mut pause) = (vec![Watch::default(); threads.len()], WATCH_INTERVAL);
     loop {
         sleep(pause);
         pause = WATCH_INTERVAL;
-        for (hub, watch) in hubs.iter().zip(&mut watches) {
+        for (links, watch) in threads.iter().zip(&mut watches) {
+            let hub = &links.hub;
             if watch.finds_held_up(hub) && !hub.core.is_locked() {
                 hub.stand_in();
+                links.follow_membership();
                 pause = ROUND;
             }
         }

@@ -24,6 +24,8 @@ mod importing;
 mod interleavings;
 mod isolation;
 mod last_release;
+mod links;
+mod lists_of_stores;
 mod monitoring;
 mod moving;
 mod notifications;

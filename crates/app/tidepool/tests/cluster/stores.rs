@@ -150,3 +150,19 @@ fn the_space_of_deleted_rows_comes_back() {
     eventually("the leaves are merged", || crate::queues::pages_visited(&mut client, scan) < 250);
     assert_eq!(rows(&mut client, scan), ["4001"]);
 }
+
+#[test]
+fn a_store_whose_disk_hangs_says_so() {
+    let cluster = crate::start("--nodes 1");
+    // Whoever opens a pipe for writing waits for a reader.
+    let pages = cluster.process("store0").dir.unwrap().join("pages");
+    succeed(cluster.command("mkfifo").arg(pages.join("0000000002.segment")));
+    let mut client = cluster.connect(0);
+    let noise = "(SELECT string_agg(md5(n || '.' || m), '') FROM generate_series(1, 40) m)";
+    let fill = format!("CREATE TABLE notes AS SELECT n, {noise} FROM generate_series(1, 9000) n");
+    client.batch_execute(&fill).unwrap();
+    eventually("the status tells", || {
+        let status = succeed(&mut cluster.tidepool(&["status"]));
+        status.contains("waits for its disk") && status.contains("Can still lose no store")
+    });
+}

@@ -105,8 +105,7 @@ async fn call(
     spread: Spread,
     requests: Vec<(Ticket, Request)>,
 ) -> Result<Vec<(Ticket, Response)>, String> {
-    let (boots, fenced) = Default::default();
-    let call = Call { number, cluster: None, spread: Some(spread), boots, fenced, requests };
+    let call = Call { number, spread: Some(spread), requests, ..Call::default() };
     link.sender.send(&protocol::encode(&call, 0));
     link.receiver.receive().await.map_err(|error| format!("does not answer: {error}"))?;
     match protocol::decode(link.receiver.next_frame().expect("a frame has arrived")) {

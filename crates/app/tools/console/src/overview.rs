@@ -232,6 +232,7 @@ impl Overview {
         let waiting_for_log = sum(|it| it.waiting_for_log);
         let log_ms = 1e3 * waiting_for_log / self.commits.max(1.0);
         match (busiest, longest) {
+            _ if self.health.is_read_only => "the stores are full".into(),
             _ if !self.health.is_up => "it is not serving".into(),
             _ if self.nodes.iter().any(|node| node.has_stuck_log) => {
                 "logs that are not being trimmed, and stop commits when they are full: a page is \

@@ -17,6 +17,8 @@ impl Display for Overview {
             )?;
             writeln!(out, "Can still lose {stores} and {nodes}.")?;
             writeln!(out, "Limited by {limit}.")?;
+        } else if health.is_read_only {
+            writeln!(out, "READ-ONLY: the stores are full")?;
         } else {
             writeln!(out, "DOWN")?;
         }

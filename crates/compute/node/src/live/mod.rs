@@ -263,9 +263,15 @@ impl LiveShard {
         self.settle();
     }
 
-    /// While the stores are full, only changes to the schema commit, so that tables can be dropped.
+    /// While the stores are full, only what drops a tree commits.
     pub fn note_space(&mut self, stores_have_space: bool) {
         self.services.log.stores_are_full = !stores_have_space;
+        self.services.cache.note_space(stores_have_space);
+    }
+
+    /// Whether the stores have passed over an entry of its log for as long as anyone waits.
+    pub fn is_log_stuck_for_space(&self) -> bool {
+        self.services.log.stores_are_full && self.services.is_log_overdue()
     }
 
     /// To be called every 5 ms or so. It includes a flush.
@@ -289,6 +295,7 @@ impl LiveShard {
         let outbox = &mut self.services.outbox;
         for peer in outbox.channels.tick(now, now - then) {
             outbox.control.push_back(ControlCommand::Suspect { peer });
+            self.services.standing.note_unheard_peer(now);
         }
     }
 

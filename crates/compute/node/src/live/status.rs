@@ -11,7 +11,7 @@ use tidepool_txn::TableLock;
 
 use super::LiveShard;
 use crate::metrics::Metrics;
-use crate::standing::Departure;
+use crate::standing::{Departure, UNHEARD_PEER};
 use crate::transactions::table_locks::TableLockUse;
 use crate::transport::channel::HEADER_BYTES;
 use crate::transport::message::Message;
@@ -40,7 +40,11 @@ impl LiveShard {
         let standing = &self.services.standing;
         Status {
             epoch: standing.view.epoch,
-            waiting_for: self.services.refusal().or(standing.step.waiting_for()),
+            waiting_for: self
+                .services
+                .refusal()
+                .or(standing.step.waiting_for())
+                .or(standing.misses_a_peer(now).then_some(UNHEARD_PEER)),
             is_coordinator: self.coordinator.is_some(),
             lease_left: standing.lease_until - now,
         }

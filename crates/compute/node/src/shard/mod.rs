@@ -204,6 +204,11 @@ impl Shard {
             life.storage.handle_tick(now);
             life.live.note_space(!life.storage.is_out_of_space());
             life.live.handle_tick(now);
+            // Its log would take no DROP either. The recovery leaves that entry out, and starts a new log.
+            if life.live.is_log_stuck_for_space() && life.storage.reach(now) == Reach::Prompt {
+                tracing::warn!("the stores have no space for a commit; giving up this incarnation");
+                self.give_up(now);
+            }
         }
         self.pass_commands(now);
     }
@@ -301,12 +306,16 @@ impl Shard {
             }
             if matches!(event, StorageEvent::Fenced) {
                 tracing::warn!("the stores have fenced this incarnation");
-                self.end_life(now);
-                self.reports.push_back(Report::Fenced);
+                self.give_up(now);
             } else {
                 life.live.handle_storage(now, event);
             }
         }
+    }
+
+    fn give_up(&mut self, now: Moment) {
+        self.end_life(now);
+        self.reports.push_back(Report::Fenced);
     }
 
     fn begin_life(&mut self, now: Moment, member: Incarnation) {

@@ -22,6 +22,7 @@ use crate::services::Services;
 use crate::transactions::claims::{Terms, claim};
 use crate::transactions::following::{Chains, Offer, Place};
 use crate::transactions::held::Held;
+use crate::transactions::overdue::Watch;
 use crate::transactions::read::error_of;
 use crate::transactions::{Transaction, Work, index_of, ticket_at};
 
@@ -159,6 +160,24 @@ impl Acquisition {
                 (State::Asked { waits: true }, Condition::AbsentSince(_))
             )
         })
+    }
+
+    /// The row for whose lock it may wait without bound.
+    pub fn awaited_row(&self) -> Option<&RowKey> {
+        self.waiting_since?;
+        let awaited = self.items.iter().find(|it| matches!(it.state, State::Asked { waits: true }));
+        awaited.map(|item| &item.row).filter(|_| !self.is_stopping())
+    }
+
+    /// For a transaction that has failed in the middle of a wave.
+    pub fn give_back_grants(&mut self, shard: &mut Services, id: TransactionId) {
+        for item in &mut self.items {
+            let Some((grant, location)) = item.grant() else { continue };
+            item.state = State::Unasked;
+            let release = Action::Release { key: item.row.key.clone(), locks: Locks::One(grant) };
+            shard.cache.submit(id, Ticket::NONE, item.row.tree, Some(location), release);
+        }
+        self.done = 0;
     }
 
     pub fn refuse(&mut self) {
@@ -335,7 +354,10 @@ impl Transaction {
 
     pub fn resume_locking(&mut self, shard: &mut Services, acquisition: Acquisition) {
         match shard.standing.is_open() {
-            true => self.next_wave(shard, acquisition),
+            true => {
+                self.watch = Watch::start(shard.now);
+                self.next_wave(shard, acquisition);
+            }
             false => self.work = Work::Suspended(acquisition),
         }
     }

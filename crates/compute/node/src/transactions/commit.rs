@@ -132,7 +132,10 @@ impl Transaction {
         if bytes > MAX_RECORD_BYTES && !commit.is_history {
             self.turn_down(shard, &commit);
             return self.reply(shard, Err(EngineError::TooLarge));
-        } else if shard.log.stores_are_full && !commit.writes.is_empty() && self.closed.is_empty() {
+        } else if shard.log.stores_are_full
+            && !commit.writes.is_empty()
+            && !self.frees_space(&commit)
+        {
             self.turn_down(shard, &commit);
             return self.reply(shard, Err(EngineError::DiskFull));
         }
@@ -163,6 +166,18 @@ impl Transaction {
             self.want_early(shard);
         }
         self.acquire(shard, Purpose::Commit(commit), items, WaitPolicy::Wait);
+    }
+
+    /// Whether the commit drops a tree, and changes nothing but the catalog. Only that is worth
+    /// the reserve of a full store.
+    fn frees_space(&self, commit: &Commit) -> bool {
+        let drops = |write: &Write| {
+            write.row.tree == TreeId::GARBAGE
+                && matches!(&write.change, Change::Put(keeper) if keeper.is_empty())
+        };
+        !self.closed.is_empty()
+            && commit.writes.iter().any(drops)
+            && commit.writes.iter().all(|write| write.row.tree < TreeId::FIRST_UNRESERVED)
     }
 
     /// For a commit that has failed, and holds none of its claims.

@@ -12,6 +12,7 @@ pub(crate) mod forwarding;
 pub(crate) mod held;
 pub(crate) mod horizon;
 pub(crate) mod open;
+pub(crate) mod overdue;
 pub(crate) mod parting;
 pub(crate) mod queue;
 pub(crate) mod read;
@@ -79,6 +80,7 @@ pub struct Transaction {
     pub work: Work,
     /// When the client asked for the reply that it is waiting for.
     pub asked_at: Option<Moment>,
+    watch: overdue::Watch,
     reply: Option<Result<Reply, EngineError>>,
     /// What all further requests fail with.
     pub failure: Option<EngineError>,
@@ -113,6 +115,7 @@ impl Transaction {
             last_ticket: Ticket::NONE.0,
             work: Work::Idle,
             asked_at: None,
+            watch: overdue::Watch::default(),
             reply: None,
             failure: None,
             is_ended: false,
@@ -166,6 +169,7 @@ pub fn index_of(first: Ticket, ticket: Ticket) -> Option<usize> {
 impl Transaction {
     pub fn reply(&mut self, shard: &mut Services, reply: Result<Reply, EngineError>) {
         if let Some(asked_at) = self.asked_at.take() {
+            self.watch.note_reply();
             self.cost.round_trips += u64::from(shard.now > asked_at);
             self.cost.waited += shard.now - asked_at;
             self.reply = Some(reply);
@@ -182,6 +186,7 @@ impl Transaction {
             self.work = Work::Parked(request);
             return;
         }
+        self.watch = overdue::Watch::start(shard.now);
         if !matches!(request, Request::Acquire(_) | Request::Sequence(..)) {
             self.waste_early_draw(shard);
         }
@@ -241,6 +246,8 @@ impl Transaction {
         let Answer { ticket, outcome, .. } = answer;
         if self.parting.awaits(ticket) {
             return self.handle_parted(shard);
+        } else if self.watch.note_answer(shard.now, ticket) {
+            return;
         }
         let location = Location { page: answer.page.number, node: from };
         let cost = &mut self.cost;
@@ -305,13 +312,16 @@ impl Transaction {
         match std::mem::take(&mut self.work) {
             Work::Idle => return,
             Work::Acquiring(acquisition) => {
+                self.watch.note_stop(shard.now, error);
                 return self.stop_acquiring(shard, acquisition, error);
             }
             Work::Committing(committing) if committing.stage == Stage::Validating => {
                 self.work = Work::Committing(committing);
                 return self.abort_commit(shard, error);
             }
-            work @ (Work::Committing(_) | Work::Taking(_) | Work::Unlocking { .. }) => {
+            work @ Work::Committing(_) => return self.work = work,
+            work @ (Work::Taking(_) | Work::Unlocking { .. }) => {
+                self.watch.note_stop(shard.now, error);
                 return self.work = work;
             }
             Work::Closing(closing) => self.give_up_closing(shard, &closing),

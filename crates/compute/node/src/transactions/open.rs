@@ -10,7 +10,7 @@ use tidepool_cache::{Probe, Ticket};
 use tidepool_txn::{Dispensed, EngineError, Reply, Request, SchemaVersion, TableLock};
 
 use crate::services::{LAST_RESERVED_NUMBER, Services};
-use crate::standing::{EVICTED, NO_ANSWER, NO_LEASE};
+use crate::standing::{EVICTED, NO_LEASE};
 use crate::transactions::commit::Stage;
 use crate::transactions::horizon::SnapshotClock;
 use crate::transactions::{COMMIT_IS_OVER, Transaction, Work, drawing};
@@ -19,7 +19,6 @@ use crate::transport::message::{Drawn, Message, TableLockMessage};
 const REVIEW_INTERVAL: Duration = Duration::from_millis(20);
 /// A lease that is renewed this late costs its node only the replies that were due meanwhile.
 const LEASE_GRACE: Duration = Duration::from_millis(500);
-const READ_PATIENCE_FACTOR: u32 = 3;
 /// An early draw may leave a gap in the sequence, which a client that is nearly alone would notice.
 const LEAST_OPEN_TO_DRAW_EARLY: usize = 3;
 
@@ -335,9 +334,8 @@ impl Transactions {
         if let Some(reason) = shard.stall(LEASE_GRACE) {
             self.fail_all(shard, reason);
         }
-        let (now, patience) = (shard.now, shard.config.patience * READ_PATIENCE_FACTOR);
+        let (now, lock_patience) = (shard.now, shard.patience.for_lock());
         self.with_each(|it| it.has_parted_for_too_long(now), |it| it.stop_parting(shard));
-        let lock_patience = shard.patience.for_lock();
         self.with_each(
             |it| it.has_stalled(now, lock_patience),
             |transaction| {
@@ -352,22 +350,9 @@ impl Transactions {
                 acquisition.refuse();
             },
         );
-        let is_open = shard.standing.is_open();
-        let needs_attention = |transaction: &Transaction| match &transaction.work {
-            // It may have waited long for a lock, and `stall` bounds the wait for the shard to open.
-            Work::Parked(_) | Work::Suspended(_) if !is_open => false,
-            Work::Acquiring(acquisition) => acquisition.is_stopping(),
-            Work::Idle | Work::Entering { .. } | Work::Closing(_) | Work::Committing(_) => false,
-            // It may be waiting for the hold of a backup that has died to lapse.
-            Work::Parked(Request::Commit(commit)) if crate::wal::is_bulk(&commit.writes) => {
-                transaction.asked_at.is_some_and(|asked_at| now - asked_at > patience * 4)
-            }
-            _ => transaction.asked_at.is_some_and(|asked_at| now - asked_at > patience),
-        };
-        self.with_each(needs_attention, |transaction| match &transaction.work {
-            Work::Acquiring(acquisition) => acquisition.cancel_waits(shard, transaction.id),
-            _ => transaction.fail(shard, EngineError::NotServing(NO_ANSWER)),
-        });
+        for number in self.numbers_where(|it| it.due(shard).is_some()) {
+            self.with(number, |it| it.do_what_is_due(shard));
+        }
     }
 }
 

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidepool_base::control::{ControlEvent, Member, View};
-use tidepool_base::storage::{PageVersion, PageWrite, StorageCommand, StorageEvent, StoredPage};
+use tidepool_base::storage::{
+    PageVersion, PageWrite, StorageCommand, StorageEvent, StoredPage, Urgency,
+};
 use tidepool_base::{
     Change, Epoch, Field, Fields, Incarnation, KeyRange, Moment, PageId, Row, RowBatch, Timestamp,
     TransactionId, TreeId,
@@ -37,6 +39,12 @@ pub struct Cluster {
     dropped: BTreeSet<TreeId>,
     /// These nodes' appends are kept waiting.
     pub stalled_logs: Vec<u32>,
+    /// So are the reads of this tree, and the writes of pages until they are as urgent as this.
+    pub unreadable: Option<TreeId>,
+    pub least_urgency: Urgency,
+    hastened: BTreeMap<PageId, Urgency>,
+    /// What the nodes are told.
+    pub stores_are_full: bool,
     held_commands: Vec<(Incarnation, StorageCommand)>,
     /// Every write of a page, in order, with its size.
     pub page_writes: Vec<(PageId, usize)>,
@@ -59,6 +67,10 @@ impl Cluster {
             pages: BTreeMap::new(),
             dropped: BTreeSet::new(),
             stalled_logs: Vec::new(),
+            unreadable: None,
+            least_urgency: Urgency::Routine,
+            hastened: BTreeMap::new(),
+            stores_are_full: false,
             held_commands: Vec::new(),
             page_writes: Vec::new(),
         };
@@ -78,6 +90,9 @@ impl Cluster {
         for number in dead.iter().copied().map(Incarnation) {
             self.nodes.remove(&number);
             self.view.former.push(number);
+            self.held_commands.retain(|(from, it)| {
+                *from != number || !matches!(it, StorageCommand::WritePage { .. })
+            });
         }
         for number in born.into_iter().map(Incarnation) {
             let mut node =
@@ -136,6 +151,7 @@ impl Cluster {
         (self.now, self.steps) = (self.now + STEP, self.steps + 1);
         let (mut frames, mut commands) = (Vec::new(), std::mem::take(&mut self.held_commands));
         for (&from, node) in &mut self.nodes {
+            node.note_space(!self.stores_are_full);
             node.handle_tick(self.now);
             frames.extend(std::iter::from_fn(|| node.poll_frame()));
             commands.extend(std::iter::from_fn(|| Some((from, node.poll_storage()?))));
@@ -147,14 +163,27 @@ impl Cluster {
             }
         }
         for (from, command) in commands {
-            if matches!(command, StorageCommand::Append { .. })
-                && self.stalled_logs.contains(&from.0)
-            {
+            if self.keeps_waiting(from, &command) {
                 self.held_commands.push((from, command));
             } else if let Some(event) = self.store(from, command) {
                 let now = self.now;
                 self.node(from.0).handle_storage(now, event);
             }
+        }
+    }
+
+    fn keeps_waiting(&mut self, from: Incarnation, command: &StorageCommand) -> bool {
+        match command {
+            StorageCommand::Append { .. } => self.stalled_logs.contains(&from.0),
+            StorageCommand::ReadPage { page } => self.unreadable == Some(page.tree),
+            StorageCommand::WritePage { page, .. } => {
+                self.hastened.remove(page).unwrap_or_default() < self.least_urgency
+            }
+            StorageCommand::Hasten { pages } => {
+                self.hastened.extend(pages);
+                false
+            }
+            _ => false,
         }
     }
 

@@ -41,6 +41,7 @@ pub(super) struct Channel {
     pub abstention: Option<String>,
     /// Whether the store's last reply said that it takes no more data.
     pub is_full: bool,
+    next_reminder: Moment,
 }
 
 /// Requests that share calls and a window.
@@ -126,8 +127,17 @@ impl Channel {
         }
     }
 
-    pub fn is_calm(&self) -> bool {
+    fn is_calm(&self) -> bool {
         self.waiting_since.is_none() && self.abstention.is_none()
+    }
+
+    /// For a probe that is due. Those of a full store come too often to ask again with each.
+    pub fn is_time_to_ask_again(&mut self, now: Moment) -> bool {
+        let is_time = self.is_calm() && (!self.is_full || now >= self.next_reminder);
+        if is_time {
+            self.next_reminder = now + HEARTBEAT_INTERVAL;
+        }
+        is_time
     }
 
     /// Whether the store answers, and has yet to answer some request.

@@ -27,8 +27,8 @@ use self::operation::{Context, Operation, Seats, Step};
 use self::own_log::OwnLog;
 pub use self::reach::Sounding;
 use self::routing::Seal;
-use crate::protocol::{self, Boots, Call, Outcome, Reply, Request, Response, Ticket};
-use crate::{Group, Lane, Layout, RangeSet, Seat, Spread, StoreId};
+use crate::protocol::{self, Boots, Call, Outcome, Progress, Reply, Request, Response, Ticket};
+use crate::{COPIES, Group, Lane, Layout, RangeSet, Seat, Spread, StoreId};
 
 /// Appends and trims, which are acknowledged cumulatively, all share this ticket.
 const OWN_LOG: Ticket = Ticket(0);
@@ -65,6 +65,8 @@ pub struct QuorumClient {
     cluster: Option<ClusterId>,
     /// `None` until a store has answered.
     spread: Option<Spread>,
+    /// How many stores the cluster has, if its groups are not of the size that this client was told.
+    other_layout: Option<usize>,
     /// While pages move: how many of their groups may not know that yet.
     open_sources: usize,
     /// What can't be routed until one of those two changes.
@@ -75,6 +77,7 @@ pub struct QuorumClient {
     channels: [Vec<Channel>; 2],
     /// By lane, then by group.
     boots: [Vec<Boots>; 2],
+    progress: [Vec<[Progress; COPIES]>; 2],
     own_log: OwnLog,
     tasks: FxHashMap<Ticket, Task>,
     last_ticket: Ticket,
@@ -101,12 +104,14 @@ impl QuorumClient {
             me,
             cluster: None,
             spread: None,
+            other_layout: None,
             open_sources: 0,
             waiting: Vec::new(),
             waiting_deletions: RangeSet::default(),
             is_fenced: false,
             channels: Lane::ALL.map(|_| layout.stores().map(|_| Channel::default()).collect()),
             boots: Lane::ALL.map(|_| layout.groups().map(|_| Boots::default()).collect()),
+            progress: Lane::ALL.map(|_| layout.groups().map(|_| Default::default()).collect()),
             own_log: OwnLog::default(),
             tasks: FxHashMap::default(),
             last_ticket: OWN_LOG,
@@ -120,7 +125,7 @@ impl QuorumClient {
     }
 
     pub fn handle_frame(&mut self, now: Moment, store: StoreId, lane: Lane, frame: &[u8]) {
-        let Reply { number, oldest_owed, outcome } = match protocol::decode(frame) {
+        let Reply { number, oldest_owed, progress, outcome } = match protocol::decode(frame) {
             Ok(reply) => reply,
             Err(error) => return tracing::warn!(%store, %error, "dropped a frame"),
         };
@@ -136,13 +141,23 @@ impl QuorumClient {
                 self.channel(lane, store).abstention = Some(reason);
                 return;
             }
-            Outcome::Served { cluster, spread, boots, is_full, responses } => {
+            Outcome::Served { is_alone, spread, .. }
+                if is_alone != (self.config.layout.quorum() == 1) =>
+            {
+                self.other_layout = Some(if is_alone { 1 } else { spread.store_count() });
+                let reason = "has another number of peers than --stores lists";
+                self.channel(lane, store).abstention = Some(reason.to_owned());
+                return;
+            }
+            Outcome::Served { cluster, spread, boots, is_full, responses, .. } => {
                 let is_foreign = *self.cluster.get_or_insert(cluster) != cluster;
                 if is_foreign || !self.learn_boots(lane, group, seat, boots) {
                     let reason = "answers for another cluster or an earlier boot";
                     self.channel(lane, store).abstention = Some(reason.to_owned());
                     return;
                 }
+                let known = &mut self.progress[lane as usize][usize::from(group.0)];
+                *known = std::array::from_fn(|seat| known[seat].max(progress[seat]));
                 has_missed |= self.channel(lane, store).abstention.take().is_some();
                 let was_full = std::mem::replace(&mut self.channel(lane, store).is_full, is_full);
                 has_missed |= was_full && !is_full;
@@ -179,7 +194,7 @@ impl QuorumClient {
                 if self.channel(lane, store).is_probe_due(now) {
                     // A store that has answered everything, but not as was hoped (it had a damaged
                     // entry, say), may do better by now.
-                    if self.channel(lane, store).is_calm() && !self.channel(lane, store).is_full {
+                    if self.channel(lane, store).is_time_to_ask_again(now) {
                         self.ask_again(lane, group, seat);
                     }
                     self.call(now, lane, store);
@@ -260,8 +275,12 @@ impl QuorumClient {
     fn start(&mut self, task: Task) {
         self.last_ticket.0 += 1;
         self.tasks.insert(self.last_ticket, task);
+        self.ask_all(self.last_ticket);
+    }
+
+    fn ask_all(&mut self, ticket: Ticket) {
         let seats = self.config.layout.seats();
-        self.ask(self.last_ticket, Seats(std::array::from_fn(|seat| seats.contains(&seat))));
+        self.ask(ticket, Seats(std::array::from_fn(|seat| seats.contains(&seat))));
     }
 
     fn take_step(&mut self, now: Moment, ticket: Ticket, step: Step) {
@@ -346,15 +365,23 @@ impl QuorumClient {
     }
 
     fn ask_again(&mut self, lane: Lane, group: Group, seat: Seat) {
+        let store = self.config.layout.store_at(group, seat);
+        let is_full = self.channel(lane, store).is_full;
+        let request = |operation: &Operation| match operation {
+            Operation::WritePage(writing) if is_full => {
+                writing.reminder(seat).or_else(|| writing.request(seat))
+            }
+            _ => operation.request(seat),
+        };
         let mut requests: Vec<(Ticket, Request)> = (self.tasks.iter())
             .filter(|(_, task)| (task.lane, task.group) == (lane, group))
-            .filter_map(|(ticket, task)| Some((*ticket, task.operation.request(seat)?)))
+            .filter_map(|(ticket, task)| Some((*ticket, request(&task.operation)?)))
             .collect();
         if self.holds_own_log(lane, group) {
             requests.extend(self.own_log.requests(seat).map(|request| (OWN_LOG, request)));
         }
         requests.sort_by_key(|(ticket, _)| *ticket);
-        let channel = self.channel(lane, self.config.layout.store_at(group, seat));
+        let channel = self.channel(lane, store);
         channel.clear();
         requests.into_iter().for_each(|(ticket, request)| channel.push(ticket, request));
     }
@@ -364,11 +391,13 @@ impl QuorumClient {
         let (number, mut requests) = self.channel(lane, store).start_call(now, window_bytes);
         requests.iter_mut().for_each(|(_, request)| self.own_log.refresh(request));
         let size = requests.iter().map(|(_, request)| request.size_bytes()).sum();
+        let group = usize::from(layout.place_of(store).0.0);
         let call = Call {
             number,
             cluster: self.cluster,
             spread: self.spread,
-            boots: self.boots[lane as usize][usize::from(layout.place_of(store).0.0)],
+            boots: self.boots[lane as usize][group],
+            progress: self.progress[lane as usize][group],
             fenced: if lane == Lane::Page { self.fenced.clone() } else { RangeSet::default() },
             requests,
         };

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use tidepool_base::storage::{PageVersion, StorageEvent, StoredPage};
+use tidepool_base::storage::{PageVersion, StorageEvent, StoredPage, Urgency};
 use tidepool_base::{Moment, PageId};
 
 use super::operation::{Conclusion, Context, Seats, Step};
@@ -57,7 +57,9 @@ impl PageReading {
     pub fn request(&self, seat: Seat) -> Option<Request> {
         let page = self.page;
         self.asked.has(seat).then(|| match &self.write_back {
-            Some(WriteBack { piece, .. }) => Request::WritePage { page, piece: piece.clone() },
+            Some(WriteBack { piece, .. }) => {
+                Request::WritePage { page, piece: piece.clone(), urgency: Urgency::Awaited }
+            }
             None => Request::ReadPage { page, with_bytes: self.senders.has(seat) },
         })
     }
@@ -67,6 +69,10 @@ impl PageReading {
             (_, Response::Page(PageCopy::Dropped)) => return self.finish(StoredPage::Dropped),
             (None, Response::Page(copy)) => self.copies[seat] = Some(copy),
             (Some(write_back), Response::Done) => write_back.holders.set(seat, true),
+            // The third answer may make the write needless.
+            (Some(write_back), Response::Page(copy)) if copy.covers(write_back.piece.version) => {
+                write_back.holders.set(seat, true);
+            }
             (Some(_), Response::Lacking) => {}
             _ => return Step::Wait,
         }

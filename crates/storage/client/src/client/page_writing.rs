@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use tidepool_base::storage::StorageEvent;
+use tidepool_base::storage::{StorageEvent, Urgency};
 use tidepool_base::{Moment, PageId};
 
 use super::operation::{Conclusion, Context, Seats, Step};
 use crate::Seat;
-use crate::protocol::{Piece, Request, Response};
+use crate::protocol::{PageCopy, Piece, Request, Response};
 
 /// How long a delta that one store refused waits for the other two. An image costs more, but any
 /// two stores will do for it.
@@ -16,6 +16,7 @@ const PATIENCE: Duration = Duration::from_millis(200);
 pub(super) struct PageWriting {
     pub page: PageId,
     pub piece: Piece,
+    pub urgency: Urgency,
     started: Moment,
     done: Seats,
     lacking: Seats,
@@ -23,17 +24,26 @@ pub(super) struct PageWriting {
 
 impl PageWriting {
     pub fn new(now: Moment, page: PageId, piece: Piece) -> PageWriting {
-        PageWriting { page, piece, started: now, done: Seats::default(), lacking: Seats::default() }
+        let (urgency, done, lacking) = Default::default();
+        PageWriting { page, piece, urgency, started: now, done, lacking }
     }
 
     pub fn request(&self, seat: Seat) -> Option<Request> {
         let answered = self.done.has(seat) || self.lacking.has(seat);
-        (!answered).then(|| Request::WritePage { page: self.page, piece: self.piece.clone() })
+        let PageWriting { page, ref piece, urgency, .. } = *self;
+        (!answered).then(|| Request::WritePage { page, piece: piece.clone(), urgency })
+    }
+
+    /// For a store that has passed the write over. It costs less than sending that again, and tells
+    /// whether the tree has been dropped since.
+    pub fn reminder(&self, seat: Seat) -> Option<Request> {
+        let inquiry = Request::ReadPage { page: self.page, with_bytes: false };
+        (!self.done.has(seat) && self.urgency == Urgency::Routine).then_some(inquiry)
     }
 
     pub fn handle(&mut self, context: &Context, seat: Seat, response: Response) -> Step {
         match response {
-            Response::Done => self.done.set(seat, true),
+            Response::Done | Response::Page(PageCopy::Dropped) => self.done.set(seat, true),
             Response::Lacking if self.piece.base.is_some() => self.lacking.set(seat, true),
             _ => {}
         }

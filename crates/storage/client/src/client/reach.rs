@@ -12,8 +12,8 @@ use tidepool_base::{Incarnation, Moment};
 
 use super::QuorumClient;
 use super::channel::Channel;
-use crate::protocol::{self, Boots, Call, Outcome, Reply};
-use crate::{Group, Lane, Layout, RangeSet, StoreId};
+use crate::protocol::{self, Call, Outcome, Reply};
+use crate::{Group, Lane, Layout, StoreId};
 
 const PROMPT: Duration = Duration::from_millis(250);
 const SOUNDING_INTERVAL: Duration = Duration::from_millis(100);
@@ -73,15 +73,7 @@ impl Sounding {
             return;
         }
         self.next_calls = now + SOUNDING_INTERVAL;
-        let call = Call {
-            number: 0,
-            cluster: None,
-            spread: None,
-            boots: Boots::default(),
-            fenced: RangeSet::default(),
-            requests: Vec::new(),
-        };
-        let (frame, layout) = (protocol::encode(&call, 0), self.layout);
+        let (frame, layout) = (protocol::encode(&Call::default(), 0), self.layout);
         for &(lane, group) in &self.places {
             let stores = layout.seats().map(|seat| layout.store_at(group, seat));
             self.frames.extend(stores.map(|store| (store, lane, frame.clone())));

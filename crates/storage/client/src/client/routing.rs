@@ -4,7 +4,9 @@
 //! group refuses nodes that have not heard of the move. It is read from the old group, written to
 //! the new one, and read from there, which gives the newer of the two.
 
-use tidepool_base::storage::{LogIndex, StorageCommand, StorageEvent, StoredPage};
+use std::collections::BTreeMap;
+
+use tidepool_base::storage::{LogIndex, StorageCommand, StorageEvent, StoredPage, Urgency};
 use tidepool_base::{Incarnation, Moment, PageId};
 
 use super::log_reading::LogReading;
@@ -66,6 +68,7 @@ impl QuorumClient {
                     Operation::WritePage(writing),
                 ));
             }
+            StorageCommand::Hasten { pages } => self.hasten(&pages),
             StorageCommand::DropTree { tree } => {
                 for group in spread.groups() {
                     let notice = Notice::operation(Request::DropTree { tree }, Conclusion::Silent);
@@ -87,10 +90,11 @@ impl QuorumClient {
         }
     }
 
-    /// How many stores hold pages, if that is more than this client was told of. It is then of no
-    /// further use.
+    /// How many stores the cluster has, if this client was told of too few, or of three for one. It
+    /// is then of no further use.
     pub fn unlisted_stores(&self) -> Option<usize> {
-        self.spread.filter(|spread| !spread.fits(self.config.layout)).map(Spread::store_count)
+        let outgrown = self.spread.filter(|spread| !spread.fits(self.config.layout));
+        outgrown.map(Spread::store_count).or(self.other_layout)
     }
 
     pub(super) fn usable_spread(&self) -> Option<Spread> {
@@ -142,6 +146,20 @@ impl QuorumClient {
         }
     }
 
+    fn hasten(&mut self, pages: &BTreeMap<PageId, Urgency>) {
+        let mut raised = Vec::new();
+        for (&ticket, task) in &mut self.tasks {
+            if let Operation::WritePage(writing) = &mut task.operation
+                && let Some(&urgency) = pages.get(&writing.page).filter(|it| **it > writing.urgency)
+            {
+                writing.urgency = urgency;
+                raised.push(ticket);
+            }
+        }
+        raised.sort_unstable();
+        raised.into_iter().for_each(|ticket| self.ask_all(ticket));
+    }
+
     fn must_wait(&self, spread: Spread, command: &StorageCommand) -> bool {
         match *command {
             StorageCommand::ReadPage { page } | StorageCommand::WritePage { page, .. } => {
@@ -170,8 +188,9 @@ impl QuorumClient {
                 page,
                 stored: StoredPage::Present { version, bytes, deltas },
             } => {
-                let writing =
+                let mut writing =
                     PageWriting::new(now, page, Piece { base: None, version, deltas, bytes });
+                writing.urgency = Urgency::Awaited;
                 self.start(Task {
                     is_moving: true,
                     ..Task::on_pages(newcomer, Operation::WritePage(writing))

@@ -14,6 +14,7 @@ use tidepool_store_client::{Group, Spread};
 use super::section::{Change, Page, Section};
 use crate::journal::{Journal, Location};
 use crate::record::{Record, Tally};
+use crate::tree_set::TreeSet;
 use crate::{Config, FileId};
 
 pub(super) const FIRST_PAGE: PageId = PageId { tree: TreeId(0), number: 0 };
@@ -36,7 +37,7 @@ pub(super) struct Index {
 struct Ledger {
     group: Group,
     spread: Spread,
-    dropped: BTreeSet<TreeId>,
+    dropped: TreeSet,
     pages: u64,
     lost_pages: u64,
     uncounted_sections: usize,
@@ -88,7 +89,7 @@ impl Ledger {
         }
         if !section.is_purged {
             let (is_dropped, has_grown) =
-                (self.dropped.contains(&first.tree), self.spread.has_grown());
+                (self.dropped.contains(first.tree), self.spread.has_grown());
             section.purge(journal, first.tree, |id| !is_dropped && (!has_grown || self.keeps(id)));
         }
         if !is_intact {
@@ -114,7 +115,7 @@ impl Index {
             ledger: Ledger {
                 group: config.layout.place_of(config.me).0,
                 spread: Spread::over(config.layout),
-                dropped: BTreeSet::new(),
+                dropped: TreeSet::default(),
                 pages: 0,
                 lost_pages: 0,
                 uncounted_sections: 0,
@@ -137,7 +138,10 @@ impl Index {
             Record::TablesAt { section, tally, tables } => {
                 (section, Section::stored(tally, tables))
             }
-            Record::TreesDropped(trees) => return self.ledger.dropped.extend(trees),
+            Record::TreesDropped(trees) => {
+                return trees.into_iter().for_each(|tree| _ = self.ledger.dropped.insert(tree));
+            }
+            Record::TreeRangesDropped(trees) => return drop(self.ledger.dropped.merge(&trees)),
             record => {
                 let Some((id, change)) = Change::of(&record, location) else { return };
                 let first = self.section_of(id);
@@ -150,7 +154,7 @@ impl Index {
 
     pub fn finish_replay(&mut self) {
         let replayed = std::mem::take(&mut self.replayed).into_iter();
-        let kept = replayed.filter(|(first, _)| !self.ledger.dropped.contains(&first.tree));
+        let kept = replayed.filter(|(first, _)| !self.ledger.dropped.contains(first.tree));
         self.sections = kept.collect();
         self.sections.values().for_each(|section| self.ledger.enter(section));
     }
@@ -172,7 +176,7 @@ impl Index {
         }
     }
 
-    pub fn dropped(&self) -> &BTreeSet<TreeId> {
+    pub fn dropped(&self) -> &TreeSet {
         &self.ledger.dropped
     }
 
@@ -191,6 +195,15 @@ impl Index {
             }
         }
         is_news
+    }
+
+    /// Returns those that are news.
+    pub fn drop_trees(&mut self, trees: &TreeSet) -> Option<TreeSet> {
+        let news = self.ledger.dropped.merge(trees)?;
+        for (_, section) in self.sections.iter_mut().filter(|(it, _)| news.contains(it.tree)) {
+            (section.is_purged, self.wants_review) = (false, true);
+        }
+        Some(news)
     }
 
     pub fn page(&mut self, journal: &mut Journal, id: PageId) -> Option<&mut Page> {
@@ -241,7 +254,7 @@ impl Index {
     /// The sections that start at or after `from`, but not those of dropped trees.
     pub fn tallies(&self, from: PageId) -> impl Iterator<Item = (PageId, Tally)> {
         let tallies = self.sections.range(from..).map(|(first, section)| (*first, section.tally));
-        tallies.filter(|(first, _)| !self.ledger.dropped.contains(&first.tree))
+        tallies.filter(|(first, _)| !self.ledger.dropped.contains(first.tree))
     }
 
     pub fn section_after(&self, first: PageId) -> Option<PageId> {
@@ -297,7 +310,7 @@ impl Index {
         for (&first, section) in self.sections.range_mut(from..) {
             if journal.open_bytes() >= limit {
                 return Some(first);
-            } else if self.ledger.dropped.contains(&first.tree) {
+            } else if self.ledger.dropped.contains(first.tree) {
                 continue;
             }
             if section.is_dirty() {
@@ -319,9 +332,7 @@ impl Index {
                 return (due, Some(first));
             }
             seen_pages += 4;
-            if !section.is_counted
-                || !section.is_purged
-                || self.ledger.dropped.contains(&first.tree)
+            if !section.is_counted || !section.is_purged || self.ledger.dropped.contains(first.tree)
             {
                 seen_pages += section.tally.pages.min(REVIEW_PAGES);
                 due.push(first);
@@ -346,7 +357,7 @@ impl Index {
         for first in due {
             let section = self.sections.get_mut(&first).expect("it was just found");
             self.ledger.open(journal, first, section);
-            if self.ledger.dropped.contains(&first.tree) {
+            if self.ledger.dropped.contains(first.tree) {
                 section.tables.iter().for_each(|table| journal.release(*table));
                 self.ledger.strike(section);
                 self.sections.remove(&first);

@@ -92,6 +92,11 @@ pub(crate) trait Contents: Send {
         false
     }
 
+    /// Whether a write of that version would be acknowledged without being stored.
+    fn has_no_use_for(&mut self, _: &mut Journal, _: PageId, _: PageVersion) -> bool {
+        false
+    }
+
     /// Without `has_room` in the reply, a read returns no payload.
     fn serve(
         &mut self,

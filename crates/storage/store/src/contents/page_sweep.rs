@@ -212,7 +212,7 @@ impl PageSweep {
                 }
             }
             (Question::ListDropped, Answer::Dropped(trees)) => {
-                pages.drop_trees(journal, trees);
+                pages.drop_trees(journal, &trees);
                 self.is_complete = true;
             }
             _ => {}

@@ -22,6 +22,7 @@ use super::{Contents, Cursor, Doomed, Purpose};
 use crate::journal::{Journal, Location};
 use crate::peer::{Answer, Body, Question};
 use crate::record::{Former, Record};
+use crate::tree_set::TreeSet;
 use crate::{Config, FileId};
 
 /// How many pages one step of background work may look at.
@@ -111,7 +112,7 @@ impl Pages {
 
     /// What the index says of a page.
     pub(super) fn summary(&mut self, journal: &mut Journal, id: PageId) -> PageCopy {
-        match self.index.dropped().contains(&id.tree) {
+        match self.index.dropped().contains(id.tree) {
             true => PageCopy::Dropped,
             false => self.index.page(journal, id).map_or(PageCopy::Absent, |page| page.summary()),
         }
@@ -122,8 +123,7 @@ impl Pages {
         let Piece { base, version, deltas, ref bytes } = *piece;
         let replaces = base.is_none().then(|| self.former(journal, id)).flatten();
         match self.summary(journal, id) {
-            PageCopy::Dropped => return true,
-            PageCopy::Held(held) if held >= version => return true,
+            summary if summary.covers(version) => return true,
             PageCopy::Lost(lost) if lost > version => return false,
             summary if base.is_some_and(|base| summary != PageCopy::Held(base)) => return false,
             _ => {}
@@ -141,10 +141,9 @@ impl Pages {
         self.is_suspicious = true;
     }
 
-    pub(super) fn drop_trees(&mut self, journal: &mut Journal, mut trees: Vec<TreeId>) {
-        trees.retain(|tree| self.index.drop_tree(*tree));
-        if !trees.is_empty() {
-            journal.note(&Record::TreesDropped(trees));
+    pub(super) fn drop_trees(&mut self, journal: &mut Journal, trees: &TreeSet) {
+        if let Some(news) = self.index.drop_trees(trees) {
+            journal.note(&Record::TreeRangesDropped(news));
         }
     }
 
@@ -305,7 +304,7 @@ impl Contents for Pages {
     }
 
     fn checkpoint(&self, journal: &mut Journal) {
-        journal.note(&Record::TreesDropped(self.index.dropped().iter().copied().collect()));
+        journal.note(&Record::TreeRangesDropped(self.index.dropped().clone()));
     }
 
     fn locate_index(&self, journal: &Journal, request: &Request, wanted: &mut Vec<Location>) {
@@ -355,7 +354,11 @@ impl Contents for Pages {
         let last_piece = self.index.page(journal, page).map(|page| page.pieces.last().copied());
         // That a page is lost or dropped has no place in the journal to judge by.
         let is_synced = last_piece.is_none_or(|last| last.is_some_and(|it| journal.is_synced(it)));
-        is_synced && !self.index.dropped().contains(&page.tree) && !self.index.has_lost_table()
+        is_synced && !self.index.dropped().contains(page.tree) && !self.index.has_lost_table()
+    }
+
+    fn has_no_use_for(&mut self, journal: &mut Journal, id: PageId, version: PageVersion) -> bool {
+        self.summary(journal, id).covers(version)
     }
 
     fn serve(
@@ -373,7 +376,7 @@ impl Contents for Pages {
                     false => self.summary(journal, page),
                 })
             }
-            Request::WritePage { page, piece } if self.write(journal, page, &piece) => {
+            Request::WritePage { page, piece, .. } if self.write(journal, page, &piece) => {
                 Response::Done
             }
             Request::WritePage { .. } => {
@@ -381,7 +384,9 @@ impl Contents for Pages {
                 Response::Lacking
             }
             Request::DropTree { tree } => {
-                self.drop_trees(journal, vec![tree]);
+                if self.index.drop_tree(tree) {
+                    journal.note(&Record::TreesDropped(vec![tree]));
+                }
                 Response::Done
             }
             _ => return None,
@@ -411,7 +416,7 @@ impl Contents for Pages {
                 page_sweep::list(index, journal, from, None, &[], Index::is_leaving)
             }
             Question::FetchPages(wanted) => Answer::Pages(self.fetch(journal, &wanted, budget)),
-            Question::ListDropped => Answer::Dropped(index.dropped().iter().copied().collect()),
+            Question::ListDropped => Answer::Dropped(index.dropped().clone()),
             _ => return None,
         })
     }

@@ -1,16 +1,20 @@
-//! The layout of a segment. All numbers are little-endian `u32`s; checksums are CRC-32C.
+//! The layout of a segment. All numbers are little-endian `u32`s, but the mark has 64 bits; checksums are CRC-32C.
 //!
 //! ```text
 //! segment   = batch*                                each at a multiple of 8 bytes
 //! batch     = header payload* directory
 //! header    = segment offset payload-bytes directory-bytes
-//!             payloads-checksum directory-checksum header-checksum
+//!             payloads-checksum directory-checksum mark header-checksum
 //! payload   = checksum byte*                        the checksum covers its location too
 //! directory = (record payload-length)*              in postcard's encoding
 //! ```
 //!
-//! A boot reads only headers and directories. A header names its own place, so what a recycled
-//! file held before is never taken for a batch, and the batch after a damaged one can be found.
+//! A boot reads only headers and directories. A file is used again without being erased, so a boot
+//! also meets old batches, and old payloads, whose bytes a client may have chosen. A header names its own
+//! place, which tells it from the first, and has the journal's [`Mark`], which tells it from the second.
+//! So the batch after a damaged one can be found.
+//!
+//! The headers of format 3 have no mark.
 
 use crc32c::{crc32c, crc32c_append};
 
@@ -18,9 +22,24 @@ use super::Location;
 use crate::FileId;
 use crate::record::Record;
 
-pub(super) const HEADER_BYTES: usize = 28;
+const WORDS_BYTES: usize = 24;
+pub(super) const UNMARKED_HEADER_BYTES: usize = WORDS_BYTES + CHECKSUM_BYTES;
+pub(super) const HEADER_BYTES: usize = UNMARKED_HEADER_BYTES + size_of::<Mark>();
 pub(super) const CHECKSUM_BYTES: usize = 4;
 pub(super) const ALIGNMENT: usize = 8;
+
+/// A random number that never leaves the disk. A boot takes it from the start of a segment, where
+/// no payload has ever been.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Mark(pub u64);
+
+impl Mark {
+    /// Zeros are what damage most often leaves, and anyone could guess them.
+    pub fn in_damaged_header(bytes: &[u8]) -> Option<Mark> {
+        let mark = u64::from_le_bytes(*bytes.get(WORDS_BYTES..)?.first_chunk()?);
+        (mark != 0).then_some(Mark(mark))
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Header {
@@ -30,23 +49,33 @@ pub(super) struct Header {
     pub directory_bytes: u32,
     pub payloads_checksum: u32,
     pub directory_checksum: u32,
+    pub mark: Option<Mark>,
 }
 
 impl Header {
-    /// `None` unless `bytes` start with an intact header that was written at this very place.
+    /// `None` unless `bytes` start with an intact header that names this very place.
     pub fn decode(segment: FileId, offset: u64, bytes: &[u8]) -> Option<Header> {
-        let bytes = bytes.first_chunk::<HEADER_BYTES>()?;
-        let word = |position: usize| u32::from_le_bytes(bytes.as_chunks().0[position]);
-        let is_intact = word(0) == segment.0
-            && u64::from(word(1)) == offset
-            && word(6) == crc32c(&bytes[..HEADER_BYTES - CHECKSUM_BYTES]);
-        is_intact.then(|| Header {
+        let (words, rest) = bytes.split_first_chunk::<WORDS_BYTES>()?;
+        let word = |position: usize| u32::from_le_bytes(words.as_chunks().0[position]);
+        if word(0) != segment.0 || u64::from(word(1)) != offset {
+            return None;
+        }
+        let has_checksum = |header_bytes: usize| {
+            let header = bytes.get(..header_bytes).and_then(|it| it.split_last_chunk());
+            header.is_some_and(|(fields, checksum)| crc32c(fields).to_le_bytes() == *checksum)
+        };
+        let mark = match has_checksum(HEADER_BYTES) {
+            true => Some(Mark(u64::from_le_bytes(*rest.first_chunk()?))),
+            false => has_checksum(UNMARKED_HEADER_BYTES).then_some(None)?,
+        };
+        Some(Header {
             segment,
             offset: word(1),
             payload_bytes: word(2),
             directory_bytes: word(3),
             payloads_checksum: word(4),
             directory_checksum: word(5),
+            mark,
         })
     }
 
@@ -60,12 +89,14 @@ impl Header {
             self.directory_checksum,
         ];
         let (fields, checksum) = bytes[..HEADER_BYTES].split_at_mut(HEADER_BYTES - CHECKSUM_BYTES);
-        fields.copy_from_slice(words.map(u32::to_le_bytes).as_flattened());
+        let Mark(mark) = self.mark.expect("format 3 is only read");
+        fields[..WORDS_BYTES].copy_from_slice(words.map(u32::to_le_bytes).as_flattened());
+        fields[WORDS_BYTES..].copy_from_slice(&mark.to_le_bytes());
         checksum.copy_from_slice(&crc32c(fields).to_le_bytes());
     }
 
     pub fn payloads_offset(self) -> u64 {
-        u64::from(self.offset) + HEADER_BYTES as u64
+        u64::from(self.offset) + self.mark.map_or(UNMARKED_HEADER_BYTES, |_| HEADER_BYTES) as u64
     }
 
     pub fn directory_offset(self) -> u64 {
@@ -159,7 +190,7 @@ impl Batch {
     }
 
     /// Fills in the header and adds the directory. Returns the batch that comes right after it.
-    pub fn finish(&mut self) -> Batch {
+    pub fn finish(&mut self, mark: Mark) -> Batch {
         let payloads = &self.bytes[HEADER_BYTES..];
         let header = Header {
             segment: self.segment,
@@ -168,6 +199,7 @@ impl Batch {
             directory_bytes: self.directory.len() as u32,
             payloads_checksum: crc32c(payloads),
             directory_checksum: crc32c(&self.directory),
+            mark: Some(mark),
         };
         header.encode(&mut self.bytes);
         let mut next = Batch::new(self.segment);

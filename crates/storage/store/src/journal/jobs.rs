@@ -10,7 +10,7 @@ use std::sync::Arc;
 use crc32c::crc32c;
 use rustc_hash::FxHashMap;
 
-use super::batch::{self, Batch, HEADER_BYTES, Header};
+use super::batch::{self, Batch, HEADER_BYTES, Header, UNMARKED_HEADER_BYTES};
 use super::{Location, failed};
 use crate::{Disk, FileId, StoreError};
 
@@ -110,6 +110,9 @@ fn write(disk: &dyn Disk, batch: &Batch, creates_segment: bool) -> Result<Writte
         return unless_full(error, true);
     }
     disk.sync(batch.segment).map_err(failed("sync", batch.segment))?;
+    if batch.offset == 0 {
+        disk.note_begun(batch.segment);
+    }
     Ok(Written::Synced)
 }
 
@@ -189,8 +192,9 @@ fn end_of_intact_batch(
     buffer: &mut Vec<u8>,
 ) -> Option<u64> {
     let mut bytes = [0; HEADER_BYTES];
-    disk.read(segment, offset, &mut bytes).ok()?;
-    let header = Header::decode(segment, offset, &bytes)?;
+    let mut lengths = [HEADER_BYTES, UNMARKED_HEADER_BYTES].into_iter();
+    let length = lengths.find(|&it| disk.read(segment, offset, &mut bytes[..it]).is_ok())?;
+    let header = Header::decode(segment, offset, &bytes[..length])?;
     buffer.resize(header.payload_bytes as usize + header.directory_bytes as usize, 0);
     disk.read(segment, header.payloads_offset(), buffer).ok()?;
     let (payloads, directory) = buffer.split_at(header.payload_bytes as usize);

@@ -6,6 +6,7 @@
 //! the records mean.
 
 mod batch;
+mod boot;
 mod jobs;
 mod kept;
 mod scan;
@@ -18,7 +19,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use self::batch::Batch;
+use self::batch::{Batch, Mark};
 use self::jobs::Task;
 pub use self::jobs::{Done, Job};
 pub(crate) use self::jobs::{Fetched, Outcome, Scrubbed, Written};
@@ -77,6 +78,7 @@ struct Sealed {
 
 pub(crate) struct Journal {
     disk: Arc<dyn Disk>,
+    mark: Mark,
     segment_sizes: RangeInclusive<u64>,
     segments: BTreeMap<FileId, Segment>,
     /// The sums over `segments`.
@@ -84,6 +86,8 @@ pub(crate) struct Journal {
     live_bytes: u64,
     /// Where a boot would start, in a journal that takes inventories. Later segments must stay.
     replay_start: Option<FileId>,
+    /// The boot found a segment missing, or shorter than it was written.
+    is_incomplete: bool,
     /// Space that is held back for the day when the disk is full, and whether some is missing.
     reserve_bytes: u64,
     is_short: bool,
@@ -112,23 +116,27 @@ fn is_damage(error: &io::Error) -> bool {
 
 impl Journal {
     /// Hands `replay` every intact record, in order, from the start of the last inventory if it
-    /// `takes_inventories`. New records go to a new segment.
+    /// `takes_inventories`. New records go to a new segment. No client may be able to guess `secret`.
     pub fn open(
         disk: Box<dyn Disk>,
         segment_sizes: RangeInclusive<u64>,
         takes_inventories: bool,
-        mut replay: impl FnMut(&mut Journal, Record, Location),
+        secret: u64,
+        replay: impl FnMut(&mut Journal, Record, Location),
     ) -> Result<Journal, StoreError> {
         let mut files = disk.list().map_err(StoreError::List)?;
         files.sort_unstable();
-        let head = FileId(files.last().map_or(1, |(last, _)| last.0 + 1));
+        let last = files.last().map(|(last, _)| *last).max(disk.last_begun());
+        let head = FileId(last.map_or(1, |last| last.0 + 1));
         let mut journal = Journal {
             disk: disk.into(),
+            mark: Mark(secret),
             segment_sizes,
             segments: BTreeMap::from([(head, Segment::default())]),
             file_bytes: 0,
             live_bytes: 0,
             replay_start: None,
+            is_incomplete: false,
             reserve_bytes: 0,
             is_short: false,
             batch: Batch::new(head),
@@ -140,17 +148,7 @@ impl Journal {
             failure: None,
             counters: Counters::default(),
         };
-        if takes_inventories {
-            let start = journal.skip_to_inventory(&files)?;
-            files.retain(|(file, _)| *file >= start);
-            journal.replay_start = Some(start);
-        }
-        for (file, file_bytes) in files {
-            journal.replay_segment(file, file_bytes, &mut |journal, record, location| {
-                journal.count(location);
-                replay(journal, record, location);
-            })?;
-        }
+        journal.boot(&files, takes_inventories, replay)?;
         journal.file_bytes = journal.segments.values().map(|segment| segment.length).sum();
         journal.top_up_reserve();
         journal.failure.take().map_or(Ok(journal), Err)
@@ -275,11 +273,15 @@ impl Journal {
         BatchNumber(self.synced.0 + u64::from(self.has_sealed()) + u64::from(self.wants_seal()))
     }
 
-    /// Closes the open batch. After an error the journal must not be used again.
-    pub fn seal(&mut self) -> Result<(), StoreError> {
+    /// Closes the open batch, after whose sync the `leaving` segments are removed. After an error
+    /// the journal must not be used again.
+    pub fn seal(&mut self, leaving: &[FileId]) -> Result<(), StoreError> {
         assert!(self.sealed.is_none(), "one batch at a time is on its way to the disk");
         self.failure.take().map_or(Ok(()), Err)?;
-        let next = self.batch.finish();
+        if self.is_at_segment_start() || !leaving.is_empty() {
+            self.list_segments(leaving);
+        }
+        let next = self.batch.finish(self.mark);
         let batch = std::mem::replace(&mut self.batch, next);
         self.counters.written_bytes += batch.bytes().len() as u64;
         self.file_bytes += batch.bytes().len() as u64;
@@ -309,10 +311,12 @@ impl Journal {
         }
     }
 
-    /// Only a closed segment can be cleaned, so a damaged one is closed early.
+    /// Only a closed segment can be cleaned, so a damaged one is closed early. So is one with much
+    /// garbage, if space is short: no more data would come to fill it.
     fn close_head_if_due(&mut self) {
-        let Segment { length, is_damaged, .. } = *self.segment(self.head());
-        if self.batch.is_empty() && (length >= self.segment_bytes() || is_damaged) {
+        let Segment { length, live_bytes, is_damaged } = *self.segment(self.head());
+        let is_wasted = self.is_short && length > live_bytes + self.segment_bytes() / 8;
+        if self.batch.is_empty() && (length >= self.segment_bytes() || is_damaged || is_wasted) {
             let next = self.head().0.checked_add(1).expect("segment numbers last for decades");
             (self.batch.segment, self.batch.offset) = (FileId(next), 0);
             self.segments.insert(FileId(next), Segment::default());
@@ -338,6 +342,10 @@ impl Journal {
         Job { disk: self.disk.clone(), task }
     }
 
+    pub fn is_at_segment_start(&self) -> bool {
+        self.batch.offset == 0
+    }
+
     /// The segment that is being written.
     pub fn head(&self) -> FileId {
         self.batch.segment
@@ -359,7 +367,7 @@ impl Journal {
     }
 
     pub fn has_damage(&self) -> bool {
-        self.segments.values().any(|segment| segment.is_damaged)
+        self.is_incomplete || self.segments.values().any(|segment| segment.is_damaged)
     }
 
     /// Reads into the front of `self.buffer`.

@@ -1,10 +1,10 @@
 //! Reading whole segments: to replay them at boot, and to scrub them.
 
-use std::collections::BTreeMap;
+use std::ops::Range;
 
 use crc32c::crc32c;
 
-use super::batch::{ALIGNMENT, HEADER_BYTES, Header};
+use super::batch::{ALIGNMENT, HEADER_BYTES, Header, Mark, UNMARKED_HEADER_BYTES};
 use super::jobs::Task;
 use super::{Job, Journal, Location, Scrubbed, Segment, failed};
 use crate::record::Record;
@@ -23,63 +23,46 @@ impl Default for Scrub {
 }
 
 impl Journal {
-    /// Finds the last inventory, takes its word for the segments before its start, and returns
-    /// that start. Without one, all must be replayed.
-    pub(super) fn skip_to_inventory(
-        &mut self,
-        files: &[(FileId, u64)],
-    ) -> Result<FileId, StoreError> {
-        let mut found = None;
-        for &(file, file_bytes) in files.iter().rev() {
-            self.replay_segment(file, file_bytes, &mut |_, record, _| {
-                if let Record::Inventory { start, lengths } = record {
-                    found = Some((start.min(file), BTreeMap::from_iter(lengths)));
-                }
-            })?;
-            if found.is_some() {
-                break;
-            }
-        }
-        let Some((start, lengths)) = found else { return Ok(FileId(0)) };
-        for &(file, file_bytes) in files.iter().take_while(|(file, _)| *file < start) {
-            // One that is not listed had been removed, though not durably.
-            let length = lengths.get(&file).copied().unwrap_or(0);
-            self.segments
-                .insert(file, Segment { length: length.min(file_bytes), ..Segment::default() });
-            if file_bytes < length {
-                self.condemn(file, file_bytes);
-            }
-        }
-        Ok(start)
-    }
-
-    /// A segment's last batch may have been torn by a crash, before anyone was told of it. It is
-    /// checked whole, and dropped quietly if it fails. Anything unreadable before it is damage.
+    /// Replays a segment up to its `known_end`. Without one it was the newest, and its last batch may
+    /// have been torn by a crash, before anyone was told of it. That is checked whole, and dropped
+    /// quietly if it fails. Anything else that is unreadable is damage.
+    ///
+    /// `journals_mark` is what the other segments have.
     pub(super) fn replay_segment(
         &mut self,
         file: FileId,
         file_bytes: u64,
+        known_end: Option<u64>,
+        journals_mark: Option<Mark>,
         replay: &mut impl FnMut(&mut Journal, Record, Location),
     ) -> Result<(), StoreError> {
         // A process that was killed leaves writes that can be read but are not durable.
         self.disk.sync(file).map_err(failed("sync", file))?;
-        self.disk.expect(file, 0, file_bytes as usize);
+        let end = file_bytes.min(known_end.unwrap_or(u64::MAX));
+        self.disk.expect(file, 0, end as usize);
         self.segments.insert(file, Segment::default());
-        let mut next = self.find_header(file, 0, file_bytes);
+        let mark = self.load_header(file, 0).map_or(journals_mark, |first| first.mark);
+        let mut next = self.find_header(file, 0..end, mark);
         while let Some(header) = next {
-            next = self.find_header(file, header.end(), file_bytes);
-            let is_whole = header.end() <= file_bytes;
-            let records = if is_whole { self.load_records(header) } else { None };
-            let is_torn =
-                next.is_none() && (records.is_none() || !self.has_intact_payloads(header));
             let length = self.segment(file).length;
-            if length != u64::from(header.offset) || (records.is_none() && !is_torn) {
+            let follows_gap = length != u64::from(header.offset);
+            if follows_gap {
                 self.condemn(file, length);
             }
-            if is_torn {
+            // Without a mark, what a search has found may be a client's bytes.
+            if follows_gap && mark.is_none() {
                 break;
             }
-            self.segment(file).length = header.end();
+            next = self.find_header(file, header.end()..end, mark);
+            let records = if header.end() <= end { self.load_records(header) } else { None };
+            let may_be_torn = next.is_none() && known_end.is_none();
+            if may_be_torn && (records.is_none() || !self.has_intact_payloads(header)) {
+                break;
+            } else if records.is_none() {
+                self.condemn(file, length);
+            }
+            self.mark = mark.unwrap_or(self.mark);
+            self.segment(file).length = header.end().min(end);
             for (record, location) in records.into_iter().flatten() {
                 replay(self, record, location);
             }
@@ -114,22 +97,33 @@ impl Journal {
         }
     }
 
-    /// The first header at or after `start`.
-    fn find_header(&mut self, file: FileId, start: u64, file_bytes: u64) -> Option<Header> {
+    /// The first header in `range` that has the `mark`, or any if there is none to go by.
+    fn find_header(
+        &mut self,
+        file: FileId,
+        Range { start, end }: Range<u64>,
+        mark: Option<Mark>,
+    ) -> Option<Header> {
         const STRIDE_BYTES: usize = 64 << 10;
-        if let Some(header) = self.load_header(file, start) {
+        let is_ours = |header: &Header| mark.is_none() || header.mark == mark;
+        if start >= end {
+            return None;
+        } else if let Some(header) = self.load_header(file, start).filter(is_ours) {
             return Some(header);
         }
-        (start..file_bytes).step_by(STRIDE_BYTES).find_map(|offset| {
-            let length = (file_bytes - offset).min((STRIDE_BYTES + HEADER_BYTES) as u64) as usize;
+        (start..end).step_by(STRIDE_BYTES).find_map(|offset| {
+            let length = (end - offset).min((STRIDE_BYTES + HEADER_BYTES) as u64) as usize;
             let bytes = self.load(file, offset, length)?;
-            let mut positions = (0..length).step_by(ALIGNMENT);
-            positions.find_map(|at| Header::decode(file, offset + at as u64, &bytes[at..]))
+            let decode = |at| Header::decode(file, offset + at as u64, &bytes[at..]);
+            (0..length).step_by(ALIGNMENT).filter_map(decode).find(is_ours)
         })
     }
 
-    fn load_header(&mut self, file: FileId, offset: u64) -> Option<Header> {
-        Header::decode(file, offset, self.load(file, offset, HEADER_BYTES)?)
+    pub(super) fn load_header(&mut self, file: FileId, offset: u64) -> Option<Header> {
+        // A batch of format 3 may be shorter than a header is now.
+        [HEADER_BYTES, UNMARKED_HEADER_BYTES]
+            .into_iter()
+            .find_map(|length| Header::decode(file, offset, self.load(file, offset, length)?))
     }
 
     fn load_records(&mut self, header: Header) -> Option<Vec<(Record, Location)>> {

@@ -34,18 +34,26 @@ impl Journal {
         self.is_short && self.reserve_bytes < self.wanted_reserve() / 2
     }
 
-    /// Whether this much can be written with some reserve left, to record what frees space.
-    pub fn can_spare(&self, bytes: usize) -> bool {
-        let unsynced = self.sealed_bytes() + self.batch.size_bytes() + bytes;
-        self.reserve_bytes > unsynced as u64 + self.segment_bytes() / 32
+    /// Whether this much more could be written from the reserve alone, with some left to record what
+    /// frees space. The reserve grows for that if it can. A batch that found no space at all would
+    /// stop the replica's reads too.
+    pub fn make_room(&mut self, bytes: usize) -> bool {
+        let needed = self.committed_reserve() + bytes as u64;
+        if self.reserve_bytes < needed && !self.is_short {
+            self.reserve_bytes =
+                self.disk.reserve(needed.next_multiple_of(self.segment_bytes() / 16));
+            self.is_short = self.reserve_bytes < needed;
+        }
+        self.reserve_bytes >= needed
     }
 
     pub fn top_up_reserve(&mut self) {
         let wanted = self.wanted_reserve();
-        if !(wanted..=2 * wanted).contains(&self.reserve_bytes) {
+        if !(wanted..=2 * wanted.max(self.committed_reserve())).contains(&self.reserve_bytes) {
             self.reserve_bytes = self.disk.reserve(wanted);
         }
         self.is_short = self.reserve_bytes < wanted;
+        self.close_head_if_due();
     }
 
     /// Frees room for the batch, and no more: the other lane may be waiting for space too.
@@ -55,6 +63,10 @@ impl Journal {
         self.reserve_bytes = self.disk.reserve(before.saturating_sub(needed));
         self.is_short = true;
         self.reserve_bytes < before
+    }
+
+    fn committed_reserve(&self) -> u64 {
+        (self.sealed_bytes() + self.batch.size_bytes()) as u64 + self.segment_bytes() / 32
     }
 
     fn sealed_bytes(&self) -> usize {
@@ -67,6 +79,10 @@ impl Journal {
         let step = self.segment_bytes() / 4;
         let bytes = self.file_bytes.min(3 * self.segment_bytes()) + self.file_bytes / 32;
         bytes / step * step + step / 4
+    }
+
+    pub fn takes_inventories(&self) -> bool {
+        self.replay_start.is_some()
     }
 
     pub fn tail(&self) -> Tail {
@@ -140,7 +156,7 @@ impl Journal {
 
     /// The emptiest segments, as many as can be moved into half of what is left of the reserve.
     fn affordable_victims(&self) -> BTreeSet<FileId> {
-        let is_worthwhile = |segment: &Segment| segment.garbage_bytes() >= segment.length / 8;
+        let is_worthwhile = |segment: &Segment| segment.garbage_bytes() >= segment.length / 16;
         let mut ranked: Vec<(u64, FileId)> = (self.removable())
             .filter(|(_, segment)| is_worthwhile(segment))
             .map(|(file, segment)| (segment.live_bytes, file))

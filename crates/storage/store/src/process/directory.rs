@@ -21,6 +21,8 @@ const FORMAT: &str = "4";
 const LAST_FORMAT: &str = "3";
 const KEY_PREFIX: &str = "encrypted-";
 const CONTROL: &str = "control";
+/// A fresh file system is not quite empty.
+const LOST_AND_FOUND: &str = "lost+found";
 
 #[derive(Debug, thiserror::Error)]
 pub enum DirectoryError {
@@ -67,13 +69,13 @@ impl DataDirectory {
             Some(FORMAT | LAST_FORMAT) => {}
             Some(found) => return Err(DirectoryError::Format { path, found: found.to_owned() }),
             None => {
-                // A fresh file system is not quite empty, and the logs may have one of their own.
-                let is_fresh = |name: &String| name == "lost+found";
+                // The logs may have a file system of their own.
                 let is_log_disk = |name: &String| {
-                    *name == Lane::Log.to_string()
-                        && entry_names(&path.join(name)).is_ok_and(|it| it.iter().all(is_fresh))
+                    *name == Lane::Log.to_string() && is_empty(&path.join(name)).unwrap_or(false)
                 };
-                if let Some(entry) = names.iter().find(|it| !is_fresh(it) && !is_log_disk(it)) {
+                if let Some(entry) =
+                    names.iter().find(|it| *it != LOST_AND_FOUND && !is_log_disk(it))
+                {
                     return Err(DirectoryError::Foreign { path, entry: entry.clone() });
                 }
             }
@@ -104,7 +106,7 @@ impl DataDirectory {
             (Some(found), Some(wanted)) if found != wanted => return refuse("has another key"),
             (None, Some(wanted)) => {
                 for lane in Lane::ALL {
-                    if !entry_names(&self.lane(lane)).map_err(failed)?.is_empty() {
+                    if !is_empty(&self.lane(lane)).map_err(failed)? {
                         return refuse("is not encrypted");
                     }
                 }
@@ -149,8 +151,8 @@ pub struct Marker {
 }
 
 impl Marker {
-    /// Keeps the last release out from now on. It must come before any node can write here, since that
-    /// release would misread logs and pages of this one.
+    /// Keeps the last release out from now on. It must come before the store can finish a boot, since
+    /// that release would overlook the segments of this one.
     pub fn raise(&self) -> io::Result<()> {
         let mut unraised = self.unraised.lock();
         if let Some(directory) = &*unraised {
@@ -164,6 +166,10 @@ impl Marker {
 
 fn marker_in(directory: &Path, format: &str) -> PathBuf {
     directory.join(format!("{MARKER_PREFIX}{format}"))
+}
+
+fn is_empty(directory: &Path) -> io::Result<bool> {
+    Ok(entry_names(directory)?.iter().all(|name| name == LOST_AND_FOUND))
 }
 
 pub(super) fn entry_names(directory: &Path) -> io::Result<Vec<String>> {
@@ -206,6 +212,14 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         fs::create_dir_all(root.path().join("logs/lost+found")).unwrap();
         DataDirectory::open(root.path()).unwrap();
+    }
+
+    #[test]
+    fn takes_one_with_a_key_too() {
+        let root = tempfile::tempdir().unwrap();
+        fs::create_dir_all(root.path().join("logs/lost+found")).unwrap();
+        let key = Secret::new(&[b'k'; 32]).unwrap();
+        DataDirectory::open(root.path()).unwrap().with_key(Some(&key)).unwrap();
     }
 
     #[test]

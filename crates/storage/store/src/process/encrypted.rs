@@ -90,6 +90,14 @@ impl<Plain: Disk> Disk for Encrypted<Plain> {
         self.files.remove(file)
     }
 
+    fn note_begun(&self, file: FileId) {
+        self.files.note_begun(file);
+    }
+
+    fn last_begun(&self) -> Option<FileId> {
+        self.files.last_begun()
+    }
+
     fn birth(&self) -> u64 {
         self.files.birth()
     }

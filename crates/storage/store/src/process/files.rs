@@ -17,7 +17,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::{Mutex, RwLock};
-use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate, statvfs};
 use rustix::io::{ReadWriteFlags, preadv2};
 use rustix::process::{Resource, getrlimit};
 
@@ -26,6 +26,8 @@ use crate::{Disk, FileId};
 
 const SEGMENT_SUFFIX: &str = ".segment";
 const SPARE_SUFFIX: &str = ".spare";
+/// An empty file, without which the loss of the newest segment would leave no trace.
+const BEGUN_SUFFIX: &str = ".begun";
 const RESERVE: &str = "reserve";
 /// The kernel cuts a longer hint short.
 const MAX_HINT_BYTES: usize = 128 << 10;
@@ -39,6 +41,8 @@ const SEGMENTS_PER_SPARE: usize = 64;
 /// A file system may discard a file's blocks as it goes, and dozens of segments in a row have held
 /// up every sync on the disk for 100 ms.
 const UNLINK_PAUSE: Duration = Duration::from_millis(10);
+/// With less than this free on the disk, no spare is kept.
+const SCARCE_BYTES: u64 = 128 << 20;
 /// Spares are given back when no segment has been needed or removed for this long.
 const IDLE: Duration = Duration::from_secs(10);
 
@@ -50,6 +54,7 @@ pub struct Files {
     newest: Arc<Mutex<FileId>>,
     /// The highest that the janitor was asked to prepare.
     requested: AtomicU32,
+    last_begun: Option<FileId>,
     janitor: Option<(mpsc::Sender<Chore>, JoinHandle<()>)>,
 }
 
@@ -64,19 +69,26 @@ enum Chore {
     Retire { file: FileId, most_spares: usize },
     Prepare(FileId),
     FreeSpares,
+    NoteBegun(FileId),
 }
 
 fn path_of(directory: &Path, file: FileId, suffix: &str) -> PathBuf {
     directory.join(format!("{:010}{suffix}", file.0))
 }
 
+fn file_named(name: &str, suffix: &str) -> Option<FileId> {
+    name.strip_suffix(suffix)?.parse().ok().map(FileId)
+}
+
 impl Files {
     /// With `fills`, a segment for which there is no spare is written with zeros beforehand. That
     /// doubles the writing, and is worth it where every sync is waited for.
     pub fn open(directory: PathBuf, segment_bytes: u64, fills: bool) -> io::Result<Files> {
-        for name in entry_names(&directory)?.iter().filter(|name| name.ends_with(SPARE_SUFFIX)) {
+        let names = entry_names(&directory)?;
+        for name in names.iter().filter(|name| name.ends_with(SPARE_SUFFIX)) {
             fs::remove_file(directory.join(name))?;
         }
+        let last_begun = names.iter().filter_map(|name| file_named(name, BEGUN_SUFFIX)).max();
         sync_directory(&directory)?;
         let newest = Arc::new(Mutex::new(FileId(0)));
         let janitor = Janitor {
@@ -84,6 +96,7 @@ impl Files {
             fill_bytes: fills.then_some(segment_bytes),
             newest: newest.clone(),
             spares: Vec::new(),
+            last_begun,
         };
         let (chores, inbox) = mpsc::channel();
         let thread = thread::Builder::new().name("janitor".into()).spawn(|| janitor.run(inbox))?;
@@ -96,7 +109,7 @@ impl Files {
         };
         let (descriptors, janitor) = (RwLock::new(descriptors), Some((chores, thread)));
         let requested = AtomicU32::new(0);
-        Ok(Files { directory, segment_bytes, descriptors, newest, requested, janitor })
+        Ok(Files { directory, segment_bytes, descriptors, newest, requested, last_begun, janitor })
     }
 
     fn file(&self, id: FileId) -> io::Result<Arc<File>> {
@@ -149,8 +162,8 @@ impl Disk for Files {
     fn list(&self) -> io::Result<Vec<(FileId, u64)>> {
         let mut files = Vec::new();
         for name in entry_names(&self.directory)? {
-            if let Some(Ok(number)) = name.strip_suffix(SEGMENT_SUFFIX).map(str::parse) {
-                files.push((FileId(number), fs::metadata(self.directory.join(name))?.len()));
+            if let Some(file) = file_named(&name, SEGMENT_SUFFIX) {
+                files.push((file, fs::metadata(self.directory.join(name))?.len()));
             }
         }
         self.descriptors.write().present.extend(files.iter().map(|(file, _)| file));
@@ -177,6 +190,14 @@ impl Disk for Files {
         let (wanted, buffers) = (buffer.len(), &mut [IoSliceMut::new(buffer)]);
         let read = |file| preadv2(file, buffers, offset, ReadWriteFlags::NOWAIT) == Ok(wanted);
         self.file(file).is_ok_and(read)
+    }
+
+    fn note_begun(&self, file: FileId) {
+        self.delegate(Chore::NoteBegun(file));
+    }
+
+    fn last_begun(&self) -> Option<FileId> {
+        self.last_begun
     }
 
     /// No tool can set a directory's time of birth. A snapshot of a whole volume does keep it.
@@ -248,6 +269,7 @@ struct Janitor {
     fill_bytes: Option<u64>,
     newest: Arc<Mutex<FileId>>,
     spares: Vec<PathBuf>,
+    last_begun: Option<FileId>,
 }
 
 impl Janitor {
@@ -257,6 +279,7 @@ impl Janitor {
             let result = match inbox.recv_timeout(IDLE) {
                 Ok(Chore::Retire { file, most_spares }) => self.retire(file, most_spares),
                 Ok(Chore::Prepare(file)) => self.prepare(file),
+                Ok(Chore::NoteBegun(file)) => self.note_begun(file),
                 Ok(Chore::FreeSpares) | Err(RecvTimeoutError::Timeout) => {
                     self.spares.drain(..).try_for_each(fs::remove_file)
                 }
@@ -268,9 +291,25 @@ impl Janitor {
         }
     }
 
+    fn note_begun(&mut self, file: FileId) -> io::Result<()> {
+        let path = |file| path_of(&self.directory, file, BEGUN_SUFFIX);
+        match self.last_begun.take() {
+            Some(earlier) => fs::rename(path(earlier), path(file))?,
+            None => drop(File::create(path(file))?),
+        }
+        self.last_begun = Some(file);
+        Ok(())
+    }
+
     fn retire(&mut self, file: FileId, most_spares: usize) -> io::Result<()> {
         let path = path_of(&self.directory, file, SEGMENT_SUFFIX);
-        if self.spares.len() >= most_spares {
+        // The other lane may be waiting for this space, and can't ask for it.
+        let is_scarce =
+            statvfs(&self.directory).is_ok_and(|it| it.f_bavail * it.f_frsize < SCARCE_BYTES);
+        if is_scarce {
+            self.spares.drain(..).try_for_each(fs::remove_file)?;
+        }
+        if is_scarce || self.spares.len() >= most_spares {
             fs::remove_file(path)?;
             thread::sleep(UNLINK_PAUSE);
             return Ok(());

@@ -16,9 +16,10 @@ use tokio::task::{LocalSet, spawn_local, yield_now};
 use tokio::time::{MissedTickBehavior, timeout};
 
 use super::workers::{Report, Workers};
-use crate::{Config, Disk, Job, LaneStatus, Party, Replica, StoreError};
+use crate::{Condition, Config, Disk, Job, LaneStatus, Party, Replica, StoreError};
 
 const TICK: Duration = Duration::from_millis(10);
+const STALL: Duration = Duration::from_secs(2);
 const SLOW_SYNC: Duration = Duration::from_millis(10);
 
 pub(super) enum Command {
@@ -35,11 +36,28 @@ pub(super) struct LaneThread {
     pub addresses: Vec<String>,
     pub secret: Secret,
     pub commands: mpsc::UnboundedReceiver<Command>,
-    pub status: watch::Sender<LaneStatus>,
+    pub status: watch::Sender<Published>,
     /// The log lane has none: every commit would wait for it to wake, and for this thread again.
     pub writer: Option<Workers>,
     pub readers: Workers,
     pub reports: mpsc::UnboundedReceiver<Report>,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Published {
+    status: LaneStatus,
+    /// When the write that is under way began, or else when this was published.
+    busy_since: Option<Instant>,
+}
+
+impl Published {
+    /// A lane that hangs can't say so itself.
+    pub fn status(&self) -> LaneStatus {
+        match self.busy_since.is_some_and(|since| since.elapsed() > STALL) {
+            true => LaneStatus { condition: Condition::Stalled, ..self.status.clone() },
+            false => self.status.clone(),
+        }
+    }
 }
 
 type Enrolment = oneshot::Sender<Result<(), StoreError>>;
@@ -56,6 +74,7 @@ struct Shared {
     started: Instant,
     sync_time: Cell<Duration>,
     slow_syncs: Cell<u64>,
+    writing_since: Cell<Option<Instant>>,
 }
 
 impl LaneThread {
@@ -76,6 +95,7 @@ impl LaneThread {
             started: Instant::now(),
             sync_time: Cell::default(),
             slow_syncs: Cell::default(),
+            writing_since: Cell::default(),
         });
         LocalSet::new().block_on(&runtime, self.serve(shared))
     }
@@ -117,6 +137,9 @@ impl LaneThread {
         }
         let jobs = std::iter::from_fn(|| shared.replica.borrow_mut().poll_job());
         let (writes, reads): (Vec<_>, Vec<_>) = jobs.partition(Job::is_write);
+        if !writes.is_empty() {
+            shared.writing_since.set(Some(Instant::now()));
+        }
         match &self.writer {
             Some(writer) => writer.submit(writes),
             None if writes.is_empty() => {}
@@ -192,17 +215,18 @@ impl Shared {
 
     fn handle_report(&self, Report { done, sync_time }: Report) -> Result<(), StoreError> {
         if let Some(taken) = sync_time {
+            self.writing_since.set(None);
             self.sync_time.update(|total| total + taken);
             self.slow_syncs.update(|count| count + u64::from(taken > SLOW_SYNC));
         }
         self.replica.borrow_mut().handle_done(self.now(), done?)
     }
 
-    fn status(&self) -> LaneStatus {
+    fn status(&self) -> Published {
         let mut status = self.replica.borrow().status();
         status.counters.sync_microseconds = self.sync_time.get().as_micros() as u64;
         status.counters.slow_syncs = self.slow_syncs.get();
-        status
+        Published { status, busy_since: self.writing_since.get().or(Some(Instant::now())) }
     }
 
     /// One system call for each party, however many frames it gets.

@@ -20,9 +20,9 @@ use tokio::sync::{mpsc, oneshot, watch};
 pub use self::directory::{DataDirectory, DirectoryError, Marker};
 use self::encrypted::Encrypted;
 pub use self::files::Files;
-use self::lane::{Command, LaneThread};
+use self::lane::{Command, LaneThread, Published};
 use self::workers::Workers;
-use crate::{Config, Disk, LaneStatus, Status, StoreError};
+use crate::{Config, Disk, Status, StoreError};
 
 /// Each has several reads at the disk at once, so together they keep it busy.
 const PAGE_READERS: usize = 16;
@@ -37,7 +37,7 @@ pub struct DataPath {
 
 struct LaneHandle {
     commands: mpsc::UnboundedSender<Command>,
-    status: watch::Receiver<LaneStatus>,
+    status: watch::Receiver<Published>,
     thread: JoinHandle<()>,
 }
 
@@ -55,7 +55,7 @@ impl DataPath {
         let mut path = DataPath { lanes: Vec::new(), failure, directory };
         for lane in Lane::ALL {
             let (commands, inbox) = mpsc::unbounded_channel();
-            let (publish, status) = watch::channel(LaneStatus::default());
+            let (publish, status) = watch::channel(Published::default());
             let (addresses, secret, fail) = (addresses.to_vec(), secret.clone(), fail.clone());
             let (report, reports) = mpsc::unbounded_channel();
             let reader_count = if lane == Lane::Log { 1 } else { PAGE_READERS };
@@ -145,7 +145,8 @@ impl DataPath {
 
     /// As of the last tick.
     pub fn status(&self) -> Status {
-        let [logs, pages] = Lane::ALL.map(|lane| self.lanes[lane as usize].status.borrow().clone());
+        let [logs, pages] =
+            Lane::ALL.map(|lane| self.lanes[lane as usize].status.borrow().status());
         Status { logs, pages }
     }
 

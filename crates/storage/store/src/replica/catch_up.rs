@@ -31,6 +31,8 @@ use crate::record::Standing;
 /// Questions that cost the peer nothing are repeated sooner.
 const QUICK_RETRY: Duration = Duration::from_millis(25);
 const RETRY: Duration = Duration::from_millis(400);
+/// How often those two waits may be doubled, on a link that is slow.
+const MAX_SLOWNESS: u32 = 4;
 /// After this long without an answer the peer is reported as missing, or is passed over.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// A move that is given up must list its source again from the start.
@@ -74,11 +76,19 @@ pub(super) struct CatchUp {
     /// The highest number that others have for this replica's boot.
     pub rumoured_boot: u64,
     rumoured_sound_boot: u64,
+    /// A peer was not whole, so this replica's own disk may have to be relied on.
+    has_unwell_peer: bool,
     plan: VecDeque<Step>,
     is_sweeping: bool,
     /// Oldest first, and all for the step at the front of the plan.
     pending: Vec<Pending>,
     last_number: u64,
+    /// When an answer last came that was awaited, and when its question was first asked.
+    last_answer: (Moment, Moment),
+    /// The last question that was answered after it had been repeated. A second answer shows that the
+    /// first was only slow, and raises `slowness`.
+    repeated: Option<u64>,
+    slowness: u32,
     obstacle: Option<Condition>,
     /// Set by an operator, for this catch-up only: the peers to do without.
     excused: Option<Vec<StoreId>>,
@@ -188,15 +198,24 @@ impl Replica {
         let is_serving = self.catch_up.stage == Stage::Serving;
         self.catch_up.is_suspicious |= self.contents.take_suspicion();
         let patience = if self.catch_up.is_moving() { MOVE_PATIENCE } else { PATIENCE };
+        let CatchUp { last_answer: (answered, answered_question), slowness, .. } = self.catch_up;
+        let (patience, retry) = (patience * (1 << slowness), RETRY * (1 << slowness));
         match self.catch_up.pending.first() {
-            Some(pending) if is_serving && now - pending.first_asked >= patience => {
+            Some(pending) if is_serving && now - pending.first_asked.max(answered) >= patience => {
                 self.catch_up.plan.clear();
                 self.catch_up.is_suspicious = true;
                 self.finish_step(now);
             }
             Some(_) if self.catch_up.is_sweeping => {
                 for position in 0..self.catch_up.pending.len() {
-                    if now - self.catch_up.pending[position].last_asked >= RETRY {
+                    // Answers are large, and wait for each other. One is missed when a later one has
+                    // overtaken it, or when it is the next and none has come for a while.
+                    let asked = self.catch_up.pending[position].last_asked;
+                    let is_missed = match asked < answered_question {
+                        true => now - asked >= retry,
+                        false => position == 0 && now - asked.max(answered) >= retry,
+                    };
+                    if is_missed {
                         self.ask(now, position);
                     }
                 }
@@ -222,12 +241,14 @@ impl Replica {
     }
 
     pub(super) fn handle_peer(&mut self, now: Moment, peer: StoreId, message: PeerMessage) {
-        let PeerMessage { number, sender, is_whole, misses, body } = message;
+        let PeerMessage { number, sender, progress, is_whole, misses, body } = message;
         let seat = self.seat_of_peer(peer);
         let is_peer = seat.is_some();
         let is_kin = sender.store == peer && self.hear_from(now, &sender, is_peer);
         if let Some(seat) = seat.filter(|_| is_kin) {
             self.attendance.hear(now, seat);
+            self.learn_progress(now, progress);
+            self.catch_up.has_unwell_peer |= !is_whole;
             self.write_off(now, misses.filter(|_| is_whole));
         }
         // Another group gets only what this replica would tell a node.
@@ -249,13 +270,21 @@ impl Replica {
                 }
             }
             Body::Answer(answer) => {
+                if self.catch_up.repeated.take_if(|it| *it == number).is_some() {
+                    self.catch_up.slowness = MAX_SLOWNESS.min(self.catch_up.slowness + 1);
+                }
                 let mut pending = self.catch_up.pending.iter();
                 let awaited = pending.position(|it| (it.number, it.peer) == (number, peer));
                 if let Some(position) = awaited.filter(|_| self.has_room_for(&answer)) {
                     self.catch_up.obstacle = self.obstacle(peer, &sender);
                     self.catch_up.would_stand_in_for.take_if(|_| !is_whole);
                     if self.catch_up.obstacle.is_none() {
-                        let question = self.catch_up.pending.remove(position).question;
+                        let Pending { question, first_asked, last_asked, .. } =
+                            self.catch_up.pending.remove(position);
+                        self.catch_up.last_answer = (now, first_asked);
+                        if self.catch_up.is_sweeping && last_asked > first_asked {
+                            self.catch_up.repeated = Some(number);
+                        }
                         self.handle_answer(now, &sender, question, answer);
                     }
                 }
@@ -402,7 +431,7 @@ impl Replica {
                 }
                 Step::Inquire(peer) => self.catch_up.inquest.question().map(|it| (peer, it)),
                 Step::CloseInquest if !self.close_inquest() => return self.start_catching_up(now),
-                Step::ChooseBoot if !self.choose_boot() => return,
+                Step::ChooseBoot if !self.choose_boot(now) => return,
                 Step::Serve if !self.finish_catching_up() => return,
                 Step::CloseInquest | Step::ChooseBoot | Step::Serve => None,
             };
@@ -419,7 +448,10 @@ impl Replica {
                     });
                     self.ask(now, self.catch_up.pending.len() - 1);
                 }
-                None if is_answered => self.finish_step(now),
+                None if is_answered => {
+                    self.catch_up.slowness = self.catch_up.slowness.saturating_sub(1);
+                    self.finish_step(now);
+                }
                 None => return,
             }
         }
@@ -440,9 +472,11 @@ impl Replica {
     }
 
     /// An empty store waits here until it is founded, or a peer that was introduces itself.
-    fn choose_boot(&mut self) -> bool {
+    fn choose_boot(&mut self, now: Moment) -> bool {
         self.catch_up.obstacle = self.standing.cluster.is_none().then_some(Condition::Unfounded);
-        if self.catch_up.obstacle.is_some() {
+        let has_served = self.standing.boots[self.seat].max(self.catch_up.rumoured_boot) > 0;
+        let awaits_nodes = has_served && self.catch_up.has_unwell_peer && now < self.hearing_ends;
+        if self.catch_up.obstacle.is_some() || awaits_nodes {
             return false;
         }
         // A number is saved before it is announced, so a peer that knows a higher one proves that
@@ -529,7 +563,8 @@ impl Replica {
     fn send_to_peer(&mut self, peer: StoreId, number: u64, body: Body) {
         let is_whole = self.catch_up.stage == Stage::Serving && self.contents.count().1 == 0;
         let (sender, misses) = (self.standing.clone(), self.missed_seat());
-        let message = PeerMessage { number, sender, is_whole, misses, body };
+        let progress = self.progress_to_tell(true);
+        let message = PeerMessage { number, sender, progress, is_whole, misses, body };
         let frame =
             Frame { to: Party::Store(peer), call: None, bytes: protocol::encode(&message, 0) };
         self.send(frame, true);

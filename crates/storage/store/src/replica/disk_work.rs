@@ -78,7 +78,7 @@ impl Replica {
                     || self.journal.open_bytes() >= PAGE_SYNC_BYTES
             }
         };
-        is_due && self.journal.wants_seal()
+        is_due && self.wants_seal()
     }
 
     /// Whether so much waits for the next sync that more input should wait too.
@@ -90,7 +90,7 @@ impl Replica {
     /// replica is silent for good: only a new boot can tell what its disk now holds.
     pub fn start_flush(&mut self, now: Moment) -> Result<(), StoreError> {
         self.unless_failed(now, |replica| {
-            if !replica.journal.has_sealed() && replica.journal.wants_seal() {
+            if !replica.journal.has_sealed() && replica.wants_seal() {
                 replica.seal(now)?;
             }
             if replica.journal.has_sealed() && !replica.disk_work.is_writing {
@@ -199,6 +199,10 @@ impl Replica {
         result
     }
 
+    fn wants_seal(&self) -> bool {
+        self.journal.wants_seal() || self.upkeep.has_dead_segments() || self.is_progress_due()
+    }
+
     fn seal(&mut self, now: Moment) -> Result<(), StoreError> {
         self.upkeep.join_batch(&self.config, &mut self.journal, &mut *self.contents);
         self.go_on_cleaning(now);
@@ -213,7 +217,8 @@ impl Replica {
         }
         self.disk_work.dead_segments = self.upkeep.finish_batch();
         self.disk_work.is_urgent = false;
-        self.journal.seal()
+        self.note_progress();
+        self.journal.seal(&self.disk_work.dead_segments)
     }
 
     fn write(&mut self, now: Moment) {
@@ -239,6 +244,7 @@ impl Replica {
 
     fn finish_sync(&mut self) -> Result<(), StoreError> {
         self.disk_work.disk_full_at = None;
+        self.confirm_progress();
         self.outbox.release_through(self.journal.last_synced());
         if self.is_standing_synced() {
             if self.catch_up.stage == Stage::Syncing {

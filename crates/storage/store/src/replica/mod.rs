@@ -9,18 +9,21 @@ mod disk_work;
 mod inquest;
 mod moving_in;
 mod outbox;
+mod progress;
 mod upkeep;
 mod write_off;
 
 use bytes::Bytes;
+use tidepool_base::storage::Urgency;
 use tidepool_base::{ClusterId, Incarnation, Moment, StoreId};
-use tidepool_store_client::protocol::{self, Boots, Call, Outcome, Reply, Request};
-use tidepool_store_client::{Lane, RangeSet, Seat, Spread};
+use tidepool_store_client::protocol::{self, Boots, Call, Outcome, Progress, Reply, Request};
+use tidepool_store_client::{COPIES, Lane, RangeSet, Seat, Spread};
 
 use self::catch_up::{CatchUp, Stage};
 use self::disk_work::{DiskWork, Errand};
 use self::moving_in::MovingIn;
 use self::outbox::{Frame, Outbox};
+use self::progress::Counts;
 use self::upkeep::Upkeep;
 use self::write_off::{Attendance, is_written_off};
 use crate::contents::{self, Contents};
@@ -52,6 +55,9 @@ pub struct Replica {
     standing: Standing,
     /// The batch that has its last change.
     standing_batch: BatchNumber,
+    counts: Counts,
+    /// Until then it finishes no boot beside a peer that is not whole. See [`Config::hearing`].
+    hearing_ends: Moment,
     catch_up: CatchUp,
     attendance: Attendance,
     moving_in: MovingIn,
@@ -88,12 +94,15 @@ impl Replica {
             stands_in_for: None,
             fenced: RangeSet::default(),
         };
+        let (seat, mut progress) = (config.layout.place_of(me).1, [Progress::default(); COPIES]);
         let mut journal = Journal::open(
             disk,
             config.segment_sizes(lane),
             lane == Lane::Page,
+            config.seed,
             |journal, record, location| match record {
                 Record::Standing(saved) => standing = saved,
+                Record::Progress(seat, saved) if seat < COPIES => progress[seat] = saved,
                 record => contents.replay(journal, record, location),
             },
         )?;
@@ -105,18 +114,18 @@ impl Replica {
         contents.respread(standing.spread);
         contents.finish_replay();
         standing.is_copy |= std::mem::replace(&mut standing.birth, birth) != birth;
-        if contents.take_amnesia(&mut journal) | journal.has_damage() {
-            standing.note_damage();
-        }
+        let is_damaged = contents.take_amnesia(&mut journal) | journal.has_damage();
 
         let mut replica = Replica {
             config,
             lane,
-            seat: config.layout.place_of(me).1,
+            seat,
             journal,
             contents,
             standing,
             standing_batch: BatchNumber::default(),
+            counts: Counts::replayed(progress, progress[seat]),
+            hearing_ends: now + config.hearing,
             catch_up: CatchUp::default(),
             attendance: Attendance::new(now),
             moving_in: MovingIn::default(),
@@ -127,6 +136,11 @@ impl Replica {
             has_failed: false,
             now,
         };
+        if is_damaged {
+            // In the first batch, whose list of segments covers up what is missing.
+            replica.standing.note_damage();
+            replica.save_standing();
+        }
         replica.start_catching_up(now);
         Ok(replica)
     }
@@ -176,9 +190,10 @@ impl Replica {
         }
         self.tick_catch_up(now);
         self.go_on_reviewing(now);
-        if self.upkeep.tick(now, &self.config, &mut self.journal, &mut *self.contents) {
-            self.journal.note(&Record::Standing(self.standing.clone()));
-            self.contents.checkpoint(&mut self.journal);
+        // Until a peer has answered, the files stay as they were found: the last release may need them.
+        if self.catch_up.stage > Stage::Introducing || self.attendance.has_heard_a_peer {
+            let Replica { config, journal, contents, standing, .. } = self;
+            self.upkeep.tick(now, config, journal, &mut **contents, standing);
         }
         self.go_on_cleaning(now);
         self.disk_work.jobs.extend(self.upkeep.scrub(now, &self.config, &self.journal));
@@ -285,11 +300,15 @@ impl Replica {
             }
             _ => 0,
         };
-        let reply = Reply { number, oldest_owed: self.outbox.oldest_owed(node, number), outcome };
+        let has_found_damage = self.journal.counters.checksum_failures > failures;
+        let goes_at_once =
+            self.is_disk_full() || (is_settled && !has_found_damage && self.is_standing_synced());
+        let (oldest_owed, progress) =
+            (self.outbox.oldest_owed(node, number), self.progress_to_tell(!goes_at_once));
+        let reply = Reply { number, oldest_owed, progress, outcome };
         let (to, bytes) = (Party::Node(node), protocol::encode(&reply, size));
         let frame = Frame { to, call: Some(number), bytes };
-        let has_found_damage = self.journal.counters.checksum_failures > failures;
-        if self.is_disk_full() || (is_settled && !has_found_damage && self.is_standing_synced()) {
+        if goes_at_once {
             self.outbox.release(frame);
         } else {
             self.send(frame, !can_wait);
@@ -304,16 +323,19 @@ impl Replica {
         if call.cluster.is_some_and(|theirs| theirs != cluster) {
             return Outcome::Abstained { reason: "belongs to another cluster".to_owned() };
         } else if self.standing.fenced.contains(node.0.into()) {
-            return Outcome::Fenced;
+            // A node that has lost the stores takes `Fenced` for a sign that it has them back.
+            let serves = self.catch_up.stage == Stage::Serving;
+            return if serves { Outcome::Fenced } else { abstain(self.condition(now)) };
         }
         self.learn_boots(now, call.boots);
+        self.learn_progress(now, call.progress);
         self.learn_fences(call.spread, &call.fenced);
         let spread = self.standing.spread;
         if self.lane == Lane::Page && call.spread < Some(spread) {
             call.requests.clear();
         }
 
-        let (stage, is_full) = (self.catch_up.stage, self.journal.is_short());
+        let stage = self.catch_up.stage;
         let mut responses = Vec::with_capacity(call.requests.len());
         let mut reply_bytes = 0;
         for (ticket, request) in call.requests {
@@ -323,12 +345,7 @@ impl Replica {
                 self.catch_up.last_write = Some(now);
             }
             let least_stage = if is_write { Stage::Copying } else { Stage::Serving };
-            // Nodes that hear of a full disk append little but the `DROP` that is the way out.
-            let has_space = match &request {
-                Request::Append { entry, .. } if is_full => self.journal.can_spare(entry.len()),
-                _ => !(is_write && is_full),
-            };
-            if stage >= least_stage && has_space {
+            if stage >= least_stage && self.can_afford(&request) {
                 if request.fences().is_some_and(|logs| self.standing.fenced.merge(&logs)) {
                     self.save_standing();
                 }
@@ -343,10 +360,33 @@ impl Replica {
         }
         match stage {
             Stage::Serving => {
-                Outcome::Served { cluster, spread, boots: self.standing.boots, is_full, responses }
+                let Standing { is_alone, boots, .. } = self.standing;
+                let is_full = self.journal.is_short();
+                Outcome::Served { cluster, is_alone, spread, boots, is_full, responses }
             }
             _ => abstain(self.condition(now)),
         }
+    }
+
+    /// Whether there is space for the request, or it is worth what it would take of the reserve.
+    fn can_afford(&mut self, request: &Request) -> bool {
+        let is_worth_it = match request {
+            // Nodes that hear of a full disk append little but the `DROP` that is the way out.
+            Request::Append { .. } => true,
+            Request::WritePage { .. } if !self.journal.is_short() => true,
+            Request::WritePage { page, piece, .. }
+                if self.contents.has_no_use_for(&mut self.journal, *page, piece.version) =>
+            {
+                return true;
+            }
+            Request::WritePage { urgency, .. } => match urgency {
+                Urgency::Routine => false,
+                Urgency::FreesLogs => !self.journal.is_desperate(),
+                Urgency::Awaited => true,
+            },
+            _ => return true,
+        };
+        is_worth_it && self.journal.make_room(request.size_bytes())
     }
 
     /// A later spread is a fence too: against nodes that would look for pages where they were.

@@ -12,6 +12,7 @@ use tidepool_base::Moment;
 
 use crate::contents::{Contents, Cursor, Doomed};
 use crate::journal::{Job, Journal, Location, Scrub, Scrubbed};
+use crate::record::{Record, Standing};
 use crate::{Config, FileId};
 
 const SURVEY_INTERVAL: Duration = Duration::from_millis(100);
@@ -77,21 +78,21 @@ impl Upkeep {
         }
     }
 
-    /// Returns whether old records are about to be forgotten, so that the caller must repeat those
-    /// that have no payload, in this batch.
+    /// When old records are about to be forgotten, this repeats those that have no payload.
     pub fn tick(
         &mut self,
         now: Moment,
         config: &Config,
         journal: &mut Journal,
         contents: &mut dyn Contents,
-    ) -> bool {
+        standing: &Standing,
+    ) {
         contents.tidy(journal);
         let written = std::mem::take(&mut self.written_since_tick);
         self.allow_cleaning(config, (config.transfer_bytes / 2).saturating_sub(written));
         self.take_inventory(journal, contents, (config.transfer_bytes / 8).saturating_sub(written));
         if now < self.next_survey {
-            return false;
+            return;
         }
         self.next_survey = now + SURVEY_INTERVAL;
         journal.top_up_reserve();
@@ -99,7 +100,15 @@ impl Upkeep {
         if contents.is_counted() {
             self.plan_cleaning(config, journal);
         }
-        has_finished || !self.dead_segments.is_empty()
+        // Where there are inventories, a boot never replays a segment that can be removed.
+        if has_finished || !(self.dead_segments.is_empty() || journal.takes_inventories()) {
+            let before = journal.open_bytes();
+            journal.note(&Record::Standing(standing.clone()));
+            contents.checkpoint(journal);
+            // It counts as a part of the inventory, or each could call for the next.
+            self.inventory_bytes +=
+                u64::from(has_finished) * (journal.open_bytes() - before) as u64;
+        }
     }
 
     /// Adds its share to a batch that is about to be written.
@@ -113,6 +122,10 @@ impl Upkeep {
         self.written_since_tick += written;
         self.allow_cleaning(config, written * self.cleaning_percent / 100);
         self.take_inventory(journal, contents, written * INVENTORY_PERCENT / 100);
+    }
+
+    pub fn has_dead_segments(&self) -> bool {
+        !self.dead_segments.is_empty()
     }
 
     /// Returns the segments that can go once the batch is synced.
@@ -133,7 +146,7 @@ impl Upkeep {
         let is_due = match journal.is_short() {
             // The reserve is spent only on what wins back more.
             true => {
-                let least = (2 * self.inventory_bytes).max(journal.segment_bytes() / 4);
+                let least = (2 * self.inventory_bytes).max(journal.segment_bytes() / 8);
                 self.cleaning.is_none() && tail.garbage_bytes > least
             }
             false => {

@@ -22,15 +22,21 @@ use crate::record::Standing;
 pub(super) struct Attendance {
     last_heard: [Moment; COPIES],
     refuses_calls: [bool; COPIES],
+    pub has_heard_a_peer: bool,
 }
 
 impl Attendance {
     pub fn new(now: Moment) -> Attendance {
-        Attendance { last_heard: [now; COPIES], refuses_calls: [false; COPIES] }
+        Attendance {
+            last_heard: [now; COPIES],
+            refuses_calls: [false; COPIES],
+            has_heard_a_peer: false,
+        }
     }
 
     pub fn hear(&mut self, now: Moment, seat: Seat) {
         (self.last_heard[seat], self.refuses_calls[seat]) = (now, false);
+        self.has_heard_a_peer = true;
     }
 }
 
@@ -66,7 +72,7 @@ impl Replica {
 
     /// The peer that seems dead, if only one does.
     pub(super) fn missed_seat(&self) -> Option<Seat> {
-        let Attendance { last_heard, refuses_calls } = &self.attendance;
+        let Attendance { last_heard, refuses_calls, .. } = &self.attendance;
         let mut missed = self.other_seats().filter(|&seat| {
             refuses_calls[seat] || self.now - last_heard[seat] >= self.config.silence_limit
         });
@@ -99,14 +105,16 @@ impl Replica {
         }
     }
 
-    /// The peer that a boot can do without, judging by what the other has just said. Either's word
-    /// will do: one of the two disks is good, and would know if the third store had returned.
+    /// The peer that a boot can do without, judging by what the other has just said. This replica's
+    /// own word is its disk's, and so counts only if the group's one bad disk is known to be the other's.
     pub(super) fn dispensable_beside(&self, peer: &Standing) -> Option<StoreId> {
         let seat = self.written_off_beside(peer.store)?;
         let is_covered = |it: &Standing| {
             it.stands_in_for == Some(seat) && it.boots[seat] == self.standing.boots[seat]
         };
-        (is_covered(&self.standing) || is_covered(peer)).then(|| self.store_in(seat))
+        let is_trusted = peer.has_lost_data && !self.standing.has_lost_data;
+        (is_covered(peer) || (is_trusted && is_covered(&self.standing)))
+            .then(|| self.store_in(seat))
     }
 
     pub(super) fn store_in(&self, seat: Seat) -> StoreId {

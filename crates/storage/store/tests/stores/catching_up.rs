@@ -250,3 +250,21 @@ fn a_store_that_missed_writes_all_over_its_index_finds_each_of_them() {
     cluster.keep_only(A);
     numbers().for_each(|number| assert_eq!(cluster.read(2, number), "old, new"));
 }
+
+#[test]
+fn a_slow_link_does_not_make_a_peer_send_everything_many_times() {
+    // An answer takes a fifth of the time after which a question is repeated, or twice that time.
+    for bytes_per_step in [100, 10] {
+        let mut cluster = Cluster::new();
+        (0..300).for_each(|number| cluster.save(1, image(number, 1, &"x".repeat(1000))));
+        cluster.nodes.clear();
+        cluster.set(B, A, Weather::Slow(bytes_per_step));
+        cluster.boot_empty(A);
+        let steps = (0..).find(|_| {
+            cluster.step();
+            cluster.status(A).is_ready()
+        });
+        let needed = 300_000 / bytes_per_step;
+        assert!(steps < Some(2 * needed), "{steps:?} steps, where {needed} would do");
+    }
+}

@@ -59,6 +59,8 @@ pub enum Weather {
     Cut,
     /// Each step delivers with this chance in a hundred, and a few are lost or repeated.
     Rough(u32),
+    /// Each lane carries this many bytes in a step.
+    Slow(usize),
     /// Now and then one is changed, which real links never allow.
     Garbled,
 }
@@ -67,6 +69,8 @@ pub enum Weather {
 struct Wire {
     weather: Weather,
     frames: [VecDeque<Bytes>; 2],
+    /// How much of each lane's first frame a slow wire has carried.
+    carried: [usize; 2],
 }
 
 pub struct Machine {
@@ -291,10 +295,14 @@ impl Cluster {
     }
 
     pub fn node(&mut self, number: u32) -> &mut Node {
+        self.node_that_lists(self.machines.len(), number)
+    }
+
+    pub fn node_that_lists(&mut self, stores: usize, number: u32) -> &mut Node {
         let config = tidepool_store_client::Config {
             window_bytes: 4 << 10,
             backlog_bytes: 4 << 10,
-            ..tidepool_store_client::Config::new(self.machines.len())
+            ..tidepool_store_client::Config::new(stores)
         };
         self.nodes.entry(Incarnation(number)).or_insert_with(|| Node {
             client: QuorumClient::new(config, Incarnation(number), self.now),
@@ -427,8 +435,9 @@ impl Cluster {
     }
 
     fn deliver(&mut self) {
-        for (&(from, to), Wire { weather, frames }) in &mut self.wires {
+        for (&(from, to), Wire { weather, frames, carried }) in &mut self.wires {
             for (lane, frames) in Lane::ALL.into_iter().zip(frames) {
+                let mut arriving = usize::MAX;
                 match *weather {
                     _ if frames.is_empty() => continue,
                     Weather::Clear => {}
@@ -437,6 +446,12 @@ impl Cluster {
                         let mut bytes = frames[0].to_vec();
                         crate::fuzz::garble(&mut bytes, &mut self.random);
                         frames[0] = bytes.into();
+                    }
+                    Weather::Slow(bytes) => {
+                        let carried = &mut carried[lane as usize];
+                        *carried += bytes;
+                        let Some(rest) = carried.checked_sub(frames[0].len()) else { continue };
+                        (*carried, arriving) = (rest, 1);
                     }
                     Weather::Held => continue,
                     Weather::Cut => frames.clear(),
@@ -448,7 +463,7 @@ impl Cluster {
                         _ => {}
                     },
                 }
-                for frame in frames.drain(..) {
+                for frame in frames.drain(..arriving.min(frames.len())) {
                     match to {
                         Party::Store(id) => (self.machines[usize::from(id.0)].store.iter_mut())
                             .for_each(|store| store.handle_frame(self.now, from, lane, &frame)),

@@ -75,7 +75,7 @@ fn forge(segment: &mut [u8], random: &mut StdRng) {
         u32::from_le_bytes(bytes[at..at + 4].try_into().unwrap()) as usize
     };
     let directory = |bytes: &[u8], at| {
-        let start = at + 28 + word(bytes, at + 8);
+        let start = at + 36 + word(bytes, at + 8);
         start..start + word(bytes, at + 12)
     };
     let next = |at: &usize| {
@@ -90,8 +90,8 @@ fn forge(segment: &mut [u8], random: &mut StdRng) {
     segment[target].copy_from_slice(&bytes);
     let checksum = segment.get(directory(segment, at)).map_or(0, crc32c);
     segment[at + 20..at + 24].copy_from_slice(&checksum.to_le_bytes());
-    let checksum = crc32c(&segment[at..at + 24]);
-    segment[at + 24..at + 28].copy_from_slice(&checksum.to_le_bytes());
+    let checksum = crc32c(&segment[at..at + 32]);
+    segment[at + 32..at + 36].copy_from_slice(&checksum.to_le_bytes());
 }
 
 #[test]

@@ -3,11 +3,16 @@
 mod catching_up;
 mod cluster;
 mod damage;
+mod dropped_trees;
+mod forgery;
+mod format_3;
 mod fuzz;
 mod growth;
 mod index;
+mod lists;
 mod logs;
 mod memory_disk;
+mod old_disks;
 mod overtaking;
 mod pages;
 mod processes;

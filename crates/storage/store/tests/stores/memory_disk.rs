@@ -20,6 +20,7 @@ pub struct Platter {
     /// The last file that was removed. The next one starts out with its bytes.
     spare: Vec<u8>,
     pub birth: u64,
+    last_begun: Option<FileId>,
     pub is_full: bool,
     /// For the files and the reserve together.
     pub capacity: Option<usize>,
@@ -40,8 +41,12 @@ impl Platter {
         self.files.values().map(Vec::len).sum()
     }
 
+    pub fn used_bytes(&self) -> usize {
+        self.size_bytes() + self.reserve
+    }
+
     fn free_bytes(&self) -> usize {
-        self.capacity.map_or(usize::MAX, |all| all.saturating_sub(self.size_bytes() + self.reserve))
+        self.capacity.map_or(usize::MAX, |all| all.saturating_sub(self.used_bytes()))
     }
 
     /// Each unsynced write is kept, or has some stretch of it garbled or cut off.
@@ -124,6 +129,14 @@ impl Disk for MemoryDisk {
         }
         platter.unsynced.retain(|(written, ..)| *written != file);
         Ok(())
+    }
+
+    fn note_begun(&self, file: FileId) {
+        self.platter().last_begun = Some(file);
+    }
+
+    fn last_begun(&self) -> Option<FileId> {
+        self.platter().last_begun
     }
 
     fn birth(&self) -> u64 {

@@ -29,7 +29,7 @@ impl Stalled {
     fn call(&mut self, number: u64, fenced: RangeSet, request: Request) -> Vec<(u64, u64)> {
         let (replica, now) = self.replica();
         let (spread, requests) = (replica.status().spread, vec![(Ticket(1), request)]);
-        let call = Call { number, cluster: None, spread, boots: [0; 3], fenced, requests };
+        let call = Call { number, spread, fenced, requests, ..Call::default() };
         replica.handle_frame(now, node(2), &protocol::encode(&call, 0));
         self.replies()
     }
@@ -65,7 +65,14 @@ fn read(number: u64) -> Request {
 fn a_read_waits_only_for_the_sync_of_its_own_page() {
     let (mut store, none) = (Stalled::new(), RangeSet::default);
     let piece = Piece { base: None, version: version(2), deltas: 0, bytes: "unsynced".into() };
-    assert_eq!(store.call(0, none(), Request::WritePage { page: page(0), piece }), []);
+    assert_eq!(
+        store.call(
+            0,
+            none(),
+            Request::WritePage { page: page(0), piece, urgency: Default::default() }
+        ),
+        []
+    );
     assert_eq!(store.call(1, none(), read(0)), []);
     assert_eq!(store.call(2, none(), read(1)), [(2, 0)]);
     assert_eq!(store.sync(), [(0, 0), (1, 0)]);

@@ -1,10 +1,11 @@
 //! Disks that run out of space while the stores have garbage, or have none.
 
-use tidepool_base::storage::{PageWrite, StorageCommand, StorageEvent};
+use tidepool_base::storage::{PageWrite, StorageCommand, StorageEvent, Urgency};
 use tidepool_base::{PageId, TreeId};
+use tidepool_store::Party;
 use tidepool_store_client::Lane;
 
-use crate::cluster::{A, Cluster, append, delta, image, page, version};
+use crate::cluster::{A, B, C, Cluster, Weather, append, delta, image, node, page, version};
 
 fn limit_disks(cluster: &mut Cluster, bytes: usize) {
     for store in cluster.stores() {
@@ -94,4 +95,83 @@ fn stores_that_are_full_of_data_go_on_reading_and_recover_when_a_tree_is_dropped
     assert_eq!(cluster.event_within(2, 1000), Some(StorageEvent::PageWritten { page: page(0) }));
     assert_eq!(cluster.read(3, 0), "precious, and more");
     assert!(!cluster.node(2).client.is_out_of_space());
+}
+
+/// Its pages are short of space once the next write has drawn on their reserve.
+fn fill_up(cluster: &mut Cluster, store: Party) {
+    let disk = cluster.disk(store, Lane::Page);
+    let used = disk.platter().used_bytes();
+    disk.platter().capacity = Some(used);
+}
+
+#[test]
+fn a_page_that_one_full_store_lacks_can_be_read_from_any_two() {
+    for absent in [None, Some(B)] {
+        let mut cluster = Cluster::new();
+        (10..60).for_each(|number| cluster.save(1, image(number, 1, &"x".repeat(1000))));
+        cluster.run(500);
+        cluster.part_stores();
+        cluster.cut(node(1), &[C]);
+        cluster.save(1, image(0, 1, "not on C"));
+        [A, B, C].into_iter().for_each(|store| fill_up(&mut cluster, store));
+        cluster.save(2, image(1, 1, "takes the last space"));
+        cluster.run(600);
+        assert!([A, B, C].into_iter().all(|store| cluster.status(store).is_full()));
+
+        cluster.set(B, node(3), Weather::Held);
+        cluster.start(3, StorageCommand::ReadPage { page: page(0) });
+        cluster.run(20);
+        cluster.set(B, node(3), if absent == Some(B) { Weather::Cut } else { Weather::Clear });
+        assert_eq!(cluster.page_read(3), "not on C");
+    }
+}
+
+#[test]
+fn full_stores_finish_the_writes_that_are_urgent_or_to_a_dropped_tree() {
+    let mut cluster = Cluster::new();
+    (10..60).for_each(|number| cluster.save(1, image(number, 1, &"x".repeat(1000))));
+    cluster.run(500);
+    [A, B, C].into_iter().for_each(|store| fill_up(&mut cluster, store));
+    cluster.save(1, image(1, 1, "takes the last space"));
+    let doomed = PageId { tree: TreeId(99), number: 0 };
+    let write = PageWrite::Image("in vain".into());
+    cluster.start(1, StorageCommand::WritePage { page: doomed, version: version(1), write });
+    cluster.start(1, image(2, 1, "awaited"));
+    assert_eq!(cluster.event_within(1, 1000), None);
+
+    let hasten = StorageCommand::Hasten { pages: [(page(2), Urgency::Awaited)].into() };
+    assert_eq!(cluster.ask(1, hasten), StorageEvent::PageWritten { page: page(2) });
+    cluster.start(2, StorageCommand::DropTree { tree: doomed.tree });
+    assert_eq!(cluster.event_within(1, 1000), Some(StorageEvent::PageWritten { page: doomed }));
+    assert!(cluster.node(1).client.is_out_of_space());
+}
+
+#[test]
+fn an_entry_that_is_larger_than_the_reserve_leaves_the_stores_answering() {
+    let mut cluster = Cluster::new();
+    cluster.save(1, append(0, "fits"));
+    for store in cluster.stores() {
+        cluster.disk(store, Lane::Log).platter().capacity = Some(50_000);
+    }
+    cluster.start(1, append(1, &"x".repeat(100_000)));
+    assert_eq!(cluster.event_within(1, 1000), None);
+    assert_eq!(cluster.recover(2, 1), ["fits"]);
+}
+
+#[test]
+fn a_trim_frees_the_space_of_the_segment_that_is_being_written() {
+    let mut cluster = Cluster::new();
+    (0..20).for_each(|index| cluster.save(1, append(index, &"x".repeat(500))));
+    cluster.run(500);
+    for store in cluster.stores() {
+        let disk = cluster.disk(store, Lane::Log);
+        let used = disk.platter().used_bytes();
+        disk.platter().capacity = Some(used);
+    }
+    cluster.save(1, append(20, "drop a table"));
+    cluster.run(1000);
+    assert!(cluster.node(1).client.is_out_of_space());
+    cluster.start(1, StorageCommand::Trim { before: 21 });
+    cluster.run(1000);
+    assert!(!cluster.node(1).client.is_out_of_space());
 }

@@ -2,7 +2,10 @@
 //! state, and gives the keepers only what Raft would: a leader needs a quorum to commit or to be
 //! confirmed, elections take time, and a deposed leader may not know it.
 
-use tidepool_membership::{KeeperOutput, Proposal, Round, State, Term, is_condemnation};
+use bytes::Bytes;
+use tidepool_membership::{
+    Caller, KeeperOutput, Proposal, Round, State, Term, is_condemnation, wants_relay,
+};
 
 use super::stores::{CLUSTER, StoreEvent, Timer};
 use crate::check::{Verdict, require};
@@ -28,6 +31,11 @@ pub enum ConsensusEvent {
     Confirm(Round),
     /// A follower's answer reaches the leader.
     Confirmed(Round, Box<State>),
+}
+
+/// A node's process, and the follower by way of which it has called.
+pub fn caller(process: usize, follower: Option<usize>) -> Caller {
+    Caller((follower.map_or(0, |it| it + 1) << 32 | process) as u64)
 }
 
 impl Consensus {
@@ -104,11 +112,14 @@ impl World {
                     if is_condemnation(&frame) {
                         self.judge(self.check_right_to_condemn(store));
                     }
-                    self.send(
-                        Place::Store(store),
-                        Place::Node(caller.0 as usize),
-                        Packet::Lease(frame),
-                    );
+                    let process = caller.0 as u32 as usize;
+                    let (to, packet) = match (caller.0 as usize >> 32).checked_sub(1) {
+                        Some(follower) => {
+                            (Place::Store(follower), Packet::RelayedAnswer(process, frame))
+                        }
+                        None => (Place::Node(process), Packet::Lease(frame)),
+                    };
+                    self.send(Place::Store(store), to, packet);
                 }
                 KeeperOutput::Propose(proposal) => {
                     self.after_a_hop(store, ConsensusEvent::Propose(proposal))
@@ -117,6 +128,16 @@ impl World {
                     self.after_a_hop(store, ConsensusEvent::Confirm(round))
                 }
             }
+        }
+    }
+
+    /// A follower passes a node's request on to the leader, if the node asks for that.
+    pub(super) fn relay(&mut self, store: usize, process: usize, frame: Bytes) {
+        let leader =
+            self.working_leader().filter(|&it| it != store && self.are_in_touch(it, store));
+        if let Some(leader) = leader.filter(|_| wants_relay(&frame)) {
+            let packet = Packet::RelayedRequest(process, frame);
+            self.send(Place::Store(store), Place::Store(leader), packet);
         }
     }
 

@@ -1,9 +1,10 @@
-//! A disk that loses or tears what was not synced, fills up, fails, and flips bits.
+//! A disk that loses or tears what was not synced, fills up, fails, flips bits and loses files.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use crc32c::crc32c;
 use tidepool_store::{Disk, FileId};
 
 use crate::random::Random;
@@ -17,6 +18,8 @@ pub struct SimulatedDisk(Arc<Mutex<State>>);
 pub struct State {
     pub files: Files,
     pub is_full: bool,
+    /// It takes every write, but never has all of the reserve that is asked for.
+    pub is_short: bool,
     /// The write or sync that brings this to zero fails.
     pub fuse: Option<usize>,
     random: Random,
@@ -27,6 +30,36 @@ pub struct Files {
     present: BTreeMap<FileId, File>,
     /// A removal need not be durable.
     lately_removed: Vec<(FileId, File)>,
+    last_begun: Option<FileId>,
+}
+
+/// What may befall a file while its store is down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Damage {
+    Missing,
+    Zeroed,
+    Shortened,
+    FlippedNearEnd,
+    /// Not damage at all: after its last batch lies what a client had stored in the file's earlier life.
+    StaleBytes,
+}
+
+impl Damage {
+    pub const ALL: [Damage; 5] = [
+        Damage::Missing,
+        Damage::Zeroed,
+        Damage::Shortened,
+        Damage::FlippedNearEnd,
+        Damage::StaleBytes,
+    ];
+}
+
+/// A batch that deletes all logs and drops the first trees, right in all that a client could know.
+fn forged_batch(segment: FileId, offset: usize, mark: &[u8]) -> Vec<u8> {
+    let directory = [4, 1, 0, 100, 0, 7, 6, 1, 2, 3, 4, 5, 6, 0];
+    let words = [segment.0, offset as u32, 0, directory.len() as u32, 0, crc32c(&directory)];
+    let header = [words.map(u32::to_le_bytes).as_flattened(), mark].concat();
+    [&header[..], &crc32c(&header).to_le_bytes(), &directory, &[0; 8]].concat()
 }
 
 #[derive(Clone, Default)]
@@ -39,7 +72,8 @@ struct File {
 
 impl SimulatedDisk {
     pub fn new(random: Random) -> SimulatedDisk {
-        let state = State { files: Files::default(), is_full: false, fuse: None, random };
+        let state =
+            State { files: Files::default(), is_full: false, is_short: false, fuse: None, random };
         SimulatedDisk(Arc::new(Mutex::new(state)))
     }
 
@@ -82,6 +116,29 @@ impl State {
             let file = files.swap_remove(self.random.below(files.len()));
             let at = self.random.below(file.bytes.len());
             file.bytes[at] ^= 1 << self.random.below(8);
+        }
+    }
+
+    /// Most often to one of the newest files.
+    pub fn damage(&mut self, damage: Damage) {
+        let State { files: Files { present, .. }, random, .. } = self;
+        let from_newest = random.scaled(1..=present.len().max(1)) - 1;
+        let Some((&id, File { bytes, .. })) = present.iter_mut().nth_back(from_newest) else {
+            return;
+        };
+        let near_end = bytes.len().saturating_sub(random.scaled(1..=2000));
+        match damage {
+            Damage::Missing => drop(present.remove(&id)),
+            Damage::Zeroed => bytes.fill(0),
+            Damage::Shortened => bytes.truncate(near_end),
+            Damage::FlippedNearEnd => {
+                bytes.iter_mut().skip(near_end).take(1).for_each(|it| *it ^= 1)
+            }
+            // A file starts with a header, in every life.
+            Damage::StaleBytes => {
+                bytes.resize(bytes.len().max(64).next_multiple_of(8) + random.pick(&[0, 64]), 0);
+                bytes.extend(forged_batch(id, bytes.len(), random.pick(&[&[], &[0; 8]])));
+            }
         }
     }
 
@@ -143,6 +200,18 @@ impl Disk for SimulatedDisk {
         state.burn_fuse()?;
         state.file(id)?.unsynced.clear();
         Ok(())
+    }
+
+    fn note_begun(&self, id: FileId) {
+        self.state().files.last_begun = Some(id);
+    }
+
+    fn last_begun(&self) -> Option<FileId> {
+        self.state().files.last_begun
+    }
+
+    fn reserve(&self, bytes: u64) -> u64 {
+        bytes.saturating_sub(self.state().is_short.into())
     }
 
     fn remove(&self, id: FileId) -> io::Result<()> {

@@ -151,7 +151,7 @@ impl Saboteur {
         }
     }
 
-    /// In fair weather from everyone. Followers that relay for the leader are not simulated.
+    /// In fair weather from everyone.
     async fn cut_store(&mut self, store: usize) {
         let from = Place::Store(store);
         let mut places = self.world.with(|world| world.places());

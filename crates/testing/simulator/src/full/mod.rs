@@ -6,9 +6,11 @@ mod faults;
 mod growth;
 mod node;
 mod stores;
+mod trials;
 
 pub use self::consensus::Consensus;
 pub use self::faults::StoreFault;
 pub use self::growth::add_stores;
 pub use self::node::FullNode;
 pub use self::stores::{StoreEvent, StoreProcess};
+pub use self::trials::Trial;

@@ -104,7 +104,7 @@ impl FullNode {
                 self.outputs.push_back(Output::Send(from, Packet::Reached(probe)));
             }
             Packet::Reached(probe) => self.supervisor.handle_reached(now, probe),
-            Packet::Peer { .. } | Packet::Probe(_) | Packet::BetweenStores { .. } => {}
+            _ => {}
         }
     }
 
@@ -268,7 +268,7 @@ impl Program for FullNode {
     }
 
     fn has_lost(&mut self, thread: usize, other: Incarnation) -> bool {
-        self.shard_on(thread).view().has_lost(other)
+        self.shard_on(thread).view().has_left(other)
     }
 
     fn begin(&mut self, thread: usize, now: Moment) -> Result<TransactionId, EngineError> {

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidepool_base::{ClusterId, Moment, StoreId};
-use tidepool_membership::{Caller, Keeper};
+use tidepool_membership::Keeper;
 use tidepool_store::{Condition, Config, Job, Lane, LaneStatus, Party, Replica};
 use tidepool_store_client::{Layout, Spread};
 
-use super::consensus::{ConsensusEvent, VOTERS};
+use super::consensus::{ConsensusEvent, VOTERS, caller};
 use super::disk::SimulatedDisk;
 use crate::network::{Packet, Place};
 use crate::random::Random;
@@ -183,10 +183,12 @@ impl World {
                 running.replicas.iter_mut().for_each(|replica| replica.handle_tick(now));
                 running.keeper.handle_tick(now);
                 running.has_caught_up = running.has_caught_up
-                    || running
-                        .replicas
-                        .iter()
-                        .all(|replica| replica.status().condition == Condition::Serving);
+                    || running.replicas.iter().all(|replica| {
+                        matches!(
+                            replica.status().condition,
+                            Condition::Serving | Condition::ShortOfSpace
+                        )
+                    });
                 let interval = millis(6) + self.random.up_to(millis(6));
                 self.set_timer(store, interval, Timer::Tick);
             }
@@ -211,7 +213,14 @@ impl World {
                 running.replicas[lane as usize].handle_frame(now, peer, &frame);
             }
             (Place::Node(process), Packet::Lease(frame)) if store < VOTERS => {
-                running.keeper.handle_frame(now, Caller(process as u64), &frame);
+                running.keeper.handle_frame(now, caller(process, None), &frame);
+                self.relay(store, process, frame);
+            }
+            (Place::Store(follower), Packet::RelayedRequest(process, frame)) => {
+                running.keeper.handle_frame(now, caller(process, Some(follower)), &frame);
+            }
+            (_, Packet::RelayedAnswer(process, frame)) => {
+                self.send(Place::Store(store), Place::Node(process), Packet::Lease(frame));
             }
             (_, packet) => unreachable!("a store was sent {packet:?}"),
         }

@@ -179,7 +179,7 @@ impl Program for IdealNode {
     }
 
     fn has_lost(&mut self, _: usize, other: Incarnation) -> bool {
-        self.node.as_ref().is_some_and(|node| node.view().has_lost(other))
+        self.node.as_ref().is_some_and(|node| node.view().has_left(other))
     }
 
     fn begin(&mut self, _: usize, now: Moment) -> Result<TransactionId, EngineError> {

@@ -142,7 +142,7 @@ impl World {
                 self.seal(log);
                 return Some(StorageEvent::Sealed { log });
             }
-            StorageCommand::Fence { .. } => {}
+            StorageCommand::Fence { .. } | StorageCommand::Hasten { .. } => {}
             StorageCommand::ReadLog { log, from } => return Some(self.read_log(log, from)),
             StorageCommand::DeleteLog { log } => self.delete_ideal_log(log),
             StorageCommand::ReadPage { page } => {

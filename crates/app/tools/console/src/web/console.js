@@ -118,7 +118,7 @@ function draw(overview) {
   const { is_up, spare_stores, spare_nodes, limit } = overview;
   const margin = `Can still lose ${counted(spare_stores, "store")} and ${counted(spare_nodes, "node")}.`;
   if (is_up) showState("up", overview.problems.length ? "warning" : "good", `${margin} Limited by ${limit}.`);
-  else showState("down", "bad", "");
+  else showState(overview.is_read_only ? "read-only" : "down", "bad", "");
   const { standby_lag, restorable_age } = overview;
   const backup = restorable_age === null ? "no backup" : `restorable to ${whole(restorable_age)} s ago`;
   const copies = standby_lag === null ? backup : `a standby, ${whole(standby_lag)} s behind`;

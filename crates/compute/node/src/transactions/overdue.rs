@@ -1,0 +1,126 @@
+//! Only a wait for a lock has no bound, and a request that is told to stop always does.
+//!
+//! A request for a lock may be in the row's queue, or may not have got to its page, which the stores
+//! may be unable to give. To tell which, one that has heard nothing for a while *sounds* the page: it
+//! sends a read after the lock that waits for no one.
+
+use std::time::Duration;
+
+use tidepool_base::Moment;
+use tidepool_cache::{Action, Ticket};
+use tidepool_txn::{EngineError, Request};
+
+use crate::services::Services;
+use crate::transactions::commit::Stage;
+use crate::transactions::{Transaction, Work};
+
+/// A page may take this many times as long as a recovery.
+const PAGE_PATIENCE_FACTOR: u32 = 3;
+/// Soundings are this many to a page's patience.
+const SOUNDINGS: u32 = 10;
+/// A request that can't be stopped within this time takes its transaction with it. It is longer than
+/// the eviction of a dead owner takes.
+const STOP_PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Watch {
+    /// When the last operation was answered.
+    last_answer: Moment,
+    /// The one that is under way.
+    sounding: Option<Ticket>,
+    /// Why the running request was told to stop, and when.
+    stop: Option<(EngineError, Moment)>,
+    last_cancellation: Moment,
+}
+
+impl Watch {
+    /// Returns whether the answer is only that of a sounding.
+    pub fn note_answer(&mut self, now: Moment, ticket: Ticket) -> bool {
+        self.last_answer = now;
+        self.sounding.take_if(|sounding| *sounding == ticket).is_some()
+    }
+
+    pub fn note_stop(&mut self, now: Moment, reason: EngineError) {
+        self.stop.get_or_insert((reason, now));
+    }
+
+    pub fn note_reply(&mut self) {
+        self.stop = None;
+    }
+
+    /// For a new request, or one that starts again.
+    pub fn start(now: Moment) -> Watch {
+        Watch { last_answer: now, ..Watch::default() }
+    }
+}
+
+pub enum Due {
+    Sounding,
+    Cancellation,
+    Failure(EngineError),
+}
+
+impl Transaction {
+    pub fn due(&self, shard: &Services) -> Option<Due> {
+        let (now, patience) = (shard.now, shard.config.patience * PAGE_PATIENCE_FACTOR);
+        let asked_at = self.asked_at.filter(|_| self.failure.is_none());
+        let has_waited = |limit| asked_at.is_some_and(|asked_at| now - asked_at > limit);
+        let is_silent = |limit| asked_at.is_some() && now - self.watch.last_answer > limit;
+        let stop = self.watch.stop.filter(|_| asked_at.is_some());
+        if let Some((reason, _)) = stop.filter(|(_, since)| now - *since > STOP_PATIENCE) {
+            return Some(Due::Failure(reason));
+        }
+        let is_overdue = match &self.work {
+            // It may have waited long for a lock, and `stall` bounds the wait for the shard to open.
+            Work::Parked(_) | Work::Suspended(_) if !shard.standing.is_open() => false,
+            Work::Acquiring(it) if it.is_stopping() && !is_silent(patience) => {
+                // They queue up behind a lock that waits for its page, so they get rarer.
+                let pause =
+                    (now - self.watch.last_answer).saturating_sub(patience / SOUNDINGS) / 32;
+                return (now - self.watch.last_cancellation >= pause).then_some(Due::Cancellation);
+            }
+            Work::Acquiring(it) if it.awaited_row().is_some() && self.watch.sounding.is_none() => {
+                return is_silent(patience / SOUNDINGS).then_some(Due::Sounding);
+            }
+            Work::Acquiring(_) => is_silent(patience),
+            Work::Committing(it) => it.stage == Stage::Validating && is_silent(patience),
+            Work::Idle | Work::Entering { .. } | Work::Closing(_) => false,
+            // It may be waiting for the hold of a backup that has died to lapse.
+            Work::Parked(Request::Commit(commit)) if crate::wal::is_bulk(&commit.writes) => {
+                has_waited(patience * 4)
+            }
+            _ => has_waited(patience),
+        };
+        is_overdue.then_some(Due::Failure(EngineError::NO_ANSWER))
+    }
+
+    pub fn do_what_is_due(&mut self, shard: &mut Services) {
+        match (self.due(shard), &mut self.work) {
+            (Some(Due::Failure(reason)), _) => {
+                self.reply(shard, Err(reason));
+                self.fail(shard, EngineError::NO_ANSWER);
+            }
+            (Some(Due::Cancellation), Work::Acquiring(acquisition)) => {
+                self.watch.last_cancellation = shard.now;
+                acquisition.cancel_waits(shard, self.id);
+                // Its wave may never end.
+                if self.failure.is_some() {
+                    acquisition.give_back_grants(shard, self.id);
+                }
+            }
+            (Some(Due::Sounding), Work::Acquiring(acquisition)) => {
+                let row = acquisition.awaited_row().expect("it waits").clone();
+                let ticket = self.take_tickets(1);
+                self.watch.sounding = Some(ticket);
+                shard.cache.submit(
+                    self.id,
+                    ticket,
+                    row.tree,
+                    None,
+                    Action::Glimpse { key: row.key },
+                );
+            }
+            _ => {}
+        }
+    }
+}

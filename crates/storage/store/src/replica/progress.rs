@@ -1,0 +1,90 @@
+//! Telling an old disk by what others have heard from it.
+//!
+//! A replica counts the batches that it writes while it serves, and puts the count in each of them
+//! and in all that it says. Peers and nodes keep the highest count that they have heard for each
+//! store, and pass it on. No count is told before it is synced. So a replica that boots, and hears of
+//! a higher one than its disk has, knows that it has lost data.
+
+use std::time::Duration;
+
+use tidepool_base::Moment;
+use tidepool_store_client::COPIES;
+use tidepool_store_client::protocol::Progress;
+
+use super::Replica;
+use super::catch_up::Stage;
+use crate::record::Record;
+
+/// What is heard of the peers is saved after this long, and at the start of each segment.
+const SAVE_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub(super) struct Counts {
+    /// By seat. The replica's own is that of its last sealed batch.
+    known: [Progress; COPIES],
+    /// Its own as of the last synced batch.
+    synced: Progress,
+    unsaved_since: Option<Moment>,
+}
+
+impl Counts {
+    pub fn replayed(known: [Progress; COPIES], own: Progress) -> Counts {
+        Counts { known, synced: own, unsaved_since: None }
+    }
+}
+
+impl Replica {
+    /// For a frame that goes at once, or one that `is_held` until all that has gathered is synced.
+    pub(super) fn progress_to_tell(&self, is_held: bool) -> [Progress; COPIES] {
+        let mut told = self.counts.known;
+        told[self.seat] = if is_held { self.progress_of_open_batch() } else { self.counts.synced };
+        told
+    }
+
+    pub(super) fn learn_progress(&mut self, now: Moment, heard: [Progress; COPIES]) {
+        for (seat, known) in self.counts.known.iter_mut().enumerate() {
+            if seat != self.seat && heard[seat] > *known {
+                *known = heard[seat];
+                self.counts.unsaved_since.get_or_insert(now);
+            }
+        }
+        let is_old = heard[self.seat] > self.counts.known[self.seat];
+        if is_old && self.catch_up.stage < Stage::Syncing && !self.standing.has_lost_data {
+            self.standing.note_damage();
+            self.save_standing();
+            if self.catch_up.stage > Stage::Introducing {
+                self.start_catching_up(now);
+            }
+        }
+    }
+
+    pub(super) fn is_progress_due(&self) -> bool {
+        self.counts.unsaved_since.is_some_and(|since| self.now - since >= SAVE_INTERVAL)
+    }
+
+    /// For the batch that is about to be sealed.
+    pub(super) fn note_progress(&mut self) {
+        self.counts.known[self.seat] = self.progress_of_open_batch();
+        let has_all = self.is_progress_due() || self.journal.is_at_segment_start();
+        self.counts.unsaved_since.take_if(|_| has_all);
+        for (seat, progress) in self.counts.known.into_iter().enumerate() {
+            if seat == self.seat || has_all {
+                self.journal.note(&Record::Progress(seat, progress));
+            }
+        }
+    }
+
+    pub(super) fn confirm_progress(&mut self) {
+        self.counts.synced = self.counts.known[self.seat];
+    }
+
+    /// A batch that has nothing but counts is not counted, or idle stores would keep each other writing.
+    /// Nor is one of a boot that has yet to serve, which would hide what its disk had lacked.
+    fn progress_of_open_batch(&self) -> Progress {
+        let (own, boot) = (self.counts.known[self.seat], self.standing.boots[self.seat]);
+        match self.catch_up.stage >= Stage::Syncing && self.journal.wants_seal() {
+            true => Progress { boot, batches: own.batches + 1 },
+            false => own,
+        }
+    }
+}
