@@ -393,6 +393,7 @@ impl Transaction {
             offer,
             is_in_demand,
             is_lost: false,
+            is_refuted: false,
             took_forecast: false,
         };
         let since = shard.now;

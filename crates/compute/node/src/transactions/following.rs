@@ -32,6 +32,8 @@ pub struct Place {
     pub is_in_demand: bool,
     /// The predecessor's offer has failed, and the owner has taken the lock back.
     pub is_lost: bool,
+    /// The owner has said so. A new era gives up on every predecessor, also on those that were logged.
+    pub is_refuted: bool,
 }
 
 pub struct Offer {
@@ -65,6 +67,10 @@ impl Chains {
         self.places.iter().any(|place| place.is_lost)
     }
 
+    pub fn has_been_refuted(&self) -> bool {
+        self.places.iter().any(|place| place.is_refuted)
+    }
+
     /// For a transaction that follows itself, by way of others.
     pub fn give_up(&mut self) {
         self.places.iter_mut().for_each(|place| place.is_lost |= place.predecessor.is_some());
@@ -93,7 +99,7 @@ impl Chains {
         let is_about_it = |verdict: &&Verdict| Some(verdict.offer) == place.predecessor;
         match self.early_verdicts.iter().find(is_about_it) {
             Some(verdict) if verdict.is_durable => place.predecessor = None,
-            Some(_) => place.is_lost = true,
+            Some(_) => (place.is_lost, place.is_refuted) = (true, true),
             None => {}
         }
         // A second lock on the same row changes nothing.
@@ -249,7 +255,7 @@ impl Transaction {
         let Some(place) = place else { return chains.early_verdicts.push(verdict) };
         match verdict.is_durable {
             true => place.predecessor = None,
-            false => place.is_lost = true,
+            false => (place.is_lost, place.is_refuted) = (true, true),
         }
         if let Some(sequencer) = self.sequencer(shard) {
             shard.send(sequencer, Message::PassedVerdict(verdict));

@@ -47,9 +47,10 @@ impl Transaction {
 
     pub fn handle_logged(&mut self, shard: &mut Services, timestamp: Timestamp) {
         if self.is_forwarded() {
-            // A new era gives up on every predecessor, also on those that were logged.
             let is_replayed = timestamp.epoch() < shard.standing.view.era;
-            assert!(is_replayed || !self.chains.is_doomed(), "{} followed a failed offer", self.id);
+            let has_failed =
+                self.chains.has_been_refuted() || !is_replayed && self.chains.is_doomed();
+            assert!(!has_failed, "{} followed a failed offer", self.id);
             shard.metrics.forwarded_commits += 1;
             shard.patience.note_commit(shard.now - self.committing().since);
             let committing = self.committing();

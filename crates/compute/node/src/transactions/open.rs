@@ -160,10 +160,14 @@ impl Transactions {
     ) -> Option<Result<Reply, EngineError>> {
         let transaction = self.get_mut(number)?;
         let reply = transaction.reply.take()?;
+        if reply == Ok(Reply::Released) {
+            // The transaction is over, and only the lease is left to vouch for.
+            return Some(self.vouch(shard, now, None).and(reply));
+        }
         // The caller may have read its clock before the request came.
         let has_lease = now.max(shard.now) < shard.standing.lease_until;
         let failure = match (&reply, transaction.failure) {
-            (Ok(Reply::Committed | Reply::Released) | Err(_), _) => return Some(reply),
+            (Ok(Reply::Committed) | Err(_), _) => return Some(reply),
             (Ok(Reply::Refused), Some(COMMIT_IS_OVER)) | (_, None) if has_lease => {
                 return Some(reply);
             }

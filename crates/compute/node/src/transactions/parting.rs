@@ -64,8 +64,9 @@ impl Transaction {
         let first = self.take_tickets(releases.len());
         self.parting.first = Some(first);
         self.parting.outstanding += releases.len();
-        // During a recovery no one is given an answer about any lock.
-        if self.parting.outstanding == 0 || !shard.standing.is_open() {
+        // During a recovery no one is given an answer about any lock, and an evicted shard hears no more.
+        if self.parting.outstanding == 0 || !shard.standing.is_open() || shard.standing.is_abandoned
+        {
             return self.stop_parting(shard);
         }
         for (index, (RowKey { tree, key }, location, locks)) in releases.into_iter().enumerate() {
