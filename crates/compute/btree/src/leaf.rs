@@ -398,6 +398,11 @@ impl Leaf {
     /// Merges changes into the packed rows and drops what no snapshot sees. A pruned change can no
     /// longer go into a delta, so all must be saved, or an image must be written next.
     pub fn prune(&mut self, horizon: &Horizon) {
+        self.prune_beside_writers(horizon, |_| false);
+    }
+
+    /// [`Self::prune`], for a leaf with locks. `has_writer` says whether a key's install may be on its way.
+    pub fn prune_beside_writers(&mut self, horizon: &Horizon, has_writer: impl Fn(&Key) -> bool) {
         self.kept.retain(|_, kept| {
             kept.retain(|kept| kept.until > horizon.through || horizon.pins(kept.from, kept.until));
             !kept.is_empty()
@@ -405,7 +410,7 @@ impl Leaf {
         let mut resized = Vec::new();
         let mut recent = std::mem::take(&mut self.recent);
         recent.retain(|key, history| {
-            if let Some(pruned) = self.prune_row(key, history, horizon) {
+            if let Some(pruned) = self.prune_row(key, history, horizon, has_writer(key)) {
                 self.has_deletions |= pruned.kind == Kind::Deleted;
                 match pruned.place {
                     Ok(index) if self.packed.get(index).row.len() == pruned.row.len() => {
@@ -437,13 +442,20 @@ impl Leaf {
         }
     }
 
-    fn prune_row(&mut self, key: &Key, history: &mut History, horizon: &Horizon) -> Option<Pruned> {
+    fn prune_row(
+        &mut self,
+        key: &Key,
+        history: &mut History,
+        horizon: &Horizon,
+        has_writer: bool,
+    ) -> Option<Pruned> {
         let place = self.packed.search(key);
         let entry = place.ok().map(|index| self.packed.get(index));
         let base = entry.and_then(Entry::live_row);
-        // A new key's insert hides no other version, so it need not wait for the horizon.
+        // A new key's insert hides no other version, so it need not wait for the horizon. But
+        // writers in a chain share a key, and an earlier one may have yet to install.
         let inserts = entry.is_none() && matches!(history.versions()[0].change, Change::Put(_));
-        let count = history.count_through(horizon.through).max(inserts.into());
+        let count = history.count_through(horizon.through).max((inserts && !has_writer).into());
         let timestamp = history.versions()[..count].last()?.timestamp;
         let kind = match history.row_after(base, count) {
             None => Kind::Deleted,

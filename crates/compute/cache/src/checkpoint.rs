@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use tidepool_base::storage::{PageVersion, PageWrite, StorageCommand};
-use tidepool_base::{PageId, Timestamp, prefetch};
+use tidepool_base::{Key, PageId, Timestamp, prefetch};
 use tidepool_btree::{Horizon, Leaf};
 
 use crate::contents::{Stored, Unsaved, next_version};
@@ -184,12 +184,15 @@ impl Pool {
         if self.owned[index].hollow.is_some() {
             return;
         }
-        let leaf = self.owned[index].contents.page.leaf_mut();
+        let contents = &mut self.owned[index].contents;
+        let (leaf, has_writer) =
+            (contents.page.leaf_mut(), |key: &Key| contents.locks.has_writer(key));
         if let Some((leaf, horizon)) = leaf.zip(self.checkpoints.horizon.as_ref()) {
-            leaf.prune(horizon);
+            leaf.prune_beside_writers(horizon, has_writer);
             if leaf.memory_bytes() > site.config.max_page_bytes {
                 // Snapshots give way. Those that need what is dropped will be too old.
-                leaf.prune(&Horizon { through: self.checkpoints.watermark, pinned: Vec::new() });
+                let watermark = Horizon { through: self.checkpoints.watermark, pinned: Vec::new() };
+                leaf.prune_beside_writers(&watermark, has_writer);
             }
             self.recharge(index);
         }

@@ -8,8 +8,12 @@
 //! commit. So the node that turns such an operation away tells all others. Each of them passes the
 //! news on to all, *then* clears the tree's locks, and runs no more operations on the tree. Messages
 //! keep their order, so whoever gets a page without its locks, or loads it after its eviction, has
-//! heard already. A node that joins later has no snapshot from before the drop, and a new era has
-//! neither old snapshots nor locks.
+//! heard already. Snapshots outlive an era, so each node remembers the news for good.
+//!
+//! A recovery may still lose it on its way, and a replay sends none. That leaves no lock, but may leave a
+//! page without a commit, and no one who relies on the page reads it. A statement holds its table's lock,
+//! which keeps the tree from being dropped. A backup holds none, but its base counts only from a
+//! snapshot after its last read, in which no catalog names the tree.
 
 use tidepool_base::TreeId;
 

@@ -46,7 +46,6 @@ impl PageCache {
         self.intake.clear();
         self.programs.postponed.clear();
         self.pool.contended.clear();
-        self.site.dropped = Default::default();
         self.router.routes.fetching.clear();
         self.router.routes.surveying.clear();
         self.splits.recent.may_be_lost = true;

@@ -28,7 +28,7 @@ pub struct Site {
     pub outbox: Outbox,
 }
 
-/// The trees whose pages have been given up in this era. It takes a race to get here, so they are few.
+/// The trees whose pages have been given up. It takes a race to get here, so they are few.
 #[derive(Default)]
 pub struct DroppedTrees(pub FxHashSet<TreeId>);
 

@@ -341,7 +341,7 @@ impl Database {
                 entered.map_err(|stop| if *wait { stop } else { or_fail(stop) })?;
                 Reply::Entered(self.schema_version)
             }
-            Request::DrawEarly(_) => Reply::Noted,
+            Request::DrawEarly(_) | Request::DiscardDraw => Reply::Noted,
             Request::Sequence(sequence, call) => {
                 let dispenser = self.dispenser.get_or_insert(Dispenser::new(Default::default()));
                 Reply::Dispensed(dispenser.serve(*sequence, *call, tidepool_base::Moment::ZERO))

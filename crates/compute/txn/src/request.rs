@@ -111,6 +111,8 @@ pub enum Request {
     /// Says that the next requests will be `Acquire` and a draw of one value from this sequence, so
     /// that the engine may overlap them. It changes no answer. The reply is `Noted`, at once.
     DrawEarly(TreeId),
+    /// Takes that back, since too much has happened in between. The reply is `Noted`, at once.
+    DiscardDraw,
     /// Whatever the reply, the transaction can do nothing more afterwards, unless the commit
     /// [`Commit::is_tentative`].
     Commit(Commit),

@@ -164,7 +164,7 @@ impl CatalogSession {
         position: SequencePosition,
     ) -> Result<()> {
         transaction.stop_speculating().await?;
-        transaction.give_back_spare_values();
+        transaction.discard_draws();
         self.end_attempt();
         let sequence = self.hold(transaction, sequence).await?;
         transaction.wait_for(sequence::reset(&self.cache.engine, &sequence, position)).await??;

@@ -122,6 +122,12 @@ impl<'a> Connection<'a> {
             self.input.take(length);
             return Ok(());
         }
+        if kind != b'X' {
+            self.session.vouch_for_locks()?;
+            if self.is_ready && self.session.awaits_notifications() {
+                Box::pin(self.catch_up()).await?;
+            }
+        }
         let first_statement = std::mem::take(&mut self.statements_to_skip);
         self.offer_rerun_point(start, first_statement);
         self.is_ready = false;
@@ -154,6 +160,7 @@ impl<'a> Connection<'a> {
             return Ok(());
         }
         if matches!(kind, b'Q' | b'S' | b'F') {
+            self.session.come_to_rest();
             if self.session.awaits_notifications() {
                 Box::pin(self.session.fetch_notifications()).await;
                 pass_on_notifications(&self.session, self.output);
@@ -165,6 +172,18 @@ impl<'a> Connection<'a> {
             self.release_output().await?;
         }
         Ok(())
+    }
+
+    /// Passes on all that was acknowledged while the session was idle, before it can say UNLISTEN.
+    async fn catch_up(&mut self) -> Result<(), Farewell> {
+        self.session.fetch_notifications().await;
+        loop {
+            pass_on_notifications(&self.session, self.output);
+            if !self.output.is_full() {
+                return Ok(());
+            }
+            self.release_output().await?;
+        }
     }
 
     fn whole_message(&self) -> Result<Option<(u8, usize)>> {
@@ -235,7 +254,8 @@ impl<'a> Connection<'a> {
             let is_terminated =
                 self.session.interrupt().watch(context.waker()) == Err(EngineError::Terminated);
             if is_terminated {
-                return Poll::Ready(Err(Some(EngineError::Terminated.into())));
+                let lost = self.session.vouch_for_locks().err();
+                return Poll::Ready(Err(lost.or_else(|| Some(EngineError::Terminated.into()))));
             } else if is_idle && self.server.is_draining() {
                 // The client may have sent its next transaction already. This says that it did not
                 // commit, where a mere termination would leave that unknown.
@@ -306,6 +326,7 @@ impl<'a> Connection<'a> {
                     self.input.poll_fill(&self.output.socket, context).map_err(lost)
                 })
                 .await?;
+                self.session.note_input();
                 continue;
             };
             match frontend::decode(self.input.take(length))? {

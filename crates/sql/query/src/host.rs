@@ -174,6 +174,12 @@ pub trait Host {
     /// Others see it until the statement ends.
     fn show_progress(&self, _progress: IndexProgress) {}
 
+    /// Whether the end of the transaction is of no concern to the connection, so that a statement
+    /// which is all of it may commit by itself, and try again if that fails.
+    fn awaits_no_commit(&self) -> bool {
+        true
+    }
+
     fn is_read_only(&self) -> bool {
         false
     }

@@ -3,11 +3,12 @@
 //! A transaction's locks are taken by that transaction. A session's are taken by a transaction of
 //! their own, the *holder*, which stays open until the last is released. It *accompanies* each
 //! of the session's transactions, so that deadlocks through both are found. Its node's eviction takes the
-//! holder's locks away. The session finds that out before it next answers or commits, and
-//! ends, as a session of PostgreSQL does when it loses its locks.
+//! holder's locks away. The session finds that out before it next answers or commits, or
+//! within a second if it is silent, and ends, as a session of PostgreSQL does when it loses its locks.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidepool_base::{Key, TreeId};
@@ -16,8 +17,11 @@ use tidepool_txn::{EngineError, LockMode, RowKey, Transaction, WaitPolicy};
 use tidepool_types::{Result, SqlError, Value};
 
 use crate::activity::{Activity, AdvisoryLock};
+use crate::vouching::Sentry;
 
 const LOCKS: TreeId = TreeId(17);
+/// After this long without a lease, the node gives up its transactions in any case.
+const PATIENCE: Duration = Duration::from_millis(500);
 
 /// What a function of the family asks for.
 pub(crate) struct Call {
@@ -57,6 +61,8 @@ pub(crate) struct AdvisoryLocks {
     /// Where they are shown.
     activity: Arc<Mutex<Activity>>,
     holder: Option<Transaction>,
+    /// There is one for as long as there is a holder.
+    sentry: Option<Sentry>,
     /// How often the holder has locked each key, in each mode.
     held: BTreeMap<(RowKey, LockMode), u32>,
     /// Those taken for the open transaction, which would otherwise wait for the holder for ever.
@@ -65,7 +71,13 @@ pub(crate) struct AdvisoryLocks {
 
 impl AdvisoryLocks {
     pub fn new(activity: Arc<Mutex<Activity>>) -> AdvisoryLocks {
-        AdvisoryLocks { activity, holder: None, held: BTreeMap::new(), lent: Vec::new() }
+        AdvisoryLocks {
+            activity,
+            holder: None,
+            sentry: None,
+            held: BTreeMap::new(),
+            lent: Vec::new(),
+        }
     }
 
     pub fn holds_any(&self) -> bool {
@@ -116,6 +128,7 @@ impl AdvisoryLocks {
             holder.weaken(&lock.0, LockMode::Share).await.map_err(lost)?;
         }
         self.holder.take_if(|_| self.held.is_empty());
+        self.sentry.take_if(|_| self.holder.is_none());
         Ok(())
     }
 
@@ -189,6 +202,11 @@ impl AdvisoryLocks {
         }
         let is_locked = holder.view().lock(key, mode, wait).await?.is_some();
         if is_locked {
+            self.sentry.get_or_insert_with(|| {
+                let interrupt = holder.interrupt().clone();
+                let end_session = move || interrupt.raise(EngineError::Terminated);
+                Sentry::post(holder.engine().clone(), Some(holder.id()), PATIENCE, end_session)
+            });
             self.holder = Some(holder);
             *self.held.entry((key.clone(), mode)).or_default() += 1;
         }

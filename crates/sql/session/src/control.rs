@@ -45,6 +45,7 @@ impl Session {
             transaction.set_increments(self.settings.increments);
             if let Some(first) = first.filter(|first| self.speculation.should_start(first)) {
                 transaction.speculate();
+                self.context.on_clock = Some(transaction.on_clock());
                 transaction.share_habit(&first.drawing_habit);
                 transaction.stage(&first.rehearsal_habit, self.speculation.script());
             }
@@ -70,6 +71,7 @@ impl Session {
         self.transaction().give_back_spare_values();
         if self.speculation.should_resume(statement) {
             self.transaction().speculate();
+            self.context.on_clock = Some(self.transaction().on_clock());
         }
         Ok(self.transaction().breathe().await?)
     }

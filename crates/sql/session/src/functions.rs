@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use tidepool_query::{Host, HostFunction};
-use tidepool_txn::{LockMode, WaitPolicy};
+use tidepool_txn::{LockMode, Transaction, WaitPolicy};
 use tidepool_types::Volatility::{self, Stable, Volatile};
 use tidepool_types::{Result, SqlState, Value, bail, sql_error};
 
@@ -84,6 +84,10 @@ impl Session {
         function: &HostFunction,
         arguments: Vec<Value>,
     ) -> Result<Value> {
+        // It may learn of other transactions, or wait for them, with no request of this one's.
+        if function.volatility == Volatile && function.name != "pg_notify" {
+            self.transaction.iter().for_each(Transaction::discard_draws);
+        }
         Ok(match (function.name, &arguments[..]) {
             (name, [cursor, table, position]) if name == tidepool_query::CURRENT_OF.name => {
                 let table = tidepool_catalog::ObjectId(table.as_int()? as u32);

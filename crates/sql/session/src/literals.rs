@@ -4,6 +4,7 @@
 //! parameter gets the type that its literal has, so the two bind alike. Where a parameter is not
 //! allowed, the template fails to parse or bind and the query is taken as written. That leaves the
 //! places where both are allowed and differ, as in `ORDER BY 1`: nothing is lifted in those clauses.
+//! They also find their expressions in the select list by comparing them, so then nothing is lifted there.
 //!
 //! Comments are left out, since tracers put a new id into each. This is no full lexer: it gives up at
 //! dollar signs and at strings with a prefix.
@@ -42,6 +43,9 @@ const KEEPING_WORDS: &[(&str, Kept)] = &[
     ("window", Kept::Until("")),
 ];
 
+/// The words that bring in expressions which are the same as one in the select list if they look it.
+const MATCHING_WORDS: &[&str] = &["group", "order"];
+
 /// Types whose brackets hold no expression.
 const SIZED_TYPES: &[&str] = &[
     "bit",
@@ -62,6 +66,9 @@ struct Clauses<'text> {
     depth: usize,
     last_word: &'text str,
     keeps_next: bool,
+    keeps_select_lists: bool,
+    /// A clause has come that is matched against a select list.
+    is_matched: bool,
     /// The depth of brackets at which a clause began, and the word that ends it.
     keeps_until: Option<(usize, &'static str)>,
 }
@@ -69,10 +76,13 @@ struct Clauses<'text> {
 impl<'text> Clauses<'text> {
     fn note_word(&mut self, word: &'text str) {
         let is = |other: &str| word.eq_ignore_ascii_case(other);
-        self.keeps_until.take_if(|(depth, end)| *depth == self.depth && is(end));
-        let is_distinct_on = is("on") && self.last_word.eq_ignore_ascii_case("distinct");
+        // After IS DISTINCT, FROM is part of an operator.
+        let is_after_distinct = self.last_word.eq_ignore_ascii_case("distinct");
+        self.keeps_until
+            .take_if(|(depth, end)| *depth == self.depth && is(end) && !is_after_distinct);
+        self.is_matched |= is("on") && is_after_distinct || MATCHING_WORDS.iter().any(|it| is(it));
         let kept = KEEPING_WORDS.iter().find(|it| is(it.0)).map(|it| it.1);
-        match kept.or(is_distinct_on.then_some(Kept::Until("from"))) {
+        match kept.or((self.keeps_select_lists && is("select")).then_some(Kept::Until("from"))) {
             Some(Kept::Next) => self.keeps_next = true,
             Some(Kept::Until(end)) => _ = self.keeps_until.get_or_insert((self.depth, end)),
             None => {}
@@ -124,12 +134,30 @@ pub(crate) fn lift(
     template: &mut String,
     literals: &mut Literals,
 ) -> Option<usize> {
+    let mut clauses = Clauses::default();
+    let end = lift_by(&mut clauses, text, start, template, literals)?;
+    if !clauses.is_matched || literals.is_empty() {
+        return Some(end);
+    }
+    template.clear();
+    literals.clear();
+    let mut clauses = Clauses { keeps_select_lists: true, ..Clauses::default() };
+    lift_by(&mut clauses, text, start, template, literals)
+}
+
+fn lift_by<'text>(
+    clauses: &mut Clauses<'text>,
+    text: &'text str,
+    start: usize,
+    template: &mut String,
+    literals: &mut Literals,
+) -> Option<usize> {
     let bytes = text.as_bytes();
     let skip = |from: usize, test: fn(&u8) -> bool| {
         from + bytes[from..].iter().take_while(|byte| test(byte)).count()
     };
     let is_after_dot = |at: usize| text[..at].trim_ascii_end().ends_with('.');
-    let (mut at, mut copied, mut clauses) = (start, start, Clauses::default());
+    let (mut at, mut copied) = (start, start);
     while let Some(&byte) = bytes.get(at) {
         let (literal, end) = match (byte, bytes.get(at + 1)) {
             (b';', _) => break,
@@ -264,8 +292,8 @@ mod tests {
             ("/* id=7; */SELECT 1 -- it's\n+ 2", " SELECT $1  \n+ $2"),
             ("SELECT DISTINCT ON (1) 2 FROM t WHERE 3", "SELECT DISTINCT ON (1) 2 FROM t WHERE $1"),
             (
-                "(SELECT a ORDER BY 1 LIMIT 2 OFFSET 3) = 4",
-                "(SELECT a ORDER BY 1 LIMIT 2 OFFSET $1) = $2",
+                "(SELECT a FROM t ORDER BY 1 LIMIT 2 OFFSET 3) = 4",
+                "(SELECT a FROM t ORDER BY 1 LIMIT 2 OFFSET $1) = $2",
             ),
             (
                 "ON CONFLICT (a) WHERE 1 DO UPDATE SET a = 2",
@@ -282,6 +310,7 @@ mod tests {
         for text in [
             "SELECT a ORDER BY (SELECT b OFFSET 1), 2",
             "SELECT a ORDER BY t.offset, 2",
+            "SELECT a IS DISTINCT FROM 1, a + 2 FROM t GROUP BY ROLLUP (a, a + 2)",
             "COMMIT /* now */",
             "SELECT -2147483648, -9223372036854775808",
         ] {

@@ -172,6 +172,7 @@ impl Session {
         let mut portal = self.portals.take(name).ok_or_else(|| no_portal("portal", name))?;
         let alarm = self.alarm.clone();
         let outcome = alarm.watch(pin!(self.run_portal(name, &mut portal, max_rows))).await;
+        self.speculation.count_statement();
         self.block.must_commit = !self.block.is_in_block() && portal.prepared().parsed.runs_alone();
         match (&outcome, self.block.phase) {
             (_, Phase::Idle) | (Err(_), Phase::Implicit) => {}

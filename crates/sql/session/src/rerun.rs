@@ -34,12 +34,26 @@ pub(crate) struct Speculation {
     /// It failed as its output was about to be sent. An error can't come after that ReadyForQuery, so
     /// it must run again even if it has assumed nothing.
     pub has_failed_late: bool,
+    /// How many of the client's statements have run since the rerun point.
+    statements: u32,
+    deadline: Deadline,
     hidden_aborts: u8,
     cascades: u8,
     /// What the transaction found out when it was rehearsed.
     script: Option<tidepool_txn::Script>,
     /// When the rehearsal began. So does the next run, or `now()` would spoil its forecasts.
     pub rehearsed_at: Option<i64>,
+}
+
+/// Whether `statement_timeout` starts anew for the next statement.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Deadline {
+    #[default]
+    Fresh,
+    /// It is the statement whose time was running, and has only the rest of that.
+    Kept,
+    /// The first run has timed out, so the second is only to report it.
+    Passed,
 }
 
 pub(crate) struct RerunPoint {
@@ -57,8 +71,25 @@ pub(crate) struct Midway {
 }
 
 impl Speculation {
-    pub fn is_rerun(&self) -> bool {
-        self.has_missed || self.hidden_aborts > 0 || self.cascades > 0 || self.script.is_some()
+    pub fn keeps_deadline(&self) -> bool {
+        self.deadline != Deadline::Fresh
+    }
+
+    /// For a transaction that is about to run again.
+    pub fn choose_deadline(&mut self, has_timed_out: bool) {
+        self.deadline = match std::mem::take(&mut self.statements) {
+            _ if has_timed_out => Deadline::Passed,
+            0 | 1 => Deadline::Kept,
+            _ => Deadline::Fresh,
+        };
+    }
+
+    /// For a statement that has ended, well or not.
+    pub fn count_statement(&mut self) {
+        self.statements = self.statements.saturating_add(1);
+        if self.deadline == Deadline::Kept {
+            self.deadline = Deadline::Fresh;
+        }
     }
 
     pub fn should_start(&mut self, first: &Rc<Parsed>) -> bool {
@@ -85,7 +116,7 @@ impl Speculation {
 
     pub fn set_rerun_point(&mut self, rerun_point: RerunPoint) {
         self.is_resuming = rerun_point.midway.is_some();
-        self.rerun_point = Some(rerun_point);
+        (self.rerun_point, self.statements) = (Some(rerun_point), 0);
     }
 
     pub fn script(&self) -> Option<tidepool_txn::Script> {

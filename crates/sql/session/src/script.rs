@@ -105,7 +105,10 @@ impl Session {
     pub async fn run(&mut self, script: &Script, index: usize) -> Result<Outcome> {
         self.start_statement();
         self.block.is_shared |= script.len() > 1;
-        self.alarm.clone().watch(pin!(self.run_step(&script.steps[index], &script.text))).await
+        let outcome =
+            self.alarm.clone().watch(pin!(self.run_step(&script.steps[index], &script.text))).await;
+        self.speculation.count_statement();
+        outcome
     }
 
     async fn run_step(&mut self, step: &Step, text: &str) -> Result<Outcome> {

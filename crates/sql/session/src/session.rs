@@ -16,7 +16,7 @@ use crate::activity::Activity;
 use crate::advisory::AdvisoryLocks;
 use crate::alarm::Alarm;
 use crate::binder::Binder;
-use crate::block::Block;
+use crate::block::{Block, Phase};
 use crate::client::{Client, Severity, Status};
 use crate::clock::now;
 use crate::login::{Identity, Login};
@@ -176,6 +176,12 @@ impl Session {
     pub fn note_arrival(&self) {
         self.alarm.restart(self.settings.statement_timeout);
         self.alarm.interrupt.clear();
+        self.note_input();
+    }
+
+    /// Call this whenever more is read from the client, which may have seen others commit meanwhile.
+    pub fn note_input(&self) {
+        self.transaction.iter().for_each(Transaction::discard_draws);
     }
 
     /// Begins work on a statement of the client's: binding it, or running it.
@@ -185,9 +191,9 @@ impl Session {
         self.open_block();
     }
 
-    /// A transaction that runs again keeps the deadline of its first run.
+    /// A statement that runs again on its own keeps the deadline of its first run.
     pub fn restart_timeout(&self) {
-        if !self.speculation.is_rerun() {
+        if !self.speculation.keeps_deadline() {
             self.alarm.restart(self.settings.statement_timeout);
         }
     }
@@ -221,6 +227,13 @@ impl Session {
     #[inline]
     pub fn awaits_notifications(&self) -> bool {
         self.notifications.is_listening() && self.status() == Status::Idle && !self.can_rerun()
+    }
+
+    /// Call this before ReadyForQuery. Between transactions there is nothing to run again.
+    pub fn come_to_rest(&mut self) {
+        if self.block.phase == Phase::Idle && self.notifications.is_listening() {
+            self.end_speculation();
+        }
     }
 
     /// Fetches every notification that has been acknowledged so far, such as the session's own.
@@ -313,6 +326,14 @@ impl Host for Session {
 
     fn show_progress(&self, progress: tidepool_query::IndexProgress) {
         self.activity.lock().index_progress = Some(progress);
+    }
+
+    fn awaits_no_commit(&self) -> bool {
+        self.catalog.is_blank()
+            && !self.catalog.has_temporary()
+            && self.portals.named.is_empty()
+            && self.notifications.mark() == 0
+            && !self.advisory.holds_any()
     }
 
     fn is_read_only(&self) -> bool {

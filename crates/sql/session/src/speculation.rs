@@ -30,7 +30,11 @@ pub enum Failure {
 impl Session {
     /// Moves the rerun point to this moment, if the session could start over from here. Says so.
     pub fn rerun_point(&mut self) -> bool {
-        let is_idle = || self.block.phase != Phase::Failed && !self.portals.has_live();
+        let is_idle = || {
+            self.block.phase != Phase::Failed
+                && !self.portals.has_live()
+                && self.notifications.mark() == 0
+        };
         let midway = match &self.transaction {
             None if is_idle() => None,
             Some(transaction)
@@ -39,7 +43,6 @@ impl Session {
                     && self.block.has_queried
                     && self.portals.named.is_empty()
                     && self.catalog.is_blank()
-                    && self.notifications.mark() == 0
                     && transaction.set_rerun_point() =>
             {
                 self.catalog.start_attempt();
@@ -92,7 +95,7 @@ impl Session {
 
     /// Comes before anything that a second run could not take back or must not repeat.
     pub(crate) async fn give_up_rerun(&mut self) -> Result<()> {
-        self.transaction.iter().for_each(Transaction::give_back_spare_values);
+        self.transaction.iter().for_each(Transaction::discard_draws);
         if self.can_rerun() {
             if let Some(transaction) = &self.transaction {
                 transaction.stop_speculating().await?;
@@ -132,6 +135,8 @@ impl Session {
 
     async fn return_to_rerun_point(&mut self, cause: &SqlError) {
         self.speculation.count_failure(self.transaction.as_ref(), &self.block, cause);
+        self.speculation
+            .choose_deadline(self.alarm.interrupt.check() == Err(EngineError::StatementTimeout));
         // Only waiting again tells which statement, or which EXCEPTION block, the timeout is for.
         if self.alarm.interrupt.check() == Err(EngineError::LockTimeout) {
             self.alarm.interrupt.clear();

@@ -160,11 +160,13 @@ impl Session {
         }
         let outcome = self.run_definition(prepared, node, caller).await;
         self.audit_definition(prepared, node, outcome.as_ref().err());
+        let is_concurrent = matches!(node, NodeEnum::IndexStmt(it) if it.concurrent)
+            || matches!(node, NodeEnum::DropStmt(it) if it.concurrent);
         // An index that is built or dropped online has committed in transactions of its own.
         if caller == Caller::Client
             && !self.block.is_in_block()
             && outcome.is_ok()
-            && matches!(node, NodeEnum::IndexStmt(_) | NodeEnum::DropStmt(_))
+            && is_concurrent
             && !self.catalog.has_changes()
             && self.transaction().written_bytes() == 0
         {
@@ -396,13 +398,7 @@ impl Session {
     pub async fn copy_done(&mut self, commits: bool) -> Result<Outcome> {
         let (copy, view) = self.copy_in.take().expect("a COPY has begun");
         let _current = view.make_current();
-        // A COPY that commits by itself tries again after a failure, which advisory locks may not
-        // outlive.
-        let may_commit = commits
-            && self.portals.named.is_empty()
-            && !self.catalog.has_temporary()
-            && !self.advisory.holds_any();
-        let loaded = self.alarm.clone().watch(pin!(copy.finish(self, may_commit))).await?;
+        let loaded = self.alarm.clone().watch(pin!(copy.finish(self, commits))).await?;
         if loaded.has_committed {
             self.transaction = None;
         }

@@ -7,12 +7,21 @@
 //!
 //! Say a client locks a row, and its node is paused and evicted, and another node updates the row.
 //! The client's next SELECT finds the old row in its transaction's memory. It gets 57P03 instead.
+//!
+//! Silence is an answer too, to a client that holds an advisory lock or listens. A [`Sentry`] ends it.
 
-use tidepool_txn::EngineError;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tidepool_base::TransactionId;
+use tidepool_txn::{Engine, EngineError};
 use tidepool_types::{Result, SqlError};
+use tokio::task::{AbortHandle, spawn_local};
 
 use crate::Session;
 use crate::block::Phase;
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 impl Session {
     /// Fails unless all that the open transaction has answered was current. Costs no message.
@@ -25,7 +34,13 @@ impl Session {
         Ok(transaction.vouch()?)
     }
 
-    /// The same for an answer from the catalog, which may be given outside any transaction.
+    /// Comes before every message, since a client takes any answer to mean that it still has its
+    /// advisory locks. If this fails, the connection must end.
+    pub fn vouch_for_locks(&self) -> Result<()> {
+        self.advisory.vouch()
+    }
+
+    /// [`Self::vouch`] for an answer from the catalog, which may be given outside any transaction.
     pub fn vouch_for_catalog(&self) -> Result<()> {
         match self.transaction {
             Some(_) => self.vouch(),
@@ -36,7 +51,7 @@ impl Session {
     /// An error is an answer too: "no such table" and "duplicate key" may both be out of date.
     pub(crate) fn vouch_for_error(&self, error: SqlError) -> SqlError {
         // A session that is told only to retry would go on as if it had its advisory locks.
-        if matches!(error.engine, Some(EngineError::NotServing(_)))
+        if matches!(error.engine, Some(EngineError::NotServing(_) | EngineError::Terminated))
             && let Err(lost) = self.advisory.vouch()
         {
             return lost;
@@ -45,5 +60,36 @@ impl Session {
             true => error,
             false => self.vouch_for_catalog().err().unwrap_or(error),
         }
+    }
+}
+
+/// Watches that the node goes on vouching for something, until it is dropped.
+pub(crate) struct Sentry(AbortHandle);
+
+impl Sentry {
+    /// Calls `alert`, again and again, once the node has not vouched for `patience`.
+    pub fn post(
+        engine: Rc<dyn Engine>,
+        transaction: Option<TransactionId>,
+        patience: Duration,
+        alert: impl Fn() + 'static,
+    ) -> Sentry {
+        let watching = async move {
+            let mut lapse = Duration::ZERO;
+            loop {
+                tokio::time::sleep(LOOK_EVERY).await;
+                lapse = engine.vouch(transaction).map_or(lapse + LOOK_EVERY, |()| Duration::ZERO);
+                if lapse > patience {
+                    alert();
+                }
+            }
+        };
+        Sentry(spawn_local(watching).abort_handle())
+    }
+}
+
+impl Drop for Sentry {
+    fn drop(&mut self) {
+        self.0.abort();
     }
 }

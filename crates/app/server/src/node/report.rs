@@ -107,7 +107,7 @@ impl Cause {
             | Request::LockFor(_) => Cause::Lock,
             Request::TableLock { .. } => Cause::TableLock,
             Request::Commit(_) => Cause::Commit,
-            Request::DrawEarly(_) | Request::Sequence(..) => Cause::Sequence,
+            Request::DrawEarly(_) | Request::DiscardDraw | Request::Sequence(..) => Cause::Sequence,
         }
     }
 }

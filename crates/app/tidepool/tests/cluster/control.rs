@@ -373,7 +373,7 @@ fn a_last_member_that_no_one_reaches_gives_way_to_two_nodes() {
 }
 
 /// Restarts a node with a relay on its way to each store.
-fn behind_relays(cluster: &Cluster, name: &str) -> ([Relay; 3], Background) {
+pub fn behind_relays(cluster: &Cluster, name: &str) -> ([Relay; 3], Background) {
     let mut node = cluster.process(name);
     let relays = STORES.map(|store| Relay::to(&cluster.process(store).listen));
     let stores = node.argv.iter().position(|argument| argument == "--stores").unwrap() + 1;

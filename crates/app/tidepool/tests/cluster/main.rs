@@ -37,6 +37,7 @@ mod queues;
 mod schema;
 mod sequences;
 mod short_queries;
+mod shortcuts;
 mod snapshots;
 mod standby;
 mod stores;

@@ -316,9 +316,9 @@ fn indexes_are_built_while_other_nodes_write() {
     };
     alongside(&cluster, statement, &[], || {
         for index in [
-            "INDEX ON t (amount)",
+            "INDEX CONCURRENTLY ON t (amount)",
             "UNIQUE INDEX CONCURRENTLY ON t (code)",
-            "INDEX ON t ((-code)) WHERE amount > 0",
+            "INDEX CONCURRENTLY ON t ((-code)) WHERE amount > 0",
         ] {
             client.batch_execute(&format!("CREATE {index}")).unwrap();
             assert_eq!(rows(&mut client, "SELECT tidepool_check_table('t')"), [""], "{index}");
@@ -364,7 +364,9 @@ fn an_index_build_outlives_another_node() {
         "CREATE TABLE t AS SELECT n, md5(n::text) AS code FROM generate_series(1, 100000) n";
     cluster.connect(2).batch_execute(table).unwrap();
     std::thread::scope(|threads| {
-        threads.spawn(|| builder.batch_execute("CREATE UNIQUE INDEX ON t (code)").unwrap());
+        threads.spawn(|| {
+            builder.batch_execute("CREATE UNIQUE INDEX CONCURRENTLY ON t (code)").unwrap()
+        });
         eventually("the build has begun", || {
             rows(&mut watcher, "SELECT count(*) FROM pg_index") == ["1"]
         });

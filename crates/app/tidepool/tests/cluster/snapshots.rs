@@ -8,13 +8,13 @@ use tidepool_testbed::{Cluster, PASSWORD, RawClient};
 
 use crate::start;
 
-fn clients(cluster: &Cluster) -> [RawClient; 3] {
+pub fn clients(cluster: &Cluster) -> [RawClient; 3] {
     [0, 1, 2].map(|node| RawClient::log_in(cluster.port(node), "tidepool", PASSWORD).unwrap())
 }
 
 /// The lines of an answer that has no error.
 #[track_caller]
-fn run(client: &mut RawClient, sql: &str) -> Vec<String> {
+pub fn run(client: &mut RawClient, sql: &str) -> Vec<String> {
     let lines = client.query(sql).lines();
     assert!(!lines.iter().any(|line| line.starts_with("ERROR")), "{sql}: {lines:?}");
     lines
@@ -22,13 +22,13 @@ fn run(client: &mut RawClient, sql: &str) -> Vec<String> {
 
 /// The only value of the first row.
 #[track_caller]
-fn value(client: &mut RawClient, sql: &str) -> String {
+pub fn value(client: &mut RawClient, sql: &str) -> String {
     let row = run(client, sql).into_iter().find(|line| line.starts_with('(')).expect("a row");
     row[1..row.len() - 1].to_owned()
 }
 
 /// Has each client repeat `sql` while `work` runs, and returns the first line of every answer.
-fn repeat_during(clients: &mut [RawClient], sql: &str, work: impl FnOnce()) -> Vec<String> {
+pub fn repeat_during(clients: &mut [RawClient], sql: &str, work: impl FnOnce()) -> Vec<String> {
     let is_done = &AtomicBool::new(false);
     std::thread::scope(|threads| {
         let repeat = |client: &mut RawClient| {

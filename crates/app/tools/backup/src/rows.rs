@@ -39,7 +39,6 @@ struct Copying<'a> {
     jobs: usize,
     busy_jobs: Cell<usize>,
     files: Cell<u64>,
-    newest_snapshot: Cell<Timestamp>,
     progress: ProgressBar,
 }
 
@@ -50,7 +49,7 @@ pub(crate) async fn copy(
     jobs: usize,
     pace: &Pace,
 ) -> Result<CopiedRows, Error> {
-    let (snapshot, names) = persist(async || Ok(operator.inventory().await?)).await?;
+    let (_, names) = persist(async || Ok(operator.inventory().await?)).await?;
     let copying = Copying {
         operator,
         series,
@@ -62,12 +61,13 @@ pub(crate) async fn copy(
         jobs,
         busy_jobs: Cell::new(0),
         files: Cell::new(0),
-        newest_snapshot: Cell::new(snapshot),
         progress: progress_bar("{spinner} {bytes} of rows, {bytes_per_sec}: {wide_msg}", "bytes"),
     };
     try_join_all((0..jobs).map(|_| copying.work())).await?;
     copying.progress.abandon_with_message("done");
-    Ok(CopiedRows { files: copying.files.get(), newest_snapshot: copying.newest_snapshot.get() })
+    // A tree that was dropped meanwhile may have been read in part. By now no catalog names it.
+    let newest_snapshot = persist(async || Ok(operator.snapshot().await?)).await?;
+    Ok(CopiedRows { files: copying.files.get(), newest_snapshot })
 }
 
 impl Copying<'_> {
@@ -103,14 +103,8 @@ impl Copying<'_> {
                 let scanning = tokio::spawn(async move { operator.scan(tree, range).await });
                 Ok(scanning.await.expect("it does not panic")?)
             });
-            let Some(piece) = scanned.await? else {
-                // The base is whole only from a moment at which the catalog no longer names the tree.
-                let dropped = persist(async || Ok(self.operator.snapshot().await?)).await?;
-                self.newest_snapshot.update(|newest| newest.max(dropped));
-                return Ok(());
-            };
+            let Some(piece) = scanned.await? else { return Ok(()) };
             let (bytes, next) = (piece.rows.size_bytes(), piece.next.clone());
-            self.newest_snapshot.update(|newest| newest.max(piece.snapshot));
             self.progress.inc(bytes as u64);
             pieces.push(piece);
             if let Some(next) = &next {

@@ -74,7 +74,9 @@ impl Transaction {
             SequenceCall::DrawLast(most) if !self.chains.is_in_demand() => SequenceCall::Draw(most),
             other => other,
         };
-        let is_sequenced = self.chains.is_following() || matches!(call, SequenceCall::DrawLast(_));
+        // Followers may draw as soon as it is served, even if the answer is never heard.
+        self.chains.has_promised = matches!(call, SequenceCall::DrawLast(_));
+        let is_sequenced = self.chains.is_following() || self.chains.has_promised;
         let call = self.next_call(sequence, call);
         self.work = Work::Drawing(call.clone());
         let coordinator = shard.standing.coordinator().expect("an open node has one");
@@ -101,8 +103,7 @@ impl Transaction {
                 }
             }
             (_, Work::Drawing(call)) if call.ticket == ticket => {
-                self.chains.has_promised |=
-                    matches!(call.call, SequenceCall::DrawLast(_)) && dispensed.values.count > 0;
+                self.chains.has_promised &= dispensed.values.count > 0;
                 self.finish_drawing(shard, dispensed);
             }
             _ => return false,

@@ -48,7 +48,7 @@ pub struct Chains {
     places: Vec<Place>,
     /// Those that have overtaken their grants, as they can when a page moves.
     early_verdicts: Vec<Verdict>,
-    /// It has made a [`tidepool_txn::SequenceCall::DrawLast`].
+    /// It has sent a [`tidepool_txn::SequenceCall::DrawLast`] that may have been served.
     pub has_promised: bool,
 }
 
@@ -163,7 +163,7 @@ impl Transaction {
         let chains = &self.chains;
         let may_go_ahead = match request {
             Request::Unfollow | Request::Accompany(_) | Request::LockFor(_) => true,
-            Request::DrawEarly(_) => true,
+            Request::DrawEarly(_) | Request::DiscardDraw => true,
             Request::Commit(_) if !chains.is_doomed() => true,
             // Its followers may have drawn already, so it must not commit what it has offered.
             _ if chains.has_promised => {

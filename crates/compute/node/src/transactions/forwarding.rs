@@ -63,6 +63,7 @@ impl Transaction {
         match &mut self.work {
             Work::Drawing(call) if Some(call.ticket) == draw => {
                 self.work = Work::Following(call.clone().into_request());
+                self.chains.has_promised = false;
             }
             Work::Committing(committing)
                 if committing.stage == Stage::Forwarded && draw.is_none() =>

@@ -230,6 +230,7 @@ impl Transaction {
             Request::TableLock { table_lock, mode, wait } => {
                 self.start_table_lock(shard, table_lock, mode, wait)
             }
+            Request::DiscardDraw => self.reply(shard, Ok(Reply::Noted)),
             Request::DrawEarly(sequence) => self.draw_early(shard, sequence),
             Request::Sequence(sequence, call) => self.call_dispenser(shard, sequence, call),
             Request::Accompany(other) | Request::LockFor(other) => {

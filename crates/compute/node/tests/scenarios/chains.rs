@@ -1,12 +1,17 @@
 //! A hot row is passed on before its writer commits.
 
-use tidepool_base::{Edit, Increment, TransactionId};
-use tidepool_txn::{Claim, Commit, EngineError, LockMode, Need, Reply, Request, Write};
+use tidepool_base::{Edit, Increment, TransactionId, TreeId};
+use tidepool_txn::{
+    Claim, Commit, EngineError, LockMode, Need, Reply, Request, SequenceCall, Values, Write,
+};
 
 use crate::cluster::{Answer, Cluster, key, put, value_of};
 
 const CUSTOMER: u32 = 1;
 const BANK: u32 = 2;
+/// Stands for an index entry.
+const ENTRY: u32 = 9;
+const SEQUENCE: TreeId = TreeId(77);
 
 /// A transaction, and the values that it has been given.
 struct Payment {
@@ -16,7 +21,11 @@ struct Payment {
 
 impl Payment {
     fn begin(cluster: &mut Cluster) -> Payment {
-        Payment { id: cluster.begin(2), read: Vec::new() }
+        Payment::begin_on(cluster, 2)
+    }
+
+    fn begin_on(cluster: &mut Cluster, node: u32) -> Payment {
+        Payment { id: cluster.begin(node), read: Vec::new() }
     }
 
     /// Asks for an account, with the forecast that it will add 1.
@@ -41,8 +50,12 @@ impl Payment {
     }
 
     fn start_commit(&self, cluster: &mut Cluster) {
+        self.start_commit_with(cluster, None);
+    }
+
+    fn start_commit_with(&self, cluster: &mut Cluster, entry: Option<Write>) {
         let add = |&(account, value)| Write { claim: Claim::Held, ..put(account, value + 1) };
-        let writes = self.read.iter().map(add).collect();
+        let writes = self.read.iter().map(add).chain(entry).collect();
         let commit = Commit { writes, may_pass_on: true, ..Commit::default() };
         cluster.submit(self.id, Request::Commit(commit));
     }
@@ -99,4 +112,66 @@ fn a_follower_stays_behind_its_predecessor_on_a_crowded_row() {
     for payment in crowd.into_iter().chain([first, second]) {
         assert_eq!(payment.commit(&mut cluster), Ok(Reply::Committed));
     }
+}
+
+/// The bank's account has had a queue, so its writers pass it on. Node 1 has used its page last.
+fn account_in_demand() -> Cluster {
+    let mut cluster = hot_accounts();
+    for _ in 0..40 {
+        let mut pair = [(); 2].map(|()| Payment::begin_on(&mut cluster, 1));
+        pair.iter_mut().for_each(|payment| _ = payment.take(&mut cluster, BANK));
+        pair.into_iter().for_each(|it| assert_eq!(it.commit(&mut cluster), Ok(Reply::Committed)));
+    }
+    cluster.rest();
+    cluster
+}
+
+#[test]
+fn a_shared_entry_keeps_the_version_whose_install_comes_last() {
+    let mut cluster = account_in_demand();
+    let entry = |value| Some(Write { claim: Claim::Any, ..put(ENTRY, value) });
+    let [mut first, mut second] = [2, 3].map(|node| Payment::begin_on(&mut cluster, node));
+    first.take(&mut cluster, BANK);
+    second.take(&mut cluster, BANK);
+
+    // The first has its timestamp, and then hears nothing for a while.
+    cluster.stalled_logs = vec![1];
+    first.start_commit_with(&mut cluster, entry(1));
+    (0..10).for_each(|_| cluster.step());
+    (cluster.stalled_logs, cluster.deaf) = (Vec::new(), vec![2]);
+    let reader = cluster.begin(1);
+    let between = cluster.snapshot(reader);
+    second.start_commit_with(&mut cluster, entry(2));
+    assert_eq!(cluster.answer(second.id), Ok(Reply::Committed));
+    (0..100).for_each(|_| cluster.step());
+
+    cluster.deaf.clear();
+    assert_eq!(cluster.answer(first.id), Ok(Reply::Committed));
+    assert_eq!(cluster.read(reader, ENTRY, between), Ok(Some(1)));
+}
+
+#[test]
+fn a_writer_whose_last_draw_is_lost_does_not_commit_ahead_of_its_follower() {
+    let mut cluster = account_in_demand();
+    let draw = |call| Request::Sequence(SEQUENCE, call);
+    let stocker = cluster.begin(1);
+    let Ok(Reply::Dispensed(empty)) = cluster.ask(stocker, draw(SequenceCall::Draw(1))) else {
+        panic!("no answer to a draw")
+    };
+    let stock = SequenceCall::Stock(empty.generation, Values { next: 1, step: 1, count: 32 });
+    cluster.ask(stocker, draw(stock)).expect("it is taken");
+    let [mut first, mut second] = [2, 3].map(|node| Payment::begin_on(&mut cluster, node));
+    first.take(&mut cluster, BANK);
+    second.take(&mut cluster, BANK);
+
+    cluster.deaf = vec![2];
+    cluster.submit(first.id, draw(SequenceCall::DrawLast(1)));
+    let later = cluster.ask(second.id, draw(SequenceCall::DrawLast(1)));
+    assert!(matches!(later, Ok(Reply::Dispensed(it)) if it.values.next == 2), "{later:?}");
+    cluster.start_epoch();
+    cluster.deaf.clear();
+
+    // Whatever it drew now would be above 2.
+    assert_eq!(cluster.answer(first.id), Err(EngineError::Cascade));
+    assert_eq!(second.commit(&mut cluster), Err(EngineError::Cascade));
 }

@@ -14,7 +14,7 @@ use tidepool_base::{
     TransactionId, TreeId,
 };
 use tidepool_btree::{FIRST_LEAF, Page};
-use tidepool_node::{Config, LiveShard, Metrics};
+use tidepool_node::{Config, Frame, LiveShard, Metrics};
 use tidepool_txn::{
     Claim, Commit, EngineError, LockMode, Pushdown, Reply, Request, RowKey, Scan, WaitPolicy, Write,
 };
@@ -46,6 +46,9 @@ pub struct Cluster {
     /// What the nodes are told.
     pub stores_are_full: bool,
     held_commands: Vec<(Incarnation, StorageCommand)>,
+    /// Frames for these nodes are kept waiting.
+    pub deaf: Vec<u32>,
+    held_frames: Vec<Frame>,
     /// Every write of a page, in order, with its size.
     pub page_writes: Vec<(PageId, usize)>,
 }
@@ -72,6 +75,8 @@ impl Cluster {
             hastened: BTreeMap::new(),
             stores_are_full: false,
             held_commands: Vec::new(),
+            deaf: Vec::new(),
+            held_frames: Vec::new(),
             page_writes: Vec::new(),
         };
         cluster.replace(&[], 1..=count);
@@ -107,6 +112,14 @@ impl Cluster {
         for member in self.view.members.iter_mut().filter(|_| self.spreads_homes) {
             member.name = member.incarnation.to_string();
         }
+        for node in self.nodes.values_mut() {
+            node.handle_control(self.now, ControlEvent::View(self.view.clone()));
+        }
+    }
+
+    /// Begins another epoch of the same era, as a node does that joins or leaves.
+    pub fn start_epoch(&mut self) {
+        self.view.epoch = Epoch(self.view.epoch.0 + 1);
         for node in self.nodes.values_mut() {
             node.handle_control(self.now, ControlEvent::View(self.view.clone()));
         }
@@ -149,7 +162,8 @@ impl Cluster {
 
     pub fn step(&mut self) {
         (self.now, self.steps) = (self.now + STEP, self.steps + 1);
-        let (mut frames, mut commands) = (Vec::new(), std::mem::take(&mut self.held_commands));
+        let mut frames = std::mem::take(&mut self.held_frames);
+        let mut commands = std::mem::take(&mut self.held_commands);
         for (&from, node) in &mut self.nodes {
             node.note_space(!self.stores_are_full);
             node.handle_tick(self.now);
@@ -158,7 +172,9 @@ impl Cluster {
             while node.poll_ready().is_some() || node.poll_control().is_some() {}
         }
         for frame in frames {
-            if let Some(node) = self.nodes.get_mut(&frame.to) {
+            if self.deaf.contains(&frame.to.0) {
+                self.held_frames.push(frame);
+            } else if let Some(node) = self.nodes.get_mut(&frame.to) {
                 node.handle_frames(self.now, std::iter::once(&frame.bytes[..]));
             }
         }

@@ -1,12 +1,13 @@
 //! A tree is dropped while the installs of its last commit are on their way.
 
+use tidepool_base::{Timestamp, TransactionId};
 use tidepool_btree::FIRST_LEAF;
 use tidepool_txn::{Claim, EngineError, LockMode, Reply, WaitPolicy, Write};
 
 use crate::cluster::{Cluster, TREE, commit, lock, put};
 
-#[test]
-fn an_install_that_cannot_reach_its_lock_makes_all_nodes_give_up_the_tree() {
+/// With a reader, and a snapshot of its own that lies after the commit.
+fn after_a_lost_install() -> (Cluster, TransactionId, Timestamp) {
     let mut cluster = Cluster::start(3, |config| {
         (config.cache.page_bytes, config.cache.cache_bytes) = (128, 1);
     });
@@ -28,7 +29,22 @@ fn an_install_that_cannot_reach_its_lock_makes_all_nodes_give_up_the_tree() {
 
     // The reader knows the way to the row's page, which will never have the commit.
     let after = cluster.snapshot(reader);
+    (cluster, reader, after)
+}
+
+#[test]
+fn an_install_that_cannot_reach_its_lock_makes_all_nodes_give_up_the_tree() {
+    let (mut cluster, reader, after) = after_a_lost_install();
     assert_eq!(cluster.read(reader, 99, after), Err(EngineError::TreeDropped));
     cluster.rest();
     assert!(!cluster.has_locks());
+}
+
+#[test]
+fn a_tree_stays_given_up_in_the_next_era() {
+    let (mut cluster, reader, after) = after_a_lost_install();
+    assert_eq!(cluster.read(reader, 99, after), Err(EngineError::TreeDropped));
+    // It is read as soon as the nodes open, before the page can be evicted.
+    cluster.start_replacing(&[2], []);
+    assert_eq!(cluster.read(reader, 99, after), Err(EngineError::TreeDropped));
 }

@@ -1,9 +1,9 @@
 //! SKIP LOCKED finds the head of a queue at once, and never passes over a row.
 
 use tidepool_base::{KeyRange, TransactionId};
-use tidepool_txn::{LockMode, Reply, Request};
+use tidepool_txn::{Claim, LockMode, Reply, Request, WaitPolicy, Write};
 
-use crate::cluster::{Cluster, TREE, delete, put, value_of};
+use crate::cluster::{Cluster, TREE, commit, delete, lock, put, value_of};
 
 /// Jobs 0 to 199 lay on about twenty leaves. Those from 190 on are left, and node 1 knows it.
 fn drained_queue() -> Cluster {
@@ -17,7 +17,11 @@ fn drained_queue() -> Cluster {
 }
 
 fn take(cluster: &mut Cluster) -> (TransactionId, i64) {
-    let (worker, range, mode) = (cluster.begin(1), KeyRange::default(), LockMode::Delete);
+    take_on(cluster, 1)
+}
+
+fn take_on(cluster: &mut Cluster, node: u32) -> (TransactionId, i64) {
+    let (worker, range, mode) = (cluster.begin(node), KeyRange::default(), LockMode::Delete);
     let answer = cluster.ask(worker, Request::LockFirst { tree: TREE, range, mode, count: 1 });
     let Ok(Reply::Scanned { rows, .. }) = answer else { panic!("{answer:?} to a taker") };
     (worker, value_of(rows.iter().next().expect("there is a job").1))
@@ -59,4 +63,21 @@ fn a_job_that_is_inserted_behind_the_head_is_found_at_any_step_of_the_retirement
         cluster.commit(2, [put(100, 100)]);
         assert_eq!(peek(&mut cluster), 100, "after {steps} steps");
     }
+}
+
+#[test]
+fn an_acknowledged_update_is_not_passed_over_because_its_lock_was_taken_again() {
+    let mut cluster = Cluster::start(4, |_| {});
+    cluster.commit(1, [put(0, 0), put(1, 1)]);
+    let writer = cluster.begin(2);
+    cluster.ask(writer, lock(0, LockMode::Update, WaitPolicy::Wait)).unwrap();
+    cluster.replace(&[3], []);
+    let owner = cluster.owner_of_first_leaf();
+    assert_ne!(owner, 2);
+    assert_eq!(cluster.scan(owner), [0, 1]);
+
+    // Its install is still on its way when the worker's request arrives.
+    let update = Write { claim: Claim::Held, ..put(0, 7) };
+    assert_eq!(cluster.ask(writer, commit([update])), Ok(Reply::Committed));
+    assert_eq!(take_on(&mut cluster, owner).1, 7);
 }

@@ -6,6 +6,10 @@
 //! A round trip for each row would make a big INSERT crawl. So a statement that draws again and
 //! again, and learns nothing of other transactions in between, asks for several values at once. It
 //! is as if it had made those draws in one instant. What it has left over it gives back.
+//!
+//! A value may also be drawn early, beside the locks that it follows. Either kind is good only while the
+//! transaction stays cut off: once it has heard from its client, told it anything, or learned anything by
+//! another way than its own requests, someone may know of a later value.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -52,6 +56,10 @@ pub(super) struct Draws {
     has_just_locked: bool,
     /// It has asked early by habit, and has yet to come to that draw.
     is_ahead: bool,
+    /// The engine may have a value that was drawn early.
+    has_asked_early: bool,
+    /// If it has, it must not hand that out.
+    is_early_value_stale: bool,
     /// For each sequence, what is left of the last draw, and how many were drawn in a row.
     spare: SmallVec<[(Run, u64); 1]>,
     /// Those that have been handed to SQL since the rerun point, oldest first.
@@ -72,6 +80,9 @@ impl Draws {
     }
 
     pub fn note_request(&mut self, request: &Request) {
+        if matches!(request, Request::DrawEarly(_)) {
+            self.has_asked_early = true;
+        }
         self.has_just_locked = matches!(request, Request::Acquire(_));
         self.lock_requests += u32::from(self.has_just_locked);
         if self.is_ahead && !self.has_just_locked && !matches!(request, Request::DrawEarly(_)) {
@@ -153,6 +164,9 @@ impl Transaction {
             spare.push((Run { sequence, generation, values }, 0));
             return Ok(Dispensed { generation, values, wanted: 0 });
         }
+        if std::mem::take(&mut self.state().draws.is_early_value_stale) {
+            self.request_raw(Request::DiscardDraw).await?;
+        }
         let streak = {
             let spare = &mut self.state().draws.spare;
             let last = spare.iter().position(|(run, _)| run.sequence == sequence);
@@ -168,6 +182,7 @@ impl Transaction {
         }
         let most = if streak < LEAST_STREAK { 1 } else { streak.min(MOST_VALUES_PER_DRAW) };
         let is_last = self.state().draws.begin_draw() && self.may_forecast();
+        self.state().has_promised |= is_last;
         let call = if is_last { SequenceCall::DrawLast(most) } else { SequenceCall::Draw(most) };
         match self.request(Request::Sequence(sequence, call)).await? {
             Reply::Dispensed(dispensed @ Dispensed { generation, values, .. }) => {
@@ -180,7 +195,18 @@ impl Transaction {
         }
     }
 
-    /// Call this between statements, and before anything else that a draw must come after.
+    /// Call this when the transaction hears or is heard by any other way than its own requests.
+    pub fn discard_draws(&self) {
+        self.give_back_spare_values();
+        let draws = &mut self.state().draws;
+        draws.is_early_value_stale |= std::mem::take(&mut draws.has_asked_early);
+        draws.has_just_locked = false;
+        if std::mem::take(&mut draws.is_ahead) {
+            draws.habit.iter().for_each(|habit| habit.after_locks.set(None));
+        }
+    }
+
+    /// Call this between statements.
     pub fn give_back_spare_values(&self) {
         let spare = std::mem::take(&mut self.state().draws.spare);
         spare.into_iter().for_each(|(run, _)| self.give_back(run));
@@ -212,14 +238,23 @@ impl Request {
     /// Finding a key free for an insert does not count, or no INSERT could draw ahead.
     pub(super) fn ends_streak(&self) -> bool {
         match self {
-            Request::Guess
-            | Request::Sample { .. }
+            Request::Sample { .. }
             | Request::Read { .. }
             | Request::Scan(_)
             | Request::DrawEarly(_)
             | Request::Sequence(..) => false,
             Request::Lock { wait, .. } => *wait != crate::WaitPolicy::UnlessTaken,
             _ => true,
+        }
+    }
+}
+
+impl Reply {
+    /// Whether it shows a row after all, where [`Request::ends_streak`] hoped for a free key.
+    pub(super) fn ends_streak(&self) -> bool {
+        match self {
+            Reply::Locked(rows) => rows.iter().flatten().any(|locked| locked.row.is_some()),
+            other => *other == Reply::Refused,
         }
     }
 }

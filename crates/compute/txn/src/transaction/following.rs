@@ -23,10 +23,10 @@ impl Transaction {
     }
 
     pub(super) async fn leave_chains(&self) -> Result<()> {
-        if self.state().is_following || self.state().has_forecast {
+        if self.state().is_in_chain() {
             Box::pin(self.request(Request::LeaveChains)).await?;
             let state = &mut *self.state();
-            (state.is_following, state.has_forecast) = (false, false);
+            (state.is_following, state.has_forecast, state.has_promised) = Default::default();
         }
         Ok(())
     }
@@ -35,7 +35,7 @@ impl Transaction {
     pub(super) async fn unfollow(&self) -> Result<()> {
         Box::pin(self.request(Request::Unfollow)).await?;
         let state = &mut *self.state();
-        (state.is_following, state.has_forecast) = (false, false);
+        (state.is_following, state.has_forecast, state.has_promised) = Default::default();
         Ok(())
     }
 
@@ -53,6 +53,10 @@ impl Transaction {
 }
 
 impl State {
+    fn is_in_chain(&self) -> bool {
+        self.is_following || self.has_forecast || self.has_promised
+    }
+
     fn may_have_touched(&self, row: &RowKey) -> bool {
         self.buffer.find(row).is_some()
             || self.spill.as_ref().is_some_and(|spill| spill.has_touched(row.tree))

@@ -531,6 +531,8 @@ impl State {
 
     fn assume(&mut self, position: usize, assumption: Assumption) {
         self.note_touched(position);
+        self.has_assumed_increment &= !self.assumed.is_empty();
+        self.has_assumed_increment |= matches!(assumption, Assumption::Admits(_));
         let slot = self.buffer.slot(position);
         slot.forget_vain_request();
         match slot.assumption.replace(assumption) {

@@ -16,6 +16,7 @@ mod rehearsal;
 mod rerun;
 mod scanner;
 mod spill;
+mod unverified;
 mod view;
 
 use std::cell::{RefCell, RefMut};
@@ -32,7 +33,6 @@ pub use habit::IncrementHabit;
 pub use interrupt::Interrupt;
 use interrupt::TimeSlice;
 pub use locks::Locked;
-use locks::Sequel;
 use rehearsal::Staging;
 pub use rehearsal::{RehearsalHabit, Script};
 use rerun::RerunPoint;
@@ -97,6 +97,11 @@ struct State {
     /// It has a row that is provisional, for all it knows.
     is_following: bool,
     has_forecast: bool,
+    /// It has told its followers that it will draw no more before its commit.
+    has_promised: bool,
+    /// Whether there is an increment among the assumptions, if there are any.
+    has_assumed_increment: bool,
+    unverified: unverified::Watch,
     staging: Staging,
     rerun_point: Option<RerunPoint>,
     buffer: Buffer,
@@ -212,11 +217,7 @@ impl Transaction {
     /// Verifies all assumptions and makes no more. Call it before any effect that a second run
     /// must not repeat.
     pub async fn stop_speculating(&self) -> Result<()> {
-        if self.state().staging.is_staged() {
-            return Err(self.fail(EngineError::Rerun));
-        }
-        self.settle_for(Sequel::Unknown).await?;
-        self.leave_chains().await?;
+        self.verify().await?;
         self.state().speculating = false;
         Ok(())
     }
@@ -247,10 +248,14 @@ impl Transaction {
     /// now and then lets the rest of the node use the thread.
     #[inline]
     pub async fn breathe(&self) -> Result<()> {
-        if self.0.slice.step() {
+        let is_slice_over = self.0.slice.step();
+        if is_slice_over {
             self.yield_thread().await;
             self.nudge_batches()?;
             self.limit_rehearsal()?;
+        }
+        if self.is_verification_due(is_slice_over) {
+            Box::pin(self.verify()).await?;
         }
         if self.is_spill_urgent() {
             Box::pin(self.relieve()).await?;
@@ -626,6 +631,9 @@ impl Transaction {
             if !matches!(reply, Err(EngineError::Cancelled)) {
                 interrupt.withdraw(EngineError::LockTimeout);
             }
+        }
+        if reply.as_ref().is_ok_and(Reply::ends_streak) {
+            self.give_back_spare_values();
         }
         reply.map_err(|error| match error {
             EngineError::Cancelled => interrupt.check().err().unwrap_or(error),

@@ -171,7 +171,11 @@ impl Loader {
             return Ok(Loaded { rows, has_committed: false });
         }
         let transaction = ddl.transaction.clone();
+        // The session's commit is passed by, so nothing but these rows may hang on it. A default
+        // can ask for the transaction's id, say, and a user's function can do anything.
         let has_committed = may_commit
+            && self.may_go_private
+            && ddl.host.awaits_no_commit()
             && transaction.isolation() == Isolation::ReadCommitted
             && transaction.written_bytes() == 0
             && !transaction.has_closed_table_lock();

@@ -1,10 +1,10 @@
-//! Builds an index while every node goes on reading and writing the table. See README.md.
+//! CREATE INDEX CONCURRENTLY: builds an index while every node goes on reading and writing the table. See README.md.
 
 use std::rc::Rc;
 use std::time::Duration;
 
-use tidepool_base::{Key, KeyRange, TreeId};
-use tidepool_catalog::{CatalogSession, Errand, Index, ObjectId, Table};
+use tidepool_base::{Key, TreeId};
+use tidepool_catalog::{CatalogSession, Index, ObjectId, Table};
 use tidepool_query::{IndexProgress, ast};
 use tidepool_txn::{EngineError, TableLockMode, Transaction};
 use tidepool_types::{Result, SqlState, bail};
@@ -12,28 +12,12 @@ use tokio::time::{sleep, timeout};
 
 use crate::context::{Ddl, Found};
 
-/// Up to this many rows, a build behind a closed table lock is over in a few milliseconds.
-const LARGE_ROWS: usize = 10_000;
 const MOST_ATTEMPTS: u32 = 20;
 /// How long a step first waits for the table's users, and how long it leaves them be after that.
 const LEAST_PATIENCE: Duration = Duration::from_millis(25);
 const PAUSE: Duration = Duration::from_millis(200);
 
 impl Ddl<'_> {
-    /// Looks without entering the table lock: the answer only chooses a method.
-    pub async fn is_large(&self, id: ObjectId) -> Result<bool> {
-        let Some(tree) = self.catalog().table(id).map(|table| table.tree) else { return Ok(false) };
-        let errand = Errand::begin(self.transaction.engine())?;
-        let (snapshot, mut rest, mut count) =
-            (errand.snapshot().await?, Some(KeyRange::default()), 0);
-        while count <= LARGE_ROWS
-            && let Ok(Some(rows)) = errand.scan(tree, &mut rest, snapshot, LARGE_ROWS).await
-        {
-            count += rows.len();
-        }
-        Ok(count > LARGE_ROWS)
-    }
-
     /// The client's own transaction holds nothing meanwhile, so no step can wait for it. Its session
     /// may hold advisory locks, though, so each step accompanies it.
     pub async fn create_index_online(
@@ -47,20 +31,9 @@ impl Ddl<'_> {
         let Some((table, index)) = announced else { return Ok(()) };
         let owner = self.session.cache().current().await?.table(table).map(|it| it.access.owner);
         let completing = async |ddl: &mut Self| ddl.complete_index(table, index).await;
-        let built = self
-            .acting_as(owner.unwrap_or(self.role), tidepool_query::Acting::Restricted, completing)
-            .await;
-        if built.is_err() && !statement.concurrent {
-            // CONCURRENTLY leaves an invalid index, as in PostgreSQL. Otherwise none may be left.
-            let own = self.transaction.clone();
-            self.transaction = Transaction::begin(own.engine().clone(), Default::default())?;
-            self.transaction.accompany(&own).await?;
-            _ = self
-                .step(Some(table), async |ddl| ddl.change_index(table, index, false).await)
-                .await;
-            self.transaction = own;
-        }
-        built
+        // A failure leaves an invalid index, as in PostgreSQL.
+        self.acting_as(owner.unwrap_or(self.role), tidepool_query::Acting::Restricted, completing)
+            .await
     }
 
     async fn complete_index(&mut self, table: ObjectId, index: ObjectId) -> Result<()> {
@@ -72,7 +45,7 @@ impl Ddl<'_> {
                 .await?;
         }
         self.host.show_progress(progress.shown.waiting());
-        self.step(Some(table), async |ddl| ddl.change_index(table, index, true).await).await
+        self.step(Some(table), async |ddl| ddl.make_index_ready(table, index).await).await
     }
 
     /// Runs `work` in a transaction of its own, again if that was lost to a deadlock or recovery.
@@ -195,16 +168,11 @@ impl Ddl<'_> {
         Ok(Some(announced))
     }
 
-    /// Makes the index ready, or drops it.
-    async fn change_index(&mut self, id: ObjectId, index: ObjectId, is_ready: bool) -> Result<()> {
+    async fn make_index_ready(&mut self, id: ObjectId, index: ObjectId) -> Result<()> {
         let mut table = Table::clone(&*self.close_table(id).await?);
         let position = position_in(&table, index)?;
-        if is_ready {
-            table.indexes[position].ready = true;
-            table.rebuilds += 1;
-        } else {
-            table.indexes.remove(position);
-        }
+        table.indexes[position].ready = true;
+        table.rebuilds += 1;
         self.session.put(table);
         Ok(())
     }

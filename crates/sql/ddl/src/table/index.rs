@@ -12,7 +12,7 @@ use crate::syntax::{self, each, inner, refuse, required, strings};
 const MAX_PARTS: usize = 32;
 
 impl Ddl<'_> {
-    /// `is_alone` says that the statement is a whole transaction, so it may commit in steps.
+    /// `is_alone` says that the statement is a whole transaction. Only CONCURRENTLY commits in steps.
     pub async fn create_index(&mut self, statement: &ast::IndexStmt, is_alone: bool) -> Result<()> {
         if statement.concurrent && !is_alone {
             bail!(
@@ -27,7 +27,7 @@ impl Ddl<'_> {
         let is_partitioned =
             self.catalog().table(found.holder).is_some_and(|table| table.partitioning.is_some());
         refuse(is_partitioned && statement.concurrent, "CONCURRENTLY on a partitioned table")?;
-        if is_shared && (statement.concurrent || (is_alone && self.is_large(found.holder).await?)) {
+        if is_shared && statement.concurrent {
             return self.create_index_online(found.holder, statement).await;
         }
         match self.describe_index(statement).await? {

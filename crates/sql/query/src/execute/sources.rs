@@ -39,13 +39,13 @@ impl<'p> Virtual<'p> {
     }
 
     async fn compute(&self, host: &mut dyn Host) -> Result<Vec<Vec<Value>>> {
+        host.transaction().discard_draws();
         match self.source {
             Computed::Virtual(table) => match host.own_rows(table) {
                 Some(rows) => Ok(rows),
                 None => (table.rows)(host.environment().viewer).await,
             },
             Computed::Sequence(sequence) => {
-                host.transaction().give_back_spare_values();
                 let position = sequence_position(host.transaction().engine(), sequence).await?;
                 Ok(vec![vec![position.last_value.into(), 0.into(), position.is_called.into()]])
             }

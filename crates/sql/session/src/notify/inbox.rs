@@ -6,7 +6,8 @@
 //! ```
 //!
 //! No one writes to the inbox of an incarnation that has left. So if this node is evicted, its
-//! listeners may have missed something, and are disconnected rather than left to believe otherwise.
+//! listeners may have missed something, and are disconnected rather than left to believe otherwise. A node
+//! that is cut off can't hear of its eviction, so being without a lease for a while counts as one.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
@@ -23,6 +24,7 @@ use tidepool_catalog::Errand;
 use tidepool_txn::{Claim, Engine, EngineError, Interrupt, RowKey, Transaction, Write};
 
 use super::listeners::{self, Channel};
+use crate::vouching::Sentry;
 
 #[derive(Debug)]
 pub struct Notification {
@@ -35,6 +37,8 @@ type Result<T> = std::result::Result<T, EngineError>;
 
 const INBOXES: TreeId = TreeId(25);
 const READ_EVERY: Duration = Duration::from_millis(10);
+/// How long listeners stay connected to a node that has no lease.
+const PATIENCE: Duration = Duration::from_secs(2);
 /// In reads. A channel stays listed for a while, since listing one makes every thread reload.
 const DELETE_EVERY: u64 = 10;
 const TIDY_EVERY: u64 = 1000;
@@ -230,6 +234,10 @@ impl Inbox {
 
     /// Whatever fails here is tried again in a later round.
     async fn keep_reading(self: Arc<Self>, address: Address, engine: Rc<dyn Engine>) {
+        let inbox = self.clone();
+        let _sentry = Sentry::post(engine.clone(), None, PATIENCE, move || {
+            inbox.state.lock().end_listeners()
+        });
         for round in 1_u64.. {
             tokio::time::sleep(READ_EVERY).await;
             let was_unlisted = self.state.lock().channels.is_empty();
@@ -296,14 +304,15 @@ impl Inbox {
 impl State {
     fn live_address(&mut self, engine: &Rc<dyn Engine>) -> Option<Address> {
         if self.address.take_if(|address| engine.has_left(address.reader)).is_some() {
-            for audience in std::mem::take(&mut self.channels).into_values() {
-                audience
-                    .mailboxes
-                    .iter()
-                    .for_each(|it| it.interrupt.raise(EngineError::Terminated));
-            }
+            self.end_listeners();
+            self.channels.clear();
         }
         self.address
+    }
+
+    fn end_listeners(&self) {
+        let mailboxes = self.channels.values().flat_map(|audience| &audience.mailboxes);
+        mailboxes.for_each(|mailbox| mailbox.interrupt.raise(EngineError::Terminated));
     }
 }
 

@@ -12,7 +12,8 @@
 //!   the notifier sees the listener, or it has committed before the LISTEN has.
 //!
 //! Rows sort by a snapshot taken just before their commit. So a transaction that was acknowledged
-//! before another began to commit is heard first.
+//! before another began to commit is heard first. So is one that had a row before another, since the
+//! snapshot is taken only once all locks are held and all predecessors in a chain have committed.
 
 pub(crate) mod inbox;
 pub(crate) mod listeners;

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use tidepool_base::Timestamp;
 use tidepool_catalog::{Errand, MAX_NAME_BYTES};
 use tidepool_txn::{Interrupt, TableLockMode, Transaction};
 use tidepool_types::{Result, bail};
@@ -126,7 +127,7 @@ impl Notifications {
             for address in addresses {
                 let snapshot = match order {
                     Some(snapshot) => snapshot,
-                    None => *order.insert(Errand::begin(transaction.engine())?.snapshot().await?),
+                    None => *order.insert(place_in_order(transaction).await?),
                 };
                 let key = address.key_for(snapshot, transaction.id(), number);
                 transaction.put(&key, inbox::encode(&channel, login.process_id, payload))?;
@@ -189,6 +190,12 @@ impl Notifications {
         }
         wanted
     }
+}
+
+/// A timestamp above the commits of all who had the transaction's rows before it.
+async fn place_in_order(transaction: &Transaction) -> Result<Timestamp> {
+    transaction.stop_speculating().await?;
+    Ok(Errand::begin(transaction.engine())?.snapshot().await?)
 }
 
 impl Action {
