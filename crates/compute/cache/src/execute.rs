@@ -22,6 +22,9 @@ use crate::survey::survey;
 
 /// The most that one operation reads from a page that has stretched.
 const MAX_SCAN_BYTES: usize = 256 << 10;
+/// A reader doesn't know how much it asks for. So many reads at once get no row beyond this size, or
+/// their answers could take any amount of memory here.
+const LARGE_ROW_BYTES: usize = 32 << 10;
 /// Installs wait for the split of a page that has grown to this many times its size. Many bulk
 /// loads at once would otherwise make a page so big that splitting it costs the node its lease.
 const MAX_STRETCH: usize = 128;
@@ -295,13 +298,17 @@ fn leaf(page: &Page) -> &Leaf {
 }
 
 fn read(page: &Page, action: &Action, programs: &mut Programs) -> Outcome {
-    let row = |row: Option<Cow<'_, [u8]>>| Outcome::Row(row.map(|row| Row::from(row.into_owned())));
+    let is_held_back = |row: &[u8]| row.len() > LARGE_ROW_BYTES && action.is_batched();
+    let row = |row: Option<Cow<'_, [u8]>>| match row {
+        Some(row) if is_held_back(&row) => Outcome::Large(row.len()),
+        row => Outcome::Row(row.map(|row| Row::from(row.into_owned()))),
+    };
     let to_the_right = |range: &KeyRange| {
         let start = page.range.end.clone()?;
         Some(KeyRange { start, end: range.end.clone() }).filter(|rest| !rest.is_empty())
     };
     match action {
-        Action::ReadNewest { key } | Action::Glimpse { key } => row(leaf(page).newest(key).0),
+        Action::ReadNewest { key } | Action::Glimpse { key, .. } => row(leaf(page).newest(key).0),
         Action::Read { key, snapshot, is_guess: true, .. }
             if leaf(page).newest(key).1 > *snapshot =>
         {
@@ -332,7 +339,7 @@ fn read(page: &Page, action: &Action, programs: &mut Programs) -> Outcome {
             };
             for found in leaf(page).scan(range, *snapshot, *reverse) {
                 let Ok((key, row)) = found else { return Outcome::SnapshotTooOld };
-                if bytes > MAX_SCAN_BYTES {
+                if bytes > MAX_SCAN_BYTES || is_held_back(&row) {
                     rest = Some(from_key(range, key, *reverse));
                     break;
                 }

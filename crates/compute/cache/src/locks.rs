@@ -2,6 +2,7 @@
 //! with the page, and an eviction from the cluster wipes it everywhere.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Change, Key, KeyMap, KeyRange, PageId, RowBatch, Timestamp, TransactionId};
@@ -21,6 +22,8 @@ use crate::site::Site;
 
 /// For how many reports a deleter waits for the statements that it has sent for a snapshot.
 const DELETER_PATIENCE: u32 = 4;
+/// Up to here, every pair of a waiter and a holder is reported.
+const MAX_WAITS_OF_A_ROW: usize = 1024;
 
 /// A read that has met locks whose holders may commit at or below its snapshot. A lock granted
 /// after it arrived doesn't matter: its holder's timestamp is yet to be taken, and so is higher.
@@ -623,6 +626,9 @@ impl LockTable {
         for row in self.locks.rows.values_mut().filter(|row| !row.waiters.is_empty()) {
             count += row.waiters.len();
             row.waiters.iter_mut().for_each(|waiter| waiter.age += 1);
+            // In a crowd, the first waiter names the holders, and later ones like it name that waiter.
+            let is_crowd = row.waiters.len() * row.holders.len() > MAX_WAITS_OF_A_ROW;
+            let mut spokesmen = BTreeMap::new();
             for (place, waiter) in row.waiters.iter().enumerate().filter(|(_, it)| it.age > 1) {
                 let Operation { transaction, ticket, .. } = waiter.operation;
                 // The youngest wait of a cycle is its victim.
@@ -630,11 +636,19 @@ impl LockTable {
                     matches!(waiter.want().condition, Condition::Successor { is_ahead: true, .. });
                 let age = if is_ahead { 0 } else { waiter.age };
                 let wait = |blocker| Wait { waiter: transaction, ticket, blocker, age };
+                let own = row.holders.iter().take_while(|_| is_crowd && waiter.is_upgrade);
+                let held = own.filter(|it| it.transaction == transaction).map(|it| it.mode).max();
+                let modes = (held, waiter.want().mode);
+                if let Some(&spokesman) = spokesmen.get(&modes) {
+                    waits.push(wait(spokesman));
+                    continue;
+                }
                 let before = waits.len();
                 let blockers =
                     row.holders.iter().filter(|it| it.blocks(transaction, waiter.want()));
                 waits.extend(blockers.map(|holder| wait(holder.transaction)));
                 if waits.len() > before {
+                    spokesmen.extend(is_crowd.then_some((modes, transaction)));
                     continue;
                 }
                 // No lock is in its way. So it waits for its turn, or for reservations to end.

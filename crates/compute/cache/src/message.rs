@@ -48,6 +48,8 @@ pub enum Action {
         is_guess: bool,
         /// As for a scan.
         is_bulk: bool,
+        /// One of many at once, so a large row gets [`Outcome::Large`].
+        is_batched: bool,
     },
     ReadNewest {
         key: Key,
@@ -55,6 +57,7 @@ pub enum Action {
     /// The newest installed version, whoever is writing the row.
     Glimpse {
         key: Key,
+        is_batched: bool,
     },
     /// Reads the part of `range` that lies on the first page.
     Scan {
@@ -64,6 +67,8 @@ pub enum Action {
         reverse: bool,
         /// Part of a long scan, which says nothing about where the page belongs.
         is_bulk: bool,
+        /// One of many at once, so it stops short of a large row.
+        is_batched: bool,
         program: Option<Arc<[u8]>>,
     },
     /// Looks on the first page of `range` for writes above `after` and at or below `through`.
@@ -164,7 +169,7 @@ impl Action {
         match self {
             Action::Read { key, .. }
             | Action::ReadNewest { key }
-            | Action::Glimpse { key }
+            | Action::Glimpse { key, .. }
             | Action::Lock { key, .. }
             | Action::Cancel { key, .. }
             | Action::Release { key, .. }
@@ -194,7 +199,7 @@ impl Action {
         match self {
             Action::Read { key, .. }
             | Action::ReadNewest { key }
-            | Action::Glimpse { key }
+            | Action::Glimpse { key, .. }
             | Action::Lock { key, .. }
             | Action::Cancel { key, .. }
             | Action::Release { key, .. }
@@ -217,6 +222,15 @@ impl Action {
 
     pub(crate) fn installs(&self) -> bool {
         matches!(self, Action::Install { .. } | Action::Fill { .. })
+    }
+
+    pub(crate) fn is_batched(&self) -> bool {
+        match self {
+            Action::Read { is_batched, .. }
+            | Action::Glimpse { is_batched, .. }
+            | Action::Scan { is_batched, .. } => *is_batched,
+            _ => false,
+        }
     }
 
     /// Whether a copy of the page can answer it.
@@ -435,6 +449,8 @@ pub enum Outcome {
     Installed,
     SnapshotTooOld,
     TreeDropped,
+    /// The row has so many bytes. Its reader asks again when it has room for them.
+    Large(usize),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

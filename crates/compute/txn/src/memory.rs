@@ -261,7 +261,8 @@ impl Database {
             }
             Request::Guess => Reply::Guess(Timestamp(self.clock)),
             Request::Sample { tree, leaves } => Reply::Sampled(self.sample(*tree, *leaves)?),
-            Request::Read { rows, snapshot, is_guess } => {
+            Request::Read { rows, snapshot, is_guess }
+            | Request::ReadSome { rows, snapshot, is_guess } => {
                 assert!(
                     *is_guess || self.may_read_at(id, rows.iter().map(|it| it.tree), *snapshot)
                 );

@@ -36,6 +36,12 @@ pub enum Request {
         /// See [`Scan::is_guess`].
         is_guess: bool,
     },
+    /// The same, but if the rows are large it returns only the first few, and at least one.
+    ReadSome {
+        rows: Vec<RowKey>,
+        snapshot: Timestamp,
+        is_guess: bool,
+    },
     /// Reads the first rows of this many leaves, at least one, spread evenly over a tree.
     Sample {
         tree: TreeId,

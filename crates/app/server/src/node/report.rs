@@ -90,6 +90,7 @@ impl Cause {
             Request::Guess
             | Request::Sample { .. }
             | Request::Read { .. }
+            | Request::ReadSome { .. }
             | Request::ReadLatest(_)
             | Request::Glance(_)
             | Request::Glimpse(_) => Cause::Read,

@@ -194,8 +194,8 @@ impl Transaction {
         match request {
             Request::Snapshot => self.start_snapshot(shard, None),
             Request::Guess => self.reply(shard, Ok(Reply::Guess(shard.stamps.guess()))),
-            Request::Read { rows, snapshot, is_guess } => {
-                self.start_read(shard, rows, snapshot, is_guess)
+            request @ (Request::Read { .. } | Request::ReadSome { .. }) => {
+                self.start_reading(shard, request)
             }
             Request::Sample { tree, leaves } => self.start_sample(shard, tree, leaves as usize),
             Request::Glimpse(rows) => self.start_glimpse(shard, rows),

@@ -1,6 +1,8 @@
 //! Snapshots, point reads and scans, on the side of the transaction.
 
-use tidepool_base::{Key, KeyRange, Moment, Row, RowBatch, Timestamp, TransactionId};
+use std::collections::BTreeMap;
+
+use tidepool_base::{KeyRange, Moment, Row, RowBatch, Timestamp, TransactionId};
 use tidepool_cache::{Action, Outcome, Ticket};
 use tidepool_txn::{EngineError, Reply, Request, RowKey, Scan};
 
@@ -14,6 +16,8 @@ const MAX_PAGES_PER_PROGRAM: usize = 1024;
 /// A part that stale routes took for one leaf is walked a page at a time. Asking again is quicker.
 const MAX_PAGES_PER_PART: usize = 16;
 const MAX_SCAN_REPLY_BYTES: usize = 2 << 20;
+/// How much is asked for at once of rows that their owners have held back as large.
+const LARGE_ROWS_BYTES: usize = 4 << 20;
 /// What a page with nothing to show counts for, so that a run of them ends a request too.
 const EMPTY_PAGE_BYTES: usize = 1024;
 /// One scan that stale routes have sent to too few leaves is common at a tail. So many in a row are not.
@@ -25,13 +29,56 @@ pub struct Reading {
     first: Ticket,
     rows: Vec<Option<Row>>,
     outstanding: usize,
-    /// A `Read`, or a `ReadLatest`, which may turn out to need a snapshot.
+    is_bulk: bool,
+    /// The sizes of the rows that were held back and have not been asked for again, by index.
+    large: BTreeMap<usize, usize>,
+    has_large_rows: bool,
+    /// A `Read` or its like, or a `ReadLatest`, which may turn out to need a snapshot.
     request: Request,
     /// A snapshot that was taken for this request alone.
     own_snapshot: Option<Timestamp>,
 }
 
+fn keys_of(request: &Request) -> &[RowKey] {
+    match request {
+        Request::Read { rows, .. } | Request::ReadSome { rows, .. } | Request::Glimpse(rows) => {
+            rows
+        }
+        Request::ReadLatest(row) => std::slice::from_ref(row),
+        other => unreachable!("{other:?} reads no rows"),
+    }
+}
+
 impl Reading {
+    fn ask(&self, shard: &mut Services, id: TransactionId, index: usize, is_batched: bool) {
+        let RowKey { tree, key } = keys_of(&self.request)[index].clone();
+        let action = match self.request {
+            Request::Read { snapshot, is_guess, .. }
+            | Request::ReadSome { snapshot, is_guess, .. } => {
+                Action::Read { key, snapshot, is_guess, is_bulk: self.is_bulk, is_batched }
+            }
+            Request::Glimpse(_) => Action::Glimpse { key, is_batched },
+            _ => Action::ReadNewest { key },
+        };
+        shard.cache.submit(id, ticket_at(self.first, index), tree, None, action);
+    }
+
+    /// The next few, unless the request can do without them.
+    fn ask_for_large_rows(&mut self, shard: &mut Services, id: TransactionId) {
+        let Some((&first, _)) = self.large.first_key_value() else { return };
+        if self.has_large_rows && matches!(self.request, Request::ReadSome { .. }) {
+            return self.rows.truncate(first);
+        }
+        let mut bytes = 0;
+        while bytes < LARGE_ROWS_BYTES
+            && let Some((index, size)) = self.large.pop_first()
+        {
+            self.ask(shard, id, index, false);
+            (bytes, self.outstanding) = (bytes + size, self.outstanding + 1);
+        }
+        self.has_large_rows = true;
+    }
+
     pub fn into_request(self, transaction: &mut Transaction) -> Request {
         match (self.request, self.own_snapshot) {
             (Request::Read { mut rows, .. }, Some(snapshot)) => {
@@ -96,7 +143,11 @@ impl Transaction {
                 self.snapshots.push((snapshot, taken));
                 match then_read {
                     Some(row) => {
-                        self.start_read(shard, vec![row], snapshot, false);
+                        let rows = vec![row];
+                        self.start_reading(
+                            shard,
+                            Request::Read { rows, snapshot, is_guess: false },
+                        );
                         if let Work::Reading(reading) = &mut self.work {
                             reading.own_snapshot = Some(snapshot);
                         }
@@ -108,48 +159,32 @@ impl Transaction {
         }
     }
 
-    pub fn start_read(
-        &mut self,
-        shard: &mut Services,
-        rows: Vec<RowKey>,
-        snapshot: Timestamp,
-        is_guess: bool,
-    ) {
-        let is_bulk = self.is_bulk();
-        let action = |key| Action::Read { key, snapshot, is_guess, is_bulk };
-        self.start_reading(shard, Request::Read { rows, snapshot, is_guess }, action);
-    }
-
     pub fn start_read_latest(&mut self, shard: &mut Services, row: RowKey) {
-        self.start_reading(shard, Request::ReadLatest(row), |key| Action::ReadNewest { key });
+        self.start_reading(shard, Request::ReadLatest(row));
     }
 
     pub fn start_glimpse(&mut self, shard: &mut Services, rows: Vec<RowKey>) {
         shard.metrics.glimpses += rows.len() as u64;
-        self.start_reading(shard, Request::Glimpse(rows), |key| Action::Glimpse { key });
+        self.start_reading(shard, Request::Glimpse(rows));
     }
 
-    fn start_reading(
-        &mut self,
-        shard: &mut Services,
-        request: Request,
-        action: impl Fn(Key) -> Action,
-    ) {
-        let rows = match &request {
-            Request::Read { rows, .. } | Request::Glimpse(rows) => rows,
-            Request::ReadLatest(row) => std::slice::from_ref(row),
-            other => unreachable!("{other:?} reads no rows"),
-        };
-        if rows.is_empty() {
+    pub fn start_reading(&mut self, shard: &mut Services, request: Request) {
+        let count = keys_of(&request).len();
+        if count == 0 {
             return self.reply(shard, Ok(Reply::Rows(Vec::new())));
         }
-        let (first, outstanding) = (self.take_tickets(rows.len()), rows.len());
-        for (index, RowKey { tree, key }) in rows.iter().cloned().enumerate() {
-            shard.cache.submit(self.id, ticket_at(first, index), tree, None, action(key));
-        }
-        let rows = vec![None; outstanding];
-        self.work =
-            Work::Reading(Reading { first, rows, outstanding, request, own_snapshot: None });
+        let reading = Reading {
+            is_bulk: self.is_bulk(),
+            first: self.take_tickets(count),
+            rows: vec![None; count],
+            outstanding: count,
+            large: BTreeMap::new(),
+            has_large_rows: false,
+            request,
+            own_snapshot: None,
+        };
+        (0..count).for_each(|index| reading.ask(shard, self.id, index, count > 1));
+        self.work = Work::Reading(reading);
     }
 
     pub fn handle_read(&mut self, shard: &mut Services, ticket: Ticket, outcome: Outcome) {
@@ -157,6 +192,7 @@ impl Transaction {
         let Some(index) = index_of(reading.first, ticket) else { return };
         match outcome {
             Outcome::Row(row) => reading.rows[index] = row,
+            Outcome::Large(bytes) => _ = reading.large.insert(index, bytes),
             Outcome::NeedsSnapshot => {
                 let Request::ReadLatest(row) = &reading.request else { unreachable!() };
                 let row = row.clone();
@@ -165,6 +201,9 @@ impl Transaction {
             other => return self.interrupt(shard, error_of(&other)),
         }
         reading.outstanding -= 1;
+        if reading.outstanding == 0 {
+            reading.ask_for_large_rows(shard, self.id);
+        }
         if reading.outstanding == 0 {
             let Work::Reading(mut reading) = std::mem::take(&mut self.work) else { unreachable!() };
             self.reply(shard, Ok(Reply::Rows(std::mem::take(&mut reading.rows))));
@@ -214,7 +253,7 @@ impl Transaction {
         // A part that spans more than one leaf is finished now, or the parts after it are wasted.
         let is_followed = index + 1 < scanning.parts.len();
         match rest {
-            Some(rest) if is_followed && has_room => {
+            Some(rest) if is_followed && has_room && rest != scanning.parts[index].range => {
                 return scanning.scan_part(shard, self.id, index, rest);
             }
             rest => scanning.parts[index].rest = rest,
@@ -256,8 +295,10 @@ impl Scanning {
     fn scan_part(&self, shard: &mut Services, id: TransactionId, index: usize, range: KeyRange) {
         let Scan { tree, snapshot, is_guess, reverse, ref program, .. } = self.scan;
         let is_bulk = self.is_bulk;
+        // A scan that borrows its snapshot is itself one of many.
+        let (is_batched, program) = (index > 0 || self.scan.lender.is_some(), program.clone());
         let action =
-            Action::Scan { range, snapshot, is_guess, reverse, is_bulk, program: program.clone() };
+            Action::Scan { range, snapshot, is_guess, reverse, is_bulk, is_batched, program };
         shard.cache.submit(id, ticket_at(self.first, index), tree, None, action);
     }
 

@@ -196,7 +196,8 @@ impl Buffer {
         self.position(row).map(|position| &self.slots[position])
     }
 
-    /// The position of the key's slot, which is made if need be. Positions never change.
+    /// The position of the key's slot, which is made if need be. It stays until slots are evicted
+    /// or removed.
     pub fn touch(&mut self, row: &RowKey) -> Result<usize, EngineError> {
         if let Some(position) = self.position(row) {
             return Ok(position);
@@ -305,6 +306,16 @@ impl Buffer {
     pub fn forget_unused(&mut self, position: usize) {
         self.undo_writes(position, 0);
         self.forget_lock(position);
+    }
+
+    /// Drops a slot that has no lock and no write. The last slot takes its position.
+    pub fn remove(&mut self, position: usize) {
+        assert!(self.marks.is_empty() && self.slots[position].newest().is_none());
+        self.forget_lock(position);
+        self.index.remove(&self.slots.swap_remove(position).row);
+        if let Some(moved) = self.slots.get(position).and_then(|it| self.index.get_mut(&it.row)) {
+            *moved = position;
+        }
     }
 
     /// Undoes all that was done to a slot from a step on. Returns its key if that is to be

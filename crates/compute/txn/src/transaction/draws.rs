@@ -240,6 +240,7 @@ impl Request {
         match self {
             Request::Sample { .. }
             | Request::Read { .. }
+            | Request::ReadSome { .. }
             | Request::Scan(_)
             | Request::DrawEarly(_)
             | Request::Sequence(..) => false,

@@ -80,6 +80,11 @@ impl Interrupt {
         CURRENT.with_borrow(|current| current.as_ref().map_or(Ok(()), |it| it.check()))
     }
 
+    /// [`Self::watch`], for the same code.
+    pub fn watch_current(waker: &Waker) -> Result<(), EngineError> {
+        CURRENT.with_borrow(|current| current.as_ref().map_or(Ok(()), |it| it.watch(waker)))
+    }
+
     /// Wakes whoever watches, without stopping anything.
     pub fn wake(&self) {
         if let Some(waker) = self.detail().waker.take() {

@@ -178,6 +178,28 @@ impl Transaction {
         }
     }
 
+    /// Forgets a key unless it is locked, so that a transaction which only holds locks can last for
+    /// ever. It must have no writes and no savepoints, since those know slots by position.
+    pub async fn forget_unless_locked(&self, row: &RowKey) -> Result<()> {
+        let was_requested = {
+            let mut state = self.usable_state()?;
+            assert!(state.savepoints.is_empty() && state.assumed.is_empty());
+            let Some(position) = state.buffer.position(row) else { return Ok(()) };
+            let slot = state.buffer.slot(position);
+            if !slot.is_blank() {
+                return Ok(());
+            }
+            let was_requested = slot.requested_at.is_some();
+            state.buffer.remove(position);
+            was_requested
+        };
+        // A request that was interrupted may have been granted all the same.
+        if was_requested {
+            self.request(Request::Unlock(vec![row.clone()])).await?;
+        }
+        Ok(())
+    }
+
     /// Whether it has locked, written or assumed anything of a key.
     pub fn has_touched_key(&self, row: &RowKey) -> bool {
         self.state().buffer.find(row).is_some_and(|slot| !slot.is_blank())

@@ -244,6 +244,11 @@ impl Transaction {
         state.buffer.written_bytes() + state.spill.as_ref().map_or(0, |it| it.written_bytes())
     }
 
+    /// About how much memory its writes and locks take.
+    pub fn memory_bytes(&self) -> usize {
+        self.state().buffer.footprint()
+    }
+
     /// Call this for each row or loop iteration. It fails if the statement was interrupted, and
     /// now and then lets the rest of the node use the thread.
     #[inline]

@@ -90,6 +90,11 @@ impl Scanner {
         Ok(())
     }
 
+    /// Whether [`Self::read_ahead`] has brought nothing yet, as when the first row is large.
+    pub fn is_held_back(&self) -> bool {
+        matches!(&self.ahead, Some(Reply::Scanned { rows, rest: Some(_) }) if rows.is_empty())
+    }
+
     pub fn is_finished(&self) -> bool {
         self.rest.is_none()
     }

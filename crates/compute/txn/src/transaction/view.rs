@@ -305,6 +305,15 @@ impl View {
 
     /// Reads rows in one round trip, and returns them in the order asked.
     pub async fn get_all(&self, rows: &[RowKey]) -> Result<Vec<Option<Row>>> {
+        self.read(rows, false).await
+    }
+
+    /// The same, but if the rows are large it returns only the first few, and at least one.
+    pub async fn get_some(&self, rows: &[RowKey]) -> Result<Vec<Option<Row>>> {
+        self.read(rows, true).await
+    }
+
+    async fn read(&self, rows: &[RowKey], may_stop: bool) -> Result<Vec<Option<Row>>> {
         self.approach(rows).await?;
         if let Some(own) = rows.iter().map(|row| self.at_hand(row)).collect() {
             return self.transaction.usable_state().map(|_| own);
@@ -332,15 +341,21 @@ impl View {
         } else if !missing.is_empty() {
             let keys = self.transaction.has_spilled().then(|| missing.clone());
             let (snapshot, is_guess) = self.read_time().await?;
-            let request = Request::Read { rows: missing, snapshot, is_guess };
+            let request = match may_stop {
+                true => Request::ReadSome { rows: missing, snapshot, is_guess },
+                false => Request::Read { rows: missing, snapshot, is_guess },
+            };
             let mut rows = self.transaction.read_rows(request).await?;
-            if let Some(keys) = keys {
+            if let Some(mut keys) = keys {
+                keys.truncate(rows.len());
                 Box::pin(self.overlay_spilled_rows(keys, &mut rows)).await?;
             }
             fetched = rows.into_iter();
         }
         let or_fetched = |known: Option<_>| known.or_else(|| fetched.next());
-        Ok(found.into_iter().map(or_fetched).map(|row| row.expect("a row a key")).collect())
+        let found: Vec<_> = found.into_iter().map_while(or_fetched).collect();
+        assert!(may_stop || found.len() == rows.len(), "a row a key");
+        Ok(found)
     }
 
     /// Whether it has yet to choose the moment that it reads at.

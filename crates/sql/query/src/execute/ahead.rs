@@ -8,6 +8,7 @@
 
 use tidepool_types::Result;
 
+use super::join::MAX_SAVED_BYTES;
 use super::operator::{Cursor, Operator};
 use super::rows::Rows;
 use super::run::Run;
@@ -51,7 +52,10 @@ impl<'p> ReadAhead<'p> {
     async fn refill(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
         let mut scans: Vec<Vec<TableScan<'p>>> = self.targets.iter().map(|_| Vec::new()).collect();
         self.saved.clear();
-        while self.saved.len() < self.batch_rows && self.input.next(run, host).await? {
+        while self.saved.len() < self.batch_rows
+            && self.saved.size_bytes() < MAX_SAVED_BYTES
+            && self.input.next(run, host).await?
+        {
             self.saved.push(run.read(self.carried))?;
             for (&(node, scan, _), scans) in self.targets.iter().zip(&mut scans) {
                 scans.push(TableScan::aimed(node, scan, run, host).await);

@@ -1,14 +1,12 @@
 //! The joins that read their right side anew for each left row. They keep the left side's order.
 
-use tidepool_base::Row;
-use tidepool_txn::RowKey;
 use tidepool_types::{Result, Value};
 
 use super::ahead::ReadAhead;
 use super::operator::{Cursor, Operator};
 use super::rows::{KeyTable, Rows};
 use super::run::Run;
-use super::scan;
+use super::scan::{self, Fetched};
 use crate::Host;
 use crate::node::{Join, JoinKind, Node, Scan};
 
@@ -16,6 +14,8 @@ const FIRST_LOOKUP_ROWS: usize = 256;
 const MAX_LOOKUP_ROWS: usize = 2048;
 /// Fewer rows are read at once if they would come to more than this.
 const MAX_LOOKUP_BYTES: usize = 1 << 20;
+/// A batch ends early once its left rows come to this.
+pub(super) const MAX_SAVED_BYTES: usize = 8 << 20;
 
 impl JoinKind {
     /// Whether a left row may have several matches that count.
@@ -97,8 +97,9 @@ pub struct Lookup<'p> {
     scan: &'p Scan,
     left: Cursor<'p>,
     saved: Rows,
-    /// The key and row found for each of `saved` that is still to be given.
-    found: std::vec::IntoIter<Option<(RowKey, Row)>>,
+    /// For each of `saved` that is still to be given, where in `right` its match would be.
+    matches: std::vec::IntoIter<Option<usize>>,
+    right: Fetched,
     batch_rows: usize,
 }
 
@@ -111,7 +112,8 @@ impl<'p> Lookup<'p> {
             scan,
             left: Cursor::below(node, run),
             saved,
-            found: Default::default(),
+            matches: Default::default(),
+            right: Fetched { keys: Vec::new(), rows: Vec::new() },
             batch_rows: FIRST_LOOKUP_ROWS,
         }
     }
@@ -120,38 +122,41 @@ impl<'p> Lookup<'p> {
         let parts = self.scan.only_entry().unwrap_or_default();
         let (mut keys, mut numbers, mut key) = (KeyTable::new(parts.len()), Vec::new(), Vec::new());
         self.saved.clear();
-        while self.saved.len() < self.batch_rows && self.left.next(run, host).await? {
+        while self.saved.len() < self.batch_rows
+            && self.saved.size_bytes() < MAX_SAVED_BYTES
+            && self.left.next(run, host).await?
+        {
             self.saved.push(run.read(&self.node.inputs[0].carried))?;
             key.clear();
             run.evaluate_all(host, parts.iter().copied(), &mut key).await?;
             numbers.push((!key.iter().any(Value::is_null)).then(|| keys.intern(&key).0));
         }
         let at = |number| scan::entry_at(self.scan, keys.key(number));
-        let mut wanted: Vec<_> = (0..keys.len()).map(at).collect();
-        let mut rows = run.view.get_all(&wanted).await?;
+        let wanted: Vec<_> = (0..keys.len()).map(at).collect();
         if self.scan.access.index.is_some() {
-            let entries = wanted
-                .iter()
-                .zip(&rows)
-                .filter_map(|(at, entry)| Some((&at.key[..], entry.as_deref()?)));
-            let mut found = scan::rows_behind(self.scan, entries, run).await?.into_iter();
-            for (at, row) in wanted.iter_mut().zip(&mut rows).filter(|it| it.1.is_some()) {
-                (*at, *row) = found.next().expect("a row for each entry");
-            }
+            let entries = run.view.get_all(&wanted).await?;
+            let mut places = 0..;
+            let places =
+                Vec::from_iter(entries.iter().map(|it| it.as_ref().and_then(|_| places.next())));
+            numbers.iter_mut().for_each(|number| *number = number.and_then(|it| places[it]));
+            let entries = wanted.iter().zip(&entries);
+            let entries = entries.filter_map(|(at, entry)| Some((&at.key[..], entry.as_deref()?)));
+            self.right = scan::rows_behind(self.scan, entries, run).await?;
+        } else {
+            self.right = Fetched::of(wanted, run).await?;
         }
-        let bytes =
-            self.saved.size_bytes() + rows.iter().flatten().map(|it| it.len()).sum::<usize>();
+        let right_bytes: usize = self.right.rows.iter().flatten().map(|it| it.len()).sum();
+        let bytes = self.saved.size_bytes() + right_bytes;
         let fitting = MAX_LOOKUP_BYTES * self.saved.len() / bytes.max(1);
         self.batch_rows =
             (self.batch_rows * 4).min(fitting.clamp(FIRST_LOOKUP_ROWS, MAX_LOOKUP_ROWS));
         if let Some(profile) = &mut run.profile {
+            let is_found = |at: &&usize| !matches!(self.right.rows.get(**at), Some(None));
             let counts = profile.of(&self.node.inputs[1]);
             counts.loops += numbers.len() as u64;
-            counts.rows +=
-                numbers.iter().flatten().filter(|it| rows[**it].is_some()).count() as u64;
+            counts.rows += numbers.iter().flatten().filter(is_found).count() as u64;
         }
-        let found = |number: Option<usize>| Some((wanted[number?].clone(), rows[number?].clone()?));
-        self.found = numbers.into_iter().map(found).collect::<Vec<_>>().into_iter();
+        self.matches = numbers.into_iter();
         Ok(())
     }
 }
@@ -160,15 +165,22 @@ impl<'p> Operator<'p> for Lookup<'p> {
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         let (Join { kind, conditions, .. }, right) = (self.join, &self.node.inputs[1]);
         loop {
-            if self.found.len() == 0 {
+            if self.matches.len() == 0 {
                 Box::pin(self.refill(run, host)).await?;
             }
-            let position = self.saved.len() - self.found.len();
-            let Some(found) = self.found.next() else { return Ok(false) };
+            let position = self.saved.len() - self.matches.len();
+            let Some(place) = self.matches.next() else { return Ok(false) };
             run.write(&self.node.inputs[0].carried, self.saved.row(position));
             let mut matched = false;
-            if let Some((at, row)) = found {
-                scan::load(right, self.scan, &at.key, &row, run)?;
+            // Large rows are left out of the batch, and read one at a time.
+            let large = match place.filter(|&at| at >= self.right.rows.len()) {
+                Some(at) => Box::pin(run.view.get(&self.right.keys[at])).await?,
+                None => None,
+            };
+            if let Some(at) = place
+                && let Some(row) = self.right.rows.get(at).unwrap_or(&large)
+            {
+                scan::load(right, self.scan, &self.right.keys[at].key, row, run)?;
                 matched = run.all_hold(host, &self.scan.filter).await?
                     && run.all_hold(host, conditions).await?;
             }

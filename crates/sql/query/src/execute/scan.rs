@@ -132,32 +132,42 @@ impl<'p> TableScan<'p> {
         let (tree, mut keys, mut counts) = (tree_of(scan), Vec::new(), Vec::new());
         for each in scans.iter_mut() {
             let before = keys.len();
-            if let Some(scanner) = each.scanner() {
+            if let Some(scanner) = each.scanner().filter(|it| !it.is_held_back()) {
                 each.batch = scanner.next_batch(scanned).await?.unwrap_or_default();
-            } else if let Some(Source::Keys(own)) = &mut each.source {
-                keys.extend(take_last(own, wanted).map(|key| RowKey { tree, key }));
+            } else if let Some(Source::Keys(own)) = &each.source {
+                keys.extend(last_of(own, wanted).map(|key| RowKey { tree, key: key.clone() }));
             }
             counts.push(keys.len() - before);
         }
         if !keys.is_empty() {
-            let rows = run.view.get_all(&keys).await?;
-            deal(scans, &counts, keys.into_iter().zip(rows));
+            let rows = run.view.get_some(&keys).await?;
+            deal(scans, &mut counts, keys.into_iter().zip(rows));
+            for (each, &count) in scans.iter_mut().zip(&counts) {
+                if let Some(Source::Keys(own)) = &mut each.source {
+                    drop_last(own, count);
+                }
+            }
         }
         if scan.access.index.is_none() {
             return Ok(());
         }
-        let mut entries = Vec::new();
         for (each, count) in scans.iter_mut().zip(&mut counts) {
             let batch = std::mem::take(&mut each.batch);
             each.put_off(batch.iter());
             *count = each.unfetched.len().min(wanted);
-            entries.extend(take_last(&mut each.unfetched, wanted));
         }
-        let rows =
-            rows_behind(scan, entries.iter().map(|(key, entry)| (&key[..], &entry[..])), run)
-                .await?;
-        deal(scans, &counts, rows);
+        let entries = scans.iter().flat_map(|each| each.next_entries(wanted));
+        let rows = rows_behind(scan, entries, run).await?.found();
+        deal(scans, &mut counts, rows);
+        scans
+            .iter_mut()
+            .zip(counts)
+            .for_each(|(each, count)| drop_last(&mut each.unfetched, count));
         Ok(())
+    }
+
+    fn next_entries(&self, count: usize) -> impl Iterator<Item = (&[u8], &[u8])> {
+        last_of(&self.unfetched, count).map(|(key, entry)| (&key[..], &entry[..]))
     }
 
     /// Keeps some entries of the index until their rows are wanted.
@@ -202,9 +212,9 @@ impl<'p> TableScan<'p> {
         let most = most.min(MAX_SIFTED_ROWS);
         self.wanted_rows = (wanted * 4).clamp(FIRST_BATCH_ROWS, most);
         if !self.unfetched.is_empty() {
-            let entries: Vec<_> = take_last(&mut self.unfetched, wanted).collect();
-            let entries = entries.iter().map(|(key, entry)| (&key[..], &entry[..]));
-            return Ok(Some(present(rows_behind(scan, entries, run).await?)));
+            let read = rows_behind(scan, self.next_entries(wanted), run).await?;
+            drop_last(&mut self.unfetched, read.rows.len());
+            return Ok(Some(present(read.found())));
         }
         let entries = match source {
             Source::Keys(keys) if keys.is_empty() => return Ok(None),
@@ -213,7 +223,12 @@ impl<'p> TableScan<'p> {
                 let row = run.view.get_alone(&at).await?;
                 present([(at, row)])
             }
-            Source::Keys(keys) => read_all(run, tree, take_last(keys, wanted)).await?,
+            Source::Keys(keys) => {
+                let asked = last_of(keys, wanted).map(|key| RowKey { tree, key: key.clone() });
+                let read = Fetched::of(asked.collect(), run).await?;
+                drop_last(keys, read.rows.len());
+                present(read.found())
+            }
             Source::Ranges { started, rest, batches } => loop {
                 let Some(scanner) = started.front_mut() else {
                     if rest.is_empty() {
@@ -263,15 +278,18 @@ impl<'p> TableScan<'p> {
             return Ok(Some(entries));
         }
         let count = if self.is_limited { wanted } else { entries.len() };
-        self.put_off(entries.iter().skip(count));
-        Ok(Some(present(rows_behind(scan, entries.iter().take(count), run).await?)))
+        let read = rows_behind(scan, entries.iter().take(count), run).await?;
+        self.put_off(entries.iter().skip(read.rows.len()));
+        Ok(Some(present(read.found())))
     }
 }
 
 impl<'p> Operator<'p> for TableScan<'p> {
     fn try_end(&mut self, _: &mut Run<'p>) -> bool {
         let has_no_keys = matches!(&self.source, Some(Source::Keys(keys)) if keys.is_empty());
-        has_no_keys && self.batch.next_from(&mut self.offset.clone()).is_none()
+        has_no_keys
+            && self.unfetched.is_empty()
+            && self.batch.next_from(&mut self.offset.clone()).is_none()
     }
 
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
@@ -316,8 +334,12 @@ fn last_first<T>(scan: &Scan, mut all: Vec<T>) -> Vec<T> {
     all
 }
 
-fn take_last<T>(keys: &mut Vec<T>, count: usize) -> impl Iterator<Item = T> {
-    keys.drain(keys.len().saturating_sub(count)..).rev()
+fn last_of<T>(keys: &[T], count: usize) -> impl Iterator<Item = &T> {
+    keys.iter().rev().take(count)
+}
+
+fn drop_last<T>(keys: &mut Vec<T>, count: usize) {
+    keys.truncate(keys.len() - count);
 }
 
 /// Puts what the statement needs of a stored row in the scan's slots.
@@ -335,14 +357,20 @@ pub fn load(node: &Node, scan: &Scan, key: &[u8], row: &[u8], run: &mut Run<'_>)
     Ok(())
 }
 
-async fn read_all(
-    run: &Run<'_>,
-    tree: TreeId,
-    keys: impl IntoIterator<Item = Key>,
-) -> Result<RowBatch> {
-    let keys: Vec<_> = keys.into_iter().map(|key| RowKey { tree, key }).collect();
-    let rows = run.view.get_all(&keys).await?;
-    Ok(present(keys.into_iter().zip(rows)))
+/// Some keys, and the rows of all of them, or of the first few if they are large.
+pub struct Fetched {
+    pub keys: Vec<RowKey>,
+    pub rows: Vec<Option<Row>>,
+}
+
+impl Fetched {
+    pub async fn of(keys: Vec<RowKey>, run: &Run<'_>) -> Result<Fetched> {
+        Ok(Fetched { rows: run.view.get_some(&keys).await?, keys })
+    }
+
+    fn found(self) -> impl ExactSizeIterator<Item = Found> {
+        self.keys.into_iter().zip(self.rows)
+    }
 }
 
 type Found = (RowKey, Option<Row>);
@@ -357,11 +385,15 @@ fn present(rows: impl IntoIterator<Item = Found>) -> RowBatch {
     batch
 }
 
-/// Gives each scan that has asked for rows its share of those found.
-fn deal(scans: &mut [TableScan<'_>], counts: &[usize], rows: impl IntoIterator<Item = Found>) {
-    let mut rows = rows.into_iter();
-    for (each, &count) in scans.iter_mut().zip(counts).filter(|it| *it.1 > 0) {
-        each.batch = present(rows.by_ref().take(count));
+/// Gives each scan its share of the rows, and lowers its count to what there was for it.
+fn deal(
+    scans: &mut [TableScan<'_>],
+    counts: &mut [usize],
+    mut rows: impl ExactSizeIterator<Item = Found>,
+) {
+    for (each, count) in scans.iter_mut().zip(counts).filter(|it| *it.1 > 0) {
+        *count = rows.len().min(*count);
+        each.batch = present(rows.by_ref().take(*count));
     }
 }
 
@@ -371,7 +403,7 @@ pub async fn rows_behind<'e>(
     scan: &Scan,
     entries: impl Iterator<Item = (&'e [u8], &'e [u8])>,
     run: &Run<'_>,
-) -> Result<Vec<Found>> {
+) -> Result<Fetched> {
     let (table, position) = (&scan.of.table, scan.access.index.expect("it reads an index"));
     let is_covered = scan.is_covered_by(position);
     let (mut keys, mut rows) = (Vec::new(), Vec::new());
@@ -393,9 +425,9 @@ pub async fn rows_behind<'e>(
         }
     }
     if !is_covered && !keys.is_empty() {
-        rows = run.view.get_all(&keys).await?;
+        return Fetched::of(keys, run).await;
     }
-    Ok(keys.into_iter().zip(rows).collect())
+    Ok(Fetched { keys, rows })
 }
 
 /// Takes the scan's columns from those parts of a key that are columns.

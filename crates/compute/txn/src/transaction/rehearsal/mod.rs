@@ -219,6 +219,7 @@ impl Transaction {
             Request::Snapshot
             | Request::Guess
             | Request::Read { .. }
+            | Request::ReadSome { .. }
             | Request::ReadLatest(_)
             | Request::Scan(_)
             | Request::Lock { .. }

@@ -25,8 +25,12 @@ pub enum Reading {
 impl Reading {
     pub fn of(request: &Request) -> Option<Reading> {
         Some(match request {
-            Request::Read { is_guess: true, .. } => Reading::Guess,
-            Request::Read { snapshot, .. } => Reading::At(*snapshot),
+            Request::Read { is_guess: true, .. } | Request::ReadSome { is_guess: true, .. } => {
+                Reading::Guess
+            }
+            Request::Read { snapshot, .. } | Request::ReadSome { snapshot, .. } => {
+                Reading::At(*snapshot)
+            }
             Request::ReadLatest(at) | Request::Glance(at) => Reading::Newest(at.clone()),
             Request::Glimpse(_) => Reading::Any,
             _ => return None,
