@@ -67,6 +67,7 @@ pub(crate) fn start(
 
 async fn serve(listener: TcpListener, routes: Router, tls: TlsAcceptor) {
     let mut connections = VecDeque::<JoinHandle<_>>::new();
+    let room = tidepool_net::room_for_strangers(MAX_CONNECTIONS);
     loop {
         let Ok((stream, address)) = listener.accept().await else {
             sleep(Duration::from_millis(100)).await;
@@ -74,7 +75,7 @@ async fn serve(listener: TcpListener, routes: Router, tls: TlsAcceptor) {
         };
         // The oldest makes room, so callers who say nothing can't keep a health check out.
         connections.retain(|connection| !connection.is_finished());
-        if connections.len() == MAX_CONNECTIONS {
+        if connections.len() == room {
             connections.pop_front().expect("they were counted").abort();
         }
         let connection = answer(stream, address, routes.clone(), tls.clone());

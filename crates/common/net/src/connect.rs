@@ -117,8 +117,15 @@ impl Drop for Listener {
     }
 }
 
+/// How many callers one port may have that no one vouches for: `most`, if descriptors are plenty.
+pub fn room_for_strangers(most: usize) -> usize {
+    let descriptors = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+    descriptors.map_or(most, |count| (count as usize / 16).clamp(1, most))
+}
+
 async fn answer(listener: TcpListener, secret: Secret, admitted: mpsc::Sender<Link>) {
-    let mut strangers = VecDeque::<JoinHandle<()>>::new();
+    let (mut strangers, room) =
+        (VecDeque::<JoinHandle<()>>::new(), room_for_strangers(MAX_STRANGERS));
     let complaints = Arc::new(parking_lot::Mutex::new(Complaints::default()));
     loop {
         let (stream, caller) = match listener.accept().await {
@@ -131,7 +138,7 @@ async fn answer(listener: TcpListener, secret: Secret, admitted: mpsc::Sender<Li
         };
         // The oldest makes room, so callers who say nothing can't keep the cluster's own out.
         strangers.retain(|stranger| !stranger.is_finished());
-        if strangers.len() == MAX_STRANGERS {
+        if strangers.len() == room {
             strangers.pop_front().expect("they were counted").abort();
         }
         let (secret, admitted, complaints) = (secret.clone(), admitted.clone(), complaints.clone());

@@ -19,7 +19,7 @@ mod names;
 mod secret;
 
 pub use clock::now;
-pub use connect::{Dialer, Listener, connect};
+pub use connect::{Dialer, Listener, connect, room_for_strangers};
 pub use error::NetError;
 pub use handshake::{Greeting, Party, Service};
 pub use link::{Link, MAX_FRAME_BYTES, Receiver, Sender};

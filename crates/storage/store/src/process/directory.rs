@@ -10,6 +10,9 @@
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use rustix::io::Errno;
 
 use parking_lot::Mutex;
 use tidepool_net::Secret;
@@ -178,7 +181,24 @@ pub(super) fn entry_names(directory: &Path) -> io::Result<Vec<String>> {
 }
 
 pub(super) fn sync_directory(directory: &Path) -> io::Result<()> {
-    File::open(directory)?.sync_all()
+    open_patiently(File::options().read(true), directory)?.sync_all()
+}
+
+/// A shortage of descriptors is no fault of the disk, and passes when some callers hang up.
+pub(super) fn open_patiently(options: &fs::OpenOptions, path: &Path) -> io::Result<File> {
+    const PAUSE: Duration = Duration::from_millis(20);
+    const TRIES: usize = 3000;
+    for _ in 0..TRIES {
+        match options.open(path) {
+            Err(error)
+                if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE)) =>
+            {
+                std::thread::sleep(PAUSE);
+            }
+            outcome => return outcome,
+        }
+    }
+    options.open(path)
 }
 
 #[cfg(test)]

@@ -21,7 +21,7 @@ use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate, statvfs};
 use rustix::io::{ReadWriteFlags, preadv2};
 use rustix::process::{Resource, getrlimit};
 
-use super::directory::{entry_names, sync_directory};
+use super::directory::{entry_names, open_patiently, sync_directory};
 use crate::{Disk, FileId};
 
 const SEGMENT_SUFFIX: &str = ".segment";
@@ -117,7 +117,7 @@ impl Files {
             return Ok(file.clone());
         }
         let path = path_of(&self.directory, id, SEGMENT_SUFFIX);
-        let file = File::options().read(true).write(true).open(path)?;
+        let file = open_patiently(File::options().read(true).write(true), &path)?;
         let _ = fadvise(&file, 0, None, Advice::Random);
         let Descriptors { present, open, most_open } = &mut *self.descriptors.write();
         if !present.contains(&id) {
@@ -133,7 +133,7 @@ impl Files {
     /// A step at a time, so that it keeps what it could get.
     fn resize_reserve(&self, bytes: u64) -> io::Result<()> {
         let path = self.directory.join(RESERVE);
-        let file = File::options().write(true).create(true).truncate(false).open(path)?;
+        let file = open_patiently(File::options().write(true).create(true).truncate(false), &path)?;
         let held = file.metadata()?.len();
         if held > bytes {
             return file.set_len(bytes);
@@ -173,7 +173,9 @@ impl Disk for Files {
     fn create(&self, file: FileId) -> io::Result<()> {
         let mut newest = self.newest.lock();
         if *newest < file {
-            File::create(path_of(&self.directory, file, SEGMENT_SUFFIX)).map_err(unify_full)?;
+            let path = path_of(&self.directory, file, SEGMENT_SUFFIX);
+            open_patiently(File::options().write(true).create(true).truncate(true), &path)
+                .map_err(unify_full)?;
             // Never to be taken for a full disk, since that would have the sync retried.
             sync_directory(&self.directory).map_err(io::Error::other)?;
             *newest = file;
