@@ -4,6 +4,7 @@
 mod backup;
 mod import;
 mod local;
+mod log_writer;
 mod operate;
 mod processes;
 mod workload;

@@ -8,6 +8,8 @@ use tidepool_local::EXIT_ALREADY_INITIALIZED;
 use tidepool_server::{InitOptions, Initialized, NodeOptions, ServerError, StoreOptions};
 use tracing_subscriber::EnvFilter;
 
+use crate::log_writer::LogWriter;
+
 /// A long-running command, with its flags for logging.
 #[derive(Args)]
 pub struct Logged<Options: Args> {
@@ -34,7 +36,7 @@ impl<Options: Args> Logged<Options> {
             .with_ansi(std::io::stderr().is_terminal())
             // Complaining that the log's disk is full would panic, and so end the process.
             .log_internal_errors(false)
-            .with_writer(std::io::stderr);
+            .with_writer(LogWriter::start()?);
         match self.log_format {
             LogFormat::Text => logger.with_target(false).init(),
             LogFormat::Json => logger.json().flatten_event(true).init(),

@@ -21,6 +21,14 @@ pub struct NodeCatalog {
     pub(crate) supplies: Supplies,
     row_id_prefix: std::sync::OnceLock<TreeId>,
     row_id_counter: AtomicI64,
+    /// For the definitions of each database. See [`crate::weight`].
+    pub(crate) limit_bytes: Option<usize>,
+}
+
+impl NodeCatalog {
+    pub fn within(limit_bytes: usize) -> NodeCatalog {
+        NodeCatalog { limit_bytes: Some(limit_bytes), ..NodeCatalog::default() }
+    }
 }
 
 /// Runs a task on the calling thread, in the background.

@@ -44,6 +44,7 @@ mod transaction_ids;
 mod type_links;
 mod verifier;
 mod virtual_table;
+mod weight;
 
 pub use access::{Access, DefaultGrants, Grantable, Privileges, Role};
 pub use annotations::{FunctionAnnotations, ReplicaIdentity, TableAnnotations};

@@ -263,6 +263,16 @@ impl CatalogSession {
         draft.open_trees.clear();
     }
 
+    /// About how much memory its temporary objects and its transaction's DDL take.
+    pub fn own_bytes(&self) -> usize {
+        let (draft, temporary) = (self.draft.borrow(), self.temporary.borrow());
+        let drafted = draft.steps.iter().filter_map(|step| match step {
+            Step::Set(_, object) => object.as_ref(),
+            _ => None,
+        });
+        drafted.chain(temporary.objects.values()).map(Object::size_bytes).sum()
+    }
+
     /// Whether the transaction has any DDL to commit.
     pub fn has_changes(&self) -> bool {
         !self.draft.borrow().is_empty() || !self.temporary.borrow().objects.is_empty()
@@ -345,6 +355,7 @@ impl CatalogSession {
         let committed = self.temporary.borrow_mut().lay_over(committed, &self.cache);
         let mut temporary_trees = Vec::new();
         let changes = draft.net_changes();
+        crate::weight::check(&committed, &changes, self.cache.node.limit_bytes)?;
         let mut dead: BTreeSet<TreeId> = draft.new_trees.iter().copied().collect();
         dead.extend(changes.keys().filter_map(|&id| committed.object(id)).flat_map(Object::trees));
         for (&id, &object) in &changes {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tidepool_types::{Result, SqlError, SqlState, Type};
 
 use crate::{
@@ -313,13 +313,19 @@ impl Catalog {
         self.is_superuser(role) || group == ObjectId::EVERYONE || self.reaches(role, group, true)
     }
 
-    /// Ends because GRANT refuses to make a cycle.
+    /// Visits each role once, since there can be exponentially many paths to it.
     fn reaches(&self, role: ObjectId, group: ObjectId, by_inheriting: bool) -> bool {
-        role == group
-            || self.role(role).is_some_and(|role| {
-                (role.inherits || !by_inheriting)
-                    && role.member_of.iter().any(|&next| self.reaches(next, group, by_inheriting))
-            })
+        let (mut next, mut unvisited, mut seen) = (Some(role), Vec::new(), FxHashSet::default());
+        while let Some(id) = next {
+            if id == group {
+                return true;
+            }
+            if let Some(role) = self.role(id).filter(|role| role.inherits || !by_inheriting) {
+                unvisited.extend(role.member_of.iter().filter(|&&above| seen.insert(above)));
+            }
+            next = unvisited.pop();
+        }
+        false
     }
 
     /// What `role` may do to an object.

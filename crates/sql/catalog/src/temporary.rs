@@ -1,6 +1,6 @@
 //! Temporary objects. README.md says how they differ from others.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -127,7 +127,13 @@ impl CatalogSession {
                 OnCommit::DeleteRows | OnCommit::PreserveRows => {}
             }
         }
+        // Views may name each other in a circle.
+        let mut removed = BTreeSet::new();
         while let Some(id) = doomed.pop() {
+            if !removed.insert(id) {
+                continue;
+            }
+            tidepool_types::check_interrupt()?;
             self.remove(id);
             doomed.extend(catalog.sequences_owned_by(id).map(|sequence| sequence.id));
             doomed.extend(catalog.views().filter(|it| it.depends_on.contains(&id)).map(|it| it.id));

@@ -23,10 +23,10 @@ impl Ddl<'_> {
         let name = Name::from_parts(&strings(&statement.type_name))?;
         let schema = self.home_for(name).await?;
         self.take_type_name(schema, name.name).await?;
-        let mut labels: Vec<Arc<EnumLabel>> = Vec::new();
+        let (mut labels, mut seen) = (Vec::new(), std::collections::BTreeSet::new());
         for (number, label) in (0..).zip(strings(&statement.vals)) {
             check_length(label)?;
-            if labels.iter().any(|earlier| earlier.name == label) {
+            if !seen.insert(label) {
                 bail!(UNIQUE_VIOLATION, "enum label \"{label}\" used more than once");
             }
             labels.push(Arc::new(EnumLabel {
@@ -70,7 +70,7 @@ impl Ddl<'_> {
         }
         let (id, array_id) = (self.session.new_id().await?, self.session.new_id().await?);
         let definition = Arc::new(RecordType::named(id.0, array_id.0, name.name, fields));
-        check_size(&Type::Record(Some(definition.clone())), 0, &mut 0)?;
+        check_size(&Type::Record(Some(definition.clone())))?;
         let access = self.first_access(self.role, Grantable::Type, Some(schema)).await?;
         self.session.put(Composite {
             id,
@@ -274,11 +274,8 @@ impl Ddl<'_> {
     }
 }
 
-/// Counts a type's fields, and theirs, until there are too many. Much that is done with a type
-/// visits them all, and `(a t1, b t1)` has twice as many as `t1`.
-fn check_size(of: &Type, depth: usize, fields: &mut usize) -> Result<()> {
-    *fields += 1;
-    if depth > MAX_NESTING || *fields > MAX_NESTED_FIELDS {
+fn check_size(of: &Type) -> Result<()> {
+    if !of.fits(MAX_NESTING, MAX_NESTED_FIELDS) {
         let detail = format!(
             "A composite type may nest {MAX_NESTING} deep, and have {MAX_NESTED_FIELDS} fields with those of its fields."
         );
@@ -286,8 +283,7 @@ fn check_size(of: &Type, depth: usize, fields: &mut usize) -> Result<()> {
             sql_error!(PROGRAM_LIMIT_EXCEEDED, "composite type is too complex").with_detail(detail)
         );
     }
-    let inner = of.element().unwrap_or(of).fields().unwrap_or_default();
-    inner.iter().try_for_each(|field| check_size(&field.1, depth + 1, fields))
+    Ok(())
 }
 
 /// The order for a label that is inserted at `position`.

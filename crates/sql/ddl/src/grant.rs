@@ -64,6 +64,8 @@ impl Ddl<'_> {
                 _ => self.role_for(grantee).await?,
             });
         }
+        let mut seen = std::collections::BTreeSet::new();
+        grantees.retain(|&grantee| seen.insert(grantee));
         Ok(grantees)
     }
 
@@ -135,6 +137,7 @@ fn change_columns(
         }
     }
     for (position, privileges) in changes {
+        tidepool_types::check_interrupt()?;
         let grants = &mut table.columns[usize::from(position)].grants;
         let mut access =
             tidepool_catalog::Access { owner: table.access.owner, grants: std::mem::take(grants) };

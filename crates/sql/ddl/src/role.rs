@@ -161,10 +161,15 @@ impl Ddl<'_> {
         if role.id == ObjectId::FIRST_ROLE && !role.superuser {
             bail!(INSUFFICIENT_PRIVILEGE, "the first role must stay a superuser");
         }
+        // There is no other way in, such as PostgreSQL's single-user mode.
+        let is_set = |name| each!(options, DefElem).any(|it| it.defname == name);
+        let expires = role.valid_until.is_some_and(|end| end != i64::MAX);
         if role.id == ObjectId::FIRST_ROLE
-            && role.password.is_none()
-            && each!(options, DefElem).any(|it| it.defname == "password")
+            && (is_set("canlogin") && !role.can_login || is_set("validUntil") && expires)
         {
+            bail!(INVALID_PARAMETER_VALUE, "the first role must stay able to log in");
+        }
+        if role.id == ObjectId::FIRST_ROLE && role.password.is_none() && is_set("password") {
             bail!(INVALID_PARAMETER_VALUE, "the first role must keep a password");
         }
         self.session.put(role);

@@ -10,11 +10,15 @@ use tidepool_catalog::{Catalog, SearchPath, StoredSql};
 use tidepool_query::ast::{ScanToken, Token};
 use tidepool_query::{Resolution, ResolvedCall};
 use tidepool_types::{
-    Cast, CastContext, Context, Result, SqlError, Type, Value, quote_identifier, quote_literal,
+    Cast, CastContext, Context, Result, SqlError, Type, Value, bail, quote_identifier,
+    quote_literal,
 };
 
 use crate::context::Ddl;
 use crate::text;
+
+/// Finding the names in a text can't be stopped, and takes kilobytes for each token.
+const MAX_TOKENS: usize = 100_000;
 
 type Edit = (Range<usize>, String);
 
@@ -39,8 +43,12 @@ impl Ddl<'_> {
         })?;
         let (catalog, tokens) =
             (self.catalog(), tidepool_query::scan_tokens(written).map_err(SqlError::internal)?);
+        if tokens.len() > MAX_TOKENS {
+            bail!(PROGRAM_LIMIT_EXCEEDED, "a definition may have at most {MAX_TOKENS} tokens");
+        }
         let mut edits = self.literal_edits(written, &tokens, &resolution, resolve)?;
         for (at, token) in tokens.iter().enumerate() {
+            tidepool_types::check_interrupt()?;
             if let Some(call) = resolution.calls.iter().find(|call| call.location == token.start) {
                 call_edits(&catalog, call, &tokens[at..], &mut edits);
             }
@@ -67,6 +75,7 @@ impl Ddl<'_> {
     ) -> Result<Vec<Edit>> {
         let mut edits = Vec::new();
         for (at, token) in tokens.iter().enumerate().filter(|it| it.1.token() == Token::Sconst) {
+            tidepool_types::check_interrupt()?;
             let written = &text[span_of(token)];
             let uses_in = |resolution: &Resolution| -> Vec<(Value, Type)> {
                 let is_written =

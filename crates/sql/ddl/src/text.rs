@@ -56,6 +56,7 @@ pub fn edit_query(
     mentions.dedup_by_key(|mention| mention.span.start);
     let mut edited = query.to_owned();
     for mut mention in mentions {
+        tidepool_types::check_interrupt()?;
         if let Some(replacement) = edit(&mut mention) {
             edited.replace_range(mention.span, &replacement);
         }
@@ -179,7 +180,8 @@ impl Walk<'_> {
     }
 
     fn note(&mut self, kind: Kind, parts: Vec<String>, node: &Json) {
-        let Some(first) = self.tokens.iter().position(|token| node["location"] == token.start)
+        let location = node["location"].as_i64().unwrap_or(-1);
+        let Ok(first) = self.tokens.binary_search_by_key(&location, |token| token.start.into())
         else {
             return;
         };

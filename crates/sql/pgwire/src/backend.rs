@@ -1,11 +1,13 @@
 //! The messages that we send, encoded straight into one buffer.
 
 use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
+use std::task::Poll;
 
 use tidepool_base::prefetch;
 use tidepool_query::{OutputColumn, Pending};
 use tidepool_session::{Client, Formats, STALE_PLAN, Severity, Status, Tag};
-use tidepool_txn::EngineError;
+use tidepool_txn::{EngineError, Interrupt};
 use tidepool_types::{Context, Result, SqlError, Type, Value, sql_error};
 
 use crate::socket::{KEPT_BUFFER_BYTES, Socket};
@@ -39,11 +41,15 @@ pub struct Output {
     buffer: RefCell<Vec<u8>>,
     /// Where the unsent output of the running statement begins.
     statement_start: Cell<usize>,
+    /// What was being sent when an interrupt came. It may begin within a message, and goes first.
+    backlog: Cell<Vec<u8>>,
+    has_notice: Cell<bool>,
 }
 
 impl Output {
     pub fn new(socket: Socket) -> Output {
-        Output { socket, buffer: RefCell::default(), statement_start: Cell::new(0) }
+        let (buffer, statement_start, backlog, has_notice) = Default::default();
+        Output { socket, buffer, statement_start, backlog, has_notice }
     }
 
     pub fn start_statement(&self) {
@@ -80,10 +86,31 @@ impl Output {
         buffer.truncate(end);
     }
 
+    pub fn is_full(&self) -> bool {
+        self.unsent_bytes() >= FULL_BYTES
+    }
+
+    /// Within a statement, which any interrupt stops.
     pub async fn send(&self) -> Result<()> {
-        let mut buffer = self.buffer.take();
-        self.statement_start.set(0);
-        self.socket.write_all(&buffer).await.map_err(lost)?;
+        self.send_unless(|_| true).await
+    }
+
+    /// Between statements, where there is nothing to cancel.
+    pub async fn send_answers(&self) -> Result<()> {
+        self.send_unless(|reason| reason == EngineError::Terminated).await
+    }
+
+    async fn send_unless(&self, stops: fn(EngineError) -> bool) -> Result<()> {
+        let mut buffer = self.take_unsent();
+        let mut rest = &buffer[..];
+        let sent = poll_fn(|context| match self.socket.poll_write_all(context, &mut rest) {
+            Poll::Ready(written) => Poll::Ready(written.map_err(lost)),
+            Poll::Pending => match Interrupt::watch_current(context.waker()) {
+                Err(reason) if stops(reason) => Poll::Ready(Err(reason.into())),
+                _ => Poll::Pending,
+            },
+        });
+        sent.await.inspect_err(|_| self.backlog.set(rest.to_vec()))?;
         // Keep a large buffer only while a result streams through it.
         let is_streaming = (FULL_BYTES..4 * FULL_BYTES).contains(&buffer.len());
         buffer.clear();
@@ -93,10 +120,17 @@ impl Output {
         Ok(())
     }
 
+    fn take_unsent(&self) -> Vec<u8> {
+        self.statement_start.set(0);
+        self.has_notice.set(false);
+        let (backlog, buffer) = (self.backlog.take(), self.buffer.take());
+        if backlog.is_empty() { buffer } else { [backlog, buffer].concat() }
+    }
+
     /// Says why the connection ends, after all that is unsent, and closes it.
     pub async fn close_with(&self, error: &SqlError) {
         self.report(b'E', "FATAL", error);
-        self.socket.close_with(&self.buffer.take()).await;
+        self.socket.close_with(&self.take_unsent()).await;
     }
 
     fn message<T>(&self, kind: u8, body: impl FnOnce(&mut Vec<u8>) -> T) -> T {
@@ -262,6 +296,7 @@ impl Client for Output {
 
     fn notice(&self, severity: Severity, notice: &SqlError) {
         self.report(b'N', severity.label(), notice);
+        self.has_notice.set(true);
     }
 
     fn start_copy_out(&self, is_binary: bool, columns: usize) {
@@ -276,8 +311,8 @@ impl Client for Output {
         self.message(b'c', |_| ());
     }
 
-    fn is_full(&self) -> bool {
-        self.unsent_bytes() >= FULL_BYTES
+    fn is_due(&self) -> bool {
+        self.is_full() || self.has_notice.get()
     }
 
     fn retract_statement(&self) {

@@ -12,6 +12,7 @@ use tidepool_session::{Client, Failure, Formats, Outcome, Script, Session, Statu
 use tidepool_txn::panics::{Panic, contain, contain_future};
 use tidepool_txn::{EngineError, Interrupt};
 use tidepool_types::{Result, SqlError, SqlState, Value, bail};
+use tokio::time::timeout;
 
 use crate::Server;
 use crate::backend::{Output, Signal, lost};
@@ -168,7 +169,7 @@ impl<'a> Connection<'a> {
             self.ready();
         }
         // Only a transaction that may yet find its commit in the input keeps the client waiting.
-        if self.output.is_full() || (self.owes_output && !self.session.is_speculating()) {
+        if self.output.is_due() || (self.owes_output && !self.session.is_speculating()) {
             self.release_output().await?;
         }
         Ok(())
@@ -206,8 +207,13 @@ impl<'a> Connection<'a> {
             return Ok(false);
         }
         self.owes_output = false;
-        self.output.send().await.map_err(|_| None)?;
-        Ok(true)
+        // A client that doesn't take its last answer is as idle as one that has.
+        let sending = self.output.send_answers();
+        let sent = match self.session.idle_limit().filter(|_| self.is_ready) {
+            Some(limit) => Box::pin(timeout(limit, sending)).await.map_err(|_| None)?,
+            None => sending.await,
+        };
+        sent.map(|()| true).map_err(|_| None)
     }
 
     /// Reports an error, or else goes back to the rerun point and returns true.

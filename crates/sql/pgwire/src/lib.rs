@@ -5,6 +5,7 @@
 
 mod backend;
 mod connection;
+mod door;
 mod frontend;
 mod internal;
 mod lobby;
@@ -15,11 +16,14 @@ mod socket;
 mod throttle;
 mod tls;
 
+pub use door::Arrival;
 pub use scram::scram_verifier;
 pub use server::{ClientCertificates, ClientOptions, Server, SetupError, TlsRequirement, Worker};
 pub use tidepool_session::{
-    Activity, AdvisoryLock, Answering, Courier, Delivery, Finding, Inquiry, Signal, StatementUsage,
+    Activity, AdvisoryLock, Answering, Courier, Delivery, Finding, Inquiry, Shortage, Signal,
+    StatementUsage,
 };
+pub use tidepool_types::load_time_zones;
 pub use tls::self_signed_tls;
 
 /// What the engine needs in order to run the filters and partial sums of SQL's scans.

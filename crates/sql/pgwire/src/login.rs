@@ -1,4 +1,4 @@
-//! From a new socket to a session: TLS, the startup packet, and the password.
+//! From the startup packet to a session: its parameters, and the password.
 
 use std::net::SocketAddr;
 use std::rc::Rc;
@@ -8,16 +8,14 @@ use tidepool_session::{Identity, Session};
 use tidepool_types::{Result, SqlError, SqlState, bail, sql_error};
 
 use crate::backend::{Authentication, Output, lost};
-use crate::frontend::{self, MAX_SMALL_MESSAGE_BYTES, Reader};
+use crate::door::read_packet;
+use crate::frontend::{self, Reader};
 use crate::scram::{self, Challenge};
 use crate::server::random_bytes;
 use crate::socket::Input;
 use crate::{ClientCertificates, Worker};
 
 const VERSION_3: u32 = 3 << 16;
-const CANCEL_REQUEST: u32 = 1234 << 16 | 5678;
-const TLS_REQUEST: u32 = 1234 << 16 | 5679;
-const GSS_REQUEST: u32 = 1234 << 16 | 5680;
 
 pub struct Login<'a> {
     pub worker: &'a Worker,
@@ -34,64 +32,29 @@ struct Startup {
 }
 
 impl Login<'_> {
-    /// `None` if the client wanted no session, or went away.
-    pub async fn run(mut self) -> Result<Option<Session>> {
+    /// `None` if the client went away.
+    pub async fn run(mut self, startup_packet: &[u8]) -> Result<Option<Session>> {
         let mut user = String::new();
         let outcome = async {
-            let Some(startup) = self.startup().await? else { return Ok(None) };
+            let startup = self.parameters(Reader(startup_packet))?;
             user.clone_from(&startup.user);
-            self.admit(startup).await.map(Some)
+            self.admit(startup).await
         }
         .await;
         let (client, tls) = (self.address, self.output.socket.is_encrypted());
         match &outcome {
-            Ok(Some(_)) => tracing::info!(?user, %client, tls, "login"),
-            Ok(None) => {}
+            Ok(_) => tracing::info!(?user, %client, tls, "login"),
             // Health checks and psql's password prompt both hang up half way.
             Err(error) if error.state == SqlState::CONNECTION_FAILURE => return Ok(None),
             Err(error) => {
                 tracing::warn!(?user, %client, tls, reason = ?error.message, "login failed")
             }
         }
-        outcome
+        outcome.map(Some)
     }
 
-    async fn startup(&mut self) -> Result<Option<Startup>> {
-        let (socket, server) = (&self.output.socket, &self.worker.server);
-        let mut asked_before = Vec::new();
-        loop {
-            let packet = self.packet().await?;
-            let mut packet = Reader(&packet);
-            match u32::from_be_bytes(packet.array()?) {
-                request @ (TLS_REQUEST | GSS_REQUEST) if !asked_before.contains(&request) => {
-                    asked_before.push(request);
-                    // Anyone could have added these bytes, and they would pass for encrypted.
-                    if !self.input.unread().is_empty() {
-                        bail!(PROTOCOL_VIOLATION, "received unencrypted data after SSL request");
-                    }
-                    let answer = if request == TLS_REQUEST { b"S" } else { b"N" };
-                    socket.write_all(answer).await.map_err(lost)?;
-                    if request == TLS_REQUEST {
-                        socket.start_tls(server.tls.config.clone()).map_err(lost)?;
-                    }
-                }
-                CANCEL_REQUEST => {
-                    let process_id = i32::from_be_bytes(packet.array()?);
-                    self.worker.sessions.cancel(process_id, packet.array()?).await;
-                    return Ok(None);
-                }
-                version if version >> 16 == 3 => return self.parameters(version, packet).map(Some),
-                version => bail!(
-                    FEATURE_NOT_SUPPORTED,
-                    "unsupported frontend protocol {}.{}: server supports 3.0 to 3.0",
-                    version >> 16,
-                    version & 0xffff
-                ),
-            }
-        }
-    }
-
-    fn parameters(&self, version: u32, mut packet: Reader<'_>) -> Result<Startup> {
+    fn parameters(&self, mut packet: Reader<'_>) -> Result<Startup> {
+        let version = u32::from_be_bytes(packet.array()?);
         let (mut startup, mut unknown_options) = (Startup::default(), Vec::new());
         loop {
             let name = packet.string()?;
@@ -207,21 +170,10 @@ impl Login<'_> {
         self.output.send().await?;
         self.input.expect(&self.output.socket, 1).await.map_err(lost)?;
         match self.input.take(1)[0] {
-            b'p' => self.packet().await,
+            b'p' => read_packet(&self.output.socket, self.input).await,
             b'X' => Err(lost(std::io::ErrorKind::UnexpectedEof.into())),
             kind => bail!(PROTOCOL_VIOLATION, "expected SASL response, got message type {kind}"),
         }
-    }
-
-    /// Reads a length that counts itself, and returns what it covers.
-    async fn packet(&mut self) -> Result<Vec<u8>> {
-        self.input.expect(&self.output.socket, 4).await.map_err(lost)?;
-        let length = u32::from_be_bytes(Reader(self.input.take(4)).array()?) as usize;
-        if !(4..=MAX_SMALL_MESSAGE_BYTES).contains(&length) {
-            bail!(PROTOCOL_VIOLATION, "invalid length of startup packet");
-        }
-        self.input.expect(&self.output.socket, length - 4).await.map_err(lost)?;
-        Ok(self.input.take(length - 4).to_vec())
     }
 }
 

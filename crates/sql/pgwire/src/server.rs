@@ -16,13 +16,14 @@ use tidepool_catalog::{NodeCatalog, ObjectId, Role, Verifier, VirtualTable};
 use tidepool_session::{NodeSessions, Session, ThreadSessions};
 use tidepool_txn::panics::{Critical, Panic, contain_future};
 use tidepool_txn::{Engine, EngineError};
-use tidepool_types::{SqlError, sql_error, timestamp_from_unix_micros};
+use tidepool_types::{SqlError, timestamp_from_unix_micros};
 use tokio::io::DuplexStream;
 use tokio::net::TcpStream;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::backend::Output;
 use crate::connection::Connection;
+use crate::door::{Arrival, too_slow};
 use crate::internal::first_role;
 use crate::lobby::Lobby;
 use crate::login::Login;
@@ -54,7 +55,7 @@ pub struct ClientOptions {
     #[arg(long, value_name = "RULE", env = "TIDEPOOL_CLIENT_CERTIFICATE")]
     #[arg(requires = "tls_client_ca")]
     pub client_certificate: Option<ClientCertificates>,
-    /// The most clients that may be logged in to this node
+    /// The most clients that may be logged in to this node; the last three places are for superusers
     #[arg(long, value_name = "N", env = "TIDEPOOL_MAX_CONNECTIONS")]
     #[arg(default_value_t = Self::default().max_connections)]
     pub max_connections: usize,
@@ -139,21 +140,22 @@ pub struct Server {
     pub(crate) sessions: Arc<NodeSessions>,
     pub(crate) first_verifier: Mutex<Option<String>>,
     pub(crate) throttle: Throttle,
-    lobby: Lobby,
-    input_budget: Arc<InputBudget>,
+    pub(crate) lobby: Arc<Lobby>,
+    pub(crate) input_budget: Arc<InputBudget>,
     draining: AtomicBool,
     panics: AtomicU64,
 }
 
 impl Server {
     pub fn new(options: &ClientOptions) -> Result<Arc<Server>, SetupError> {
+        let lobby = Lobby::new(options.max_connections);
         Ok(Arc::new(Server {
             options: options.clone(),
             tls: Tls::new(options)?,
             throttle: Throttle::default(),
-            sessions: NodeSessions::new(options.max_connections),
+            sessions: NodeSessions::new(options.max_connections.min(lobby.max_logins())),
             first_verifier: Mutex::new(None),
-            lobby: Lobby::new(options.max_connections),
+            lobby,
             input_budget: InputBudget::new(options.input_memory_mib.saturating_mul(1 << 20)),
             draining: AtomicBool::new(false),
             panics: AtomicU64::new(0),
@@ -198,7 +200,7 @@ impl Server {
     }
 
     /// Notes a panic that ends a session, and gives the error that its client is to get.
-    fn report(&self, panic: Panic) -> SqlError {
+    pub(crate) fn report(&self, panic: Panic) -> SqlError {
         self.panics.fetch_add(1, Ordering::Relaxed);
         tracing::error!(%panic, "a bug ended a session");
         SqlError::internal(panic)
@@ -258,27 +260,30 @@ impl Worker {
         Rc::new(Worker { server, sessions })
     }
 
-    /// Serves one client until either side ends the connection.
+    /// Serves one client until either side ends the connection, all on this thread.
     pub async fn serve(self: Rc<Self>, stream: TcpStream) {
-        let (Some(place), Ok(address)) = (self.server.lobby.enter(), stream.peer_addr()) else {
-            return;
-        };
-        _ = stream.set_nodelay(true);
-        _ = keep_alive(&stream);
-        let mut input = Input::new(self.server.input_budget.clone());
-        let output = Rc::new(Output::new(Socket::new(Stream::Left(stream))));
+        if let Some(arrival) = self.server.greet(stream, None).await {
+            self.serve_arrival(arrival).await;
+        }
+    }
 
-        let patience = Duration::from_secs(self.server.options.login_timeout_seconds);
+    /// The same for a client that [`Server::greet`] has met on any thread.
+    pub async fn serve_arrival(self: Rc<Self>, arrival: Arrival) {
+        let Arrival { socket, mut input, startup_packet, address, place, deadline } = arrival;
+        let output = match socket.attach() {
+            Ok(socket) => Rc::new(Output::new(socket)),
+            Err(error) => return tracing::warn!(%error, "could not take a client"),
+        };
         let login = Login { worker: &self, input: &mut input, output: &output, address };
-        let too_slow =
-            |_| Err(sql_error!(QUERY_CANCELED, "canceling authentication due to timeout"));
-        let mut login = Box::pin(place.log_in(timeout(patience, login.run())));
+        let mut login = Box::pin(place.keep_for(timeout_at(deadline, login.run(&startup_packet))));
         let outcome = match contain_future(login.as_mut()).await {
-            Ok(Some(outcome)) => outcome.unwrap_or_else(too_slow),
+            Ok(Some(outcome)) => outcome.unwrap_or_else(|_| Err(too_slow())),
             Ok(None) => return,
             Err(panic) => Err(self.server.report(panic)),
         };
         drop(login);
+        drop(startup_packet);
+        place.settle();
         self.converse(outcome, input, output).await;
     }
 
@@ -315,15 +320,6 @@ impl Worker {
             Box::pin(output.close_with(&error)).await;
         }
     }
-}
-
-/// A client whose machine has vanished would otherwise hold its locks for ever.
-fn keep_alive(stream: &TcpStream) -> std::io::Result<()> {
-    let probes = socket2::TcpKeepalive::new()
-        .with_time(Duration::from_secs(30))
-        .with_interval(Duration::from_secs(10))
-        .with_retries(3);
-    socket2::SockRef::from(stream).set_tcp_keepalive(&probes)
 }
 
 pub(crate) fn random_bytes<const COUNT: usize>() -> [u8; COUNT] {

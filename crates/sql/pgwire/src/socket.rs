@@ -32,9 +32,26 @@ pub struct Socket {
     tls: RefCell<Option<Box<ServerConnection>>>,
 }
 
+pub struct DetachedSocket(std::net::TcpStream, Option<Box<ServerConnection>>);
+
+impl DetachedSocket {
+    pub fn attach(self) -> io::Result<Socket> {
+        let stream = Stream::Left(TcpStream::from_std(self.0)?);
+        Ok(Socket { stream: RefCell::new(stream), tls: RefCell::new(self.1) })
+    }
+}
+
 impl Socket {
     pub fn new(stream: Stream) -> Socket {
         Socket { stream: RefCell::new(stream), tls: RefCell::new(None) }
+    }
+
+    /// Takes it from this thread's event loop, for another's.
+    pub fn detach(self) -> io::Result<DetachedSocket> {
+        match self.stream.into_inner() {
+            Either::Left(stream) => Ok(DetachedSocket(stream.into_std()?, self.tls.into_inner())),
+            Either::Right(_) => Err(io::ErrorKind::Unsupported.into()),
+        }
     }
 
     pub fn prefetch(&self) {
@@ -81,27 +98,33 @@ impl Socket {
     }
 
     pub async fn write_all(&self, mut bytes: &[u8]) -> io::Result<()> {
-        poll_fn(|context| {
-            let mut stream = Polled { stream: &mut self.stream.borrow_mut(), context };
-            let mut tls = self.tls.borrow_mut();
-            loop {
-                if let Some(tls) = tls.as_mut() {
-                    ready!(stream.send_records(tls))?;
-                }
-                if bytes.is_empty() {
-                    return Poll::Ready(Ok(()));
-                }
-                let count = match tls.as_mut() {
-                    Some(tls) => tls.writer().write(&bytes[..bytes.len().min(TLS_RECORD_BYTES)])?,
-                    None => ready!(would_block_as_pending(stream.write(bytes)))?,
-                };
-                if count == 0 {
-                    return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
-                }
-                bytes = &bytes[count..];
+        poll_fn(|context| self.poll_write_all(context, &mut bytes)).await
+    }
+
+    /// Leaves in `bytes` what the socket has yet to take.
+    pub fn poll_write_all(
+        &self,
+        context: &mut Context<'_>,
+        bytes: &mut &[u8],
+    ) -> Poll<io::Result<()>> {
+        let mut stream = Polled { stream: &mut self.stream.borrow_mut(), context };
+        let mut tls = self.tls.borrow_mut();
+        loop {
+            if let Some(tls) = tls.as_mut() {
+                ready!(stream.send_records(tls))?;
             }
-        })
-        .await
+            if bytes.is_empty() {
+                return Poll::Ready(Ok(()));
+            }
+            let count = match tls.as_mut() {
+                Some(tls) => tls.writer().write(&bytes[..bytes.len().min(TLS_RECORD_BYTES)])?,
+                None => ready!(would_block_as_pending(stream.write(bytes)))?,
+            };
+            if count == 0 {
+                return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
+            }
+            *bytes = &bytes[count..];
+        }
     }
 
     /// Sends last words, and waits a moment for the client to hang up first: closing a socket

@@ -215,8 +215,7 @@ impl<'a> Inputs<'a> {
                 quantify(
                     !all,
                     array.elements.iter().map(|element| {
-                        tidepool_types::check_interrupt()
-                            .and_then(|()| self.test(test, &value, element))
+                        self.context.admit_call(&[]).and_then(|()| self.test(test, &value, element))
                     }),
                 )?
             }

@@ -39,8 +39,8 @@ pub use host::{
     Precedence, TriggerCall, Variables, transition_variable,
 };
 pub use parse::{
-    Statement, check_stack_depth, deparse, deparse_expression, parse, parse_as, parse_expression,
-    parse_type_name, scan_tokens, with_deep_stack,
+    Statement, bounded_tokens, check_stack_depth, deparse, deparse_expression, parse, parse_as,
+    parse_expression, parse_type_name, scan_tokens, with_deep_stack,
 };
 pub use pg_query::{NodeEnum, ParserOptions, protobuf as ast};
 pub use pushdown::SqlPushdown;

@@ -1,22 +1,29 @@
 //! Text to syntax trees, by PostgreSQL's own grammar.
 //!
-//! Decoding, binding, evaluating and dropping a tree all recurse, so its depth is bounded here,
-//! from the tokens, before the tree exists.
+//! Decoding, binding, evaluating and dropping a tree all recurse, so its depth is bounded here.
+//! The tree is made on a stack that fits the deepest one that the library will give, and measured there.
 
 use std::cell::Cell;
+use std::io;
 use std::ops::Range;
 
 use pg_query::protobuf::{self as ast, Token};
 use pg_query::{NodeEnum, ParserOptions};
 use tidepool_types::{Result, SqlError, bail, sql_error};
 
-/// How deeply a statement may nest. A chain such as `a + b + c` nests once for each operator; lists
-/// and chains of AND or OR don't nest at all.
-const MAX_DEPTH: usize = 1200;
+/// How deeply the structures of a tree may nest. Each link of a chain such as `a + b + c` takes three
+/// levels, and a subquery nine. Lists, and chains of AND or OR, don't nest at all.
+const MAX_DEPTH: usize = 5500;
+/// The library refuses a tree whose messages nest more deeply.
+const MAX_MESSAGE_DEPTH: usize = 10_000;
+/// No rule of the grammar makes more levels out of one token.
+const LEVELS_PER_TOKEN: usize = 6;
 /// A token costs about 500 bytes by the time it is planned, and binding can't yield the thread.
 const MAX_TOKENS: usize = 500_000;
-/// Text this short can't nest deeply enough to be worth scanning first.
+/// Text this short is not worth scanning first: it has no more tokens than bytes.
 const SHORT_TEXT_BYTES: usize = 128;
+/// Decoding takes about 6 KiB for each message, and cloning or printing about 3 KiB for each level.
+const STACK_BYTES_PER_MESSAGE: usize = 16 << 10;
 const STACK_BYTES_PER_LEVEL: usize = 8 << 10;
 const STACK_BYTES_AT_LEAST: usize = 256 << 10;
 /// What the deepest expression needs.
@@ -25,6 +32,8 @@ const ROOM_BYTES: usize = 768 << 10;
 thread_local! {
     /// How many times [`with_room`] has had to go on on a new stack.
     static SEGMENTS: Cell<u32> = const { Cell::new(0) };
+    /// The most stack that [`check_stack_depth`] has found left, which is about all of it.
+    static WHOLE_STACK_BYTES: Cell<usize> = const { Cell::new(0) };
 }
 
 #[derive(Clone, Debug)]
@@ -48,15 +57,19 @@ pub fn scan_tokens(text: &str) -> pg_query::Result<Vec<pg_query::protobuf::ScanT
 
 /// Parses in one of the grammar's other modes, such as those of PL/pgSQL.
 pub fn parse_as(text: &str, mode: ParserOptions) -> Result<Vec<Statement>> {
-    let depth = if text.len() <= SHORT_TEXT_BYTES { text.len() } else { depth_bound(text)? };
-    if depth > MAX_DEPTH {
-        return Err(too_deep());
-    }
+    let tokens =
+        if text.len() <= SHORT_TEXT_BYTES { text.len() } else { bounded_tokens(text)?.len() };
     tidepool_types::check_interrupt()?;
     refuse_later_numbers(text)?;
-    let parsed = with_stack_for(depth, || pg_query::parse(text, mode).map(|all| all.protobuf));
-    let located = |error| with_stack_for(depth, || locate(syntax_error(error), text, mode));
-    let statements = parsed.map_err(located)?.stmts.into_iter().filter_map(|raw| {
+    let most_levels = tokens * LEVELS_PER_TOKEN;
+    let parsed = with_stack(most_levels.min(MAX_MESSAGE_DEPTH) * STACK_BYTES_PER_MESSAGE, || {
+        match pg_query::parse(text, mode) {
+            Ok(all) if most_levels > MAX_DEPTH && is_too_deep(&all.protobuf) => Err(too_deep()),
+            Ok(all) => Ok(all.protobuf),
+            Err(error) => Err(locate(syntax_error(error), text, mode)),
+        }
+    });
+    let statements = parsed?.stmts.into_iter().filter_map(|raw| {
         let start = usize::try_from(raw.stmt_location).unwrap_or(0);
         let end = if raw.stmt_len > 0 { start + raw.stmt_len as usize } else { text.len() };
         Some(Statement { node: raw.stmt?.node?, span: start..end })
@@ -118,12 +131,12 @@ pub fn parse_type_name(text: &str) -> Result<ast::TypeName> {
 
 /// Text that parses to `statement` again.
 pub fn deparse(statement: &NodeEnum) -> Result<String> {
-    with_stack_for(MAX_DEPTH, || statement.deparse(Default::default())).map_err(syntax_error)
+    with_deep_stack(|| statement.deparse(Default::default())).map_err(syntax_error)
 }
 
 pub fn deparse_expression(expression: &NodeEnum) -> Result<String> {
     let node = |inner| ast::Node { node: Some(inner) };
-    let select = with_stack_for(MAX_DEPTH, || {
+    let select = with_deep_stack(|| {
         let val = Some(Box::new(node(expression.clone())));
         ast::SelectStmt {
             target_list: vec![node(NodeEnum::ResTarget(Box::new(ast::ResTarget {
@@ -141,7 +154,7 @@ pub fn deparse_expression(expression: &NodeEnum) -> Result<String> {
 
 /// Runs work that recurses over a whole syntax tree, such as cloning one, on a stack that fits it.
 pub fn with_deep_stack<T>(work: impl FnOnce() -> T) -> T {
-    with_stack_for(MAX_DEPTH, work)
+    with_stack(MAX_DEPTH * STACK_BYTES_PER_LEVEL, work)
 }
 
 /// For each step of our own recursions over queries: leaves room for a whole expression.
@@ -169,17 +182,21 @@ fn on_another_segment<T>(work: impl FnOnce() -> T) -> T {
 }
 
 /// For a recursion that no statement's size bounds, such as that of functions and triggers. It
-/// may use the thread's own stack, but not those that one deep statement is given on top of it.
+/// may use half of the thread's own stack. The rest is for whatever its last call does, as are the
+/// stacks that one deep statement is given on top of it.
 pub fn check_stack_depth() -> Result<()> {
-    let is_short = stacker::remaining_stack().is_some_and(|bytes| bytes < ROOM_BYTES);
-    if is_short || SEGMENTS.get() > 0 {
+    let is_short = |bytes: usize| {
+        WHOLE_STACK_BYTES.set(WHOLE_STACK_BYTES.get().max(bytes));
+        bytes < ROOM_BYTES.max(WHOLE_STACK_BYTES.get() / 2)
+    };
+    if SEGMENTS.get() > 0 || stacker::remaining_stack().is_some_and(is_short) {
         bail!(STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
     }
     Ok(())
 }
 
-fn with_stack_for<T>(depth: usize, work: impl FnOnce() -> T) -> T {
-    let bytes = STACK_BYTES_AT_LEAST + depth * STACK_BYTES_PER_LEVEL;
+fn with_stack<T>(bytes: usize, work: impl FnOnce() -> T) -> T {
+    let bytes = STACK_BYTES_AT_LEAST + bytes;
     stacker::maybe_grow(bytes, bytes, work)
 }
 
@@ -192,7 +209,10 @@ fn syntax_error(error: pg_query::Error) -> SqlError {
     match error {
         pg_query::Error::Parse(message) | pg_query::Error::Scan(message) => {
             // The library keeps only the message, so the few other states are told from it.
-            if message.starts_with("stack depth") || message.contains("nested too deeply") {
+            if ["stack depth", "parse tree is nested too deeply", "memory exhausted"]
+                .iter()
+                .any(|words| message.starts_with(words))
+            {
                 too_deep()
             } else if message.starts_with("frame ") {
                 sql_error!(WINDOWING_ERROR, "{message}")
@@ -247,74 +267,33 @@ fn locate(mut error: SqlError, text: &str, mode: ParserOptions) -> SqlError {
     error
 }
 
-/// What lies between a pair of brackets, or between CASE and END.
-#[derive(Default)]
-struct Level {
-    /// Joins and set operators, which nest across the commas of their operands.
-    chained: usize,
-    /// The operators and keywords of the current list item, and the deepest brackets in it.
-    operators: usize,
-    deepest_inner: usize,
-    deepest_item: usize,
-}
-
-impl Level {
-    fn end_item(&mut self) {
-        self.deepest_item = self.deepest_item.max(self.operators + self.deepest_inner);
-        (self.operators, self.deepest_inner) = (0, 0);
-    }
-
-    fn depth(mut self) -> usize {
-        self.end_item();
-        1 + self.chained + self.deepest_item
-    }
-}
-
-/// An upper bound, to within a small factor, on the depth of the tree that `text` parses to.
-fn depth_bound(text: &str) -> Result<usize> {
-    let mut outer: Vec<Level> = Vec::new();
-    let (mut level, mut deepest_statement) = (Level::default(), 0);
-    // The AND of a BETWEEN is an operator like any other, not a link of a flat chain.
-    let mut open_betweens = 0_usize;
-    let close = |level: Level, mut parent: Level| {
-        parent.deepest_inner = parent.deepest_inner.max(level.depth());
-        parent
-    };
+/// The tokens of a text that a client has written, unless they are too many.
+pub fn bounded_tokens(text: &str) -> Result<Vec<ast::ScanToken>> {
     let tokens = scan_tokens(text).map_err(syntax_error)?;
     if tokens.len() > MAX_TOKENS {
         let error =
             sql_error!(PROGRAM_LIMIT_EXCEEDED, "the query has more than {MAX_TOKENS} tokens");
         return Err(error.with_hint("Split it, or use COPY."));
     }
-    for token in tokens {
-        match token.token() {
-            Token::Ascii40 | Token::Ascii91 | Token::Case => outer.push(std::mem::take(&mut level)),
-            Token::Ascii41 | Token::Ascii93 | Token::EndP => {
-                if let Some(parent) = outer.pop() {
-                    level = close(level, parent);
-                }
-            }
-            Token::Between => {
-                (open_betweens, level.operators) = (open_betweens + 1, level.operators + 1)
-            }
-            Token::And if open_betweens > 0 => open_betweens -= 1,
-            Token::Ascii44 | Token::And | Token::Or | Token::When => level.end_item(),
-            Token::Ascii59 if outer.is_empty() => {
-                deepest_statement = deepest_statement.max(std::mem::take(&mut level).depth());
-            }
-            Token::Join | Token::Union | Token::Intersect | Token::Except => {
-                level.chained += 1;
-                level.end_item();
-            }
-            Token::Ident | Token::Iconst | Token::Fconst | Token::Sconst | Token::Param => {}
-            Token::Ascii46 | Token::SqlComment | Token::CComment => {}
-            _ => level.operators += 1,
+    Ok(tokens)
+}
+
+/// Serializing is the only walk that the library has over every kind of node.
+fn is_too_deep(tree: &ast::ParseResult) -> bool {
+    struct Depth(usize);
+    impl serde_json::ser::Formatter for Depth {
+        fn begin_object<W: ?Sized + io::Write>(&mut self, _: &mut W) -> io::Result<()> {
+            self.0 += 1;
+            if self.0 > MAX_DEPTH { Err(io::ErrorKind::Other.into()) } else { Ok(()) }
+        }
+
+        fn end_object<W: ?Sized + io::Write>(&mut self, _: &mut W) -> io::Result<()> {
+            self.0 -= 1;
+            Ok(())
         }
     }
-    while let Some(parent) = outer.pop() {
-        level = close(level, parent);
-    }
-    Ok(level.depth().max(deepest_statement))
+    let mut walk = serde_json::Serializer::with_formatter(io::sink(), Depth(0));
+    serde::Serialize::serialize(tree, &mut walk).is_err()
 }
 
 #[cfg(test)]
@@ -343,6 +322,7 @@ mod tests {
     fn deep_nesting_is_an_error() {
         let shapes = [
             ("", " + 1"),
+            ("t.and + ", ""),
             ("f(", ")"),
             ("(SELECT ", ")"),
             ("NOT ", ""),
@@ -351,7 +331,7 @@ mod tests {
             ("", " UNION SELECT 1, 2"),
         ];
         for (before, after) in shapes {
-            for count in [100, 590, 1190, 50_000] {
+            for count in [100, 590, 1190, 2400, 4900, 9900, 50_000] {
                 match parse(&format!("SELECT {}1{}", before.repeat(count), after.repeat(count))) {
                     Ok(_) => assert!(count < 50_000),
                     Err(error) => assert_eq!(error.state, SqlState::STATEMENT_TOO_COMPLEX),

@@ -6,7 +6,8 @@
 //! An owner runs it between other transactions' operations, where nothing can cancel it. So each
 //! page has a budget of time and bytes. If the fragment exceeds it, fails or panics, the owner
 //! *declines*: it returns the page's rows as they are. The reader then does the work in its own
-//! session, where an error, a panic or a timeout ends only that statement.
+//! session, where an error, a panic or a timeout ends only that statement. A call can't be stopped
+//! once it has begun, so only the operations that [`is_quick`] lists are sent at all.
 
 use std::collections::VecDeque;
 use std::rc::Rc;
@@ -17,7 +18,9 @@ use serde::{Deserialize, Serialize};
 use tidepool_base::{Field, Fields, Row, RowBatch};
 use tidepool_catalog::Column;
 use tidepool_txn::{Pushdown, panics};
-use tidepool_types::{Accumulator, Allowance, Context, Result, SqlError, TimeZone, Type, Value};
+use tidepool_types::{
+    Accumulator, Allowance, Category, Context, Result, SqlError, TimeZone, Type, Value,
+};
 
 use crate::bloom::BloomFilter;
 use crate::evaluate::Inputs;
@@ -28,6 +31,9 @@ use crate::parse::with_room;
 
 const TIME_PER_PAGE: Duration = Duration::from_millis(1);
 const ROWS_PER_CLOCK_READING: usize = 16;
+/// For a longer row it is always read, since comparisons take time and don't look at it.
+const SHORT_ROW_BYTES: usize = 512;
+const MAX_PROGRAM_PARTS: usize = 1024;
 const MAX_PROGRAM_BYTES: usize = 64 << 10;
 const MAX_ROW_BYTES: usize = 64 << 10;
 const MAX_SUMMARY_BYTES: usize = 256 << 10;
@@ -138,6 +144,14 @@ fn encode(
     output: Output,
     context: &Context,
 ) -> Option<Arc<[u8]>> {
+    let mut parts: usize = filter.iter().map(Expr::size).sum();
+    if let Output::Groups { keys, calls } = &output {
+        let of_calls = calls.iter().flat_map(|call| call.arguments.iter().chain(&call.filter));
+        parts += keys.iter().chain(of_calls).map(Expr::size).sum::<usize>();
+    }
+    if parts > MAX_PROGRAM_PARTS {
+        return None;
+    }
     let is_tested = |(position, _): &(usize, Column)| {
         filter.iter().any(|condition| condition.reads(|slot| slot.0 == *position))
             || join_filters.iter().any(|it| it.0 == *position)
@@ -163,26 +177,6 @@ fn encode(
 fn detach(expr: &Expr, scan: &Scan, inputs: &Inputs<'_>) -> Option<Expr> {
     const MAX_SIZE: usize = 256;
     const MAX_NUMBER_BYTES: usize = 256;
-    /// These can make much of little, so the sizes of their arguments don't bound their time.
-    const UNBOUNDED: &[&str] = &[
-        "!~",
-        "!~*",
-        "~",
-        "~*",
-        "^",
-        "array_fill",
-        "exp",
-        "factorial",
-        "format",
-        "ln",
-        "log",
-        "lpad",
-        "pow",
-        "power",
-        "repeat",
-        "replace",
-        "rpad",
-    ];
     if !expr.is_plain() || expr.reads(|slot| slot == scan.of.key()) {
         return None;
     }
@@ -195,25 +189,97 @@ fn detach(expr: &Expr, scan: &Scan, inputs: &Inputs<'_>) -> Option<Expr> {
         _ if part.any(&mut |inner| matches!(inner, Expr::Operand)) => None,
         _ => inputs.value(part).ok().map(Expr::Constant),
     });
-    let names_objects = |of: &Type| of.element().unwrap_or(of).is_object_name();
-    let needs_catalog = detached.any(&mut |part| match part {
-        Expr::Apply(Operation::Cast(cast), _) => names_objects(&cast.to),
-        Expr::Apply(Operation::Function(function), _) => names_objects(&function.result),
-        _ => false,
-    });
-    let is_unbounded = |name: &str| name.starts_with("regexp_") || UNBOUNDED.contains(&name);
-    let may_take_long = detached.any(&mut |part| match part {
+    let is_too_slow = detached.any(&mut |part| match part {
         Expr::Constant(number @ Value::Numeric(_)) => number.size_bytes() > MAX_NUMBER_BYTES,
-        Expr::Apply(Operation::Cast(cast), _) => {
-            matches!((&cast.from, &cast.to), (Type::Text, Type::Numeric(_)))
-        }
-        Expr::Apply(Operation::Function(function), _) => is_unbounded(function.name),
-        Expr::Apply(Operation::Quantified { test, .. }, _) => {
-            matches!(&**test, Operation::Function(function) if is_unbounded(function.name))
-        }
+        Expr::Apply(operation, _) => !is_quick(operation),
         _ => false,
     });
-    (!needs_catalog && !may_take_long && detached.size() <= MAX_SIZE).then_some(detached)
+    (!is_too_slow && detached.size() <= MAX_SIZE).then_some(detached)
+}
+
+/// Whether it needs no catalog, and the sizes of its arguments bound its time, as [`Allowance`] assumes.
+fn is_quick(operation: &Operation) -> bool {
+    const ON_PLAIN_VALUES: &[&str] = &[
+        "+",
+        "-",
+        "*",
+        "/",
+        "%",
+        "&",
+        "|",
+        "#",
+        "<<",
+        ">>",
+        "=",
+        "<>",
+        "<",
+        "<=",
+        ">",
+        ">=",
+        "||",
+        "~~",
+        "!~~",
+        "~~*",
+        "!~~*",
+        "abs",
+        "btrim",
+        "ceil",
+        "char_length",
+        "date_part",
+        "date_trunc",
+        "extract",
+        "floor",
+        "left",
+        "length",
+        "lower",
+        "ltrim",
+        "mod",
+        "octet_length",
+        "right",
+        "round",
+        "rtrim",
+        "sign",
+        "starts_with",
+        "strpos",
+        "substr",
+        "timezone",
+        "trunc",
+        "upper",
+    ];
+    const ON_DOCUMENTS: &[&str] = &["->", "->>", "#>", "#>>", "@>", "<@", "&&", "?"];
+    let is_plain = |of: &Type| {
+        use Category::{Boolean, DateTime, Numeric, String, Timespan};
+        matches!(of.category(), Boolean | DateTime | Numeric | String | Timespan)
+            && !of.is_object_name()
+            || matches!(of, Type::Uuid | Type::Bytea)
+    };
+    let is_document = |of: &Type| *of == Type::Jsonb || is_plain(of.element().unwrap_or(of));
+    match operation {
+        Operation::Function(function) if ON_DOCUMENTS.contains(&function.name) => {
+            function.arguments.iter().all(is_document)
+        }
+        Operation::Function(function) if function.name == "substring" => {
+            // With a second string, that is a regular expression.
+            function.arguments[1..].iter().all(Type::is_integer)
+        }
+        Operation::Function(function) => {
+            ON_PLAIN_VALUES.contains(&function.name) && function.arguments.iter().all(is_plain)
+        }
+        // A few letters can spell a huge number, and `character(n)` pads.
+        Operation::Cast(cast) => match (cast.from.category(), &cast.to) {
+            (Category::String, Type::Numeric(_)) => false,
+            (_, Type::Bpchar(length)) if length.length().is_some() => false,
+            _ => (is_plain(&cast.from) || cast.from == Type::Jsonb) && is_plain(&cast.to),
+        },
+        Operation::Same(test) | Operation::Quantified { test, .. } => is_quick(test),
+        Operation::Compare(_) | Operation::Integer(..) | Operation::InSorted => true,
+        Operation::And | Operation::Or | Operation::Not | Operation::Is(_) => true,
+        Operation::IsNull | Operation::FieldsAreNull(_) | Operation::Field(_) => true,
+        Operation::Case | Operation::Coalesce | Operation::Let | Operation::Fail(_) => true,
+        Operation::Greatest | Operation::Least | Operation::Subscript => true,
+        Operation::Array | Operation::Row(_) => true,
+        Operation::Statistic(_) | Operation::Deferred(_) => false,
+    }
 }
 
 /// What a node gives its engine, to run the programs of scans from every node.
@@ -352,7 +418,7 @@ impl Fragment {
     ) -> Result<bool> {
         if row.len() > MAX_ROW_BYTES {
             return Err(SqlError::internal("the row is left to the reader"));
-        } else if index.is_multiple_of(ROWS_PER_CLOCK_READING) {
+        } else if index.is_multiple_of(ROWS_PER_CLOCK_READING) || row.len() > SHORT_ROW_BYTES {
             context.admit_call(&[])?;
         }
         decode(&self.columns[0], row, slots)?;

@@ -175,6 +175,20 @@ impl Plan {
         self.program.calls_functions
     }
 
+    /// About how much memory it holds.
+    pub fn size_bytes(&self) -> usize {
+        let mut bytes = self.program.labels.len() * size_of::<Text>();
+        self.program.for_each(&mut |node| {
+            bytes += size_of_val(node);
+            node.kind.each_expr(&mut |expr| {
+                expr.for_each(&mut |part| {
+                    bytes += size_of_val(part) + part.as_constant().map_or(0, Value::size_bytes);
+                });
+            });
+        });
+        bytes
+    }
+
     pub fn command(&self) -> Command {
         self.command
     }

@@ -84,6 +84,10 @@ impl AdvisoryLocks {
         self.holder.is_some()
     }
 
+    pub fn count_held(&self) -> usize {
+        self.activity.lock().advisory_locks.len() + self.lent.len()
+    }
+
     /// Fails if the locks are lost. If they are held after a transaction's last statement, any
     /// eviction that takes them also ends the transaction, and so keeps it from committing.
     pub fn vouch(&self) -> Result<()> {
@@ -119,6 +123,7 @@ impl AdvisoryLocks {
     async fn release(&mut self, key: RowKey, mode: LockMode) -> Result<()> {
         let (Some(holder), lock) = (&self.holder, (key, mode)) else { return Ok(()) };
         holder.unlock_unused(&lock.0).await.map_err(lost)?;
+        holder.forget_unless_locked(&lock.0).await.map_err(lost)?;
         match self.held.get_mut(&lock) {
             Some(count @ 2..) => *count -= 1,
             _ => drop(self.held.remove(&lock)),
@@ -139,8 +144,12 @@ impl AdvisoryLocks {
     }
 
     async fn release_all(&mut self) -> Result<()> {
-        for lock in self.held.keys().cloned().collect::<Vec<_>>() {
-            for _ in 0..self.count(&lock) {
+        let mut own = self.held.clone();
+        self.lent
+            .iter()
+            .for_each(|lent| _ = own.entry(lent.clone()).and_modify(|count| *count -= 1));
+        for (lock, count) in own {
+            for _ in 0..count {
                 self.release(lock.0.clone(), lock.1).await?;
             }
         }
@@ -200,7 +209,10 @@ impl AdvisoryLocks {
         if holder.lock_held(key) > Some(mode) {
             holder.lock_beneath(key, mode).await?;
         }
-        let is_locked = holder.view().lock(key, mode, wait).await?.is_some();
+        let locked = holder.view().lock(key, mode, wait).await;
+        let forgotten = holder.forget_unless_locked(key).await;
+        let is_locked = locked?.is_some();
+        forgotten?;
         if is_locked {
             self.sentry.get_or_insert_with(|| {
                 let interrupt = holder.interrupt().clone();

@@ -179,6 +179,7 @@ impl Binder {
             action,
             shape: OnceCell::new(),
             last_entry,
+            weight_bytes: OnceCell::new(),
         }))
     }
 

@@ -30,8 +30,9 @@ pub trait Client {
 
     fn end_copy_out(&self) {}
 
-    /// Whether so much is unsent that the session must flush before it adds more.
-    fn is_full(&self) -> bool {
+    /// Whether the session must flush before it goes on: much is unsent, or a notice is, on which the
+    /// client may be waiting.
+    fn is_due(&self) -> bool {
         false
     }
 

@@ -59,6 +59,10 @@ impl Cursor {
         }
     }
 
+    pub fn size_bytes(&self) -> usize {
+        self.kept.bytes + self.running.as_ref().map_or(0, |execution| execution.size_bytes())
+    }
+
     pub fn has_moved(&self) -> bool {
         self.position > 0
     }

@@ -115,7 +115,7 @@ impl Session {
         match sink {
             Sink::Client { formats, .. } => {
                 self.client.row(row, columns, formats, &self.context)?;
-                if self.client.is_full() {
+                if self.client.is_due() {
                     Box::pin(self.flush()).await?;
                 }
                 Ok(())

@@ -226,8 +226,12 @@ impl Session {
                     Severity::Warning,
                     &sql_error!(WARNING, "you don't own a lock of type {kind}"),
                 );
+                self.flush().await?;
             }
             return Ok(was_held.into());
+        }
+        if !name.contains("_xact_") {
+            self.check_room_for(|| 0)?;
         }
         let transaction = self.transaction().clone();
         let is_locked = self.advisory.lock(&transaction, call).await?;

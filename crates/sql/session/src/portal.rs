@@ -33,10 +33,12 @@ impl Session {
         let prepared = prepared.inspect_err(|_| self.show_working(text));
         let prepared = prepared.map_err(|error| in_characters(error, text, 0))?;
         if name.is_empty() {
+            let before = self.tally();
             self.statements.unnamed = Some(prepared);
-            return Ok(());
+            return self.check_growth(before).inspect_err(|_| self.statements.unnamed = None);
         }
         self.verify().await?;
+        self.check_room_for(|| name.len() + prepared.size_bytes())?;
         self.statements.add(name, prepared)
     }
 
@@ -85,13 +87,9 @@ impl Session {
                 "bind message has {given} result formats but query has {count} columns"
             );
         }
-        self.portals.add(
-            name,
-            State::Bound(prepared, arguments),
-            formats,
-            false,
-            self.context.statement_time,
-        )
+        let (state, before) = (State::Bound(prepared, arguments), self.tally());
+        self.portals.add(name, state, formats, false, self.context.statement_time)?;
+        self.check_growth(before)
     }
 
     /// Does what PostgreSQL does at a Bind: takes the table locks, and a query's snapshot. A portal
@@ -169,7 +167,9 @@ impl Session {
         if self.portals.is_lasting(name) {
             self.verify().await?;
         }
+        let before = self.tally();
         let mut portal = self.portals.take(name).ok_or_else(|| no_portal("portal", name))?;
+        let only_releases = portal.prepared().parsed.only_releases();
         let alarm = self.alarm.clone();
         let outcome = alarm.watch(pin!(self.run_portal(name, &mut portal, max_rows))).await;
         self.speculation.count_statement();
@@ -186,7 +186,10 @@ impl Session {
             }
             (Err(_), Phase::Failed) => self.portals.put(name, portal),
         }
-        outcome
+        outcome.and_then(|outcome| match only_releases {
+            true => Ok(outcome),
+            false => self.check_growth(before).map(|()| outcome),
+        })
     }
 
     async fn run_portal(
@@ -358,6 +361,7 @@ impl Session {
                 if let State::Open(cursor) = &mut portal.state {
                     cursor.store(self).await?;
                 }
+                self.check_room_for(|| portal.size_bytes())?;
                 self.portals.named.insert(name.clone(), portal);
             }
         }

@@ -47,6 +47,17 @@ impl Portal {
         }
     }
 
+    /// About how much memory it holds, beside what a prepared statement may hold for it.
+    pub fn size_bytes(&self) -> usize {
+        let prepared = self.prepared();
+        let own = match &self.state {
+            State::Bound(_, arguments) => arguments.iter().map(Value::size_bytes).sum(),
+            State::Open(cursor) => cursor.size_bytes(),
+            State::Finished(..) | State::Failed(..) => 0,
+        };
+        size_of::<Portal>() + own + prepared.size_bytes() / Rc::strong_count(prepared)
+    }
+
     /// For `pg_cursors`.
     pub fn row_of_view(&self, name: &str) -> Vec<Value> {
         let scrolls = matches!(&self.state, State::Open(it) if it.scroll == Scroll::Yes);

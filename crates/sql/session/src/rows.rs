@@ -29,7 +29,7 @@ pub(crate) enum Caller {
 pub(crate) struct StoredRows {
     pub columns: Option<Columns>,
     pub rows: Vec<Vec<Value>>,
-    bytes: usize,
+    pub bytes: usize,
 }
 
 impl StoredRows {

@@ -105,9 +105,12 @@ impl Session {
     pub async fn run(&mut self, script: &Script, index: usize) -> Result<Outcome> {
         self.start_statement();
         self.block.is_shared |= script.len() > 1;
-        let outcome =
-            self.alarm.clone().watch(pin!(self.run_step(&script.steps[index], &script.text))).await;
+        let (step, before) = (&script.steps[index], self.tally());
+        let outcome = self.alarm.clone().watch(pin!(self.run_step(step, &script.text))).await;
         self.speculation.count_statement();
+        if outcome.is_ok() && !step.statement.parsed.only_releases() {
+            self.check_growth(before)?;
+        }
         outcome
     }
 

@@ -92,7 +92,7 @@ impl Session {
             activity: activity.clone(),
         };
         let wish = u32::from_be_bytes([seed[0], seed[1], seed[2], seed[3]]);
-        let process_id = thread.node.register(wish, registered)?;
+        let process_id = thread.node.register(wish, registered, role.superuser)?;
         let catalog = CatalogSession::new(thread.catalog_of(database));
         let mut session = Session {
             thread: thread.clone(),

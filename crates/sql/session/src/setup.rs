@@ -37,6 +37,7 @@ impl ThreadSessions {
             routines: RefCell::default(),
             courier,
             statistics,
+            purges: Default::default(),
             scopes: RefCell::default(),
         })
     }

@@ -1,6 +1,6 @@
 //! What the sessions of a node share, and what those of one thread do.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -17,6 +17,7 @@ use tidepool_txn::{EngineError, Interrupt};
 use tidepool_types::{Result, SqlError, bail};
 use tokio::sync::Semaphore;
 
+use crate::memory::Gauge;
 use crate::notify::inbox::Inbox;
 use crate::notify::listeners::Listeners;
 use crate::routine::cache::RoutineCache;
@@ -26,10 +27,13 @@ use crate::{Activity, Courier, statistics};
 /// The low bits of a process id. The others stand for the node.
 const OWN_ID_BITS: u32 = 20;
 const MAX_SIGNALS_IN_FLIGHT: usize = 16;
+/// Of the limit on connections, so that an operator gets in when an application has taken all it can.
+const PLACES_FOR_SUPERUSERS: usize = 3;
 
 pub struct NodeSessions {
     pub(crate) work_space: Arc<tidepool_query::WorkSpace>,
     pub(crate) limit: usize,
+    pub(crate) gauge: Arc<Gauge>,
     pub(crate) inbox: Arc<Inbox>,
     /// By process id.
     registered: Mutex<BTreeMap<i32, Registered>>,
@@ -53,6 +57,7 @@ impl NodeSessions {
             work_space: Arc::default(),
             limit,
             registered: Mutex::default(),
+            gauge: Arc::default(),
             inbox: Arc::default(),
             first_process_id: AtomicI32::new(1 << OWN_ID_BITS),
             signals_in_flight: Semaphore::new(MAX_SIGNALS_IN_FLIGHT),
@@ -99,7 +104,12 @@ impl NodeSessions {
     }
 
     /// Gives the session a process id. Random wishes make it unlikely that one is soon used again.
-    pub(crate) fn register(&self, wish: u32, session: Registered) -> Result<i32> {
+    pub(crate) fn register(
+        &self,
+        wish: u32,
+        session: Registered,
+        is_superuser: bool,
+    ) -> Result<i32> {
         let mut registered = self.registered.lock();
         let (first, count) = (self.first_process_id.load(Relaxed), 1 << OWN_ID_BITS);
         let mut ids = (0..count).map(|tries| first + (wish.wrapping_add(tries) % count) as i32);
@@ -107,6 +117,11 @@ impl NodeSessions {
         let Some(process_id) = free.filter(|_| registered.len() < self.limit) else {
             bail!(TOO_MANY_CONNECTIONS, "sorry, too many clients already");
         };
+        if !is_superuser
+            && registered.len() + PLACES_FOR_SUPERUSERS.min(self.limit / 4) >= self.limit
+        {
+            bail!(TOO_MANY_CONNECTIONS, "remaining connection slots are reserved for superusers");
+        }
         session.activity.lock().process_id = process_id;
         registered.insert(process_id, session);
         Ok(process_id)
@@ -131,6 +146,8 @@ pub struct ThreadSessions {
     pub(crate) courier: Option<Rc<dyn Courier>>,
     pub(crate) statistics: Arc<statistics::Table>,
     pub(crate) scopes: RefCell<Scopes>,
+    /// The node's count of them when this thread last dropped its cached plans.
+    pub(crate) purges: Cell<u64>,
 }
 
 #[derive(Default)]
@@ -166,6 +183,12 @@ impl ThreadSessions {
         }
         let others = &mut *self.other_catalogs.borrow_mut();
         others.entry(database).or_insert_with(|| self.catalog.for_database(database)).clone()
+    }
+
+    pub(crate) fn drop_cached_plans(&self) {
+        self.statements.take();
+        self.routines.take();
+        self.scopes.borrow_mut().known.clear();
     }
 
     pub fn may_monitor(&self, role: &Role) -> bool {

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tidepool_catalog::{Catalog, ObjectId};
 use tidepool_txn::EngineError;
 
-use crate::{NodeSessions, ThreadSessions};
+use crate::{Courier, NodeSessions, ThreadSessions};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Signal {
@@ -72,23 +72,27 @@ impl NodeSessions {
         target.interrupt.raise(reason);
         Delivery::Done
     }
-}
 
-impl ThreadSessions {
     /// The protocol's cancel request, which a load balancer may have sent to any node.
-    pub async fn cancel(&self, process_id: i32, secret: [u8; 4]) {
+    pub async fn cancel(&self, process_id: i32, secret: [u8; 4], courier: Option<&dyn Courier>) {
         let authority = Authority::Secret(secret);
-        self.send(Signal { process_id, terminates: false, authority }).await;
+        self.send(Signal { process_id, terminates: false, authority }, courier).await;
     }
 
-    pub(crate) async fn send(&self, signal: Signal) -> Delivery {
-        match (self.node.deliver(&signal), &self.courier) {
+    async fn send(&self, signal: Signal, courier: Option<&dyn Courier>) -> Delivery {
+        match (self.deliver(&signal), courier) {
             (Delivery::NoSuchSession, Some(courier)) => {
                 // Anyone can send cancel requests, and each costs a link to every node.
-                let _turn = self.node.signals_in_flight.acquire().await;
+                let _turn = self.signals_in_flight.acquire().await;
                 courier.signal(signal).await
             }
             (delivery, _) => delivery,
         }
+    }
+}
+
+impl ThreadSessions {
+    pub(crate) async fn send(&self, signal: Signal) -> Delivery {
+        self.node.send(signal, self.courier.as_deref()).await
     }
 }

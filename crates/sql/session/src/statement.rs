@@ -108,6 +108,19 @@ impl Parsed {
         }
     }
 
+    /// Whether it must succeed however much its session keeps: it frees things, or it commits.
+    pub fn only_releases(&self) -> bool {
+        use NodeEnum::{ClosePortalStmt, DeallocateStmt, DiscardStmt, DropStmt, UnlistenStmt};
+        match &self.node {
+            Some(
+                ClosePortalStmt(_) | DeallocateStmt(_) | DiscardStmt(_) | DropStmt(_)
+                | UnlistenStmt(_),
+            ) => true,
+            Some(NodeEnum::VariableSetStmt(set)) => set.args.is_empty(),
+            _ => self.leaves_failure(),
+        }
+    }
+
     /// Whether its meaning depends on the catalog before it runs.
     pub fn needs_binding(&self) -> bool {
         self.node
@@ -125,7 +138,10 @@ async fn parse_elsewhere(text: String) -> Result<Vec<tidepool_query::Statement>>
     /// The longest text takes most of a gigabyte to parse, so long ones take turns.
     static TEXT_KIB: Semaphore = Semaphore::const_new(MAX_TEXT_KIB);
     const MAX_TEXT_KIB: usize = 2048;
-    let turn = TEXT_KIB.acquire_many((text.len() >> 10).min(MAX_TEXT_KIB / 2) as u32).await;
+    /// A short one may still be deep, and take as much on the stack.
+    const LEAST_TEXT_KIB: usize = 128;
+    let share = (text.len() >> 10).clamp(LEAST_TEXT_KIB, MAX_TEXT_KIB / 2);
+    let turn = TEXT_KIB.acquire_many(share as u32).await;
     let parsing = tokio::task::spawn_blocking(move || {
         let _turn = turn;
         contain(|| tidepool_query::parse(&text))
@@ -183,6 +199,8 @@ pub struct Prepared {
     /// The columns as a record, once a routine has needed that.
     pub(crate) shape: OnceCell<Arc<RecordType>>,
     pub(crate) last_entry: LastEntry,
+    /// Of its tree and its plan, once that has been asked for.
+    pub(crate) weight_bytes: OnceCell<usize>,
 }
 
 pub(crate) enum Action {
@@ -231,6 +249,22 @@ impl Prepared {
             Action::Query(plan) => plan.await_earlier_statements(transaction).await,
             _ => Ok(()),
         }
+    }
+
+    /// About how much memory it holds.
+    pub(crate) fn size_bytes(&self) -> usize {
+        const BYTES_PER_TOKEN: usize = 300;
+        let weigh = || {
+            let text = self.parsed.text();
+            let tokens = tidepool_query::scan_tokens(text).map_or(0, |tokens| tokens.len());
+            let plan = match &self.action {
+                Action::Query(plan) | Action::Fill(plan, _) => plan.size_bytes(),
+                Action::Call(..) | Action::Other => 0,
+            };
+            size_of::<Prepared>() + text.len() + tokens * BYTES_PER_TOKEN + plan
+        };
+        let source = &self.parsed.source;
+        self.weight_bytes.get_or_init(weigh) + source.len() / Rc::strong_count(source)
     }
 
     pub(crate) fn table_locks(&self) -> &[TableLock] {

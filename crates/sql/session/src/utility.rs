@@ -38,7 +38,7 @@ impl Session {
                 let outputs = self.call(procedure, inputs, None, may_commit).await?;
                 if let Some(columns) = &prepared.columns {
                     if outputs.is_null() {
-                        bail!(INTERNAL_ERROR, "procedure returned null record");
+                        bail!(NULL_VALUE_NOT_ALLOWED, "procedure returned null record");
                     }
                     self.start_rows(sink, columns);
                     self.emit(sink, columns, &outputs.as_record()?.values).await?;
@@ -204,6 +204,9 @@ impl Session {
             let is_warning = notice.state.as_str().starts_with("01");
             self.notice(if is_warning { Severity::Warning } else { Severity::Notice }, notice);
         }
+        if tag.is_ok() && self.client.is_due() {
+            self.flush().await?;
+        }
         tag.map(Outcome::of_definition)
     }
 
@@ -254,6 +257,7 @@ impl Session {
             return Err(SqlError::unsupported("PREPARE of this statement"));
         }
         let prepared = self.binder.prepare(&statement, &types.collect::<Result<Vec<_>>>()?).await?;
+        self.check_room_for(|| prepared.size_bytes())?;
         self.statements.add(&prepare.name, prepared).map(|()| Outcome::done("PREPARE"))
     }
 
@@ -418,7 +422,7 @@ impl Session {
         self.client.start_copy_out(copy.is_binary(), copy.column_count());
         while let Some(data) = copy.next(self).await? {
             self.client.copy_data(data);
-            if self.client.is_full() {
+            if self.client.is_due() {
                 self.flush().await?;
             }
         }

@@ -46,7 +46,7 @@ pub use builtin::listed_functions;
 pub use cast::{Cast, CastContext};
 pub use context::{Context, ObjectNames};
 pub use datetime::{
-    DateStyle, FieldOrder, IntervalStyle, Styles, TimeZone, time_zones_now,
+    DateStyle, FieldOrder, IntervalStyle, Styles, TimeZone, load_time_zones, time_zones_now,
     timestamp_from_unix_micros,
 };
 pub use error::{ErrorFields, Result, SqlError, SqlState, check_interrupt};

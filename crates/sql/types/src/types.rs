@@ -356,6 +356,17 @@ const MISSING: &str = "cid regcollation regdictionary regoper regoperator \
     event_trigger internal";
 
 impl Type {
+    /// Whether its fields nest no deeper than that, and are no more with all of theirs. Much that is done
+    /// with a type visits them all, and `(a t1, b t1)` has twice as many as `t1`.
+    pub fn fits(&self, nesting: usize, mut fields: usize) -> bool {
+        fn count(of: &Type, nesting: usize, spare: &mut usize) -> Option<()> {
+            *spare = spare.checked_sub(1)?;
+            let inner = of.element().unwrap_or(of).fields().unwrap_or_default();
+            inner.iter().try_for_each(|field| count(&field.1, nesting.checked_sub(1)?, spare))
+        }
+        count(self, nesting, &mut fields).is_some()
+    }
+
     pub const NUMERIC: Type = Type::Numeric(Typmod::NONE);
     pub const VARCHAR: Type = Type::Varchar(Typmod::NONE);
     pub const BPCHAR: Type = Type::Bpchar(Typmod::NONE);

@@ -24,9 +24,6 @@ const PATIENCE: Duration = Duration::from_millis(250);
 const RUNAWAY_GROWTH: usize = 8 << 20;
 /// Above the fuzzer's own limit. It protects the tests, which have none.
 const MAX_BYTES: usize = 2 << 30;
-/// PostgreSQL gives XX000 for messages that start so too. The last two are of a malformed `hstore`.
-const ALSO_IN_POSTGRES: [&str; 3] =
-    ["procedure returned null record", "Unexpected end of string", "Syntax error near"];
 const COPY_DATA: &[u8] = b"1\t2\n3\t\\N\n";
 
 /// A line that ends in `\bind` and some arguments goes through the extended protocol.
@@ -80,13 +77,12 @@ async fn log_in(thread: &Rc<ThreadSessions>, name: &str) -> Session {
 }
 
 async fn play_lines(session: &mut Session, script: &str) {
+    // So a script can't raise XX000 on purpose.
+    let script = script.replace("XX0", "XY0").replace("internal_error", "data_corrupted");
     for line in script.lines() {
         while let Err(error) = play_line(session, line).await {
             // XX000 is how code that doesn't panic reports a broken assumption.
-            let is_raised = script.contains("XX0")
-                || script.contains("internal_error")
-                || ALSO_IN_POSTGRES.iter().any(|start| error.message.starts_with(start));
-            assert!(error.state != SqlState::INTERNAL_ERROR || is_raised, "{error} in: {line}");
+            assert!(error.state != SqlState::INTERNAL_ERROR, "{error} in: {line}");
             match session.fail(error).await {
                 Failure::Rerun => {}
                 Failure::Error(_) => break,

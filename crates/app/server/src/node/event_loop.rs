@@ -1,14 +1,14 @@
 //! A node's threads. Each runs one shard, and the SQL of its own clients.
 
-use std::net::TcpStream;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::thread;
 
 use parking_lot::Mutex;
+use tidepool_catalog::NodeCatalog;
 use tidepool_net::{Link, Party};
-use tidepool_pgwire::{Courier, Worker};
+use tidepool_pgwire::{Arrival, Courier, Worker};
 use tokio::runtime::{Builder, Handle, LocalOptions, LocalRuntime};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_local;
@@ -17,15 +17,17 @@ use super::Process;
 use super::engine::LocalEngine;
 use super::hub::Hub;
 use super::links::Links;
+use super::memory;
 use super::pace::Pace;
 use crate::ServerError;
 
-/// SQL recurses as deeply as its expressions nest. Only what is touched takes memory.
-pub(super) const STACK_BYTES: usize = 64 << 20;
+/// Half is for functions that call each other, and half for the deepest statement of the last of them.
+/// Only what is touched takes memory.
+pub(super) const STACK_BYTES: usize = 128 << 20;
 
 /// Takes new clients to an event loop.
 pub(super) struct Inbox {
-    sender: mpsc::Sender<(TcpStream, Presence)>,
+    sender: mpsc::Sender<(Arrival, Presence)>,
     presence: Presence,
 }
 
@@ -37,8 +39,11 @@ impl Inbox {
         Arc::strong_count(&self.presence) - 1
     }
 
-    pub async fn send(&self, client: TcpStream) {
-        self.sender.send((client, self.presence.clone())).await.ok();
+    pub async fn send(&self, client: Arrival) {
+        let presence = self.presence.clone();
+        if let Some(Ok(room)) = client.wait_for(self.sender.reserve()).await {
+            room.send((client, presence));
+        }
     }
 }
 
@@ -87,7 +92,7 @@ async fn run(
     hub: Arc<Hub>,
     main_loop: Handle,
     calls: mpsc::Receiver<Link>,
-    mut clients: mpsc::Receiver<(TcpStream, Presence)>,
+    mut clients: mpsc::Receiver<(Arrival, Presence)>,
     report: oneshot::Sender<Result<Arc<Links>, ServerError>>,
 ) {
     let views = super::views::all(&process);
@@ -95,7 +100,8 @@ async fn run(
     let engine = Rc::new(LocalEngine { hub: hub.clone() });
     // Each shard has its own copy of the catalog. It draws its own blocks of ids, and so fills its
     // own leaves.
-    let catalog = Arc::default();
+    let catalog =
+        Arc::new(NodeCatalog::within(memory::catalog_bytes(&process.options, process.hubs.len())));
     let worker = Worker::new(process.clients.clone(), engine.clone(), catalog, views, courier);
     if hub.index == 0 {
         spawn_local(keep_collecting_garbage(engine.clone()));
@@ -106,12 +112,9 @@ async fn run(
     spawn_local(async move { same_hub.keep_making_rounds(&process.hubs).await });
     report.send(Ok(links)).ok();
 
-    while let Some((stream, presence)) = clients.recv().await {
+    while let Some((arrival, presence)) = clients.recv().await {
         let serve = async move |worker: Rc<Worker>, hub: Arc<Hub>| {
-            match tokio::net::TcpStream::from_std(stream) {
-                Ok(stream) => hub.census.follow(pin!(worker.serve(stream))).await,
-                Err(error) => tracing::warn!(%error, "could not take a client"),
-            }
+            hub.census.follow(pin!(worker.serve_arrival(arrival))).await;
             drop(presence);
         };
         spawn_local(serve(worker.clone(), hub.clone()));

@@ -7,11 +7,14 @@
 //! over thousands of connections, and not all that an expression may build. Counting every
 //! allocation would tax each transfer. So the process watches its own size, and when that is too
 //! large and still rising it stops the transactions that have run long enough to be the cause.
+//! Before that, it tells the sessions to keep no more than their share (`session/src/memory.rs`).
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidepool_pgwire::Server;
+use tidepool_pgwire::{Server, Shortage};
 
 use crate::NodeOptions;
 
@@ -36,30 +39,87 @@ fn limit_bytes(options: &NodeOptions) -> usize {
     cache_bytes.saturating_add(cache_bytes / 2 + ROOM_FOR_CLIENTS_BYTES).min(available / 5 * 4)
 }
 
-pub(super) async fn keep_within(options: NodeOptions, clients: Arc<Server>) {
-    let limit_bytes = limit_bytes(&options);
-    let usual_bytes =
-        options.cache_mib.get().saturating_mul(1 << 20).saturating_add(USUAL_OVERHEAD_BYTES);
-    let mut tolerated_bytes = limit_bytes;
-    while let Some(bytes) = resident_bytes() {
-        if bytes > usual_bytes {
-            mimalloc::collect(true);
+/// What the limit leaves beside the cache.
+fn room_bytes(options: &NodeOptions) -> usize {
+    let limit_bytes = limit_bytes(options);
+    limit_bytes.saturating_sub(options.cache_mib.get().saturating_mul(1 << 20)).max(limit_bytes / 4)
+}
+
+/// For the definitions of a database, of which each thread has a copy.
+pub(super) fn catalog_bytes(options: &NodeOptions, threads: usize) -> usize {
+    room_bytes(options) / 3 / threads
+}
+
+pub(super) struct Guard {
+    /// It stays open, since there may be no descriptor to spare when it matters most.
+    statm: File,
+    limit_bytes: usize,
+    room_bytes: usize,
+    usual_bytes: usize,
+}
+
+/// Tells when a size is beyond a threshold, and again whenever it has grown further.
+struct Tripwire {
+    threshold_bytes: usize,
+    tolerated_bytes: usize,
+}
+
+impl Guard {
+    pub fn new(options: &NodeOptions) -> std::io::Result<Guard> {
+        let cache_bytes = options.cache_mib.get().saturating_mul(1 << 20);
+        Ok(Guard {
+            statm: File::open("/proc/self/statm")?,
+            limit_bytes: limit_bytes(options),
+            room_bytes: room_bytes(options),
+            usual_bytes: cache_bytes.saturating_add(USUAL_OVERHEAD_BYTES),
+        })
+    }
+
+    pub async fn keep_watch(self, clients: Arc<Server>) {
+        let mut near = Tripwire::at(self.limit_bytes - self.room_bytes / 4);
+        let mut over = Tripwire::at(self.limit_bytes);
+        let sessions = clients.sessions();
+        loop {
+            tokio::time::sleep(WATCH_INTERVAL).await;
+            let Some(bytes) = self.resident_bytes() else { continue };
+            if bytes > self.usual_bytes.min(near.threshold_bytes) {
+                mimalloc::collect(true);
+            }
+            sessions.set_shortage((bytes > near.threshold_bytes).then(|| Shortage {
+                share_bytes: self.room_bytes / 8 / sessions.count().max(1),
+                is_severe: bytes > self.limit_bytes,
+            }));
+            if near.is_tripped_by(bytes) {
+                sessions.drop_cached_plans();
+            }
+            if over.is_tripped_by(bytes) {
+                let stopped = sessions.stop_for_memory(LONG_TRANSACTION);
+                let mib = bytes >> 20;
+                tracing::warn!(mib, stopped, "over --memory-mib: stopping long transactions");
+            }
         }
-        if bytes > tolerated_bytes {
-            let stopped = clients.sessions().stop_for_memory(LONG_TRANSACTION);
-            tracing::warn!(
-                mib = bytes >> 20,
-                stopped,
-                "over --memory-mib: stopping long transactions"
-            );
-            tolerated_bytes = bytes + GROWTH_BYTES;
-        }
-        tolerated_bytes = tolerated_bytes.min(bytes + GROWTH_BYTES).max(limit_bytes);
-        tokio::time::sleep(WATCH_INTERVAL).await;
+    }
+
+    fn resident_bytes(&self) -> Option<usize> {
+        let mut line = [0; 128];
+        let length = self.statm.read_at(&mut line, 0).ok()?;
+        let pages = str::from_utf8(&line[..length]).ok()?.split(' ').nth(1)?;
+        Some(pages.parse::<usize>().ok()? * rustix::param::page_size())
     }
 }
 
-fn resident_bytes() -> Option<usize> {
-    let pages = std::fs::read_to_string("/proc/self/statm").ok()?;
-    Some(pages.split(' ').nth(1)?.parse::<usize>().ok()? * rustix::param::page_size())
+impl Tripwire {
+    fn at(threshold_bytes: usize) -> Tripwire {
+        Tripwire { threshold_bytes, tolerated_bytes: threshold_bytes }
+    }
+
+    fn is_tripped_by(&mut self, bytes: usize) -> bool {
+        let (is_tripped, next) = (bytes > self.tolerated_bytes, bytes + GROWTH_BYTES);
+        self.tolerated_bytes = if is_tripped {
+            next
+        } else {
+            self.tolerated_bytes.min(next).max(self.threshold_bytes)
+        };
+        is_tripped
+    }
 }

@@ -5,10 +5,12 @@
 //! | one for each shard | the shard, its clients' SQL, its links | `event_loop`, `hub`, `links` |
 //! | supervisor | the node's membership and lease | `supervision` |
 //! | watchdog | any shard whose thread is held up | `watchdog` |
-//! | main | accepts clients, makes links, answers questions, handles signals | this one |
+//! | door | new clients until their startup packet, and cancel requests | `door` |
+//! | main | makes links, answers questions, handles signals | this one |
 
 mod cores;
 mod courier;
+mod door;
 mod engine;
 mod event_loop;
 mod hub;
@@ -36,12 +38,10 @@ use parking_lot::Mutex;
 use tidepool_base::control::View;
 use tidepool_net::{Greeting, Link, Listener, Party, Secret, Service};
 use tidepool_node::{Identity, Report, Shard, ShardConfig, Supervisor};
-use tokio::net::TcpListener;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::sleep;
 
 pub use self::cores::CoreShare;
-use self::event_loop::Inbox;
 use self::hub::Hub;
 use self::links::Links;
 use self::switch::Switch;
@@ -76,6 +76,7 @@ pub(crate) struct Process {
 /// Runs until the node has left the cluster, after SIGTERM, SIGINT or `tidepool drain`.
 pub fn run_node(options: NodeOptions, console: Router) -> Result<(), ServerError> {
     tidepool_txn::panics::abort_unless_contained();
+    tidepool_pgwire::load_time_zones();
     process::run(async {
         let (report, reports) = mpsc::unbounded_channel();
         let node = Arc::new(Process::new(options, report)?);
@@ -104,10 +105,10 @@ pub fn run_node(options: NodeOptions, console: Router) -> Result<(), ServerError
 
         tokio::spawn(node.clone().log_obstacles());
         http::start(http, node.clone(), console, node.clients.tls().clone())?;
-        tokio::spawn(accept_clients(sql, inboxes));
+        door::start(node.clone(), sql, inboxes)?;
         tokio::spawn(node.clone().accept_calls(peers, doors, links));
         tokio::spawn(node.clients.clone().keep_time());
-        tokio::spawn(memory::keep_within(node.options.clone(), node.clients.clone()));
+        tokio::spawn(memory::Guard::new(&node.options)?.keep_watch(node.clients.clone()));
         tokio::select! {
             () = signals.next() => {}
             () = node.drain_requested.notified() => {}
@@ -127,23 +128,6 @@ pub fn run_node(options: NodeOptions, console: Router) -> Result<(), ServerError
         node.quit().await;
         Ok(())
     })
-}
-
-/// Each goes to the first of the least loaded threads. So clients that come one after another meet
-/// the same shard, with its pages and its block of ids.
-async fn accept_clients(listener: TcpListener, inboxes: Vec<Inbox>) {
-    loop {
-        match listener.accept().await.and_then(|(stream, _)| stream.into_std()) {
-            Ok(stream) => {
-                let inbox = inboxes.iter().min_by_key(|inbox| inbox.load());
-                inbox.expect("there is a thread").send(stream).await;
-            }
-            Err(error) => {
-                tracing::warn!(%error, "could not accept a client");
-                sleep(20 * POLL).await;
-            }
-        }
-    }
 }
 
 impl Process {

@@ -1,7 +1,7 @@
 //! The thread that runs the node's [`Supervisor`]. It runs no SQL and waits for no shard, so that
 //! nothing which a client does can keep it from renewing the lease.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -25,12 +25,27 @@ use crate::admin::{ForStore, ask_store};
 
 const TICK: Duration = Duration::from_millis(20);
 const PROBE_PATIENCE: Duration = Duration::from_secs(2);
+/// A shard that stays broken for so long will not come back, and no thread can be stopped from outside.
+const TIME_TO_MEND: Duration = Duration::from_secs(20);
+
+/// For how long some shard has been broken. It counts ticks, so that a pause of the process adds nothing.
+#[derive(Default)]
+struct Breakdown(Cell<Duration>);
+
+impl Breakdown {
+    /// Call it at each tick. Says whether it is time to give up.
+    fn is_final(&self, is_broken: bool) -> bool {
+        self.0.set(if is_broken { self.0.get() + TICK } else { Duration::ZERO });
+        self.0.get() >= TIME_TO_MEND
+    }
+}
 
 struct Supervision {
     process: Arc<Process>,
     voters: RefCell<BTreeMap<StoreId, Sender>>,
     /// The newest request for each voter that has had no link yet.
     held: RefCell<BTreeMap<StoreId, Bytes>>,
+    breakdown: Breakdown,
 }
 
 pub(super) fn start(
@@ -40,8 +55,8 @@ pub(super) fn start(
     thread::Builder::new().name("supervisor".to_owned()).spawn(move || {
         let event_loop =
             Builder::new_current_thread().enable_all().build_local(LocalOptions::default());
-        let (voters, held) = Default::default();
-        let supervision = Rc::new(Supervision { process, voters, held });
+        let (voters, held, breakdown) = Default::default();
+        let supervision = Rc::new(Supervision { process, voters, held, breakdown });
         event_loop.expect("the supervisor needs an event loop").block_on(supervision.run(reports));
     })?;
     Ok(())
@@ -66,7 +81,11 @@ impl Supervision {
     fn tick(self: &Rc<Self>) {
         let hubs = &self.process.hubs;
         self.input(|supervisor, now| {
-            if hubs.iter().any(|hub| hub.vitals.is_broken(now)) {
+            let is_broken = hubs.iter().any(|hub| hub.vitals.is_broken(now));
+            if self.breakdown.is_final(is_broken) {
+                tracing::error!("a shard is stuck: exiting, so that the node can be started again");
+                std::process::exit(1);
+            } else if is_broken {
                 return;
             }
             supervisor.handle_tick(now);
@@ -152,5 +171,20 @@ impl Supervision {
         let mut dialer = Dialer::new(&probe.address, self.process.secret.clone(), greeting);
         while dialer.dial().await.receiver.message::<bool>().await.is_err() {}
         self.input(|supervisor, now| supervisor.handle_reached(now, probe));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_unbroken_breakdown_ends_the_process() {
+        let (breakdown, ticks) = (Breakdown::default(), TIME_TO_MEND.div_duration_f64(TICK) as u32);
+        for _ in 0..2 {
+            assert!(!breakdown.is_final(false));
+            assert!((1..ticks).all(|_| !breakdown.is_final(true)));
+        }
+        assert!(breakdown.is_final(true));
     }
 }

@@ -43,6 +43,7 @@ const WORTH_LOGGING: Duration = Duration::from_millis(500);
 pub(super) struct Vitals {
     turns: AtomicU64,
     is_awake: AtomicBool,
+    is_stuck: AtomicBool,
     last_tick_nanos: AtomicU64,
     links: Mutex<BTreeMap<Route, SharedLink>>,
 }
@@ -73,6 +74,11 @@ impl Vitals {
 
     pub fn is_awake(&self) -> bool {
         self.is_awake.load(Relaxed)
+    }
+
+    /// Whether it has been held up for so long that a client would notice.
+    pub fn is_stuck(&self) -> bool {
+        self.is_stuck.load(Relaxed)
     }
 
     pub fn set_awake(&self, is_awake: bool) {
@@ -126,7 +132,9 @@ impl Watch {
     fn finds_held_up(&mut self, hub: &Hub) -> bool {
         let (turns, now) = (hub.vitals.turns.load(Relaxed), now());
         let held_up_for = now - self.since;
-        if turns == self.turns && hub.vitals.is_awake() {
+        let is_still = turns == self.turns && hub.vitals.is_awake();
+        hub.vitals.is_stuck.store(is_still && held_up_for >= WORTH_LOGGING, Relaxed);
+        if is_still {
             return held_up_for >= WATCH_INTERVAL;
         } else if held_up_for >= WORTH_LOGGING && self.turns > 0 {
             tracing::warn!(thread = hub.index, ?held_up_for, "a thread was held up");

@@ -34,6 +34,7 @@ pub fn resolve_declared_type(environment: &Environment, name: &ast::TypeName) ->
 }
 
 fn declared_type(catalog: &Catalog, path: &SearchPath, name: &ast::TypeName) -> Result<Declared> {
+    tidepool_types::check_interrupt()?;
     let resolved = if name.pct_type {
         type_of_column(catalog, path, &syntax::strings(&name.names))
     } else {

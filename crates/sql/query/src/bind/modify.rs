@@ -261,13 +261,14 @@ impl Binder<'_> {
         table: &Table,
     ) -> Result<(Node, Vec<(u16, Expr)>)> {
         let mut positions = Vec::new();
+        let whole = each!(insert.cols, ResTarget).filter(|it| it.indirection.is_empty());
+        let whole = std::collections::BTreeSet::from_iter(whole.map(|it| &it.name));
         for target in each!(insert.cols, ResTarget) {
+            tidepool_types::check_interrupt()?;
             let position = self.target_column(table, target)?;
-            let is_whole =
-                |it: &&ast::ResTarget| it.name == target.name && it.indirection.is_empty();
             if !positions.contains(&position) {
                 positions.push(position);
-            } else if each!(insert.cols, ResTarget).any(|it| is_whole(&&**it)) {
+            } else if whole.contains(&target.name) {
                 bail!(DUPLICATE_COLUMN, "column \"{}\" specified more than once", target.name);
             }
         }

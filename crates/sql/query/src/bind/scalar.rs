@@ -14,10 +14,18 @@ use crate::expr::{Expr, Operation};
 
 /// The protocol counts parameters in 16 bits.
 const MAX_PARAMETERS: usize = 65_535;
+/// Of rows within rows. Each of a chain of CTEs can double their fields.
+const MAX_ROW_NESTING: usize = 200;
+const MAX_NESTED_FIELDS: usize = 100_000;
 
 impl Binder<'_> {
     pub(super) fn expression(&mut self, node: &NodeEnum) -> Result<Typed> {
-        self.nested(|binder| binder.deriving_collation(node, |binder| binder.dispatch(node)))
+        let bound =
+            self.nested(|binder| binder.deriving_collation(node, |binder| binder.dispatch(node)))?;
+        if !bound.data_type.fits(MAX_ROW_NESTING, MAX_NESTED_FIELDS) {
+            return Err(crate::parse::too_deep());
+        }
+        Ok(bound)
     }
 
     pub(super) fn expressions(&mut self, nodes: &[ast::Node]) -> Result<Vec<Typed>> {

@@ -133,6 +133,7 @@ impl Binder<'_> {
     /// Reads a WINDOW clause.
     pub(super) fn name_windows(&mut self, definitions: &[ast::Node]) -> Result<()> {
         for definition in each!(definitions, WindowDef) {
+            tidepool_types::check_interrupt()?;
             if self.named_window(&definition.name).is_ok() {
                 bail!(WINDOWING_ERROR, "window \"{}\" is already defined", definition.name);
             }

@@ -94,6 +94,10 @@ impl Budget {
         self.limit_bytes
     }
 
+    pub fn used_bytes(&self) -> usize {
+        self.used_bytes.get()
+    }
+
     fn set_used(&self, used: usize) -> Result<()> {
         self.used_bytes.set(used);
         let wanted = used / STEP_BYTES * STEP_BYTES;

@@ -131,6 +131,21 @@ impl Execution {
         Ok(())
     }
 
+    /// About how much memory it holds while it waits for the next row to be asked for.
+    pub fn size_bytes(&self) -> usize {
+        /// Its operators, and the rows that they have read ahead.
+        const OPERATORS_BYTES: usize = 128 << 10;
+        let weigh = |values: &Vec<Value>| values.iter().map(Value::size_bytes).sum::<usize>();
+        weigh(&self.row)
+            + match &self.stage {
+                Stage::Ready { parameters, .. } => weigh(parameters),
+                Stage::Streaming(running) => running.with_dependent(|_, Operators { run, .. }| {
+                    OPERATORS_BYTES + weigh(&run.slots) + weigh(&run.parameters) + run.held_bytes()
+                }),
+                Stage::Guessed(rows) | Stage::Complete { rows, .. } => rows.iter().map(weigh).sum(),
+            }
+    }
+
     /// The rows returned so far, or once it has started, all that a write has affected.
     pub fn row_count(&self) -> u64 {
         self.row_count

@@ -132,6 +132,10 @@ impl<'p> Run<'p> {
         self.may_be_overtaken(of) && !self.written.contains(row)
     }
 
+    pub fn held_bytes(&self) -> usize {
+        self.budget.used_bytes()
+    }
+
     pub fn reservation(&self) -> Reservation {
         Reservation::new(self.budget.clone())
     }

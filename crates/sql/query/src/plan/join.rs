@@ -258,6 +258,10 @@ impl Planner<'_> {
             if candidates.iter().any(|candidate| !candidate.1.is_empty()) {
                 candidates.retain(|candidate| !candidate.1.is_empty());
             }
+            // Any order will do for a statement that is about to fail.
+            if tidepool_types::check_interrupt().is_err() {
+                candidates.truncate(1);
+            }
             let left = Left {
                 filled: &filled,
                 estimate,

@@ -132,6 +132,7 @@ fn improve_tree(
     prune::prune(node, &needed);
     simplify::simplify_tree(node)?;
     *node = planner.plan(std::mem::take(node), Vec::new(), &Demand::default());
+    tidepool_types::check_interrupt()?;
     repeated::hash_repeated_scans(node);
     prune::prune(node, &needed);
 

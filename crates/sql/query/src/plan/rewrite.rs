@@ -8,6 +8,9 @@ use crate::expr::{Expr, Operation, Slot, Slots};
 use crate::node::{Aggregate, Estimate, JoinKind, Kind, Node, SortKey, Subquery, SubqueryForm};
 use crate::parse::with_room;
 
+/// Each makes the tree deeper, which a flat list of conditions must not do without bound.
+const MAX_JOINS_FROM_A_FILTER: usize = 64;
+
 /// A guess at the rows of a function, a CTE or a virtual table.
 const UNKNOWN_ROWS: f64 = 100.0;
 /// Substituting into a condition must not make it grow without bound.
@@ -159,10 +162,14 @@ impl Planner<'_> {
         demand: &Demand,
     ) -> Node {
         let (mut pushed, mut volatile) = (Vec::new(), Vec::new());
+        let mut joins = 0;
         for condition in own.into_iter().flat_map(Expr::into_conjuncts) {
             if condition.is_volatile() {
                 volatile.push(condition);
-            } else if let Some((kind, right, on)) = self.as_join(&condition, &input) {
+            } else if joins < MAX_JOINS_FROM_A_FILTER
+                && let Some((kind, right, on)) = self.as_join(&condition, &input)
+            {
+                joins += 1;
                 input = input.joined(kind, right, on);
             } else {
                 let is_join =

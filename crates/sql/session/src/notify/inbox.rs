@@ -24,6 +24,7 @@ use tidepool_catalog::Errand;
 use tidepool_txn::{Claim, Engine, EngineError, Interrupt, RowKey, Transaction, Write};
 
 use super::listeners::{self, Channel};
+use crate::memory::Gauge;
 use crate::vouching::Sentry;
 
 #[derive(Debug)]
@@ -43,7 +44,8 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const DELETE_EVERY: u64 = 10;
 const TIDY_EVERY: u64 = 1000;
 const DELETES_AT_ONCE: usize = 4096;
-/// A session that lets this much pile up, unread or in one long transaction, is disconnected.
+/// A session that lets this much pile up, unread or in one long transaction, is disconnected. So is one
+/// that has more than its share while the node is short of memory.
 const MAX_MAILBOX_BYTES: usize = 256 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -89,16 +91,21 @@ fn decode(row: &[u8]) -> Option<(Channel, Notification)> {
 pub(super) struct Mailbox {
     queue: Mutex<(VecDeque<Arc<Notification>>, usize)>,
     interrupt: Arc<Interrupt>,
+    gauge: Arc<Gauge>,
 }
 
 impl Mailbox {
-    pub fn new(interrupt: Arc<Interrupt>) -> Arc<Mailbox> {
-        Arc::new(Mailbox { queue: Mutex::default(), interrupt })
+    pub fn new(interrupt: Arc<Interrupt>, gauge: Arc<Gauge>) -> Arc<Mailbox> {
+        Arc::new(Mailbox { queue: Mutex::default(), interrupt, gauge })
     }
 
     fn push(&self, notification: &Arc<Notification>) {
         let (queue, bytes) = &mut *self.queue.lock();
-        if *bytes > MAX_MAILBOX_BYTES {
+        let share_bytes = self.gauge.shortage().map_or(usize::MAX, |it| it.share_bytes);
+        if self.interrupt.check() == Err(EngineError::Terminated) {
+            return;
+        } else if *bytes > share_bytes.min(MAX_MAILBOX_BYTES) {
+            tracing::warn!(kib = *bytes >> 10, "ending a session that takes no notifications");
             return self.interrupt.raise(EngineError::Terminated);
         }
         *bytes += size_bytes(notification);

@@ -58,6 +58,10 @@ impl Notifications {
         }
     }
 
+    pub fn pending_bytes(&self) -> usize {
+        self.pending_bytes
+    }
+
     pub fn channels(&self) -> impl Iterator<Item = &String> {
         self.listening.keys()
     }
@@ -150,7 +154,9 @@ impl Notifications {
             return Ok(joining);
         }
         let inbox = &thread.node.inbox;
-        let mailbox = self.mailbox.get_or_insert_with(|| Mailbox::new(interrupt.clone()));
+        let mailbox = self
+            .mailbox
+            .get_or_insert_with(|| Mailbox::new(interrupt.clone(), thread.node.gauge.clone()));
         // What was sent before now is only for those who were listening then.
         inbox.read(transaction.engine()).await?;
         for name in names {

@@ -50,7 +50,7 @@ impl Machine<'_> {
         report.message = message.or(name).unwrap_or_else(|| report.state.to_string());
         let Some(severity) = raise.severity else { return Err(report) };
         self.frame.session.notice(severity, &report.with_context(self.place()));
-        if self.frame.session.client.is_full() {
+        if self.frame.session.client.is_due() {
             self.frame.session.flush().await?;
         }
         Ok(())

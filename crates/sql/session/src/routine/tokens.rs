@@ -23,10 +23,7 @@ pub(super) struct Tokens<'body> {
 
 impl<'body> Tokens<'body> {
     pub fn new(body: &'body str) -> Result<Tokens<'body>> {
-        let scanned = tidepool_query::scan_tokens(body).map_err(|error| match error {
-            pg_query::Error::Scan(message) => sql_error!(SYNTAX_ERROR, "{message}"),
-            other => sql_error!(SYNTAX_ERROR, "{other}"),
-        })?;
+        let scanned = tidepool_query::bounded_tokens(body)?;
         let (mut all, mut line, mut counted) = (Vec::new(), 1, 0);
         for token in
             scanned.iter().filter(|it| !matches!(it.token(), Kind::SqlComment | Kind::CComment))

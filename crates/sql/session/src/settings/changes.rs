@@ -25,7 +25,7 @@ impl Session {
             (None, _) => {
                 definition.map_or(Ok(()), Definition::check_changeable)?;
                 let default = definition.map_or("", |definition| definition.default);
-                self.settings.initial.get(&key).map_or(default, String::as_str).to_owned()
+                self.settings.initial.get(&*key).map_or(default, |value| value).to_owned()
             }
         };
         let modes = self.block.modes;
@@ -50,19 +50,20 @@ impl Session {
             "session_authorization" => self.set("role", Some("none"), is_local)?,
             _ => {}
         }
-        if definition.is_none() && !self.settings.initial.contains_key(&key) {
+        if definition.is_none() && !self.settings.initial.contains_key(&*key) {
             if self.settings.initial.len() > Settings::MAX_CUSTOM {
                 bail!(PROGRAM_LIMIT_EXCEEDED, "too many configuration parameters");
             }
+            self.check_room_for(|| key.len())?;
             // As in PostgreSQL, a name that was once set stays known, and empty.
-            self.settings.initial.insert(key.clone(), String::new());
+            self.settings.initial.insert(key.as_str().into(), "".into());
         }
         let Layers { session, local } = self.settings.edit();
         if is_local {
-            Rc::make_mut(local).insert(key, value);
+            Rc::make_mut(local).insert(key.into(), value.into());
         } else {
-            Rc::make_mut(local).remove(&key);
-            Rc::make_mut(session).insert(key, value);
+            Rc::make_mut(local).remove(&*key);
+            Rc::make_mut(session).insert(key.into(), value.into());
         }
         self.apply_settings();
         Ok(())
@@ -72,7 +73,8 @@ impl Session {
     pub(crate) fn reset_settings(&mut self) {
         let Layers { session, local } = self.settings.edit();
         for values in [session, local] {
-            Rc::make_mut(values).retain(|key, _| key == "role" || key == "session_authorization");
+            Rc::make_mut(values)
+                .retain(|key, _| matches!(&**key, "role" | "session_authorization"));
         }
         self.apply_settings();
     }
@@ -105,8 +107,8 @@ impl Session {
         keys.dedup();
         let local = Rc::make_mut(&mut layers.local);
         for key in keys {
-            if let (Some(_), Some(old)) = (local.remove(&key), before.local.get(&key)) {
-                local.insert(key, old.clone());
+            if let (Some(_), Some(old)) = (local.remove(&*key), before.local.get(&*key)) {
+                local.insert(key.into(), old.clone());
             }
         }
         self.restore_settings(layers);

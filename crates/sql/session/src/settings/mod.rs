@@ -20,7 +20,8 @@ use crate::client::{Columns, Severity};
 use crate::statement::column;
 
 /// By name in lower case. Roles are kept as their ids, since a name can pass to another role.
-type Values = BTreeMap<String, String>;
+/// A copy, such as a savepoint causes, shares the texts.
+type Values = BTreeMap<Rc<str>, Rc<str>>;
 
 /// What SET has changed. A copy is a snapshot, and costs no allocation.
 #[derive(Clone, Default)]
@@ -66,6 +67,8 @@ impl Settings {
     const LEAST_MEMORY_BYTES: u64 = 64 << 20;
     const MOST_MEMORY_BYTES: u64 = 4 << 30;
     const MAX_CUSTOM: usize = 1000;
+    /// Of the value of a built-in setting, which is read again and again.
+    const MAX_SHORT_BYTES: usize = 64 << 10;
 
     pub fn new(catalog: Rc<CatalogSession>, login: ObjectId, max_connections: usize) -> Settings {
         Settings {
@@ -94,7 +97,7 @@ impl Settings {
 
     fn chosen(&self, key: &str) -> Option<&str> {
         let layers = [&*self.layers.local, &*self.layers.session, &self.initial];
-        layers.into_iter().find_map(|values| values.get(key)).map(String::as_str)
+        layers.into_iter().find_map(|values| values.get(key)).map(|value| &**value)
     }
 
     /// The value of a built-in setting, by its name in lower case.
@@ -113,6 +116,18 @@ impl Settings {
 
     fn role(&self, key: &str) -> Option<ObjectId> {
         self.chosen(key)?.parse().ok().map(ObjectId)
+    }
+
+    /// About how much memory they hold, along with some `earlier` ones.
+    pub fn size_bytes<'a>(&'a self, earlier: impl Iterator<Item = &'a Layers>) -> usize {
+        const ENTRY_BYTES: usize = 64;
+        let share_of = |text: &Rc<str>| text.len() / Rc::strong_count(text);
+        let weigh = |values: &Values| -> usize {
+            values.iter().map(|(key, value)| ENTRY_BYTES + share_of(key) + share_of(value)).sum()
+        };
+        let all = earlier.chain(&self.before).chain([&self.layers]);
+        let all = all.flat_map(|it| [&it.session, &it.local]).map(|it| (Rc::as_ptr(it), &**it));
+        BTreeMap::from_iter(all).into_values().chain([&self.initial]).map(weigh).sum()
     }
 
     /// The reports so far will reach the client.
@@ -201,6 +216,16 @@ impl Settings {
         value: &str,
     ) -> Result<String> {
         let Some(definition) = definition else { return Ok(value.to_owned()) };
+        if definition.name == "application_name" {
+            let length = value.floor_char_boundary(tidepool_catalog::MAX_NAME_BYTES);
+            return Ok(value[..length].to_owned());
+        } else if value.len() > Self::MAX_SHORT_BYTES {
+            bail!(
+                PROGRAM_LIMIT_EXCEEDED,
+                "value for parameter \"{}\" is too long",
+                definition.name
+            );
+        }
         let (holder, catalog) = match definition.name {
             "role" if value != "none" => (self.session_role(), self.catalog.last_seen()),
             "session_authorization" => (self.login, self.catalog.last_seen()),
@@ -241,7 +266,7 @@ impl Settings {
 
     pub fn start_with(&mut self, styles: Styles, name: &str, value: &str) -> Result<()> {
         let value = self.normalize(styles, definitions::find(name)?, value)?;
-        self.initial.insert(name.to_ascii_lowercase(), value);
+        self.initial.insert(name.to_ascii_lowercase().into(), value.into());
         Ok(())
     }
 

@@ -131,11 +131,11 @@ fn take_word_until(rest: &mut &str, end: char) -> Option<(String, bool)> {
 fn unexpected(text: &str, rest: &str) -> SqlError {
     match rest.chars().next() {
         Some(letter) => sql_error!(
-            INTERNAL_ERROR,
+            SYNTAX_ERROR,
             "Syntax error near \"{letter}\" at position {}",
             text.len() - rest.len()
         ),
-        None => sql_error!(INTERNAL_ERROR, "Unexpected end of string"),
+        None => sql_error!(SYNTAX_ERROR, "Unexpected end of string"),
     }
 }
 

@@ -350,6 +350,9 @@ impl Ranges {
         let mut spans = Vec::new();
         for _ in 0..take_word(input)? {
             let range = take_with_length(input, &Type::Range(of.clone()), context)?;
+            if range.is_null() {
+                bail!(INVALID_BINARY_REPRESENTATION, "a multirange cannot contain a null");
+            }
             spans.extend(range.as_ranges()?.spans.iter().cloned());
         }
         Ok(Ranges::multirange(of, spans))

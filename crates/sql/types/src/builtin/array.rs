@@ -2,7 +2,7 @@
 
 use super::datetime::shift;
 use super::{Builtin, scalar, set, value};
-use crate::{Array, Context, Dimension, Numeric, Result, Rows, Value, bail};
+use crate::{Array, Context, Dimension, Numeric, Result, Rows, Value, bail, check_interrupt};
 
 const APPEND: &str = "anycompatiblearray, anycompatible -> anycompatiblearray";
 const TESTS: &str = "anyarray, anyarray -> bool";
@@ -58,32 +58,28 @@ pub(super) const TABLE: &[Builtin] = &[
             {
                 bail!(NULL_VALUE_NOT_ALLOWED, "initial position must not be null")
             }
-            from => {
-                value(positions(args).find(|position| from.is_none_or(|from| position >= from)))
-            }
+            from => value(
+                positions(args)?
+                    .into_iter()
+                    .find(|position| from.is_none_or(|from| position >= from)),
+            ),
         }
     })
     .taking_nulls(),
     scalar("array_positions", "anycompatiblearray, anycompatible -> int4[]", |args, _| {
         require_flat(&args[0], "searching for elements in")?;
-        value((!args[0].is_null()).then(|| Value::array(positions(args).collect())))
+        value(Some(Value::array(positions(args)?)).filter(|_| !args[0].is_null()))
     })
     .taking_nulls(),
     scalar("array_remove", APPEND, |args, _| {
         require_flat(&args[0], "removing elements from")?;
-        changed(&args[0], |kept| kept.retain(|element| *element != args[1]))
+        replaced(&args[0], &args[1], None)
     })
     .taking_nulls(),
     scalar(
         "array_replace",
         "anycompatiblearray, anycompatible, anycompatible -> anycompatiblearray",
-        |args, _| {
-            changed(&args[0], |all| {
-                all.iter_mut()
-                    .filter(|element| **element == args[1])
-                    .for_each(|element| *element = args[2].clone())
-            })
-        },
+        |args, _| replaced(&args[0], &args[1], Some(&args[2])),
     )
     .taking_nulls(),
     scalar("trim_array", "anyarray, int4 -> anyarray", |args, _| {
@@ -170,11 +166,25 @@ fn require_flat(array: &Value, action: &str) -> Result<()> {
     Ok(())
 }
 
-fn changed(array: &Value, change: impl FnOnce(&mut Vec<Value>)) -> Result<Value> {
+/// With no `new` value, the old one is removed.
+fn replaced(array: &Value, old: &Value, new: Option<&Value>) -> Result<Value> {
     let Value::Array(array) = array else { return Ok(Value::Null) };
-    let mut copy = array.elements.clone();
-    change(&mut copy);
+    let (mut copy, new_bytes, mut bytes) = (Vec::new(), new.map_or(0, Value::size_bytes), 0);
+    for element in &array.elements {
+        if is_same(element, old)? {
+            bytes += new_bytes;
+            Value::check_size(bytes)?;
+            copy.extend(new.cloned());
+        } else {
+            copy.push(element.clone());
+        }
+    }
     Value::from(array.with_elements(copy)).within_limits()
+}
+
+/// One comparison can take as long as the longer value, as that of `citext` does.
+fn is_same(element: &Value, wanted: &Value) -> Result<bool> {
+    check_interrupt().map(|()| element == wanted)
 }
 
 fn member_of(array: &Value) -> impl Fn(&Value) -> bool {
@@ -187,10 +197,13 @@ fn dimension(args: &[Value]) -> Result<Option<Dimension>> {
     Ok(args[0].as_array()?.dimensions().get((args[1].as_int()? - 1) as usize).copied())
 }
 
-fn positions(args: &[Value]) -> impl Iterator<Item = Value> {
+fn positions(args: &[Value]) -> Result<Vec<Value>> {
     let lower = if let Value::Array(array) = &args[0] { array.lower } else { 1 };
-    let numbered = (i64::from(lower)..).zip(elements(&args[0]));
-    numbered.filter(|(_, element)| **element == args[1]).map(|(position, _)| position.into())
+    let mut found = Vec::new();
+    for (position, element) in (i64::from(lower)..).zip(elements(&args[0])) {
+        found.extend(is_same(element, &args[1])?.then(|| position.into()));
+    }
+    Ok(found)
 }
 
 fn fill(args: &[Value], _: &Context) -> Result<Value> {

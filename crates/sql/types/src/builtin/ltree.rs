@@ -49,11 +49,13 @@ pub(super) const TABLE: &[Builtin] = &[
         let (all, wanted, from) =
             (labels(&args[0]), labels(&args[1]), args.get(2).map_or(Ok(0), Value::as_int)?);
         let from = if from < 0 { (all.len() as i64 + from).max(0) } else { from };
-        value(
-            (from..all.len() as i64)
-                .find(|&at| !wanted.is_empty() && all[at as usize..].starts_with(&wanted))
-                .unwrap_or(-1),
-        )
+        for at in (from..all.len() as i64).filter(|_| !wanted.is_empty()) {
+            check_interrupt()?;
+            if all[at as usize..].starts_with(&wanted) {
+                return value(at);
+            }
+        }
+        value(-1)
     }),
     scalar(
         "ltree.lca",
@@ -120,6 +122,7 @@ fn any_pair(
     }
     for (left, right) in lefts.iter().flat_map(|left| rights.iter().map(move |right| (left, right)))
     {
+        check_interrupt()?;
         if test(left, right)? {
             return value(true);
         }
@@ -198,6 +201,7 @@ fn matches(path: &Value, pattern: &Value) -> Result<bool> {
     // Whether the levels so far can take up just this many labels.
     let mut reached = Vec::from_iter((0..=labels.len()).map(|taken| taken == 0));
     for written in pattern.as_str()?.split('.') {
+        check_interrupt()?;
         let level = level(written)?;
         let admits = |label: &&&str| {
             level.choices.is_empty()
@@ -220,7 +224,14 @@ fn matches(path: &Value, pattern: &Value) -> Result<bool> {
         let mut next = vec![false; reached.len()];
         for from in (0..reached.len()).filter(|&from| reached[from]) {
             check_interrupt()?;
-            let most = labels[from..].iter().take(*level.count.end()).take_while(admits).count();
+            let mut most = 0;
+            for label in labels[from..].iter().take(*level.count.end()) {
+                check_interrupt()?;
+                if !admits(&label) {
+                    break;
+                }
+                most += 1;
+            }
             (*level.count.start()..=most).for_each(|taken| next[from + taken] = true);
         }
         reached = next;

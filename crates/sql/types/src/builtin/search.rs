@@ -1,5 +1,7 @@
 //! The functions and operators of full text search.
 
+use std::collections::BTreeSet;
+
 use super::array::elements;
 use super::{Builtin, missing, rows, scalar, set, value};
 use crate::search::query::{Joint, Query, Word};
@@ -64,17 +66,18 @@ pub(super) const TABLE: &[Builtin] = configured! {
     scalar("strip", "tsvector -> tsvector", |args, _| stripped(args[0].as_vector()?.0.keys().cloned())),
     scalar("setweight", "tsvector, char -> tsvector; tsvector, char, text[] -> tsvector", |args, _| {
         let (mut vector, weight) = (args[0].as_vector()?.clone(), weight(&args[1])?);
-        let chosen = vector.0.iter_mut().filter(|it| args.get(2).is_none_or(|named| names(named, it.0)));
+        let named = args.get(2).map(lexemes_in);
+        let chosen = vector.0.iter_mut().filter(|it| named.as_ref().is_none_or(|named| named.contains(&**it.0)));
         chosen.flat_map(|it| it.1).for_each(|place| place.weight = weight);
         vector.into_value()
     }),
     scalar("ts_delete", "tsvector, text -> tsvector; tsvector, text[] -> tsvector", |args, _| {
-        let mut vector = args[0].as_vector()?.clone();
-        vector.0.retain(|lexeme, _| !names(&args[1], lexeme));
+        let (mut vector, named) = (args[0].as_vector()?.clone(), lexemes_in(&args[1]));
+        vector.0.retain(|lexeme, _| !named.contains(&**lexeme));
         vector.into_value()
     }),
     scalar("ts_filter", "tsvector, char[] -> tsvector", |args, _| {
-        let kept = without_nulls(&args[1], "weight")?.iter().map(weight).collect::<Result<Vec<_>>>()?;
+        let kept = without_nulls(&args[1], "weight")?.iter().map(weight).collect::<Result<BTreeSet<_>>>()?;
         let mut vector = args[0].as_vector()?.clone();
         vector.0.values_mut().for_each(|places| places.retain(|it| kept.contains(&it.weight)));
         vector.0.retain(|_, places| !places.is_empty());
@@ -105,9 +108,9 @@ fn to_vector(configuration: Configuration, args: &[Value]) -> Result<Value> {
     Vector::of_texts(lexemes).into_value()
 }
 
-fn wanted_kinds(given: Option<&Value>) -> Result<Vec<&'static str>> {
+fn wanted_kinds(given: Option<&Value>) -> Result<BTreeSet<&'static str>> {
     const KINDS: [&str; 5] = ["string", "numeric", "boolean", "key", "all"];
-    let Some(Value::Jsonb(given)) = given else { return Ok(vec!["string"]) };
+    let Some(Value::Jsonb(given)) = given else { return Ok(["string"].into()) };
     let flags =
         if let Json::Array(flags) = &**given { &flags[..] } else { std::slice::from_ref(&**given) };
     let kind = |flag: &Json| match flag {
@@ -124,8 +127,8 @@ fn wanted_kinds(given: Option<&Value>) -> Result<Vec<&'static str>> {
     flags.iter().map(kind).collect()
 }
 
-fn gather(document: &Json, kinds: &[&str], texts: &mut Vec<String>) {
-    let wants = |kind| kinds.contains(&kind) || kinds.contains(&"all");
+fn gather(document: &Json, kinds: &BTreeSet<&str>, texts: &mut Vec<String>) {
+    let wants = |kind| kinds.contains(kind) || kinds.contains("all");
     match document {
         Json::Array(elements) => elements.iter().for_each(|it| gather(it, kinds, texts)),
         Json::Object(members) => {
@@ -164,7 +167,7 @@ fn join(joint: Joint, args: &[Value]) -> Result<Value> {
 }
 
 fn has_words(whole: &Value, part: &Value) -> Result<Value> {
-    let known: Vec<_> = whole.as_query()?.words().map(|word| &word.lexeme).collect();
+    let known: BTreeSet<_> = whole.as_query()?.words().map(|word| &word.lexeme).collect();
     value(part.as_query()?.words().all(|word| known.contains(&&word.lexeme)))
 }
 
@@ -198,10 +201,10 @@ fn weight(letter: &Value) -> Result<u8> {
     })
 }
 
-/// Whether a text, or an array of them, has this lexeme.
-fn names(given: &Value, lexeme: &str) -> bool {
+/// Of a text, or an array of them.
+fn lexemes_in(given: &Value) -> BTreeSet<&str> {
     let all = given.as_array().map_or(std::slice::from_ref(given), |array| &array.elements);
-    all.iter().any(|it| it.as_str().is_ok_and(|it| it == lexeme))
+    all.iter().filter_map(|it| it.as_str().ok()).collect()
 }
 
 fn without_nulls<'a>(array: &'a Value, what: &str) -> Result<&'a [Value]> {

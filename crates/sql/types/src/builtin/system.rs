@@ -17,6 +17,12 @@ pub(super) const TABLE: &[Builtin] = &[
             ["option_name", "option_value"].map(|name| (name.into(), Type::Text)).into(),
         );
         let split = |option: &Value| {
+            if option.is_null() {
+                crate::bail!(
+                    NULL_VALUE_NOT_ALLOWED,
+                    "null array element not allowed in this context"
+                );
+            }
             let mut parts = option.as_str()?.splitn(2, '=');
             Ok(Value::record(of.clone(), vec![parts.next().into(), parts.next().into()]))
         };

@@ -13,7 +13,7 @@ mod zone;
 use std::fmt;
 
 pub(crate) use self::interval_parse::Unit;
-pub use self::zone::{TimeZone, time_zones_now};
+pub use self::zone::{TimeZone, load_time_zones, time_zones_now};
 use crate::{Result, SqlError, Typmod, sql_error};
 
 pub(crate) const SECOND: i64 = 1_000_000;

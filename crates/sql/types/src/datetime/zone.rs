@@ -1,5 +1,8 @@
 //! Time zones. Offsets are microseconds east of Greenwich.
 
+use std::collections::HashMap;
+use std::sync::LazyLock;
+
 use jiff::tz::{AmbiguousOffset, Offset};
 
 use super::{
@@ -67,6 +70,18 @@ const ABBREVIATIONS: &[(&str, i64)] = &[
     ("hst", -600),
 ];
 
+/// The system's zones, by their names in lower case. A zone that was read only when it is asked for
+/// would seem not to exist whenever the process has no descriptor to spare.
+static ZONES: LazyLock<HashMap<String, jiff::tz::TimeZone>> = LazyLock::new(|| {
+    let read = |name: &str| Some((name.to_ascii_lowercase(), jiff::tz::TimeZone::get(name).ok()?));
+    jiff::tz::db().available().filter_map(|name| read(name.as_str())).collect()
+});
+
+/// For a process to call as it starts.
+pub fn load_time_zones() {
+    LazyLock::force(&ZONES);
+}
+
 impl Default for TimeZone {
     fn default() -> TimeZone {
         TimeZone { name: Text::new_static("UTC"), rules: jiff::tz::TimeZone::UTC }
@@ -122,8 +137,7 @@ impl TimeZone {
         if name.eq_ignore_ascii_case("utc") {
             return Some(TimeZone::default());
         }
-        if let Some(rules) = jiff::tz::TimeZone::get(name).ok().filter(|rules| !rules.is_unknown())
-        {
+        if let Some(rules) = ZONES.get(&name.to_ascii_lowercase()).cloned() {
             return Some(TimeZone { name: rules.iana_name().unwrap_or(name).into(), rules });
         }
         let name = name.to_ascii_uppercase();

@@ -1,0 +1,204 @@
+//! A node that is short of memory or descriptors, or whose log has stalled, refuses whoever is to
+//! blame and serves the others.
+
+use std::net::TcpStream;
+use std::process::Stdio;
+
+use tidepool_testbed::{Cluster, RawClient, eventually, rows, sqlstate, succeed};
+
+use crate::greedy_clients::raw;
+use crate::{TIDEPOOL, start, words};
+
+const LIMIT_MIB: usize = 400;
+
+fn start_within_limit(arguments: &str) -> Cluster {
+    let limit = LIMIT_MIB.to_string();
+    Cluster::start_in(&[("TIDEPOOL_MEMORY_MIB", &limit)], TIDEPOOL, &words(arguments))
+}
+
+fn peak_mib(cluster: &Cluster, name: &str) -> usize {
+    let status = format!("/proc/{}/status", cluster.process(name).find().unwrap());
+    let status = std::fs::read_to_string(status).unwrap();
+    words(status.split_once("VmHWM:").unwrap().1)[0].parse::<usize>().unwrap() >> 10
+}
+
+/// From now on it can open no file and no socket.
+fn take_descriptors(cluster: &Cluster, name: &str, count: usize) {
+    let pid = cluster.process(name).find().unwrap().to_string();
+    succeed(cluster.command("prlimit").args(["--pid", &pid, &format!("--nofile={count}:")]));
+}
+
+#[test]
+fn a_connection_that_keeps_too_much_is_refused_more() {
+    let constants = vec!["repeat('x', 200000)"; 10].join(" , ");
+    for greed in [
+        "DECLARE c# CURSOR WITH HOLD FOR SELECT repeat('x', 2000000)",
+        &format!("PREPARE p# AS SELECT {constants}"),
+        "SELECT set_config('my.s#', repeat('x', 2000000), false) IS NULL",
+        &format!(
+            "CREATE FUNCTION pg_temp.f#() RETURNS int LANGUAGE sql AS 'SELECT 1{}'",
+            " ".repeat(2_000_000)
+        ),
+    ] {
+        let cluster = start_within_limit("--nodes 1");
+        let (greedy, modest) = (&mut raw(&cluster, 0), &mut raw(&cluster, 0));
+        let is_refused = |number: usize| {
+            let lines = greedy.query(&greed.replace('#', &number.to_string())).lines();
+            lines.contains(&"ERROR 53200".to_owned())
+        };
+        assert!((0..LIMIT_MIB).any(is_refused), "{greed:.50}");
+        let work = "PREPARE p AS SELECT 1; SET my.s = 1; DECLARE c CURSOR WITH HOLD FOR SELECT 1;
+                    SELECT pg_sleep(0.3)";
+        assert_eq!(modest.query(work).lines().pop().unwrap(), "SELECT 1");
+        assert_eq!(greedy.query("DISCARD ALL").lines(), ["DISCARD ALL"]);
+    }
+}
+
+#[test]
+fn listeners_that_take_nothing_are_ended() {
+    let cluster = start_within_limit("--nodes 1");
+    let listen = |channel| {
+        let mut listener = raw(&cluster, 0);
+        listener.query(&format!("LISTEN c{channel}")).lines();
+        listener.query("BEGIN").lines();
+        listener
+    };
+    let _listeners: Vec<RawClient> = (0..4).map(listen).collect();
+    let sender = &mut raw(&cluster, 0);
+    let idlers = "SELECT count(*) FROM pg_stat_activity WHERE state = 'idle in transaction'";
+    // Each gets 120 MB, which is within its own limit.
+    for turn in 0..240 {
+        let notify = format!("pg_notify('c{}', i || repeat('x', 7900))", turn % 4);
+        sender.query(&format!("SELECT count({notify}) FROM generate_series(1, 250) i")).lines();
+    }
+    let is_any_ended = |count: &str| ["(0)", "(1)", "(2)", "(3)"].contains(&count);
+    eventually("one is ended", || is_any_ended(&sender.query(idlers).lines()[0]));
+}
+
+#[test]
+fn definitions_are_bounded() {
+    let cluster = start_within_limit("--nodes 1");
+    let owner = &mut cluster.connect(0);
+    let comment = |number, megabytes: usize| {
+        let text = "x".repeat(megabytes << 20);
+        format!("CREATE TABLE t{number} (); COMMENT ON TABLE t{number} IS '{text}'")
+    };
+    assert_eq!(sqlstate(owner, &comment(0, 13)), "54000");
+    // With eight threads each has 14 MB.
+    cluster.terminate("node0");
+    let mut argv = cluster.process("node0").argv;
+    let threads = argv.iter().position(|it| it == "--threads").map(|at| at..at + 2);
+    argv.drain(threads.unwrap_or(0..0));
+    let mut node = cluster.command(&argv[0]);
+    node.args(&argv[1..]).args(["--threads", "8", "--memory-mib", "400"]);
+    let _node = tidepool_testbed::Background::start(node.env("TIDEPOOL_LOG", "error"));
+    cluster.wait_until_ready("node0");
+    let owner = &mut cluster.connect(0);
+    (1..=6).for_each(|number| owner.batch_execute(&comment(number, 2)).unwrap());
+    assert_eq!(sqlstate(owner, &comment(7, 4)), "54000");
+    owner.batch_execute("DROP TABLE t1, t2").unwrap();
+    owner.batch_execute(&comment(7, 4)).unwrap();
+}
+
+#[test]
+fn wide_rows_are_read_a_few_at_a_time() {
+    let cluster = start_within_limit("--nodes 2");
+    let writer = &mut cluster.connect(1);
+    let tables = "CREATE TABLE documents (id int PRIMARY KEY, owner int, body text);
+                  CREATE INDEX ON documents (owner);
+                  CREATE TABLE payments AS SELECT generate_series(1, 64) AS id, 1 AS owner;
+                  INSERT INTO documents SELECT i, i, '' FROM generate_series(100, 20000) i";
+    writer.batch_execute(tables).unwrap();
+    for id in 0..12 {
+        let insert = format!("INSERT INTO documents VALUES ({id}, 1, repeat('x', 1000000 + {id}))");
+        writer.batch_execute(&insert).unwrap();
+    }
+    writer.batch_execute("ANALYZE").unwrap();
+    let (reader, all) = (&mut cluster.connect(0), 12_000_066);
+    for (condition, sum) in [
+        ("d.owner = p.owner", 64 * all),
+        ("d.id BETWEEN p.owner - 1 AND p.owner + 11", 64 * all),
+        ("d.id = ANY (ARRAY[p.owner, p.owner + 1, 100, p.owner + 2])", 64 * 3_000_006),
+        ("d.id = p.id % 16", 4 * all),
+    ] {
+        let join = format!(
+            "SELECT sum(octet_length(body)) FROM payments p JOIN documents d ON {condition}"
+        );
+        assert_eq!(rows(reader, &join), [sum.to_string()], "{condition}");
+    }
+    let backwards = "SELECT id FROM documents WHERE id < 101 AND body IS NOT NULL ORDER BY id DESC";
+    assert_eq!(rows(reader, backwards).join(" "), "100 11 10 9 8 7 6 5 4 3 2 1 0");
+    let peaks = ["node0", "node1"].map(|name| peak_mib(&cluster, name));
+    assert!(peaks.iter().all(|&peak| peak < LIMIT_MIB), "{peaks:?}");
+}
+
+#[test]
+fn advisory_locks_that_are_let_go_take_no_memory() {
+    let cluster = start("--nodes 1");
+    let (worker, other) = (&mut cluster.connect(0), &mut cluster.connect(0));
+    rows(worker, "SELECT pg_advisory_lock(0)");
+    let jobs = |from, to| {
+        format!(
+            "SELECT count(pg_advisory_unlock(i)) FROM generate_series({from}, {to}) i WHERE pg_try_advisory_lock(i)"
+        )
+    };
+    rows(worker, &jobs(1, 20_000));
+    let before = peak_mib(&cluster, "node0");
+    assert_eq!(rows(worker, &jobs(20_001, 220_000)), ["200000"]);
+    assert!(peak_mib(&cluster, "node0") < before + 25);
+    assert_eq!(rows(other, "SELECT pg_try_advisory_lock(0), pg_try_advisory_lock(1)"), ["f|t"]);
+}
+
+#[test]
+fn a_moment_without_descriptors_leaves_no_trace() {
+    let cluster = start_within_limit("--nodes 1");
+    let client = &mut cluster.connect(0);
+    take_descriptors(&cluster, "node0", 0);
+    let _stranger = TcpStream::connect(("127.0.0.1", cluster.port(0))).unwrap();
+    rows(client, "SELECT pg_sleep(0.3); SET timezone = 'Asia/Kathmandu'");
+    take_descriptors(&cluster, "node0", 1000);
+    let columns = vec!["repeat('x', 20000000)"; 50].join(", ");
+    assert_eq!(sqlstate(client, &format!("SELECT ARRAY[length(concat({columns}))]")), "53200");
+    assert_eq!(rows(client, "SELECT '2020-01-01Z'::timestamptz"), ["2020-01-01 05:45:00+05:45"]);
+}
+
+#[test]
+fn a_store_outlasts_a_moment_without_descriptors() {
+    let cluster = start("--nodes 1");
+    let client = &mut cluster.connect(0);
+    client.batch_execute("CREATE TABLE t (body text)").unwrap();
+    take_descriptors(&cluster, "store0", 0);
+    // More than a segment holds, so the store has to open another.
+    for _ in 0..10 {
+        let text = "(SELECT string_agg(md5(i::text), '') FROM generate_series(1, 30000) i)";
+        rows(client, &format!("INSERT INTO t SELECT {text} FROM generate_series(1, 8)"));
+    }
+    take_descriptors(&cluster, "store0", 1000);
+    cluster.kill("store1");
+    client.batch_execute("INSERT INTO t VALUES ('')").unwrap();
+}
+
+#[test]
+fn a_log_that_no_one_reads_holds_up_no_login() {
+    let cluster = start("--nodes 1");
+    cluster.terminate("node0");
+    let argv = cluster.process("node0").argv;
+    let mut node = cluster.command(&argv[0]);
+    let mut node = node.args(&argv[1..]).stderr(Stdio::piped()).spawn().unwrap();
+    cluster.wait_until_ready("node0");
+    let logins = std::thread::spawn({
+        let config = cluster.config(0);
+        move || {
+            let connect = || config.connect(tidepool_testbed::postgres::NoTls).unwrap();
+            let admin = &mut connect();
+            // Each is logged, and a pipe holds 64 KiB.
+            (0..1000).for_each(|_| {
+                admin.batch_execute("GRANT USAGE ON SCHEMA public TO public").unwrap()
+            });
+            connect();
+        }
+    });
+    eventually("all have been served", || logins.is_finished());
+    node.kill().and_then(|()| node.wait()).unwrap();
+    logins.join().unwrap();
+}

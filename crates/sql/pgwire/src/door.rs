@@ -1,0 +1,137 @@
+//! A new socket's first words: a request for TLS, and then a startup packet or a cancel request.
+//!
+//! This needs no catalog, so it can run on a thread that runs no SQL. It must, or a cancel request
+//! could wait behind the very statement that it is to stop.
+
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::time::Duration;
+
+use tidepool_session::Courier;
+use tidepool_txn::panics::contain_future;
+use tidepool_types::{Result, SqlError, SqlState, bail, sql_error};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, timeout_at};
+
+use crate::Server;
+use crate::backend::{Output, lost};
+use crate::frontend::{MAX_SMALL_MESSAGE_BYTES, Reader};
+use crate::lobby::Place;
+use crate::socket::{DetachedSocket, Input, Socket, Stream};
+
+const CANCEL_REQUEST: u32 = 1234 << 16 | 5678;
+const TLS_REQUEST: u32 = 1234 << 16 | 5679;
+const GSS_REQUEST: u32 = 1234 << 16 | 5680;
+
+/// A client that wants a session, on its way to the thread that will serve it.
+pub struct Arrival {
+    pub(crate) socket: DetachedSocket,
+    pub(crate) input: Input,
+    pub(crate) startup_packet: Vec<u8>,
+    pub(crate) address: SocketAddr,
+    pub(crate) place: Place,
+    /// For the whole login.
+    pub(crate) deadline: Instant,
+}
+
+impl Arrival {
+    /// `None` if a newer socket needs its place first.
+    pub async fn wait_for<T>(&self, turn: impl Future<Output = T>) -> Option<T> {
+        self.place.keep_for(turn).await
+    }
+}
+
+impl Server {
+    /// `None` if the client wants no session, or has been turned away.
+    pub async fn greet(&self, stream: TcpStream, courier: Option<&dyn Courier>) -> Option<Arrival> {
+        let (place, address) = (self.lobby.enter()?, stream.peer_addr().ok()?);
+        _ = stream.set_nodelay(true);
+        _ = keep_alive(&stream);
+        let mut input = Input::new(self.input_budget.clone());
+        let socket = Socket::new(Stream::Left(stream));
+        let patience = Duration::from_secs(self.options.login_timeout_seconds.min(u32::MAX.into()));
+        let deadline = Instant::now() + patience;
+        let opening = timeout_at(deadline, self.first_words(&socket, &mut input, courier));
+        let outcome = match contain_future(pin!(place.keep_for(opening))).await {
+            Ok(outcome) => outcome?.unwrap_or_else(|_| Err(too_slow())),
+            Err(panic) => Err(self.report(panic)),
+        };
+        match outcome {
+            Ok(packet) => {
+                let (startup_packet, socket) = (packet?, socket.detach().ok()?);
+                Some(Arrival { socket, input, startup_packet, address, place, deadline })
+            }
+            // Health checks hang up half way.
+            Err(error) if error.state == SqlState::CONNECTION_FAILURE => None,
+            Err(error) => {
+                tracing::warn!(client = %address, reason = ?error.message, "login failed");
+                Output::new(socket).close_with(&error).await;
+                None
+            }
+        }
+    }
+
+    /// The startup packet, or `None` after a cancel request.
+    async fn first_words(
+        &self,
+        socket: &Socket,
+        input: &mut Input,
+        courier: Option<&dyn Courier>,
+    ) -> Result<Option<Vec<u8>>> {
+        let mut asked_before = Vec::new();
+        loop {
+            let packet = read_packet(socket, input).await?;
+            let mut fields = Reader(&packet);
+            match u32::from_be_bytes(fields.array()?) {
+                request @ (TLS_REQUEST | GSS_REQUEST) if !asked_before.contains(&request) => {
+                    asked_before.push(request);
+                    // Anyone could have added these bytes, and they would pass for encrypted.
+                    if !input.unread().is_empty() {
+                        bail!(PROTOCOL_VIOLATION, "received unencrypted data after SSL request");
+                    }
+                    let answer = if request == TLS_REQUEST { b"S" } else { b"N" };
+                    socket.write_all(answer).await.map_err(lost)?;
+                    if request == TLS_REQUEST {
+                        socket.start_tls(self.tls.config.clone()).map_err(lost)?;
+                    }
+                }
+                CANCEL_REQUEST => {
+                    let process_id = i32::from_be_bytes(fields.array()?);
+                    self.sessions.cancel(process_id, fields.array()?, courier).await;
+                    return Ok(None);
+                }
+                version if version >> 16 == 3 => return Ok(Some(packet)),
+                version => bail!(
+                    FEATURE_NOT_SUPPORTED,
+                    "unsupported frontend protocol {}.{}: server supports 3.0 to 3.0",
+                    version >> 16,
+                    version & 0xffff
+                ),
+            }
+        }
+    }
+}
+
+/// Reads a length that counts itself, and returns what it covers.
+pub(crate) async fn read_packet(socket: &Socket, input: &mut Input) -> Result<Vec<u8>> {
+    input.expect(socket, 4).await.map_err(lost)?;
+    let length = u32::from_be_bytes(Reader(input.take(4)).array()?) as usize;
+    if !(4..=MAX_SMALL_MESSAGE_BYTES).contains(&length) {
+        bail!(PROTOCOL_VIOLATION, "invalid length of startup packet");
+    }
+    input.expect(socket, length - 4).await.map_err(lost)?;
+    Ok(input.take(length - 4).to_vec())
+}
+
+pub(crate) fn too_slow() -> SqlError {
+    sql_error!(QUERY_CANCELED, "canceling authentication due to timeout")
+}
+
+/// A client whose machine has vanished would otherwise hold its locks for ever.
+fn keep_alive(stream: &TcpStream) -> std::io::Result<()> {
+    let probes = socket2::TcpKeepalive::new()
+        .with_time(Duration::from_secs(30))
+        .with_interval(Duration::from_secs(10))
+        .with_retries(3);
+    socket2::SockRef::from(stream).set_tcp_keepalive(&probes)
+}
