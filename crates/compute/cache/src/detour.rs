@@ -141,7 +141,8 @@ mod tests {
         let (mut router, first) = (Router::default(), Link { start: Default::default(), page: 10 });
         router.routes.insert(page(ROOT), Page::root(1, &[first, link(150, 70)]), site.now);
         let detour = Detour {
-            operation: site.errand(page(80), Action::Glimpse { key: [200][..].into() }),
+            operation: site
+                .errand(page(80), Action::Glimpse { key: [200][..].into(), is_batched: false }),
             first: Estate { number: 80, page: retired_from(200) },
             other: None,
             came_from: None,

@@ -117,7 +117,7 @@ impl Transaction {
                     ticket,
                     row.tree,
                     None,
-                    Action::Glimpse { key: row.key },
+                    Action::Glimpse { key: row.key, is_batched: true },
                 );
             }
             _ => {}
