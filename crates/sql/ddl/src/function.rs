@@ -264,6 +264,7 @@ impl Ddl<'_> {
     }
 
     fn apply_function_option(&self, function: &mut Function, option: &ast::DefElem) -> Result<()> {
+        tidepool_types::check_interrupt()?;
         let name = option.defname.as_str();
         if function.is_procedure && !["as", "language", "security", "set"].contains(&name) {
             bail!(INVALID_FUNCTION_DEFINITION, "invalid attribute in procedure definition");

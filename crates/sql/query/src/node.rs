@@ -914,6 +914,20 @@ impl Node {
         Kind::Join(Join { kind, method: JoinMethod::Nested, conditions }).over([self, right])
     }
 
+    /// Fails if its walks would take too long or too much stack. A flat list of CTEs or of windows
+    /// makes a deep tree, so the bound on a statement's nesting is not enough.
+    pub fn check_depth(&self) -> tidepool_types::Result<()> {
+        const MAX_DEPTH: usize = 2000;
+        let mut level = vec![self];
+        for _ in 0..MAX_DEPTH {
+            level = level.iter().flat_map(|node| &node.inputs).collect();
+            if level.is_empty() {
+                return Ok(());
+            }
+        }
+        Err(crate::parse::too_deep())
+    }
+
     /// Visits this node and all below it, but not their subqueries.
     pub fn for_each<'n>(&'n self, visit: &mut impl FnMut(&'n Node)) {
         visit(self);

@@ -296,6 +296,7 @@ impl Binder<'_> {
 
 /// Each set on the left joined with each on the right.
 fn product(left: &Sets, right: &Sets) -> Result<Sets> {
+    tidepool_types::check_interrupt()?;
     if left.len() * right.len() > MAX_GROUPING_SETS {
         bail!(
             STATEMENT_TOO_COMPLEX,

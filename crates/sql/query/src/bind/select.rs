@@ -119,6 +119,7 @@ impl Binder<'_> {
         }
         for window in windows {
             node = under_window(window, node);
+            node.check_depth()?;
         }
         self.finish_query(select, expand_sets(node, set_calls), output, lock)
     }

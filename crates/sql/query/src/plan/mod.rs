@@ -76,10 +76,13 @@ pub fn improve(program: &mut Program, evidence: Evidence<'_>) -> Result<()> {
     for id in 0..ctes.len() {
         let mut node = std::mem::take(&mut ctes[id].node);
         inline_ctes(&mut node, ctes);
+        node.check_depth()?;
         ctes[id].node = node;
     }
-    subqueries.iter_mut().for_each(|subquery| inline_ctes(&mut subquery.node, ctes));
-    inline_ctes(root, ctes);
+    for node in subqueries.iter_mut().map(|subquery| &mut subquery.node).chain([&mut *root]) {
+        inline_ctes(node, ctes);
+        node.check_depth()?;
+    }
 
     // Only what is still reachable is planned, since folding constants can raise errors.
     let bound = subqueries.clone();

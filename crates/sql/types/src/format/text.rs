@@ -87,6 +87,7 @@ impl Value {
             | Type::RegConfig
             | Type::RegRole => context.object_named(of, text)?,
             Type::Enum(definition) => {
+                crate::check_interrupt()?;
                 match definition.labels.iter().find(|label| label.name == text) {
                     Some(label) => label.to_value()?,
                     None => bail!(
