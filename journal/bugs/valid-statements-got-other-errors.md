@@ -9,7 +9,9 @@ parameters. COPY into a temporary table is allowed in a transaction that only re
 `'"pg_catalog"."uuid"'::regtype` works since names have one resolver.
 
 Arrays of a composite type with a mixed-case name worked in some twenty forms that were tried. What failed was
-the array's own name, `"_Mixed"`, and for any defined type, whatever its case. The resolver now knows it.
+the array's own name, `"_Mixed"`, and for any defined type, whatever its case. It now works as a
+`regtype`, which is how drivers ask, and is 0A000 elsewhere. A first fix made it a name like any other. That was
+wrong: DROP TYPE then took the element, and a view that used the name did not keep its type from being dropped.
 
 Tests: `crates/sql/pgwire/tests/scenarios/alone/valid-statements.txt`, which failed on `01ec486`, the end of
 `unlike/refusals.txt`, and `crates/sql/pgwire/tests/protocol/inputs.rs`.

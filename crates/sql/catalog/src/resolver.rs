@@ -195,15 +195,18 @@ impl Catalog {
         name: &str,
     ) -> Result<Option<FoundType>> {
         self.require_schema(path, schema)?;
-        let named = |name| self.first_type(self.schemas_to_search(path, schema), name);
-        // `_name` is the array of a defined type, unless it is something's own name.
-        let array = || {
-            let element = named(name.strip_prefix('_')?).ok()??;
-            let is_defined = element.object.is_some() && element.domain.is_none();
-            let data_type = element.data_type.array();
-            is_defined.then_some(FoundType { data_type, object: None, ..element })
-        };
-        Ok(named(name)?.or_else(array))
+        self.first_type(self.schemas_to_search(path, schema), name)
+    }
+
+    /// `_name` is PostgreSQL's own name for the array of a type, which drivers ask for.
+    pub fn find_array_type(
+        &self,
+        path: &SearchPath,
+        schema: Option<&str>,
+        name: &str,
+    ) -> Option<Type> {
+        let element = self.find_type(path, schema, name.strip_prefix('_')?).ok()??;
+        (element.object.is_some() && element.domain.is_none()).then(|| element.data_type.array())
     }
 
     /// A type whose name is called: a cast, or the constructor of a range.

@@ -149,12 +149,12 @@ pub struct RecordType {
     pub array_oid: Oid,
     pub name: Text,
     pub fields: Vec<(Text, Type)>,
-    /// Of an anonymous row's fields, if any has one that is not the default. Only binders read it.
-    #[serde(skip)]
-    pub collations: Vec<Option<Oid>>,
     /// Of a query's row in a routine: for each field, the table's column that it is a copy of.
     #[serde(skip)]
     pub origins: Vec<Option<(Oid, u16)>>,
+    /// Of an anonymous row's fields, if any has one that is not the default. Only binders read it.
+    #[serde(skip)]
+    pub collations: Vec<Option<Oid>>,
 }
 
 /// PostgreSQL's `typcategory`, which steers the choice among overloads.

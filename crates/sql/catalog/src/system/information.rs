@@ -182,7 +182,8 @@ fn views(viewer: &Viewer, rows: &mut Rows) {
         let definition =
             viewer.catalog.acts_as(viewer.role, view.access.owner).then(|| view_definition(view));
         fill!(rows, view_definition: definition, check_option: view.options.check.map_or("NONE", |cascades| if cascades { "CASCADED" } else { "LOCAL" }), is_updatable: "NO", is_insertable_into: "NO");
-        fill!(rows, is_trigger_updatable: "NO", is_trigger_deletable: "NO", is_trigger_insertable_into: "NO");
+        let has = |event: fn(&crate::Trigger) -> bool| yes_or_no(view.triggers.iter().any(event));
+        fill!(rows, is_trigger_updatable: has(|it| it.on_update), is_trigger_deletable: has(|it| it.on_delete), is_trigger_insertable_into: has(|it| it.on_insert));
     }
 }
 

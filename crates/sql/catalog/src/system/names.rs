@@ -23,6 +23,13 @@ impl Viewer {
             return Ok((built_in, None));
         }
         let found = match split_name(element) {
+            Ok((schema, name))
+                if self.catalog.find_type(&self.path, schema.as_deref(), &name)?.is_none()
+                    && let Some(array) =
+                        self.catalog.find_array_type(&self.path, schema.as_deref(), &name) =>
+            {
+                return Ok((array, None));
+            }
             Ok((schema, name)) => self.catalog.find_type(&self.path, schema.as_deref(), &name)?,
             Err(_) => None,
         };

@@ -54,6 +54,11 @@ fn named_type(catalog: &Catalog, path: &SearchPath, name: &ast::TypeName) -> Res
         if let Some(schema) = schema.filter(|it| catalog.schema_named(it).is_none()) {
             bail!(INVALID_SCHEMA_NAME, "schema \"{schema}\" does not exist");
         }
+        // Stored definitions keep track of a type by its own name.
+        if let Some(array) = catalog.find_array_type(path, schema, base) {
+            let error = SqlError::unsupported(format_args!("the name \"{base}\" for a type"));
+            return Err(error.with_hint(format!("Write {array}.")));
+        }
         if base == "any" || schema == Some("information_schema") {
             return Err(SqlError::unsupported(format_args!("type {base}")));
         }
