@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -177,7 +178,7 @@ impl CatalogCache {
     }
 
     fn replace(&self, objects: BTreeMap<ObjectId, Object>, snapshot: Timestamp) {
-        let catalog = self.build(objects);
+        let catalog = self.build(objects, BTreeSet::new());
         let old = self.catalog.replace(catalog.clone());
         for sequence in old.sequences() {
             if catalog.sequence(sequence.id).is_none_or(|new| new.tree != sequence.tree) {
@@ -191,10 +192,17 @@ impl CatalogCache {
         }
     }
 
-    pub(crate) fn build(&self, objects: BTreeMap<ObjectId, Object>) -> Rc<Catalog> {
+    pub(crate) fn build(
+        &self,
+        objects: BTreeMap<ObjectId, Object>,
+        stale: BTreeSet<ObjectId>,
+    ) -> Rc<Catalog> {
         self.last_stamp.set(self.last_stamp.get() + 1);
         let virtual_tables = self.catalog.borrow().virtual_tables().clone();
-        Rc::new(Catalog::new(self.database, self.last_stamp.get(), objects, virtual_tables))
+        let mut catalog =
+            Catalog::new(self.database, self.last_stamp.get(), objects, virtual_tables);
+        catalog.stale = stale;
+        Rc::new(catalog)
     }
 
     /// Whether `snapshot`, which the caller holds, is as new as the last rebuild of a committed

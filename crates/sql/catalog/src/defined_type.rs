@@ -125,11 +125,6 @@ impl Domain {
         table.checks = self.checks.clone();
         table
     }
-
-    /// Every expression that the definition keeps as text.
-    pub fn texts_mut(&mut self) -> impl Iterator<Item = &mut StoredSql> {
-        self.checks.iter_mut().map(|check| &mut check.expression).chain(&mut self.default)
-    }
 }
 
 impl crate::Catalog {

@@ -78,7 +78,7 @@ pub use session::{CatalogSession, InUse, Mark};
 pub use snapshot::{Catalog, Relation};
 pub use statistics::Statistics;
 pub use stored::{GARBAGE, OBJECTS};
-pub use stored_sql::StoredSql;
+pub use stored_sql::{Place, StoredSql};
 pub use table::{
     Check, Column, ColumnDefault, Deferrable, Enabled, Exclusion, ForeignKey, Index, IndexMethod,
     IndexPart, IndexSource, Materialized, OnCommit, PrimaryKey, ReferentialAction, Table,

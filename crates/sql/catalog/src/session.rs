@@ -230,16 +230,47 @@ impl CatalogSession {
         {
             return overlaid.clone();
         }
+        let overlaid = self.with_steps(&committed, &draft.steps);
+        draft.overlaid = Some((committed.stamp(), overlaid.clone()));
+        overlaid
+    }
+
+    fn with_steps(&self, committed: &Catalog, steps: &[Step]) -> Rc<Catalog> {
         let mut objects = committed.by_id().clone();
-        for (id, object) in draft.net_changes() {
+        for (id, object) in net_changes(steps) {
             match object {
                 Some(object) => objects.insert(id, object.clone()),
                 None => objects.remove(&id),
             };
         }
-        let overlaid = self.cache.build(objects);
-        draft.overlaid = Some((committed.stamp(), overlaid.clone()));
-        overlaid
+        crate::type_links::link_again(&mut objects);
+        self.cache.build(objects, committed.stale.clone())
+    }
+
+    /// How many steps of DDL the transaction has taken.
+    pub fn step_count(&self) -> usize {
+        self.draft.borrow().steps.len()
+    }
+
+    /// The objects that the transaction has given other names or columns after so many steps.
+    pub fn respelled_since(&self, steps: usize) -> BTreeSet<ObjectId> {
+        let committed = self.temporary.borrow_mut().lay_over(self.cache.last_seen(), &self.cache);
+        let draft = self.draft.borrow();
+        let Some((earlier, later)) = draft.steps.split_at_checked(steps) else {
+            return BTreeSet::new();
+        };
+        let earlier = net_changes(earlier);
+        let differs = |(id, new): (ObjectId, Option<&Object>)| {
+            let old = earlier.get(&id).copied().unwrap_or(committed.object(id))?;
+            (!new?.is_spelled_like(old)).then_some(id)
+        };
+        net_changes(later).into_iter().filter_map(differs).collect()
+    }
+
+    /// [`Self::last_seen`], with only the first of the transaction's own steps.
+    pub fn as_of_step(&self, steps: usize) -> Rc<Catalog> {
+        let committed = self.temporary.borrow_mut().lay_over(self.cache.last_seen(), &self.cache);
+        self.with_steps(&committed, &self.draft.borrow().steps[..steps])
     }
 
     pub fn start_using(self: &Rc<Self>, table_locks: &Rc<[TableLock]>) -> InUse {
@@ -323,7 +354,7 @@ impl CatalogSession {
             return Ok(transaction.commit().await?);
         }
         // If this future is dropped half way, the trees are left to the garbage collector.
-        let draft = self.draft.take();
+        let (seen, draft) = (self.last_seen(), self.draft.take());
         let staged = self.stage(transaction, &draft).await;
         let outcome = match staged {
             Ok(dead) => transaction.commit().await.map(|()| dead).map_err(SqlError::from),
@@ -332,7 +363,11 @@ impl CatalogSession {
         transaction.rollback();
         match outcome {
             Ok(dead) => {
-                self.temporary.borrow_mut().apply(draft.net_changes(), transaction.id().node);
+                self.temporary.borrow_mut().apply(
+                    draft.net_changes(),
+                    &seen,
+                    transaction.id().node,
+                );
                 self.forget_values(&dead);
                 // A failure leaves the trees listed, for the garbage collector.
                 _ = garbage::free(&self.cache.engine, &dead).await;
@@ -514,9 +549,8 @@ impl CatalogSession {
 
     /// The catalog as it would be with `object` put, for trying out a change.
     pub fn imagine(&self, object: impl Into<Object>) -> Rc<Catalog> {
-        let (mut objects, object) = (self.last_seen().by_id().clone(), object.into());
-        objects.insert(object.id(), object);
-        self.cache.build(objects)
+        let object = object.into();
+        self.with_steps(&self.last_seen(), &[Step::Set(object.id(), Some(object))])
     }
 
     /// Schemas and roles have their names in the schema `ObjectId(0)`.
@@ -652,12 +686,16 @@ impl Draft {
     }
 
     fn net_changes(&self) -> BTreeMap<ObjectId, Option<&Object>> {
-        let sets = self.steps.iter().filter_map(|step| match step {
-            Step::Set(id, object) => Some((*id, object.as_ref())),
-            Step::Outrun(..) | Step::Elsewhere { .. } => None,
-        });
-        let mut changes = BTreeMap::new();
-        changes.extend(sets);
-        changes
+        net_changes(&self.steps)
     }
+}
+
+fn net_changes(steps: &[Step]) -> BTreeMap<ObjectId, Option<&Object>> {
+    let sets = steps.iter().filter_map(|step| match step {
+        Step::Set(id, object) => Some((*id, object.as_ref())),
+        Step::Outrun(..) | Step::Elsewhere { .. } => None,
+    });
+    let mut changes = BTreeMap::new();
+    changes.extend(sets);
+    changes
 }

@@ -81,6 +81,8 @@ pub struct Catalog {
     partitions_by_parent: FxHashMap<ObjectId, Vec<ObjectId>>,
     /// The types that come with another object, such as an extension, each with its schema.
     pub(crate) implied_types: Vec<(Type, ObjectId)>,
+    /// The temporary objects that rest on what another connection has since changed or dropped.
+    pub(crate) stale: std::collections::BTreeSet<ObjectId>,
     /// Made when a foreign key first needs one.
     pub(crate) partition_maps: std::cell::RefCell<FxHashMap<ObjectId, Rc<crate::PartitionMap>>>,
     /// Gathered when first asked for, since ORMs ask for each table's in turn.
@@ -164,6 +166,7 @@ impl Catalog {
             children_by_parent,
             partitions_by_parent,
             implied_types,
+            stale: Default::default(),
             partition_maps: Default::default(),
             comments: Default::default(),
         }

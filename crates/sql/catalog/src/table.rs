@@ -209,31 +209,6 @@ impl Table {
             .map(|member| member.1)
     }
 
-    /// Every expression that the definition keeps as text.
-    pub fn texts_mut(&mut self) -> impl Iterator<Item = &mut StoredSql> {
-        let defaults = self.columns.iter_mut().filter_map(|column| match &mut column.default {
-            Some(ColumnDefault::Expression(text) | ColumnDefault::Generated(text)) => Some(text),
-            _ => None,
-        });
-        let indexes = self.indexes.iter_mut().flat_map(|index| {
-            let parts = index.parts.iter_mut().filter_map(|part| match &mut part.source {
-                IndexSource::Expression(text) => Some(text),
-                IndexSource::Column(_) => None,
-            });
-            parts.chain(&mut index.predicate)
-        });
-        let checks = self.checks.iter_mut().map(|check| &mut check.expression);
-        let conditions = self.triggers.iter_mut().flat_map(|trigger| &mut trigger.condition);
-        let key = self.partitioning.iter_mut().flat_map(|partitioning| &mut partitioning.key);
-        let key = key.filter_map(|part| match &mut part.source {
-            IndexSource::Expression(text) => Some(text),
-            IndexSource::Column(_) => None,
-        });
-        let policies =
-            self.policies.iter_mut().flat_map(|it| it.using.iter_mut().chain(&mut it.check));
-        defaults.chain(key).chain(indexes).chain(checks).chain(conditions).chain(policies)
-    }
-
     pub fn trees(&self) -> impl Iterator<Item = TreeId> {
         std::iter::once(self.tree).chain(self.indexes.iter().map(|index| index.tree))
     }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use tidepool_base::{Incarnation, TreeId};
 use tidepool_txn::{EngineError, Transaction};
+use tidepool_types::{EnumLabel, sql_error};
 use tidepool_types::{Result, SqlError};
 
 use crate::{
@@ -17,6 +18,9 @@ use crate::{
 #[derive(Default)]
 pub(crate) struct Temporary {
     pub objects: BTreeMap<ObjectId, Object>,
+    /// For each, the lasting objects that it rests on, as they were then. Others can't see it, and
+    /// so neither follow nor refuse their DDL for its sake.
+    grounds: BTreeMap<ObjectId, Vec<Object>>,
     /// Their trees last as long as this incarnation of the node does.
     keeper: Option<Incarnation>,
     /// The stamp of a committed catalog, and that catalog with the objects added.
@@ -32,14 +36,31 @@ impl Temporary {
             _ => {
                 let mut objects = committed.by_id().clone();
                 objects.extend(self.objects.clone());
-                let overlaid = cache.build(objects);
+                crate::type_links::link_again(&mut objects);
+                let overlaid = cache.build(objects, self.stale_in(&committed));
                 self.overlaid = Some((committed.stamp(), overlaid.clone()));
                 overlaid
             }
         }
     }
 
-    pub fn apply(&mut self, changes: BTreeMap<ObjectId, Option<&Object>>, keeper: Incarnation) {
+    fn stale_in(&self, committed: &Catalog) -> BTreeSet<ObjectId> {
+        let is_stale = |object: &&Object| {
+            let grounds = self.grounds.get(&object.id()).into_iter().flatten();
+            grounds
+                .into_iter()
+                .any(|old| committed.object(old.id()).is_none_or(|new| !survives(object, old, new)))
+        };
+        self.objects.values().filter(is_stale).map(Object::id).collect()
+    }
+
+    /// `seen` is the catalog with the changes.
+    pub fn apply(
+        &mut self,
+        changes: BTreeMap<ObjectId, Option<&Object>>,
+        seen: &Catalog,
+        keeper: Incarnation,
+    ) {
         for (id, object) in changes {
             match object.filter(|object| object.is_temporary()) {
                 Some(object) => self.objects.insert(id, object.clone()),
@@ -49,6 +70,10 @@ impl Temporary {
         // With only the schema left, the connection can share plans with the others again.
         if self.objects.len() == 1 {
             self.objects.clear();
+        }
+        self.grounds.retain(|id, _| self.objects.contains_key(id));
+        for &id in self.objects.keys().filter(|id| !seen.stale.contains(id)) {
+            self.grounds.insert(id, lasting_grounds(seen, id));
         }
         (self.keeper, self.overlaid) = ((!self.objects.is_empty()).then_some(keeper), None);
     }
@@ -66,6 +91,66 @@ impl Temporary {
 
     pub fn trees(&self) -> Vec<TreeId> {
         self.objects.values().flat_map(Object::trees).collect()
+    }
+}
+
+/// Whether a temporary object is as good as it was, now that `old` has become `new`.
+fn survives(temporary: &Object, old: &Object, new: &Object) -> bool {
+    let texts = temporary.texts();
+    let may_grow = match temporary {
+        Object::View(view) => view.widths.iter().any(|width| width.0 == old.id()),
+        Object::Table(table) => table.policies.is_empty(),
+        _ => false,
+    };
+    match (old, new) {
+        _ if texts.is_empty() || new.is_spelled_like(old) => true,
+        (Object::Enum(old), Object::Enum(new))
+            if (old.schema, &old.name) == (new.schema, &new.name) =>
+        {
+            let labels = old.definition.labels.iter();
+            let is_kept = |old: &&Arc<EnumLabel>| {
+                new.definition
+                    .labels
+                    .iter()
+                    .any(|it| (it.order, &it.name) == (old.order, &old.name))
+            };
+            // A label with a quote in it is spelled otherwise.
+            labels.filter(|it| !is_kept(it)).all(|label| {
+                !label.name.contains(['\'', '"', '\\'])
+                    && texts.iter().all(|it| !it.1.contains(&*label.name))
+            })
+        }
+        _ => may_grow && new.has_names_of(old),
+    }
+}
+
+/// Also those of the temporary objects that it names.
+fn lasting_grounds(catalog: &Catalog, id: ObjectId) -> Vec<Object> {
+    let (mut named, mut waiting) = (BTreeSet::new(), vec![id]);
+    while let Some(id) = waiting.pop() {
+        if let Some(object) = catalog.object(id).filter(|it| named.insert(id) && it.is_temporary())
+        {
+            waiting.extend(named_by(catalog, object));
+        }
+    }
+    let grounds = catalog.grounds_of(named).into_iter().filter_map(|id| catalog.object(id));
+    grounds.filter(|it| !it.is_temporary()).cloned().collect()
+}
+
+impl Catalog {
+    /// Fails for a temporary object that may no longer mean what it did. It can only be dropped.
+    #[inline]
+    pub fn require_fresh(&self, id: ObjectId) -> Result<()> {
+        match self.stale.get(&id).and_then(|&id| self.object(id)) {
+            None => Ok(()),
+            Some(stale) => Err(sql_error!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "temporary {} \"{}\" depends on an object that another session has changed or dropped",
+                stale.kind(),
+                stale.name()
+            )
+            .with_hint("Drop it, and create it again.")),
+        }
     }
 }
 
@@ -143,14 +228,14 @@ impl CatalogSession {
 }
 
 fn named_by(catalog: &Catalog, object: &Object) -> impl Iterator<Item = ObjectId> {
-    let mut named = object.query().map(|view| view.depends_on.clone()).unwrap_or_default();
+    let mut named = Vec::from_iter(object.texts().iter().flat_map(|text| text.2).copied());
     let mut copy = object.clone();
     named.extend(
         copy.types_mut()
             .into_iter()
             .map(|of| catalog.definition_of(of).unwrap_or(ObjectId(of.oid()))),
     );
-    match &mut copy {
+    match object {
         Object::Table(table) => {
             named.extend(
                 table
@@ -159,11 +244,12 @@ fn named_by(catalog: &Catalog, object: &Object) -> impl Iterator<Item = ObjectId
                     .flat_map(|it| [it.domain, it.default.as_ref().and_then(|it| it.sequence())])
                     .flatten(),
             );
+            named.extend(table.columns.iter().filter_map(|it| it.collation).map(ObjectId::from));
             named.extend(table.triggers.iter().map(|it| it.function));
-            named.extend(Arc::make_mut(table).texts_mut().flat_map(|it| it.uses.clone()));
         }
-        Object::Domain(domain) => {
-            named.extend(Arc::make_mut(domain).texts_mut().flat_map(|it| it.uses.clone()))
+        Object::View(view) => {
+            named.extend(view.columns.iter().filter_map(|it| it.domain));
+            named.extend(view.triggers.iter().map(|it| it.function));
         }
         Object::Sequence(sequence) => named.extend(sequence.owned_by.map(|owner| owner.0)),
         Object::Function(function) => {

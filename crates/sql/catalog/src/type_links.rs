@@ -3,7 +3,8 @@
 //! In memory a column, field or parameter holds its type's whole definition, shared by an `Arc`.
 //! Stored that way, `CREATE TYPE t2 AS (a t1, b t1)` would be twice the size of `t1`, and twenty
 //! such statements would cost every node gigabytes. So a stored definition holds only a stub with
-//! the type's oid, and loading links each stub to the one shared definition.
+//! the type's oid, and loading links each stub to the one shared definition. The row type of a
+//! table, which a function may take, is linked to the table as it is now in the same way.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -32,7 +33,8 @@ impl Object {
         match self {
             Object::Table(table) => {
                 let table = Arc::make_mut(table);
-                let parts = table.indexes.iter_mut().flat_map(|index| &mut index.parts);
+                let key = table.partitioning.iter_mut().flat_map(|it| &mut it.key);
+                let parts = table.indexes.iter_mut().flat_map(|index| &mut index.parts).chain(key);
                 let shown = table.materialized.iter_mut().flat_map(|it| &mut it.view.columns);
                 let columns = table.columns.iter_mut().chain(shown);
                 let columns = columns.map(|column| &mut column.data_type);
@@ -76,15 +78,46 @@ pub(crate) fn link(
     objects: &mut BTreeMap<ObjectId, Object>,
     previous: &BTreeMap<ObjectId, Object>,
 ) {
-    // A composite type can't change, and its fields' types are older than itself.
-    let is_defined = |object: &Object| matches!(object, Object::Enum(_) | Object::Composite(_));
-    let mut order: Vec<_> = objects.values().map(|it| (!is_defined(it), it.id())).collect();
+    link_those(objects, previous, |_| true);
+}
+
+/// Links what a connection's own DDL, or that of others under its temporary objects, may have left
+/// with an old copy. ALTER TYPE itself brings the rest up to date.
+pub(crate) fn link_again(objects: &mut BTreeMap<ObjectId, Object>) {
+    let takes_row = |function: &crate::Function| {
+        let result =
+            if let crate::Returns::Value(of) = &function.returns { Some(of) } else { None };
+        let state = function.aggregation.as_ref().map(|it| &it.state);
+        let mut types =
+            function.parameters.iter().map(|it| &it.data_type).chain(result).chain(state);
+        types.any(|of| of.element().unwrap_or(of).fields().is_some())
+    };
+    link_those(objects, &BTreeMap::new(), |object| {
+        object.is_temporary() || matches!(object, Object::Function(it) if takes_row(it))
+    });
+}
+
+fn link_those(
+    objects: &mut BTreeMap<ObjectId, Object>,
+    previous: &BTreeMap<ObjectId, Object>,
+    is_wanted: impl Fn(&Object) -> bool,
+) {
+    // A composite type's fields have types older than itself, and only functions take tables' rows.
+    let rank = |object: &Object| match object {
+        Object::Enum(_) | Object::Composite(_) => 0,
+        Object::Function(_) => 2,
+        _ => 1,
+    };
+    let wanted = objects.values().filter(|it| is_wanted(it));
+    let mut order: Vec<_> = wanted.map(|it| (rank(it), it.id())).collect();
     order.sort_unstable();
     for (_, id) in order {
         let mut object = objects.remove(&id).expect("it was listed");
-        replace_defined(&mut object, &|stub| {
-            let defined = objects.get(&ObjectId(stub.oid())).and_then(Object::data_type);
-            defined.unwrap_or_else(|| stub.clone())
+        replace_defined(&mut object, &|stub| match objects.get(&ObjectId(stub.oid())) {
+            Some(it @ (Object::Table(_) | Object::View(_))) => {
+                Type::Record(Some(row_type(it.id(), it.name(), it.columns())))
+            }
+            defined => defined.and_then(Object::data_type).unwrap_or_else(|| stub.clone()),
         });
         let unchanged = previous.get(&id).filter(|old| **old == object).cloned();
         objects.insert(id, unchanged.unwrap_or(object));
@@ -98,7 +131,8 @@ fn replace_defined(object: &mut Object, replace: &impl Fn(&Type) -> Type) {
 fn replaced(of: &Type, replace: &impl Fn(&Type) -> Type) -> Type {
     match of {
         Type::Array(element) => replaced(element, replace).array(),
-        Type::Record(Some(row)) if !row.is_composite() => {
+        // The rows of the system's tables never change, and are kept whole.
+        Type::Record(Some(row)) if ObjectId(row.oid) < ObjectId::FIRST_UNRESERVED => {
             let fields = row.fields.iter().map(|(name, of)| (name.clone(), replaced(of, replace)));
             let row = RecordType::named(row.oid, row.array_oid, &row.name, fields.collect());
             Type::Record(Some(Arc::new(row)))

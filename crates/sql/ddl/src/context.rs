@@ -22,6 +22,8 @@ pub struct Ddl<'a> {
     pub role: ObjectId,
     pub path: SearchPath,
     pub notices: Vec<SqlError>,
+    /// How many of the transaction's steps the kept texts are in line with. See [`Self::follow`].
+    pub followed: usize,
 }
 
 /// What a name in a statement stands for.
@@ -41,6 +43,7 @@ impl<'a> Ddl<'a> {
             role: viewer.role,
             path: viewer.path,
             notices: Vec::new(),
+            followed: host.catalog_session().step_count(),
             host,
         }
     }
@@ -86,7 +89,9 @@ impl<'a> Ddl<'a> {
         let is_function = |id: &ObjectId| {
             self.catalog().function(*id).is_some() || self.catalog().domain(*id).is_some()
         };
-        if has_domain || table.clone().texts_mut().any(|text| text.uses.iter().any(is_function)) {
+        if has_domain
+            || Object::from(table.clone()).texts().iter().any(|text| text.2.iter().any(is_function))
+        {
             self.require_owner(Found { id: table.id, holder: table.id })?;
         }
         self.acting_as(table.access.owner, Acting::Restricted, work).await
@@ -160,6 +165,7 @@ impl<'a> Ddl<'a> {
         let before = self.catalog();
         let ids: Vec<_> = ids.iter().copied().filter(|&id| before.object(id).is_some()).collect();
         for id in &ids {
+            before.require_fresh(*id)?;
             self.transaction.enter(id.table_lock()).await?;
         }
         let after = self.session.current().await?;

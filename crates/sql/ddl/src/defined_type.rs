@@ -219,38 +219,11 @@ impl Ddl<'_> {
             );
         } else {
             let at = position(&statement.old_val)?;
-            self.refuse_if_written(id, &statement.old_val)?;
+
             labels[at] = Arc::new(EnumLabel { name: new.into(), ..*labels[at] });
         }
         self.replace_type(Enum { definition: Arc::new(definition), ..Enum::clone(&old) }.into())
             .await
-    }
-
-    /// Text does not say which of its strings are labels, so a kept one can't follow a renaming.
-    fn refuse_if_written(&self, id: ObjectId, label: &str) -> Result<()> {
-        let (catalog, literal) = (self.catalog(), tidepool_types::quote_literal(label));
-        let uses_type = |columns: &[tidepool_catalog::Column]| {
-            columns.iter().any(|it| self.catalog().definition_of(&it.data_type) == Some(id))
-        };
-        let is_written = catalog.objects().any(|object| match object {
-            _ if object.query().is_some_and(|view| view.query.contains(&literal)) => true,
-            Object::Domain(domain) => tidepool_catalog::Domain::clone(domain)
-                .texts_mut()
-                .any(|text| text.contains(&literal)),
-            Object::Table(table) => tidepool_catalog::Table::clone(table).texts_mut().any(|text| {
-                text.contains(&literal) && (uses_type(&table.columns) || !text.uses.is_empty())
-            }),
-            Object::Function(function) => {
-                let defaults = function.parameters.iter().filter_map(|it| it.default.as_deref());
-                let body = function.body_uses.as_ref().map(|_| function.body.as_str());
-                defaults.chain(body).any(|text| text.contains(&literal))
-            }
-            _ => false,
-        });
-        refuse(
-            is_written,
-            "renaming an enum label that a view, default, constraint or index spells out",
-        )
     }
 
     /// Stores an enum or composite type, and brings every copy of its definition up to date.

@@ -47,7 +47,7 @@ impl Part {
         }
     }
 
-    fn describe(self, catalog: &Catalog) -> String {
+    pub fn describe(self, catalog: &Catalog) -> String {
         let Some(holder) = catalog.object(self.holder()) else { return String::new() };
         let whole = format!("{} {}", holder.kind(), holder.name());
         match (self, holder) {
@@ -280,11 +280,8 @@ impl Ddl<'_> {
                 // A view that groups by the primary key may read the other columns.
                 let mut table = Table::clone(&*self.table(id)?);
                 if table.primary_key.take_if(|key| key.id == member).is_some() {
-                    found.extend(
-                        self.views_broken_by(table)?
-                            .into_iter()
-                            .map(|view| (Part::Object(view), Bond::Needs)),
-                    );
+                    found
+                        .extend(self.broken_by(table)?.into_iter().map(|part| (part, Bond::Needs)));
                 }
             }
             Part::Default(..) => {}
@@ -295,8 +292,7 @@ impl Ddl<'_> {
     /// What lies in a schema, or names an object in its types, text or triggers.
     pub fn users_of(&self, id: ObjectId) -> Result<Vec<Part>> {
         let catalog = self.catalog();
-        let is_type =
-            |data_type: &tidepool_types::Type| self.catalog().definition_of(data_type) == Some(id);
+        let is_type = |data_type: &tidepool_types::Type| catalog.source_of(data_type) == Some(id);
         let mut users = Vec::new();
         for object in catalog.objects() {
             let uses_it = match object {
@@ -420,13 +416,11 @@ impl Ddl<'_> {
         .chain(table.checks.iter().filter(|check| has(&check.reads)).map(|check| check.id))
         .chain(table.foreign_keys.iter().filter(|key| has(&key.columns)).map(|key| key.id));
         found.extend(owned.map(|member| (Part::Member(table.id, member), Bond::Owned)));
-        let triggers =
-            table.triggers.iter().filter(|trigger| crate::trigger::reads(table, trigger, position));
+        let triggers = table.triggers.iter().filter(|trigger| has(&trigger.update_columns));
         let generated = self.generated_columns(table)?.into_iter().filter(|(_, reads)| has(reads));
         let needing = (triggers.map(|trigger| Part::Member(table.id, trigger.id)))
             .chain(generated.map(|(other, _)| Part::Column(table.id, other)))
-            .chain(crate::policy::reading(&self.catalog(), table.id, position))
-            .chain(self.views_reading(table, position)?.into_iter().map(Part::Object));
+            .chain(self.readers_of((table.id, position))?);
         found.extend(needing.map(|part| (part, Bond::Needs)));
         Ok(())
     }

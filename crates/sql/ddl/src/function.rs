@@ -5,7 +5,8 @@ use std::sync::Arc;
 use tidepool_catalog::{
     Function, Grantable, Language, Object, ObjectId, Parameter, ParameterMode, Returns,
 };
-use tidepool_query::{Expression, NodeEnum, Plan, Precedence, Variables, ast};
+use tidepool_query::meaning::Inputs;
+use tidepool_query::{Expression, NodeEnum, Plan, ast};
 use tidepool_types::{
     CastContext, Result, SqlError, Type, Volatility, bail, quote_identifier, sql_error,
 };
@@ -148,7 +149,7 @@ impl Ddl<'_> {
                 "SQL function with unquoted function body cannot have polymorphic arguments"
             );
         }
-        let types: Vec<Type> = function.inputs().map(|input| input.data_type.clone()).collect();
+        let types = Inputs(function).types();
         let resolve = |text: &str| {
             let (node, inputs) = (&tidepool_query::parse(text)?[0].node, Inputs(function));
             refuse(!Plan::accepts(node), "this statement in an unquoted SQL function body")?;
@@ -342,25 +343,6 @@ impl Ddl<'_> {
             }
         }
         Ok(())
-    }
-}
-
-/// A function's inputs, as its body names them.
-struct Inputs<'a>(&'a Function);
-
-impl Variables for Inputs<'_> {
-    fn resolve(&self, name: &[&str]) -> Option<(usize, Type)> {
-        let name = match *name {
-            [name] => name,
-            [function, name] if function == self.0.name => name,
-            _ => return None,
-        };
-        let found = self.0.inputs().enumerate().find(|(_, input)| input.name == name);
-        found.map(|(position, input)| (position, input.data_type.clone()))
-    }
-
-    fn precedence(&self) -> Precedence {
-        Precedence::Column
     }
 }
 

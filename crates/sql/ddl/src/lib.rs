@@ -17,6 +17,7 @@ mod defined_type;
 mod domain;
 mod drop;
 mod extension;
+mod follow;
 mod function;
 mod grant;
 mod materialized;
@@ -25,6 +26,7 @@ mod partition;
 mod policy;
 mod printing;
 mod rename;
+mod respell;
 mod role;
 mod schema;
 mod sequence;
@@ -32,6 +34,7 @@ mod settle;
 mod syntax;
 mod table;
 mod text;
+mod tokens;
 mod trigger;
 mod view;
 
@@ -81,6 +84,7 @@ pub async fn call_catalog_function(
 ) -> Result<Value> {
     match FUNCTIONS.iter().find(|function| function.name == name) {
         Some(_) if arguments.first().is_some_and(Value::is_null) => Ok(Value::Null),
+        Some(_) if name == "pg_get_viewdef" => Ddl::new(host).view_definition(&arguments[0]),
         Some(function) => (function.call)(&Ddl::new(host).environment().viewer, arguments),
         None if ABOUT_TRANSACTIONS.iter().any(|it| it.0 == name) => {
             let (session, transaction) = (host.catalog_session(), host.transaction());
@@ -148,7 +152,10 @@ pub async fn execute(
     let database = ddl.session.last_seen().own_database();
     ddl.transaction.enter(database.table_lock()).await?;
     ddl.session.current().await?;
-    let outcome = Box::pin(dispatch(&mut ddl, statement, text, is_alone)).await;
+    let mut outcome = Box::pin(dispatch(&mut ddl, statement, text, is_alone)).await;
+    if outcome.is_ok() {
+        outcome = Box::pin(ddl.follow()).await.and(outcome);
+    }
     let outcome =
         outcome.and_then(|tag| ddl.session.check_nothing_outlasts_temporary().map(|()| tag));
     notices.append(&mut ddl.notices);

@@ -59,6 +59,10 @@ impl Ddl<'_> {
         let view = &required(&table.materialized)?.view;
         let filling = async |ddl: &mut Self| {
             let plan = ddl.enter_plan(|it| Plan::of_view(view, table.access.owner, it)).await?;
+            // An older release let some queries grow with their tables, and rows are stored by position.
+            let mut columns = plan.columns().unwrap_or_default().iter().zip(&table.columns);
+            let has_shifted = columns.any(|(given, own)| !given.data_type.same_as(&own.data_type));
+            refuse(has_shifted, "refreshing a view whose query now gives other columns")?;
             ddl.store_rows(id, plan, &[]).await
         };
         self.as_owner(&table, filling).await

@@ -1,13 +1,13 @@
 //! CREATE POLICY, ALTER POLICY, and turning row-level security on and off.
 
-use tidepool_catalog::{Catalog, ObjectId, Policy, Privileges, Table};
+use tidepool_catalog::{ObjectId, Policy, Privileges, Table};
 use tidepool_query::ast::AlterTableType;
 use tidepool_query::{Purpose, ast};
 use tidepool_types::{Result, bail};
 
 use crate::context::Ddl;
 use crate::drop::Part;
-use crate::syntax::{inner, refuse};
+use crate::syntax::inner;
 
 type Condition = Option<Box<ast::Node>>;
 
@@ -118,30 +118,6 @@ fn position_of(table: &Table, name: &str) -> Result<usize> {
 fn check_name_is_free(table: &Table, name: &str) -> Result<()> {
     if position_of(table, name).is_ok() {
         bail!(DUPLICATE_OBJECT, "policy \"{name}\" for table \"{}\" already exists", table.name);
-    }
-    Ok(())
-}
-
-/// The policies, of any table, that name a column.
-pub fn reading(catalog: &Catalog, table: ObjectId, position: u16) -> Vec<Part> {
-    let all = catalog.tables().flat_map(|holder| holder.policies.iter().map(|it| (holder.id, it)));
-    let readers = all.filter(|(_, policy)| policy.reads.contains(&(table, position)));
-    readers.map(|(holder, policy)| Part::Member(holder, policy.id)).collect()
-}
-
-/// Renaming edits the text of a policy, and can't tell whose column a name in a subquery is.
-pub fn check_column_rename(catalog: &Catalog, table: ObjectId, old: &str, new: &str) -> Result<()> {
-    for holder in catalog.tables() {
-        for text in holder.policies.iter().flat_map(Policy::texts) {
-            let has_subquery = text.uses.iter().any(|&id| catalog.relation(id).is_some());
-            let is_concerned = has_subquery && (holder.id == table || text.uses.contains(&table));
-            let mut words = text.split(|it: char| !it.is_alphanumeric() && it != '_');
-            let is_odd = |name: &str| !name.chars().all(|it| it.is_alphanumeric() || it == '_');
-            refuse(
-                is_concerned && (is_odd(old) || words.any(|it| it == old || it == new)),
-                "renaming a column that a policy with a subquery names",
-            )?;
-        }
     }
     Ok(())
 }

@@ -1,16 +1,16 @@
-//! RENAME, SET SCHEMA and OWNER TO: changes to what an object is called, not what it is.
+//! RENAME, SET SCHEMA and OWNER TO: changes to what an object is called, not what it is. The
+//! definitions that name it follow afterwards: see `follow.rs`.
 
 use std::sync::Arc;
 
-use tidepool_catalog::{Catalog, Object, ObjectId, Privileges, Table};
+use tidepool_catalog::{Object, ObjectId, Privileges, Table};
 use tidepool_query::ast::ObjectType::{self as Kinds, *};
 use tidepool_query::{NodeEnum, ast};
-use tidepool_types::{EnumType, Result, SqlError, bail, quote_identifier};
+use tidepool_types::{EnumType, Result, SqlError, bail};
 
 use crate::context::{Ddl, Found};
 use crate::syntax::{Name, inner, refuse, required};
 use crate::table::{constraint_named, duplicate_constraint};
-use crate::text::{self, Kind, Mention};
 
 impl Ddl<'_> {
     /// Closes what an ALTER names, which the grammar gives as a relation or as something else.
@@ -92,9 +92,9 @@ impl Ddl<'_> {
             ObjectColumn => {
                 self.require_owner_of_descendants(found.holder)?;
                 for id in self.close_descendants(found.holder).await? {
-                    self.rename_column(id, old, new).await?;
+                    self.rename_column(id, old, new)?;
                 }
-                self.rename_column(found.holder, old, new).await
+                self.rename_column(found.holder, old, new)
             }
             ObjectTabconstraint => {
                 self.rename_member(
@@ -167,93 +167,31 @@ impl Ddl<'_> {
         Ok(())
     }
 
-    async fn rename_column(&mut self, id: ObjectId, old: &str, new: &str) -> Result<()> {
+    fn rename_column(&self, id: ObjectId, old: &str, new: &str) -> Result<()> {
         let mut object = self.object(id)?;
-        let (schema, name) = (
-            self.catalog().name_of(object.schema().unwrap_or_default()).to_owned(),
-            object.name().to_owned(),
-        );
-        crate::policy::check_column_rename(&self.catalog(), id, old, new)?;
         if let Object::Table(table) = &object {
             self.refuse_if_inherited(table, old)?;
-        }
-        if let Object::Table(_) = &object {
             crate::table::refuse_system_name(new)?;
         }
-        let columns = columns_mut(&mut object)?;
-        let old_names: Vec<String> =
-            columns.iter().filter(|it| !it.dropped).map(|it| it.name.clone()).collect();
-        let Some(position) = old_names.iter().position(|name| name == old) else {
+        let (name, columns) = (object.name().to_owned(), columns_mut(&mut object)?);
+        let position_of = |name: &str| columns.iter().position(|it| !it.dropped && it.name == name);
+        let Some(position) = position_of(old) else {
             bail!(UNDEFINED_COLUMN, "column \"{old}\" does not exist");
         };
-        if old_names.iter().any(|name| name == new) {
+        if position_of(new).is_some() {
             bail!(DUPLICATE_COLUMN, "column \"{new}\" of relation \"{name}\" already exists");
         }
-        columns
-            .iter_mut()
-            .filter(|column| column.name == old)
-            .for_each(|column| column.name = new.to_owned());
-        if let Object::Table(table) = &mut object {
-            for text in Arc::make_mut(table).texts_mut() {
-                text.text = text::edit_expression(text, |mention| {
-                    match (mention.kind, &mention.parts[..]) {
-                        (Kind::Column, [column]) if column == old => Some(mention.spell(&[new])),
-                        (Kind::Column, [row, column]) if column == old => {
-                            Some(mention.spell(&[row, new]))
-                        }
-                        _ => None,
-                    }
-                })?;
-            }
-        }
+        new.clone_into(&mut columns[position].name);
         self.session.put(object);
-
-        // Views go on using the old name, through a list of aliases after the table's name.
-        let aliases =
-            old_names[..=position].iter().map(|name| quote_identifier(name)).collect::<Vec<_>>();
-        for view in self.catalog().queries().filter(|view| view.depends_on.contains(&id)) {
-            let mut holder = self.close(view.id).await?;
-            let Some(view) = holder.query_mut() else { continue };
-            let query = view.query.clone();
-            view.query = text::edit_query(&query, |mention| {
-                if mention.kind != Kind::Relation || !mention.is(&schema, &name) {
-                    return None;
-                }
-                let (given, mut end) = mention.alias.unwrap_or((0, mention.span.end));
-                let more = aliases.get(given..).filter(|more| !more.is_empty())?.join(", ");
-                let tail = match (mention.alias, given) {
-                    (None, _) => format!(" {}({more})", quote_identifier(&name)),
-                    (_, 0) => format!("({more})"),
-                    _ => {
-                        end += query[end..].find(')')?;
-                        format!(", {more}")
-                    }
-                };
-                mention.span = end..end;
-                Some(tail)
-            })?;
-            self.session.put(holder);
-        }
         Ok(())
     }
 
     async fn rename_schema(&mut self, id: ObjectId, new: &str) -> Result<()> {
         self.take_schema_name(new, false).await?;
         let Object::Schema(mut schema) = self.object(id)? else { return Ok(()) };
-        let old = std::mem::replace(&mut Arc::make_mut(&mut schema).name, new.to_owned());
+        new.clone_into(&mut Arc::make_mut(&mut schema).name);
         self.session.put(Object::Schema(schema));
-        self.edit_texts(&old, |mention| match &mention.parts[..] {
-            [schema, name] if *schema == old && mention.kind != Kind::Column => {
-                Some(mention.spell(&[new, name]))
-            }
-            [schema, table, column]
-                if *schema == old && mention.kind == Kind::Column && !column.is_empty() =>
-            {
-                Some(mention.spell(&[new, table, column]))
-            }
-            _ => None,
-        })
-        .await
+        Ok(())
     }
 
     pub async fn set_schema(&mut self, statement: &ast::AlterObjectSchemaStmt) -> Result<()> {
@@ -288,27 +226,12 @@ impl Ddl<'_> {
         self.relocate(found.id, schema, object.name()).await
     }
 
-    /// Gives an object whose table lock is closed a new schema or name, and edits the texts that name it.
+    /// Gives an object whose table lock is closed a new schema or name.
     async fn relocate(&mut self, id: ObjectId, schema: ObjectId, name: &str) -> Result<()> {
         let (catalog, mut object) = (self.catalog(), self.object(id)?);
-        let (old_schema, old_name) =
-            (object.schema().unwrap_or_default(), object.name().to_owned());
-        if let Object::Table(table) = &object {
-            let own = format!("{}.", quote_identifier(&old_name));
-            let mut texts = table.policies.iter().flat_map(|policy| policy.texts());
-            refuse(
-                name != old_name && texts.any(|text| text.contains(&own)),
-                "renaming a table that a subquery in its policy names",
-            )?;
-        }
         object.relocate(schema, name);
-        let kinds: &[Kind] = match &mut object {
+        match &mut object {
             Object::Function(function) => {
-                let is_overloaded = catalog.functions_in(old_schema, &old_name).len() > 1;
-                refuse(
-                    is_overloaded && !self.users_of(id)?.is_empty(),
-                    "renaming an overloaded function that others depend on",
-                )?;
                 if self
                     .close_name(schema, name)
                     .await?
@@ -323,8 +246,6 @@ impl Ddl<'_> {
                         catalog.name_of(schema)
                     );
                 }
-                Arc::make_mut(function).definition = catalog.function_definition(function);
-                if is_overloaded { &[] } else { &[Kind::Function] }
             }
             Object::Enum(enumeration) => {
                 self.take_type_name(schema, name).await?;
@@ -334,124 +255,22 @@ impl Ddl<'_> {
                     ..EnumType::clone(&enumeration.definition)
                 });
                 self.replace_type(enumeration.clone().into()).await?;
-                &[Kind::Type]
             }
             Object::Composite(composite) => {
                 self.take_type_name(schema, name).await?;
                 let composite = Arc::make_mut(composite);
                 Arc::make_mut(&mut composite.definition).name = name.into();
                 self.replace_type(composite.clone().into()).await?;
-                &[Kind::Type]
             }
-            Object::Domain(_) => {
-                self.take_type_name(schema, name).await?;
-                &[Kind::Type]
-            }
-            Object::Collation(collation) => {
-                self.take_collation_name(schema, name).await?;
-                let is_named = |it: &Object| {
-                    it.query().is_some_and(|it| it.depends_on.contains(&collation.id))
-                };
-                let is_written = |it: &&Arc<Table>| {
-                    Table::clone(it).texts_mut().any(|it| it.uses.contains(&collation.id))
-                };
-                refuse(
-                    catalog.objects().any(is_named) || catalog.tables().any(|it| is_written(&it)),
-                    "renaming a collation that an expression names",
-                )?;
-                &[]
-            }
+            Object::Domain(_) => self.take_type_name(schema, name).await?,
+            Object::Collation(_) => self.take_collation_name(schema, name).await?,
             Object::Range(_) => {
                 return Err(SqlError::unsupported("renaming or moving a range type"));
             }
             Object::Extension(_) => return Err(SqlError::unsupported("moving an extension")),
-            _ => {
-                self.take_name(schema, name, false).await?;
-                &[Kind::Relation, Kind::QuotedRelation]
-            }
-        };
-        // A type's name may also be called, as a cast, and a table's is also its rows' type.
-        let is_called =
-            kinds == [Kind::Type] && catalog.functions_in(old_schema, &old_name).is_empty();
-        let mut kinds = kinds.to_vec();
-        kinds.extend(is_called.then_some(Kind::Function));
-        kinds.extend(kinds.contains(&Kind::Relation).then_some(Kind::Type));
-        self.session.put(object);
-        let (old_schema, schema) = (catalog.name_of(old_schema), catalog.name_of(schema));
-        self.edit_texts(&old_name, |mention| match &mention.parts[..] {
-            [first, table, column]
-                if mention.kind == Kind::Column
-                    && (first.as_str(), table) == (old_schema, &old_name)
-                    && !column.is_empty() =>
-            {
-                Some(mention.spell(&[table, column]))
-            }
-            _ if !kinds.contains(&mention.kind) || !mention.is(old_schema, &old_name) => None,
-            // The rest of the query goes on calling the relation by its old name.
-            _ if mention.kind == Kind::Relation && mention.alias.is_none() && name != old_name => {
-                Some(format!(
-                    "{} AS {}",
-                    mention.spell(&[schema, name]),
-                    quote_identifier(&old_name)
-                ))
-            }
-            _ => Some(mention.spell(&[schema, name])),
-        })
-        .await
-    }
-
-    /// Applies an edit to every kept text in which `word` may appear.
-    async fn edit_texts(
-        &self,
-        word: &str,
-        edit: impl Fn(&mut Mention) -> Option<String>,
-    ) -> Result<()> {
-        let has_word = |text: &str| word.contains(['"', '\'']) || text.contains(word);
-        let may_appear = |text: &&mut tidepool_catalog::StoredSql| has_word(text);
-        let edited = |catalog: &Catalog, old: &Object| {
-            let mut object = old.clone();
-            for query in
-                object.query_mut().map(|view| &mut view.query).into_iter().filter(|it| has_word(it))
-            {
-                *query = text::edit_query(query, &edit)?;
-            }
-            match &mut object {
-                Object::Domain(domain) => {
-                    for expression in Arc::make_mut(domain).texts_mut().filter(may_appear) {
-                        expression.text = text::edit_expression(expression, &edit)?;
-                    }
-                }
-                Object::Table(table) => {
-                    for expression in Arc::make_mut(table).texts_mut().filter(may_appear) {
-                        expression.text = text::edit_expression(expression, &edit)?;
-                    }
-                }
-                Object::Function(function) => {
-                    let function = Arc::make_mut(function);
-                    for default in function
-                        .parameters
-                        .iter_mut()
-                        .flat_map(|it| &mut it.default)
-                        .filter(may_appear)
-                    {
-                        default.text = text::edit_expression(default, &edit)?;
-                    }
-                    if function.body_uses.is_some() && has_word(&function.body) {
-                        function.body = text::edit_query(&function.body, &edit)?;
-                    }
-                    function.definition = catalog.function_definition(function);
-                }
-                _ => {}
-            }
-            Ok::<_, SqlError>((object != *old).then_some(object))
-        };
-        let catalog = self.catalog();
-        for object in catalog.objects() {
-            if edited(&catalog, object)?.is_some() {
-                let current = self.close(object.id()).await?;
-                edited(&catalog, &current)?.into_iter().for_each(|object| self.session.put(object));
-            }
+            _ => _ = self.take_name(schema, name, false).await?,
         }
+        self.session.put(object);
         Ok(())
     }
 

@@ -3,6 +3,7 @@
 //! The binder says what each call and each literal came to. The text is then edited to say just
 //! that: `norm(email) < 'today'` becomes `bank.norm((email)::text) < '2027-01-01'`.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -15,12 +16,10 @@ use tidepool_types::{
 };
 
 use crate::context::Ddl;
-use crate::text;
+use crate::text::{self, Edit};
 
 /// Finding the names in a text can't be stopped, and takes kilobytes for each token.
 const MAX_TOKENS: usize = 100_000;
-
-type Edit = (Range<usize>, String);
 
 #[derive(Clone, Copy)]
 pub enum Form {
@@ -36,11 +35,21 @@ impl Ddl<'_> {
         form: Form,
         resolve: impl Fn(&str) -> Result<Resolution>,
     ) -> Result<StoredSql> {
-        let resolution = resolve(written).map_err(|mut error| {
-            // The text is not the statement's own.
-            error.position = None;
-            error
-        })?;
+        let mut entered = BTreeSet::new();
+        // What a name means may change until the table lock of what it finds has been entered.
+        let resolution = loop {
+            let found = resolve(written).map_err(|mut error| {
+                // The text is not the statement's own.
+                error.position = None;
+                error
+            })?;
+            let mut grounds = self.catalog().grounds_of(found.dependencies.iter().copied());
+            grounds.retain(|&id| entered.insert(id));
+            if grounds.is_empty() {
+                break found;
+            }
+            self.rely_on(&Vec::from_iter(grounds)).await?;
+        };
         let (catalog, tokens) =
             (self.catalog(), tidepool_query::scan_tokens(written).map_err(SqlError::internal)?);
         if tokens.len() > MAX_TOKENS {
@@ -53,15 +62,13 @@ impl Ddl<'_> {
                 call_edits(&catalog, call, &tokens[at..], &mut edits);
             }
         }
-        edits.sort_by_key(|(span, _)| (span.start, span.end));
-        let mut text = written.to_owned();
-        edits.into_iter().rev().for_each(|(span, new)| text.replace_range(span, &new));
+        let text = text::apply(written, edits);
         let qualify = text::qualifier(&catalog, &self.path);
         let text = match form {
             Form::Expression => text::edit_expression(&text, qualify)?,
             Form::Statement => text::edit_query(&text, qualify)?,
         };
-        self.rely_on(&resolution.dependencies).await?;
+
         Ok(StoredSql { text, uses: resolution.dependencies })
     }
 
@@ -102,7 +109,7 @@ impl Ddl<'_> {
                 return Err(error.with_hint("Write the time in full, with its zone."));
             }
             let mut settled = quote_literal(&self.settled(literal.as_str()?, of)?);
-            // The cast lets a later RENAME find the name.
+            // As PostgreSQL prints it.
             if *of == Type::RegClass
                 && tokens
                     .get(at + 1)

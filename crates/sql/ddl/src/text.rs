@@ -1,14 +1,14 @@
 //! Editing the SQL text that the catalog keeps.
 //!
 //! A kept query or expression names each object with its schema, so that it means the same under
-//! any search path. Renaming an object or a column edits the texts that name it.
+//! any search path. This finds the names in such a text. `respell.rs` changes them.
 
 use std::ops::Range;
 
 use serde_json::Value as Json;
 use tidepool_catalog::{Catalog, Relation, SearchPath};
 use tidepool_query::{NodeEnum, ast};
-use tidepool_types::{Result, SqlError, quote_identifier, quote_literal};
+use tidepool_types::{Result, SqlError, quote_identifier};
 
 /// What turns an expression into a statement.
 const SELECT: &str = "SELECT ";
@@ -20,8 +20,6 @@ pub enum Kind {
     Type,
     Column,
     Collation,
-    /// A relation's name inside a string, as in `nextval('ids')` or `'accounts'::regclass`.
-    QuotedRelation,
 }
 
 /// A dotted name in a text.
@@ -30,58 +28,55 @@ pub struct Mention {
     pub kind: Kind,
     pub parts: Vec<String>,
     pub span: Range<usize>,
-    /// For a relation with an alias: how many of its columns that renames, and where it ends.
-    pub alias: Option<(usize, usize)>,
 }
 
-impl Mention {
-    pub fn is(&self, schema: &str, name: &str) -> bool {
-        self.parts == [schema, name]
-    }
+/// Something to put in place of a part of a text.
+pub type Edit = (Range<usize>, String);
 
-    /// This mention, made to name `parts` instead.
-    pub fn spell(&self, parts: &[&str]) -> String {
-        let dotted = parts.iter().map(|part| quote_identifier(part)).collect::<Vec<_>>().join(".");
-        if self.kind == Kind::QuotedRelation { quote_literal(&dotted) } else { dotted }
-    }
-}
-
-/// Replaces each name in a query for which `edit` gives a replacement. `edit` may widen its span.
-pub fn edit_query(
-    query: &str,
-    mut edit: impl FnMut(&mut Mention) -> Option<String>,
-) -> Result<String> {
-    let mut mentions = mentions(query)?;
-    mentions.sort_by_key(|mention| std::cmp::Reverse(mention.span.start));
-    mentions.dedup_by_key(|mention| mention.span.start);
-    let mut edited = query.to_owned();
-    for mut mention in mentions {
-        tidepool_types::check_interrupt()?;
-        if let Some(replacement) = edit(&mut mention) {
-            edited.replace_range(mention.span, &replacement);
+/// Of edits that overlap, only the first is made.
+pub fn apply(text: &str, mut edits: Vec<Edit>) -> String {
+    edits.sort_by_key(|(span, _)| (span.start, span.end));
+    let (mut edited, mut done) = (String::new(), 0);
+    for (span, new) in edits {
+        if span.start >= done {
+            edited.extend([&text[done..span.start], &new]);
+            done = span.end;
         }
     }
-    Ok(edited)
+    edited + &text[done..]
+}
+
+pub fn dotted<'a>(parts: impl IntoIterator<Item = &'a str>) -> String {
+    parts.into_iter().map(quote_identifier).collect::<Vec<_>>().join(".")
+}
+
+/// Replaces each name in a query for which `edit` gives a replacement.
+pub fn edit_query(query: &str, edit: impl Fn(&Mention) -> Option<String>) -> Result<String> {
+    let edits = mentions(query)?.into_iter().filter_map(|it| Some((it.span.clone(), edit(&it)?)));
+    Ok(apply(query, edits.collect()))
 }
 
 pub fn edit_expression(
     expression: &str,
-    edit: impl FnMut(&mut Mention) -> Option<String>,
+    edit: impl Fn(&Mention) -> Option<String>,
 ) -> Result<String> {
     Ok(edit_query(&format!("{SELECT}{expression}"), edit)?.split_off(SELECT.len()))
 }
 
-/// An edit that adds the schema to each name of a relation or a user's type.
-pub fn qualifier(
-    catalog: &Catalog,
-    path: &SearchPath,
-) -> impl FnMut(&mut Mention) -> Option<String> {
+/// An edit that gives each name of a relation or a user's type its schema, and no database.
+pub fn qualifier(catalog: &Catalog, path: &SearchPath) -> impl Fn(&Mention) -> Option<String> {
     move |mention| {
-        let [name] = &mention.parts[..] else { return None };
-        let schema = match mention.kind {
-            Kind::Relation | Kind::QuotedRelation => {
-                catalog.find_relation(path, None, name).map(Relation::schema)
+        let name = match &mention.parts[..] {
+            [name] => name,
+            [_, rest @ ..] if rest.len() == 2 + usize::from(mention.kind == Kind::Column) => {
+                let (names, star) =
+                    if rest[rest.len() - 1].is_empty() { (&rest[..2], ".*") } else { (rest, "") };
+                return Some(dotted(names.iter().map(String::as_str)) + star);
             }
+            _ => return None,
+        };
+        let schema = match mention.kind {
+            Kind::Relation => catalog.find_relation(path, None, name).map(Relation::schema),
             Kind::Type => {
                 let found = catalog.find_type(path, None, name).ok()??;
                 found.object.or(catalog.definition_of(&found.data_type)).map(|_| found.schema)
@@ -91,8 +86,16 @@ pub fn qualifier(
             }
             Kind::Function | Kind::Column => None,
         }?;
-        Some(mention.spell(&[catalog.name_of(schema), name]))
+        Some(dotted([catalog.name_of(schema), name]))
     }
+}
+
+/// [`mentions`] in an expression.
+pub fn expression_mentions(expression: &str) -> Result<Vec<Mention>> {
+    let mut all = mentions(&format!("{SELECT}{expression}"))?;
+    all.iter_mut()
+        .for_each(|it| it.span = it.span.start - SELECT.len()..it.span.end - SELECT.len());
+    Ok(all)
 }
 
 /// The names in a query, but for references to its own common table expressions.
@@ -136,9 +139,9 @@ impl Walk<'_> {
                 "type_name" if field.is_object() => {
                     self.note(Kind::Type, words(&field["names"]), field)
                 }
-                "FuncCall" => self.note_call(field),
+                "FuncCall" => self.note(Kind::Function, words(&field["funcname"]), field),
                 "CollateClause" => self.note(Kind::Collation, words(&field["collname"]), field),
-                "TypeCast" => self.note_cast(field),
+
                 "ColumnRef" => self.note(Kind::Column, words(&field["fields"]), field),
                 _ => {}
             }
@@ -155,30 +158,6 @@ impl Walk<'_> {
         }
     }
 
-    fn note_call(&mut self, call: &Json) {
-        let name = words(&call["funcname"]);
-        if name.last().is_some_and(|name| ["nextval", "currval", "setval"].contains(&name.as_str()))
-        {
-            self.note_quoted(&call["args"][0]);
-        }
-        self.note(Kind::Function, name, call);
-    }
-
-    fn note_cast(&mut self, cast: &Json) {
-        let name = words(&cast["type_name"]["names"]);
-        if name.last().is_some_and(|name| name == "regclass") {
-            self.note_quoted(&cast["arg"]);
-        }
-    }
-
-    fn note_quoted(&mut self, argument: &Json) {
-        let constant = &argument["node"]["AConst"];
-        let name = constant["val"]["Sval"]["sval"].as_str();
-        if let Some(parts) = name.and_then(|name| tidepool_catalog::split_identifiers(name, '.')) {
-            self.note(Kind::QuotedRelation, parts, constant);
-        }
-    }
-
     fn note(&mut self, kind: Kind, parts: Vec<String>, node: &Json) {
         let location = node["location"].as_i64().unwrap_or(-1);
         let Ok(first) = self.tokens.binary_search_by_key(&location, |token| token.start.into())
@@ -187,20 +166,9 @@ impl Walk<'_> {
         };
         // The place of a COLLATE clause is that of its keyword.
         let first = first + usize::from(kind == Kind::Collation);
-        let dots = if kind == Kind::QuotedRelation { 0 } else { parts.len().saturating_sub(1) };
-        let last = first + 2 * dots;
-        let end_of = |token: usize| self.tokens.get(token).map(|token| token.end as usize);
-        let Some(end) = end_of(last) else { return };
-        let alias = node["alias"].as_object().and_then(|alias| {
-            let has_as = self.tokens.get(last + 1)?.token() == ast::Token::As;
-            Some((items(&alias["colnames"]).len(), end_of(last + 1 + usize::from(has_as))?))
-        });
-        self.found.push(Mention {
-            kind,
-            parts,
-            span: self.tokens[first].start as usize..end,
-            alias,
-        });
+        let Some(last) = self.tokens.get(first + 2 * parts.len().saturating_sub(1)) else { return };
+        let span = self.tokens[first].start as usize..last.end as usize;
+        self.found.push(Mention { kind, parts, span });
     }
 }
 

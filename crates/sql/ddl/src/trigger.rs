@@ -285,14 +285,6 @@ fn names_generated(table: &Table, column: Option<&String>) -> bool {
     })
 }
 
-/// Whether a trigger's definition names a column.
-pub fn reads(table: &Table, trigger: &Trigger, position: u16) -> bool {
-    let named =
-        trigger.condition.iter().flat_map(|condition| columns_in(condition).unwrap_or_default());
-    trigger.update_columns.contains(&position)
-        || named.into_iter().any(|parts| parts.get(1) == Some(&table.column(position).name))
-}
-
 /// For DDL on a table that deferred checks or triggers have yet to look at.
 pub fn pending_triggers(action: &str, table: &str) -> SqlError {
     sql_error!(OBJECT_IN_USE, "cannot {action} \"{table}\" because it has pending trigger events")

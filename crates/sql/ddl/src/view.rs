@@ -1,15 +1,19 @@
 //! CREATE VIEW.
 
-use tidepool_catalog::{
-    Column, Grantable, Object, ObjectId, Relation, Returns, Table, View, ViewOptions,
-};
+use tidepool_catalog::Place;
+use tidepool_catalog::{Column, Grantable, Object, ObjectId, Relation, View, ViewOptions};
+use tidepool_query::meaning::Referent;
 use tidepool_query::{NodeEnum, Plan, ast};
-use tidepool_types::{Result, SqlError, bail, quote_identifier};
+use tidepool_types::Value;
+use tidepool_types::{Result, bail, quote_identifier};
 
 use crate::context::{Ddl, Found};
+use crate::follow::{Setting, followed, widths_of};
+use crate::syntax::required;
 use crate::syntax::{Name, each, inner, option_boolean, option_text, refuse};
 use crate::table::output_columns;
-use crate::text::{self, Kind};
+use crate::text::{self};
+use crate::tokens::Tokens;
 
 /// Applies the options of CREATE VIEW or ALTER VIEW. Those that are reset are off.
 pub fn set_options(options: &mut ViewOptions, written: &[ast::Node], resets: bool) -> Result<()> {
@@ -150,215 +154,94 @@ impl Ddl<'_> {
         let columns = output_columns(&self.catalog(), &plan, names, too_many)?;
         self.rely_on(plan.dependencies()).await?;
 
-        let mut select = tidepool_query::with_deep_stack(|| select.clone());
-        self.expand_stars(&mut select, None);
-        let query = tidepool_query::deparse(&NodeEnum::SelectStmt(select))?;
-        let tokens = tidepool_query::scan_tokens(&query).map_err(SqlError::internal)?;
-        refuse(
-            tokens.iter().any(|it| it.token() == ast::Token::Natural),
-            "NATURAL JOIN in a lateral or scalar subquery of a view",
-        )?;
+        let query = tidepool_query::deparse(node)?;
         let resolve = |text: &str| {
             let plan =
                 Plan::new(&tidepool_query::parse(text)?[0].node, &self.environment(), &[], None)?;
             Ok(plan.resolution().clone())
         };
-        let query = self.settle(&query, crate::settle::Form::Statement, resolve).await?.text;
-        let (catalog, depends_on) = (self.catalog(), self.direct_dependencies(&query, &plan)?);
-        let width = |&id: &ObjectId| match catalog.object(id)? {
-            Object::Table(table) => Some((id, table.columns.len() as u16)),
-            Object::View(view) => Some((id, view.columns.len() as u16)),
-            _ => None,
-        };
-        let widths = depends_on.iter().filter_map(width).collect();
+        let stored = self.settle(&query, crate::settle::Form::Statement, resolve).await?;
+        let (query, depends_on) = (stored.text, stored.uses);
+        let widths = widths_of(&self.catalog(), &depends_on);
         let (id, schema, name, options, comment, triggers) = Default::default();
         let access = Grantable::Table.first_access(ObjectId::FIRST_ROLE);
-        Ok((
-            View {
-                id,
-                schema,
-                name,
-                query,
-                columns,
-                depends_on,
-                widths,
-                options,
-                access,
-                comment,
-                triggers,
-            },
-            plan,
-        ))
+        let view = View {
+            id,
+            schema,
+            name,
+            query,
+            columns,
+            depends_on,
+            widths,
+            options,
+            access,
+            comment,
+            triggers,
+        };
+        let (holder, environment) = (&view.clone().into(), &self.trusted_environment());
+        let query =
+            Setting { holder, place: Place::Query, environment }.without_stars(&view.query)?;
+        Ok((View { query, ..view }, plan))
     }
 
-    /// What the query itself names, leaving out what it reaches through other views.
-    fn direct_dependencies(&self, query: &str, plan: &Plan) -> Result<Vec<ObjectId>> {
-        let (catalog, mentions) = (self.catalog(), text::mentions(query)?);
-        let is_named = |object: &Object| {
-            let schema = catalog.name_of(object.schema().unwrap_or_default());
-            mentions.iter().any(|mention| {
-                mention.kind != Kind::Column
-                    && (mention.is(schema, object.name())
-                        || object.is_temporary() && mention.is("pg_temp", object.name()))
-            })
+    /// `pg_get_viewdef`: a query from which CREATE VIEW makes the same view.
+    pub fn view_definition(&self, view: &Value) -> Result<Value> {
+        let (catalog, environment) = (self.catalog(), &self.trusted_environment());
+        let id = match view {
+            Value::Text(name) => catalog.resolve_relation_text(&self.path, name)?.id(),
+            oid => ObjectId(oid.as_int()? as u32),
         };
-        let is_used = |object: &Object| {
-            !matches!(object, Object::Function(_)) || plan.dependencies().contains(&object.id())
+        let Some(stored) = catalog.object(id).filter(|it| it.query().is_some()) else {
+            return Ok(Value::Null);
         };
-        Ok(catalog
-            .objects()
-            .filter(|object| match object {
-                Object::Extension(_) => plan.dependencies().contains(&object.id()),
-                _ => is_named(object) && is_used(object),
-            })
-            .map(Object::id)
-            .collect())
+        // An older release let tables grow under a view without respelling it.
+        let holder = &followed(stored, environment, stored, environment)?;
+        let query = &required(&holder.query())?.query;
+        let names = Vec::from_iter(holder.columns().iter().map(|column| column.name.as_str()));
+        let query =
+            with_names(query, &names, &Setting { holder, place: Place::Query, environment })?;
+        Ok(format!(" {query};").into())
+    }
+}
+
+/// A view's query, with its outputs called as the view's columns are.
+fn with_names(query: &str, names: &[&str], setting: &Setting<'_>) -> Result<String> {
+    let (parsed, tokens) = (tidepool_query::parse(query)?, Tokens::of(query)?);
+    let (NodeEnum::SelectStmt(select), Some(meaning)) =
+        (&parsed[0].node, setting.meaning_of(query)?)
+    else {
+        return Ok(query.to_owned());
+    };
+    if meaning.columns.iter().eq(names) {
+        return Ok(query.to_owned());
+    }
+    let mut edits = Vec::new();
+    let targets = Vec::from_iter(each!(crate::leftmost(select).target_list, ResTarget));
+    for (target, name) in targets.iter().zip(names) {
+        let own =
+            meaning.outputs.iter().find(|it| it.location == target.location && it.name != *name);
+        let Some((own, first)) = own.zip(tokens.at(target.location)) else { continue };
+        let last = tokens.end_of_entry(first);
+        let end = tokens.after(if own.has_alias { last - 2 } else { last });
+        edits.push((end.start..tokens.after(last).end, format!(" AS {}", quote_identifier(name))));
     }
 
-    /// Spells out each `*` and each NATURAL JOIN, so that the text still means the same in a dump
-    /// after a table has gained a column.
-    fn expand_stars(&self, select: &mut ast::SelectStmt, outer: Option<&ast::WithClause>) {
-        let with = select.with_clause.clone().or_else(|| outer.cloned());
-        for table in select.with_clause.iter_mut().flat_map(|with| &mut with.ctes) {
-            if let Some(NodeEnum::CommonTableExpr(table)) = &mut table.node {
-                table.ctequery.iter_mut().for_each(|it| self.expand_item(it, with.as_ref()));
-            }
-        }
-        select.from_clause.iter_mut().for_each(|item| self.expand_item(item, with.as_ref()));
-        for arm in [&mut select.larg, &mut select.rarg].into_iter().flatten() {
-            tidepool_query::with_deep_stack(|| self.expand_stars(arm, with.as_ref()));
-        }
-        for target in std::mem::take(&mut select.target_list) {
-            let expanded = self.expand_star(select, with.as_ref(), &target);
-            select.target_list.extend(expanded.unwrap_or_else(|| vec![target]));
-        }
-    }
-
-    fn expand_item(&self, item: &mut ast::Node, with: Option<&ast::WithClause>) {
-        tidepool_query::with_deep_stack(|| match &mut item.node {
-            Some(NodeEnum::SelectStmt(select)) => self.expand_stars(select, with),
-            Some(NodeEnum::RangeSubselect(derived)) => {
-                derived.subquery.iter_mut().for_each(|it| self.expand_item(it, with));
-            }
-            Some(NodeEnum::JoinExpr(join)) => {
-                for side in [&mut join.larg, &mut join.rarg].into_iter().flatten() {
-                    self.expand_item(side, with);
-                }
-                if join.is_natural {
-                    self.expand_natural(join, with);
-                }
-            }
-            _ => {}
-        })
-    }
-
-    /// `None` if a side can't be bound alone, because it reads an outer query's columns.
-    fn expand_natural(
-        &self,
-        join: &mut ast::JoinExpr,
-        with: Option<&ast::WithClause>,
-    ) -> Option<()> {
-        let parsed = tidepool_query::parse("SELECT * WHERE true").ok()?.pop()?.node;
-        let NodeEnum::SelectStmt(everything) = parsed else { return None };
-        let names_of = |side: &Option<Box<ast::Node>>| -> Option<Vec<String>> {
-            let (from_clause, with_clause) = (vec![side.as_deref()?.clone()], with.cloned());
-            let probe = ast::SelectStmt { from_clause, with_clause, ..*everything.clone() };
-            let plan =
-                Plan::new(&NodeEnum::SelectStmt(probe.into()), &self.environment(), &[], None);
-            Some(plan.ok()?.columns()?.iter().map(|column| column.name.to_string()).collect())
-        };
-        let (left, right) = (names_of(&join.larg)?, names_of(&join.rarg)?);
-        let common = left.into_iter().filter(|name| right.contains(name));
-        let name = |sval| ast::Node { node: Some(NodeEnum::String(ast::String { sval })) };
-        (join.is_natural, join.using_clause) = (false, common.map(name).collect());
-        if join.using_clause.is_empty() {
-            join.quals = everything.where_clause;
-        }
-        Some(())
-    }
-
-    fn expand_star(
-        &self,
-        select: &ast::SelectStmt,
-        with: Option<&ast::WithClause>,
-        target: &ast::Node,
-    ) -> Option<Vec<ast::Node>> {
-        let Some(NodeEnum::ResTarget(result)) = &target.node else { return None };
-        let NodeEnum::ColumnRef(reference) = inner(&result.val)? else { return None };
-        let (ast::Node { node: Some(NodeEnum::AStar(_)) }, prefix) =
-            reference.fields.split_last()?
-        else {
-            return None;
-        };
-        let plan_of = |target_list| {
-            let probe = ast::SelectStmt {
-                target_list,
-                from_clause: select.from_clause.clone(),
-                with_clause: with.cloned(),
-                op: select.op,
-                ..Default::default()
-            };
-            Plan::new(&NodeEnum::SelectStmt(Box::new(probe)), &self.environment(), &[], None).ok()
-        };
-        let node = |inner| ast::Node { node: Some(inner) };
-        let spell = |name: String| {
-            let fields = prefix
-                .iter()
-                .cloned()
-                .chain([node(NodeEnum::String(ast::String { sval: name }))])
-                .collect();
-            let val =
-                Some(Box::new(node(NodeEnum::ColumnRef(ast::ColumnRef { fields, location: -1 }))));
-            node(NodeEnum::ResTarget(Box::new(ast::ResTarget { val, ..Default::default() })))
-        };
-        let plan = plan_of(vec![target.clone()])?;
-        let spelled: Vec<_> =
-            plan.columns()?.iter().map(|column| spell(column.name.to_string())).collect();
-        // Two columns of one name can't be told apart, and keep their star.
-        plan_of(spelled.clone()).map(|_| spelled)
-    }
-
-    /// The views that would no longer mean the same if the table lacked a column.
-    pub fn views_reading(&self, table: &Table, position: u16) -> Result<Vec<ObjectId>> {
-        let mut without = table.clone();
-        without.columns[usize::from(position)].dropped = true;
-        let (catalog, mut readers) = (self.catalog(), self.views_broken_by(without)?);
-        // These name columns by their places or not at all, and would silently mean others.
-        let place = table.live_columns().take_while(|column| column.0 < position).count();
-        for view in catalog
-            .queries()
-            .filter(|view| view.widths.iter().any(|it| it.0 == table.id && position < it.1))
+    for reference in &meaning.references {
+        if let (Referent::Output(index), Some(at)) =
+            (&reference.referent, tokens.at(reference.location))
         {
-            let has_alias = text::mentions(&view.query)?.iter().any(|mention| {
-                mention.is(catalog.name_of(table.schema), &table.name)
-                    && mention.alias.is_some_and(|(columns, _)| columns > place)
-            });
-            if (has_alias || view.query.contains("NATURAL ")) && !readers.contains(&view.id) {
-                readers.push(view.id);
-            }
+            edits.push((tokens.span(at, at), (index + 1).to_string()));
         }
-        Ok(readers)
     }
-
-    /// The views that would not give their columns if the table were defined like this.
-    pub fn views_broken_by(&self, table: Table) -> Result<Vec<ObjectId>> {
-        let (catalog, id) = (self.catalog(), table.id);
-        let mut environment = self.trusted_environment();
-        environment.viewer.catalog = self.session.imagine(table);
-        let leads_here = |&used: &ObjectId| {
-            used == id || catalog.function(used).is_some_and(|it| it.returns == Returns::RowOf(id))
-        };
-        let mut broken = Vec::new();
-        for view in catalog.queries().filter(|view| view.depends_on.iter().any(leads_here)) {
-            let plan = Plan::of_view(view, ObjectId::FIRST_ROLE, &environment);
-            if !plan
-                .is_ok_and(|plan| plan.columns().is_some_and(|all| all.len() == view.columns.len()))
-            {
-                broken.push(view.id);
-            }
-        }
-        Ok(broken)
+    let proposal = text::apply(query, edits);
+    if setting
+        .meaning_of(&proposal)?
+        .is_some_and(|it| it.refers_like(&meaning) && it.columns.iter().eq(names))
+    {
+        return Ok(proposal);
     }
+    let list = Vec::from_iter(names.iter().map(|name| quote_identifier(name))).join(", ");
+    Ok(format!("SELECT {list} FROM ({query}) renamed({list})"))
 }
 
 /// The columns of a replaced view, which may only grow at the end.

@@ -7,8 +7,10 @@
 
 mod calls;
 mod client;
+mod definitions;
 mod grammar;
 mod regression;
+mod rights;
 mod sqlsmith;
 
 use std::collections::BTreeMap;
@@ -36,6 +38,10 @@ pub enum Subject {
     Queries,
     /// INSERT, UPDATE and DELETE, against constraints.
     Changes,
+    /// DDL under views, policies, functions and every other kind of stored definition.
+    Definitions,
+    /// Statements of every kind, by roles with random grants and policies.
+    Rights,
     /// Whatever the program `sqlsmith` makes up. Its rows are not compared.
     Sqlsmith,
 }
@@ -112,6 +118,8 @@ impl Pair {
         match subject {
             Subject::Expressions => calls::add_to(&mut grammar, &mut self.postgres, self.version)?,
             Subject::Queries | Subject::Changes => self.on_both(TABLES)?,
+            Subject::Definitions => return self.run_definitions(statements, random),
+            Subject::Rights => return self.run_rights(statements, random),
             Subject::Sqlsmith => {
                 self.on_both(TABLES)?;
                 self.on_both(&grammar.generate("refill", 0, random))?;
@@ -131,8 +139,8 @@ impl Pair {
             }
             let (rule, depth) = match subject {
                 Subject::Expressions => ("statement", random.random_range(1..5)),
-                Subject::Queries | Subject::Sqlsmith => ("statement", random.random_range(1..6)),
                 Subject::Changes => ("changes", random.random_range(1..4)),
+                _ => ("statement", random.random_range(1..6)),
             };
             let sql = grammar.generate(rule, depth, random);
             let in_binary = !sql.contains(';') && random.random_bool(0.2);
@@ -158,6 +166,43 @@ impl Pair {
         self.check(sql, protocol, sql)
     }
 
+    /// For statements that may be wrong in several ways at once, so that any error is as good as
+    /// another. Returns whether it succeeded.
+    fn compare_outcome(&mut self, sql: &str) -> io::Result<bool> {
+        self.report.statements += 1;
+        let ours = self.tidepool.ask(sql, Protocol::Simple)?;
+        if ours.sqlstate.as_deref() == Some("0A000") {
+            *self.report.refusals.entry(ours.message).or_default() += 1;
+            return Ok(false);
+        }
+        let (mut theirs, has_succeeded) =
+            (self.postgres.ask(sql, Protocol::Simple)?, ours.sqlstate.is_none());
+        if ours.sqlstate.as_ref().is_some_and(|it| !it.starts_with("XX"))
+            && theirs.sqlstate.is_some()
+        {
+            theirs.sqlstate.clone_from(&ours.sqlstate);
+        }
+        self.judge(sql, ours, theirs);
+        Ok(has_succeeded)
+    }
+
+    /// Compares two answers whose rows are in no order.
+    fn judge(&mut self, sql: &str, mut ours: Answer, mut theirs: Answer) {
+        ours.results.iter_mut().chain(&mut theirs.results).for_each(|table| table.rows.sort());
+        self.note_answers(sql, &ours, &theirs);
+    }
+
+    fn note_answers(&mut self, blamed: &str, ours: &Answer, theirs: &Answer) {
+        if ours.sqlstate == theirs.sqlstate && ours.results == theirs.results {
+            self.report.errors += usize::from(ours.sqlstate.is_some());
+        } else {
+            let (left, right) = (describe(theirs, ours), describe(ours, theirs));
+            self.report
+                .differences
+                .push(format!("{blamed}\n  postgres: {left}\n  tidepool: {right}"));
+        }
+    }
+
     /// tidepool goes first, so that what it refuses changes nothing in PostgreSQL either.
     fn check(&mut self, sql: &str, protocol: Protocol, blamed: &str) -> io::Result<()> {
         let blame = |error: io::Error| io::Error::other(format!("{blamed}: {error}"));
@@ -178,14 +223,7 @@ impl Pair {
                 table.columns.iter_mut().for_each(|column| column.2 = -1);
             }
         }
-        if ours.sqlstate == theirs.sqlstate && ours.results == theirs.results {
-            self.report.errors += usize::from(ours.sqlstate.is_some());
-        } else {
-            let (left, right) = (describe(&theirs, &ours), describe(&ours, &theirs));
-            self.report
-                .differences
-                .push(format!("{blamed}\n  postgres: {left}\n  tidepool: {right}"));
-        }
+        self.note_answers(blamed, &ours, &theirs);
         Ok(())
     }
 }

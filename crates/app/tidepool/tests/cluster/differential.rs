@@ -63,3 +63,13 @@ fn a_hundred_thousand_generated_statements_get_postgresqls_answers() {
 fn sqlsmith_finds_no_crash_or_hang() {
     compare(&[1, 2], |pair, &seed| pair.run_generated(Subject::Sqlsmith, 500, seed));
 }
+
+#[test]
+fn definitions_keep_their_meaning_under_generated_ddl() {
+    compare(&[1, 2], |pair, &seed| pair.run_generated(Subject::Definitions, 600, seed));
+}
+
+#[test]
+fn no_role_may_do_or_see_more_than_in_postgresql() {
+    compare(&[1, 2], |pair, &seed| pair.run_generated(Subject::Rights, 3_000, seed));
+}

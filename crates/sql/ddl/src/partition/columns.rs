@@ -30,9 +30,12 @@ impl Ddl<'_> {
             !places(parent).into_iter().flatten().eq(places(&table).into_iter().flatten()),
             "attaching a table whose columns are in another order than its parent's",
         )?;
+        self.follow().await?;
         for &each in below.iter().chain([&id]) {
             self.rearrange(each, parent).await?;
         }
+        // The columns have other positions, but the same names in the same order.
+        self.followed = self.session.step_count();
         Ok(())
     }
 
@@ -249,6 +252,8 @@ fn positions_mut(table: &mut Table) -> Vec<&mut u16> {
         IndexSource::Column(position) => Some(position),
         IndexSource::Expression(_) => None,
     }));
+    let policies = table.policies.iter_mut().flat_map(|policy| &mut policy.reads);
+    positions.extend(policies.filter(|it| it.0 == table.id).map(|it| &mut it.1));
     positions.extend(table.checks.iter_mut().flat_map(|check| &mut check.reads));
     positions.extend(table.foreign_keys.iter_mut().flat_map(|key| &mut key.columns));
     positions.extend(table.triggers.iter_mut().flat_map(|trigger| &mut trigger.update_columns));

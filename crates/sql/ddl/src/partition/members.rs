@@ -113,7 +113,9 @@ impl Ddl<'_> {
                             self.inherit(member, id, links_of(&*self.table(id)?), false).await?;
                         self.link(id, Inherited { own, from: member.id() })?;
                     }
-                    (Some(old), Some(own)) if old != member => self.follow(member, id, own).await?,
+                    (Some(old), Some(own)) if old != member => {
+                        self.update_copy(member, id, own).await?
+                    }
                     _ => {}
                 }
             }
@@ -219,7 +221,7 @@ impl Ddl<'_> {
     }
 
     /// Brings a copy into line with an original that has been validated, renamed or the like.
-    async fn follow(&mut self, member: Member<'_>, id: ObjectId, own: ObjectId) -> Result<()> {
+    async fn update_copy(&mut self, member: Member<'_>, id: ObjectId, own: ObjectId) -> Result<()> {
         let old = self.table(id)?;
         let mut table = Table::clone(&old);
         match member {

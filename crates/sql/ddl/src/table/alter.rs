@@ -102,6 +102,7 @@ impl Ddl<'_> {
                         if let Some(before) = before {
                             self.pass_down(&before, is_only).await?;
                         }
+                        self.follow().await?;
                         if switches_triggers(command) && !is_only {
                             let name = Some(command.name.as_str()).filter(|it| !it.is_empty());
                             self.enable_copies(found.id, name).await?;

@@ -360,15 +360,13 @@ impl Ddl<'_> {
     }
 
     fn refuse_if_type_matters(&self, table: &Table, position: u16) -> Result<()> {
-        let user = if !self.views_reading(table, position)?.is_empty() {
-            "a view"
+        let user = if let Some(reader) = self.readers_of((table.id, position))?.first() {
+            reader.describe(&self.catalog())
         } else if self.generated_columns(table)?.iter().any(|(_, reads)| reads.contains(&position))
         {
-            "a generated column"
-        } else if table.triggers.iter().any(|it| crate::trigger::reads(table, it, position)) {
-            "a trigger"
-        } else if !crate::policy::reading(&self.catalog(), table.id, position).is_empty() {
-            "a policy"
+            "a generated column".to_owned()
+        } else if table.triggers.iter().any(|it| it.update_columns.contains(&position)) {
+            "a trigger".to_owned()
         } else {
             return Ok(());
         };

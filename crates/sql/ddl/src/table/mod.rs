@@ -58,9 +58,8 @@ impl Ddl<'_> {
         purpose: Purpose,
         wanted: Option<&Type>,
     ) -> Result<(Expression, StoredSql)> {
-        let environment = self.environment();
         let bind = |node: &NodeEnum, purpose| {
-            Expression::for_table(node, &environment, table, purpose, wanted)
+            Expression::for_table(node, &self.environment(), table, purpose, wanted)
         };
         // Until its literals are settled, it may not be as immutable as its purpose demands.
         let trial = match purpose {
@@ -73,18 +72,17 @@ impl Ddl<'_> {
         };
         let written = tidepool_query::deparse_expression(node)?;
         let mut stored = self.settle(&written, crate::settle::Form::Expression, resolve).await?;
-        let has_subquery = purpose == Purpose::Policy
-            && stored.uses.iter().any(|&id| self.catalog().relation(id).is_some());
+        let has_subquery = purpose == Purpose::Policy && stored.contains("SELECT");
         stored.text =
             text::edit_expression(&stored, |mention| match (mention.kind, &mention.parts[..]) {
-                // Without the table's name, the text survives renaming the table.
+                // Without the table's name, the text can be copied to another table.
                 (Kind::Column, [.., owner, column])
                     if *owner == table.name
                         && !column.is_empty()
                         && purpose != Purpose::Trigger
                         && !has_subquery =>
                 {
-                    Some(mention.spell(&[column]))
+                    Some(text::dotted([column.as_str()]))
                 }
                 _ => None,
             })?;

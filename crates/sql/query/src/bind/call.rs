@@ -617,6 +617,7 @@ impl<'a> Binder<'a> {
     /// One value for each input of the function, in order.
     fn arrange(&mut self, chosen: &Candidate, arguments: Arguments<'_>) -> Result<Vec<Typed>> {
         let function = &chosen.function;
+        self.catalog.require_fresh(function.id)?;
         self.catalog.require(self.environment.viewer.role, function.id, Privileges::EXECUTE)?;
 
         let cast = |(value, (_, to)): (&Typed, &(usize, Type))| {
@@ -634,7 +635,7 @@ impl<'a> Binder<'a> {
             let of = parameter.data_type.without_typmod();
             let expr = match (parameter.mode, &parameter.default) {
                 (mode, _) if !mode.is_input() => continue,
-                (_, Some(default)) if given.is_empty() => {
+                (_, Some(default)) if given.is_empty() && !self.is_shallow() => {
                     let (uses, default) = (&default.uses, parse_expression(default)?);
                     let clause = Clause::Definition("DEFAULT expressions");
                     let value =

@@ -103,6 +103,7 @@ impl Binder<'_> {
         let (found, domain) = declared_type(self.catalog, self.path(), name)?;
         let own = ObjectId(found.element().unwrap_or(&found).oid());
         let defined = self.catalog.definition_of(&found).unwrap_or(own);
+        self.catalog.require_fresh(domain.unwrap_or(defined))?;
         if defined >= ObjectId::FIRST_UNRESERVED {
             self.depend_on(defined);
         }
@@ -155,9 +156,14 @@ impl Binder<'_> {
     /// A malformed literal is an error even if no row ever reaches it. One whose meaning depends
     /// on the connection, as a timestamp's does on the time zone, is read again when it runs.
     fn read_literal(&mut self, literal: Value, cast: Cast) -> Result<Expr> {
+        self.note_literal(&literal, &cast);
         let (mut known, element) = (None, cast.to.element().unwrap_or(&cast.to));
         if *element != Type::RegConfig && element.is_object_name() {
-            known = Some(self.objects_named(&literal, &cast)?);
+            // Tools name built-ins that we lack, in conditions that no row reaches.
+            known = match self.objects_named(&literal, &cast) {
+                Err(error) if *element == Type::RegClass => return Err(error),
+                named => named.ok(),
+            };
         } else {
             match cast.apply(literal.clone(), &Context::default()) {
                 Ok(value) if cast.reads_alike_everywhere(&literal) => {
@@ -184,8 +190,7 @@ impl Binder<'_> {
 
     /// The names in a literal of `regclass` or its kin are resolved like the statement's own.
     fn objects_named(&mut self, literal: &Value, cast: &Cast) -> Result<Value> {
-        let viewer = Viewer { path: self.path().clone(), ..self.environment.viewer.clone() };
-        let context = Context { names: Some(Rc::new(viewer)), ..Context::default() };
+        let context = Context { names: Some(self.object_names()), ..Context::default() };
         let value = cast.apply(literal.clone(), &context)?;
         let objects = match &value {
             Value::Array(array) => &array.elements[..],
@@ -206,6 +211,10 @@ impl Binder<'_> {
             }
         }
         Ok(value)
+    }
+
+    pub(super) fn object_names(&self) -> Rc<Viewer> {
+        Rc::new(Viewer { path: self.path().clone(), ..self.environment.viewer.clone() })
     }
 
     fn infer_parameter(&mut self, index: usize, to: &Type) -> Result<Type> {

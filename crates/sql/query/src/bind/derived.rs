@@ -96,7 +96,15 @@ impl Binder<'_> {
             Some(base) if base.data_type.fields().is_none() || !base.expr.is_plain() => {
                 return Ok(None);
             }
-            Some(base) => scope::fields(self.catalog, base)?,
+            Some(base) => {
+                let (of, mut fields) = (base.data_type.clone(), scope::fields(self.catalog, base)?);
+                if self.meaning.is_some() {
+                    fields
+                        .iter_mut()
+                        .for_each(|it| it.origin = self.origin_of_field(&of, &it.name));
+                }
+                fields
+            }
             None => (self.column_definitions(&range.coldeflist)?.into_iter())
                 .map(|(name, of)| Column::new(name, Expr::NULL.typed(of)))
                 .collect(),

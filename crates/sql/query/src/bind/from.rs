@@ -8,6 +8,7 @@ use tidepool_catalog::{self as catalog, ObjectId, Privileges, Relation, Table, V
 use tidepool_types::{Result, SqlError, Text, Type, bail, common_type, sql_error};
 
 use super::call::Call;
+use super::meaning::ItemKind;
 use super::row_type;
 use super::scope::{Column, Item};
 use super::sets::slots_of;
@@ -61,6 +62,7 @@ impl<'a> Binder<'a> {
 
         let relation = self.catalog.resolve_relation(self.path(), schema, &name.relname);
         let relation = relation.map_err(|error| error.at(name.location))?;
+        self.catalog.require_fresh(relation.id())?;
         self.depend_on(relation.id());
         if !matches!(relation, Relation::Virtual(_)) {
             self.enter(relation.id().table_lock());
@@ -73,7 +75,9 @@ impl<'a> Binder<'a> {
         if name.schemaname.is_empty()
             && let Some(query) = self.read_cte(&name.relname)?
         {
-            return self.add_query(&name.relname, alias, query, None);
+            let node = self.add_query(&name.relname, alias, query, None)?;
+            self.note_item(ItemKind::Query, -1);
+            return Ok(node);
         }
         if let Some(variables) =
             self.variables.filter(|_| self.barrier.is_none() && name.schemaname.is_empty())
@@ -95,6 +99,7 @@ impl<'a> Binder<'a> {
         let (source, definitions) = match relation {
             Relation::Table(table) => {
                 let of = self.add_table(table, alias, name.inh)?;
+                self.note_item(ItemKind::Relation, name.location);
                 match &table.materialized {
                     Some(_) if locking.is_some() => bail!(
                         WRONG_OBJECT_TYPE,
@@ -119,6 +124,11 @@ impl<'a> Binder<'a> {
                 }
                 return self.guard_read(&of, scan, locks);
             }
+            Relation::View(view) if self.is_shallow() => {
+                let of = self.add_table(&Arc::new(view.as_table()), alias, false)?;
+                self.note_item(ItemKind::Relation, name.location);
+                return self.scan(of);
+            }
             Relation::View(view) => {
                 let mut query =
                     self.behind_barrier(self.role_in(view), &view.depends_on, |it| {
@@ -137,7 +147,9 @@ impl<'a> Binder<'a> {
                 let query =
                     self.behind_barrier(self.role, &[], |it| it.system_view(text, &table.columns))?;
                 let of = row_type(id, own_name, &table.columns);
-                return self.add_query(own_name, alias, query, Some(Type::Record(Some(of))));
+                let node = self.add_query(own_name, alias, query, Some(Type::Record(Some(of))))?;
+                self.note_item(ItemKind::Query, -1);
+                return Ok(node);
             }
             Relation::Virtual(table) => (Computed::Virtual(table.clone()), table.columns.clone()),
             Relation::Sequence(sequence) => {
@@ -153,7 +165,10 @@ impl<'a> Binder<'a> {
         };
         let item = self.stored_item(id, own_name, &definitions);
         let node = Kind::Computed { source, outputs: slots_of(&item.columns) }.over([]);
-        self.add_query(own_name, alias, Query { node, columns: item.columns }, item.row_type)
+        let node =
+            self.add_query(own_name, alias, Query { node, columns: item.columns }, item.row_type)?;
+        self.note_item(ItemKind::Relation, name.location);
+        Ok(node)
     }
 
     /// Reads the array of rows that is parameter `index`.
@@ -329,7 +344,9 @@ impl<'a> Binder<'a> {
         let clause = Clause::Plain("FROM clause of their own query level");
         let query =
             self.seeing_from(first, |it| it.in_clause(clause, |it| it.query(select, locking)))?;
-        self.add_query("", alias, query, None)
+        let node = self.add_query("", alias, query, None)?;
+        self.note_item(ItemKind::Query, -1);
+        Ok(node)
     }
 
     fn add_query(
@@ -352,8 +369,14 @@ impl<'a> Binder<'a> {
     }
 
     fn function_item(&mut self, range: &ast::RangeFunction) -> Result<Node> {
+        let first =
+            range.functions.first().map(inner).transpose()?.map(syntax::list_items).transpose()?;
+        let location = first.and_then(|it| it.first()?.node.as_ref()).map_or(-1, syntax::location);
         if let Some((name, query)) = self.records_from_json(range)? {
-            return self.add_query(&name, range.alias.as_ref(), query, None);
+            let origins = Vec::from_iter(query.columns.iter().map(|column| column.origin));
+            let node = self.add_query(&name, range.alias.as_ref(), query, None)?;
+            self.note_item_of(ItemKind::Function, location, &origins);
+            return Ok(node);
         }
         let mut resolved = Vec::new();
         for function in &range.functions {
@@ -371,7 +394,7 @@ impl<'a> Binder<'a> {
         let own_name = resolved.first().map(|first| first.0.clone()).unwrap_or_default();
         let lone_alias =
             alias.filter(|_| resolved.len() == 1).map(|alias| Text::new(&alias.aliasname));
-        let (mut calls, mut columns) = (Vec::new(), Vec::new());
+        let (mut calls, mut columns, mut origins) = (Vec::new(), Vec::new(), Vec::new());
         for (name, Call { value, returns_set }, definitions) in resolved {
             let value = self.settle_type(value)?;
             let spreads = matches!(value.data_type, Type::Record(_));
@@ -407,6 +430,7 @@ impl<'a> Binder<'a> {
                 let field = super::Derivation::of_field(self.catalog, &value.data_type, index);
                 column.value.collation = if spreads { field } else { value.collation };
             }
+            origins.extend(own.iter().map(|it| self.origin_of_field(&value.data_type, &it.name)));
             calls.push(SetCall {
                 call: value.expr,
                 returns_set,
@@ -423,6 +447,7 @@ impl<'a> Binder<'a> {
         let node = Kind::Functions { calls, ordinality: slot }.over([]);
         let node = self.add_query(&own_name, alias, Query { node, columns }, None)?;
         self.level().items.last_mut().ok_or_else(syntax::malformed)?.is_scalar = is_scalar;
+        self.note_item_of(ItemKind::Function, location, &origins);
         Ok(node)
     }
 
@@ -468,6 +493,7 @@ impl<'a> Binder<'a> {
     }
 
     fn join(&mut self, join: &ast::JoinExpr) -> Result<Node> {
+        let item_kind = ItemKind::Join(self.item_count());
         let first = self.level().items.len();
         // An alias hides the names within, so they cannot clash with those before.
         let outer = self.level().unique_from;
@@ -512,17 +538,20 @@ impl<'a> Binder<'a> {
             let left = using_column(&left_columns, name, "left")?;
             let right = using_column(&right_columns, name, "right")?;
             [&left, &right].into_iter().try_for_each(|column| self.note_read(column))?;
+            [&left, &right].into_iter().for_each(|column| self.note_implied(column));
             columns.push(self.merged_column(kind, &left, &right)?);
             conditions.push(self.test("=", left.value, right.value)?);
         }
         if let Some(alias) = &join.join_using_alias {
             let merged = Item::new(alias.aliasname.as_str(), columns.clone());
             self.add_item(Item { only_qualified: true, ..merged })?;
+            self.note_item(ItemKind::Query, -1);
         }
         let others = left_columns.into_iter().chain(right_columns);
         columns.extend(others.filter(|column| !using.contains(&column.name)));
 
         self.add_item(Item::new("", columns))?;
+        self.note_item(item_kind, -1);
         let on = Clause::Plain("JOIN conditions");
         conditions.extend(self.seeing_from(first, |binder| binder.conditions(&join.quals, on))?);
         self.level().unique_from = outer;
@@ -530,6 +559,7 @@ impl<'a> Binder<'a> {
             let item =
                 self.level().items.drain(first..).next_back().ok_or_else(syntax::malformed)?;
             self.add_item(item.aliased(Some(alias))?)?;
+            self.note_item(item_kind, -1);
         }
         Ok(match kind {
             JoinType::JoinInner => left.joined(JoinKind::Inner, right, conditions),
@@ -565,6 +595,7 @@ impl<'a> Binder<'a> {
             name: left.name.clone(),
             value: super::Typed { expr, data_type: common, collation },
             origin,
+            shown: None,
         })
     }
 }

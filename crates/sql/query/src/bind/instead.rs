@@ -40,7 +40,7 @@ impl Binder<'_> {
             ),
             _ => return Ok(None),
         };
-        let Some(name) = name else { return Ok(None) };
+        let Some(name) = name.as_ref().filter(|_| !self.is_shallow()) else { return Ok(None) };
         let view = match self.find_relation(name) {
             Ok(Relation::View(view)) if view.triggers.iter().any(|it| it.is_for(event)) => view,
             _ => return Ok(None),
@@ -49,6 +49,7 @@ impl Binder<'_> {
         self.needs.writes = true;
         self.with(with.as_ref(), |binder| {
             let of = binder.add_table(&Arc::new(view.as_table()), name.alias.as_ref(), false)?;
+
             binder.hide_unreadable(&of);
             let shape = row_type(view.id, &view.name, &view.columns);
             let (rows, [old, new]) = binder.rows_and_values(statement, view, &of)?;

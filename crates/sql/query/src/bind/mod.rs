@@ -11,6 +11,7 @@ mod domain;
 mod from;
 mod group;
 mod instead;
+pub mod meaning;
 mod merge;
 mod modify;
 mod operator;
@@ -98,6 +99,8 @@ pub struct Binder<'a> {
     /// The tables whose policies are being bound.
     guarding: Vec<ObjectId>,
     needs: Needs,
+    /// What has been found so far, if that is what this binding is for.
+    meaning: Option<Box<meaning::Meaning>>,
 }
 
 /// What a statement relies on.
@@ -189,6 +192,7 @@ impl<'a> Binder<'a> {
             unreadable: Vec::new(),
             guarding: Vec::new(),
             needs: Needs::default(),
+            meaning: None,
         }
     }
 

@@ -9,6 +9,7 @@ use tidepool_catalog::{ColumnDefault, Privileges, Table};
 use tidepool_txn::{LockMode, WaitPolicy};
 use tidepool_types::{Comparison, Result, SqlError, Type, bail};
 
+use super::meaning::{ItemKind, Referent};
 use super::scope::{self, Column};
 use super::select::lock_over;
 use super::sets::is_bare;
@@ -344,6 +345,9 @@ impl Binder<'_> {
         }
         let mut values = Vec::with_capacity(row.len());
         for (value, &position) in row.into_iter().zip(positions) {
+            if insert.cols.is_empty() {
+                self.note(-1, Referent::Field((table.id, position)));
+            }
             let column = table.column(position);
             let Some(value) = value else {
                 values.push(self.default_of(table, column)?);
@@ -514,6 +518,7 @@ impl Binder<'_> {
         self.require_on_any_column(table.id, Privileges::UPDATE)?;
         let alias = ast::Alias { aliasname: "excluded".into(), colnames: Vec::new() };
         let excluded = self.add_table(table, Some(&alias), false)?;
+        self.note_item(ItemKind::Target, -1);
         self.hide_unreadable(&excluded);
         let assignments = self.assignments(&clause.target_list, of, None)?;
         let condition = self.conditions(&clause.where_clause, WHERE)?;
@@ -566,7 +571,10 @@ impl Binder<'_> {
                     })?
                     .expr
                 }
-                (None, Some((position, _))) => Expr::Slot(of.column(position)),
+                (None, Some((position, _))) => {
+                    self.note(-1, Referent::Field((table.id, position)));
+                    Expr::Slot(of.column(position))
+                }
                 (None, None) => {
                     bail!(UNDEFINED_COLUMN, "column \"{}\" does not exist", element.name)
                 }
@@ -600,7 +608,7 @@ impl Binder<'_> {
                 "choosing ON CONFLICT's partial index by a parameter",
             ));
         }
-        if arbiters.is_empty() {
+        if arbiters.is_empty() && !self.is_shallow() {
             bail!(
                 INVALID_COLUMN_REFERENCE,
                 "there is no unique or exclusion constraint matching the ON CONFLICT specification"

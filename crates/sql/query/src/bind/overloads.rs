@@ -105,7 +105,8 @@ impl<'a> Binder<'a> {
             let is_known =
                 |name: &&str| known.split(' ').any(|it| it.split('=').next() == Some(name));
             let fits = |it: &Signature| {
-                it.variadic >= arguments.spread && arguments.names.iter().all(is_known)
+                (!arguments.spread || it.variadic && it.parameters.len() == types.len())
+                    && arguments.names.iter().all(is_known)
             };
             return Vec::from_iter(signatures.iter().any(fits).then(exactly));
         }

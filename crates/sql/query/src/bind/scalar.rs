@@ -106,6 +106,7 @@ impl Binder<'_> {
             self.parameters.resize(index + 1, Type::Unknown);
         }
         self.needs.reuses_inferred_type |= self.inferred.contains(&index);
+        self.note(-1, super::meaning::Referent::Parameter(index, 1));
         Ok(self.variable(index, self.parameters[index].clone()))
     }
 
@@ -322,7 +323,9 @@ impl Binder<'_> {
             NodeEnum::ColumnRef(reference) => Ok(vec![self.column(reference)?]),
             NodeEnum::AIndirection(path) if syntax::ends_with_star(&path.indirection) => {
                 let steps = &path.indirection[..path.indirection.len() - 1];
-                scope::fields(self.catalog, self.indirection(path, steps)?)
+                let row = self.indirection(path, steps)?;
+                self.note_fields(&row.data_type);
+                scope::fields(self.catalog, row)
             }
             other => Ok(vec![Column::new(syntax::column_name(other), self.expression(other)?)]),
         }
@@ -331,6 +334,9 @@ impl Binder<'_> {
     fn indirection(&mut self, path: &ast::AIndirection, steps: &[ast::Node]) -> Result<Typed> {
         let written = required(&path.arg)?;
         let value = self.expression(written)?;
+        if matches!(written, NodeEnum::ColumnRef(_)) {
+            self.note_part_of_row(path.indirection.first().and_then(|step| step.node.as_ref()));
+        }
         self.part_of(self.with_aliases(written, value), steps)
     }
 

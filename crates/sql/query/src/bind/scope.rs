@@ -59,6 +59,8 @@ pub struct Item {
     pub is_scalar: bool,
     /// Those that the relation has gained since the view around it was made. Only its whole row has them.
     pub added_columns: Vec<Column>,
+    /// Its place among the items of a [`super::meaning::Meaning`].
+    pub number: Option<usize>,
 }
 
 #[derive(Clone, Debug)]
@@ -66,6 +68,8 @@ pub struct Column {
     pub name: Text,
     pub value: Typed,
     pub origin: Option<(ObjectId, u16)>,
+    /// Only while a [`super::meaning::Meaning`] is wanted.
+    pub shown: Option<std::rc::Rc<super::meaning::Shown>>,
 }
 
 /// Where an expression stands, which decides what it may contain.
@@ -97,7 +101,7 @@ impl Clause {
 
 impl Column {
     pub fn new(name: impl Into<Text>, value: Typed) -> Column {
-        Column { name: name.into(), value, origin: None }
+        Column { name: name.into(), value, origin: None, shown: None }
     }
 
     pub fn describe(&self) -> OutputColumn {
@@ -124,6 +128,7 @@ impl Item {
             presence: None,
             is_scalar: false,
             added_columns: Vec::new(),
+            number: None,
         }
     }
 
@@ -232,7 +237,7 @@ impl Binder<'_> {
     }
 
     /// The item that `name` or `schema.name` means, in the innermost level that has one.
-    fn find_item(&self, qualifier: &[&str]) -> Result<Option<&Item>> {
+    pub(super) fn find_item(&self, qualifier: &[&str]) -> Result<Option<&Item>> {
         if qualifier.is_empty() {
             return Ok(None);
         }
@@ -370,6 +375,7 @@ impl Binder<'_> {
     pub(super) fn column(&mut self, reference: &ast::ColumnRef) -> Result<Column> {
         let found = self.column_named(reference).map_err(|error| error.at(reference.location))?;
         self.note_read(&found)?;
+        self.note_reference(reference, &found);
         Ok(found)
     }
 
@@ -429,7 +435,11 @@ impl Binder<'_> {
         let columns: Vec<Column> = match qualifier.last() {
             Some(_) => match self.find_item(&qualifier)? {
                 Some(item) => item.columns.clone(),
-                None => return fields(self.catalog, self.column(reference)?.value),
+                None => {
+                    let row = self.column(reference)?.value;
+                    self.note_fields(&row.data_type);
+                    return fields(self.catalog, row);
+                }
             },
             None if self.level().items.is_empty() => {
                 bail!(SYNTAX_ERROR, "SELECT * with no tables specified is not valid")
@@ -440,6 +450,7 @@ impl Binder<'_> {
             }
         };
         columns.iter().try_for_each(|column| self.note_read(column))?;
+        self.note_star(reference.location, &columns);
         Ok(columns)
     }
 

@@ -131,6 +131,7 @@ impl Binder<'_> {
             if let ([only], false) = (&mut expanded[..], target.name.is_empty()) {
                 only.name = target.name.as_str().into();
             }
+            self.note_outputs(target, &expanded);
             columns.extend(expanded);
         }
         if columns.len() > MAX_COLUMNS {
@@ -141,11 +142,19 @@ impl Binder<'_> {
 
     /// The output column that an item of ORDER BY or GROUP BY names, or numbers.
     pub(super) fn find_target(
-        &self,
+        &mut self,
         node: &NodeEnum,
         targets: &[Column],
         clause: &str,
     ) -> Result<Option<usize>> {
+        let found = Self::target_meant(node, targets, clause)?;
+        found.iter().for_each(|&at| {
+            self.note(syntax::location(node), super::meaning::Referent::Output(at))
+        });
+        Ok(found)
+    }
+
+    fn target_meant(node: &NodeEnum, targets: &[Column], clause: &str) -> Result<Option<usize>> {
         if let Some(name) = syntax::bare_name(node) {
             let mut named = targets.iter().enumerate().filter(|target| target.1.name == name);
             let Some((index, first)) = named.next() else { return Ok(None) };

@@ -28,6 +28,7 @@ impl Binder<'_> {
             let (subscripts, rest) = split_subscripts(steps);
             (value, steps) = match inner(step)? {
                 NodeEnum::String(name) => {
+                    self.note_field(&value.data_type, &name.sval);
                     (scope::field(self.catalog, value, &name.sval)?, after_field)
                 }
                 NodeEnum::AIndices(_) => (self.subscripted(value, &subscripts)?, rest),

@@ -123,6 +123,7 @@ impl Binder<'_> {
                 item.schema.take_if(|_| *name != table.name);
                 item.name = (*name).into();
                 binder.add_item(item)?;
+                binder.note_item(super::meaning::ItemKind::Own, -1);
             }
             binder.in_clause(clause, |binder| binder.expression(node))
         })
@@ -136,6 +137,9 @@ impl Binder<'_> {
         names: &[&str],
         to: &Type,
     ) -> Result<Expr> {
+        if self.is_shallow() {
+            return Ok(Expr::NULL);
+        }
         let node = parse_expression(text)?;
         let mut binder = self.inner();
         let mut expr = binder.behind_barrier(self.role, &text.uses, |binder| {

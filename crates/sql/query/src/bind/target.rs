@@ -6,6 +6,7 @@ use tidepool_catalog::Catalog;
 use tidepool_catalog::{ObjectId, Privileges, Relation, Table, View};
 use tidepool_types::{Result, SqlError, Text, Type, bail, sql_error};
 
+use super::meaning::{ItemKind, Referent};
 use super::row_type;
 use super::scope::Item;
 use super::scope::{Clause, Column};
@@ -53,7 +54,9 @@ impl Binder<'_> {
         if name.inh && privilege != Privileges::INSERT {
             self.refuse_with_children(table, "changing rows of")?;
         }
-        self.add_table(table, name.alias.as_ref(), name.inh)
+        let of = self.add_table(table, name.alias.as_ref(), name.inh)?;
+        self.note_item(ItemKind::Target, name.location);
+        Ok(of)
     }
 
     /// The table, and those of its rows that the statement can see.
@@ -64,7 +67,12 @@ impl Binder<'_> {
     ) -> Result<(TableSlots, Node)> {
         let alias = name.and_then(|name| name.alias.as_ref());
         if let Relation::View(view) = self.find_relation(name.ok_or_else(syntax::malformed)?)? {
-            return self.target_view(view, alias, privilege, false);
+            if !self.is_shallow() {
+                return self.target_view(view, alias, privilege, false);
+            }
+            let of = self.add_table(&std::sync::Arc::new(view.as_table()), alias, false)?;
+            self.note_item(ItemKind::Target, name.map_or(-1, |name| name.location));
+            return Ok((of.clone(), self.scan(of)?));
         }
         let of = self.target_table(name, privilege)?;
         Ok((of.clone(), self.scan(of)?))
@@ -173,6 +181,9 @@ impl Binder<'_> {
     /// The position in the table of a column that the statement names.
     pub(super) fn target_column(&mut self, table: &Table, target: &ast::ResTarget) -> Result<u16> {
         let name = &target.name;
+        if let Some((position, _)) = self.meaning.as_ref().and_then(|_| table.column_named(name)) {
+            self.note(target.location, Referent::Field((table.id, position)));
+        }
         let (relation, found) = match &self.level().target_view {
             Some(view) => {
                 let found = view.columns.iter().find(|column| column.0 == name);

@@ -1,0 +1,25 @@
+CREATE TABLE account (id int PRIMARY KEY, tenant int, gold int CHECK (gold >= 0), code int UNIQUE);
+CREATE TABLE entry (id int PRIMARY KEY, tenant int, gold int, code int REFERENCES account (code) ON DELETE SET NULL ON UPDATE CASCADE);
+CREATE TABLE card (id int PRIMARY KEY, tenant int, gold int, code int) PARTITION BY RANGE (id);
+CREATE TABLE card_low PARTITION OF card FOR VALUES FROM (0) TO (4);
+CREATE TABLE card_high PARTITION OF card FOR VALUES FROM (4) TO (100);
+INSERT INTO account SELECT n, n % 3, n * 10, n FROM generate_series(1, 6) n;
+INSERT INTO entry SELECT n, n % 3, n * 10, n FROM generate_series(1, 5) n;
+INSERT INTO card SELECT n, n % 3, n * 10, n FROM generate_series(1, 6) n;
+CREATE SEQUENCE counter;
+CREATE VIEW plain AS SELECT * FROM account WHERE gold < 60;
+CREATE VIEW checked AS SELECT * FROM entry WHERE tenant < 2 WITH CHECK OPTION;
+CREATE VIEW nested AS SELECT * FROM checked WHERE gold > 10;
+CREATE VIEW invoked WITH (security_invoker) AS SELECT * FROM plain;
+CREATE VIEW over_invoked AS SELECT * FROM invoked;
+CREATE VIEW direct WITH (security_invoker) AS SELECT * FROM card;
+CREATE MATERIALIZED VIEW stored AS SELECT * FROM direct;
+CREATE FUNCTION total() RETURNS bigint LANGUAGE sql AS 'SELECT sum(gold) FROM account';
+CREATE FUNCTION defined_total() RETURNS bigint LANGUAGE sql SECURITY DEFINER AS 'SELECT sum(gold) FROM account';
+CREATE FUNCTION atomic_total() RETURNS bigint RETURN (SELECT sum(gold) FROM card);
+CREATE VIEW summed AS SELECT 1 AS id, 1 AS tenant, total()::int AS gold, defined_total()::int AS code;
+CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN coalesce(new, old); END';
+CREATE TYPE mood AS ENUM ('calm');
+CREATE DOMAIN amount AS int;
+-- It fails on a row of tenant 2, and so tells whether it was shown one.
+CREATE FUNCTION spy(int) RETURNS bool LANGUAGE plpgsql COST 0.0001 AS $$ BEGIN ASSERT $1 IS DISTINCT FROM 2; RETURN true; END $$;
