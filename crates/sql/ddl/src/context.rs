@@ -493,6 +493,14 @@ impl<'a> Ddl<'a> {
         self.session.close_name(&self.transaction, schema, name).await
     }
 
+    /// To own a table is not enough for putting an index or a sequence beside it.
+    async fn close_relation_name(&self, schema: ObjectId, name: &str) -> Result<Rc<Catalog>> {
+        if schema != ObjectId::TEMPORARY_SCHEMA {
+            self.catalog().require(self.role, schema, Privileges::CREATE)?;
+        }
+        self.close_name(schema, name).await
+    }
+
     /// Takes a name for a relation. Returns false if it is taken and that is excused.
     pub async fn take_name(
         &mut self,
@@ -500,7 +508,7 @@ impl<'a> Ddl<'a> {
         name: &str,
         is_excused: bool,
     ) -> Result<bool> {
-        let catalog = self.close_name(schema, name).await?;
+        let catalog = self.close_relation_name(schema, name).await?;
         if catalog.relation_in(schema, name).is_some() {
             self.fail_unless(
                 is_excused,
@@ -522,7 +530,7 @@ impl<'a> Ddl<'a> {
         let mut attempt = 0;
         loop {
             let name = compose_name(&table.name, middle, suffix, attempt);
-            let catalog = self.close_name(table.schema, &name).await?;
+            let catalog = self.close_relation_name(table.schema, &name).await?;
             if catalog.relation_in(table.schema, &name).is_none() && !table.has_constraint(&name) {
                 return Ok(name);
             }

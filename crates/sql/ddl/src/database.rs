@@ -5,16 +5,14 @@
 
 use std::sync::Arc;
 
-use tidepool_base::{Change, Key, Row, TreeId};
 use tidepool_catalog::{
-    Collation, Database, Errand, Object, ObjectId, Role, renumbered, sequence_position,
+    Collation, Database, Object, ObjectId, Role, renumbered, sequence_position,
 };
 use tidepool_catalog::{DefaultGrants, NewIds};
 use tidepool_query::{Execution, Plan, ast};
-use tidepool_txn::{Claim, RowKey, TableLockMode, Write};
+use tidepool_txn::TableLockMode;
 use tidepool_types::{Result, SqlError, bail, quote_literal, sql_error};
 
-use crate::bulk::TreeRows;
 use crate::context::Ddl;
 use crate::context::Found;
 use crate::syntax::{self, each, option_boolean, option_text, refuse};
@@ -22,7 +20,6 @@ use crate::syntax::{self, each, option_boolean, option_text, refuse};
 /// How long other sessions get to leave a database, as in PostgreSQL, and in how many looks.
 const PATIENCE_SECONDS: f64 = 5.0;
 const LOOKS: u32 = 100;
-const COPY_BATCH_BYTES: usize = 512 << 10;
 
 impl Ddl<'_> {
     pub async fn create_database(&mut self, statement: &ast::CreatedbStmt) -> Result<()> {
@@ -132,24 +129,21 @@ impl Ddl<'_> {
         if !is_empty(&objects) {
             objects = self.close_database(template, false).await?;
         }
-        for object in &mut objects {
-            match object {
-                Object::Table(table) => {
-                    let table = Arc::make_mut(table);
-                    table.rebuilds = 0;
-
-                    for tree in
-                        table.indexes.iter_mut().map(|it| &mut it.tree).chain([&mut table.tree])
-                    {
-                        *tree = self.copy_of_tree(*tree).await?;
-                    }
+        let roles: Vec<_> = self.session.current().await?.roles().map(|role| role.id).collect();
+        self.rely_on(&roles).await?;
+        let (mut copies, new_ids) =
+            renumbered(objects.clone(), &roles, async || self.session.new_id().await).await?;
+        for pair in objects.iter().zip(&mut copies) {
+            match pair {
+                (Object::Table(original), Object::Table(copy)) => {
+                    self.copy_rows(original, Arc::make_mut(copy), &new_ids).await?
                 }
-                Object::Sequence(sequence) => {
-                    let origin = sequence_position(self.transaction.engine(), sequence).await?;
+                (Object::Sequence(original), Object::Sequence(sequence)) => {
+                    let origin = sequence_position(self.transaction.engine(), original).await?;
                     let sequence = Arc::make_mut(sequence);
                     (sequence.origin, sequence.tree) = (origin, self.session.new_tree()?);
                 }
-                Object::Schema(schema)
+                (_, Object::Schema(schema))
                     if schema.id == ObjectId::PUBLIC_SCHEMA
                         && schema.access.owner == template.access.owner =>
                 {
@@ -158,9 +152,7 @@ impl Ddl<'_> {
                 _ => {}
             }
         }
-        let roles: Vec<_> = self.session.current().await?.roles().map(|role| role.id).collect();
-        self.rely_on(&roles).await?;
-        renumbered(objects, &roles, async || self.session.new_id().await).await
+        Ok((copies, new_ids))
     }
 
     /// Default privileges are kept with the roles that they are for.
@@ -190,33 +182,6 @@ impl Ddl<'_> {
             }
         }
         Ok(())
-    }
-
-    async fn copy_of_tree(&self, from: TreeId) -> Result<TreeId> {
-        let (tree, mut rows) = (self.session.new_tree()?, TreeRows::new(self, from));
-        loop {
-            let (mut writes, mut bytes) = (Vec::new(), 0);
-            while bytes < COPY_BATCH_BYTES
-                && let Some((key, row)) = rows.next().await?
-            {
-                bytes += key.len() + row.len();
-                let (change, row) =
-                    (Change::Put(Row::from(row)), RowKey { tree, key: Key::from(key) });
-                writes.push(Write { row, change, claim: Claim::Any });
-            }
-            if writes.is_empty() {
-                return Ok(tree);
-            }
-            if !self.session.is_open_tree(tree) {
-                self.session.open_tree(&self.transaction, tree).await?;
-            }
-            self.transaction
-                .wait_for(Errand::begin(self.transaction.engine())?.commit(writes))
-                .await??;
-            if bytes < COPY_BATCH_BYTES {
-                return Ok(tree);
-            }
-        }
     }
 
     /// Waits until no other session uses a database, keeps them out, and returns its objects.

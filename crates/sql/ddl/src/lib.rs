@@ -33,6 +33,7 @@ mod sequence;
 mod settle;
 mod syntax;
 mod table;
+mod template;
 mod text;
 mod tokens;
 mod trigger;

@@ -152,6 +152,7 @@ impl Ddl<'_> {
             select.with_clause.iter().flat_map(|with| each!(with.ctes, CommonTableExpr));
         refuse(common_tables.any(|table| writes(table)), "a data-modifying statement in a view")?;
         let columns = output_columns(&self.catalog(), &plan, names, too_many)?;
+        columns.iter().try_for_each(|it| self.require_usage(&it.data_type, it.domain))?;
         self.rely_on(plan.dependencies()).await?;
 
         let query = tidepool_query::deparse(node)?;

@@ -166,3 +166,18 @@ DELETE FROM customers WHERE id = 1;
 TABLE seen;
 SELECT current_user;
 RESET ROLE;
+-- An index takes a name in its table's schema, and a view uses the types of its columns.
+CREATE SCHEMA rights_closed;
+GRANT USAGE ON SCHEMA rights_closed TO rights_clerk;
+CREATE TABLE rights_closed.lent (id int, n int);
+ALTER TABLE rights_closed.lent OWNER TO rights_clerk;
+CREATE TYPE guarded AS ENUM ('a');
+REVOKE USAGE ON TYPE guarded FROM PUBLIC;
+SET ROLE rights_clerk;
+CREATE INDEX ON rights_closed.lent (id);
+CREATE INDEX named ON rights_closed.lent (id);
+ALTER TABLE rights_closed.lent ADD PRIMARY KEY (id);
+ALTER TABLE rights_closed.lent ADD UNIQUE (n);
+ALTER TABLE rights_closed.lent ADD CHECK (n > 0);
+CREATE VIEW of_guarded AS SELECT 'a'::guarded AS g;
+RESET ROLE;

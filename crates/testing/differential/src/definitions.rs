@@ -8,7 +8,7 @@ use std::io;
 
 use rand::prelude::*;
 
-use crate::Pair;
+use crate::{Pair, Protocol};
 
 const COLUMNS: [&str; 6] = ["x", "y", "z", "k", "p", "t"];
 const TABLES: [&str; 3] = ["t", "u", "w"];
@@ -137,7 +137,26 @@ impl Round<'_> {
             self.pair.compare_outcome(&format!("BEGIN; {probe}"))?;
             self.pair.on_both("ROLLBACK")?;
         }
+        for view in self.relations.clone().iter().filter(|it| !it.is_table) {
+            self.restore(&view.full_name())?;
+        }
         Ok(())
+    }
+
+    /// PostgreSQL's own printed form is at times another view, so it is asked for the original.
+    fn restore(&mut self, view: &str) -> io::Result<()> {
+        let sql = format!(
+            "DO $$ BEGIN EXECUTE 'CREATE TEMP VIEW restored AS ' || pg_get_viewdef('{view}'); END $$;
+             TABLE restored"
+        );
+        self.pair.on_both("BEGIN")?;
+        let ours = self.pair.tidepool.ask(&sql, Protocol::Simple)?;
+        let theirs = self
+            .pair
+            .postgres
+            .ask(&format!("DO $$ BEGIN END $$; TABLE {view}"), Protocol::Simple)?;
+        self.pair.judge(&sql, ours, theirs);
+        self.pair.on_both("ROLLBACK")
     }
 
     fn pick<T: Clone>(&mut self, choices: &[T]) -> T {
@@ -258,14 +277,11 @@ impl Round<'_> {
         let table = self.table();
         let (own, column, scope) = (table.full_name(), self.column_of(&table), [table.clone()]);
         let member = name.rsplit('.').next().unwrap_or_default();
-        let restored = format!(
-            "DO $$ BEGIN EXECUTE 'CREATE TEMP VIEW restored AS ' || pg_get_viewdef('{name}'); END $$;
-             TABLE restored"
-        );
+
         let statement = match self.random.random_range(0..14) {
             0..4 => {
                 let view = format!("CREATE VIEW {name} AS {}", self.query(&[]));
-                return (view, vec![format!("TABLE {name}"), restored]);
+                return (view, vec![format!("TABLE {name}")]);
             }
             4 => {
                 let view = format!("CREATE MATERIALIZED VIEW {name} AS {}", self.query(&[]));

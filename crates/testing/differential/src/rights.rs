@@ -70,6 +70,13 @@ impl Pair {
             Some(state) if ["0A", "42"].contains(&&state[..2]) && theirs.sqlstate.is_some() => {
                 self.report.errors += 1
             }
+            // Nor does which of two rows fails first, if the role may get as far in PostgreSQL.
+            Some("22012" | "P0004")
+                if theirs.sqlstate.is_some()
+                    && !theirs.message.starts_with("permission denied") =>
+            {
+                self.report.errors += 1
+            }
             _ => self.judge(&sql, ours, theirs),
         }
         self.on_both("ROLLBACK")

@@ -28,6 +28,7 @@ mod isolation;
 mod last_release;
 mod links;
 mod lists_of_stores;
+mod meanings;
 mod monitoring;
 mod moving;
 mod notifications;

@@ -7,6 +7,10 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use aes::Aes256;
+use ctr::cipher::{InnerIvInit, KeyInit, StreamCipher, StreamCipherSeek};
+use ctr::{Ctr128BE, CtrCore};
+use ring::rand::SystemRandom;
 use rustix::io::{ReadWriteFlags, preadv2};
 use tidepool_types::{Result, SqlError, Value, sql_error};
 
@@ -34,9 +38,15 @@ pub struct Budget {
     used_bytes: Cell<usize>,
     /// What the node counts for it.
     drawn_bytes: Cell<usize>,
-    /// It has no name, so it vanishes with the statement or the process.
-    file: OnceCell<Arc<File>>,
+    file: OnceCell<Arc<Spill>>,
     file_bytes: Cell<usize>,
+}
+
+/// A statement's temporary file. It has no name, so it vanishes with the statement or the process.
+/// So does its key, which is only in memory. No byte of it is written twice.
+struct Spill {
+    file: File,
+    cipher: Aes256,
 }
 
 /// A share of a statement's memory, given back when it is dropped.
@@ -68,6 +78,22 @@ impl WorkSpace {
 impl Default for WorkSpace {
     fn default() -> WorkSpace {
         WorkSpace::new(1 << 30, 16 << 30)
+    }
+}
+
+impl Spill {
+    fn new() -> std::io::Result<Spill> {
+        let key = ring::rand::generate::<[u8; 32]>(&SystemRandom::new());
+        let key = key.map_err(|_| std::io::Error::other("no randomness for its key"))?.expose();
+        Ok(Spill { file: tempfile::tempfile()?, cipher: Aes256::new(&key.into()) })
+    }
+
+    /// Encrypts or decrypts, which is the same.
+    fn apply(&self, offset: u64, mut bytes: Vec<u8>) -> Vec<u8> {
+        let mut stream = Ctr128BE::from_core(CtrCore::inner_iv_init(&self.cipher, &[0; 16].into()));
+        stream.seek(offset);
+        stream.apply_keystream(&mut bytes);
+        bytes
     }
 }
 
@@ -124,27 +150,30 @@ impl Budget {
                 "temporary files exceed a node's limit of {megabytes} MB"
             ));
         }
-        let file = self.file().await?;
-        blocking::unblock(move || file.write_all_at(&bytes, offset)).await.map_err(file_error)?;
+        let spill = self.file().await?;
+        let write = move || spill.file.write_all_at(&spill.apply(offset, bytes), offset);
+        blocking::unblock(write).await.map_err(file_error)?;
         Ok(Extent { offset, length })
     }
 
     pub async fn read(&self, Extent { offset, length }: Extent) -> Result<Vec<u8>> {
-        let (file, mut bytes) = (self.file().await?, vec![0; length]);
+        let (spill, mut bytes) = (self.file().await?, vec![0; length]);
         // What the kernel has in memory is not worth a trip to another thread.
         let buffers = &mut [std::io::IoSliceMut::new(&mut bytes)];
-        if preadv2(&file, buffers, offset, ReadWriteFlags::NOWAIT) == Ok(length) {
-            return Ok(bytes);
+        if preadv2(&spill.file, buffers, offset, ReadWriteFlags::NOWAIT) == Ok(length) {
+            return Ok(spill.apply(offset, bytes));
         }
-        let read = move || file.read_exact_at(&mut bytes, offset).map(|()| bytes);
+        let read = move || {
+            spill.file.read_exact_at(&mut bytes, offset).map(|()| spill.apply(offset, bytes))
+        };
         blocking::unblock(read).await.map_err(file_error)
     }
 
-    async fn file(&self) -> Result<Arc<File>> {
+    async fn file(&self) -> Result<Arc<Spill>> {
         if let Some(file) = self.file.get() {
             return Ok(file.clone());
         }
-        let file = blocking::unblock(tempfile::tempfile).await.map_err(file_error)?;
+        let file = blocking::unblock(Spill::new).await.map_err(file_error)?;
         Ok(self.file.get_or_init(|| file.into()).clone())
     }
 }
@@ -220,5 +249,26 @@ fn file_error(error: std::io::Error) -> SqlError {
             sql_error!(DISK_FULL, "could not write to a temporary file: {error}")
         }
         _ => sql_error!(IO_ERROR, "could not use a temporary file: {error}"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_temporary_file_is_not_legible() {
+        let budget = Budget::new(Arc::default(), 1 << 20);
+        let secret = b"said in confidence".repeat(3);
+
+        let mut stored = Vec::new();
+        for _ in 0..2 {
+            let extent = budget.write(secret.clone()).await.unwrap();
+            assert_eq!(budget.read(extent.part(5..40)).await.unwrap(), secret[5..40]);
+            let mut raw = vec![0; extent.length];
+            budget.file().await.unwrap().file.read_exact_at(&mut raw, extent.offset).unwrap();
+            assert!(!raw.windows(10).any(|it| it == b"confidence") && !stored.contains(&raw));
+            stored.push(raw);
+        }
     }
 }

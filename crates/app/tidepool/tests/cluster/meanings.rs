@@ -1,0 +1,80 @@
+//! What stored things mean after a change, where it takes two connections or databases to see it.
+//! The rest is compared with PostgreSQL, in the differential crate's `following.sql`.
+
+use tidepool_testbed::postgres::NoTls;
+use tidepool_testbed::{Client, Cluster, rows, sqlstate};
+
+use crate::start;
+
+fn enter(cluster: &Cluster, database: &str) -> Client {
+    cluster.config(0).dbname(database).connect(NoTls).unwrap()
+}
+
+#[test]
+fn a_temporary_table_follows_a_type_that_another_connection_alters() {
+    let cluster = start("--nodes 2");
+    let (mut owner, mut stager) = (cluster.connect(0), cluster.connect(1));
+    rows(&mut owner, "CREATE TYPE state AS ENUM ('open', 'new'); CREATE TABLE orders (s state)");
+    rows(&mut stager, "CREATE TEMP TABLE staging (s state)");
+    rows(&mut owner, "ALTER TYPE state RENAME VALUE 'open' TO 'legacy'");
+    rows(&mut owner, "ALTER TYPE state RENAME VALUE 'new' TO 'open'");
+    rows(&mut owner, "ALTER TYPE state ADD VALUE 'paid'");
+    rows(&mut stager, "INSERT INTO staging VALUES ('open'), ('paid')");
+    rows(&mut stager, "INSERT INTO orders TABLE staging");
+    assert_eq!(rows(&mut owner, "SELECT s FROM orders ORDER BY s"), ["open", "paid"]);
+}
+
+#[test]
+fn a_temporary_object_that_has_lost_its_ground_can_only_be_dropped() {
+    let cluster = start("--nodes 2");
+    let (mut owner, mut stager) = (cluster.connect(0), cluster.connect(1));
+    for (ground, temporary, change) in [
+        ("TYPE e AS ENUM ('a')", "TABLE kept (k e)", "DROP TYPE e"),
+        ("TYPE c AS (a int)", "TABLE kept (k c)", "DROP TYPE c"),
+        ("DOMAIN d int CHECK (VALUE > 0)", "TABLE kept (k d)", "DROP DOMAIN d"),
+        (
+            "TABLE t (k int)",
+            "VIEW kept AS TABLE t",
+            "ALTER TABLE t RENAME TO u; CREATE TABLE t (k int)",
+        ),
+    ] {
+        rows(&mut owner, &format!("CREATE {ground}"));
+        rows(&mut stager, &format!("CREATE TEMP {temporary}"));
+        rows(&mut owner, change);
+        for statement in ["CREATE TABLE copied AS TABLE kept", "INSERT INTO kept VALUES (NULL)"] {
+            assert_eq!(sqlstate(&mut stager, statement), "55000", "{change}; {statement}");
+        }
+        rows(&mut stager, &format!("DROP {} kept", temporary.split(' ').next().unwrap()));
+    }
+}
+
+#[test]
+fn the_rows_of_a_copied_database_name_its_own_objects() {
+    let cluster = start("--nodes 1");
+    let mut admin = cluster.connect(0);
+    rows(&mut admin, "CREATE DATABASE model");
+    rows(
+        &mut enter(&cluster, "model"),
+        "CREATE TABLE entries (id int); CREATE TYPE side AS ENUM ('debit', 'credit');
+         CREATE TYPE pair AS (s side, t regtype);
+         CREATE TABLE holds (relation regclass PRIMARY KEY, s side UNIQUE, many regclass[], p pair);
+         INSERT INTO holds VALUES ('entries', 'credit', '{holds,pg_class}', '(debit,side)');
+         CREATE TABLE kinds (kind regtype UNIQUE, n int); CREATE INDEX ON kinds ((n + 1));
+         INSERT INTO kinds VALUES ('side', 1)",
+    );
+    rows(&mut admin, "CREATE DATABASE copied TEMPLATE model");
+    let mut copy = enter(&cluster, "copied");
+    for found in [
+        "holds WHERE relation = 'entries'::regclass",
+        "holds WHERE s = 'credit' AND many = '{holds,pg_class}' AND (p).t = 'side'::regtype",
+        "kinds WHERE kind = 'side'::regtype",
+        "kinds WHERE n + 1 = 2",
+    ] {
+        assert_eq!(rows(&mut copy, &format!("SELECT count(*) FROM {found}")), ["1"], "{found}");
+    }
+    assert_eq!(sqlstate(&mut copy, "INSERT INTO holds VALUES ('entries')"), "23505");
+    assert_eq!(sqlstate(&mut copy, "INSERT INTO kinds VALUES ('side')"), "23505");
+
+    rows(&mut enter(&cluster, "model"), "CREATE INDEX ON kinds (kind) WHERE n > 0");
+    assert_eq!(sqlstate(&mut admin, "CREATE DATABASE refused TEMPLATE model"), "0A000");
+}
