@@ -259,8 +259,9 @@ impl<'a> Ddl<'a> {
     }
 
     /// Finds a relation, and enters its table lock, and its writers' too if `is_writing`. While this waits
-    /// the name can come to mean something else, so it looks again.
-    pub async fn enter_relation(
+    /// the name can come to mean something else, so it looks again. A role that may not read or add
+/// any of its columns is denied first, since the locks would outlast a savepoint.
+pub async fn enter_relation(
         &self,
         relation: &Option<ast::RangeVar>,
         is_writing: bool,
@@ -268,8 +269,10 @@ impl<'a> Ddl<'a> {
         let name = NodeEnum::RangeVar(crate::syntax::required(relation)?.clone());
         let mut entered = None;
         loop {
-            let found = self.find(ANY_RELATION, &name)?;
-            if entered.replace(found) == Some(found) {
+            let (found, catalog) = (self.find(ANY_RELATION, &name)?, self.catalog());
+let needed = if is_writing { Privileges::INSERT } else { Privileges::SELECT };
+if !catalog.privileges_on_any_column(self.role, found.id).contains(needed) { catalog.require(self.role, found.id, needed)?; }
+if entered.replace(found) == Some(found) {
                 return Ok(found.id);
             }
             self.transaction.enter(found.holder.table_lock()).await?;

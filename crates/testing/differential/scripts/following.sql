@@ -135,3 +135,8 @@ ALTER FUNCTION kind(int) RENAME TO sort;
 TABLE named;
 ALTER SCHEMA following RENAME TO followed;
 TABLE followed.named;
+-- A field of a whole row is the column.
+CREATE TABLE grouped (a int, b int);
+INSERT INTO grouped VALUES (1, 2), (1, 3);
+SELECT (g.*).a, (g).a + 1, count(*) FROM grouped g GROUP BY a;
+SELECT (g).b FROM (VALUES (1)) v LEFT JOIN grouped g ON false;

@@ -58,7 +58,7 @@ fn the_rows_of_a_copied_database_name_its_own_objects() {
         "CREATE TABLE entries (id int); CREATE TYPE side AS ENUM ('debit', 'credit');
          CREATE TYPE pair AS (s side, t regtype);
          CREATE TABLE holds (relation regclass PRIMARY KEY, s side UNIQUE, many regclass[], p pair);
-         INSERT INTO holds VALUES ('entries', 'credit', '{holds,pg_class}', '(debit,side)');
+         INSERT INTO holds VALUES ('entries', 'credit', '{holds,pg_class}', ROW('debit', 'side'));
          CREATE TABLE kinds (kind regtype UNIQUE, n int); CREATE INDEX ON kinds ((n + 1));
          INSERT INTO kinds VALUES ('side', 1)",
     );
