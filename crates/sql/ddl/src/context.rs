@@ -260,8 +260,8 @@ impl<'a> Ddl<'a> {
 
     /// Finds a relation, and enters its table lock, and its writers' too if `is_writing`. While this waits
     /// the name can come to mean something else, so it looks again. A role that may not read or add
-/// any of its columns is denied first, since the locks would outlast a savepoint.
-pub async fn enter_relation(
+    /// any of its columns is denied first, since the locks would outlast a savepoint.
+    pub async fn enter_relation(
         &self,
         relation: &Option<ast::RangeVar>,
         is_writing: bool,
@@ -270,9 +270,11 @@ pub async fn enter_relation(
         let mut entered = None;
         loop {
             let (found, catalog) = (self.find(ANY_RELATION, &name)?, self.catalog());
-let needed = if is_writing { Privileges::INSERT } else { Privileges::SELECT };
-if !catalog.privileges_on_any_column(self.role, found.id).contains(needed) { catalog.require(self.role, found.id, needed)?; }
-if entered.replace(found) == Some(found) {
+            let needed = if is_writing { Privileges::INSERT } else { Privileges::SELECT };
+            if !catalog.privileges_on_any_column(self.role, found.id).contains(needed) {
+                catalog.require(self.role, found.id, needed)?;
+            }
+            if entered.replace(found) == Some(found) {
                 return Ok(found.id);
             }
             self.transaction.enter(found.holder.table_lock()).await?;

@@ -82,9 +82,7 @@ impl CopyIn {
         {
             ddl.catalog().require_on_column(ddl.role, &table, position, Privileges::INSERT)?;
         }
-        if !ddl.catalog().privileges_on_any_column(ddl.role, id).contains(Privileges::INSERT) {
-            return Err(ddl.catalog().permission_denied(id));
-        }
+
         crate::syntax::refuse(
             ddl.catalog().applies_policies(ddl.role, &table),
             "COPY FROM under row-level security",

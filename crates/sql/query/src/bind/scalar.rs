@@ -337,9 +337,13 @@ impl Binder<'_> {
         if matches!(written, NodeEnum::ColumnRef(_)) {
             self.note_part_of_row(path.indirection.first().and_then(|step| step.node.as_ref()));
         }
-        if let [first, rest @ ..] = steps && let Some(NodeEnum::String(name)) = &first.node
-&& let Some(column) = self.column_of_row(written, &value, &name.sval) { return self.part_of(column, rest); }
-self.part_of(self.with_aliases(written, value), steps)
+        if let [first, rest @ ..] = steps
+            && let Some(NodeEnum::String(name)) = &first.node
+            && let Some(column) = self.column_of_row(written, &value, &name.sval)
+        {
+            return self.part_of(column, rest);
+        }
+        self.part_of(self.with_aliases(written, value), steps)
     }
 
     /// CURRENT_DATE, CURRENT_USER and the like.

@@ -270,14 +270,19 @@ impl Binder<'_> {
     }
 
     /// `(t).c` is `t.c`, which GROUP BY may name by itself.
-pub(super) fn column_of_row(&self, written: &NodeEnum, row: &Typed, name: &str) -> Option<Typed> {
-let NodeEnum::ColumnRef(reference) = written else { return None };
-let item = self.find_item(&syntax::strings(&reference.fields)).ok().flatten()?;
-let column = item.columns.iter().find(|it| it.name == name)?;
-(!item.is_scalar && item.whole_row().expr == row.expr).then(|| column.value.clone())
-}
+    pub(super) fn column_of_row(
+        &self,
+        written: &NodeEnum,
+        row: &Typed,
+        name: &str,
+    ) -> Option<Typed> {
+        let NodeEnum::ColumnRef(reference) = written else { return None };
+        let item = self.find_item(&syntax::strings(&reference.fields)).ok().flatten()?;
+        let column = item.columns.iter().find(|it| it.name == name)?;
+        (!item.is_scalar && item.whole_row().expr == row.expr).then(|| column.value.clone())
+    }
 
-fn missing_item(&self, name: &str) -> SqlError {
+    fn missing_item(&self, name: &str) -> SqlError {
         let hides = |item: &Item| {
             item.name == name || item.row_type.as_ref().is_some_and(|of| of.name() == name)
         };
