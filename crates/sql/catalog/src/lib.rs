@@ -85,7 +85,8 @@ pub use table::{
     Transition, Trigger,
 };
 pub use table_locks::hashed_lock;
-pub use type_links::row_type;
+
+pub use type_links::{linked, row_type};
 pub use verifier::{Verifier, VerifierParts};
 pub use virtual_table::{PendingRows, Viewer, VirtualTable};
 

@@ -81,6 +81,13 @@ pub(crate) fn link(
     link_those(objects, previous, |_| true);
 }
 
+/// The objects of another database, with whole types in place of the stubs that are stored.
+pub fn linked(objects: &[Object]) -> BTreeMap<ObjectId, Object> {
+    let mut objects = objects.iter().map(|it| (it.id(), it.clone())).collect();
+    link(&mut objects, &BTreeMap::new());
+    objects
+}
+
 /// Links what a connection's own DDL, or that of others under its temporary objects, may have left
 /// with an old copy. ALTER TYPE itself brings the rest up to date.
 pub(crate) fn link_again(objects: &mut BTreeMap<ObjectId, Object>) {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use tidepool_catalog::{
     Collation, Database, Object, ObjectId, Role, renumbered, sequence_position,
 };
-use tidepool_catalog::{DefaultGrants, NewIds};
+use tidepool_catalog::{DefaultGrants, NewIds, linked};
 use tidepool_query::{Execution, Plan, ast};
 use tidepool_txn::TableLockMode;
 use tidepool_types::{Result, SqlError, bail, quote_literal, sql_error};
@@ -131,10 +131,11 @@ impl Ddl<'_> {
         }
         let roles: Vec<_> = self.session.current().await?.roles().map(|role| role.id).collect();
         self.rely_on(&roles).await?;
+        let originals = linked(&objects);
         let (mut copies, new_ids) =
             renumbered(objects.clone(), &roles, async || self.session.new_id().await).await?;
-        for pair in objects.iter().zip(&mut copies) {
-            match pair {
+        for (object, copy) in objects.iter().zip(&mut copies) {
+            match (&originals[&object.id()], copy) {
                 (Object::Table(original), Object::Table(copy)) => {
                     self.copy_rows(original, Arc::make_mut(copy), &new_ids).await?
                 }

@@ -66,7 +66,7 @@ impl Ddl<'_> {
         }
         let schema = self.home_for(name).await?;
         let catalog = self.close_name(schema, name.name).await?;
-        let View { query, depends_on, widths, columns, .. } = new;
+
         let view = match catalog.relation_in(schema, name.name) {
             Some(Relation::View(old)) if statement.replace => {
                 self.require_owner(Found { id: old.id, holder: old.id })?;
@@ -78,6 +78,7 @@ impl Ddl<'_> {
                         old.name
                     );
                 }
+                let View { query, depends_on, widths, columns, .. } = new;
                 View {
                     query,
                     depends_on,
@@ -96,19 +97,7 @@ impl Ddl<'_> {
                     self.session.new_id().await?,
                     self.first_access(self.role, Grantable::Table, Some(schema)).await?,
                 );
-                View {
-                    id,
-                    schema,
-                    name: name.name.to_owned(),
-                    query,
-                    columns,
-                    depends_on,
-                    widths,
-                    options,
-                    access,
-                    comment: None,
-                    triggers: Vec::new(),
-                }
+                View { id, schema, name: name.name.to_owned(), options, access, ..new }
             }
         };
         self.put_view(view)
