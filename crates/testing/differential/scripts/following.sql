@@ -123,6 +123,10 @@ CREATE TABLE new_loans PARTITION OF loans FOR VALUES IN ('held');
 INSERT INTO loans VALUES (1, 'active'), (2, 'frozen'), (3, 'held');
 SELECT tableoid::regclass, * FROM loans;
 SELECT pg_get_expr(relpartbound, oid) FROM pg_class WHERE oid = 'held_loans'::regclass;
+CREATE TYPE phase AS ENUM ('new', 'old');
+CREATE TABLE phased (phase phase CHECK (phase = ANY ('{new}')));
+ALTER TYPE phase RENAME VALUE 'new' TO 'fresh';
+INSERT INTO phased VALUES ('fresh');
 -- Objects that are named in strings, and one overload among several.
 CREATE FUNCTION kind(int) RETURNS text RETURN 'number';
 CREATE FUNCTION kind(text) RETURNS text RETURN 'word';
