@@ -132,15 +132,24 @@ fn link_those(
 }
 
 fn replace_defined(object: &mut Object, replace: &impl Fn(&Type) -> Type) {
-    object.types_mut().into_iter().for_each(|of| *of = replaced(of, replace));
+    // The rows of the system's tables never change. A key may be of its own table's rows.
+    let follows_rows = matches!(object, Object::Function(_));
+    let is_kept_whole = |row: &RecordType| {
+        ObjectId(row.oid) < ObjectId::FIRST_UNRESERVED || !follows_rows && !row.is_composite()
+    };
+    object.types_mut().into_iter().for_each(|of| *of = replaced(of, &is_kept_whole, replace));
 }
 
-fn replaced(of: &Type, replace: &impl Fn(&Type) -> Type) -> Type {
+fn replaced(
+    of: &Type,
+    is_kept_whole: &impl Fn(&RecordType) -> bool,
+    replace: &impl Fn(&Type) -> Type,
+) -> Type {
+    let part = |of| replaced(of, is_kept_whole, replace);
     match of {
-        Type::Array(element) => replaced(element, replace).array(),
-        // The rows of the system's tables never change, and are kept whole.
-        Type::Record(Some(row)) if ObjectId(row.oid) < ObjectId::FIRST_UNRESERVED => {
-            let fields = row.fields.iter().map(|(name, of)| (name.clone(), replaced(of, replace)));
+        Type::Array(element) => part(element).array(),
+        Type::Record(Some(row)) if is_kept_whole(row) => {
+            let fields = row.fields.iter().map(|(name, of)| (name.clone(), part(of)));
             let row = RecordType::named(row.oid, row.array_oid, &row.name, fields.collect());
             Type::Record(Some(Arc::new(row)))
         }

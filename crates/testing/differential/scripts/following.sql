@@ -144,3 +144,8 @@ CREATE TABLE grouped (a int, b int);
 INSERT INTO grouped VALUES (1, 2), (1, 3);
 SELECT (g.*).a, (g).a + 1, count(*) FROM grouped g GROUP BY a;
 SELECT (g).b FROM (VALUES (1)) v LEFT JOIN grouped g ON false;
+-- A key may be of its own table's rows.
+CREATE TABLE by_row (a int, b int) PARTITION BY LIST ((ROW(a, b)::by_row));
+CREATE TABLE one_row PARTITION OF by_row FOR VALUES IN ('(1,2)'::by_row);
+INSERT INTO by_row VALUES (1, 2);
+INSERT INTO by_row VALUES (2, 1);
