@@ -432,6 +432,8 @@ impl Binder<'_> {
             };
             assignments.push((position, value));
         }
+        // PostgreSQL evaluates them in the order of the columns.
+        assignments.sort_by_key(|assignment| assignment.0);
         Ok(assignments)
     }
 

@@ -226,15 +226,13 @@ impl Binder<'_> {
             Some(text) => self.stored_expression(text, table, &["old", "new"], &Type::Bool),
             None => Ok(Expr::TRUE),
         });
+        let mut references: Vec<_> = self.catalog.references_into(table.id).collect();
+        references.sort_by_key(|(child, key)| self.catalog.declaration_of(child, key.id).1);
         Ok(TableLayout {
             table: table.clone(),
             schema: self.catalog.name_of(table.schema).into(),
             row_type: row_type(table.id, &table.name, &table.columns),
-            referenced_by: self
-                .catalog
-                .references_into(table.id)
-                .map(|(child, key)| (child.id, key.clone()))
-                .collect(),
+            referenced_by: references.iter().map(|&(child, key)| (child.id, key.clone())).collect(),
             defaults: Vec::new(),
             partitions: None,
             leaves: Default::default(),

@@ -205,7 +205,8 @@ impl<'p> Run<'p> {
     /// Completes the CTEs that write, whether or not they were read, and fires AFTER triggers.
     pub async fn finish_writes(&mut self, host: &mut dyn Host) -> Result<()> {
         let _current = self.view.make_current();
-        for (id, _) in self.program.ctes.iter().enumerate().filter(|(_, cte)| cte.writes) {
+        // PostgreSQL starts with the last.
+        for (id, _) in self.program.ctes.iter().enumerate().rev().filter(|(_, cte)| cte.writes) {
             while self.extend_cte(host, id).await? {}
         }
         if let Some(agenda) = self.agenda.take().filter(|it| !it.is_empty()) {

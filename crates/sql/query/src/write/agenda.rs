@@ -6,7 +6,7 @@
 //!
 //! Checks are kept apart, so that many can be made in one round trip. One that holds early holds
 //! for good, since any write that could break it makes a check of its own. One that fails may yet
-//! be mended, and is final only before the first trigger that was queued after it, or at the end.
+//! be mended, and is final only before the first step that was queued after it, or at the end.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -165,8 +165,8 @@ impl Agenda {
         outcome
     }
 
-    /// Before a trigger that was queued after so many checks.
-    async fn check_before_trigger(&self, host: &mut dyn Host, due: usize) -> Result<()> {
+    /// Before a step that was queued after so many checks.
+    async fn check_due(&self, host: &mut dyn Host, due: usize) -> Result<()> {
         let is_worth_trying_all = {
             let state = self.0.borrow();
             due > state.checks_made && !state.has_failed_early
@@ -188,9 +188,12 @@ impl Agenda {
         while let Some((step, checks_due)) = next() {
             host.transaction().breathe().await?;
             match step {
-                Step::Action(action) => Box::pin(cascades.act(host, self, action)).await?,
+                Step::Action(action) => {
+                    Box::pin(self.check_due(host, checks_due)).await?;
+                    Box::pin(cascades.act(host, self, action)).await?;
+                }
                 Step::RowTrigger(layout, call) => {
-                    Box::pin(self.check_before_trigger(host, checks_due)).await?;
+                    Box::pin(self.check_due(host, checks_due)).await?;
                     Box::pin(layout.fire(host, call)).await?;
                 }
                 Step::StatementTriggers { batch, round, assigned } => {
@@ -216,7 +219,7 @@ impl Agenda {
         };
         let occasion = Occasion { event, old: None, new: None, assigned };
         for mut call in layout.after_triggers(host, occasion).await? {
-            self.check_before_trigger(host, checks_due).await?;
+            self.check_due(host, checks_due).await?;
             {
                 let batch = &mut self.0.borrow_mut().batches[batch];
                 batch.is_closed |= call.add_transition_tables(&layout.table, &batch.rows);

@@ -29,7 +29,8 @@ pub struct TableLayout {
     pub(crate) checks: Vec<Expr>,
     pub(crate) indexes: Vec<IndexShape>,
     pub(crate) trigger_conditions: Vec<Expr>,
-    /// The foreign keys whose parent this table is, each with its child.
+    /// The foreign keys whose parent this table is, each with its child. As in PostgreSQL they are
+    /// enforced in the order in which they were declared.
     pub(crate) referenced_by: Vec<(ObjectId, ForeignKey)>,
     /// If it is partitioned, or a partition.
     pub(crate) partitions: Option<Rc<Partitions>>,

@@ -5,7 +5,7 @@
 
 use tidepool_catalog::ObjectId;
 use tidepool_query::{Expression, Host};
-use tidepool_types::{Result, Type, Value};
+use tidepool_types::{RecordType, Result, Type, Value};
 
 use super::frame::{Frame, convert};
 
@@ -33,18 +33,31 @@ impl Frame<'_> {
         };
         let is_new = origins.is_some() || !matches!(value, Value::Record(_));
         let value = convert(value, from, to, &self.session.context)?;
-        if let (true, Value::Record(record), Some(fields)) = (is_new, &value, to.fields()) {
-            let catalog = self.session.catalog.last_seen();
-            for (index, domain) in self.domains_of(to).into_iter().enumerate() {
-                let origin = origins.as_ref().and_then(|shape| *shape.origins.get(index)?);
-                let had =
-                    origin.and_then(|(table, at)| catalog.domain_of_column((ObjectId(table), at)));
-                if let Some(domain) = domain.filter(|_| had != domain) {
-                    Box::pin(self.check(domain, &fields[index].1, &record.values[index])).await?;
-                }
-            }
+        if is_new {
+            self.check_fields(&value, &self.domains_of(to), origins.as_deref()).await?;
         }
         Ok(value)
+    }
+
+    /// Checks a row that has been made of one of the shape `source`.
+    pub async fn check_fields(
+        &mut self,
+        row: &Value,
+        domains: &[Option<ObjectId>],
+        source: Option<&RecordType>,
+    ) -> Result<()> {
+        let Value::Record(record) = row else { return Ok(()) };
+        for (index, domain) in domains.iter().enumerate() {
+            let origin = source.and_then(|shape| *shape.origins.get(index)?);
+            let catalog = self.session.catalog.last_seen();
+            let had =
+                origin.and_then(|(table, at)| catalog.domain_of_column((ObjectId(table), at)));
+            if let Some(domain) = domain.filter(|_| had != *domain) {
+                Box::pin(self.check(domain, &record.of.fields[index].1, &record.values[index]))
+                    .await?;
+            }
+        }
+        Ok(())
     }
 
     /// Before `value` is assigned to one field of a `row`.

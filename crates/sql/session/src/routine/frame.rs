@@ -261,6 +261,13 @@ impl<'call> Frame<'call> {
         if target.field.is_some() && to == Type::RECORD {
             return Err(self.unassigned(target.slot));
         }
+        let (value, from) = match (&to, &target.field) {
+            (Type::Array(element), None) if self.has_domains(element) => {
+                (self.convert(value, from, element).await?, &**element)
+            }
+            _ => (value, from),
+        };
+        let from = &from.clone();
         if let (Some(field), None) = (&target.field, &subscript) {
             self.check_field(&to, field, &value, from).await?;
         }

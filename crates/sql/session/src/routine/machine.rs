@@ -695,6 +695,7 @@ impl<'call> Machine<'call> {
                 );
             }
             let value = self.frame.convert(value, from, &routine.result).await?;
+            self.frame.check_fields(&value, &routine.output_domains, Some(&shape)).await?;
             if !routine.returns_set {
                 return Ok(Some(value));
             }

@@ -360,7 +360,7 @@ fn compile(
             table.map_or(Ok(Type::RECORD), |firing| row_type(catalog, firing.table))?
         }
     };
-    let routine = Routine {
+    let mut routine = Routine {
         is_sql,
         precedence: if is_sql { Precedence::Column } else { Precedence::Neither },
         result: result.clone(),
@@ -375,6 +375,9 @@ fn compile(
         only_reads: function.volatility != Volatility::Volatile,
         ..Routine::new(title)
     };
+    if function.outputs().count() > 1 && function.outputs().any(|it| it.domain.is_some()) {
+        routine.output_domains = function.outputs().map(|it| it.domain).collect();
+    }
     let mut compiler = Compiler::new(&function.body, environment, routine)?;
     let label = Some(function.name.as_str());
     for parameter in function.parameters.iter().filter(|it| !is_sql || it.mode.is_input()) {
@@ -442,6 +445,7 @@ impl Routine {
             precedence: Precedence::Neither,
             inputs: Vec::new(),
             outputs: Vec::new(),
+            output_domains: Vec::new(),
             transition_tables: Vec::new(),
             found: 0,
             result: Type::Void,

@@ -38,6 +38,8 @@ pub(crate) struct Routine {
     /// Where the arguments go, and where the result comes from if there are output parameters.
     pub(super) inputs: Vec<Slot>,
     pub(super) outputs: Vec<Slot>,
+    /// Those of the output parameters, if there are several and any has one.
+    pub(super) output_domains: Vec<Option<ObjectId>>,
     pub(super) transition_tables: Vec<Slot>,
     pub(super) found: Slot,
     /// Of one row, if it returns a set.
