@@ -362,7 +362,7 @@ impl Buffer {
     /// Makes the slots spillable that stand for nothing, and all that are made from now on.
     pub fn begin_spilling(&mut self) {
         for slot in self.slots.iter_mut().filter(|slot| slot.row.tree >= TreeId::FIRST_UNRESERVED) {
-            slot.is_spillable = slot.requested_at.is_none() && slot.newest().is_none();
+            slot.is_spillable = !slot.may_be_held() && slot.newest().is_none();
         }
         let first = self.slots.iter().position(|slot| slot.is_spillable);
         self.residents = first.or(Some(self.slots.len()));

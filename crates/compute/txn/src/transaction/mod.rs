@@ -536,7 +536,11 @@ impl Transaction {
     /// [`Self::rollback`], for a client that will be told. When this returns, no one finds any of the
     /// transaction's locks taken.
     pub async fn let_go(&self) {
+        if self.has_spilled() {
+            Box::pin(self.dismiss_locker()).await;
+        }
         let may_hold_locks = self.has_closed_table_lock()
+            || self.has_spilled()
             || self.state().buffer.slots().iter().any(|slot| slot.may_be_held());
         if may_hold_locks && !self.is_rehearsing() {
             Box::pin(self.await_releases()).await;

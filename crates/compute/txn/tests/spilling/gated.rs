@@ -1,11 +1,11 @@
 //! The engine in memory, with a gate at which a test can hold requests of its choice.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::task::{Context, Poll};
 
-use tidepool_base::{Incarnation, Timestamp, TransactionId, TreeId};
+use tidepool_base::{Change, Incarnation, Timestamp, TransactionId, TreeId};
 use tidepool_txn::{
     Cost, Engine, EngineError, MemoryEngine, Reply, Request, RowKey, SchemaVersion, TableLock,
 };
@@ -17,12 +17,13 @@ pub struct Gated {
     wanted: RefCell<Option<Choice>>,
     /// That engine carries out a request when it is polled, so these have had no effect yet.
     held: RefCell<BTreeSet<TransactionId>>,
+    pub largest_commit_bytes: Cell<usize>,
 }
 
 impl Gated {
     pub fn new() -> Rc<Gated> {
-        let (wanted, held) = Default::default();
-        Rc::new(Gated { engine: MemoryEngine::new(), wanted, held })
+        let (wanted, held, largest_commit_bytes) = Default::default();
+        Rc::new(Gated { engine: MemoryEngine::new(), wanted, held, largest_commit_bytes })
     }
 
     /// Holds the next request of this kind.
@@ -39,6 +40,11 @@ impl Engine for Gated {
     fn submit(&self, transaction: TransactionId, request: Request) {
         if self.wanted.borrow_mut().take_if(|is_wanted| is_wanted(&request)).is_some() {
             self.held.borrow_mut().insert(transaction);
+        }
+        if let Request::Commit(commit) = &request {
+            let bytes = |change: &Change| if let Change::Put(row) = change { row.len() } else { 0 };
+            let bytes = commit.writes.iter().map(|write| bytes(&write.change)).sum();
+            self.largest_commit_bytes.update(|largest| largest.max(bytes));
         }
         self.engine.submit(transaction, request);
     }

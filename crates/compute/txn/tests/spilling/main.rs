@@ -377,3 +377,29 @@ fn rows_that_were_locked_before_the_first_spill_may_grow_to_any_size() {
     now(writer.commit());
     assert!(now(locking).row == Some(wide));
 }
+
+#[test]
+fn wide_rows_are_spilled_and_swept_a_few_at_a_time() {
+    let (engine, keys) = (Gated::new(), Vec::from_iter((0..80).map(key)));
+    let wide = |byte: u8| Row::from(vec![byte; 1 << 20]);
+    let rewrite = |writer: &Transaction, keys: &[RowKey], row: &Row| {
+        for at in keys {
+            now(writer.lock_newest(at, LockMode::NoKeyUpdate));
+            writer.put(at, row.clone()).unwrap();
+            spill(writer);
+        }
+    };
+    let loader = large(&engine);
+    rewrite(&loader, &keys, &wide(0));
+    now(loader.commit());
+    sweep_all(&engine);
+
+    // Its first writes are small, and stay in memory until the last ones have grown.
+    let writer = begin(&engine, Isolation::ReadCommitted);
+    writer.set_memory(2 << 20);
+    rewrite(&writer, &keys, &row(1));
+    rewrite(&writer, &keys[..16], &wide(1));
+    now(writer.commit());
+    assert_eq!(committed(&engine, 79), Some(1));
+    assert!(engine.largest_commit_bytes.get() < 20 << 20);
+}

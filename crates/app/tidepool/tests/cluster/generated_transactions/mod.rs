@@ -135,9 +135,7 @@ impl Play {
             if commits { "UPDATE gauge SET level = 0; COMMIT" } else { "ROLLBACK" },
         );
         let all = "SELECT id FROM accounts ORDER BY id FOR UPDATE SKIP LOCKED";
-        self.settle_locks();
         self.both(Who::Teller, all);
-        self.settle_locks();
         self.serve_customer(false);
         if has_reporter {
             self.finish_report();
@@ -148,12 +146,6 @@ impl Play {
             let verdict = self.ask(Who::Teller, 0, &check, None);
             self.require(verdict == ["(NULL)", "SELECT 1"], || format!("{verdict:?}"));
         }
-    }
-
-    /// Waits until the locks of a transaction that has just ended have reached their pages.
-    fn settle_locks(&mut self) {
-        let sql = "SET tidepool.transaction_memory = '16MB'; SELECT FROM accounts FOR UPDATE";
-        self.ask(Who::Teller, 0, sql, None);
     }
 
     /// Returns whether the transaction can go on.
@@ -230,7 +222,6 @@ impl Play {
             self.both(Who::Teller, &write.replace("$1", &id));
         }
         self.both(Who::Teller, "COMMIT");
-        self.ask(Who::Teller, 0, "SELECT count(*) FROM accounts", None);
     }
 
     /// The old snapshot still reads the same, and may not write a row that has changed since.

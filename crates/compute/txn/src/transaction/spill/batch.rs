@@ -17,6 +17,10 @@ use crate::{
     RowKey, WaitPolicy, Write,
 };
 
+const MAX_BLIND_LOCKS: usize = 4096;
+/// What one commit rewrites of stored rows and intents, whose size is not known before they are found.
+pub const MAX_FOUND_BYTES: usize = 4 << 20;
+
 type Work = Pin<Box<dyn Future<Output = Result<()>>>>;
 
 pub struct Batch {
@@ -111,24 +115,26 @@ impl Outgoing {
             true => others.extend(inserts),
             false => notes.clear(),
         }
-        if others.is_empty() {
-            return Ok(());
-        }
-        let errand = self.errand().await?;
+        let (mut others, mut most) = (VecDeque::from(others), MAX_BLIND_LOCKS);
         while !others.is_empty() {
-            let rows = others.iter().map(|(row, _)| row.clone()).collect();
+            let (errand, mut writes) = (self.errand().await?, std::mem::take(&mut notes));
+            let rows = others.iter().take(most).map(|(row, _)| row.clone()).collect();
             let lock = Request::Lock { rows, mode: LockMode::NoKeyUpdate, wait: WaitPolicy::Wait };
             let Reply::Locked(answers) = ask(&errand, lock).await? else { unreachable!() };
-            for ((row, mut intent), found) in std::mem::take(&mut others).into_iter().zip(answers) {
-                let Some(found) = found else {
-                    others.push((row, intent));
-                    continue;
-                };
+            let mut bytes = 0;
+            for (count, found) in (1..).zip(answers.into_iter().map_while(|answer| answer)) {
+                let (row, mut intent) = others.pop_front().expect("it was asked for");
+                bytes += found.row.as_ref().map_or(0, |row| row.len());
                 self.lay_over(&mut intent, found, &errand).await?;
-                notes.push(write_of(row, &intent, Claim::Held)?);
+                writes.push(write_of(row, &intent, Claim::Held)?);
+                if bytes >= MAX_FOUND_BYTES {
+                    most = count;
+                    break;
+                }
             }
+            commit(&errand, writes).await?;
         }
-        commit(&errand, notes).await.map(drop)
+        Ok(())
     }
 
     /// Completes a blind write's intent with what is stored at its key.

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use tidepool_base::{Timestamp, TreeId, is_intent};
 
 use super::intent::{Intent, Undone, WriterId};
-use super::sweep::sweep_rows;
+use super::sweep::{one_commit_of, sweep_rows};
 use crate::transaction::{Result, Transaction};
 use crate::{
     EngineError, LockMode, LockedRow, Need, Reply, Request, RowKey, TableLock, TableLockMode,
@@ -310,11 +310,11 @@ impl Transaction {
         may_wait: bool,
     ) -> Result<()> {
         let has_marks = |stored| Intent::decode(stored).is_some_and(|it| !it.marks.is_empty());
-        let marked: Vec<_> = found.filter(|(_, stored)| has_marks(stored)).collect();
+        let marked = one_commit_of(found.filter(|(_, stored)| has_marks(stored)));
         for (rows, wait) in [(&marked[..], WaitPolicy::Sweep), (&marked[..1], WaitPolicy::Wait)] {
             let errand = self.begin_separate()?;
             errand.accompany(self).await?;
-            let swept = sweep_rows(&errand, writer, ending, rows.iter().cloned(), wait).await;
+            let swept = sweep_rows(&errand, writer, ending, rows, wait).await;
             if self.adopt(swept)? || !may_wait {
                 break;
             }

@@ -217,6 +217,15 @@ impl Transaction {
         landed.await.map_err(|error| self.fail(error))
     }
 
+    /// For a transaction that is about to end, and must then hold no row by way of others.
+    pub(super) async fn dismiss_locker(&self) {
+        _ = self.land_batches().await;
+        let locker = self.state().spill.as_mut().and_then(|spill| spill.locker.take());
+        if let Some(locker) = locker {
+            locker.await_releases().await;
+        }
+    }
+
     async fn wait_for_batches_unless(
         &self,
         most: usize,

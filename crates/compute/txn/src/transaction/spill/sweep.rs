@@ -10,7 +10,7 @@ use std::rc::Rc;
 
 use tidepool_base::{Change, Field, Fields, Key, KeyRange, Row, RowBatch, TreeId};
 
-use super::batch::commit;
+use super::batch::{MAX_FOUND_BYTES, commit};
 use super::intent::{Intent, WriterId};
 use super::locking::{Ending, answers_in};
 use super::signatures::signature;
@@ -95,13 +95,30 @@ async fn sweep_range(
 ) -> Result<bool> {
     let (mut rest, mut is_clean) = (Some(range), true);
     while let Some(range) = rest {
-        let errand = begin(engine)?;
         let rows;
-        (rows, rest) = scan(&errand, tree, range).await?;
-        let found = rows.iter().map(|(key, row)| (RowKey { tree, key: key.into() }, row));
-        is_clean &= sweep_rows(&errand, writer, ending, found, WaitPolicy::Sweep).await?;
+        (rows, rest) = scan(&begin(engine)?, tree, range).await?;
+        let mut found = rows.iter().map(|(key, row)| (RowKey { tree, key: key.into() }, row));
+        while let part @ [_, ..] = &one_commit_of(&mut found)[..] {
+            is_clean &=
+                sweep_rows(&begin(engine)?, writer, ending, part, WaitPolicy::Sweep).await?;
+        }
     }
     Ok(is_clean)
+}
+
+/// Takes the next rows, as many as one commit should rewrite.
+pub(super) fn one_commit_of<'a>(
+    found: impl Iterator<Item = (RowKey, &'a [u8])>,
+) -> Vec<(RowKey, &'a [u8])> {
+    let (mut part, mut bytes) = (Vec::new(), 0);
+    for (at, stored) in found {
+        part.push((at, stored));
+        bytes += stored.len();
+        if bytes >= MAX_FOUND_BYTES {
+            break;
+        }
+    }
+    part
 }
 
 /// Sweeps those of the rows that are still the writer's intents, and ends `errand`. Returns whether
@@ -110,11 +127,11 @@ pub(super) async fn sweep_rows(
     errand: &Transaction,
     writer: WriterId,
     ending: &Ending,
-    found: impl Iterator<Item = (RowKey, &[u8])>,
+    found: &[(RowKey, &[u8])],
     wait: WaitPolicy,
 ) -> Result<bool> {
     let (mut kept, mut gone) = (Vec::new(), Vec::new());
-    for (at, stored) in found {
+    for (at, stored) in found.iter().cloned() {
         let Some(intent) = Intent::decode(stored).filter(|it| it.writer == writer) else {
             continue;
         };
