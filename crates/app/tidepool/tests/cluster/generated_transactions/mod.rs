@@ -116,9 +116,14 @@ impl Play {
         let (is_repeatable, has_reporter) = (self.chance(0.2), self.chance(0.4));
         let mut batch = Batch { is_repeatable, has_reporter, ..Batch::default() };
         let report_at = self.statements.random.random_range(0..STEPS);
-        self.set_memory(Who::Batch);
+        self.ask(Who::Batch, 0, "RESET tidepool.transaction_memory", None);
         let level = if is_repeatable { "REPEATABLE READ" } else { "READ COMMITTED" };
         self.both(Who::Batch, &format!("BEGIN ISOLATION LEVEL {level}; SELECT 1"));
+        // Rows that are locked before the first spill are written again without waiting for batches.
+        if !is_repeatable && self.chance(0.4) {
+            self.both(Who::Batch, "SELECT FROM accounts FOR UPDATE");
+        }
+        self.set_memory(Who::Batch);
         let mut is_alive = true;
         for step in 0..STEPS {
             if has_reporter && step == report_at {
@@ -130,10 +135,13 @@ impl Play {
             }
         }
         let commits = is_alive && self.chance(0.8);
-        self.both(
-            Who::Batch,
-            if commits { "UPDATE gauge SET level = 0; COMMIT" } else { "ROLLBACK" },
-        );
+        // After a foreign key's kind of lock, the last write is part of the commit itself.
+        let ending = match (commits, self.chance(0.7)) {
+            (true, true) => "SELECT FROM gauge FOR KEY SHARE; UPDATE gauge SET level = 0; COMMIT",
+            (true, false) => "UPDATE gauge SET level = 0; COMMIT",
+            (false, _) => "ROLLBACK",
+        };
+        self.both(Who::Batch, ending);
         let all = "SELECT id FROM accounts ORDER BY id FOR UPDATE SKIP LOCKED";
         self.both(Who::Teller, all);
         self.serve_customer(false);
@@ -182,6 +190,11 @@ impl Play {
             66..69 if !batch.is_repeatable && !batch.has_reporter => {
                 batch.has_closed_tables = true;
                 statements.bulk_step()
+            }
+            69..76 => {
+                let (lasting, undone) = (statements.rewrite(), statements.rewrite());
+                let undone = format!("SAVEPOINT t; {undone}; ROLLBACK TO t; RELEASE t");
+                format!("UPDATE gauge SET level = -1; {lasting}; {undone}")
             }
             _ => statements.write(),
         };

@@ -106,6 +106,11 @@ impl Statements {
         self.any_of(WRITES)
     }
 
+    /// Moves the entries of all accounts in an index, and can't fail.
+    pub fn rewrite(&mut self) -> String {
+        self.fill("UPDATE accounts SET branch = (branch + <small>) % 7")
+    }
+
     pub fn lock(&mut self) -> String {
         self.any_of(LOCKS)
     }

@@ -42,12 +42,16 @@ impl Client {
         let (shelf, memory) = (self.up_to(SHELVES), self.random.pick(&[0, 1, 2, 4, 8]));
         self.query("begin").await?;
         self.query(sql("select id from shelves where id = $1 for update", [shelf])).await?;
+        // Rows that are locked before the first spill are written again without waiting for batches.
+        if self.random.percent(40) {
+            self.query(sql("select id from stock where shelf = $1 for update", [shelf])).await?;
+        }
         self.query(format!("set local tidepool.transaction_memory = {memory}")).await?;
         let rows = self.query(sql("select id, n from stock where shelf = $1", [shelf])).await?;
         let mut model = Model(rows.iter().map(|row| (row[0], row[1])).collect());
         let (mut savepoints, mut unsent) = (Vec::<Model>::new(), Vec::new());
         for _ in 0..self.random.between(4..=16) {
-            unsent.push(match self.random.below(10) {
+            let last = match self.random.below(12) {
                 0..=1 => {
                     savepoints.push(model.clone());
                     format!("savepoint s{}", savepoints.len()).into()
@@ -57,8 +61,16 @@ impl Client {
                     model = savepoints[savepoints.len() - 1].clone();
                     format!("rollback to s{}", savepoints.len()).into()
                 }
+                4..=5 => {
+                    model.0.values_mut().for_each(|n| *n = (*n + 1) % 5);
+                    let turn = || sql("update stock set n = (n + 1) % 5 where shelf = $1", [shelf]);
+                    unsent.push(sql("update gauges set level = -1 where shelf = $1", [shelf]));
+                    unsent.extend([turn(), "savepoint t".into(), turn()]);
+                    "rollback to t".into()
+                }
                 _ => self.any_step(shelf, &mut model),
-            });
+            };
+            unsent.push(last);
             // Statements that are sent together leave the batches of the first ones in flight.
             if self.random.percent(40) {
                 self.run_all(&std::mem::take(&mut unsent)).await?;
@@ -68,6 +80,10 @@ impl Client {
             }
         }
         unsent.push(sql("update shelves set digest = $1 where id = $2", [model.digest(), shelf]));
+        // After a foreign key's kind of lock, the last write is part of the commit itself.
+        if self.random.percent(50) {
+            unsent.push(sql("select level from gauges where shelf = $1 for key share", [shelf]));
+        }
         unsent.push(sql("update gauges set level = 0 where shelf = $1", [shelf]));
         unsent.push(self.random.pick(&["commit", "commit", "commit", "rollback"]).into());
         self.run_all(&unsent).await.map(drop)
