@@ -356,7 +356,10 @@ impl Transaction {
         // An install releases all of the transaction's locks on its key. Nothing else may, or the
         // row could be seen unlocked and unchanged.
         if !self.held.is_empty() {
-            committing.writes.iter().for_each(|write| drop(self.held.remove(&write.row)));
+            for write in &committing.writes {
+                let was_going = self.held.remove(&write.row).is_some_and(|it| it.is_for_deleting());
+                self.parting.is_unseen_by_takers |= was_going && write.change != Change::Delete;
+            }
         }
         (committing.stage, committing.first, committing.outstanding) =
             (Stage::Installing, first, count);

@@ -36,6 +36,10 @@ impl Held {
         }
     }
 
+    pub fn is_for_deleting(&self) -> bool {
+        self.modes & 1 << LockMode::Delete as u8 != 0
+    }
+
     /// Forgets the grants that are stronger than `kept`.
     pub fn weaken(&mut self, kept: LockMode) {
         self.modes &= (2 << kept as u8) - 1;

@@ -28,8 +28,9 @@ pub struct Parting {
     /// The ticket of the first, once they are under way.
     first: Option<Ticket>,
     outstanding: usize,
-    /// Whether the transaction has taken rows from the head of a queue.
-    pub has_taken: bool,
+    /// Whether takers don't wait for some of its installs: it has taken rows from the head of a queue, or has
+    /// put a row where it held a deleter's lock.
+    pub is_unseen_by_takers: bool,
 }
 
 impl Parting {
@@ -39,7 +40,7 @@ impl Parting {
 
     /// Only its install may free a written row. This releases nothing, and just comes behind that.
     pub fn note_install(&mut self, row: &RowKey, location: Location) {
-        if self.has_taken {
+        if self.is_unseen_by_takers {
             self.note_release(row.clone(), location, Locks::One(Ticket::NONE));
         }
     }

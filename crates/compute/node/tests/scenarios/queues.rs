@@ -1,6 +1,7 @@
 //! SKIP LOCKED finds the head of a queue at once, and never passes over a row.
 
 use tidepool_base::{KeyRange, TransactionId};
+use tidepool_cache::Placement;
 use tidepool_txn::{Claim, LockMode, Reply, Request, WaitPolicy, Write};
 
 use crate::cluster::{Cluster, TREE, commit, delete, lock, put, value_of};
@@ -80,4 +81,19 @@ fn an_acknowledged_update_is_not_passed_over_because_its_lock_was_taken_again() 
     let update = Write { claim: Claim::Held, ..put(0, 7) };
     assert_eq!(cluster.ask(writer, commit([update])), Ok(Reply::Committed));
     assert_eq!(take_on(&mut cluster, owner).1, 7);
+}
+
+/// A taker passes a deleter's row without waiting for its install.
+#[test]
+fn a_job_that_was_deleted_and_put_back_is_free_when_its_writer_has_let_go() {
+    let mut cluster = Cluster::start(2, |config| config.cache.placement = Placement::Operations);
+    cluster.commit(2, [put(1, 1)]);
+    cluster.rest();
+    let other_node = 3 - cluster.owner_of_first_leaf();
+    let writer = cluster.begin(other_node);
+    cluster.ask(writer, lock(1, LockMode::Delete, WaitPolicy::Wait)).unwrap();
+    let put_back = Write { claim: Claim::Held, ..put(1, 2) };
+    assert_eq!(cluster.ask(writer, commit([put_back])), Ok(Reply::Committed));
+    assert_eq!(cluster.ask(writer, Request::LetGo), Ok(Reply::Released));
+    assert!(!cluster.has_locks());
 }

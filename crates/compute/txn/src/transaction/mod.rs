@@ -692,7 +692,12 @@ impl State {
         let is_only_locked = |slot: &buffer::Slot| {
             slot.newest().is_none() && (slot.mode.is_some() || slot.assumption.is_some())
         };
-        self.has_taken || self.buffer.slots().iter().any(is_only_locked)
+        // The head of a queue takes such a row for one that is going.
+        let is_put_back = |slot: &buffer::Slot| {
+            slot.mode == Some(LockMode::Delete)
+                && matches!(slot.newest(), Some((_, Change::Put(_))))
+        };
+        self.has_taken || self.buffer.slots().iter().any(|it| is_only_locked(it) || is_put_back(it))
     }
 
     fn note_touched(&mut self, position: usize) {

@@ -100,7 +100,12 @@ impl Outgoing {
         let mut notes: Vec<Write> = notes.collect();
         let hand_over = self.locker.take().filter(|_| !locked.is_empty()).map(|locker| -> Work {
             locked.append(&mut notes);
-            Box::pin(async move { commit(&locker, locked).await.map(drop) })
+            Box::pin(async move {
+                commit(&locker, locked).await?;
+                // Takers don't wait for a deleter's installs, and its intents may stand for new rows.
+                locker.await_releases().await;
+                Ok(())
+            })
         });
         Ok(Batch { ranges, hand_over, blind_writes: Box::pin(self.write_blindly(notes, blind)) })
     }

@@ -32,6 +32,8 @@ const BATCH_BYTES: usize = 1 << 20;
 /// Between two runs of locks is the best time to spill. Elsewhere it waits for this many batches.
 const BATCHES_UNTIL_URGENT: usize = 8;
 const BATCHES_IN_FLIGHT: usize = 4;
+/// So much may always stay in memory. Handing a lock over makes its waiters start their waits again.
+const LEAST_RESIDENT_BYTES: usize = 1 << 10;
 
 /// When a transaction next spills.
 pub(super) struct Allowance {
@@ -131,7 +133,9 @@ impl Transaction {
         let held = {
             let State { buffer, allowance: Allowance { memory_bytes, .. }, .. } =
                 &mut *self.state();
-            if buffer.written_bytes() <= *memory_bytes + BATCH_BYTES.min(*memory_bytes) {
+            if buffer.written_bytes()
+                <= *memory_bytes + (*memory_bytes).clamp(LEAST_RESIDENT_BYTES, BATCH_BYTES)
+            {
                 return Ok(());
             }
             buffer.dislodge_residents()
