@@ -390,7 +390,11 @@ fn wide_rows_are_spilled_and_swept_a_few_at_a_time() {
         }
     };
     let loader = large(&engine);
-    rewrite(&loader, &keys, &wide(0));
+    // The batches' ranges overlap, so they are swept as one.
+    for (low, high) in keys[..40].iter().zip(keys.iter().rev()) {
+        loader.put(low, wide(0)).unwrap();
+        rewrite(&loader, std::slice::from_ref(high), &wide(0));
+    }
     now(loader.commit());
     sweep_all(&engine);
 
