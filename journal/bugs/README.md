@@ -7,4 +7,311 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of an outside review of
 `01ec486`.
 
-Of 0: 0 fixed, 0 refused, 0 left, 0 no bug.
+Of 252: 240 fixed, 3 refused, 7 left, 2 no bug.
+
+## backups
+
+| Kind | Bug | Outcome |
+|---|---|---|
+| loss | [Two ordinary UPDATEs of one row made a backup unrestorable](archive-cannot-apply-a-set-then-an-add.md) | fixed |
+| loss | [After a wrong clock, a restore gave an older state or the wrong moment](archive-is-ordered-by-the-wall-clock.md) | fixed |
+| loss | [A backup that was running while its cluster was restored had the tables, and none of their rows](backup-beside-a-restore.md) | fixed |
+| loss | [A backup of a standby restored tables that shared their rows](backup-of-a-standby.md) | refused |
+| loss | [A complete backup restored a table empty](backup-of-a-table-dropped-while-read.md) | fixed |
+| loss | [A backup went on in an archive that had lost its end](backup-resumes-over-a-gap.md) | fixed |
+| loss | [Increments whose sum passes 10^24 could not be restored](merged-increments-exceed-escrow.md) | fixed |
+| loss | [A standby was promoted from a place that lacked its archive](promote-accepts-a-place-without-the-archive.md) | fixed |
+| loss | [A backup could not be restored after four million transaction ids](restore-fails-after-many-transaction-ids.md) | fixed |
+| loss | [Increments that also set long texts made a restore fail](restore-fails-on-increments-that-set-much.md) | fixed |
+| loss | [A standby dropped what a transaction spilled into a table that it had just made](standby-drops-spilled-rows-of-new-trees.md) | fixed |
+| loss | [A standby took a one-off backup, and never followed](standby-follows-a-backup-that-has-ended.md) | fixed |
+| loss | [A standby's turn could exceed the largest record](standby-turn-exceeds-a-record.md) | fixed |
+| loss | [A restore gave a drill's data for production's](two-clusters-in-one-archive.md) | fixed |
+| loss | [Two overlapping runs of a restore applied increments twice](two-restores-add-twice.md) | fixed |
+| wrong | [A restore to a moment had commits from seconds later](restore-at-includes-later-commits.md) | fixed |
+| wrong | [At a standby, DDL on a partition changed a snapshot under its reader](standby-ddl-on-a-partition-passes-readers.md) | fixed |
+| wrong | [A reader at a standby misses the rows of a partition that has just been added](standby-reader-misses-a-new-partition.md) | fixed |
+| stop | [No backup completed while a snapshot kept gigabytes of deleted rows](backup-fails-after-a-mass-delete.md) | fixed |
+| stop | [No backup completed of a table with large rows](backup-fails-on-a-table-of-large-rows.md) | fixed |
+| stop | [A backup that ran through `add-stores` exited when a node next died](backup-stalls-after-add-stores.md) | fixed |
+| stop | [A damaged file of an obsolete series blocked the restore of the newest](damage-to-an-old-series-blocks-a-restore.md) | fixed |
+| stop | [The handshake admitted builds with other messages, which then panicked](handshake-admits-builds-that-panic.md) | fixed |
+| promise | [`tidepool check` compared indexes in the first database only](check-passes-over-other-databases.md) | fixed |
+| promise | [`tidepool check` could report a break in a chain of leaves that had none](check-reports-a-false-break.md) | fixed |
+| promise | [A restore to a moment ended seconds early, without a word](restore-at-a-moment-when-the-backup-was-down.md) | fixed |
+| promise | [A restore that was killed at its end said that the cluster had been used](restore-cannot-be-run-again.md) | fixed |
+| promise | [Restored intents gave a needless 40001](restored-intents-keep-their-timestamps.md) | fixed |
+| promise | [A standby exited while it waited for a reader](standby-dies-before-its-max-delay.md) | fixed |
+
+## bulk
+
+| Kind | Bug | Outcome |
+|---|---|---|
+| loss | [COPY, LIKE and CREATE INDEX went by what they had read before they waited for DDL](bulk-step-decides-before-it-waits.md) | fixed |
+| loss | [A COPY that overlapped a migration landed in a retired table, or in other columns](copy-is-overtaken-by-ddl.md) | fixed |
+| loss | [COPY into a partitioned table gave defaults only to its first row](copy-loses-defaults-in-partitions.md) | fixed |
+| loss | [A row that a function inserted into a table during its large load was lost](function-writes-to-a-private-load.md) | fixed |
+| loss | [A trigger gave a table new trees under a COPY or a cascade](trigger-alters-a-table-under-its-writer.md) | fixed |
+| wrong | [DDL ran on temporary tables that were lost with their node](ddl-outlives-temporary-tables.md) | fixed |
+| wrong | [ALTER DOMAIN missed a table that was made while it waited](domain-check-misses-a-new-table.md) | fixed |
+| wrong | [An online index build that had lost its table lock made a valid index without rows](index-build-outlives-its-lock.md) | fixed |
+
+## fast-paths
+
+| Kind | Bug | Outcome |
+|---|---|---|
+| wrong | [A CALL that had committed was told to retry](committed-but-told-to-retry.md) | fixed |
+| wrong | [A COPY that committed by itself left its id and its notifications behind](copy-bypasses-the-commit.md) | fixed |
+| wrong | [A plain CREATE INDEX outlived its rollback, and could not be stopped](create-index-outlives-its-transaction.md) | fixed |
+| wrong | [A new era forgot which dropped trees had been given up](dropped-tree-is-forgotten-in-a-new-era.md) | fixed |
+| wrong | [When the epoch changed, a later entry of an account got a lower id](follower-draws-before-its-predecessor.md) | fixed |
+| wrong | [An increment dropped the cast that was written around it](increment-drops-its-cast.md) | fixed |
+| wrong | [A snapshot found a hot row by its key but not by an index](index-forgets-a-chained-entry.md) | fixed |
+| wrong | [An expression with a literal was not recognised in GROUP BY or ORDER BY](literal-hides-a-grouped-expression.md) | fixed |
+| wrong | [A literal before BETWEEN or IN was read as one type for all its comparisons](literal-takes-its-first-type.md) | fixed |
+| wrong | [A session that had lost its advisory lock went on answering pings](lost-advisory-lock-passes-a-ping.md) | fixed |
+| wrong | [A transaction that ran again forgot its LISTEN](rerun-forgets-listen.md) | fixed |
+| wrong | [SKIP LOCKED passed over an acknowledged update after a recovery](skip-locked-passes-over-a-relocked-row.md) | fixed |
+| wrong | [A notification that was acknowledged before UNLISTEN never came](unlisten-drops-earlier-notifications.md) | fixed |
+| wrong | [`nextval` gave a value that was drawn before a later one was seen](values-drawn-ahead-go-stale.md) | fixed |
+| stop | [A wrong guess led a routine into a loop that never ended](wrong-guess-never-ends.md) | fixed |
+| promise | [Nothing asserted that a follower which the replay found had had a true row](assertion-of-a-replayed-follower.md) | no bug |
+| promise | [`clock_timestamp()` under a row's lock ran backward](clock-runs-backward-on-a-hot-row.md) | fixed |
+| promise | [A listener on a node that was cut off stayed connected](listener-outlives-its-node.md) | fixed |
+| promise | [Notifications about a hot row came out of commit order](notifications-out-of-order.md) | fixed |
+| promise | [A READ COMMITTED transaction got 40001 for a promise that it could not keep](promise-outlives-speculation.md) | fixed |
+| promise | [The statements of a batch that ran again shared one timeout](rerun-shares-one-timeout.md) | fixed |
+
+## hangs
+
+| Kind | Bug | Outcome |
+|---|---|---|
+| wrong | [A time zone that was first asked for without a free descriptor was unknown](time-zone-unknown-without-a-descriptor.md) | fixed |
+| stop | [A cancel request waited behind the statement that it was to stop](cancel-waited-for-the-busy-thread.md) | fixed |
+| stop | [Held cursors, prepared statements and settings took a node far past its memory](connections-kept-any-amount-of-memory.md) | fixed |
+| stop | [Thousands of holders and waiters on one key delayed all commits](crowd-on-one-lock-delayed-everyone.md) | fixed |
+| stop | [Large definitions took the memory of every thread, also after a restart](large-definitions-filled-every-thread.md) | fixed |
+| stop | [A long expression overflowed the stack, and aborted the node](long-expression-aborted-the-node.md) | fixed |
+| stop | [Several functions and statements ran far past their timeout](loops-ignored-the-timeout.md) | fixed |
+| stop | [One moment without a free descriptor ended the memory guard](memory-guard-ended-without-a-descriptor.md) | fixed |
+| stop | [A notice was held back while its statement waited for a lock](notice-waited-for-its-statement.md) | fixed |
+| stop | [A COMMIT followed a circle of temporary views for ever](on-commit-drop-never-ended.md) | fixed |
+| stop | [Subscripts in an INSERT, many joins and doubled rows ran past the timeout](planning-ignored-the-timeout.md) | fixed |
+| stop | [A costly filter wedged the owner of its page, which neither rejoined nor exited](pushed-down-call-wedged-its-owner.md) | fixed |
+| stop | [A client that stopped reading kept its locks, and could not be ended](stalled-client-could-not-be-ended.md) | fixed |
+| stop | [A standard error that no one read hung every login](stalled-log-hung-logins.md) | fixed |
+| stop | [A store that ran out of descriptors exited](store-exited-without-a-descriptor.md) | fixed |
+| stop | [Idle listeners took a node far past its memory](unread-notifications-had-no-sum.md) | fixed |
+| stop | [A join of wide rows took gigabytes on every node](wide-rows-exhausted-every-node.md) | fixed |
+| promise | [A connection that held one advisory lock leaked every other key](advisory-locks-leaked.md) | fixed |
+| promise | [Some bad input gave XX000, and the fuzzer passed it](internal-errors-for-bad-input.md) | fixed |
+| promise | [The superuser could be crowded out, or lock itself out](no-way-in-for-the-superuser.md) | fixed |
+
+## large-transactions
+
+| Kind | Bug | Outcome |
+|---|---|---|
+| loss | [A write that ROLLBACK TO had undone was committed](rolled-back-write-commits.md) | fixed |
+| loss | [A large transaction loses a write that it made before a savepoint](write-before-a-savepoint-is-lost.md) | fixed |
+| wrong | [A read by key returned a version that was never committed](dirty-read-of-an-intent.md) | fixed |
+| wrong | [An exclusion constraint's lock was overwritten by a row's entry](exclusion-lock-is-an-entry.md) | fixed |
+| wrong | [A large transaction missed its own row by a unique key](glance-misses-a-spilled-entry.md) | fixed |
+| wrong | [A slow batch overwrote later entries of an index](late-batch-corrupts-index.md) | fixed |
+| wrong | [An UPDATE passed over rows that a large transaction had just reloaded](late-marks-hide-reloaded-rows.md) | fixed |
+| wrong | [SKIP LOCKED passed over the transaction's own rows](own-spilled-row-is-skipped.md) | fixed |
+| wrong | [SKIP LOCKED gave one job to several workers](queue-job-taken-twice.md) | fixed |
+| wrong | [REPEATABLE READ took a write of the same bytes for a sweep](same-bytes-pass-for-a-sweep.md) | fixed |
+| wrong | [SERIALIZABLE missed a large commit to a row that it had read FOR KEY SHARE](serializable-key-share-beside-an-intent.md) | fixed |
+| wrong | [NOWAIT failed and SKIP LOCKED omitted rows that only a sweep held](sweep-looks-like-a-lock.md) | fixed |
+| wrong | [SKIP LOCKED passed over rows that an acknowledged commit had deleted and inserted again](taker-passes-a-row-that-was-put-back.md) | fixed |
+| stop | [One huge intent made its page unwritable, and stopped all commits](huge-intent-stops-all-commits.md) | fixed |
+| stop | [After a mass delete, counting ten rows took minutes](mass-delete-makes-quadratic-detours.md) | fixed |
+| promise | [NOWAIT could fail just after a large transaction had rolled back](large-rollback-outlives-its-answer.md) | fixed |
+| promise | [A transaction got 54000 if it widened rows that it had locked before it spilled](resident-rows-never-spill.md) | fixed |
+| promise | [The status said "limited by nothing" while no log was being trimmed](status-hides-a-stuck-log.md) | fixed |
+| promise | [A sweep rewrote any number of wide rows in one commit](sweep-of-wide-rows-is-too-large.md) | fixed |
+| promise | [An UPDATE of many wide rows got 54000](wide-rows-do-not-spill.md) | fixed |
+
+## moving
+
+| Kind | Bug | Outcome |
+|---|---|---|
+| loss | [Applications went on writing to the source after the cutover](cut-over-leaves-the-source-writable.md) | fixed |
+| loss | [An import copied no rows of a table with an odd name or no columns](import-passes-over-tables.md) | fixed |
+| loss | [An import lost rows with long values, or kept an old value](import-reads-long-values-too-early.md) | fixed |
+| loss | [An import went on over a gap in the source's changes](import-resumes-over-a-gap.md) | fixed |
+| security | [An imported database was more open than its source](import-loses-restrictions.md) | fixed |
+| security | [The members of a source's role named tidepool became members of the target's superuser](import-merges-a-role-with-the-first.md) | fixed |
+| security | [An import runs the source's checks with the importing role's rights](import-runs-checks-as-superuser.md) | left |
+| security | [A role's search path ran as SQL on the target of an import](import-splices-role-setting.md) | fixed |
+| security | [A comment in the source ran as SQL on the target of an import](import-splits-dump-inside-strings.md) | fixed |
+| security | [The tools ran a role's function in place of the system's](tools-trust-search-path.md) | fixed |
+| wrong | [A dump gave a view's columns the names that its query would have](dump-lost-the-column-names-of-views.md) | fixed |
+| wrong | [A view whose tables had grown was dumped as another view](dump-of-a-view-whose-tables-had-grown.md) | fixed |
+| wrong | [An import deleted a row that was only equal to the source's](import-confuses-equal-rows.md) | fixed |
+| wrong | [An import fired ALWAYS and REPLICA triggers a second time](import-fires-always-triggers-again.md) | fixed |
+| wrong | [An import kept the old rows of a table that was replaced or rewritten](import-misses-a-replaced-table.md) | fixed |
+| wrong | [An import that had lost its lock could write beside its successor](import-outlives-its-lock.md) | fixed |
+| wrong | [An import reset a sequence that was set but not drawn from](import-resets-uncalled-sequences.md) | fixed |
+| stop | [An import deadlocked with itself on an exclusion constraint](import-deadlocks-with-itself.md) | fixed |
+| stop | [An import failed for good on changes that its source had allowed](import-is-stuck-on-what-the-source-allowed.md) | fixed |
+| promise | [An import dropped ADMIN OPTION without a word](import-drops-admin-option.md) | fixed |
+
+## names
+
+| Kind | Bug | Outcome |
+|---|---|---|
+| loss | [After a label was renamed, a partition took other rows than its bound said](partition-key-kept-an-old-enum.md) | fixed |
+| loss | [The schema in a column's name was ignored, so a DELETE removed every row](schema-of-a-column-ignored.md) | fixed |
+| loss | [After DDL on a table, a policy, function body or view meant something else](stored-text-found-other-columns.md) | fixed |
+| loss | [A database made from a template lost the triggers of its views](template-lost-triggers-of-views.md) | fixed |
+| security | [A user's function won over a built-in that fitted better, or came earlier in the path](own-function-beat-a-built-in.md) | fixed |
+| security | [USAGE on a schema was checked by each caller, and several forgot](schema-usage-not-checked.md) | fixed |
+| security | [The system's views looked their tables up in the reader's path](system-views-read-temporary-tables.md) | fixed |
+| security | [A temporary range type took over calls of a built-in, also in stored SQL](temporary-range-replaced-a-built-in.md) | fixed |
+| security | [Types were sought kind by kind, so a temporary one shadowed those of a hardened function](types-were-sought-by-kind.md) | fixed |
+| wrong | [DROP TABLE left behind a function that took the table's row](dropped-table-left-its-functions.md) | fixed |
+| wrong | [A function that took a table's row read the columns as they once were](function-kept-an-old-row-type.md) | fixed |
+| wrong | [A default of `nextval('name'::text)` was tied to the sequence of that moment](nextval-of-text-bound-early.md) | fixed |
+| wrong | [`pg_catalog` came first even where the search path placed it later](pg-catalog-later-in-the-path.md) | fixed |
+| wrong | [A prepared statement reads a date or time literal again at each execution](prepared-literal-follows-the-zone.md) | left |
+| wrong | [After ADD COLUMN, a view with `(f()).*` showed or stored other columns](refresh-stored-shifted-columns.md) | fixed |
+| wrong | [RENAME VALUE missed a label inside an array literal](renamed-label-in-an-array-literal.md) | fixed |
+| wrong | [A function's SET clause undid every SET LOCAL made inside it](set-clause-undid-every-set-local.md) | fixed |
+| wrong | [A stored `regclass` showed the name that it had when it was written](stored-regclass-kept-its-name.md) | fixed |
+| wrong | [In a template's copy, stored `regclass` values named the template's objects](template-rows-kept-old-oids.md) | fixed |
+| wrong | [A temporary table kept its own copy of a type that another connection altered or dropped](temporary-table-kept-an-old-type.md) | fixed |
+
+## privileges
+
+| Kind | Bug | Outcome |
+|---|---|---|
+| security | [`pg_stat_activity` showed everyone where other sessions came from](activity-showed-addresses.md) | fixed |
+| security | [Work that ran as an owner was bound with a superuser's rights](bound-with-superusers-rights.md) | fixed |
+| security | [The views of hot pages and queued rows showed keys that a policy hides](cluster-views-showed-hidden-keys.md) | fixed |
+| security | [The console took a password where SQL demands a certificate](console-took-a-password-alone.md) | fixed |
+| security | [CREATEROLE could set the password of a REPLICATION role](createrole-changed-replication-roles.md) | fixed |
+| security | [DROP OWNED revoked what others had granted](drop-owned-revoked-others-grants.md) | fixed |
+| security | [EXPLAIN's estimates gave away the values of hidden rows](estimates-told-of-hidden-rows.md) | fixed |
+| security | [A foreign key's action ran the child's code as whoever changed the parent](foreign-key-action-ran-as-caller.md) | fixed |
+| security | [A table's former owner kept its grants on columns](former-owner-kept-column-grants.md) | fixed |
+| security | [A table's owner could add an index without CREATE on its schema](index-needed-no-create.md) | fixed |
+| security | [A role with no grants could hold any table, database or role locked](locks-before-privileges.md) | fixed |
+| security | [A login that had begun went by the role as it was then](login-outlived-nologin.md) | fixed |
+| security | [Code run by REFRESH or REINDEX left traps in the superuser's connection](maintenance-planted-objects.md) | fixed |
+| security | [A schema or database could be given away without the right to create one](new-owner-needed-no-create.md) | fixed |
+| security | [A parent's owner ran its code as the owner of a partition](parents-owner-acted-as-partitions-owner.md) | fixed |
+| security | [A new partition got its parent's column grants](partitions-copied-column-grants.md) | fixed |
+| security | [A policy's WITH CHECK was tried after the row was written](policy-checked-after-the-write.md) | fixed |
+| security | [RENAME asked for no right to create the new name](rename-needed-no-create.md) | fixed |
+| security | [RETURNING showed a view's computed column to a role that could only insert](returning-read-a-view-without-select.md) | fixed |
+| security | [SESSION_USER in DDL meant the current role](session-user-meant-current-user.md) | fixed |
+| security | [A node spilled rows to its temporary files in plain text](spilled-rows-in-plain-text.md) | fixed |
+| security | [A database made from a template lost its default privileges](template-lost-default-privileges.md) | fixed |
+| security | [TRIGGER on a parent was enough to put a trigger on its partitions](trigger-on-parent-reached-partitions.md) | fixed |
+| security | [A view could have columns of a type that its maker may not use](view-needed-no-usage-on-types.md) | fixed |
+| security | [A write through a view of a view checked nothing of the inner one](write-through-nested-views.md) | fixed |
+| promise | [The log missed some CREATE TABLE AS, and denials that a function caught](audit-log-missed-statements.md) | fixed |
+| promise | [A login to the console outlived its role](console-login-outlived-its-role.md) | fixed |
+
+## snapshots
+
+| Kind | Bug | Outcome |
+|---|---|---|
+| loss | [An outbox that was read by `pg_snapshot_xmin` skipped committed messages](outbox-skips-rows.md) | fixed |
+| wrong | [Under `deferred`, a query saw half of a transfer](deferred-increment-tears-a-read.md) | fixed |
+| wrong | [DETACH PARTITION made orphans under a foreign key that was NOT VALID](detach-ignores-a-key-that-is-not-valid.md) | fixed |
+| wrong | [A new foreign key to a partitioned table could be left with orphans](foreign-key-to-a-partitioned-table.md) | fixed |
+| wrong | [FOR KEY SHARE showed half a transfer](key-share-tears-the-snapshot.md) | fixed |
+| wrong | [A read by key that called a function saw two moments](keyed-read-is-torn.md) | fixed |
+| wrong | [LOCK TABLE left out children, and partitions that were made meanwhile](lock-table-misses-children.md) | fixed |
+| wrong | [A cursor, SELECT INTO or an SQL function locked rows that it never returned](locks-rows-that-it-never-returns.md) | fixed |
+| wrong | [SERIALIZABLE let write skew through a new partition](serializable-misses-a-new-partition.md) | fixed |
+| wrong | [After SKIP LOCKED, an older cursor saw the newest version of the row](skip-locked-leaks-into-an-older-snapshot.md) | fixed |
+| wrong | [A statement missed a new partition, or read rows from after a REVOKE](snapshot-is-younger-than-the-plan.md) | fixed |
+| wrong | [A STABLE function often took a snapshot of its own, and saw half a transfer](stable-function-takes-its-own-snapshot.md) | fixed |
+| wrong | [An UPDATE or DELETE by key saw the writes of its BEFORE STATEMENT trigger](statement-sees-its-before-trigger.md) | fixed |
+| wrong | [A statement that named a row by a unique key missed it while its primary key changed](unique-key-loses-a-renumbered-row.md) | fixed |
+| stop | [An exclusive advisory lock outlived its release](advisory-lock-is-not-given-back.md) | fixed |
+| stop | [A transaction that waited for its releases on an evicted node could wait for ever](parting-on-an-evicted-node.md) | fixed |
+| promise | [On full disks, `pg_current_snapshot()` failed, though reads are promised to go on](current-snapshot-fails-on-full-disks.md) | fixed |
+| promise | [A try-lock or NOWAIT failed after the holder's end had been acknowledged](lock-outlives-its-transaction.md) | fixed |
+| promise | [ROLLBACK TO kept a row locked](rollback-to-keeps-a-row-locked.md) | fixed |
+| promise | [Any recent moment could be imported as a snapshot](snapshot-imported-without-its-exporter.md) | fixed |
+| promise | [An open transaction counted as ended after ROLLBACK TO, and could not commit](transaction-id-lost-to-a-savepoint.md) | fixed |
+
+## statements
+
+| Kind | Bug | Outcome |
+|---|---|---|
+| loss | [COPY threw input away and reported success](copy-dropped-input.md) | fixed |
+| loss | [A purge by ctid deleted a row that an update had just rescued](ctid-survived-an-update.md) | fixed |
+| loss | [WHERE CURRENT OF changed whichever row had the fetched key](current-of-went-by-key.md) | refused |
+| loss | [A FOR loop over a query FOR UPDATE skipped rows that its body had written](for-update-loop-skipped-rows.md) | fixed |
+| loss | [A value was committed that could never be read again](stored-value-was-unreadable.md) | fixed |
+| wrong | [A cascade deleted a row that another key RESTRICTs](cascade-took-a-restricted-row.md) | fixed |
+| wrong | [COPY could commit on the first byte of a Sync](copy-committed-on-part-of-a-sync.md) | fixed |
+| wrong | [COPY's WHERE ran before the defaults, and a volatile default missed the earlier rows](copy-computed-defaults-at-the-wrong-time.md) | fixed |
+| wrong | [A ctid could be kept past its statement, and then matched a changed row](ctid-outlived-its-statement.md) | refused |
+| wrong | [PREPARE's declared types rounded, and a declared domain was not checked](declared-parameter-types.md) | fixed |
+| wrong | [A deferred MATCH FULL was checked at once](deferred-match-full.md) | fixed |
+| wrong | [Each part of a statement fired its triggers by itself](each-writer-had-its-own-trigger-queue.md) | fixed |
+| wrong | [SET's expressions and unread WITH queries ran in another order than PostgreSQL's](effects-came-in-another-order.md) | fixed |
+| wrong | [EXECUTE INTO stopped at the first row, and ROW_COUNT was 0 after CREATE TABLE AS](execute-into-and-row-count.md) | fixed |
+| wrong | [Foreign keys stayed off after ENABLE TRIGGER ALL, and new ones began off](foreign-keys-stayed-disabled.md) | fixed |
+| wrong | [hstore of a row with a constant timestamptz was folded into a shared plan](hstore-of-a-row-was-folded.md) | fixed |
+| wrong | [width_bucket, DISTINCT aggregates and the order of jsonb ignored an ICU collation](icu-collation-was-ignored.md) | fixed |
+| wrong | [An ALTER TYPE that changed only the collation did not check a CHECK again](new-collation-left-a-check-unchecked.md) | fixed |
+| wrong | [ON CONFLICT DO UPDATE moved a row to another partition](on-conflict-moved-a-row.md) | fixed |
+| wrong | [A function's output parameters were not checked against their domains](output-parameter-skipped-its-domain.md) | fixed |
+| wrong | [A parameter that stood for two columns was cut to the type of the first](parameter-was-cut-to-its-first-type.md) | fixed |
+| wrong | [A portal took its snapshot and its locks at Execute, and not at Bind](portal-began-at-execute.md) | fixed |
+| wrong | [The pretty form of a constraint dropped TRIM's brackets](pretty-constraint-dropped-trims-brackets.md) | fixed |
+| wrong | [A regular expression knew all of Unicode's letters under COLLATE "C"](regular-expression-ignored-collation-c.md) | fixed |
+| wrong | [ALTER TYPE of a partitioned table left orphans](retyped-key-left-orphans.md) | fixed |
+| wrong | [After ALTER TYPE a partial index depended on each writer's time zone](retyped-partial-index.md) | fixed |
+| wrong | [A value of a table's row type was not checked against its columns' domains](row-type-skipped-its-domains.md) | fixed |
+| wrong | [A volatile WHERE ran for many rows before the first was written](rows-were-read-ahead-of-writes.md) | fixed |
+| wrong | [A SCROLL cursor ran its whole query when it was declared](scroll-cursor-ran-ahead.md) | fixed |
+| wrong | [A sequence gave out values again after ALTER SEQUENCE OWNED BY was rolled back](sequence-repeated-values-after-owned-by.md) | fixed |
+| wrong | [ON DELETE SET DEFAULT stored the partition's default](set-default-used-the-partitions.md) | fixed |
+| wrong | [A function in SQL that returns a set runs to its end under a LIMIT](set-function-runs-to-its-end.md) | left |
+| wrong | [A partition's own UNIQUE was silently not made](unique-of-a-partition-was-dropped.md) | fixed |
+| wrong | [An unused aggregate's volatile argument never ran](unused-aggregate-skipped-its-effects.md) | fixed |
+| wrong | [An UPDATE OF trigger did not fire through a parent, or for a generated column](update-of-trigger-was-skipped.md) | fixed |
+| wrong | [An UPDATE computed generated columns and checked domains that it did not touch](update-redid-untouched-columns.md) | fixed |
+| wrong | [An xml value loses its declaration when it is stored](xml-loses-its-declaration.md) | left |
+| promise | [The examples destroyed money on a transfer to oneself, and made a cent from 0.005](examples-did-not-conserve-money.md) | fixed |
+| promise | [The regression replay's rules let whole kinds of statement give any answer](loose-rules-hid-differences.md) | fixed |
+| promise | [A later error in a pipeline undid a completed DISCARD ALL](pipeline-undid-what-runs-alone.md) | fixed |
+| promise | [About a hundred unusual valid statements fail with an error other than 0A000](unusual-statements-get-other-errors.md) | left |
+| promise | [Some valid statements got an error other than 0A000](valid-statements-got-other-errors.md) | fixed |
+| promise | [The other lines of "What differs" can't silently give other rows](what-differs-line-by-line.md) | no bug |
+
+## stores
+
+| Kind | Bug | Outcome |
+|---|---|---|
+| loss | [In files of the last release, a client's bytes can still pass for a batch](forged-batch-in-old-files.md) | left |
+| loss | [A client's bytes were replayed as a store's own records](forged-batch.md) | fixed |
+| loss | [A list that named one store of three was taken for a quorum](node-lists-one-store.md) | fixed |
+| loss | [Two bad disks lose commits silently if no survivor has heard from the old one](old-disk-that-no-one-can-tell.md) | left |
+| loss | [One bad disk lost a commit while another store was dead](stand-in-vouches-for-itself.md) | fixed |
+| loss | [Two bad disks lost commits silently, though a survivor knew better](two-bad-disks.md) | fixed |
+| stop | [Over a slow link, a catch-up sent its data many times](catch-up-over-a-slow-link.md) | fixed |
+| stop | [A cut between two of three zones stopped every node](cut-between-two-zones.md) | fixed |
+| stop | [A store that only the leader could not reach lost its vote, unseen](cut-store-loses-its-vote.md) | fixed |
+| stop | [On small full disks, DROP did not end the full state](drop-on-small-full-disks.md) | fixed |
+| stop | [After a million dropped trees, idle stores wrote for ever](dropped-trees-rewritten.md) | fixed |
+| stop | [On full disks, reads hung](full-disks-reads.md) | fixed |
+| stop | [On full disks a recovery never ended](full-disks-recovery.md) | fixed |
+| stop | [LOCK TABLE let any commit use up the reserve of full disks](full-disks-reserve.md) | fixed |
+| stop | [A second process that took itself for a store became a second leader](second-process-as-a-store.md) | fixed |
+| stop | [With one name server dead, no link could be made](slow-lookup.md) | fixed |
+| stop | [A member that could not commit kept out a node that could](useless-member.md) | fixed |
+| stop | [A write waited without end for a page that could not be read](write-waits-for-a-page.md) | fixed |
+| promise | [During a long statement, a join or a restart of the stores evicted healthy nodes](busy-thread-makes-no-links.md) | fixed |
+| promise | [The last fix for the simulator's seed 430 had no scripted test](detour-resumes-without-a-test.md) | fixed |
+| promise | [An encrypted store refused a fresh disk for its logs](encrypted-log-disk.md) | fixed |
+| promise | [A store whose disk hung was shown as serving](hanging-disk-shows-as-serving.md) | fixed |
+| promise | [Notifications piled up for the youngest node after it had gone](youngest-node-never-given-up.md) | fixed |
