@@ -18,7 +18,7 @@ use std::sync::Arc;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredSql {
     pub text: String,
-    /// The functions, types and relations that it names.
+    /// The functions, types and relations that it names, and the primary keys that its grouping needs.
     pub uses: Vec<ObjectId>,
 }
 

@@ -17,6 +17,7 @@ mod defined_type;
 mod domain;
 mod drop;
 mod extension;
+mod extension_names;
 mod follow;
 mod function;
 mod grant;
@@ -86,7 +87,12 @@ pub async fn call_catalog_function(
     match FUNCTIONS.iter().find(|function| function.name == name) {
         Some(_) if arguments.first().is_some_and(Value::is_null) => Ok(Value::Null),
         Some(_) if name == "pg_get_viewdef" => Ddl::new(host).view_definition(&arguments[0]),
-        Some(function) => (function.call)(&Ddl::new(host).environment().viewer, arguments),
+        Some(function) => match Ddl::new(host).prepare_printing(name, arguments)? {
+            (viewer, Some(first)) => {
+                (function.call)(&viewer, &[&[first], &arguments[1..]].concat())
+            }
+            (viewer, None) => (function.call)(&viewer, arguments),
+        },
         None if ABOUT_TRANSACTIONS.iter().any(|it| it.0 == name) => {
             let (session, transaction) = (host.catalog_session(), host.transaction());
             let id = match name {

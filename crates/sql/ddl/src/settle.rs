@@ -69,7 +69,9 @@ impl Ddl<'_> {
             Form::Statement => text::edit_query(&text, qualify)?,
         };
 
-        Ok(StoredSql { text, uses: resolution.dependencies })
+        let mut uses = resolution.dependencies;
+        uses.extend(BTreeSet::from_iter(resolution.keys));
+        Ok(StoredSql { text, uses })
     }
 
     /// Spells out literals such as `'today'`, or a time with no zone, as they are read now.

@@ -172,7 +172,7 @@ impl Walk<'_> {
     }
 }
 
-fn items(list: &Json) -> &[Json] {
+pub fn items(list: &Json) -> &[Json] {
     list.as_array().map_or(&[], Vec::as_slice)
 }
 

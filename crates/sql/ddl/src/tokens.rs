@@ -70,6 +70,20 @@ impl<'t> Tokens<'t> {
         })
     }
 
+    /// The tokens, with the brackets on either side that they lack.
+    pub fn balanced(&self, tokens: Range<usize>) -> Option<Range<usize>> {
+        let (mut depth, mut least) = (0, 0);
+        for index in tokens.clone() {
+            depth += self.nesting(index);
+            least = least.min(depth);
+        }
+        let start = tokens.start.checked_sub(-least as usize)?;
+        let end = tokens.end + (depth - least) as usize;
+        let is_opened = (start..tokens.start).all(|it| self.is(it, Token::Ascii40));
+        let is_closed = (tokens.end..end).all(|it| self.is(it, Token::Ascii41));
+        (is_opened && is_closed).then_some(start..end)
+    }
+
     fn nesting(&self, index: usize) -> i32 {
         match self.all[index].token() {
             Token::Ascii40 | Token::Ascii91 => 1,

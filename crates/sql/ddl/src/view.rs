@@ -186,6 +186,7 @@ impl Ddl<'_> {
         };
         // An older release let tables grow under a view without respelling it.
         let holder = &followed(stored, environment, stored, environment)?;
+        let holder = &self.with_extension_names(holder)?;
         let query = &required(&holder.query())?.query;
         let names = Vec::from_iter(holder.columns().iter().map(|column| column.name.as_str()));
         let query =

@@ -66,6 +66,12 @@ pub trait Variables {
         None
     }
 
+    /// Not if the statement is bound only to be kept. It may then rely on an index that comes later, as
+    /// indexes do in a dump.
+    fn will_run(&self) -> bool {
+        true
+    }
+
     /// If the statement is stored SQL, its [`tidepool_catalog::StoredSql::uses`].
     fn stored_uses(&self) -> Option<&[ObjectId]> {
         None

@@ -69,8 +69,10 @@ impl Cast {
         };
         let stable = match (from, to) {
             _ if from.same_as(to) => false,
+            (Citext, _) => return Cast::between(&Text, to).volatility(),
+            (_, Citext) => return Cast::between(from, &Text).volatility(),
             (TimestampTz(_), _) | (_, TimestampTz(_) | TimeTz(_)) => true,
-            (Time(_), _) if to.is_string() => false,
+            (Time(_) | TimeTz(_), _) if to.is_string() => false,
             _ if to.is_string() => depends_on_settings(from) || matches!(from, Record(_)),
             _ => {
                 to.is_object_name()
@@ -78,6 +80,27 @@ impl Cast {
             }
         };
         if stable { Volatility::Stable } else { Volatility::Immutable }
+    }
+
+    /// Whether PostgreSQL calls it stable though no setting has a say here. It takes no definition that
+    /// relies on such a cast, so it could not restore a dump with one.
+    pub fn is_stable_in_postgresql(&self) -> bool {
+        use Type::*;
+        let is_text = |side: &Type| side.is_string() || *side == Citext;
+        let has_parts = |side: &Type| side.element().is_some() || side.range_type().is_some();
+        match (&self.from, &self.to) {
+            (from, to) if *from == Unknown || from.same_as(to) => false,
+            (Array(from), Array(to)) => Cast::between(from, to).is_stable_in_postgresql(),
+            (Money, _) | (_, Money) => true,
+            (from, to) if is_text(from) => has_parts(to) || *to == Xml,
+            (from, to) => is_text(to) && has_parts(from),
+        }
+    }
+
+    /// For asking about a cast that is known to exist.
+    pub(crate) fn between(from: &Type, to: &Type) -> Cast {
+        let (from, to) = (from.clone(), to.clone());
+        Cast { from, to, context: CastContext::Explicit, is_compared: false }
     }
 
     /// Whether a valid literal means the same on every connection and at every moment, as

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::resolve::choose_operator;
-use crate::{Accumulator, Context, Result, SqlError, Type, Value, builtin, choose};
+use crate::{Accumulator, Cast, Context, Result, SqlError, Type, Value, builtin, choose};
 
 pub type ScalarFn = fn(&[Value], &Context) -> Result<Value>;
 pub type SetFn = fn(&[Value], &Context) -> Result<Rows>;
@@ -157,6 +157,31 @@ impl Function {
         } else {
             None
         }
+    }
+
+    /// The cast that `||` makes of an operand that is no text.
+    pub fn inner_cast(&self) -> Option<Cast> {
+        let other = self.arguments.iter().find(|it| **it != Type::Text)?;
+        (self.name == "||" && self.result == Type::Text).then(|| Cast::between(other, &Type::Text))
+    }
+
+    /// See [`Cast::is_stable_in_postgresql`].
+    pub fn is_stable_in_postgresql(&self) -> bool {
+        self.name.starts_with("jsonb_path_") && self.name.ends_with("_tz")
+            || self.inner_cast().is_some_and(|cast| cast.is_stable_in_postgresql())
+    }
+
+    /// The extension in whose schema PostgreSQL has this, if its name is also that of a built-in.
+    pub fn extension(&self) -> Option<&'static str> {
+        if self.comparison.is_some() || matches!(self.name, "min" | "max") {
+            return self.arguments.first().filter(|it| it.element().is_none())?.extension();
+        }
+        let overloads = builtin::overloads(self.name).filter(|_| !self.name.contains('.'))?;
+        let takes = |overload: &&builtin::Overload| {
+            let declared = overload.signature.parameters.iter().map(|it| it.declared_type());
+            declared.take(self.arguments.len()).eq(self.arguments.iter().cloned())
+        };
+        overloads.iter().filter(takes).find_map(|overload| overload.extension)
     }
 
     pub fn is_variadic(&self) -> bool {

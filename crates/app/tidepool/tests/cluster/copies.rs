@@ -105,7 +105,7 @@ fn assert_has(cluster: &Cluster, expected: &Contents, what: &str) {
     }
 }
 
-fn side_by_side<Job: Send, T: Send>(
+pub fn side_by_side<Job: Send, T: Send>(
     jobs: impl IntoIterator<Item = Job>,
     work: impl Fn(Job) -> T + Sync,
 ) -> Vec<T> {

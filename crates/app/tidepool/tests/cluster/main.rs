@@ -17,6 +17,7 @@ mod copies;
 mod crashes;
 mod databases;
 mod differential;
+mod dumps;
 mod encryption;
 mod generated_transactions;
 mod greedy_clients;

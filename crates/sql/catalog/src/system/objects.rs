@@ -166,7 +166,7 @@ fn ranges(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
         let Type::Range(of) = &range else { continue };
         let subtype = of.subtype();
         row!(rows, rngtypid: range.oid(), rngsubtype: subtype.oid(), rngmultitypid: Type::Multirange(of.clone()).oid());
-        fill!(rows, rngcollation: collation_of(&subtype), rngsubopc: subtype.oid());
+        fill!(rows, rngcollation: collation_of(&subtype), rngsubopc: default_class(&subtype));
         if let Some(name) =
             catalog.range(ObjectId(range.oid())).and_then(|it| it.difference.as_ref())
         {

@@ -474,6 +474,12 @@ fn dependencies(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
             add((PG_CONSTRAINT, key.id.0), (PG_CLASS, key.parent_index, 0), "n");
         }
     }
+    for domain in catalog.domains() {
+        let named = domain.default.iter().flat_map(|default| &default.uses);
+        for used in named.filter_map(|&id| catalog.object(id)) {
+            add((PG_TYPE, domain.id.0), (class_of(used), used.id(), 0), "n");
+        }
+    }
     for check in catalog.domains().flat_map(|domain| &domain.checks) {
         // As with ALTER DOMAIN, a check may call a function that itself takes the domain.
         for used in check.expression.uses.iter().filter_map(|&id| catalog.object(id)) {
@@ -496,12 +502,13 @@ fn dependencies(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
     }
     for view in catalog.queries() {
         add((PG_REWRITE, view.id.0), (PG_CLASS, view.id, 0), "i");
-        for used in view.depends_on.iter().filter_map(|&id| catalog.object(id)) {
-            add((PG_REWRITE, view.id.0), (class_of(used), used.id(), 0), "n");
-            // Grouping by a primary key may rely on it, so pg_dump must restore the key first.
-            if let Object::Table(table) = used
+        for (class, used) in view.depends_on.iter().filter_map(|&id| listing_of(catalog, id)) {
+            add((PG_REWRITE, view.id.0), (class, used, 0), "n");
+            // An older release did not note the keys that a grouping needs.
+            if let Some(table) = catalog.table(used)
                 && let Some((key, (_, grouping))) =
                     table.primary_key.as_ref().zip(view.query.split_once("GROUP BY"))
+                && !view.depends_on.contains(&key.id)
                 && key.columns.iter().all(|&at| grouping.contains(&table.column(at).name))
             {
                 add((PG_REWRITE, view.id.0), (PG_CONSTRAINT, key.id, 0), "n");
@@ -509,8 +516,8 @@ fn dependencies(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
         }
     }
     for function in catalog.functions() {
-        for used in function.uses().filter_map(|id| catalog.object(id)) {
-            add((PG_PROC, function.id.0), (class_of(used), used.id(), 0), "n");
+        for (class, used) in function.uses().filter_map(|id| listing_of(catalog, id)) {
+            add((PG_PROC, function.id.0), (class, used, 0), "n");
         }
         let types = function.parameters.iter().map(|parameter| parameter.data_type.clone());
         for of in types.chain([objects::result_type(catalog, function)]) {
@@ -522,6 +529,18 @@ fn dependencies(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
             }
         }
     }
+}
+
+/// The system table under which a dump knows an object, an index or a key.
+fn listing_of(catalog: &Catalog, id: ObjectId) -> Option<(u32, ObjectId)> {
+    let class = match catalog.relation(id) {
+        Some(Relation::Index(table, _)) => match table.index(id) {
+            Some(index) if !index.is_constraint => PG_CLASS,
+            _ => PG_CONSTRAINT,
+        },
+        _ => class_of(catalog.object(id)?),
+    };
+    Some((class, id))
 }
 
 /// The system table that lists an object.

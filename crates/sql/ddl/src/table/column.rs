@@ -197,7 +197,7 @@ impl Ddl<'_> {
         for (position, column) in table.live_columns() {
             if let Some(ColumnDefault::Generated(text)) = &column.default {
                 generated
-                    .push((position, self.compile(table, text, Purpose::Generated, None)?.reads()));
+                    .push((position, self.compile(table, text, Purpose::Transform, None)?.reads()));
             }
         }
         Ok(generated)

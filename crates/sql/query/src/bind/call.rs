@@ -307,6 +307,7 @@ impl<'a> Binder<'a> {
             });
         }
         if let Some(Typed { expr: answer, data_type, .. }) = about_type(name, &types)? {
+            self.has_folded_call = true;
             // The argument still runs, for its errors and effects.
             let tests = arguments.values.into_iter().map(|value| value.expr.null_test());
             let arms: Vec<_> = tests.chain([answer.clone(), answer]).collect();
@@ -328,6 +329,7 @@ impl<'a> Binder<'a> {
             Ok(function) => function,
             Err(error) => return self.cast_by_call(schema, name, values, location, error),
         };
+        self.note_extension(location, || function.extension());
         if let Some(value) = self.cased(name, &values)? {
             return Ok(Call { value, returns_set: false });
         }

@@ -178,10 +178,13 @@ impl Binder<'_> {
         };
         let is_own = ["%", "<->", "<%", "%>", "<<%", "%>>", "<<->", "<->>", "<<<->", "<->>>"]
             .contains(&symbol);
-        // Stored SQL has no way to give an operator its schema.
+        // Stored SQL does not give an operator its schema.
         let extension = match &self.stored_uses {
             Some(uses) => {
                 self.catalog.extension_named("pg_trgm").filter(|it| uses.contains(&it.id))
+            }
+            None if self.written.is_some_and(|it| it.has_schema) => {
+                self.catalog.extension_named("pg_trgm")
             }
             None => self.catalog.find_extension(self.path(), None, "similarity"),
         };
@@ -189,6 +192,7 @@ impl Binder<'_> {
             return Ok(None);
         };
         self.depend_on(extension.id);
+        self.note_operator(|| Some("pg_trgm"));
         match symbol {
             "<->" => self.call_named("pg_trgm.similarity_dist", operands.to_vec()).map(Some),
             "%" => {

@@ -274,19 +274,21 @@ impl Binder<'_> {
                 let position = grouping.keys.iter().position(|key| key.0 == column);
                 position.is_some_and(|at| grouping.sets.iter().all(|set| set.contains(&at)))
             };
-            let is_determined = self.level().tables.iter().any(|of| {
+            let determined = self.level().tables.iter().find(|of| {
                 let key = of.table.key_columns();
                 of.contains(slot)
                     && !key.is_empty()
                     && key.iter().all(|&at| is_always_key(of.column(at)))
             });
-            if !is_determined {
+            let Some(key) = determined.map(|of| of.table.primary_key.as_ref().map(|it| it.id))
+            else {
                 let name = &self.labels[slot.0];
                 bail!(
                     GROUPING_ERROR,
                     "column \"{name}\" must appear in the GROUP BY clause or be used in an aggregate function"
                 );
-            }
+            };
+            self.needs.resolution.keys.extend(key.filter(|_| self.barrier.is_none()));
             grouping.sets.iter_mut().for_each(|set| set.push(grouping.keys.len()));
             grouping.keys.push((slot, Expr::Slot(slot)));
         }

@@ -28,6 +28,8 @@ pub struct Meaning {
     pub stars: Vec<Star>,
     /// The literals that name labels or objects: as written, their types and their values.
     pub literals: Vec<(Text, Type, Value)>,
+    /// Where an extension's operator is used, or its overload of a built-in, and which extension's.
+    pub of_extensions: Vec<(i32, &'static str)>,
     /// For each statement of the text.
     pub resolutions: Vec<Resolution>,
 }
@@ -218,6 +220,10 @@ impl Variables for Inputs<'_> {
     fn precedence(&self) -> Precedence {
         Precedence::Column
     }
+
+    fn will_run(&self) -> bool {
+        false
+    }
 }
 
 /// The rest of the binder tells these of what it finds. They do nothing unless a [`Meaning`] is
@@ -321,6 +327,16 @@ impl Binder<'_> {
         self.own_meaning()
             .into_iter()
             .for_each(|it| it.references.push(Reference { location, referent: referent.clone() }));
+    }
+
+    pub(super) fn note_extension(
+        &mut self,
+        location: i32,
+        name: impl FnOnce() -> Option<&'static str>,
+    ) {
+        if let Some(meaning) = self.own_meaning().filter(|_| location >= 0) {
+            meaning.of_extensions.extend(name().map(|name| (location, name)));
+        }
     }
 
     /// One that a star or USING stands for.

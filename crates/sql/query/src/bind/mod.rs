@@ -98,6 +98,10 @@ pub struct Binder<'a> {
     unreadable: Vec<(Slot, ObjectId)>,
     /// The tables whose policies are being bound.
     guarding: Vec<ObjectId>,
+    /// The operator that is being bound, if the text has one there.
+    written: Option<operator::Written>,
+    /// Whether a call has been made into its answer, which PostgreSQL calls only stable.
+    has_folded_call: bool,
     needs: Needs,
     /// What has been found so far, if that is what this binding is for.
     meaning: Option<Box<meaning::Meaning>>,
@@ -123,6 +127,8 @@ pub struct Resolution {
     /// The relations, functions and types that it names.
     pub dependencies: Vec<ObjectId>,
     pub calls: Vec<ResolvedCall>,
+    /// The primary keys that let it show columns which it does not group by.
+    pub keys: Vec<ObjectId>,
     /// The literals whose meaning depends on the connection or the moment, such as `'now'` or
     /// the name of a table, with their types.
     pub unsettled: Vec<(Value, Type)>,
@@ -192,6 +198,8 @@ impl<'a> Binder<'a> {
             unreadable: Vec::new(),
             guarding: Vec::new(),
             needs: Needs::default(),
+            written: None,
+            has_folded_call: false,
             meaning: None,
         }
     }

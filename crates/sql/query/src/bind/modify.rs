@@ -610,7 +610,10 @@ impl Binder<'_> {
                 "choosing ON CONFLICT's partial index by a parameter",
             ));
         }
-        if arbiters.is_empty() && !self.is_shallow() {
+        if arbiters.is_empty()
+            && !self.is_shallow()
+            && self.variables.is_none_or(|it| it.will_run())
+        {
             bail!(
                 INVALID_COLUMN_REFERENCE,
                 "there is no unique or exclusion constraint matching the ON CONFLICT specification"

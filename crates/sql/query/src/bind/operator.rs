@@ -11,10 +11,21 @@ use super::syntax::{self, inner, optional, required};
 use super::{Binder, Typed};
 use crate::expr::{Arithmetic, Expr, Operation};
 
+#[derive(Clone, Copy)]
+pub(super) struct Written {
+    pub location: i32,
+    pub has_schema: bool,
+}
+
 impl Binder<'_> {
+    pub(super) fn note_operator(&mut self, extension: impl FnOnce() -> Option<&'static str>) {
+        self.note_extension(self.written.map_or(-1, |it| it.location), extension);
+    }
+
     pub(super) fn operator_expression(&mut self, node: &ast::AExpr) -> Result<Typed> {
         let symbol = syntax::qualified_name(&node.name)?.1;
         let right = required(&node.rexpr)?;
+        self.written = Some(Written { location: node.location, has_schema: node.name.len() > 1 });
         let Some(left) = optional(&node.lexpr) else {
             let right = self.expression(right)?;
             return self.operator(symbol, None, right);
@@ -65,6 +76,7 @@ impl Binder<'_> {
             Ok(function) => function,
             Err(error) => return self.trigram_operator(symbol, &operands)?.ok_or(error),
         };
+        self.note_operator(|| function.extension());
         if function.comparison.is_some()
             && is_ordering(symbol)
             && self.use_sort_keys(&mut operands)?
@@ -283,6 +295,7 @@ impl Binder<'_> {
             None => bail!(WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side"),
         };
         let function = Function::operator(symbol, Some(&left.data_type), element)?;
+        self.note_operator(|| function.extension());
         if function.result != Type::Bool {
             bail!(WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires operator to yield boolean");
         }

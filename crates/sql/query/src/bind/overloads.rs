@@ -41,7 +41,8 @@ impl<'a> Binder<'a> {
     ) -> Result<Overload<'a>> {
         let (types, mut rivals) = (arguments.types(), Vec::new());
         let may_be_built_in = matches!(schema, None | Some("pg_catalog"))
-            || (schema == Some("information_schema") && name.starts_with("_pg_"));
+            || (schema == Some("information_schema") && name.starts_with("_pg_"))
+            || schema.is_some_and(|schema| self.has_overload_of_built_in(schema, name, &types));
         let mut fallback = may_be_built_in.then_some(Overload::BuiltIn);
         for function in self.functions_named(schema, name)? {
             let fitted = Candidate::fit(function, arguments, false);
@@ -89,6 +90,14 @@ impl<'a> Binder<'a> {
             }
             (Err(error), _) => Err(error),
         }
+    }
+
+    /// As a dump names `strpos` or `max` of `citext`.
+    fn has_overload_of_built_in(&self, schema: &str, name: &str, types: &[Type]) -> bool {
+        let extension =
+            types.iter().find_map(Type::extension).and_then(|it| self.catalog.extension_named(it));
+        extension.is_some_and(|it| self.catalog.name_of(it.schema) == schema)
+            && Function::resolve(name, types).is_ok_and(|it| it.extension().is_some())
     }
 
     fn built_in_signatures(

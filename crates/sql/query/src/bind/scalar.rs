@@ -20,8 +20,10 @@ const MAX_NESTED_FIELDS: usize = 100_000;
 
 impl Binder<'_> {
     pub(super) fn expression(&mut self, node: &NodeEnum) -> Result<Typed> {
+        let outer = self.written.take();
         let bound =
             self.nested(|binder| binder.deriving_collation(node, |binder| binder.dispatch(node)))?;
+        self.written = outer;
         if !bound.data_type.fits(MAX_ROW_NESTING, MAX_NESTED_FIELDS) {
             return Err(crate::parse::too_deep());
         }

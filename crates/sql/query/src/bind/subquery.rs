@@ -4,7 +4,7 @@ use pg_query::NodeEnum;
 use pg_query::protobuf::{self as ast, SubLinkType};
 use tidepool_types::{Result, Type, bail};
 
-use super::operator::is_equality;
+use super::operator::{Written, is_equality};
 use super::scope::{self, Column};
 use super::{Binder, Clause, Query, Typed, syntax};
 use crate::expr::{Deferred, Expr, Operation, Slot};
@@ -40,7 +40,9 @@ impl Binder<'_> {
         if let Clause::Definition(place) = self.level().clause {
             bail!(FEATURE_NOT_SUPPORTED, "cannot use subquery in {}", place.trim_end_matches('s'));
         }
+        let outer = self.written.take();
         let mut query = self.query(syntax::select_of(&link.subselect)?, None)?;
+        self.written = outer;
         let outputs = self.finish_columns(&mut query)?;
         Ok((query, outputs))
     }
@@ -95,6 +97,8 @@ impl Binder<'_> {
                 collation: value.collation,
             });
         }
+        let has_schema = link.oper_name.len() > 1;
+        self.written = Some(Written { location: link.location, has_schema });
         let test = self.compare_rows(symbol, placeholders, right)?;
 
         let subquery = match test {

@@ -11,7 +11,7 @@ use tidepool_types::{Result, SqlState, Type, Volatility, bail, sql_error};
 
 use super::row_type;
 use super::{Binder, Clause, Typed};
-use crate::expr::{Expr, Slot};
+use crate::expr::{Expr, Operation, Slot};
 use crate::plan::simplify;
 use crate::write::{DomainCheck, IndexShape, TableLayout};
 use crate::{Purpose, parse_expression};
@@ -26,6 +26,8 @@ impl Binder<'_> {
         target: Option<&Type>,
     ) -> Result<Typed> {
         let value = self.table_operand(node, table, purpose)?;
+        // PostgreSQL looks before the cast to the column's type.
+        let may_be_dumped = !self.has_folded_call && !value.expr.any(&mut is_stable_in_postgresql);
         let value = match target {
             Some(Type::Bool) | None if purpose == Purpose::Check => {
                 self.expect(value, &Type::Bool, "CHECK")?.typed(Type::Bool)
@@ -39,7 +41,7 @@ impl Binder<'_> {
             Some(target) => self.assign_late(value, target)?.typed(target.clone()),
             None => self.settle_type(value)?,
         };
-        let is_row = &mut |part: &Expr| matches!(part, Expr::Apply(crate::expr::Operation::Row(of), _) if of.oid == table.id.0);
+        let is_row = &mut |part: &Expr| matches!(part, Expr::Apply(Operation::Row(of), _) if of.oid == table.id.0);
         match purpose {
             Purpose::Generated if value.expr.any(is_row) => {
                 bail!(
@@ -47,7 +49,7 @@ impl Binder<'_> {
                     "cannot use whole-row variable in column generation expression"
                 )
             }
-            _ if value.expr.volatility() == Volatility::Immutable => Ok(value),
+            _ if may_be_dumped && value.expr.volatility() == Volatility::Immutable => Ok(value),
             Purpose::Index => {
                 bail!(
                     INVALID_OBJECT_DEFINITION,
@@ -242,5 +244,13 @@ impl Binder<'_> {
             indexes: self.index_shapes(table)?,
             trigger_conditions: conditions.collect::<Result<_>>()?,
         })
+    }
+}
+
+fn is_stable_in_postgresql(part: &Expr) -> bool {
+    match part {
+        Expr::Apply(Operation::Cast(cast), _) => cast.is_stable_in_postgresql(),
+        Expr::Apply(Operation::Function(function), _) => function.is_stable_in_postgresql(),
+        _ => false,
     }
 }

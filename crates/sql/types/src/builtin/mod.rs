@@ -104,7 +104,7 @@ pub(crate) struct Overload {
     name: &'static str,
     pub signature: Signature,
     builtin: &'static Builtin,
-    extension: Option<&'static str>,
+    pub extension: Option<&'static str>,
 }
 
 static OVERLOADS: LazyLock<FxHashMap<&str, Vec<Overload>>> = LazyLock::new(|| {
@@ -191,15 +191,11 @@ impl Overload {
         if zoned && arguments.contains(&Type::TIMESTAMPTZ) {
             volatility = Volatility::Stable;
         }
-        Ok(Function {
-            name: self.name,
-            arguments,
-            result,
-            implementation,
-            volatility,
-            strict,
-            comparison,
-        })
+        let name = self.name;
+        let mut function =
+            Function { name, arguments, result, implementation, volatility, strict, comparison };
+        function.volatility = function.inner_cast().map_or(volatility, |cast| cast.volatility());
+        Ok(function)
     }
 }
 

@@ -1,0 +1,150 @@
+//! Schemas go through `pg_dump`, into PostgreSQL and into a new database, and must answer the same there.
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+
+use tidepool_testbed::postgres::NoTls;
+use tidepool_testbed::{Client, Cluster, Postgres, repository, rows, sqlstate, succeed};
+
+use crate::copies::side_by_side;
+use crate::start;
+
+/// Left out of the scripts: what would leave little to dump, and what PostgreSQL's own dump can't
+/// restore either.
+const OMITTED: &[&str] = &[
+    "DROP ",
+    // It lets in rows that break a foreign key.
+    "INSERT INTO juniors",
+    // Its function finds its table only by the search path.
+    "CREATE MATERIALIZED VIEW statement",
+    // A dump is restored with `row_security` off.
+    "CREATE MATERIALIZED VIEW colleagues",
+];
+
+/// With the same rule as in the crate `differential`.
+fn statements(script: &str) -> Vec<String> {
+    let mut all = vec![String::new()];
+    for line in script.lines().filter(|line| !line.starts_with("--")) {
+        let statement = all.last_mut().unwrap();
+        statement.extend([line, "\n"]);
+        if line.ends_with(';') && statement.matches("$$").count().is_multiple_of(2) {
+            all.push(String::new());
+        }
+    }
+    all.retain(|it| !OMITTED.iter().any(|start| it.trim_start().starts_with(start)));
+    all
+}
+
+/// The rows of every table and view with their columns' names, or the error that it gives.
+fn answers(client: &mut Client) -> Vec<(String, Result<Vec<String>, String>)> {
+    let relations = "SET TimeZone = UTC; SET search_path = '';
+        SELECT oid::regclass::text COLLATE \"C\" FROM pg_class
+        WHERE relkind IN ('r', 'v', 'm') AND oid >= 16384 AND relpersistence <> 't' ORDER BY 1";
+    let relations = rows(client, relations);
+    let answer = |relation: String| {
+        let sql = format!("SELECT to_json(it.*)::text COLLATE \"C\" FROM {relation} it ORDER BY 1");
+        let outcome = client.query(&sql, &[]).map(|all| all.iter().map(|it| it.get(0)).collect());
+        (relation, outcome.map_err(|error| format!("{:?}", error.code())))
+    };
+    relations.into_iter().map(answer).collect()
+}
+
+fn run(mut psql: Command, dump: &str) -> String {
+    psql.args(["-qX", "-o", "/dev/null"]).stdin(Stdio::piped()).stderr(Stdio::piped());
+    let mut child = psql.spawn().unwrap();
+    let mut input = child.stdin.take().unwrap();
+    let errors = std::thread::scope(|scope| {
+        scope.spawn(move || input.write_all(dump.as_bytes()).unwrap());
+        child.wait_with_output().unwrap().stderr
+    });
+    String::from_utf8_lossy(&errors)
+        .lines()
+        .filter(|it| it.contains("ERROR"))
+        .collect::<Vec<_>>()
+        .join("\n")
+}
+
+/// Returns all that went wrong.
+fn round_trip(
+    cluster: &Cluster,
+    postgres: &Postgres,
+    name: &str,
+    fill: impl FnOnce(&mut Client),
+) -> Vec<String> {
+    let (copy, connect) =
+        (format!("{name}_copy"), |it: &str| cluster.config(0).dbname(it).connect(NoTls).unwrap());
+    let (admin, heir) = (&mut cluster.connect(0), &mut postgres.connect("postgres"));
+    rows(admin, &format!("CREATE DATABASE {name}"));
+    rows(admin, &format!("CREATE DATABASE {copy}"));
+    rows(
+        heir,
+        &format!("CREATE DATABASE {name} TEMPLATE template0 ENCODING 'UTF8' LOCALE 'C.UTF-8'"),
+    );
+    let mut author = connect(name);
+    rows(
+        &mut author,
+        "CREATE SCHEMA own; GRANT USAGE ON SCHEMA own TO PUBLIC; SET search_path = own",
+    );
+    fill(&mut author);
+    drop(author);
+    for role in rows(admin, "SELECT quote_ident(rolname) FROM pg_roles") {
+        _ = heir.batch_execute(&format!("CREATE ROLE {role} SUPERUSER"));
+    }
+
+    let (dump, expected) =
+        (succeed(cluster.command("pg_dump").arg(name)), answers(&mut connect(name)));
+    let mut faults = Vec::new();
+    let mut restore = |place: &str, database: &str, mut client: Client| {
+        let mut psql = cluster.command("psql");
+        psql.arg(database);
+        let (errors, found) = (run(psql, &dump), answers(&mut client));
+        if !errors.is_empty() {
+            faults.push(format!("{name} in {place}: {errors}"));
+        }
+        for answer in expected.iter().filter(|it| !found.contains(it)) {
+            let other = found.iter().find(|it| it.0 == answer.0);
+            faults.push(format!("{name} in {place}: {other:?} for {answer:?}"));
+        }
+    };
+    restore("PostgreSQL", &postgres.url(name), postgres.connect(name));
+    restore("tidepool", &copy, connect(&copy));
+    faults
+}
+
+#[test]
+fn the_schemas_of_the_differential_scripts_come_back_from_a_dump() {
+    let (cluster, postgres) = (start("--nodes 1"), Postgres::start());
+    let scripts = std::fs::read_dir(repository("crates/testing/differential/scripts")).unwrap();
+    let scripts = Vec::from_iter(scripts.map(|entry| entry.unwrap().path()));
+    let trip = |path: &PathBuf| {
+        let name = format!("of_{}", path.file_stem().unwrap().display()).replace('-', "_");
+        round_trip(&cluster, &postgres, &name, |author| {
+            // Many are meant to fail.
+            for statement in statements(&std::fs::read_to_string(path).unwrap()) {
+                _ = author.batch_execute(&statement);
+            }
+        })
+    };
+    let lanes = scripts.chunks(scripts.len().div_ceil(4));
+    let faults = side_by_side(lanes, |lane| Vec::from_iter(lane.iter().flat_map(trip))).concat();
+    assert!(faults.is_empty(), "{}", faults.join("\n"));
+}
+
+#[test]
+fn a_dump_keeps_the_order_of_definitions_the_names_of_columns_and_the_operators_of_extensions() {
+    let (cluster, postgres) = (start("--nodes 1"), Postgres::start());
+    let faults = round_trip(&cluster, &postgres, "bank", |author| {
+        statements(include_str!("dumps.sql")).iter().for_each(|it| drop(rows(author, it)));
+    });
+    assert!(faults.is_empty(), "{}", faults.join("\n"));
+    let heir = &mut postgres.connect("bank");
+    for (name, refusal) in [("ROOT", "23514"), ("ADMIN", "23514"), ("b", "23P01")] {
+        assert_eq!(
+            sqlstate(heir, &format!("INSERT INTO own.customers VALUES ('{name}')")),
+            refusal
+        );
+    }
+    let policy = "SELECT qual LIKE '%OPERATOR(public.~~)%' FROM pg_policies";
+    assert_eq!(rows(heir, &format!("SET search_path = ''; {policy}")), ["t"]);
+}

@@ -1,0 +1,28 @@
+-- What PostgreSQL calls only stable may not be generated or indexed, or its restore of a dump would fail.
+CREATE TYPE mood AS ENUM ('calm');
+CREATE TABLE kinds (n numeric, word text, cash money, list int[], span int4range, day date, state mood, hour timetz, doc jsonb);
+CREATE INDEX ON kinds (((list::text) IS NULL));
+CREATE INDEX ON kinds (((word::int[]) IS NULL));
+CREATE INDEX ON kinds (((span::text) IS NULL));
+CREATE INDEX ON kinds (((word::int4range) IS NULL));
+CREATE INDEX ON kinds (((cash::text) IS NULL));
+CREATE INDEX ON kinds (((cash::numeric) IS NULL));
+CREATE INDEX ON kinds (((n::money) IS NULL));
+CREATE INDEX ON kinds (((list::money[]) IS NULL));
+CREATE INDEX ON kinds (((word::xml) IS NULL));
+CREATE INDEX ON kinds (((word || day) IS NULL));
+CREATE INDEX ON kinds (((state || word) IS NULL));
+CREATE INDEX ON kinds (((cash || word) IS NULL));
+CREATE INDEX ON kinds (((word || span) IS NULL));
+CREATE INDEX ON kinds (((pg_typeof(n)) IS NULL));
+CREATE INDEX ON kinds (((enum_first(state)) IS NULL));
+CREATE INDEX ON kinds (((jsonb_path_exists_tz(doc, '$.a')) IS NULL));
+CREATE INDEX ON kinds (((word || n) IS NULL));
+CREATE INDEX ON kinds (((list::text[]) IS NULL));
+CREATE INDEX ON kinds (((hour::text) IS NULL));
+CREATE INDEX ON kinds (((list || '{1}'::int[]) IS NULL));
+CREATE INDEX ON kinds (((cash > '1') IS NULL));
+ALTER TABLE kinds ADD listed text GENERATED ALWAYS AS (list::text) STORED;
+ALTER TABLE kinds ADD dated text GENERATED ALWAYS AS ('on ' || day) STORED;
+ALTER TABLE kinds ADD priced money GENERATED ALWAYS AS (2 * n) STORED;
+CREATE TABLE parted (list int[]) PARTITION BY LIST ((list::text));
