@@ -284,3 +284,17 @@ fn a_turn_may_be_a_little_larger_than_the_largest_commit() {
         tokio::runtime::Runtime::new().unwrap().block_on(operator.take_turn(turn.into())).unwrap()
     );
 }
+
+#[test]
+fn definitions_that_are_larger_together_than_a_record_are_restored() {
+    let (cluster, archive) = (start("--nodes 1 --cache-mib 512"), tempfile::tempdir().unwrap());
+    let (admin, long) = (&mut cluster.connect(0), "x".repeat(12_000_000));
+    for number in 0..10 {
+        rows(admin, &format!("CREATE TABLE t{number} (); COMMENT ON TABLE t{number} IS '{long}'"));
+    }
+    succeed(cluster.tidepool(&["backup", "--to"]).arg(archive.path()));
+    assert_eq!(
+        rows(&mut restore(archive.path(), &[]).connect(0), "SELECT count(*) FROM t0, t9"),
+        ["0"]
+    );
+}
