@@ -7,7 +7,7 @@ Shown by `fast-paths/clock_runs_backward_on_hot_row.py`. Newly found beside it: 
 **Cause.** The clock was read at once, before the row's earlier holders had read it.
 
 **Fix.** The evaluator can't wait, so a transaction that reads the clock while it follows, or has assumed an increment, runs again with ordinary
-locks (`Transaction::on_clock`). Its first statement learns from that to stop guessing. Assumed inserts are claimed as for a draw.
+locks (`ClockGuard`). Its first statement learns from that to stop guessing. Assumed inserts are claimed as for a draw.
 
 **Test.** `the_clock_is_read_after_the_locks_of_earlier_statements` in `cluster/shortcuts.rs`, which failed before.
 

@@ -10,5 +10,6 @@ an eviction. No statement could see it, since it holds its table's lock and so k
 **Fix.** Nodes remember those trees for good. The news can still be lost in a recovery, so a backup's base now counts only from a snapshot
 after its last read, at which no catalog names the tree. The argument says so.
 
-**Test.** `a_tree_stays_given_up_in_the_next_era` in the node's `scenarios/dropped_trees.rs`. The backup's part was read in the code, and has no
+**Test.** `a_tree_stays_given_up_in_the_next_era` in the node's `scenarios/dropped_trees.rs`. Without the fix the read succeeds and lacks the commit. (At first the test's cache was too small to keep the page, and it
+passed either way.) The backup's part was read in the code, and has no
 test of its own.

@@ -10,4 +10,4 @@ answer. If a new epoch made it drop that answer, it drew again, above its follow
 **Fix.** The promise counts from the moment that the draw is sent, until it is known not to have been served. Any further draw then breaks it,
 and the writer and its followers run again, unseen.
 
-**Test.** `a_writer_whose_last_draw_is_lost_does_not_commit_ahead_of_its_follower` in the node's `scenarios/chains.rs`.
+**Test.** `a_writer_whose_last_draw_is_lost_does_not_commit_ahead_of_its_follower` in the node's `scenarios/chains.rs`, which fails without the fix.

@@ -10,4 +10,4 @@ index entry's key. If the last one's install came first and was packed, the earl
 **Fix.** A key is packed ahead only while no one holds its lock (`Leaf::prune_beside_writers`). Each writer keeps its lock until its install.
 The two other places that pack ahead are right as they were: a gap is locked whole, and a page is loaded only when it has no locks.
 
-**Test.** `a_shared_entry_keeps_the_version_whose_install_comes_last` in the node's `scenarios/chains.rs`.
+**Test.** `a_shared_entry_keeps_the_version_whose_install_comes_last` in the node's `scenarios/chains.rs`, which fails without the fix.

@@ -10,6 +10,6 @@ same. Mostly the template then failed to bind, and the query was taken as writte
 
 **Fix.** In a statement that groups, orders or has DISTINCT ON, nothing is lifted out of a select list. The FROM of IS DISTINCT FROM no longer ends one.
 
-**Test.** The end of `alone/shortcuts.txt`, which PostgreSQL plays too.
+**Test.** The end of `alone/shortcuts.txt`, which PostgreSQL plays too, and which failed before.
 
 **Cost.** Such queries share a plan only if their select lists have the same literals.

@@ -9,4 +9,4 @@ Shown by `fast-paths/rerun_forgets_listen.py`.
 **Fix.** No rerun point of either kind is taken while a LISTEN, UNLISTEN or NOTIFY awaits its commit. All else that running again discards
 needs an engine transaction or a portal, and so was covered.
 
-**Test.** `alone/wrong-guesses.txt`, which PostgreSQL plays too.
+**Test.** `alone/wrong-guesses.txt`, which PostgreSQL plays too, and which failed before.

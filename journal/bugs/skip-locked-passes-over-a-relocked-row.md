@@ -9,4 +9,4 @@ taken for a deleter's claim. After a recovery every lock is taken again with no 
 
 **Fix.** Only a commit's claim counts as that (`RowLocks::decide`).
 
-**Test.** `an_acknowledged_update_is_not_passed_over_because_its_lock_was_taken_again` in the node's `scenarios/queues.rs`.
+**Test.** `an_acknowledged_update_is_not_passed_over_because_its_lock_was_taken_again` in the node's `scenarios/queues.rs`, which fails without the fix.

@@ -9,6 +9,6 @@ row, and for a rehearsal whose loop makes requests and so never uses up a time s
 
 **Fix.** `Transaction::breathe` verifies a transaction that has worked on a guess for a quarter of a second (`unverified.rs`).
 
-**Test.** `alone/wrong-guesses.txt`, which PostgreSQL plays too.
+**Test.** `alone/wrong-guesses.txt`, which PostgreSQL plays too, and which failed before.
 
 **Cost.** A long transaction that only inserts now locks its keys four times a second, and not just with its commit.

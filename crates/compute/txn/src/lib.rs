@@ -27,8 +27,8 @@ use tidepool_base::{Incarnation, RowBatch, Timestamp, TransactionId, TreeId};
 /// The clock for all that SQL times. Unlike the standard library's, the simulator can stop it.
 pub use tokio::time::Instant;
 pub use transaction::{
-    DrawingHabit, IncrementHabit, Increments, Interrupt, Isolation, Loan, Locked, RehearsalHabit,
-    Savepoint, Scanner, Script, Transaction, View, ViewAge, sweep, unswept_tree,
+    ClockGuard, DrawingHabit, IncrementHabit, Increments, Interrupt, Isolation, Loan, Locked,
+    RehearsalHabit, Savepoint, Scanner, Script, Transaction, View, ViewAge, sweep, unswept_tree,
 };
 
 /// Rises on every node before a transaction that closed a table lock is acknowledged, before that table lock

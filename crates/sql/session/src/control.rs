@@ -6,7 +6,7 @@ use std::rc::Rc;
 use tidepool_query::Host;
 use tidepool_query::ast::{self, TransactionStmtKind as Kind};
 use tidepool_txn::{EngineError, Transaction};
-use tidepool_types::{Result, SqlError, bail, sql_error};
+use tidepool_types::{Context, Result, SqlError, bail, sql_error};
 
 use crate::block::{Block, Modes, Phase, outside_block};
 use crate::rerun::is_fatal;
@@ -44,8 +44,7 @@ impl Session {
             transaction.set_memory(self.settings.transaction_memory_bytes);
             transaction.set_increments(self.settings.increments);
             if let Some(first) = first.filter(|first| self.speculation.should_start(first)) {
-                transaction.speculate();
-                self.context.on_clock = Some(transaction.on_clock());
+                speculate(&transaction, &mut self.context);
                 transaction.share_habit(&first.drawing_habit);
                 transaction.stage(&first.rehearsal_habit, self.speculation.script());
             }
@@ -70,8 +69,7 @@ impl Session {
         }
         self.transaction().give_back_spare_values();
         if self.speculation.should_resume(statement) {
-            self.transaction().speculate();
-            self.context.on_clock = Some(self.transaction().on_clock());
+            speculate(self.transaction.as_ref().expect("it has begun"), &mut self.context);
         }
         Ok(self.transaction().breathe().await?)
     }
@@ -382,4 +380,10 @@ impl Session {
         let is_unknown = matches!(error.engine, Some(EngineError::OutcomeUnknown(_)));
         is_usable && !is_unknown && !is_fatal(self.transaction.as_ref(), error)
     }
+}
+
+fn speculate(transaction: &Transaction, context: &mut Context) {
+    transaction.speculate();
+    let guard = transaction.clock_guard();
+    context.on_clock = Some(Rc::new(move |is_now| guard.note_reading(is_now)));
 }

@@ -187,6 +187,7 @@ impl Session {
     /// Begins work on a statement of the client's: binding it, or running it.
     pub(crate) fn start_statement(&mut self) {
         self.context.statement_time = self.speculation.rehearsed_at.take().unwrap_or_else(now);
+        self.transaction.iter().for_each(Transaction::note_statement_start);
         self.restart_timeout();
         self.open_block();
     }

@@ -23,8 +23,8 @@ pub struct Context {
     pub statement_time: i64,
     /// For `clock_timestamp()`. Without it, time stands at `statement_time`.
     pub clock: Option<fn() -> i64>,
-    /// Told whenever SQL reads that clock.
-    pub on_clock: Option<Rc<dyn Fn()>>,
+    /// Told whenever SQL reads that clock, with true, or `statement_time`, with false.
+    pub on_clock: Option<Rc<dyn Fn(bool)>>,
     /// Without it, `regclass` and its kin know only numbers and built-in types.
     pub names: Option<Rc<dyn ObjectNames>>,
     /// Secret, and different for each connection: `gen_random_uuid()` is only as good as this.
@@ -106,8 +106,13 @@ impl Context {
         found.unwrap_or_else(|| oid.to_string().into())
     }
 
+    pub(crate) fn statement_start(&self) -> i64 {
+        self.on_clock.iter().for_each(|tell| tell(false));
+        self.statement_time
+    }
+
     pub(crate) fn clock_time(&self) -> i64 {
-        self.on_clock.iter().for_each(|tell| tell());
+        self.on_clock.iter().for_each(|tell| tell(true));
         self.clock.map_or(self.statement_time, |clock| clock())
     }
 

@@ -290,6 +290,36 @@ fn the_clock_is_read_after_the_locks_of_earlier_statements() {
 }
 
 #[test]
+fn what_is_read_without_a_request_comes_after_the_lock_of_an_earlier_increment() {
+    let cluster = start("--nodes 3");
+    let [mut client, mut holder, _] = clients(&cluster);
+    run(
+        &mut client,
+        "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0); CREATE SEQUENCE s START 5",
+    );
+    let micros = |clock| format!("SELECT (extract(epoch FROM {clock}()) * 1e6)::bigint");
+    for (step, (change, read)) in [
+        ("SELECT max(nextval('s')) FROM generate_series(1, 2)", "SELECT last_value FROM s"),
+        (
+            "SELECT 1 FROM pg_advisory_lock(1)",
+            "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'",
+        ),
+        (&micros("clock_timestamp"), &micros("statement_timestamp")),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        run(&mut holder, "BEGIN; SELECT FROM t FOR UPDATE");
+        client.extended(&format!("UPDATE t SET n = n + {step} WHERE id = 1")).extended(read).sync();
+        assert!(client.send().is_silent_for(A_MOMENT));
+        let changed = number(&mut holder, change);
+        run(&mut holder, "COMMIT");
+        let seen: i64 = client.lines()[1].trim_matches(['(', ')']).parse().unwrap();
+        assert!(seen >= changed, "{read}: {seen}, after {changed}");
+    }
+}
+
+#[test]
 fn a_draw_that_is_usually_the_last_lets_a_block_go_on() {
     let cluster = start("--nodes 3 --threads 1");
     let [mut client, mut holder, _] = clients(&cluster);

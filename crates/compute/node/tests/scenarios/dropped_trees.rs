@@ -7,9 +7,9 @@ use tidepool_txn::{Claim, EngineError, LockMode, Reply, WaitPolicy, Write};
 use crate::cluster::{Cluster, TREE, commit, lock, put};
 
 /// With a reader, and a snapshot of its own that lies after the commit.
-fn after_a_lost_install() -> (Cluster, TransactionId, Timestamp) {
+fn after_a_lost_install(cache_bytes: usize) -> (Cluster, TransactionId, Timestamp) {
     let mut cluster = Cluster::start(3, |config| {
-        (config.cache.page_bytes, config.cache.cache_bytes) = (128, 1);
+        (config.cache.page_bytes, config.cache.cache_bytes) = (128, cache_bytes);
     });
     // The writer locks its row on the first leaf. That splits, and what is left of it is evicted.
     let writer = cluster.begin(2);
@@ -34,7 +34,7 @@ fn after_a_lost_install() -> (Cluster, TransactionId, Timestamp) {
 
 #[test]
 fn an_install_that_cannot_reach_its_lock_makes_all_nodes_give_up_the_tree() {
-    let (mut cluster, reader, after) = after_a_lost_install();
+    let (mut cluster, reader, after) = after_a_lost_install(1);
     assert_eq!(cluster.read(reader, 99, after), Err(EngineError::TreeDropped));
     cluster.rest();
     assert!(!cluster.has_locks());
@@ -42,9 +42,9 @@ fn an_install_that_cannot_reach_its_lock_makes_all_nodes_give_up_the_tree() {
 
 #[test]
 fn a_tree_stays_given_up_in_the_next_era() {
-    let (mut cluster, reader, after) = after_a_lost_install();
+    // The cache is large enough to keep the row's page, but not the first leaf.
+    let (mut cluster, reader, after) = after_a_lost_install(4000);
     assert_eq!(cluster.read(reader, 99, after), Err(EngineError::TreeDropped));
-    // It is read as soon as the nodes open, before the page can be evicted.
     cluster.start_replacing(&[2], []);
     assert_eq!(cluster.read(reader, 99, after), Err(EngineError::TreeDropped));
 }

@@ -41,6 +41,7 @@ use smallvec::SmallVec;
 use spill::{Allowance, Outcomes, Reading, Spill};
 pub use spill::{sweep, unswept_tree};
 use tidepool_base::{Change, Row, Timestamp, TransactionId, TreeId, is_intent};
+pub use unverified::ClockGuard;
 pub use view::{Loan, View, ViewAge};
 use view::{Reads, ViewState};
 

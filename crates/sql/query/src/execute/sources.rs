@@ -39,7 +39,7 @@ impl<'p> Virtual<'p> {
     }
 
     async fn compute(&self, host: &mut dyn Host) -> Result<Vec<Vec<Value>>> {
-        host.transaction().discard_draws();
+        host.transaction().prepare_to_look_aside().await?;
         match self.source {
             Computed::Virtual(table) => match host.own_rows(table) {
                 Some(rows) => Ok(rows),

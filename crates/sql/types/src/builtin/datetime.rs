@@ -22,7 +22,7 @@ pub(super) const TABLE: &[Builtin] = &[
     })
     .stable(),
     scalar("statement_timestamp", "-> timestamptz", |_, context| {
-        Ok(Value::TimestampTz(context.statement_time))
+        Ok(Value::TimestampTz(context.statement_start()))
     })
     .stable(),
     scalar("clock_timestamp", "-> timestamptz", |_, context| {
