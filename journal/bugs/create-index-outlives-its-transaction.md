@@ -14,7 +14,9 @@ could not be done at all by a node without a lease.
 `cluster/shortcuts.rs`; both failed before. Two tests in `cluster/schema.rs` reached the online build through a plain CREATE INDEX. They now say CONCURRENTLY, so
 that they still test it.
 
-**Wrong guess.** Building under the writers' lock alone would let readers on, as in PostgreSQL. But an open REPEATABLE READ reader would then
-get 40001 once the index is there, and closing the table at the end deadlocks with anyone who reads and then writes.
+**Wrong guess.** At first the build closed the whole table, and so kept readers waiting too. Now, where it used to be online, it waits out the
+table's present users and then closes only the writers' lock (`a_plain_index_build_lets_readers_on`). Closing the table just to publish would
+deadlock with the writers that wait.
 
-**Cost.** A plain CREATE INDEX of a big table keeps its readers and writers waiting while it runs, as other DDL does.
+**Cost.** Writers wait for a plain CREATE INDEX, as in PostgreSQL. A REPEATABLE READ transaction that starts during the build and reads the
+table after it gets 40001. Before, the build waited for it if it had read the table already.

@@ -258,6 +258,24 @@ impl<'a> Ddl<'a> {
         self.close_named(ANY_RELATION, &name).await
     }
 
+    /// Like [`Self::close_if`], for a change that a relation's readers need not wait for.
+    pub async fn close_to_writers_if(
+        &self,
+        relation: &Option<ast::RangeVar>,
+        is_allowed: impl Fn(&Self, Found) -> Result<()>,
+    ) -> Result<Found> {
+        let name = NodeEnum::RangeVar(crate::syntax::required(relation)?.clone());
+        let mut closed = None;
+        loop {
+            let found = self.find(ANY_RELATION, &name)?;
+            is_allowed(self, found)?;
+            if closed.replace(found) == Some(found) {
+                return Ok(found);
+            }
+            self.session.close_to_writers(&self.transaction, found.holder).await?;
+        }
+    }
+
     /// Finds a relation, and enters its table lock, and its writers' too if `is_writing`. While this waits
     /// the name can come to mean something else, so it looks again. A role that may not read or add
     /// any of its columns is denied first, since the locks would outlast a savepoint.

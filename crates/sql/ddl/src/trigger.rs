@@ -4,11 +4,11 @@ use tidepool_catalog::{
     ColumnDefault, Deferrable, Enabled, ObjectId, Privileges, Returns, Table, Transition, Trigger,
     View,
 };
-use tidepool_query::{NodeEnum, ast};
+use tidepool_query::ast;
 use tidepool_types::{Result, SqlError, bail, sql_error};
 
-use crate::context::{ANY_RELATION, Ddl};
-use crate::syntax::{Name, each, inner, refuse, required, strings};
+use crate::context::{Ddl, Found};
+use crate::syntax::{Name, each, inner, refuse, strings};
 use crate::table::position_of;
 use crate::text::{self, Kind};
 
@@ -24,16 +24,10 @@ impl Ddl<'_> {
     pub async fn create_trigger(&mut self, statement: &ast::CreateTrigStmt) -> Result<()> {
         refuse(statement.constrrel.is_some(), "a constraint trigger with FROM")?;
         refuse(statement.row && statement.events & TRUNCATE != 0, "TRUNCATE FOR EACH ROW")?;
-        let relation = NodeEnum::RangeVar(required(&statement.relation)?.clone());
-        let mut closed = None;
-        let found = loop {
-            let found = self.find(ANY_RELATION, &relation)?;
-            self.catalog().require(self.role, found.holder, Privileges::TRIGGER)?;
-            if closed.replace(found) == Some(found) {
-                break found;
-            }
-            self.session.close_to_writers(&self.transaction, found.holder).await?;
+        let may_add = |ddl: &Self, found: Found| {
+            ddl.catalog().require(ddl.role, found.holder, Privileges::TRIGGER)
         };
+        let found = self.close_to_writers_if(&statement.relation, may_add).await?;
         let view = self.catalog().view(found.id).cloned();
         let mut table = match &view {
             Some(view) => check_for_view(statement, &view.name).map(|()| view.as_table())?,

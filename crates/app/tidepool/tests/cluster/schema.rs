@@ -316,7 +316,7 @@ fn indexes_are_built_while_other_nodes_write() {
     };
     alongside(&cluster, statement, &[], || {
         for index in [
-            "INDEX CONCURRENTLY ON t (amount)",
+            "INDEX ON t (amount)",
             "UNIQUE INDEX CONCURRENTLY ON t (code)",
             "INDEX CONCURRENTLY ON t ((-code)) WHERE amount > 0",
         ] {

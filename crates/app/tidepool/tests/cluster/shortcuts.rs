@@ -55,6 +55,38 @@ fn a_plain_index_build_is_part_of_its_transaction() {
 }
 
 #[test]
+fn a_plain_index_build_lets_readers_on() {
+    let cluster = start("--nodes 3");
+    let [mut builder, mut reader, mut writer] = clients(&cluster);
+    run(
+        &mut builder,
+        "CREATE TABLE t AS SELECT generate_series(1, 12000) n;
+         CREATE FUNCTION gate(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS
+           'BEGIN IF n = 7 THEN PERFORM pg_advisory_xact_lock_shared(1); END IF; RETURN n; END'",
+    );
+    let count = "SELECT count(*) FROM t";
+    run(
+        &mut reader,
+        &format!(
+            "SELECT pg_advisory_lock(1); COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ; {count}"
+        ),
+    );
+    assert!(builder.query("CREATE UNIQUE INDEX ON t (gate(n))").send().is_silent_for(A_MOMENT));
+    assert_eq!(value(&mut reader, &format!("{count}; COMMIT")), "12000");
+    let waiting = "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND NOT granted";
+    eventually("it is under way", || value(&mut reader, waiting) == "1");
+
+    assert!(writer.query("INSERT INTO t VALUES (12000)").send().is_silent_for(A_MOMENT));
+    assert_eq!(value(&mut reader, &format!("BEGIN; {count}")), "12000");
+    run(&mut reader, "SELECT pg_advisory_unlock(1)");
+    assert_eq!(builder.lines(), ["CREATE INDEX"]);
+    assert_eq!(writer.lines(), ["ERROR 23505"]);
+    run(&mut reader, "INSERT INTO t VALUES (0)");
+    assert_eq!(value(&mut reader, "SELECT count(*) FROM t WHERE gate(n) IN (0, 5); COMMIT"), "2");
+    assert_eq!(value(&mut reader, "SELECT tidepool_check_table('t')"), "NULL");
+}
+
+#[test]
 fn a_plain_index_build_leaves_nothing_if_its_node_dies_and_outlives_another() {
     let cluster = start("--nodes 4");
     let [mut gate, mut builder, mut doomed] = clients(&cluster);

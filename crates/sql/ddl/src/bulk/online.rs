@@ -1,10 +1,10 @@
-//! CREATE INDEX CONCURRENTLY: builds an index while every node goes on reading and writing the table. See README.md.
+//! Builds an index while every node goes on using the table. See README.md.
 
 use std::rc::Rc;
 use std::time::Duration;
 
-use tidepool_base::{Key, TreeId};
-use tidepool_catalog::{CatalogSession, Index, ObjectId, Table};
+use tidepool_base::{Key, KeyRange, TreeId};
+use tidepool_catalog::{CatalogSession, Errand, Index, ObjectId, Table};
 use tidepool_query::{IndexProgress, ast};
 use tidepool_txn::{EngineError, TableLockMode, Transaction};
 use tidepool_types::{Result, SqlState, bail};
@@ -12,12 +12,34 @@ use tokio::time::{sleep, timeout};
 
 use crate::context::{Ddl, Found};
 
+/// Up to this many rows, a build behind a closed table lock is over in a few milliseconds.
+const LARGE_ROWS: usize = 10_000;
 const MOST_ATTEMPTS: u32 = 20;
 /// How long a step first waits for the table's users, and how long it leaves them be after that.
 const LEAST_PATIENCE: Duration = Duration::from_millis(25);
 const PAUSE: Duration = Duration::from_millis(200);
 
 impl Ddl<'_> {
+    /// Looks without entering the table lock: the answer only chooses a method.
+    pub async fn is_large(&self, id: ObjectId) -> Result<bool> {
+        let Some(tree) = self.catalog().table(id).map(|table| table.tree) else { return Ok(false) };
+        let errand = Errand::begin(self.transaction.engine())?;
+        let (snapshot, mut rest, mut count) =
+            (errand.snapshot().await?, Some(KeyRange::default()), 0);
+        while count <= LARGE_ROWS
+            && let Ok(Some(rows)) = errand.scan(tree, &mut rest, snapshot, LARGE_ROWS).await
+        {
+            count += rows.len();
+        }
+        Ok(count > LARGE_ROWS)
+    }
+
+    /// Waits until all who are using the table now have ended, and keeps no one out for long.
+    pub async fn outwait_users(&mut self, id: ObjectId) -> Result<()> {
+        self.host.show_progress(IndexProgress::start(id, ObjectId::default(), false).waiting());
+        self.transaction.wait_for(self.close_gently(id)).await?.map(drop)
+    }
+
     /// The client's own transaction holds nothing meanwhile, so no step can wait for it. Its session
     /// may hold advisory locks, though, so each step accompanies it.
     pub async fn create_index_online(
@@ -157,7 +179,9 @@ impl Ddl<'_> {
         &mut self,
         statement: &ast::IndexStmt,
     ) -> Result<Option<(ObjectId, ObjectId)>> {
-        let Some((id, mut index)) = self.describe_index(statement).await? else { return Ok(None) };
+        let Some((id, mut index)) = self.describe_index(statement, false).await? else {
+            return Ok(None);
+        };
         let mut table = Table::clone(&*self.table(id)?);
         // The name may have come to mean another table while it waited.
         crate::syntax::refuse(table.partitioning.is_some(), "CONCURRENTLY on a partitioned table")?;

@@ -30,7 +30,14 @@ impl Ddl<'_> {
         if is_shared && statement.concurrent {
             return self.create_index_online(found.holder, statement).await;
         }
-        match self.describe_index(statement).await? {
+        // A snapshot from before the commit can't read the table after it. So those that have the
+        // table now may finish first: one may be a dump.
+        let admits_readers =
+            is_shared && is_alone && !is_partitioned && self.is_large(found.holder).await?;
+        if admits_readers {
+            self.outwait_users(found.holder).await?;
+        }
+        match self.describe_index(statement, admits_readers).await? {
             Some((table, index)) => {
                 let before = self.table(table)?;
                 self.add_index(table, index).await?;
@@ -40,10 +47,11 @@ impl Ddl<'_> {
         }
     }
 
-    /// Closes the table's table lock, and returns the index that the statement asks for.
+    /// Closes the table's table lock, or only its writers' if it `admits_readers`, and returns the index that the statement asks for.
     pub async fn describe_index(
         &mut self,
         statement: &ast::IndexStmt,
+        admits_readers: bool,
     ) -> Result<Option<(ObjectId, Index)>> {
         let written = &statement.access_method;
         let method =
@@ -53,7 +61,10 @@ impl Ddl<'_> {
         })?;
         refuse(!["", "pg_default"].contains(&statement.table_space.as_str()), "a tablespace")?;
         let options = syntax::storage_parameters(&statement.options)?;
-        let found = self.close_relation(&statement.relation).await?;
+        let found = match admits_readers {
+            true => self.close_to_writers_if(&statement.relation, Ddl::require_owner).await?,
+            false => self.close_relation(&statement.relation).await?,
+        };
         let Some(table) = self.catalog().table(found.id).cloned() else {
             bail!(
                 WRONG_OBJECT_TYPE,
