@@ -6,4 +6,4 @@ Listed without a script. Each round reported every pair of a waiter and a holder
 the first waiter of a kind now names the holders, and later ones name that waiter. They are behind it in the queue, so
 every deadlock is still a cycle, and their waits are younger, so it is not made the victim for them.
 
-Test: `cluster/greedy_clients.rs::a_crowd_on_one_lock_delays_no_one_else`. It failed against `01ec486`.
+Test: `cluster/greedy_clients.rs::a_crowd_on_one_lock_delays_no_one_else`. It had not ended after eight minutes against `01ec486`.

@@ -269,13 +269,33 @@ fn locate(mut error: SqlError, text: &str, mode: ParserOptions) -> SqlError {
 
 /// The tokens of a text that a client has written, unless they are too many.
 pub fn bounded_tokens(text: &str) -> Result<Vec<ast::ScanToken>> {
-    let tokens = scan_tokens(text).map_err(syntax_error)?;
-    if tokens.len() > MAX_TOKENS {
+    const STEP_BYTES: usize = 2 << 20;
+    let bounded = |tokens: Vec<_>| {
+        if tokens.len() <= MAX_TOKENS {
+            return Ok(tokens);
+        }
         let error =
             sql_error!(PROGRAM_LIMIT_EXCEEDED, "the query has more than {MAX_TOKENS} tokens");
-        return Err(error.with_hint("Split it, or use COPY."));
+        Err(error.with_hint("Split it, or use COPY."))
+    };
+    // A scan can't be stopped, and megabytes of tokens take gigabytes. So ever longer parts come first.
+    let ends = std::iter::successors(Some(STEP_BYTES), |end| Some(end + STEP_BYTES.max(end / 4)));
+    for end in ends.take_while(|&end| end < text.len()) {
+        tidepool_types::check_interrupt()?;
+        tokens_of_part(&text[..text.floor_char_boundary(end)]).map(bounded).transpose()?;
     }
-    Ok(tokens)
+    bounded(scan_tokens(text).map_err(syntax_error)?)
+}
+
+/// Without the string or comment in which the part may end. The error quotes all of that.
+fn tokens_of_part(part: &str) -> Option<Vec<ast::ScanToken>> {
+    match scan_tokens(part) {
+        Err(pg_query::Error::Scan(message)) => {
+            let rest = message.split_once(" at or near \"")?.1.strip_suffix("\n;\"")?;
+            scan_tokens(part.strip_suffix(rest)?).ok()
+        }
+        outcome => outcome.ok(),
+    }
 }
 
 /// Serializing is the only walk that the library has over every kind of node.
@@ -309,6 +329,13 @@ mod tests {
         }
         for link in [", 1 + 1", " OR a = 1", "; SELECT 1 UNION SELECT 2"] {
             assert!(parse(&format!("SELECT 1{}", link.repeat(20_000))).is_ok(), "{link}");
+        }
+    }
+
+    #[test]
+    fn the_tokens_before_an_open_string_are_counted() {
+        for part in ["1, 2, 'a, b", "1, 2, $x$ a", "1, 2, /* a", "1, 2, \"a"] {
+            assert_eq!(tokens_of_part(part).map(|all| all.len()), Some(4), "{part}");
         }
     }
 
