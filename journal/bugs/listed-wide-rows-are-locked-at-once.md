@@ -8,3 +8,6 @@ tells their size. The same goes for a queue's SKIP LOCKED.
 
 It is left. The owner would have to grant a lock and hold its row back, which changes what a grant means for chains
 and for spills.
+
+Rows that a scan finds are locked in batches too. Ending those by the bytes scanned was tried, and taken out again: the peaks
+(about 700 MiB for 400 MB of rows) did not reliably fall, so the spill that follows may hold as much.

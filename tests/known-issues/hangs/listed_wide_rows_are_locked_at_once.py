@@ -1,7 +1,7 @@
 """A statement that names its rows by a list of keys locks up to 255 of them in one request, and each lock brings its whole row.
 
 With rows of megabytes that takes the node, and the rows' owners, far past --memory-mib before the guard can stop it.
-Should: lock them a few at a time, as a scan does.
+A statement that finds its rows by a scan locks as many at once. Should: lock them a few at a time, as they are read.
 """
 import re
 from harness import *

@@ -133,18 +133,6 @@ fn wide_rows_are_read_a_few_at_a_time() {
 }
 
 #[test]
-fn wide_rows_are_locked_a_few_at_a_time() {
-    let cluster = start("--nodes 2");
-    let writer = &mut cluster.connect(1);
-    writer.batch_execute("CREATE TABLE documents (id int PRIMARY KEY, body text)").unwrap();
-    for id in 0..200 {
-        rows(writer, &format!("INSERT INTO documents VALUES ({id}, repeat('x', 2000000))"));
-    }
-    assert_eq!(rows(&mut cluster.connect(0), "SELECT id FROM documents FOR UPDATE").len(), 200);
-    assert!(peak_mib(&cluster, "node1") < LIMIT_MIB, "{}", peak_mib(&cluster, "node1"));
-}
-
-#[test]
 fn a_text_of_too_many_tokens_is_refused_before_all_are_read() {
     let cluster = start("--nodes 1");
     let sql = "DO $$ BEGIN EXECUTE 'DO $x$' || repeat('1,', 15000000) || '$x$'; END $$";

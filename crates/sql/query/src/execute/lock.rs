@@ -21,8 +21,6 @@ use crate::node::{Lock, LockTarget, Node, TableSlots};
 const MAX_BATCH_ROWS: usize = MAX_LISTED_KEYS;
 /// A transaction that spills has many rows to go, and would spend most of its time waiting.
 const MAX_SPILLING_BATCH_ROWS: usize = 2048;
-/// Each lock brings its whole row from the owner, whatever columns the statement reads.
-const MAX_BATCH_BYTES: usize = 16 << 20;
 const MISSES_BEFORE_PEEKING: usize = 2;
 
 pub struct LockRows<'p> {
@@ -87,10 +85,7 @@ impl<'p> LockRows<'p> {
             None => Vec::new(),
         };
         let mut keys = vec![Vec::new(); self.lock.targets.len()];
-        // The rows that are passed over count too, which only makes a batch shorter.
-        let most_loaded_bytes = run.loaded_bytes + MAX_BATCH_BYTES;
         while self.saved.len() < self.batch_rows
-            && run.loaded_bytes < most_loaded_bytes
             && !self.saved.is_crowded()
             && self.input.next(run, host).await?
         {

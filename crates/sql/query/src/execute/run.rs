@@ -42,8 +42,6 @@ pub struct Run<'p> {
     pub started_scans: Vec<super::scan::TableScan<'p>>,
     pub repetitions: BTreeMap<*const crate::node::Node, super::repeated::Repetitions>,
     pub join_filters: Vec<super::join_filters::JoinFilter>,
-    /// Of the stored rows that its scans have passed on so far.
-    pub loaded_bytes: usize,
     /// For EXPLAIN ANALYZE.
     pub profile: Option<Profile>,
     budget: Rc<Budget>,
@@ -74,7 +72,6 @@ impl<'p> Run<'p> {
             program,
             slots: vec![Value::Null; program.labels.len()],
             parameters,
-            loaded_bytes: 0,
             shares_view: view.is_some(),
             is_read_in_part: false,
             view: view.unwrap_or_else(|| host.transaction().view()),

@@ -344,7 +344,6 @@ fn drop_last<T>(keys: &mut Vec<T>, count: usize) {
 
 /// Puts what the statement needs of a stored row in the scan's slots.
 pub fn load(node: &Node, scan: &Scan, key: &[u8], row: &[u8], run: &mut Run<'_>) -> Result<()> {
-    run.loaded_bytes += row.len();
     let (mut fields, mut next) = (Fields::of(row), 0);
     for &position in &scan.columns {
         let value = scan.of.table.columns[position].decode(fields.nth(position - next))?;
