@@ -260,11 +260,7 @@ fn a_slow_link_does_not_make_a_peer_send_everything_many_times() {
         cluster.nodes.clear();
         cluster.set(B, A, Weather::Slow(bytes_per_step));
         cluster.boot_empty(A);
-        let steps = (0..).find(|_| {
-            cluster.step();
-            cluster.status(A).is_ready()
-        });
-        let needed = 300_000 / bytes_per_step;
-        assert!(steps < Some(2 * needed), "{steps:?} steps, where {needed} would do");
+        cluster.run(2 * 300_000 / bytes_per_step as u64);
+        assert!(cluster.status(A).is_ready(), "at {bytes_per_step} bytes a step");
     }
 }
