@@ -14,3 +14,5 @@ Tests: `full_stores.rs` in the node's scenarios, and `space.rs` in the store's. 
 
 A first rule closed a segment only if most of it was garbage, and `full_stores_clean_their_way_out` failed at its smallest disk, which data and reserve nearly fill. Over sizes in steps of 2 kB,
 the last release is stuck up to 544 kB, and this one up to 536 kB.
+
+With the fix taken out again, a test named here was seen to fail.

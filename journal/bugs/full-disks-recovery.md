@@ -9,3 +9,5 @@ Full stores passed over all page writes. But installs on a stretched page wait f
 Installs no longer wait for splits while the stores are full. A node tells the stores which writes someone is waiting for, and those draw on the reserve (`cache/src/full_stores.rs`). `status` now says READ-ONLY where it said UP.
 
 Tests: `full_stores.rs` in the node's scenarios, `space.rs` in the store's, and the planted bug `awaited-write-not-hastened`.
+
+With the fix taken out again, a test named here was seen to fail.

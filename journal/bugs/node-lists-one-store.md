@@ -11,3 +11,5 @@ joins, and every command does in one place (`ask_stores`), which also refuses a 
 exit, which cost the others a recovery.
 
 Tests: `lists.rs` in the store's tests, and the cluster test `lists_of_stores.rs`. A node's start takes one more round trip.
+
+With the fix taken out again, a test named here was seen to fail.

@@ -12,3 +12,5 @@ should never count, was too strict: if the peer comes back empty, the own disk i
 
 Tests: `old_disks.rs` (the two about segments were seen to fail first), the model `standing_in`, and the planted bug `missing-segment-unnoticed`. A store that restarts before *both* survivors
 stand in now waits for the dead one.
+
+With the fix taken out again, a test named here was seen to fail.

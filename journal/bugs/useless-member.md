@@ -7,3 +7,5 @@ Area: stores. Kind: stop. Outcome: fixed.
 Nodes that are kept out must outnumber the members in their way, and one that had lost the stores counted like any other. After 3 s it no longer counts. A store that is still booting also no longer says "fenced", which the evicted node took for a sign that it had the stores back.
 
 Tests: `a_member_that_has_lost_the_stores_gives_way_to_a_node_that_has_them`, and the planted bug `useless-member-stays`.
+
+With the fix taken out again, a test named here was seen to fail.

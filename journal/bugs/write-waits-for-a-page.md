@@ -10,3 +10,5 @@ A request that has heard nothing for 3 s now sends a read after its lock, which 
 transaction (`transactions/overdue.rs`). The validation of a SERIALIZABLE commit, SKIP LOCKED and unlocking had the same gaps. After the first fix the wait was 60 s, since the statement was run again as if it had guessed wrongly.
 
 Test: `unreadable_pages.rs` in the node's scenarios. A long wait for a lock costs one read every 3 s.
+
+With the fix taken out again, a test named here was seen to fail.
