@@ -130,7 +130,10 @@ impl Ddl<'_> {
             objects = self.close_database(template, false).await?;
         }
         let roles: Vec<_> = self.session.current().await?.roles().map(|role| role.id).collect();
-        self.rely_on(&roles).await?;
+        // One that has been dropped meanwhile had no part in the template.
+        for role in &roles {
+            self.transaction.enter(role.table_lock()).await?;
+        }
         let originals = linked(&objects);
         let (mut copies, new_ids) =
             renumbered(objects.clone(), &roles, async || self.session.new_id().await).await?;

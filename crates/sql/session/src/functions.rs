@@ -54,6 +54,7 @@ pub(crate) const DECLARED: &[HostFunction] = &[
     function("pg_client_encoding", "-> name", Stable),
     function("pg_export_snapshot", "-> text", Volatile),
     function("pg_is_in_recovery", "-> bool", Volatile),
+    function("pg_isolation_test_session_is_blocked", "int4, int4[] -> bool", Volatile),
     function("pg_listening_channels", "-> setof text", Stable),
     function("pg_notification_queue_usage", "-> float8", Volatile),
     HostFunction { strict: false, ..function("pg_notify", "text, text -> void", Volatile) },
@@ -154,6 +155,11 @@ impl Session {
             ("inet_client_port", []) => self.login.address.map(|it| i32::from(it.port())).into(),
             ("pg_backend_pid", []) => self.login.process_id.into(),
             ("pg_blocking_pids", [id]) => self.blocking_pids(id.as_int()? as i32).await,
+            ("pg_isolation_test_session_is_blocked", [id, suspects]) => {
+                let (blockers, suspects) =
+                    (self.blocking_pids(id.as_int()? as i32).await, suspects.as_array()?);
+                blockers.as_array()?.elements.iter().any(|it| suspects.elements.contains(it)).into()
+            }
             ("pg_stat_statements_reset", []) => self.reset_statements().await?,
             (
                 name @ ("pg_database_size"

@@ -1,7 +1,7 @@
 //! Random transactions of three clients, interleaved alike on PostgreSQL and on three nodes.
 //!
 //! After each statement, both must have given the same answer or both must be waiting. A schedule
-//! ends early where tidepool is stricter, since the two then go their own ways.
+//! ends early at a difference that the documents name, since the two then go their own ways.
 
 use std::time::Duration;
 
@@ -34,6 +34,14 @@ const SCHEMA: &str = "
         END;
         RETURN 'paid';
     END $$;
+    CREATE TABLE ledger (id int, day int, n int, PRIMARY KEY (id, day)) PARTITION BY LIST (day);
+    CREATE TABLE ledger_1 PARTITION OF ledger FOR VALUES IN (1);
+    CREATE TABLE ledger_2 PARTITION OF ledger FOR VALUES IN (2);
+    CREATE TABLE ledger_3 (LIKE ledger INCLUDING ALL);
+    INSERT INTO ledger VALUES (1, 1, 10), (2, 2, 10);
+    CREATE FUNCTION held() RETURNS bigint LANGUAGE plpgsql STABLE AS 'BEGIN RETURN (SELECT sum(n) FROM parents); END';
+    CREATE FUNCTION others(a int) RETURNS TABLE (other int) LANGUAGE plpgsql STABLE
+        AS 'BEGIN RETURN QUERY SELECT n FROM parents WHERE id != a; END';
     CREATE FUNCTION tally() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
         UPDATE totals SET n = n + 1 WHERE id = 1;
         RETURN NULL;
@@ -63,7 +71,32 @@ const STATEMENTS: &[&str] = &[
     "DELETE FROM children WHERE id = <key>",
     "SELECT pay(<key>, <key>)",
     "SELECT n FROM totals",
+    "SELECT n, held() FROM parents WHERE id = <key> FOR <strength>",
+    "UPDATE parents SET n = held() % 9 WHERE <row> RETURNING n, held()",
+    "SELECT id, other FROM parents, others(id) ORDER BY id, other",
+    "<on the ledger>",
+    "<on the ledger>",
+    "<on the ledger>",
+    "<definition>",
 ];
+const ON_THE_LEDGER: &[&str] = &[
+    "INSERT INTO ledger VALUES (<key>, <key>, 1)",
+    "UPDATE ledger SET n = n + 1 WHERE id = <key> RETURNING day, n",
+    "UPDATE ledger SET day = <key> WHERE id = <key>",
+    "DELETE FROM ledger_1 WHERE id = <key>",
+    "SELECT * FROM ledger ORDER BY id, day",
+    "SELECT * FROM ledger WHERE id = <key> AND day = <key> FOR <strength> <policy>",
+];
+const DEFINITIONS: &[&str] = &[
+    "ALTER TABLE ledger ATTACH PARTITION ledger_3 FOR VALUES IN (3)",
+    "ALTER TABLE ledger ATTACH PARTITION ledger_3 FOR VALUES IN (3)",
+    "ALTER TABLE ledger DETACH PARTITION ledger_2",
+    "ALTER TABLE totals ADD COLUMN note int",
+    "ALTER TABLE children ADD CHECK (n >= 0)",
+    "TRUNCATE ledger",
+];
+
+const DEFINING: [&str; 2] = ["ALTER TABLE", "TRUNCATE"];
 
 fn choices(blank: &str) -> &'static [&'static str] {
     match blank {
@@ -75,8 +108,15 @@ fn choices(blank: &str) -> &'static [&'static str] {
             "DEFERRABLE INITIALLY DEFERRED",
         ],
         "arbiter" => &["(id)", "(code)"],
+        "cursor" => &[
+            "SELECT id, n, held() FROM parents ORDER BY id",
+            "SELECT * FROM parents ORDER BY id FOR <strength>",
+            "SELECT * FROM ledger ORDER BY id, day",
+        ],
+        "definition" => DEFINITIONS,
         "key" => &["1", "2", "3"],
         "level" => &["READ COMMITTED", "READ COMMITTED", "READ COMMITTED", "REPEATABLE READ"],
+        "on the ledger" => ON_THE_LEDGER,
         "policy" => &["", "", "NOWAIT", "SKIP LOCKED"],
         "row" => &["id = <key>", "id = <key>", "code = <key>", "id = <key> AND n > 2 * <key>"],
         "statement" => STATEMENTS,
@@ -164,29 +204,174 @@ impl Side {
     }
 }
 
-/// The differences that docs/connections.md admits to.
-fn is_admitted(ours: &Reaction, theirs: &Reaction) -> bool {
-    let Reaction::Answered(lines, _) = ours else { return true };
-    let has = |answers: [&str; 2]| lines.iter().any(|line| answers.contains(&line.as_str()));
-    has(["ERROR 40001", "ERROR 40P01"])
-        || matches!(theirs, Reaction::Waits(_)) && has(["ERROR 23505", "INSERT 0 0"])
+impl Reaction {
+    fn says(&self, line: &str) -> bool {
+        matches!(self, Reaction::Answered(lines, _) if lines.iter().any(|it| it == line))
+    }
+
+    fn waits(&self) -> bool {
+        matches!(self, Reaction::Waits(_))
+    }
 }
 
-fn draw_query(random: &mut SmallRng, status: u8, has_savepoint: &mut bool) -> String {
-    *has_savepoint &= status != b'I';
-    let template = match (status, random.random_range(0..20)) {
-        (b'I', ..7) => "BEGIN ISOLATION LEVEL <level>",
-        (b'I', ..14) => "BEGIN ISOLATION LEVEL <level>; <statement>",
+/// What a client has sent since it was last idle.
+#[derive(Default)]
+struct Sent {
+    last: String,
+    all: String,
+}
+
+/// A step that has come out differently.
+struct Difference<'a> {
+    ours: &'a Reaction,
+    theirs: &'a Reaction,
+    client: usize,
+    sent: &'a [Sent; 3],
+    /// Another client, which was waiting when this one's query came.
+    waiter: Option<usize>,
+}
+
+impl Difference<'_> {
+    fn asks(&self, parts: &[&str]) -> bool {
+        parts.iter().any(|part| self.sent[self.client].last.contains(part))
+    }
+
+    /// Whether it waits for a client that has sent one of these.
+    fn waits_for(&self, parts: &[&str]) -> bool {
+        let Reaction::Waits(blockers) = self.ours else { return false };
+        blockers.iter().any(|&it| parts.iter().any(|part| self.sent[it].all.contains(part)))
+    }
+
+    fn others_have(&self, parts: &[&str]) -> bool {
+        let others = (0..3).filter(|&it| it != self.client);
+        others.into_iter().any(|it| parts.iter().any(|part| self.sent[it].all.contains(part)))
+    }
+
+    /// The words by which docs/connections.md admits to it, if it does.
+    fn admission(&self) -> Option<&'static str> {
+        let Difference { ours, theirs, .. } = *self;
+        let own = &self.sent[self.client].all;
+        let (updates, inserts) =
+            (self.asks(&["UPDATE parents", "pay("]), self.asks(&["INSERT", "MERGE", "pay("]));
+        let is_duplicate = |it: &Reaction| {
+            ["ERROR 23505", "INSERT 0 0", "(23505)"].iter().any(|line| it.says(line))
+        };
+        let (defines, undoes) = (self.asks(&DEFINING), self.waits_for(&["SAVEPOINT", "pay("]));
+        let waiter_has = |parts: &[&str]| {
+            self.waiter.is_some_and(|it| parts.iter().any(|part| self.sent[it].last.contains(part)))
+        };
+        let admissions = [
+            (
+                "Any UPDATE waits for a row's writer before it checks constraints",
+                updates && ours.waits() && (theirs.says("ERROR 23514") || theirs.says("(23514)")),
+            ),
+            (
+                "An INSERT of an existing key waits for a holder of FOR NO KEY UPDATE",
+                inserts
+                    && is_duplicate(theirs)
+                    && self.waits_for(&["NO KEY UPDATE", "DO UPDATE", "MERGE", "UPDATE parents"]),
+            ),
+            (
+                "An INSERT with ON CONFLICT may wait for a writer of its other unique keys",
+                self.asks(&["ON CONFLICT"])
+                    && self.waits_for(&["DELETE FROM parents", "INTO parents", "UPDATE parents"]),
+            ),
+            (
+                "An existing key is refused at once",
+                theirs.waits() && is_duplicate(ours) && (inserts || self.asks(&["SET code"])),
+            ),
+            (
+                "ROLLBACK TO gives up the locks on rows since the savepoint, but not those on tables",
+                undoes && (defines || self.waits_for(&DEFINING)),
+            ),
+            (
+                "FOR SHARE queues behind a writer that is waiting for the row",
+                (self.asks(&["FOR SHARE"]) || self.asks(&["FETCH"]) && own.contains("FOR SHARE"))
+                    && self.waiter.is_some()
+                    && !ours.says("ERROR 40P01")
+                    && !ours.says("ERROR 40001"),
+            ),
+            (
+                "A DELETE or an update of a unique key that waits for a foreign key's check holds the row meanwhile",
+                waiter_has(&["SET code", "DELETE FROM parents", "MERGE"])
+                    && (ours.says("ERROR 40P01")
+                        || ours.says("ERROR 55P03")
+                        || *ours == Reaction::Waits(Vec::from_iter(self.waiter))),
+            ),
+            (
+                "a statement waits for a row's holder even if the row has changed since its snapshot",
+                own.contains("REPEATABLE READ") && theirs.says("ERROR 40001") && ours.waits(),
+            ),
+            (
+                "whose insert turns out to be a duplicate, runs again as if it had arrived later",
+                inserts
+                    && theirs.says("ERROR 40001")
+                    && !ours.waits()
+                    && own.matches(';').count() <= 3,
+            ),
+            (
+                "A foreign key's check that has waited for its parent accepts another row under the same key",
+                self.asks(&["children"])
+                    && theirs.says("ERROR 23503")
+                    && !ours.waits()
+                    && self.others_have(&["DELETE FROM parents", "MERGE"])
+                    && self.others_have(&["INTO parents"]),
+            ),
+            (
+                "A transaction that waits for a row may have entered the tables of its later statements",
+                defines && self.waiter.is_some_and(|it| *ours == Reaction::Waits(vec![it])),
+            ),
+            (
+                "NOWAIT and SKIP LOCKED never wait",
+                self.asks(&["NOWAIT", "SKIP LOCKED"])
+                    && theirs.waits()
+                    && !ours.waits()
+                    && self.asks(&["KEY SHARE"]),
+            ),
+            (
+                "DDL on a partition waits for the users of its parent",
+                self.asks(&["ATTACH"]) && theirs.says("ERROR 42809") && self.waits_for(&["ledger"]),
+            ),
+            (
+                "DDL on a partitioned table, other than adding a partition, waits for the users of all its partitions",
+                self.asks(&["DETACH"]) && self.waits_for(&["ledger_1"])
+                    || self.asks(&["ledger_1"]) && self.waits_for(&["DETACH"]),
+            ),
+            (
+                "ATTACH PARTITION counts as a user of its table while it waits",
+                waiter_has(&["ATTACH"]) && defines && ours.says("ERROR 40P01"),
+            ),
+            (
+                "ALTER TABLE is not refused because a foreign key's check is deferred",
+                defines && theirs.says("ERROR 55006") && !ours.waits() && own.contains("children"),
+            ),
+        ];
+        admissions.into_iter().find(|it| it.1).map(|it| it.0)
+    }
+}
+
+fn is_documented(words: &str) -> bool {
+    let document = include_str!("../../../../../docs/connections.md");
+    document.split_whitespace().collect::<Vec<_>>().join(" ").contains(words)
+}
+
+fn draw_query(random: &mut SmallRng, status: u8, sent: &Sent) -> String {
+    let (has_savepoint, has_cursor) =
+        (sent.all.contains("SAVEPOINT"), sent.all.contains("DECLARE"));
+    let template = match (status, random.random_range(0..22)) {
+        (b'I', ..8) => "BEGIN ISOLATION LEVEL <level>",
+        (b'I', ..15) => "BEGIN ISOLATION LEVEL <level>; <statement>",
         (b'I', _) => "<statement>",
-        (b'E', _) | (_, 0) if *has_savepoint => "ROLLBACK TO s",
+        (b'E', _) | (_, 0) if has_savepoint => "ROLLBACK TO s",
         (b'E', _) | (_, 1) => "ROLLBACK",
         (_, 2..5) => "COMMIT",
         (_, 5..7) => "SAVEPOINT s",
         (_, 7) => "<statement>; <statement>",
         (_, 8) => "<statement>; COMMIT",
+        (_, 9..15) if has_cursor => "FETCH 1 c",
+        (_, 9..11) => "DECLARE c CURSOR FOR <cursor>",
         _ => "<statement>",
     };
-    *has_savepoint |= template == "SAVEPOINT s";
     fill(template, random)
 }
 
@@ -207,12 +392,17 @@ fn play(seed: u64, postgres: &Postgres, cluster: &Cluster) -> usize {
         log_in(cluster.port(node), "tidepool", ("tidepool.increments", increments))
     });
 
-    let (mut statuses, mut savepoints) = ([b'I'; 3], [false; 3]);
+    let (mut statuses, mut sent) = ([b'I'; 3], <[Sent; 3]>::default());
     let (mut waiter, mut story) = (None, schema);
     for step in 0..STEPS {
         let free: Vec<_> = (0..3).filter(|&client| Some(client) != waiter).collect();
         let client = *free.choose(random).unwrap();
-        let query = draw_query(random, statuses[client], &mut savepoints[client]);
+        if statuses[client] == b'I' {
+            sent[client].all.clear();
+        }
+        let query = draw_query(random, statuses[client], &sent[client]);
+        sent[client].all += &format!("{query}; ");
+        sent[client].last.clone_from(&query);
         story += &format!("\n{client}> {query}");
         let earlier = waiter.take();
         for side in [&mut theirs, &mut ours] {
@@ -227,7 +417,13 @@ fn play(seed: u64, postgres: &Postgres, cluster: &Cluster) -> usize {
             }
             let got = ours.reaction_like(client, &expected);
             if got != expected {
-                assert!(is_admitted(&got, &expected), "seed {seed}: {story}\ntidepool: {got:?}");
+                let waiter = earlier.filter(|&it| it != client);
+                let difference =
+                    Difference { ours: &got, theirs: &expected, client, sent: &sent, waiter };
+                let Some(words) = difference.admission() else {
+                    panic!("seed {seed}: {story}\ntidepool: {got:?}");
+                };
+                assert!(is_documented(words), "{words}");
                 return step;
             }
             match got {

@@ -217,3 +217,31 @@ fn a_procedure_whose_commit_outlasts_the_lease_is_not_told_to_retry() {
         "it was told to retry, and has committed"
     );
 }
+
+#[test]
+fn a_big_copy_lets_readers_of_its_parents_go_on() {
+    let cluster = start("--nodes 3");
+    let [mut loader, mut reader, _] = clients(&cluster);
+    run(
+        &mut loader,
+        "CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts VALUES (1);
+         CREATE TABLE entries (account int REFERENCES accounts, note text)",
+    );
+    loader.query("BEGIN; COPY entries FROM STDIN");
+    let line = format!("1\t{}\n", "x".repeat(1000));
+    (0..50_000).for_each(|_| _ = loader.message(b'd', line.as_bytes()));
+    assert_eq!(loader.message(b'c', &[]).lines(), ["BEGIN", "COPY 50000"]);
+    assert_eq!(value(&mut reader, "SET lock_timeout = '2s'; SELECT count(*) FROM accounts"), "1");
+    assert_eq!(reader.query("DELETE FROM accounts").lines(), ["ERROR 55P03"]);
+}
+
+#[test]
+fn a_database_is_created_while_a_role_is_dropped() {
+    let cluster = start("--nodes 3");
+    let [mut creator, mut dropper, _] = clients(&cluster);
+    run(&mut dropper, "CREATE ROLE leaver");
+    run(&mut dropper, "BEGIN; DROP ROLE leaver");
+    creator.query("CREATE DATABASE other").send().is_silent_for(Duration::from_millis(300));
+    run(&mut dropper, "COMMIT");
+    assert_eq!(creator.lines(), ["CREATE DATABASE"]);
+}

@@ -55,6 +55,8 @@ pub(super) struct Slot {
     pub is_known_present: bool,
     /// How many callers rely on the lock.
     pub users: u32,
+    /// What the lock was before it was last made stronger, and how many callers relied on that.
+    pub weaker: Option<(LockMode, u32)>,
     pub assumption: Option<Assumption>,
     /// If its reservation has become a lock: when the row that it was added to was written.
     pub rebased_at: Timestamp,
@@ -214,6 +216,7 @@ impl Buffer {
             committed: None,
             is_known_present: false,
             users: 0,
+            weaker: None,
             assumption: None,
             rebased_at: Timestamp::ZERO,
             is_spillable: self.residents.is_some() && row.tree >= TreeId::FIRST_UNRESERVED,
@@ -298,7 +301,7 @@ impl Buffer {
     pub fn forget_lock(&mut self, position: usize) {
         self.edit(position, |slot| {
             (slot.requested_at, slot.mode, slot.committed, slot.users) = (None, None, None, 0);
-            slot.is_known_present = false;
+            (slot.is_known_present, slot.weaker) = (false, None);
         });
     }
 

@@ -155,13 +155,14 @@ impl Transaction {
     }
 
     /// Gives back a lock that turned out not to be needed, because the row is absent or does not
-    /// match. Does nothing if the row was written, or was locked for another reason too.
+    /// match. Does nothing if the row was written. If it was locked for another reason too, it keeps
+    /// the lock that it had for that.
     pub async fn unlock_unused(&self, row: &RowKey) -> Result<()> {
         self.unlock_all_unused(std::slice::from_ref(row)).await
     }
 
     pub async fn unlock_all_unused(&self, rows: &[RowKey]) -> Result<()> {
-        let mut unused = Vec::new();
+        let (mut unused, mut weakened) = (Vec::new(), Vec::new());
         for row in rows {
             let mut state = self.usable_state()?;
             let Some(position) = state.buffer.position(row) else { continue };
@@ -170,7 +171,17 @@ impl Transaction {
             if slot.users == 0 && slot.newest().is_none() && slot.mode.is_some() {
                 state.buffer.forget_lock(position);
                 unused.push(row.clone());
+            } else if slot.newest().is_none()
+                && !slot.is_spillable
+                && let Some((mode, _)) = slot.weaker.take_if(|it| it.1 >= slot.users)
+                && slot.mode > Some(mode)
+            {
+                slot.mode = Some(mode);
+                weakened.push((row.clone(), mode));
             }
+        }
+        if !weakened.is_empty() {
+            self.request(Request::Weaken(weakened)).await?;
         }
         match unused.is_empty() {
             true => Ok(()),
@@ -284,7 +295,7 @@ impl Transaction {
         match Box::pin(self.request(reserve)).await? {
             Reply::Reserved => {
                 let mut state = self.state();
-                state.note_reserved(position);
+                state.has_reserved = true;
                 state.write(position, Change::Edit(edits)).map(|()| true)
             }
             Reply::Refused => Ok(false),
@@ -500,7 +511,7 @@ impl Transaction {
                 }
                 (None, _) => {
                     state.buffer.slot(position).assumption = None;
-                    state.note_reserved(position);
+                    state.has_reserved = true;
                 }
             }
         }
@@ -652,15 +663,11 @@ impl State {
         let slot = self.buffer.slot(position);
         slot.forget_vain_request();
         slot.requested_at = slot.requested_at.or(slot.first_step()).or(Some(now));
-    }
-
-    /// A reservation is one more grant, which a rollback must take from a row that stays required.
-    fn note_reserved(&mut self, position: usize) {
-        self.has_reserved = true;
-        if !self.savepoints.is_empty()
-            && let Some(before) = self.buffer.slot(position).mode
+        // Whatever comes of the request, and whether or not it is recorded, a rollback must undo it.
+        if let Some(before) = slot.mode
+            && self.may_go_back()
         {
-            self.upgrades.push((self.buffer.take_step(), position, before));
+            self.upgrades.push((now, position, before));
         }
     }
 
@@ -672,13 +679,12 @@ impl State {
         locked: LockedRow,
     ) -> bool {
         self.is_following |= locked.is_provisional();
-        if !self.savepoints.is_empty()
-            && let Some(before) = self.buffer.slot(position).mode.filter(|&before| before < mode)
-        {
-            self.upgrades.push((self.buffer.take_step(), position, before));
-        }
+
         let is_unchanged = self.snapshot.is_none_or(|snapshot| locked.changed <= snapshot);
         let slot = self.buffer.slot(position);
+        if let Some(before) = slot.mode.filter(|&before| before < mode) {
+            slot.weaker = Some((before, slot.users));
+        }
         slot.mode = slot.mode.max(Some(mode));
         let sum = match (slot.newest(), &locked.row) {
             (Some((_, Change::Edit(edits))), Some(row)) if mode.writes() => {

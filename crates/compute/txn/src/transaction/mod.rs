@@ -127,7 +127,8 @@ struct State {
     savepoints: Vec<(Step, usize)>,
     /// The slots written or locked since the first savepoint.
     touched: Vec<usize>,
-    /// When a slot's lock was made stronger since the first savepoint, and what it was before.
+    /// When more was asked for on a locked slot, and what its lock was before. Since the first savepoint
+    /// or the rerun point.
     upgrades: Vec<(Step, usize, LockMode)>,
     table_locks: SmallVec<[(TableLock, TableLockMode); 4]>,
     allowance: Allowance,
@@ -413,8 +414,8 @@ impl Transaction {
         state.savepoints.truncate(savepoint.depth);
         if state.savepoints.is_empty() {
             state.touched.clear();
-            state.upgrades.clear();
         }
+        state.forget_needless_upgrades();
     }
 
     /// Undoes later writes, and gives up later locks. The savepoint stays. No interrupt stops this.
@@ -699,6 +700,16 @@ impl State {
                 && matches!(slot.newest(), Some((_, Change::Put(_))))
         };
         self.has_taken || self.buffer.slots().iter().any(|it| is_only_locked(it) || is_put_back(it))
+    }
+
+    fn may_go_back(&self) -> bool {
+        !self.savepoints.is_empty() || self.rerun_point.is_some()
+    }
+
+    fn forget_needless_upgrades(&mut self) {
+        if !self.may_go_back() {
+            self.upgrades.clear();
+        }
     }
 
     fn note_touched(&mut self, position: usize) {

@@ -37,6 +37,7 @@ impl Transaction {
     pub fn clear_rerun_point(&self) {
         let state = &mut *self.state();
         (state.rerun_point, state.speculating) = (None, false);
+        state.forget_needless_upgrades();
     }
 
     /// Whether an error may be the result of a wrong guess that a rerun point can undo.

@@ -419,6 +419,10 @@ impl View {
         if is_repeatable {
             self.transaction.fix_snapshot().await?;
         }
+        // A statement passes over a row that has been written since it began, and so leaves its lock be.
+        if let Some(rewritten) = self.rewritten(row) {
+            return self.transaction.usable_state().map(|_| Some(rewritten));
+        }
         if mode.writes() {
             self.approach(std::slice::from_ref(row)).await?;
         }
@@ -437,6 +441,15 @@ impl View {
             return Ok(Some(Locked { row: seen, changed: false, rewritten: false }));
         }
         Err(EngineError::ConcurrentUpdate)
+    }
+
+    fn rewritten(&self, row: &RowKey) -> Option<Locked> {
+        let (step, state) = (self.step(), self.transaction.state());
+        let slot = state
+            .buffer
+            .find(row)
+            .filter(|it| it.mode >= Some(LockMode::NoKeyUpdate) && !it.is_increment())?;
+        slot.newest().filter(|(written, _)| *written >= step).map(|_| slot.describe(None, step))
     }
 
     /// Locks a key for a READ COMMITTED statement that has no snapshot, waiting for the row that

@@ -166,7 +166,10 @@ impl Loader {
             filler.publish(ddl, self.runs).await?;
             let table = ddl.table(self.table.id)?;
             for key in checked_keys(ddl, &table) {
-                ddl.validate_foreign_key(&table, key).await?;
+                // That stands in for a lock on each parent's row, which would not hold up readers either.
+                ddl.session.close_to_writers(&ddl.transaction, key.parent).await?;
+                let parents = Parents::new(&table, key, ddl.table(key.parent)?);
+                parents.read_all(ddl, ddl.rows_of(&table), None).await?;
             }
             return Ok(Loaded { rows, has_committed: false });
         }

@@ -1,7 +1,9 @@
 //! A scan that takes the head of a queue. It has no snapshot, and locks each row before it gives it,
 //! so that the SKIP LOCKED above it has nothing left to ask.
 
-use tidepool_base::{Key, KeyRange, Row, RowBatch, TreeId};
+use std::collections::VecDeque;
+
+use tidepool_base::{Key, KeyRange, Row, TreeId};
 use tidepool_catalog::Index;
 use tidepool_txn::{LockMode, RowKey, WaitPolicy};
 use tidepool_types::Result;
@@ -22,9 +24,8 @@ pub struct QueueScan<'p> {
     mode: LockMode,
     /// In reverse.
     ranges: Option<Vec<KeyRange>>,
-    /// Rows, or index entries, that are locked.
-    batch: RowBatch,
-    offset: usize,
+    /// Rows that are locked, and have yet to be asked for.
+    taken: VecDeque<(RowKey, Row)>,
     /// How many more rows are sure to be asked for. No others may be locked.
     expected_rows: usize,
     /// How many tries in a row have found nothing to take.
@@ -37,14 +38,13 @@ impl<'p> QueueScan<'p> {
         let mode = scan.takes.filter(|_| !run.shares_view)?;
         let is_possible =
             run.view.may_lock_first(scan.of.table.tree) && run.view.may_lock_first(tree_of(scan));
-        let batch = RowBatch::default();
+
         is_possible.then_some(QueueScan {
             node,
             scan,
             mode,
             ranges: None,
-            batch,
-            offset: 0,
+            taken: VecDeque::new(),
             expected_rows: 0,
             misses: 0,
         })
@@ -63,7 +63,8 @@ impl<'p> QueueScan<'p> {
             let Some(free) = self.first_free(&range, run).await? else { return Ok(true) };
             (range.start, self.misses) = (free, 0);
         }
-        let (tree, count) = (tree_of(self.scan), self.expected_rows.clamp(1, MAX_BATCH_ROWS));
+        let most_rows = if run.is_read_in_part { 1 } else { MAX_BATCH_ROWS };
+        let (tree, count) = (tree_of(self.scan), self.expected_rows.clamp(1, most_rows));
         let (batch, rest) = run.view.lock_first(tree, range, self.mode, count as u32).await?;
         self.ranges.get_or_insert_default().extend(rest);
         self.misses += usize::from(batch.is_empty());
@@ -71,7 +72,19 @@ impl<'p> QueueScan<'p> {
             let rows = batch.iter().map(|(key, entry)| self.row_key(key, entry));
             host.transaction().lock_free(&rows.collect::<Result<Vec<_>>>()?, self.mode).await?;
         }
-        (self.batch, self.offset) = (batch, 0);
+        // The holder of a row needs its entry to commit. So those go back before the statement can wait.
+        for (key, entry) in batch.iter() {
+            let at = self.row_key(key, entry)?;
+            if let Some(row) = self.lock_row(&at, run).await? {
+                self.taken.push_back((at, row));
+                self.misses = 0;
+            } else {
+                self.misses += 1;
+                for unused in [RowKey { tree, key: key.into() }, at] {
+                    host.transaction().unlock_unused(&unused).await?;
+                }
+            }
+        }
         Ok(true)
     }
 
@@ -126,22 +139,11 @@ impl<'p> QueueScan<'p> {
 impl<'p> Operator<'p> for QueueScan<'p> {
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         loop {
-            let Some((key, entry)) = self.batch.next_from(&mut self.offset) else {
-                match Box::pin(self.take_batch(run, host)).await? {
-                    true => continue,
-                    false => return Ok(false),
-                }
-            };
-            let at = self.row_key(key, entry)?;
-            if let Some(row) = self.lock_row(&at, run).await? {
-                load(self.node, self.scan, &at.key, &row, run)?;
+            if let Some((at, row)) = self.taken.pop_front() {
                 self.expected_rows = self.expected_rows.saturating_sub(1);
-                self.misses = 0;
-                return Ok(true);
-            }
-            self.misses += 1;
-            for unused in [RowKey { tree: tree_of(self.scan), key: key.into() }, at] {
-                Box::pin(host.transaction().unlock_unused(&unused)).await?;
+                return load(self.node, self.scan, &at.key, &row, run).map(|()| true);
+            } else if !Box::pin(self.take_batch(run, host)).await? {
+                return Ok(false);
             }
         }
     }
