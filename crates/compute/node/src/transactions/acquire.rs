@@ -556,6 +556,7 @@ impl Transaction {
         if let Purpose::Commit(commit) = purpose {
             return self.handle_claimed(shard, commit, items);
         }
+        let first_grant = items.first().and_then(Item::grant);
         let keep = |item: Item| match item.state {
             State::Granted { location, fetched, .. } => {
                 if !matches!(item.want.condition, Condition::Peek) {
@@ -568,7 +569,10 @@ impl Transaction {
         };
         let rows = items.into_iter().map(keep).collect();
         match purpose {
-            Purpose::Close { table_lock, wait } => self.close_table_lock(shard, table_lock, wait),
+            Purpose::Close { table_lock, wait } => {
+                let (grant, _) = first_grant.expect("it has locked the key");
+                self.close_table_lock(shard, table_lock, grant, wait)
+            }
             Purpose::Reserve => self.reply(shard, Ok(Reply::Reserved)),
             _ => self.reply(shard, Ok(Reply::Locked(rows))),
         }

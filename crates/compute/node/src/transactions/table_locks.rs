@@ -19,6 +19,8 @@ use crate::transport::message::{Message, TableLockMessage};
 pub struct Closing {
     table_lock: TableLock,
     pub ticket: Ticket,
+    /// Of the lock on the table lock's key.
+    grant: Ticket,
     wait: bool,
     awaited: Vec<Incarnation>,
 }
@@ -107,14 +109,20 @@ impl Transaction {
     }
 
     /// For a transaction that has just locked the table lock's key.
-    pub fn close_table_lock(&mut self, shard: &mut Services, table_lock: TableLock, wait: bool) {
+    pub fn close_table_lock(
+        &mut self,
+        shard: &mut Services,
+        table_lock: TableLock,
+        grant: Ticket,
+        wait: bool,
+    ) {
         let (closer, ticket) = (self.id.number, self.take_tickets(1));
         self.closed.push(table_lock);
         shard.broadcast(|| {
             Message::TableLock(TableLockMessage::Close { table_lock, closer, ticket, wait })
         });
         let awaited = shard.standing.view.shards().collect();
-        self.work = Work::Closing(Closing { table_lock, ticket, wait, awaited });
+        self.work = Work::Closing(Closing { table_lock, ticket, grant, wait, awaited });
     }
 
     pub fn handle_closed(
@@ -138,8 +146,8 @@ impl Transaction {
         let open =
             || TableLockMessage::Open { closer, table_lock: Some(table_lock), wants_answer: false };
         shard.broadcast(|| Message::TableLock(open()));
-        // The key's lock had the ticket before. Naming it keeps this from releasing a later one.
-        let (row, locks) = (row_of(table_lock), Locks::One(Ticket(closing.ticket.0 - 1)));
+        // Naming the grant keeps this from releasing a later one.
+        let (row, locks) = (row_of(table_lock), Locks::One(closing.grant));
         let location = self.held.remove(&row).map(|held| held.location);
         let release = Action::Release { key: row.key, locks };
         shard.cache.submit(self.id, Ticket::NONE, row.tree, location, release);

@@ -20,4 +20,5 @@ mod retirement;
 mod split;
 mod survivors;
 mod sweeps;
+mod table_locks;
 mod unreadable_pages;

@@ -1,0 +1,30 @@
+//! One who gives up closing a table lock leaves nothing behind.
+
+use tidepool_txn::{EngineError, Reply, Request, TableLock, TableLockMode};
+
+use crate::cluster::Cluster;
+
+fn hold(mode: TableLockMode) -> Request {
+    Request::TableLock { table_lock: TableLock { space: 0, id: 1 }, mode, wait: true }
+}
+
+#[test]
+fn a_closer_that_has_waited_long_for_its_turn_gives_the_turn_back() {
+    let mut cluster = Cluster::start(3, |_| {});
+    let [user, first, second, third] = [1, 2, 3, 1].map(|node| cluster.begin(node));
+    cluster.ask(user, hold(TableLockMode::Shared)).unwrap();
+    for closer in [first, second] {
+        cluster.submit(closer, hold(TableLockMode::Exclusive));
+        // Long enough for a waiter to sound the page of the table lock's key.
+        (0..8).for_each(|_| cluster.rest());
+    }
+    for closer in [first, second] {
+        let now = cluster.now;
+        cluster.node(closer.node.0).cancel(now, closer);
+        assert_eq!(cluster.answer(closer), Err(EngineError::Cancelled));
+        cluster.end(closer);
+        cluster.rest();
+    }
+    cluster.end(user);
+    assert!(matches!(cluster.ask(third, hold(TableLockMode::Exclusive)), Ok(Reply::Entered(_))));
+}
