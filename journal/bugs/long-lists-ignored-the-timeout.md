@@ -10,6 +10,9 @@ long. At most 64 conditions of a filter now become joins, and a plan may be 2,00
 
 ROLLUP, the WINDOW clause, ANALYZE, GRANT, the fields of a type or of a function's result, a function's SET clauses
 and enum literals had quadratic loops with no look at the interrupt. The look is now in the places that such loops
-share, such as resolving a type or finding an object.
+share, such as resolving a type or closing a definition.
 
 CREATE VIEW searched all tokens for each name. It now bisects, and a definition may have 100,000 tokens (54000).
+
+A wrong turn: the look was first put where DDL finds an object. Some callers take any failure there for "not a table", so a
+cancelled COPY gave 42809. The simulator's `--sql 44` found that.

@@ -533,6 +533,8 @@ impl CatalogSession {
         transaction: &Transaction,
         object: ObjectId,
     ) -> Result<Rc<Catalog>> {
+        // A loop over a long list of objects comes by here, and may never wait.
+        tidepool_types::check_interrupt()?;
         if !self.is_own(object) {
             transaction
                 .hold_table_lock(object.definition_lock(), TableLockMode::Exclusive, true)

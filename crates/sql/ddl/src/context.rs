@@ -127,9 +127,7 @@ impl<'a> Ddl<'a> {
         Ok(())
     }
 
-    /// Every loop over a list of objects comes by here, so this is where it can be stopped.
     pub fn object(&self, id: ObjectId) -> Result<Object> {
-        tidepool_types::check_interrupt()?;
         self.catalog().object(id).cloned().ok_or_else(dropped_concurrently)
     }
 
