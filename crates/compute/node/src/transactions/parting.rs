@@ -9,6 +9,7 @@
 //!
 //! [`Request::LetGo`]: tidepool_txn::Request::LetGo
 
+use std::ops::Range;
 use std::time::Duration;
 
 use tidepool_base::Moment;
@@ -25,8 +26,8 @@ const PATIENCE: Duration = Duration::from_secs(1);
 pub struct Parting {
     /// The releases to repeat.
     releases: Vec<(RowKey, Location, Locks)>,
-    /// The ticket of the first, once they are under way.
-    first: Option<Ticket>,
+    /// Their tickets, once they are under way. A commit that outlasts its client takes later ones.
+    tickets: Option<Range<Ticket>>,
     outstanding: usize,
     /// Whether takers don't wait for some of its installs: it has taken rows from the head of a queue, or has
     /// put a row where it held a deleter's lock.
@@ -46,7 +47,7 @@ impl Parting {
     }
 
     pub fn awaits(&self, ticket: Ticket) -> bool {
-        self.first.is_some_and(|first| ticket >= first)
+        self.tickets.as_ref().is_some_and(|tickets| tickets.contains(&ticket))
     }
 }
 
@@ -63,7 +64,7 @@ impl Transaction {
         self.asked_at = Some(now);
         let releases = std::mem::take(&mut self.parting.releases);
         let first = self.take_tickets(releases.len());
-        self.parting.first = Some(first);
+        self.parting.tickets = Some(first..ticket_at(first, releases.len()));
         self.parting.outstanding += releases.len();
         // During a recovery no one is given an answer about any lock, and an evicted shard hears no more.
         if self.parting.outstanding == 0 || !shard.standing.is_open() || shard.standing.is_abandoned
@@ -92,7 +93,7 @@ impl Transaction {
     /// Also for a new era, in which none of the old locks stands.
     pub fn stop_parting(&mut self, shard: &mut Services) {
         (self.parting.releases, self.parting.outstanding) = (Vec::new(), 0);
-        if self.parting.first.is_some() {
+        if self.parting.tickets.is_some() {
             self.reply(shard, Ok(Reply::Released));
         }
     }

@@ -1,8 +1,8 @@
-//! One who gives up closing a table lock leaves nothing behind.
+//! A table lock opens again, however its closer ends.
 
 use tidepool_txn::{EngineError, Reply, Request, TableLock, TableLockMode};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, commit, put};
 
 fn hold(mode: TableLockMode) -> Request {
     Request::TableLock { table_lock: TableLock { space: 0, id: 1 }, mode, wait: true }
@@ -27,4 +27,21 @@ fn a_closer_that_has_waited_long_for_its_turn_gives_the_turn_back() {
     }
     cluster.end(user);
     assert!(matches!(cluster.ask(third, hold(TableLockMode::Exclusive)), Ok(Reply::Entered(_))));
+}
+
+#[test]
+fn a_commit_that_outlasts_its_client_comes_to_its_end() {
+    let mut cluster = Cluster::start(3, |config| config.patience /= 10);
+    let closer = cluster.begin(2);
+    cluster.ask(closer, hold(TableLockMode::Exclusive)).unwrap();
+    cluster.stalled_logs = vec![2];
+    let answer = cluster.ask(closer, commit([put(0, 1)]));
+    assert!(matches!(answer, Err(EngineError::OutcomeUnknown(_))), "{answer:?}");
+    _ = cluster.ask(closer, Request::LetGo);
+    cluster.end(closer);
+
+    cluster.stalled_logs.clear();
+    let user = cluster.begin(1);
+    assert!(matches!(cluster.ask(user, hold(TableLockMode::Shared)), Ok(Reply::Entered(_))));
+    assert_eq!(cluster.read_latest(1, 0), Some(1));
 }
