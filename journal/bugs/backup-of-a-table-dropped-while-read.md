@@ -5,7 +5,7 @@ Area: backups. Kind: loss. Outcome: fixed.
 `backups/backup_of_a_table_dropped_while_read.py`. The backup stopped reading a tree that had been dropped, and could then call itself restorable
 from a segment before the drop, where the catalog still names the tree.
 
-It now takes a snapshot when it learns of the drop, and the base is complete only once the log has passed that.
+It now takes a snapshot after its last read, and the base is complete only once the log has passed that.
 
 Test: `archives::a_table_that_is_dropped_before_it_is_read_is_not_restored_empty`, seen to fail. It needs the table to be out of the cache, since a cached page is still read
 after the drop.

@@ -122,7 +122,8 @@ impl Search {
         }
         if !(SignedDuration::ZERO..=TOLERANCE).contains(&asked.duration_until(answered)) {
             return;
-        } else if answered > wanted {
+        }
+        if answered > wanted {
             self.after = Some(self.after.map_or(answered, |least| least.min(answered)));
         } else if asked.duration_until(wanted) > TOLERANCE {
             self.before = self.before.max(Some(answered));
