@@ -7,4 +7,4 @@ only when the statement came to it. If the statement waited for that row's holde
 40P01. All entries of a batch are now kept or given back at once. A sibling: a function or a cursor locked all the rows of its LIMIT, though
 it read only one.
 
-Test: `together/locks-given-back.txt`.
+Test: `together/locks-given-back.txt`, which gets that 40P01 on the last release.
