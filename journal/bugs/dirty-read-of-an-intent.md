@@ -13,4 +13,7 @@ glimpse takes the base.
 **Tests.** `a_read_without_a_snapshot_sees_no_version_that_was_replaced` and `a_key_share_lock_sees_no_version_that_was_replaced` in
 `compute/txn/tests/spilling`. Both failed before the fix.
 
+With this bug put back, both the cluster test `generated_transactions` and `simulator --spills` failed (`bugs/spill-old-intent-new-
+outcome.patch`). The first did so only once the last write was made part of the commit itself.
+
 **Cost.** One more round trip, for a transaction's first such read between a large commit and its sweep.

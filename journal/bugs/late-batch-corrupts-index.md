@@ -15,4 +15,7 @@ writes there: PostgreSQL would not wait either.
 **Tests.** `a_batch_does_not_overtake_an_earlier_one` and `a_rollback_keeps_a_row_until_its_entries_have_landed` in
 `compute/txn/tests/spilling`. Both failed before the fix.
 
+With this bug put back, both the cluster test `generated_transactions` and `simulator --spills` failed (`bugs/spill-batch-overtakes.patch`).
+At first neither did: they needed rows that were locked before the first spill.
+
 **Cost.** ROLLBACK TO in a large transaction may wait for a few commits, and only termination interrupts that.

@@ -15,4 +15,7 @@ the steps as undone for the intents, and never visited the slot.
 The audit found the opposite symptom of the same cause: the undone version was merged into the intent, and pushed out the one from before the savepoint.
 `a_write_that_was_undone_does_not_push_out_the_one_before_it` covers that.
 
+With this bug put back, both the cluster test `generated_transactions` and `simulator --spills` failed (`bugs/spill-rollback-misses-
+restored-write.patch`).
+
 **Cost.** Such a rollback takes about a millisecond more.

@@ -189,7 +189,8 @@ impl Play {
             }
             66..69 if !batch.is_repeatable && !batch.has_reporter => {
                 batch.has_closed_tables = true;
-                statements.bulk_step()
+                // The two differ in which open cursors make DDL fail with 55006.
+                format!("CLOSE ALL; {}", statements.bulk_step())
             }
             69..76 => {
                 let (lasting, undone) = (statements.rewrite(), statements.rewrite());
