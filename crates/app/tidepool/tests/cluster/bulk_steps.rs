@@ -221,14 +221,17 @@ fn an_index_build_that_has_lost_its_table_lock_leaves_no_valid_index_without_row
         "CREATE TABLE entries (id int PRIMARY KEY, n int, pad text);
          INSERT INTO entries SELECT n, n FROM generate_series(1, 20) n;
          CREATE FUNCTION slow(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
-           WHILE n = 20 AND clock_timestamp() < current_setting('test.until', true)::timestamptz LOOP
-             PERFORM pg_sleep(0.1);
-           END LOOP;
+           IF n = 20 AND current_setting('application_name') <> '' THEN
+             PERFORM pg_sleep(extract(epoch FROM current_setting('application_name')::timestamptz - clock_timestamp()));
+           END IF;
            RETURN n;
          END $$",
     );
+    // Its last row takes the builder until that moment, in one call that asks its node nothing.
     let mut builder = raw(&cluster, 0);
-    builder.query("SELECT set_config('test.until', (now() + interval '15s')::text, false)").lines();
+    builder
+        .query("SELECT set_config('application_name', (now() + interval '15s')::text, false)")
+        .lines();
     builder.query("CREATE INDEX CONCURRENTLY by_n ON entries (slow(n))").send();
     eventually("it builds", || {
         !rows(client, "SELECT FROM pg_class WHERE relname = 'by_n'").is_empty()
