@@ -14,6 +14,8 @@ use postgres_protocol::message::backend::Message;
 use postgres_protocol::message::frontend;
 use tidepool_types::Type;
 
+pub type Row = Vec<Option<Vec<u8>>>;
+
 /// No statement of ours takes this long, so it is a hang.
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -47,7 +49,7 @@ pub struct Answer {
 pub struct Table {
     /// Each one's name, type and modifier.
     pub columns: Vec<(String, u32, i32)>,
-    pub rows: Vec<Vec<Option<Vec<u8>>>>,
+    pub rows: Vec<Row>,
     pub tag: String,
 }
 

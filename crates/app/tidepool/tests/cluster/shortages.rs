@@ -30,7 +30,7 @@ fn take_descriptors(cluster: &Cluster, name: &str, count: usize) {
 
 #[test]
 fn a_connection_that_keeps_too_much_is_refused_more() {
-    let constants = vec!["repeat('x', 200000)"; 10].join(" , ");
+    let constants = ["repeat('x', 200000)"; 10].join(" , ");
     for greed in [
         "DECLARE c# CURSOR WITH HOLD FOR SELECT repeat('x', 2000000)",
         &format!("PREPARE p# AS SELECT {constants}"),

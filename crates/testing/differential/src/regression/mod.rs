@@ -14,6 +14,7 @@ use postgres::Config;
 
 use self::rules::{Latitude, Rule};
 use self::script::Step;
+use crate::client::Row;
 use crate::client::{Answer, Client};
 use crate::{describe, ends_with_order_by};
 
@@ -143,7 +144,7 @@ impl Sessions {
     }
 
     /// What PostgreSQL makes of a query, in full. `None` if it fails.
-    fn plan_of(&mut self, query: &[u8]) -> io::Result<Option<Vec<Vec<Option<Vec<u8>>>>>> {
+    fn plan_of(&mut self, query: &[u8]) -> io::Result<Option<Vec<Row>>> {
         let (begin, end) = match self.postgres.is_in_block() {
             true => ("SAVEPOINT wording", "ROLLBACK TO wording; RELEASE wording"),
             false => ("BEGIN", "ROLLBACK"),
