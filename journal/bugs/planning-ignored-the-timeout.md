@@ -9,3 +9,5 @@ is interrupted.
 
 Tests: `cluster/greedy_clients.rs::no_statement_outlasts_its_timeout`, in which the first two were seen to fail before
 their fixes, and `cluster/growth.rs`.
+
+The join was not reproduced: 400 tables ended within the test's patience before that change too.
