@@ -13,6 +13,7 @@ statement then asks for fewer. An INSERT makes at most 1 MiB of rows ahead.
 That alone did not help: the slots of the locks that were given back stayed, and slots from before the first spill never spilled. Now those that stand for
 nothing do.
 
-**Test.** `wide_rows::a_statement_may_write_any_number_of_wide_rows` among the cluster tests.
+**Test.** `wide_rows::a_statement_may_write_any_number_of_wide_rows` among the cluster tests. A list of keys is bounded in the same way
+(`a_list_of_wide_rows_is_not_locked_all_at_once` in `compute/txn/tests/spilling`). Both failed before the fix.
 
 **Cost.** The first batch of wide rows is fetched twice, and is in memory whole for a moment.

@@ -105,12 +105,12 @@ impl Transaction {
         let was_free = |&position: &usize| self.state().buffer.slots()[position].is_blank();
         let fresh: Vec<usize> = positions.iter().copied().filter(was_free).collect();
         self.lock_slots(&positions, mode, wait).await?;
-        self.keep_first_locks(&fresh).await
+        self.keep_first_locks(&fresh).await.map(drop)
     }
 
     /// Only a lock tells how wide its row is. Of those that were taken ahead, this gives back the
-    /// last ones if the rows are more than one commit should write.
-    async fn keep_first_locks(&self, positions: &[usize]) -> Result<()> {
+    /// last ones if the rows are more than one commit should write. Returns whether it kept all.
+    async fn keep_first_locks(&self, positions: &[usize]) -> Result<bool> {
         let (mut bytes, mut surplus) = (0, Vec::new());
         for &position in positions {
             let buffer = &mut self.state().buffer;
@@ -123,8 +123,8 @@ impl Transaction {
             }
         }
         match surplus.is_empty() {
-            true => Ok(()),
-            false => self.request(Request::Unlock(surplus)).await.map(drop),
+            true => Ok(true),
+            false => self.request(Request::Unlock(surplus)).await.map(|_| false),
         }
     }
 
@@ -451,7 +451,7 @@ impl Transaction {
     }
 
     /// Locks rows in the order given, each as [`Need::Incumbent`], in one round trip if none is busy.
-    /// Says whether it could. The transaction must have done no more than require them.
+    /// Says whether it could, and holds only the first if they are wide. The transaction must have done no more than require them.
     pub async fn lock_incumbents(&self, rows: &[RowKey], mode: LockMode) -> Result<bool> {
         let mut wanted = SmallVec::new();
         for row in rows {
@@ -462,7 +462,12 @@ impl Transaction {
             }
             wanted.push(Wanted { position: state.buffer.touch(row)?, mode, forecast: None });
         }
-        Ok(wanted.is_empty() || self.lock_assumed(Sequel::Lock(wanted)).await?)
+        let was_free = |&position: &usize| self.state().buffer.slots()[position].is_blank();
+        let fresh: SmallVec<[usize; 8]> =
+            wanted.iter().map(|it: &Wanted| it.position).filter(was_free).collect();
+        Ok(wanted.is_empty()
+            || self.lock_assumed(Sequel::Lock(wanted)).await?
+                && self.keep_first_locks(&fresh).await?)
     }
 
     /// Takes all that was assumed in one request. Returns false if that was refused.

@@ -67,7 +67,10 @@ impl View {
     ) -> Result<RowBatch> {
         let (transaction, mut taken) = (self.transaction(), RowBatch::default());
         transaction.request_raw(Request::Unlock(intents.clone())).await?;
-        transaction.lock_free(&intents, mode).await?;
+        // All of them, however wide: one that is not locked will pass for another's.
+        let touch = |at| transaction.usable_state()?.buffer.touch(at);
+        let positions = intents.iter().map(touch).collect::<Result<Vec<_>>>()?;
+        transaction.lock_slots(&positions, mode, WaitPolicy::Skip).await?;
         let mut absent = Vec::new();
         for (key, stored) in rows.iter() {
             let (at, state) = (RowKey { tree, key: key.into() }, transaction.state());

@@ -407,3 +407,25 @@ fn wide_rows_are_spilled_and_swept_a_few_at_a_time() {
     assert_eq!(committed(&engine, 79), Some(1));
     assert!(engine.largest_commit_bytes.get() < 20 << 20);
 }
+
+#[test]
+fn a_list_of_wide_rows_is_not_locked_all_at_once() {
+    let (engine, keys) = (Gated::new(), Vec::from_iter((0..16).map(key)));
+    let [loader, writer] = [(); 2].map(|()| begin(&engine, Isolation::ReadCommitted));
+    keys.iter().for_each(|at| loader.put(at, vec![0; 1 << 20].into()).unwrap());
+    now(loader.commit());
+    assert!(!now(writer.lock_incumbents(&keys, LockMode::NoKeyUpdate)));
+    assert_eq!(writer.lock_held(&keys[15]), None);
+}
+
+#[test]
+fn the_head_of_a_queue_passes_over_no_intent_for_being_wide() {
+    let engine = Gated::new();
+    let writer = large(&engine);
+    (0..16).for_each(|number| writer.put(&key(number), vec![0; 1 << 20].into()).unwrap());
+    spill(&writer);
+    now(writer.commit());
+    let view = begin(&engine, Isolation::ReadCommitted).view();
+    let (taken, _) = now(view.lock_first(TABLE, KeyRange::default(), LockMode::ForUpdate, 16));
+    assert_eq!(taken.len(), 16);
+}
