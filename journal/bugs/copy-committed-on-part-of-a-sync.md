@@ -6,3 +6,5 @@ Listed without a script. A load may commit by itself if a Sync follows, and the 
 letter S. It now wants the whole message.
 
 Test: `crates/sql/pgwire/tests/protocol/inputs.rs`.
+
+The test of the protocol was run against a cluster of `01ec486`, and failed there.

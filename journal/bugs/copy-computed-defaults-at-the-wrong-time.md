@@ -8,3 +8,5 @@ bulk path keeps rows aside.
 
 Test: `crates/sql/pgwire/tests/protocol/inputs.rs`, against PostgreSQL too. Cost: such a COPY is as slow as
 one into a table with triggers.
+
+The test of the protocol was run against a cluster of `01ec486`, and failed there.

@@ -13,3 +13,5 @@ does in PostgreSQL.
 
 Test: `crates/sql/pgwire/tests/protocol/inputs.rs`, against PostgreSQL too, with the data in pieces of one
 byte and whole.
+
+The test of the protocol was run against a cluster of `01ec486`, and failed there.

@@ -8,3 +8,5 @@ and now drops them. A Parse that names a domain's oid got the base type. That ha
 
 Tests: the end of `crates/sql/pgwire/tests/scenarios/alone/order-of-effects.txt`, which failed on `01ec486`,
 and `crates/sql/pgwire/tests/protocol/portals.rs`.
+
+The test of the protocol was run against a cluster of `01ec486`, and failed there.

@@ -7,3 +7,5 @@ sessions with other time zones. It is now stable, so it can't be indexed. No oth
 value of any type.
 
 Test: `crates/sql/pgwire/tests/protocol/sessions.rs`.
+
+The test of the protocol was run against a cluster of `01ec486`, and failed there.

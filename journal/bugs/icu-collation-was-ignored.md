@@ -9,3 +9,5 @@ that orders an array by such a collation.
 
 Tests: `crates/sql/pgwire/tests/scenarios/alone/collated-arguments.txt`, which failed on `01ec486`, and
 `crates/sql/pgwire/tests/protocol/sessions.rs`.
+
+The test of the protocol was run against a cluster of `01ec486`, and failed there.

@@ -9,3 +9,5 @@ only then their casts, so that two types meet in 42P08. ON CONFLICT and MERGE sh
 the parameter no longer takes its type from one column to the next.
 
 Test: `crates/sql/pgwire/tests/protocol/portals.rs`, against PostgreSQL too.
+
+The test of the protocol was run against a cluster of `01ec486`, and failed there.

@@ -8,3 +8,5 @@ block" waited for the Sync like any other. It now commits before it is reported 
 
 Test: `crates/sql/pgwire/tests/protocol/portals.rs`, against PostgreSQL too. DROP INDEX CONCURRENTLY is not in
 it, since PostgreSQL 15 itself undoes the end of that one.
+
+The test of the protocol was run against a cluster of `01ec486`, and failed there.

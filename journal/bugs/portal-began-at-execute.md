@@ -13,3 +13,5 @@ statement never renewed a parameter of a table's row type after DDL.
 
 Test: `crates/sql/pgwire/tests/protocol/portals.rs`. Cost: a query whose Bind and Execute arrive apart takes a
 snapshot that it might have done without.
+
+The test of the protocol was run against a cluster of `01ec486`, and failed there.

@@ -14,3 +14,5 @@ middle of reading a `jsonb` was reported as XX001.
 Tests: `crates/sql/pgwire/tests/protocol/inputs.rs`, and
 `crates/sql/pgwire/tests/scenarios/alone/columns-and-domains.txt`. Cost: writing a row parses its documents,
 arrays and ranges once more.
+
+The test of the protocol was run against a cluster of `01ec486`, and failed there.

@@ -15,3 +15,5 @@ wrong: DROP TYPE then took the element, and a view that used the name did not ke
 
 Tests: `crates/sql/pgwire/tests/scenarios/alone/valid-statements.txt`, which failed on `01ec486`, the end of
 `unlike/refusals.txt`, and `crates/sql/pgwire/tests/protocol/inputs.rs`.
+
+The test of the protocol was run against a cluster of `01ec486`, and failed there.

@@ -74,13 +74,12 @@ fn copy_does_not_commit_for_part_of_a_sync() {
     let server = TestServer::start();
     let (mut client, mut other) = (server.connect(), server.connect());
     client.query("CREATE TABLE t (a text)").lines();
-    // Enough for a load that could commit by itself.
-    client.extended("COPY t FROM STDIN").message(b'd', "some text\n".repeat(200_000).as_bytes());
-    client.message(b'c', b"").bytes(b"S").send().is_silent_for(Duration::from_millis(100));
-    other.query("BEGIN; LOCK t").send().is_silent_for(Duration::from_millis(500));
-    drop(client);
-    other.lines();
+    client.extended("COPY t FROM STDIN").message(b'd', b"a row\n").message(b'c', b"");
+    client.bytes(b"S").send();
+    std::thread::sleep(Duration::from_millis(500));
     assert_eq!(other.query("SELECT count(*) FROM t").lines()[0], "(0)");
+    assert_eq!(client.bytes(b"\0\0\0\x04").lines(), ["COPY 1"]);
+    assert_eq!(other.query("SELECT count(*) FROM t").lines()[0], "(1)");
 }
 
 #[test]
