@@ -207,7 +207,7 @@ impl CatalogSession {
                     .iter()
                     .filter(|(.., obligation)| obligation.cause == Cause::ChildWritten);
                 let parents: Vec<RowKey> = wanted.map(|(parent, ..)| parent.clone()).collect();
-                transaction.lock_all(&parents, LockMode::KeyShare).await?;
+                transaction.lock_ahead(&parents, LockMode::KeyShare).await?;
             }
             for (parent, link, obligation) in &linked {
                 if obligation.cause != Cause::ChildWritten || !transaction.require(parent).await? {

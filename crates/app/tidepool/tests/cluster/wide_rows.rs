@@ -27,3 +27,15 @@ fn a_statement_may_write_any_number_of_wide_rows() {
     }
     assert_eq!(rows(&mut client, "SELECT sum(length(body)) FROM archive"), ["75000250"]);
 }
+
+#[test]
+fn a_foreign_key_locks_all_of_its_parents_however_wide() {
+    let cluster = start("--nodes 2");
+    let (mut inserter, mut other) = (cluster.connect(0), cluster.connect(1));
+    let schema = "CREATE TABLE documents (id int PRIMARY KEY, code int UNIQUE, body text);
+                  CREATE TABLE notes (code int REFERENCES documents (code));
+                  INSERT INTO documents SELECT n, n, repeat('x', 1000000) FROM generate_series(0, 9) n";
+    inserter.batch_execute(schema).unwrap();
+    inserter.batch_execute("BEGIN; INSERT INTO notes SELECT generate_series(0, 9)").unwrap();
+    assert_eq!(rows(&mut other, "SELECT id FROM documents FOR UPDATE SKIP LOCKED"), [""; 0]);
+}

@@ -61,15 +61,20 @@ impl Transaction {
         state.buffer.slots()[position].describe(state.snapshot, state.buffer.now())
     }
 
-    /// Locks many keys in one round trip, so that locking or inserting each costs no request. If the
-    /// rows are wide it keeps only the first locks: [`Self::lock_held`] tells.
+    /// Locks many keys, in one round trip.
     pub async fn lock_all(&self, rows: &[RowKey], mode: LockMode) -> Result<()> {
-        self.lock_many(rows, mode, WaitPolicy::Wait).await
+        self.lock_many(rows, mode, WaitPolicy::Wait).await.map(drop)
+    }
+
+    /// Locks many keys in one round trip, so that locking or inserting each costs no request. If the
+    /// rows are wide it keeps only the first locks, so the caller must still lock each that it needs.
+    pub async fn lock_ahead(&self, rows: &[RowKey], mode: LockMode) -> Result<()> {
+        self.keep_first_locks(&self.lock_many(rows, mode, WaitPolicy::Wait).await?).await.map(drop)
     }
 
     /// The same for those of the keys that no one else has locked.
     pub async fn lock_free(&self, rows: &[RowKey], mode: LockMode) -> Result<()> {
-        self.lock_many(rows, mode, WaitPolicy::Skip).await
+        self.keep_first_locks(&self.lock_many(rows, mode, WaitPolicy::Skip).await?).await.map(drop)
     }
 
     /// The same for keys to be inserted, except that it may give up if one is taken.
@@ -78,13 +83,20 @@ impl Transaction {
         if self.state().staging.is_staged() {
             return Ok(());
         }
-        self.lock_many(rows, LockMode::NoKeyUpdate, WaitPolicy::UnlessTaken).await
+        let fresh = self.lock_many(rows, LockMode::NoKeyUpdate, WaitPolicy::UnlessTaken).await?;
+        self.keep_first_locks(&fresh).await.map(drop)
     }
 
-    async fn lock_many(&self, rows: &[RowKey], mode: LockMode, wait: WaitPolicy) -> Result<()> {
+    /// Returns the positions of the slots that were blank before.
+    async fn lock_many(
+        &self,
+        rows: &[RowKey],
+        mode: LockMode,
+        wait: WaitPolicy,
+    ) -> Result<Vec<usize>> {
         let is_held = |row| self.state().holds(row, mode);
         if rows.iter().all(is_held) {
-            return self.usable_state().map(drop);
+            return self.usable_state().map(|_| Vec::new());
         }
         self.settle().await?;
         if self.is_spill_due() {
@@ -104,8 +116,7 @@ impl Transaction {
         }
         let was_free = |&position: &usize| self.state().buffer.slots()[position].is_blank();
         let fresh: Vec<usize> = positions.iter().copied().filter(was_free).collect();
-        self.lock_slots(&positions, mode, wait).await?;
-        self.keep_first_locks(&fresh).await.map(drop)
+        self.lock_slots(&positions, mode, wait).await.map(|_| fresh)
     }
 
     /// Only a lock tells how wide its row is. Of those that were taken ahead, this gives back the

@@ -429,3 +429,16 @@ fn the_head_of_a_queue_passes_over_no_intent_for_being_wide() {
     let (taken, _) = now(view.lock_first(TABLE, KeyRange::default(), LockMode::ForUpdate, 16));
     assert_eq!(taken.len(), 16);
 }
+
+#[test]
+fn only_locks_that_are_taken_ahead_are_given_back_for_their_width() {
+    let (engine, keys) = (Gated::new(), Vec::from_iter((0..10).map(key)));
+    let [loader, locker] = [(); 2].map(|()| begin(&engine, Isolation::ReadCommitted));
+    keys.iter().for_each(|at| loader.put(at, vec![0; 1 << 20].into()).unwrap());
+    now(loader.commit());
+    let held = || keys.iter().filter(|at| locker.lock_held(at).is_some()).count();
+    now(locker.lock_ahead(&keys, LockMode::NoKeyUpdate));
+    assert_eq!(held(), 4);
+    now(locker.lock_all(&keys, LockMode::NoKeyUpdate));
+    assert_eq!(held(), 10);
+}

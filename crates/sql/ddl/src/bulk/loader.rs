@@ -309,7 +309,7 @@ async fn insert_run(ddl: &Ddl<'_>, table: &Table, tree: TreeId, run: &Run) -> Re
         let keys: Vec<RowKey> =
             batch.iter().map(|&(key, _)| RowKey { tree, key: Key::from(key) }).collect();
         if may_collide {
-            ddl.transaction.lock_all(&keys, LockMode::Update).await?;
+            ddl.transaction.lock_ahead(&keys, LockMode::Update).await?;
         }
         for (key, (_, row)) in keys.iter().zip(batch) {
             ddl.transaction.breathe().await?;

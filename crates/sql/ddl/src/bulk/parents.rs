@@ -99,7 +99,7 @@ impl Parents {
     /// Checks that they exist, and keeps them from being deleted.
     pub async fn lock(&mut self, ddl: &Ddl<'_>) -> Result<()> {
         let (rows, values) = self.take_needed(ddl);
-        ddl.transaction.lock_all(&rows, LockMode::KeyShare).await?;
+        ddl.transaction.lock_ahead(&rows, LockMode::KeyShare).await?;
         for (row, values) in rows.iter().zip(&values) {
             if !ddl.transaction.require(row).await? {
                 return Err(self.violation(ddl, values));

@@ -102,7 +102,7 @@ impl<'p> LockRows<'p> {
             self.batch_rows =
                 if transaction.has_spilled() { MAX_SPILLING_BATCH_ROWS } else { MAX_BATCH_ROWS };
             for (target, keys) in self.lock.targets.iter().zip(&keys) {
-                transaction.lock_all(keys, target.mode).await?;
+                transaction.lock_ahead(keys, target.mode).await?;
                 // It keeps fewer if the rows are wide.
                 let kept = keys.iter().take_while(|at| transaction.lock_held(at).is_some()).count();
                 let fit = if kept < keys.len() { kept } else { 4 * kept };
