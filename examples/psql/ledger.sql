@@ -33,4 +33,5 @@ FROM accounts a LEFT JOIN transfers t ON t.source = a.id
 GROUP BY a.id ORDER BY a.id LIMIT 3;
 
 \dt
+\d accounts
 \d transfers

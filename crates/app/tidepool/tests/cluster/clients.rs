@@ -75,6 +75,7 @@ fn psql() {
     for expected in [
         " customer 1 |  999.90 |        1",
         " public | accounts  | table | tidepool",
+        " balance | numeric(14,2) |           | not null |",
         " amount      | numeric                  |           | not null |",
         "\"transfers_source_posted_at_idx\" btree (source, posted_at)",
         "\"transfers_source_fkey\" FOREIGN KEY (source) REFERENCES accounts(id)",
