@@ -325,6 +325,10 @@ impl Host for Session {
         Box::pin(self.call(function, arguments, None, false))
     }
 
+    fn forbid_rerun(&mut self) -> Pending<'_, ()> {
+        Box::pin(self.give_up_rerun())
+    }
+
     fn show_progress(&self, progress: tidepool_query::IndexProgress) {
         self.activity.lock().index_progress = Some(progress);
     }

@@ -27,6 +27,7 @@ mod importing;
 mod interleavings;
 mod isolation;
 mod last_release;
+mod leftovers;
 mod links;
 mod lists_of_stores;
 mod meanings;

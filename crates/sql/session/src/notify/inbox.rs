@@ -113,6 +113,12 @@ impl Mailbox {
         self.interrupt.wake();
     }
 
+    pub fn retain(&self, is_wanted: impl Fn(&Notification) -> bool) {
+        let (queue, bytes) = &mut *self.queue.lock();
+        queue.retain(|it| is_wanted(it));
+        *bytes = queue.iter().map(|it| size_bytes(it)).sum();
+    }
+
     pub fn pop(&self) -> Option<Arc<Notification>> {
         let (queue, bytes) = &mut *self.queue.lock();
         queue.pop_front().inspect(|it| *bytes -= size_bytes(it))

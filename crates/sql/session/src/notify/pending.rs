@@ -159,6 +159,7 @@ impl Notifications {
             .get_or_insert_with(|| Mailbox::new(interrupt.clone(), thread.node.gauge.clone()));
         // What was sent before now is only for those who were listening then.
         inbox.read(transaction.engine()).await?;
+        mailbox.retain(|it| self.listening.contains_key(&it.channel));
         for name in names {
             let channel = Channel::new(login.database, &name);
             let subscription = inbox.subscribe(&channel, mailbox, transaction)?;
