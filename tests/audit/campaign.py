@@ -183,9 +183,16 @@ class Campaign:
         try:
             if not self.standby_load.stop(): self.broken('Live', "a client ended with the audit's own error")
             cluster.wait_until_ready()
-            whole_until, nothing_after = moments(cluster.tool('promote', '--from', self.archive))[-2:]
+            whole_until, nothing_after = moments(self.promote(cluster))[-2:]
             self.keep_books(cluster, cluster.name, 'Standby', lacks_nothing, whole_until=whole_until, nothing_after=nothing_after)
         finally: self.discard(cluster)
+
+    def promote(self, cluster):
+        "`--from` may be refused only for a later folder, and the standby must then take over without it."
+        try: return cluster.tool('promote', '--from', self.archive)
+        except Breakdown as error:
+            if self.folders() == self.followed_folders or 'goes further than this standby' not in str(error): raise
+        return cluster.tool('promote')
 
     def restore(self, moment=None):
         cluster = self.new_cluster('restored')
