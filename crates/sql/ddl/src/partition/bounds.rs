@@ -51,6 +51,12 @@ impl Ddl<'_> {
                 is_ordered && collations.any(|it| self.catalog().locale_of(it).is_some()),
                 "partitioning by ranges of text with an ICU collation",
             )?;
+            crate::syntax::refuse(
+                strategy == Strategy::Range
+                    && part.data_type == tidepool_types::Type::Jsonb
+                    && self.catalog().default_collation().locale().is_some(),
+                "partitioning by ranges of jsonb in a database with an ICU collation",
+            )?;
             if reads.len() == known {
                 bail!(INVALID_OBJECT_DEFINITION, "cannot use constant expression as partition key");
             }

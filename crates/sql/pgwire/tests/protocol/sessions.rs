@@ -33,5 +33,9 @@ fn jsonb_is_ordered_by_the_databases_collation() {
             log_in("german").query(sql).lines()[0],
             r#"({ä,b,Z}, 2, [["ä"], ["b"], ["Z"]])"#
         );
+        // Bounds are compared by their bytes.
+        let ranges = "CREATE TABLE t (j jsonb) PARTITION BY RANGE (j)";
+        let answer = if port == server.port { "ERROR 0A000" } else { "CREATE TABLE" };
+        assert_eq!(log_in("german").query(ranges).lines(), [answer]);
     }
 }

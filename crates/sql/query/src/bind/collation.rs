@@ -204,6 +204,24 @@ impl Binder<'_> {
         Ok(())
     }
 
+    /// The same for the patterns of ANY or ALL.
+    pub(super) fn mark_patterns(
+        &mut self,
+        name: &str,
+        text: &Typed,
+        array: Typed,
+    ) -> Result<Typed> {
+        let element =
+            array.data_type.element().or(Some(&array.data_type).filter(|it| **it == Type::Unknown));
+        let Some(data_type) = element.cloned() else { return Ok(array) };
+        if !self.searches_in_ascii(name, &[text.clone(), Typed { data_type, ..array.clone() }])? {
+            return Ok(array);
+        }
+        let texts = Type::Text.array();
+        let patterns = self.coerce(array, &texts)?.typed(texts);
+        self.call_named("tidepool_patterns_in_ascii", vec![patterns])
+    }
+
     /// A function or operator that depends on the case of letters, if its collation has rules for
     /// that: under ICU `ß` is `SS` in capitals, and under "C" only ASCII has letters.
     pub(super) fn cased(&mut self, name: &str, values: &[Typed]) -> Result<Option<Typed>> {

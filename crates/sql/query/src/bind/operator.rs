@@ -281,14 +281,7 @@ impl Binder<'_> {
             let name = self.catalog.collation_name(collation);
             bail!(FEATURE_NOT_SUPPORTED, "ILIKE ANY with collation \"{name}\" is not supported");
         }
-        let pattern = Typed { data_type: Type::Text, ..array.clone() };
-        if left.data_type != Type::Name
-            && self.searches_in_ascii(symbol, &[left.clone(), pattern])?
-        {
-            return Err(tidepool_types::SqlError::unsupported(
-                "ANY or ALL of regular expressions with collation \"C\"",
-            ));
-        }
+        let array = self.mark_patterns(symbol, &left, array)?;
         let element = match array.data_type.element() {
             Some(element) => element,
             None if array.data_type == Type::Unknown => &Type::Unknown,

@@ -3,6 +3,8 @@
 //! PostgreSQL deals with each row before it reads the next, and a volatile function sees that. So
 //! reading ahead is only for expressions that can't tell.
 
+use tidepool_types::Volatility;
+
 use crate::expr::{Deferred, Expr, Operation};
 use crate::node::{Action, Kind, Modify, Node, Program};
 
@@ -11,10 +13,16 @@ pub(super) fn keep_order_of_effects(program: &mut Program) {
     program.for_each(&mut |node| node.kind.each_expr(&mut |expr| in_program += effects_in(expr)));
     let in_ctes = program.ctes.iter().any(|cte| has_effects(&cte.node, false));
     let calls_functions = program.calls_functions;
+    let may_change_settings = may_change_settings(program);
+    let others = program.subqueries.iter().map(|it| &it.node);
+    let others_read_settings =
+        others.chain(program.ctes.iter().map(|it| &it.node)).any(reads_settings);
     program.for_each_mut(&mut |node| match &mut node.kind {
         Kind::Lock(lock) => {
             lock.input_has_effects = has_effects(&node.inputs[0], in_ctes);
-            lock.batched &= !lock.input_has_effects;
+            let may_go_stale =
+                may_change_settings && (others_read_settings || reads_settings(&node.inputs[0]));
+            lock.batched &= !lock.input_has_effects && !may_go_stale;
         }
         Kind::Modify(modify) => {
             modify.may_read_ahead =
@@ -31,6 +39,38 @@ fn has_effects(tree: &Node, in_ctes: bool) -> bool {
         found |= in_ctes && matches!(node.kind, Kind::ReadCte { .. });
         node.kind.each_expr(&mut |expr| found |= expr.has_effects());
     });
+    found
+}
+
+/// Whether anything that runs between two of its rows could call `set_config`.
+fn may_change_settings(program: &Program) -> bool {
+    let mut found = false;
+    program.for_each(&mut |node| {
+        node.kind.each_expr(&mut |expr| found |= expr.calls_volatile());
+        if let Kind::Modify(modify) = &node.kind {
+            found |= modify.layout.leaves.values().chain([&modify.layout]).any(|layout| {
+                layout.table.triggers.iter().any(|it| it.before && it.for_each_row)
+                    || layout
+                        .constraints()
+                        .chain(&layout.trigger_conditions)
+                        .any(Expr::calls_volatile)
+            });
+        }
+    });
+    found
+}
+
+/// A STABLE function keeps to its statement's snapshot, but sees the settings as they are now.
+fn reads_settings(tree: &Node) -> bool {
+    let is_reader = &mut |part: &Expr| match part {
+        Expr::Apply(Operation::Deferred(Deferred::Host(it)), _) => it.name == "current_setting",
+        Expr::Apply(Operation::Deferred(Deferred::Function(it)), _) => {
+            it.volatility != Volatility::Immutable
+        }
+        _ => false,
+    };
+    let mut found = false;
+    tree.for_each(&mut |node| node.kind.each_expr(&mut |expr| found |= expr.any(is_reader)));
     found
 }
 

@@ -35,51 +35,11 @@ impl TableWriter {
         if layout.table.ignores_foreign_keys || host.is_replica() {
             return;
         }
-        let is_same = |new: Option<&[Value]>, columns: &[u16]| {
-            old.zip(new).is_some_and(|(old, new)| {
-                columns.iter().all(|&at| old[usize::from(at)] == new[usize::from(at)])
-            })
-        };
-        let (is_kept, moving) = (|columns: &[u16]| is_same(new, columns), &self.moving);
-        let pick = |row: &[Value], columns: &[u16]| {
-            columns.iter().map(|&at| row[usize::from(at)].clone()).collect::<Vec<_>>()
-        };
-        // Children follow a key from 1.0 to 1.00 too.
-        let encode = |row: Option<&[Value]>, columns: &[u16]| {
-            let mut fields = tidepool_base::Row::new();
-            row.iter()
-                .flat_map(|row| pick(row, columns))
-                .for_each(|value| value.write_field(&mut fields));
-            fields
-        };
-        let is_unchanged = |new, columns: &[u16]| {
-            let is_exact = |&at: &u16| layout.table.column(at).data_type.survives_key();
-            is_same(new, columns)
-                && (columns.iter().all(is_exact) || encode(old, columns) == encode(new, columns))
-        };
-        for (child, key) in &layout.referenced_by {
-            // To a key that refers to the whole partitioned table, a move is an update.
-            let new = new.or(moving.as_deref().filter(|_| key.parent != layout.table.id));
-            if is_unchanged(new, &key.parent_columns) {
-                continue;
-            }
-            let Some(reference) = old.map(|old| pick(old, &key.parent_columns)) else { break };
-            if reference.iter().any(Value::is_null) {
-                continue;
-            }
-            let orphaned =
-                Obligation { child: *child, key: key.id, reference, cause: Cause::ParentRemoved };
-            match if new.is_some() { key.on_update } else { key.on_delete } {
-                ReferentialAction::NoAction => self.require(host, key, orphaned),
-                ReferentialAction::Restrict => {
-                    self.agenda.add_check(Obligation { cause: Cause::ParentRestricted, ..orphaned })
-                }
-                action => {
-                    let new_key = new.map(|new| pick(new, &key.parent_columns));
-                    self.agenda.add_action(Action { orphaned, action, new_key });
-                }
-            }
+        if let Some(old) = old {
+            let is_due = |key: &ForeignKey| !self.is_moving || key.parent == layout.table.id;
+            self.note_orphans(host, layout, old, new, is_due);
         }
+        let is_kept = |columns: &[u16]| old.is_some_and(|old| is_same(old, new, columns));
         let table = &layout.table;
         for index in
             table.indexes.iter().filter(|it| it.deferrable.is_some() && !is_kept(&it.reads))
@@ -112,12 +72,69 @@ impl TableWriter {
         }
     }
 
+    /// Notes what a write means for the children of `old`, by the keys that are due.
+    pub(super) fn note_orphans(
+        &self,
+        host: &dyn Host,
+        layout: &TableLayout,
+        old: &[Value],
+        new: Option<&[Value]>,
+        is_due: impl Fn(&ForeignKey) -> bool,
+    ) {
+        if layout.table.ignores_foreign_keys || host.is_replica() {
+            return;
+        }
+        // Children follow a key from 1.0 to 1.00 too.
+        let encode = |row: Option<&[Value]>, columns: &[u16]| {
+            let mut fields = tidepool_base::Row::new();
+            row.iter()
+                .flat_map(|row| pick(row, columns))
+                .for_each(|value| value.write_field(&mut fields));
+            fields
+        };
+        let is_unchanged = |columns: &[u16]| {
+            let is_exact = |&at: &u16| layout.table.column(at).data_type.survives_key();
+            is_same(old, new, columns)
+                && (columns.iter().all(is_exact)
+                    || encode(Some(old), columns) == encode(new, columns))
+        };
+        for (child, key) in &layout.referenced_by {
+            if !is_due(key) || is_unchanged(&key.parent_columns) {
+                continue;
+            }
+            let reference = pick(old, &key.parent_columns);
+            if reference.iter().any(Value::is_null) {
+                continue;
+            }
+            let orphaned =
+                Obligation { child: *child, key: key.id, reference, cause: Cause::ParentRemoved };
+            match if new.is_some() { key.on_update } else { key.on_delete } {
+                ReferentialAction::NoAction => self.require(host, key, orphaned),
+                ReferentialAction::Restrict => {
+                    self.agenda.add_check(Obligation { cause: Cause::ParentRestricted, ..orphaned })
+                }
+                action => {
+                    let new_key = new.map(|new| pick(new, &key.parent_columns));
+                    self.agenda.add_action(Action { orphaned, action, new_key });
+                }
+            }
+        }
+    }
+
     fn require(&self, host: &dyn Host, key: &ForeignKey, obligation: Obligation) {
         match host.catalog_session().defers(key.id, key.deferrability()) {
             true => host.catalog_session().defer(obligation),
             false => self.agenda.add_check(obligation),
         }
     }
+}
+
+fn is_same(old: &[Value], new: Option<&[Value]>, columns: &[u16]) -> bool {
+    new.is_some_and(|new| columns.iter().all(|&at| old[usize::from(at)] == new[usize::from(at)]))
+}
+
+fn pick(row: &[Value], columns: &[u16]) -> Vec<Value> {
+    columns.iter().map(|&at| row[usize::from(at)].clone()).collect()
 }
 
 impl Cascades {

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use tidepool_base::Key;
-use tidepool_catalog::{Departure, ObjectId, Table, value_list};
+use tidepool_catalog::{Departure, ForeignKey, ObjectId, Table, value_list};
 use tidepool_txn::{LockMode, RowKey};
 use tidepool_types::{Result, SqlError, Value, sql_error};
 
@@ -135,11 +135,17 @@ impl TableWriter {
             ));
         }
         host.transaction().lock_newest(at, LockMode::Delete).await?;
-        self.moving = Some(new.to_vec());
-        let goes_on = self.remove(host, &at.key, old, Departure::Moved).await?
-            && self.prepare_insert(host, new, policy).await?;
+        let source = self.layout.clone();
+        self.is_moving = true;
+        let has_left = self.remove(host, &at.key, old, Departure::Moved).await?;
+        let goes_on = has_left && self.prepare_insert(host, new, policy).await?;
         let key = if goes_on { Some(self.store_new(host, new).await?) } else { None };
-        self.moving = None;
+        self.is_moving = false;
+        if has_left {
+            // To a key that refers to a partitioned table it is an update, after both halves.
+            let is_to_ancestor = |key: &ForeignKey| key.parent != source.table.id;
+            self.note_orphans(host, &source, old, Some(new), is_to_ancestor);
+        }
         Ok(key)
     }
 }

@@ -27,8 +27,8 @@ pub struct TableWriter {
     assigned: SmallVec<[u16; 8]>,
     /// What it does, each with its batch in the agenda. Only if the named table has triggers.
     batches: Vec<(Event, usize)>,
-    /// While a row leaves its partition for another: what it will be there.
-    pub(super) moving: Option<Vec<Value>>,
+    /// While a row leaves its partition for another.
+    pub(super) is_moving: bool,
     /// ON CONFLICT may not move a row.
     pub(crate) stays_in_partition: bool,
     pub(super) agenda: Agenda,
@@ -46,7 +46,7 @@ impl TableWriter {
             layout,
             assigned: SmallVec::new(),
             batches: Vec::new(),
-            moving: None,
+            is_moving: false,
             stays_in_partition: false,
             agenda,
         }
@@ -454,7 +454,7 @@ impl TableWriter {
             Box::pin(self.layout.keep_exclusions(host, old, new)).await?;
         }
         // The two halves of a move to another partition count as an update.
-        let whole = if self.moving.is_some() { Event::Update } else { event };
+        let whole = if self.is_moving { Event::Update } else { event };
         if !self.named.table.transitions.is_empty()
             && let Some(&(_, batch)) = self.batches.iter().find(|it| it.0 == whole)
         {

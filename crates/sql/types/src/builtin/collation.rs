@@ -24,6 +24,13 @@ pub(super) const TABLE: &[Builtin] = &[
     scalar("tidepool_text_of_key", "text -> text", |args, _| {
         Ok(Value::text(args[0].as_str()?.split_once(' ').unwrap_or_default().1))
     }),
+    scalar("tidepool_patterns_in_ascii", "text[] -> text[]", |args, _| {
+        let mark = |pattern: &Value| match pattern {
+            Value::Null => Ok(Value::Null),
+            _ => Ok([crate::IN_ASCII, pattern.as_str()?].concat().into()),
+        };
+        Ok(Value::array(args[0].as_array()?.elements.iter().map(mark).collect::<Result<_>>()?))
+    }),
     scalar("tidepool_lower", "text, text -> text", |args, _| {
         change_case(args, str::to_ascii_lowercase, lower)
     }),
