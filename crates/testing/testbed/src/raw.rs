@@ -120,6 +120,10 @@ impl RawClient {
         self
     }
 
+    pub fn process_id(&self) -> i32 {
+        i32::from_be_bytes(*self.cancel_key.first_chunk().expect("a login"))
+    }
+
     /// Asks, over another connection, that this one's statement be cancelled.
     pub fn cancel(&self) {
         self.cancel_through(self.stream.peer_addr().expect("a peer").port());

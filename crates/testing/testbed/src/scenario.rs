@@ -5,7 +5,7 @@
 //! a> UPDATE t SET n = 1     client a sends a simple query, which indented lines continue
 //! UPDATE 1                  its answer: rows, command tags, notices and errors
 //! a| BEGIN; UPDATE ...      the same as one pipeline of the extended protocol, split at "; "
-//! b& UPDATE t SET n = 2     b sends a query, which must wait
+//! b& UPDATE t SET n = 2     b sends a query, which must wait for a lock
 //! b<                        b's answer comes now
 //! b!                        b hangs up; its next line opens a new connection
 //! ```
@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
-use crate::RawClient;
+use crate::{RawClient, eventually};
 
 /// A slow machine can make a statement seem to wait, but never the opposite.
 const WAIT: Duration = Duration::from_millis(150);
@@ -58,7 +58,7 @@ pub fn play(path: &Path, connect: impl Fn(u16) -> RawClient) {
     let script = std::fs::read_to_string(path).expect("a script");
     let (mut clients, mut played) = (BTreeMap::new(), String::new());
     let mut lines = script.lines().zip(1..).peekable();
-    let mut differences = Vec::new();
+    let (mut differences, mut watcher) = (Vec::new(), None);
     while let Some((line, number)) = lines.next() {
         played += &format!("{line}\n");
         let Some((name, verb)) = step_of(line) else { continue };
@@ -71,8 +71,14 @@ pub fn play(path: &Path, connect: impl Fn(u16) -> RawClient) {
         let answer = match verb {
             b'>' => client.query(&sql).lines(),
             b'|' => sql.split("; ").fold(client, RawClient::extended).sync().lines(),
-            b'&' if client.query(&sql).send().is_silent_for(WAIT) => Vec::new(),
-            b'&' => vec!["(did not wait)".to_owned()],
+            b'&' => {
+                let watcher = watcher.get_or_insert_with(|| connect(0));
+                let step = format!("{}:{number} waits for a lock", path.display());
+                match comes_to_wait(client.query(&sql).send(), watcher, &step) {
+                    true => Vec::new(),
+                    false => vec!["(did not wait)".to_owned()],
+                }
+            }
             b'<' => client.lines(),
             _ => clients.remove(&name).map(|_| Vec::new()).unwrap_or_default(),
         };
@@ -92,6 +98,22 @@ pub fn play(path: &Path, connect: impl Fn(u16) -> RawClient) {
         return std::fs::write(path, played).expect("a writable script");
     }
     assert!(differences.is_empty(), "{}:\n{}", path.display(), differences.join("\n"));
+}
+
+/// Silence alone may be a statement that has yet to reach its lock, so the server must say so too.
+/// One without a cluster lists no sessions, and there silence has to do.
+fn comes_to_wait(client: &RawClient, watcher: &mut RawClient, step: &str) -> bool {
+    let question = format!(
+        "SELECT pg_blocking_pids(pid) <> '{{}}' FROM pg_stat_activity WHERE pid = {}",
+        client.process_id()
+    );
+    let mut is_silent = client.is_silent_for(WAIT);
+    eventually(step, || {
+        let is_settled = !is_silent || watcher.query(&question).lines()[0] != "(f)";
+        is_silent &= client.is_silent_for(Duration::from_millis(1));
+        is_settled
+    });
+    is_silent
 }
 
 fn step_of(line: &str) -> Option<(u8, u8)> {
