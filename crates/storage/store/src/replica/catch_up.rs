@@ -143,6 +143,7 @@ impl CatchUp {
 
 impl Replica {
     pub(super) fn start_catching_up(&mut self, now: Moment) {
+        self.promise_progress();
         let peers = || self.config.layout.peers_of(self.config.me);
         let plan = (peers().map(Step::Introduce))
             .chain([Step::ChooseBoot])

@@ -24,12 +24,14 @@ pub(super) struct Counts {
     known: [Progress; COPIES],
     /// Its own as of the last synced batch.
     synced: Progress,
+    /// Its own as it may have been told when it last stopped serving.
+    promised: Progress,
     unsaved_since: Option<Moment>,
 }
 
 impl Counts {
     pub fn replayed(known: [Progress; COPIES], own: Progress) -> Counts {
-        Counts { known, synced: own, unsaved_since: None }
+        Counts { known, synced: own, ..Counts::default() }
     }
 }
 
@@ -74,6 +76,11 @@ impl Replica {
         }
     }
 
+    /// Comes before it stops serving. Frames that are held have told the open batch's count.
+    pub(super) fn promise_progress(&mut self) {
+        self.counts.promised = self.progress_of_open_batch();
+    }
+
     pub(super) fn confirm_progress(&mut self) {
         self.counts.synced = self.counts.known[self.seat];
     }
@@ -84,7 +91,7 @@ impl Replica {
         let (own, boot) = (self.counts.known[self.seat], self.standing.boots[self.seat]);
         match self.catch_up.stage >= Stage::Syncing && self.journal.wants_seal() {
             true => Progress { boot, batches: own.batches + 1 },
-            false => own,
+            false => own.max(self.counts.promised),
         }
     }
 }

@@ -7,6 +7,7 @@ mod dropped_trees;
 mod forgery;
 mod format_3;
 mod fuzz;
+mod good_disks;
 mod growth;
 mod index;
 mod lists;
