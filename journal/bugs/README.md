@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of an outside review of
 `01ec486`.
 
-Of 252: 240 fixed, 3 refused, 7 left, 2 no bug.
+Of 296: 265 fixed, 4 refused, 20 left, 7 no bug.
 
 ## backups
 
@@ -19,6 +19,7 @@ Of 252: 240 fixed, 3 refused, 7 left, 2 no bug.
 | loss | [A backup of a standby restored tables that shared their rows](backup-of-a-standby.md) | refused |
 | loss | [A complete backup restored a table empty](backup-of-a-table-dropped-while-read.md) | fixed |
 | loss | [A backup went on in an archive that had lost its end](backup-resumes-over-a-gap.md) | fixed |
+| loss | [A restore gave a clone's data for the original's](clone-shares-an-archive.md) | left |
 | loss | [Increments whose sum passes 10^24 could not be restored](merged-increments-exceed-escrow.md) | fixed |
 | loss | [A standby was promoted from a place that lacked its archive](promote-accepts-a-place-without-the-archive.md) | fixed |
 | loss | [A backup could not be restored after four million transaction ids](restore-fails-after-many-transaction-ids.md) | fixed |
@@ -31,6 +32,7 @@ Of 252: 240 fixed, 3 refused, 7 left, 2 no bug.
 | wrong | [A restore to a moment had commits from seconds later](restore-at-includes-later-commits.md) | fixed |
 | wrong | [At a standby, DDL on a partition changed a snapshot under its reader](standby-ddl-on-a-partition-passes-readers.md) | fixed |
 | wrong | [A reader at a standby misses the rows of a partition that has just been added](standby-reader-misses-a-new-partition.md) | fixed |
+| wrong | [During its first copy, a standby showed some tables and not others](standby-shows-half-of-its-definitions.md) | left |
 | stop | [No backup completed while a snapshot kept gigabytes of deleted rows](backup-fails-after-a-mass-delete.md) | fixed |
 | stop | [No backup completed of a table with large rows](backup-fails-on-a-table-of-large-rows.md) | fixed |
 | stop | [A backup that ran through `add-stores` exited when a node next died](backup-stalls-after-add-stores.md) | fixed |
@@ -70,17 +72,22 @@ Of 252: 240 fixed, 3 refused, 7 left, 2 no bug.
 | wrong | [An expression with a literal was not recognised in GROUP BY or ORDER BY](literal-hides-a-grouped-expression.md) | fixed |
 | wrong | [A literal before BETWEEN or IN was read as one type for all its comparisons](literal-takes-its-first-type.md) | fixed |
 | wrong | [A session that had lost its advisory lock went on answering pings](lost-advisory-lock-passes-a-ping.md) | fixed |
+| wrong | [A notification from before an UNLISTEN came after a new LISTEN](old-notification-after-a-new-listen.md) | fixed |
 | wrong | [A transaction that ran again forgot its LISTEN](rerun-forgets-listen.md) | fixed |
+| wrong | [A transaction that ran again unseen repeated its `setval`, and a value was drawn twice](rerun-repeats-setval.md) | fixed |
 | wrong | [SKIP LOCKED passed over an acknowledged update after a recovery](skip-locked-passes-over-a-relocked-row.md) | fixed |
+| wrong | [A sequence's row, a system view and a statement's time were taken ahead of an earlier lock](system-view-is-read-ahead-of-a-lock.md) | fixed |
 | wrong | [A notification that was acknowledged before UNLISTEN never came](unlisten-drops-earlier-notifications.md) | fixed |
 | wrong | [`nextval` gave a value that was drawn before a later one was seen](values-drawn-ahead-go-stale.md) | fixed |
 | stop | [A wrong guess led a routine into a loop that never ended](wrong-guess-never-ends.md) | fixed |
 | promise | [Nothing asserted that a follower which the replay found had had a true row](assertion-of-a-replayed-follower.md) | no bug |
 | promise | [`clock_timestamp()` under a row's lock ran backward](clock-runs-backward-on-a-hot-row.md) | fixed |
 | promise | [A listener on a node that was cut off stayed connected](listener-outlives-its-node.md) | fixed |
+| promise | [The wait for an assumed lock counted against a later statement's timeout](lock-wait-counts-against-a-later-statement.md) | left |
 | promise | [Notifications about a hot row came out of commit order](notifications-out-of-order.md) | fixed |
 | promise | [A READ COMMITTED transaction got 40001 for a promise that it could not keep](promise-outlives-speculation.md) | fixed |
 | promise | [The statements of a batch that ran again shared one timeout](rerun-shares-one-timeout.md) | fixed |
+| promise | [After inserting a key that another had deleted, a statement drew a lower value than that one](spare-values-outlive-a-freed-key.md) | left |
 
 ## hangs
 
@@ -88,19 +95,27 @@ Of 252: 240 fixed, 3 refused, 7 left, 2 no bug.
 |---|---|---|
 | wrong | [A time zone that was first asked for without a free descriptor was unknown](time-zone-unknown-without-a-descriptor.md) | fixed |
 | stop | [A cancel request waited behind the statement that it was to stop](cancel-waited-for-the-busy-thread.md) | fixed |
+| stop | [DDL that had waited long and then gave up kept all later DDL on its table waiting](closer-keeps-its-turn-for-good.md) | fixed |
+| stop | [A commit whose client was told "unknown" never came to its end](commit-of-unknown-outcome-never-ends.md) | fixed |
 | stop | [Held cursors, prepared statements and settings took a node far past its memory](connections-kept-any-amount-of-memory.md) | fixed |
 | stop | [Thousands of holders and waiters on one key delayed all commits](crowd-on-one-lock-delayed-everyone.md) | fixed |
+| stop | [A role with CREATEDB can multiply the bound on definitions](definitions-are-bounded-by-database.md) | left |
 | stop | [Large definitions took the memory of every thread, also after a restart](large-definitions-filled-every-thread.md) | fixed |
+| stop | [Wide rows that are named by their keys are all fetched at once to be locked](listed-wide-rows-are-locked-at-once.md) | left |
 | stop | [A long expression overflowed the stack, and aborted the node](long-expression-aborted-the-node.md) | fixed |
+| stop | [Long lists in a statement ran far past the timeout](long-lists-ignored-the-timeout.md) | fixed |
 | stop | [Several functions and statements ran far past their timeout](loops-ignored-the-timeout.md) | fixed |
 | stop | [One moment without a free descriptor ended the memory guard](memory-guard-ended-without-a-descriptor.md) | fixed |
 | stop | [A notice was held back while its statement waited for a lock](notice-waited-for-its-statement.md) | fixed |
+| stop | [Object ids end at 2^31, and are never used again](object-ids-come-to-an-end.md) | left |
 | stop | [A COMMIT followed a circle of temporary views for ever](on-commit-drop-never-ended.md) | fixed |
 | stop | [Subscripts in an INSERT, many joins and doubled rows ran past the timeout](planning-ignored-the-timeout.md) | fixed |
 | stop | [A costly filter wedged the owner of its page, which neither rejoined nor exited](pushed-down-call-wedged-its-owner.md) | fixed |
 | stop | [A client that stopped reading kept its locks, and could not be ended](stalled-client-could-not-be-ended.md) | fixed |
+| stop | [A log file on a stalled disk blocks its process](stalled-log-file-blocks-a-process.md) | left |
 | stop | [A standard error that no one read hung every login](stalled-log-hung-logins.md) | fixed |
 | stop | [A store that ran out of descriptors exited](store-exited-without-a-descriptor.md) | fixed |
+| stop | [A text of millions of tokens took a gigabyte before it was refused](tokens-were-counted-too-late.md) | fixed |
 | stop | [Idle listeners took a node far past its memory](unread-notifications-had-no-sum.md) | fixed |
 | stop | [A join of wide rows took gigabytes on every node](wide-rows-exhausted-every-node.md) | fixed |
 | promise | [A connection that held one advisory lock leaked every other key](advisory-locks-leaked.md) | fixed |
@@ -118,10 +133,12 @@ Of 252: 240 fixed, 3 refused, 7 left, 2 no bug.
 | wrong | [A large transaction missed its own row by a unique key](glance-misses-a-spilled-entry.md) | fixed |
 | wrong | [A slow batch overwrote later entries of an index](late-batch-corrupts-index.md) | fixed |
 | wrong | [An UPDATE passed over rows that a large transaction had just reloaded](late-marks-hide-reloaded-rows.md) | fixed |
+| wrong | [Locks on wide rows were given back to callers that relied on them](locks-on-wide-rows-were-given-back.md) | fixed |
 | wrong | [SKIP LOCKED passed over the transaction's own rows](own-spilled-row-is-skipped.md) | fixed |
 | wrong | [SKIP LOCKED gave one job to several workers](queue-job-taken-twice.md) | fixed |
 | wrong | [REPEATABLE READ took a write of the same bytes for a sweep](same-bytes-pass-for-a-sweep.md) | fixed |
 | wrong | [SERIALIZABLE missed a large commit to a row that it had read FOR KEY SHARE](serializable-key-share-beside-an-intent.md) | fixed |
+| wrong | [A large transaction's locks hold up sharers and duplicate inserts](spilled-locks-are-too-strong.md) | left |
 | wrong | [NOWAIT failed and SKIP LOCKED omitted rows that only a sweep held](sweep-looks-like-a-lock.md) | fixed |
 | wrong | [SKIP LOCKED passed over rows that an acknowledged commit had deleted and inserted again](taker-passes-a-row-that-was-put-back.md) | fixed |
 | stop | [One huge intent made its page unwritable, and stopped all commits](huge-intent-stops-all-commits.md) | fixed |
@@ -146,6 +163,10 @@ Of 252: 240 fixed, 3 refused, 7 left, 2 no bug.
 | security | [A role's search path ran as SQL on the target of an import](import-splices-role-setting.md) | fixed |
 | security | [A comment in the source ran as SQL on the target of an import](import-splits-dump-inside-strings.md) | fixed |
 | security | [The tools ran a role's function in place of the system's](tools-trust-search-path.md) | fixed |
+| wrong | [An index on `text || date` was accepted, though its keys depend on DateStyle](concatenation-is-not-immutable.md) | fixed |
+| wrong | [After a dump, NULLIF and its like compared `citext` as `text`](dump-compares-citext-as-text.md) | no bug |
+| wrong | [A dump made domains, views and procedures before what they need](dump-is-out-of-order.md) | fixed |
+| wrong | [In a dump, `citext` turned case-sensitive, and what used `hstore` or `ltree` was lost](dump-loses-the-operators-of-extensions.md) | fixed |
 | wrong | [A dump gave a view's columns the names that its query would have](dump-lost-the-column-names-of-views.md) | fixed |
 | wrong | [A view whose tables had grown was dumped as another view](dump-of-a-view-whose-tables-had-grown.md) | fixed |
 | wrong | [An import deleted a row that was only equal to the source's](import-confuses-equal-rows.md) | fixed |
@@ -153,8 +174,10 @@ Of 252: 240 fixed, 3 refused, 7 left, 2 no bug.
 | wrong | [An import kept the old rows of a table that was replaced or rewritten](import-misses-a-replaced-table.md) | fixed |
 | wrong | [An import that had lost its lock could write beside its successor](import-outlives-its-lock.md) | fixed |
 | wrong | [An import reset a sequence that was set but not drawn from](import-resets-uncalled-sequences.md) | fixed |
+| stop | [`pg_dump` failed on a database with a range type over integers or text](dump-fails-on-a-range-of-integers.md) | fixed |
 | stop | [An import deadlocked with itself on an exclusion constraint](import-deadlocks-with-itself.md) | fixed |
 | stop | [An import failed for good on changes that its source had allowed](import-is-stuck-on-what-the-source-allowed.md) | fixed |
+| promise | [Generated columns and indexes were accepted that PostgreSQL would not restore](generated-columns-break-a-dump.md) | fixed |
 | promise | [An import dropped ADMIN OPTION without a word](import-drops-admin-option.md) | fixed |
 
 ## names
@@ -221,20 +244,31 @@ Of 252: 240 fixed, 3 refused, 7 left, 2 no bug.
 | loss | [An outbox that was read by `pg_snapshot_xmin` skipped committed messages](outbox-skips-rows.md) | fixed |
 | wrong | [Under `deferred`, a query saw half of a transfer](deferred-increment-tears-a-read.md) | fixed |
 | wrong | [DETACH PARTITION made orphans under a foreign key that was NOT VALID](detach-ignores-a-key-that-is-not-valid.md) | fixed |
+| wrong | [EXECUTE's statement sees what its arguments wrote](execute-sees-writes-of-its-arguments.md) | left |
 | wrong | [A new foreign key to a partitioned table could be left with orphans](foreign-key-to-a-partitioned-table.md) | fixed |
 | wrong | [FOR KEY SHARE showed half a transfer](key-share-tears-the-snapshot.md) | fixed |
 | wrong | [A read by key that called a function saw two moments](keyed-read-is-torn.md) | fixed |
 | wrong | [LOCK TABLE left out children, and partitions that were made meanwhile](lock-table-misses-children.md) | fixed |
 | wrong | [A cursor, SELECT INTO or an SQL function locked rows that it never returned](locks-rows-that-it-never-returns.md) | fixed |
+| wrong | [Transactions that locked their rows in one order could deadlock](rerun-keeps-a-stronger-lock.md) | fixed |
+| wrong | [The scenarios took a slow statement for one that waits](scenario-took-slow-for-waiting.md) | no bug |
 | wrong | [SERIALIZABLE let write skew through a new partition](serializable-misses-a-new-partition.md) | fixed |
 | wrong | [After SKIP LOCKED, an older cursor saw the newest version of the row](skip-locked-leaks-into-an-older-snapshot.md) | fixed |
 | wrong | [A statement missed a new partition, or read rows from after a REVOKE](snapshot-is-younger-than-the-plan.md) | fixed |
 | wrong | [A STABLE function often took a snapshot of its own, and saw half a transfer](stable-function-takes-its-own-snapshot.md) | fixed |
 | wrong | [An UPDATE or DELETE by key saw the writes of its BEFORE STATEMENT trigger](statement-sees-its-before-trigger.md) | fixed |
+| wrong | [SKIP LOCKED with a LIMIT held the index entries of rows that it skipped, and could deadlock](taker-holds-what-it-skips.md) | fixed |
 | wrong | [A statement that named a row by a unique key missed it while its primary key changed](unique-key-loses-a-renumbered-row.md) | fixed |
+| wrong | [An INSERT's subquery sees what was committed while the INSERT waited](upsert-reads-after-its-wait.md) | left |
 | stop | [An exclusive advisory lock outlived its release](advisory-lock-is-not-given-back.md) | fixed |
 | stop | [A transaction that waited for its releases on an evicted node could wait for ever](parting-on-an-evicted-node.md) | fixed |
+| promise | [A big COPY kept readers out of its foreign keys' parent tables](big-copy-keeps-readers-out-of-parents.md) | fixed |
+| promise | [ON CONFLICT DO NOTHING kept a row locked, if its transaction had a child of that row](conflict-keeps-a-stronger-lock.md) | fixed |
+| promise | [CREATE DATABASE got 40001 if any role was dropped meanwhile](create-database-fails-beside-drop-role.md) | fixed |
 | promise | [On full disks, `pg_current_snapshot()` failed, though reads are promised to go on](current-snapshot-fails-on-full-disks.md) | fixed |
+| promise | [A cursor FOR UPDATE made a row's lock stronger, though it passed over the row](cursor-locks-a-row-that-it-skips.md) | fixed |
+| promise | [The comparison of random schedules with PostgreSQL admitted too much](interleavings-admitted-too-much.md) | fixed |
+| promise | [Nothing ran PostgreSQL's isolation specs](isolation-specs-were-not-run.md) | fixed |
 | promise | [A try-lock or NOWAIT failed after the holder's end had been acknowledged](lock-outlives-its-transaction.md) | fixed |
 | promise | [ROLLBACK TO kept a row locked](rollback-to-keeps-a-row-locked.md) | fixed |
 | promise | [Any recent moment could be imported as a snapshot](snapshot-imported-without-its-exporter.md) | fixed |
@@ -250,6 +284,7 @@ Of 252: 240 fixed, 3 refused, 7 left, 2 no bug.
 | loss | [A FOR loop over a query FOR UPDATE skipped rows that its body had written](for-update-loop-skipped-rows.md) | fixed |
 | loss | [A value was committed that could never be read again](stored-value-was-unreadable.md) | fixed |
 | wrong | [A cascade deleted a row that another key RESTRICTs](cascade-took-a-restricted-row.md) | fixed |
+| wrong | [A WHERE missed a setting that its own statement had changed](condition-misses-a-new-setting.md) | fixed |
 | wrong | [COPY could commit on the first byte of a Sync](copy-committed-on-part-of-a-sync.md) | fixed |
 | wrong | [COPY's WHERE ran before the defaults, and a volatile default missed the earlier rows](copy-computed-defaults-at-the-wrong-time.md) | fixed |
 | wrong | [A ctid could be kept past its statement, and then matched a changed row](ctid-outlived-its-statement.md) | refused |
@@ -261,7 +296,10 @@ Of 252: 240 fixed, 3 refused, 7 left, 2 no bug.
 | wrong | [Foreign keys stayed off after ENABLE TRIGGER ALL, and new ones began off](foreign-keys-stayed-disabled.md) | fixed |
 | wrong | [hstore of a row with a constant timestamptz was folded into a shared plan](hstore-of-a-row-was-folded.md) | fixed |
 | wrong | [width_bucket, DISTINCT aggregates and the order of jsonb ignored an ICU collation](icu-collation-was-ignored.md) | fixed |
+| wrong | [Partitions by ranges of jsonb ignored the database's ICU collation](jsonb-ranges-ignore-icu.md) | refused |
+| wrong | [A foreign key acted before the triggers of a row that moved to another partition](moved-row-cascades-too-early.md) | fixed |
 | wrong | [An ALTER TYPE that changed only the collation did not check a CHECK again](new-collation-left-a-check-unchecked.md) | fixed |
+| wrong | [An index of the last release may not match its rows after the fixes of collations](old-index-no-longer-matches.md) | left |
 | wrong | [ON CONFLICT DO UPDATE moved a row to another partition](on-conflict-moved-a-row.md) | fixed |
 | wrong | [A function's output parameters were not checked against their domains](output-parameter-skipped-its-domain.md) | fixed |
 | wrong | [A parameter that stood for two columns was cut to the type of the first](parameter-was-cut-to-its-first-type.md) | fixed |
@@ -281,9 +319,11 @@ Of 252: 240 fixed, 3 refused, 7 left, 2 no bug.
 | wrong | [An UPDATE OF trigger did not fire through a parent, or for a generated column](update-of-trigger-was-skipped.md) | fixed |
 | wrong | [An UPDATE computed generated columns and checked domains that it did not touch](update-redid-untouched-columns.md) | fixed |
 | wrong | [An xml value loses its declaration when it is stored](xml-loses-its-declaration.md) | left |
+| stop | [A refusal made a table of the last release unreadable](refused-pattern-closed-an-old-table.md) | fixed |
 | promise | [The examples destroyed money on a transfer to oneself, and made a cent from 0.005](examples-did-not-conserve-money.md) | fixed |
 | promise | [The regression replay's rules let whole kinds of statement give any answer](loose-rules-hid-differences.md) | fixed |
 | promise | [A later error in a pipeline undid a completed DISCARD ALL](pipeline-undid-what-runs-alone.md) | fixed |
+| promise | [Two statements of PostgreSQL's regression tests seemed to have stopped working](replay-has-two-new-errors.md) | no bug |
 | promise | [About a hundred unusual valid statements fail with an error other than 0A000](unusual-statements-get-other-errors.md) | left |
 | promise | [Some valid statements got an error other than 0A000](valid-statements-got-other-errors.md) | fixed |
 | promise | [The other lines of "What differs" can't silently give other rows](what-differs-line-by-line.md) | no bug |
@@ -303,9 +343,12 @@ Of 252: 240 fixed, 3 refused, 7 left, 2 no bug.
 | stop | [A store that only the leader could not reach lost its vote, unseen](cut-store-loses-its-vote.md) | fixed |
 | stop | [On small full disks, DROP did not end the full state](drop-on-small-full-disks.md) | fixed |
 | stop | [After a million dropped trees, idle stores wrote for ever](dropped-trees-rewritten.md) | fixed |
+| stop | [Two nodes were evicted on separate machines, with no fault injected](evictions-without-a-fault.md) | no bug |
 | stop | [On full disks, reads hung](full-disks-reads.md) | fixed |
 | stop | [On full disks a recovery never ended](full-disks-recovery.md) | fixed |
 | stop | [LOCK TABLE let any commit use up the reserve of full disks](full-disks-reserve.md) | fixed |
+| stop | [A store that had lost nothing could take its disk for an old one](good-disk-passed-for-old.md) | fixed |
+| stop | [One request outlasted an audit's patience of 12 s](request-outlasted-twelve-seconds.md) | no bug |
 | stop | [A second process that took itself for a store became a second leader](second-process-as-a-store.md) | fixed |
 | stop | [With one name server dead, no link could be made](slow-lookup.md) | fixed |
 | stop | [A member that could not commit kept out a node that could](useless-member.md) | fixed |
@@ -314,4 +357,5 @@ Of 252: 240 fixed, 3 refused, 7 left, 2 no bug.
 | promise | [The last fix for the simulator's seed 430 had no scripted test](detour-resumes-without-a-test.md) | fixed |
 | promise | [An encrypted store refused a fresh disk for its logs](encrypted-log-disk.md) | fixed |
 | promise | [A store whose disk hung was shown as serving](hanging-disk-shows-as-serving.md) | fixed |
+| promise | [On full disks, LISTEN fails, though reads are promised to go on](listen-fails-on-full-disks.md) | left |
 | promise | [Notifications piled up for the youngest node after it had gone](youngest-node-never-given-up.md) | fixed |
