@@ -55,6 +55,23 @@ fn seeds_that_once_failed_pass() {
     assert_all_pass(shapes.len(), |index| shapes[index as usize].clone());
 }
 
+/// A known issue. About half of this shape's runs show it, so it takes no particular course.
+#[test]
+#[should_panic(expected = "no request hangs: clients remain")]
+fn a_queue_of_spilling_transactions_drains_in_time() {
+    let shape_of = |seed| {
+        let mut shape = Shape::draw(3300484, Some(Stack::Full)).with_spills();
+        shape.seed = seed;
+        shape
+    };
+    let mut failure = None;
+    sweep(1..25, 2, shape_of, |_, violation| {
+        failure = Some(violation);
+        false
+    });
+    assert_eq!(failure, None);
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..8 {
