@@ -43,6 +43,7 @@ struct Database {
     dispenser: Option<Dispenser>,
     has_lost_sequencer: bool,
     are_disks_full: bool,
+    recovers_after_commit: bool,
 }
 
 /// Oldest first.
@@ -93,12 +94,12 @@ impl MemoryEngine {
 
     /// Does to open transactions what a recovery from a node's failure does.
     pub fn recover(&self) {
-        let database = &mut *self.0.borrow_mut();
-        for id in database.transactions.keys().copied().collect::<Vec<_>>() {
-            database.release_all(id);
-            database.open(id).doomed = true;
-        }
-        database.schema_version += 1;
+        self.0.borrow_mut().recover();
+    }
+
+    /// Has the next commit succeed, and a recovery come before its client can be told.
+    pub fn recover_after_next_commit(&self) {
+        self.0.borrow_mut().recovers_after_commit = true;
     }
 
     /// From now on whoever may follow in a chain does, and no commit's outcome is known.
@@ -169,6 +170,10 @@ impl Engine for MemoryEngine {
             return Poll::Ready(Err(EngineError::OutcomeUnknown("the sequencer is lost")));
         }
         Poll::Ready(match database.attempt(transaction, &request) {
+            Ok(Reply::Committed) if std::mem::take(&mut database.recovers_after_commit) => {
+                database.recover();
+                Ok(Reply::Committed)
+            }
             Ok(reply) => Ok(reply),
             Err(Stop::Refused) => Ok(Reply::Refused),
             Err(Stop::Failed(error)) => Err(error),
@@ -244,6 +249,14 @@ impl Engine for MemoryEngine {
 }
 
 impl Database {
+    fn recover(&mut self) {
+        for id in self.transactions.keys().copied().collect::<Vec<_>>() {
+            self.release_all(id);
+            self.open(id).doomed = true;
+        }
+        self.schema_version += 1;
+    }
+
     fn open(&mut self, id: TransactionId) -> &mut Open {
         self.transactions.get_mut(&id).expect("the transaction has not ended")
     }

@@ -123,7 +123,10 @@ impl<'a> Connection<'a> {
             self.input.take(length);
             return Ok(());
         }
-        if kind != b'X' {
+        // Drivers take an error that comes before ReadyForQuery for that of the statement before it,
+        // which may have committed. That statement was vouched for, and so is any commit at a Sync.
+        let only_ends_request = !self.is_ready && matches!(kind, b'S' | b'H');
+        if kind != b'X' && !only_ends_request {
             self.session.vouch_for_locks()?;
             if self.is_ready && self.session.awaits_notifications() {
                 Box::pin(self.catch_up()).await?;

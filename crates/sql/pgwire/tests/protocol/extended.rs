@@ -232,6 +232,23 @@ fn a_recovery_is_hidden_only_from_a_client_that_has_heard_nothing() {
 }
 
 #[test]
+fn a_commit_is_acknowledged_before_the_loss_of_advisory_locks_is_told() {
+    let (server, _) = bank();
+    for flushes in [false, true] {
+        let mut locker = server.connect();
+        locker.query("SELECT pg_advisory_lock(1)").lines();
+        locker.query("BEGIN; UPDATE t SET n = n + 1 WHERE id = 1").lines();
+        server.ask(MemoryEngine::recover_after_next_commit);
+        locker.extended("COMMIT");
+        if flushes {
+            locker.message(b'H', &[]);
+        }
+        assert_eq!(locker.message(b'S', &[]).lines(), ["COMMIT"]);
+        assert_eq!(locker.message(b'S', &[]).lines(), ["FATAL 57P01"]);
+    }
+}
+
+#[test]
 fn one_of_two_deadlocked_transactions_fails() {
     let (server, mut first) = bank();
     let mut second = server.connect();
