@@ -9,3 +9,6 @@ Nodes that are kept out must outnumber the members in their way, and one that ha
 Tests: `a_member_that_has_lost_the_stores_gives_way_to_a_node_that_has_them`, and the planted bug `useless-member-stays`.
 
 With the fix taken out again, a test named here was seen to fail.
+
+On an overloaded machine the script reached no verdict in two runs of five. In the one whose logs were kept, it had started a store again before the
+killed one's last thread had let go of its port, so the new one exited with "Address already in use". The project's copy of its harness waits for that.
