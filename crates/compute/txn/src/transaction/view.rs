@@ -470,10 +470,16 @@ impl View {
     /// Whether others have written each of one row's marks since the snapshot. It locks them for a
     /// moment.
     pub async fn were_written<const N: usize>(&self, rows: [RowKey; N]) -> Result<[bool; N]> {
-        let (snapshot, first) = (self.snapshot().await?, rows[0].clone());
-        let written = self.transaction.last_written(rows.into()).await?;
-        let may_be_late = written.iter().any(|at| *at > snapshot);
-        let late = if may_be_late { Box::pin(self.late_marking(&first)).await? } else { None };
+        let snapshot = self.snapshot().await?;
+        let written = self.transaction.last_written(rows.to_vec()).await?;
+        if written.iter().all(|at| *at <= snapshot) {
+            return Ok([false; N]);
+        }
+        let late = Box::pin(self.late_marking(&rows[0])).await?;
+        // A leaf that has forgotten deletions dates every absent key by the last of them. If that is
+        // after the snapshot, the marks say nothing, and this fails: the snapshot is too old.
+        let read = Request::Read { rows: rows.into(), snapshot, is_guess: false };
+        Box::pin(self.transaction.request_raw(read)).await?;
         Ok(std::array::from_fn(|at| written[at] > snapshot && Some(written[at]) != late))
     }
 
