@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of an outside review of
 `01ec486`.
 
-Of 296: 265 fixed, 4 refused, 20 left, 7 no bug.
+Of 299: 267 fixed, 4 refused, 21 left, 7 no bug.
 
 ## backups
 
@@ -82,6 +82,7 @@ Of 296: 265 fixed, 4 refused, 20 left, 7 no bug.
 | stop | [A wrong guess led a routine into a loop that never ended](wrong-guess-never-ends.md) | fixed |
 | promise | [Nothing asserted that a follower which the replay found had had a true row](assertion-of-a-replayed-follower.md) | no bug |
 | promise | [`clock_timestamp()` under a row's lock ran backward](clock-runs-backward-on-a-hot-row.md) | fixed |
+| promise | [A transaction that had committed was answered with 57P01, if its session then lost an advisory lock](commit-reported-as-lost-advisory-locks.md) | fixed |
 | promise | [A listener on a node that was cut off stayed connected](listener-outlives-its-node.md) | fixed |
 | promise | [The wait for an assumed lock counted against a later statement's timeout](lock-wait-counts-against-a-later-statement.md) | left |
 | promise | [Notifications about a hot row came out of commit order](notifications-out-of-order.md) | fixed |
@@ -143,6 +144,7 @@ Of 296: 265 fixed, 4 refused, 20 left, 7 no bug.
 | wrong | [SKIP LOCKED passed over rows that an acknowledged commit had deleted and inserted again](taker-passes-a-row-that-was-put-back.md) | fixed |
 | stop | [One huge intent made its page unwritable, and stopped all commits](huge-intent-stops-all-commits.md) | fixed |
 | stop | [After a mass delete, counting ten rows took minutes](mass-delete-makes-quadratic-detours.md) | fixed |
+| stop | [A queue of spilling transactions took longer to drain than the simulator allows](queue-of-spilling-transactions-drains-slowly.md) | left |
 | promise | [NOWAIT could fail just after a large transaction had rolled back](large-rollback-outlives-its-answer.md) | fixed |
 | promise | [A transaction got 54000 if it widened rows that it had locked before it spilled](resident-rows-never-spill.md) | fixed |
 | promise | [The status said "limited by nothing" while no log was being trimmed](status-hides-a-stuck-log.md) | fixed |
@@ -245,6 +247,7 @@ Of 296: 265 fixed, 4 refused, 20 left, 7 no bug.
 | wrong | [Under `deferred`, a query saw half of a transfer](deferred-increment-tears-a-read.md) | fixed |
 | wrong | [DETACH PARTITION made orphans under a foreign key that was NOT VALID](detach-ignores-a-key-that-is-not-valid.md) | fixed |
 | wrong | [EXECUTE's statement sees what its arguments wrote](execute-sees-writes-of-its-arguments.md) | left |
+| wrong | [A statement whose snapshot had expired was told that its row had moved to another key](expired-snapshot-sees-a-move.md) | fixed |
 | wrong | [A new foreign key to a partitioned table could be left with orphans](foreign-key-to-a-partitioned-table.md) | fixed |
 | wrong | [FOR KEY SHARE showed half a transfer](key-share-tears-the-snapshot.md) | fixed |
 | wrong | [A read by key that called a function saw two moments](keyed-read-is-torn.md) | fixed |
