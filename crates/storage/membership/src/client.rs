@@ -347,8 +347,14 @@ impl LeaseClient {
 
     fn report_retired_logs(&mut self) {
         let Phase::Member(me) = &mut self.phase else { return };
-        let former = &self.state.view.former;
-        let logs: Vec<_> = me.retire.extract_if(.., |log| !former.contains(log)).collect();
+        // The node may have its view from a peer, and so know of a departure before we do.
+        let State { view, last_incarnation, .. } = &self.state;
+        let is_retired = |log: &Incarnation| {
+            log <= last_incarnation
+                && !view.former.contains(log)
+                && view.shards().all(|shard| shard != *log)
+        };
+        let logs: Vec<_> = me.retire.extract_if(.., is_retired).collect();
         if !logs.is_empty() {
             self.events.push_back(LeaseEvent::Control(ControlEvent::LogsRetired { logs }));
         }

@@ -403,6 +403,23 @@ fn leaving_starts_epochs_but_no_era_and_retiring_starts_neither() {
 }
 
 #[test]
+fn a_log_is_retired_for_a_node_that_heard_of_the_departure_from_a_peer() {
+    let mut cluster = Cluster::of(2);
+    let leaver = cluster.nodes[1].incarnation.unwrap();
+    cluster.nodes[0].deaf = true;
+    cluster.nodes[1].client.stop_joining();
+    cluster.nodes[1].lease_until = Moment::ZERO;
+    cluster.nodes[1].deaf = true;
+    cluster.command(1, ControlCommand::FinishLeaving);
+    cluster.run_until(100, |cluster| cluster.state.view.former == [leaver]);
+
+    cluster.command(0, ControlCommand::RetireLogs { logs: vec![leaver] });
+    cluster.nodes[0].deaf = false;
+    cluster.run_until(500, |cluster| cluster.nodes[0].retired == [leaver]);
+    assert_eq!(cluster.state.view.former, []);
+}
+
+#[test]
 fn a_node_cut_off_from_its_peers_is_evicted_once_and_stays_out_until_the_cut_heals() {
     for (it_hears, it_is_heard) in [(false, false), (true, false), (false, true)] {
         let mut cluster = Cluster::of(4);
