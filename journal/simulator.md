@@ -168,3 +168,23 @@ loop before they fail. Its recorded seeds now catch it at once, and a hunt has a
 **Cured, or only moved?** Any fix changes a seed's course, so its passing proves little. `--like` runs the seed's shape under other seeds.
 With `--like 2000924 --sql`, 7 of 40 runs had a false deadlock behind a spilled row, and after that fix none of 60. The shapes of 701134, 700866
 and 1003128 passed 30, 12 and 40 runs.
+
+**Sweeps after the outside review's bugs were fixed.** Seeds from 1,000,000 had been swept before, so these lie between 3,000,000 and 3,400,000.
+Each ran once. We changed to a new build after each fix, sometimes just before it was committed, so only the last row is of the final code.
+
+| Code | Plain | `--sql` | `--chains` | `--spills` | Failed |
+|---|--:|--:|--:|--:|---|
+| `2e5b61d` | 5,000 | 1,900 | 5,550 | 660 | 3300484 |
+| `26aaa84` | 1,500 | 700 | 1,650 | 180 | 3101313 |
+| `2fcc255` | 2,500 | 900 | 2,550 | 270 | 3151176 |
+| `c720951` | 7,250 | 3,300 | 3,900 | 510 | 3050671 |
+| `b3e85ec` | 6,750 | 2,600 | 3,150 | 270 | none |
+| All | 23,000 | 9,400 | 16,800 | 1,890 | 4 |
+
+- `--seed 3300484 --stack full --spills`: [a queue of spilling transactions drains too slowly](bugs/queue-of-spilling-transactions-drains-slowly.md). A known issue.
+- `--seed 3101313 --stack ideal --sql`: [a commit was followed by 57P01 in the same answer](bugs/commit-reported-as-lost-advisory-locks.md). Fixed.
+- `--seed 3151176 --stack full --sql`: [an expired snapshot saw a move that never was](bugs/expired-snapshot-sees-a-move.md). Fixed.
+- `--seed 3050671 --stack full`: [a dead node's log was not retired](bugs/log-taken-for-retired-too-soon.md). Fixed.
+
+With its fix, each of the last three took the same course up to the point of failure, and passed. None has a planted bug:
+each showed once in thousands of seeds, which is more than a hunt runs.
