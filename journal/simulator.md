@@ -188,3 +188,6 @@ Each ran once. We changed to a new build after each fix, sometimes just before i
 
 With its fix, each of the last three took the same course up to the point of failure, and passed. None has a planted bug:
 each showed once in thousands of seeds, which is more than a hunt runs.
+
+**All 115 planted bugs were caught after the fixes**, on commits between `6fc9ed6` and `c720951`. Four were missed by their recorded seeds and the first 300,
+since the fixes had changed those seeds' courses. Three of them were caught within 3,000. `no-write-back` was caught by seed 3449, in a hunt by hand.

@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of an outside review of
 `01ec486`.
 
-Of 299: 267 fixed, 4 refused, 21 left, 7 no bug.
+Of 300: 268 fixed, 4 refused, 21 left, 7 no bug.
 
 ## backups
 
@@ -361,4 +361,5 @@ Of 299: 267 fixed, 4 refused, 21 left, 7 no bug.
 | promise | [An encrypted store refused a fresh disk for its logs](encrypted-log-disk.md) | fixed |
 | promise | [A store whose disk hung was shown as serving](hanging-disk-shows-as-serving.md) | fixed |
 | promise | [On full disks, LISTEN fails, though reads are promised to go on](listen-fails-on-full-disks.md) | left |
+| promise | [A dead node's log was not retired, if the coordinator had heard of the death from a peer](log-taken-for-retired-too-soon.md) | fixed |
 | promise | [Notifications piled up for the youngest node after it had gone](youngest-node-never-given-up.md) | fixed |

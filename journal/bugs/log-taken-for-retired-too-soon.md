@@ -14,4 +14,4 @@ state the dead node was still a member, so not former, and the client dropped th
 **The tests.** `a_log_is_retired_for_a_node_that_heard_of_the_departure_from_a_peer` in membership's `tests/scenarios.rs`, and the seed.
 Both failed without the fix.
 
-**A wrong guess.** We first suspected this round's changes to the keeper. The code at fault is older.
+**A wrong guess.** We first suspected the recent changes to the keeper. The code at fault is older.
