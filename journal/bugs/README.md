@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of an outside review of
 `01ec486`.
 
-Of 300: 268 fixed, 4 refused, 21 left, 7 no bug.
+Of 305: 276 fixed, 4 refused, 18 left, 7 no bug.
 
 ## backups
 
@@ -199,7 +199,7 @@ Of 300: 268 fixed, 4 refused, 21 left, 7 no bug.
 | wrong | [A function that took a table's row read the columns as they once were](function-kept-an-old-row-type.md) | fixed |
 | wrong | [A default of `nextval('name'::text)` was tied to the sequence of that moment](nextval-of-text-bound-early.md) | fixed |
 | wrong | [`pg_catalog` came first even where the search path placed it later](pg-catalog-later-in-the-path.md) | fixed |
-| wrong | [A prepared statement reads a date or time literal again at each execution](prepared-literal-follows-the-zone.md) | left |
+| wrong | [A prepared statement read a date or time literal again at each execution](prepared-literal-follows-the-zone.md) | fixed |
 | wrong | [After ADD COLUMN, a view with `(f()).*` showed or stored other columns](refresh-stored-shifted-columns.md) | fixed |
 | wrong | [RENAME VALUE missed a label inside an array literal](renamed-label-in-an-array-literal.md) | fixed |
 | wrong | [A function's SET clause undid every SET LOCAL made inside it](set-clause-undid-every-set-local.md) | fixed |
@@ -286,6 +286,7 @@ Of 300: 268 fixed, 4 refused, 21 left, 7 no bug.
 | loss | [WHERE CURRENT OF changed whichever row had the fetched key](current-of-went-by-key.md) | refused |
 | loss | [A FOR loop over a query FOR UPDATE skipped rows that its body had written](for-update-loop-skipped-rows.md) | fixed |
 | loss | [A value was committed that could never be read again](stored-value-was-unreadable.md) | fixed |
+| wrong | [ON UPDATE CASCADE left an orphan if the new key was rounded back to the old one](cascade-rounds-back-to-the-old-key.md) | fixed |
 | wrong | [A cascade deleted a row that another key RESTRICTs](cascade-took-a-restricted-row.md) | fixed |
 | wrong | [A WHERE missed a setting that its own statement had changed](condition-misses-a-new-setting.md) | fixed |
 | wrong | [COPY could commit on the first byte of a Sync](copy-committed-on-part-of-a-sync.md) | fixed |
@@ -297,6 +298,8 @@ Of 300: 268 fixed, 4 refused, 21 left, 7 no bug.
 | wrong | [SET's expressions and unread WITH queries ran in another order than PostgreSQL's](effects-came-in-another-order.md) | fixed |
 | wrong | [EXECUTE INTO stopped at the first row, and ROW_COUNT was 0 after CREATE TABLE AS](execute-into-and-row-count.md) | fixed |
 | wrong | [Foreign keys stayed off after ENABLE TRIGGER ALL, and new ones began off](foreign-keys-stayed-disabled.md) | fixed |
+| wrong | [BEFORE UPDATE triggers saw a stale generated value, and USING could overwrite one](generated-value-in-triggers-and-using.md) | fixed |
+| wrong | [An EXCEPTION block caught a result that did not fit its type, and undid its writes](handler-catches-the-cast-of-return.md) | fixed |
 | wrong | [hstore of a row with a constant timestamptz was folded into a shared plan](hstore-of-a-row-was-folded.md) | fixed |
 | wrong | [width_bucket, DISTINCT aggregates and the order of jsonb ignored an ICU collation](icu-collation-was-ignored.md) | fixed |
 | wrong | [Partitions by ranges of jsonb ignored the database's ICU collation](jsonb-ranges-ignore-icu.md) | refused |
@@ -316,13 +319,15 @@ Of 300: 268 fixed, 4 refused, 21 left, 7 no bug.
 | wrong | [A SCROLL cursor ran its whole query when it was declared](scroll-cursor-ran-ahead.md) | fixed |
 | wrong | [A sequence gave out values again after ALTER SEQUENCE OWNED BY was rolled back](sequence-repeated-values-after-owned-by.md) | fixed |
 | wrong | [ON DELETE SET DEFAULT stored the partition's default](set-default-used-the-partitions.md) | fixed |
-| wrong | [A function in SQL that returns a set runs to its end under a LIMIT](set-function-runs-to-its-end.md) | left |
+| wrong | [A function in SQL that returns a set ran to its end under a LIMIT](set-function-runs-to-its-end.md) | fixed |
 | wrong | [A partition's own UNIQUE was silently not made](unique-of-a-partition-was-dropped.md) | fixed |
 | wrong | [An unused aggregate's volatile argument never ran](unused-aggregate-skipped-its-effects.md) | fixed |
 | wrong | [An UPDATE OF trigger did not fire through a parent, or for a generated column](update-of-trigger-was-skipped.md) | fixed |
 | wrong | [An UPDATE computed generated columns and checked domains that it did not touch](update-redid-untouched-columns.md) | fixed |
-| wrong | [An xml value loses its declaration when it is stored](xml-loses-its-declaration.md) | left |
+| wrong | [A volatile set in a select list was made once for all rows, or for rows that a join dropped](volatile-set-is-made-once.md) | fixed |
+| wrong | [An xml value lost its declaration when it was stored](xml-loses-its-declaration.md) | fixed |
 | stop | [A refusal made a table of the last release unreadable](refused-pattern-closed-an-old-table.md) | fixed |
+| promise | [One ALTER TABLE could not add a foreign key before the key that it refers to](alter-table-in-the-order-written.md) | fixed |
 | promise | [The examples destroyed money on a transfer to oneself, and made a cent from 0.005](examples-did-not-conserve-money.md) | fixed |
 | promise | [The regression replay's rules let whole kinds of statement give any answer](loose-rules-hid-differences.md) | fixed |
 | promise | [A later error in a pipeline undid a completed DISCARD ALL](pipeline-undid-what-runs-alone.md) | fixed |

@@ -1,10 +1,14 @@
-# A function in SQL that returns a set runs to its end under a LIMIT
+# A function in SQL that returns a set ran to its end under a LIMIT
 
-Area: statements. Kind: wrong. Outcome: left.
+Area: statements. Kind: wrong. Outcome: fixed.
 
-Newly found. In a select list PostgreSQL asks such a function for one row at a time, so `SELECT pay_each()
-LIMIT 1` pays once. Here a function gives all its rows as one array, so it pays everyone. In FROM, and in
-PL/pgSQL, both run it to its end. A fix needs a routine that can be suspended between rows. A refusal would
-turn away every such function that is VOLATILE only by default.
+In a select list PostgreSQL asks such a function for one row at a time, so `SELECT pay_each() LIMIT 1` pays once. Here
+it paid everyone, and locked every row.
 
-`tests/known-issues/statements/set_function_runs_to_its_end.py` shows it.
+**Cause.** A function gave all its rows as one array.
+
+**Fix.** If its last query has effects, that query is kept as a cursor and asked for each row, under the function's
+own role and settings (`routine/suspended.rs`). After a rollback to a savepoint in which it began, it goes on where it
+was. PostgreSQL starts it again there, and repeats rows.
+
+**Test.** `crates/sql/pgwire/tests/scenarios/alone/set-functions.txt`.

@@ -1,13 +1,15 @@
-# An xml value loses its declaration when it is stored
+# An xml value lost its declaration when it was stored
 
-Area: statements. Kind: wrong. Outcome: left.
+Area: statements. Kind: wrong. Outcome: fixed.
 
-Newly found, in going through what the documents listed as different. PostgreSQL keeps `<?xml version="1.0"
-encoding="UTF-8"?>`, leaves it out when it shows the value, and gives it back in a cast to text. Here it is
-left out on the way in, so the cast lacks it too.
+PostgreSQL keeps `<?xml version="1.0" encoding="UTF-8"?>`, leaves it out when it shows the value, and gives it back in
+a cast to text. Here it was left out on the way in.
 
-An `xml` is held as a plain text, and printing goes by the value and not by the type, so there is no place to
-tell showing from casting. That needs a kind of value of its own, which other nodes and stored expressions
-must know too. Refusing would turn away nearly every real document.
+**Cause.** An `xml` was held as a plain text, and printing goes by the value, so showing could not be told from
+casting.
 
-`tests/known-issues/statements/xml_loses_its_declaration.py` shows it.
+**Fix.** It is a kind of value of its own, which keeps what was written. Its stored form is the same text as before.
+An older node that gets such a constant in a scan's fragment can't read the fragment, and returns its rows instead.
+Values that were stored earlier stay without their declarations.
+
+**Test.** `crates/sql/pgwire/tests/scenarios/alone/xml.txt`.

@@ -1,5 +1,6 @@
 //! What a statement needs from the connection that runs it.
 
+use std::any::Any;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -10,7 +11,7 @@ use tidepool_catalog::{
 use tidepool_txn::Transaction;
 use tidepool_types::{Context, Result, Type, Value, Volatility};
 
-use crate::WorkSpace;
+use crate::{Reading, WorkSpace};
 
 pub type Pending<'a, T> = Pin<Box<dyn Future<Output = Result<T>> + 'a>>;
 
@@ -19,6 +20,8 @@ pub type Pending<'a, T> = Pin<Box<dyn Future<Output = Result<T>> + 'a>>;
 pub struct Environment {
     pub viewer: Viewer,
     pub host_functions: Rc<[HostFunction]>,
+    /// Without it, a date or time that depends on the settings is read each time that it is used.
+    pub reading: Option<Rc<Reading>>,
 }
 
 /// A built-in that needs the connection or the catalog, such as `current_setting`,
@@ -98,6 +101,14 @@ pub struct TriggerCall<'a> {
     pub new: Value,
 }
 
+/// What a function that returns a set has come back with.
+pub enum SetRows {
+    /// An array of them all.
+    Made(Value),
+    /// The host's own record of where the function has stopped.
+    Suspended(Box<dyn Any>),
+}
+
 /// How far an index build has come.
 #[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
 pub struct IndexProgress {
@@ -161,6 +172,20 @@ pub trait Host {
         function: &'a Arc<Function>,
         arguments: Vec<Value>,
     ) -> Pending<'a, Value>;
+
+    /// The same for a function in SQL that returns a set, which may make its rows only as they are asked for.
+    fn open_set<'a>(
+        &'a mut self,
+        function: &'a Arc<Function>,
+        arguments: Vec<Value>,
+    ) -> Pending<'a, SetRows> {
+        Box::pin(async { self.call_function(function, arguments).await.map(SetRows::Made) })
+    }
+
+    /// The next row of a [`SetRows::Suspended`].
+    fn resume_set<'a>(&'a mut self, _call: &'a mut dyn Any) -> Pending<'a, Option<Value>> {
+        Box::pin(async { Ok(None) })
+    }
 
     /// Comes before an effect that no rollback undoes, so that the host does not repeat it unseen.
     fn forbid_rerun(&mut self) -> Pending<'_, ()> {

@@ -24,6 +24,7 @@ mod parse;
 mod partitions;
 mod plan;
 mod pushdown;
+mod reading;
 mod statement;
 mod statistic;
 mod write;
@@ -37,7 +38,7 @@ pub use execute::{Budget, Execution, Extent, WorkSpace};
 pub use expression::{Expression, Purpose};
 pub use host::{
     Acting, CURRENT_OF, Environment, Host, HostFunction, INSTEAD_OF, IndexProgress, Pending,
-    Precedence, TriggerCall, Variables, transition_variable,
+    Precedence, SetRows, TriggerCall, Variables, transition_variable,
 };
 pub use parse::{
     Statement, bounded_tokens, check_stack_depth, deparse, deparse_expression, parse, parse_as,
@@ -45,6 +46,7 @@ pub use parse::{
 };
 pub use pg_query::{NodeEnum, ParserOptions, protobuf as ast};
 pub use pushdown::SqlPushdown;
+pub use reading::Reading;
 pub use statement::{Command, OutputColumn, Plan};
 pub use tidepool_catalog::Event;
 pub use write::{TableLayout, TableWriter, fire_deferred};

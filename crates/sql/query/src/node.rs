@@ -275,6 +275,8 @@ pub enum Computed {
 pub struct SetCall {
     pub call: Expr,
     pub returns_set: bool,
+    /// PostgreSQL runs one in FROM to its end first, and asks one in a select list for each row.
+    pub is_in_select_list: bool,
     /// Whether each result is a record, to be spread over the outputs.
     pub spreads: bool,
     /// The types of a column definition list, which nothing has promised that the records have.

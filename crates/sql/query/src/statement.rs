@@ -170,6 +170,13 @@ impl Plan {
         })
     }
 
+    /// Whether making one of its rows may lock, write or draw anything.
+    pub fn has_effects(&self) -> bool {
+        let mut found = self.writes();
+        self.program.for_each(&mut |node| node.kind.each_expr(&mut |it| found |= it.has_effects()));
+        found
+    }
+
     /// Whether it calls a user's function, which may do anything.
     pub fn calls_functions(&self) -> bool {
         self.program.calls_functions

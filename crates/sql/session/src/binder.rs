@@ -4,9 +4,9 @@ use std::cell::OnceCell;
 use std::rc::Rc;
 
 use tidepool_catalog::{CatalogSession, Object, ObjectId, SearchPath, Viewer};
-use tidepool_query::{Environment, Expression, NodeEnum, Plan, Variables};
+use tidepool_query::{Environment, Expression, NodeEnum, Plan, Reading, Variables};
 use tidepool_txn::{Interrupt, TableLock, Transaction};
-use tidepool_types::{ObjectNames, Oid, Result, SqlError, Text, Type, Value, bail};
+use tidepool_types::{Context, ObjectNames, Oid, Result, SqlError, Text, Type, Value, bail};
 
 use crate::client::Columns;
 use crate::shared::ThreadSessions;
@@ -62,7 +62,11 @@ impl Binder {
 
     pub fn environment(&self) -> Environment {
         let host_functions = self.thread.host_functions.clone();
-        Environment { viewer: self.scope.viewer(&self.catalog), host_functions }
+        Environment { viewer: self.scope.viewer(&self.catalog), host_functions, reading: None }
+    }
+
+    pub fn environment_with(&self, reading: Option<Rc<Reading>>) -> Environment {
+        Environment { reading, ..self.environment() }
     }
 
     /// The one statement that `text` holds, or the empty one.
@@ -102,7 +106,12 @@ impl Binder {
     }
 
     /// Binds a statement, unless some session of this thread has bound it alike.
-    pub async fn prepare(&self, statement: &Statement, types: &[Type]) -> Result<Rc<Prepared>> {
+    pub async fn prepare(
+        &self,
+        statement: &Statement,
+        types: &[Type],
+        reading: &Reading,
+    ) -> Result<Rc<Prepared>> {
         let needs_binding = statement.parsed.needs_binding();
         // DECLARE, CREATE TABLE AS and their like look names up too, to find their parameters.
         let reads_no_name =
@@ -112,11 +121,13 @@ impl Binder {
         let fits = |it: &&Rc<Prepared>| {
             (it.basis == basis || !needs_binding)
                 && (*it.declared == *types || *it.parameters == *types)
+                && it.reading.as_ref().is_none_or(|own| own.agrees_with(reading))
         };
         if let Some(prepared) = variants.iter().find(fits) {
             return Ok(prepared.clone());
         }
-        let prepared = self.bind_statement(&statement.parsed, types, None)?;
+        let environment = self.environment_with(Some(Rc::new(reading.clone())));
+        let prepared = self.bind_statement(&statement.parsed, &environment, types, None)?;
         variants.retain(|it| it.basis.catalog == basis.catalog);
         variants.truncate(Statement::MAX_VARIANTS - 1);
         variants.insert(0, prepared.clone());
@@ -127,10 +138,10 @@ impl Binder {
     pub fn bind_statement(
         &self,
         parsed: &Rc<Parsed>,
+        environment: &Environment,
         types: &[Type],
         variables: Option<&dyn Variables>,
     ) -> Result<Rc<Prepared>> {
-        let environment = self.environment();
         let (action, parameters, columns) = match &parsed.node {
             Some(NodeEnum::ExplainStmt(explain))
                 if crate::statement::explained_execute(explain).is_some() =>
@@ -138,7 +149,7 @@ impl Binder {
                 (Action::Other, types.into(), Some([Plan::column_of_explain(explain)?].into()))
             }
             Some(node) if is_query(node) => {
-                let plan = Plan::new(node, &environment, types, variables)?;
+                let plan = Plan::new(node, environment, types, variables)?;
                 let (parameters, columns) =
                     (plan.parameters().into(), plan.columns().map(Rc::from));
                 (Action::Query(plan), parameters, columns)
@@ -146,14 +157,18 @@ impl Binder {
             Some(NodeEnum::CallStmt(statement)) => {
                 let call = statement.funccall.as_deref().expect("the grammar requires a call");
                 let (procedure, arguments, parameters) =
-                    Expression::procedure_call(call, &environment, types, variables)?;
+                    Expression::procedure_call(call, environment, types, variables)?;
                 let outputs = procedure.outputs().map(|it| column(&it.name, it.data_type.clone()));
                 let columns = Some(outputs.collect::<Columns>()).filter(|all| !all.is_empty());
                 (Action::Call(procedure, arguments), parameters.into(), columns)
             }
             Some(NodeEnum::DeclareCursorStmt(declare)) => {
-                let query =
-                    self.bind_statement(&parsed.part(declare.query.as_deref()), types, variables)?;
+                let query = self.bind_statement(
+                    &parsed.part(declare.query.as_deref()),
+                    environment,
+                    types,
+                    variables,
+                )?;
                 (Action::Other, query.parameters.clone(), None)
             }
             Some(NodeEnum::CreateTableAsStmt(it))
@@ -162,7 +177,7 @@ impl Binder {
                     && let Some(query @ NodeEnum::SelectStmt(_)) =
                         it.query.as_ref().and_then(|it| it.node.as_ref()) =>
             {
-                let plan = Plan::new(query, &environment, types, variables)?;
+                let plan = Plan::new(query, environment, types, variables)?;
                 let parameters = plan.parameters().into();
                 (Action::Fill(plan, variables.is_some()), parameters, None)
             }
@@ -173,6 +188,7 @@ impl Binder {
         Ok(Rc::new(Prepared {
             parsed,
             basis,
+            reading: environment.reading.clone().filter(|it| it.was_used()),
             declared,
             parameters,
             columns,
@@ -183,15 +199,17 @@ impl Binder {
         }))
     }
 
-    /// Binds a statement again after DDL, keeping the types that its client has been told.
-    pub async fn prepare_again(&self, stale: &Prepared) -> Result<Rc<Prepared>> {
+    /// Binds a statement again after DDL, keeping the types that its client has been told, and the
+    /// values of its literals.
+    pub async fn prepare_again(&self, stale: &Prepared, context: &Context) -> Result<Rc<Prepared>> {
         self.catalog.current().await?;
         let types: Vec<_> =
             stale.parameters.iter().map(|old| self.renewed(old).unwrap_or(old.clone())).collect();
         let cached = self.thread.statements.borrow_mut().get(&stale.parsed.source).flatten();
         let cached = cached.filter(|cached| Rc::ptr_eq(&cached.parsed, &stale.parsed));
         let statement = cached.unwrap_or_else(|| Statement::new(stale.parsed.clone()));
-        let fresh = self.prepare(&statement, &types).await?;
+        let reading = stale.reading.clone().unwrap_or_else(|| Reading::for_now(context).into());
+        let fresh = self.prepare(&statement, &types, &reading).await?;
         let shape = |prepared: &Prepared| -> Vec<_> {
             let columns = prepared.columns.iter().flat_map(|columns| columns.iter());
             columns.map(|it| (it.name.clone(), it.data_type.oid(), it.data_type.typmod())).collect()

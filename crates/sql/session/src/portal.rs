@@ -6,6 +6,7 @@ use std::rc::Rc;
 
 use smallvec::SmallVec;
 use tidepool_query::Host;
+use tidepool_query::Reading;
 use tidepool_types::{Oid, Result, Type, Value, bail};
 
 use crate::block::Phase;
@@ -29,7 +30,11 @@ impl Session {
                 None => Box::pin(self.binder.defined_type(oid)).await?,
             });
         }
-        let prepared = self.binder.prepare(&statement, &types).await;
+        let reading = match name.is_empty() {
+            true => Reading::for_now(&self.context),
+            false => self.reading_for_later(),
+        };
+        let prepared = self.binder.prepare(&statement, &types, &reading).await;
         let prepared = prepared.inspect_err(|_| self.show_working(text));
         let prepared = prepared.map_err(|error| in_characters(error, text, 0))?;
         if name.is_empty() {
@@ -42,6 +47,14 @@ impl Session {
         self.statements.add(name, prepared)
     }
 
+    /// A Parse may come before its transaction has begun.
+    fn reading_for_later(&mut self) -> Reading {
+        if self.block.phase == Phase::Idle {
+            self.context.transaction_time = crate::clock::now();
+        }
+        Reading::for_later(&self.context)
+    }
+
     /// A prepared statement, bound again if the catalog has changed.
     pub async fn prepared(&mut self, name: &str) -> Result<Rc<Prepared>> {
         let prepared = self.statements.get(name)?.clone();
@@ -49,7 +62,7 @@ impl Session {
         if !prepared.parsed.needs_binding() || prepared.basis == self.binder.basis().await? {
             return Ok(prepared);
         }
-        let fresh = Box::pin(self.binder.prepare_again(&prepared)).await;
+        let fresh = Box::pin(self.binder.prepare_again(&prepared, &self.context)).await;
         let fresh = fresh.map_err(|error| in_characters(error, &prepared.parsed.source, 0))?;
         match self.statements.named.get_mut(name.as_bytes()) {
             Some(named) => *named = fresh.clone(),
@@ -245,7 +258,7 @@ impl Session {
                 .enter(self.transaction(), prepared.basis, prepared.table_locks())
                 .await?
             {
-                *prepared = Box::pin(self.binder.prepare_again(prepared)).await?;
+                *prepared = Box::pin(self.binder.prepare_again(prepared, &self.context)).await?;
             }
         }
         Ok(())

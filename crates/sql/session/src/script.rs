@@ -158,12 +158,13 @@ impl Session {
         statement: &Statement,
         types: &[Type],
     ) -> Result<Rc<Prepared>> {
+        let reading = tidepool_query::Reading::for_now(&self.context);
         if !statement.parsed.needs_binding() {
-            return self.binder.prepare(statement, types).await;
+            return self.binder.prepare(statement, types, &reading).await;
         }
         self.begin_query(&statement.parsed).await?;
         loop {
-            let prepared = self.binder.prepare(statement, types).await?;
+            let prepared = self.binder.prepare(statement, types, &reading).await?;
             prepared.await_earlier_statements(self.transaction()).await?;
             if self.binder.enter(self.transaction(), prepared.basis, prepared.table_locks()).await?
             {

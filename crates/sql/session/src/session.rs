@@ -68,6 +68,7 @@ pub(crate) struct Calls {
     pub routine_depth: u32,
     pub trigger_depth: u32,
     pub constants: crate::routine::Constants,
+    pub readings: crate::routine::Readings,
     /// The owner of the innermost function that is SECURITY DEFINER.
     pub definer: Option<ObjectId>,
     /// What [`Host::act_as`] has put aside: the definer, and the settings if they are to come back.
@@ -323,6 +324,19 @@ impl Host for Session {
         arguments: Vec<Value>,
     ) -> Pending<'a, Value> {
         Box::pin(self.call(function, arguments, None, false))
+    }
+
+    fn open_set<'a>(
+        &'a mut self,
+        function: &'a Arc<Function>,
+        arguments: Vec<Value>,
+    ) -> Pending<'a, tidepool_query::SetRows> {
+        Box::pin(self.start_set(function, arguments))
+    }
+
+    fn resume_set<'a>(&'a mut self, call: &'a mut dyn std::any::Any) -> Pending<'a, Option<Value>> {
+        let call = call.downcast_mut::<crate::routine::Suspended>().expect("`open_set` made it");
+        Box::pin(self.next_of_set(call))
     }
 
     fn forbid_rerun(&mut self) -> Pending<'_, ()> {

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tidepool_catalog::Function;
 use tidepool_query::ast::TransactionStmtKind;
-use tidepool_query::{Expression, NodeEnum, OutputColumn, Plan};
+use tidepool_query::{Expression, NodeEnum, OutputColumn, Plan, Reading};
 use tidepool_txn::panics::contain;
 use tidepool_txn::{Interrupt, TableLock, Transaction};
 use tidepool_types::{RecordType, Result, SqlError, Type};
@@ -190,6 +190,8 @@ pub(crate) struct Basis {
 pub struct Prepared {
     pub(crate) parsed: Rc<Parsed>,
     pub(crate) basis: Basis,
+    /// If it has a date or time that others might read otherwise.
+    pub(crate) reading: Option<Rc<Reading>>,
     /// The types that were asked for, some of which may be unknown or missing.
     pub(crate) declared: Box<[Type]>,
     pub(crate) parameters: Box<[Type]>,

@@ -230,8 +230,10 @@ impl Session {
             {
                 break plan.clone();
             }
+            let environment = self.binder.environment_with(prepared.reading.clone());
+            let types = prepared.parameters();
             fresh =
-                Some(self.binder.bind_statement(&prepared.parsed, prepared.parameters(), None)?);
+                Some(self.binder.bind_statement(&prepared.parsed, &environment, types, None)?);
         };
         tidepool_ddl::create_table_as(self, create, plan, arguments)
             .await
@@ -256,7 +258,9 @@ impl Session {
         if !statement.parsed.needs_binding() {
             return Err(SqlError::unsupported("PREPARE of this statement"));
         }
-        let prepared = self.binder.prepare(&statement, &types.collect::<Result<Vec<_>>>()?).await?;
+        let types = types.collect::<Result<Vec<_>>>()?;
+        let reading = tidepool_query::Reading::for_later(&self.context);
+        let prepared = self.binder.prepare(&statement, &types, &reading).await?;
         self.check_room_for(|| prepared.size_bytes())?;
         self.statements.add(&prepare.name, prepared).map(|()| Outcome::done("PREPARE"))
     }
@@ -287,7 +291,9 @@ impl Session {
             let (query, options) = (Some(ast::Node { node }.into()), explain.options.clone());
             let node = Some(NodeEnum::ExplainStmt(ast::ExplainStmt { query, options }.into()));
             let parsed = prepared.parsed.part(Some(&ast::Node { node }));
-            prepared = self.binder.bind_statement(&parsed, prepared.parameters(), None)?;
+            let environment = self.binder.environment_with(prepared.reading.clone());
+            prepared =
+                self.binder.bind_statement(&parsed, &environment, prepared.parameters(), None)?;
         }
         self.enter_prepared(&mut prepared).await?;
         let environment = self.environment();

@@ -362,6 +362,8 @@ fn convert_boxed(value: &Value, to: &Type) -> Result<Option<Value>> {
         (_, Some(Boxed::Ranges(_)), Type::Multirange(_)) => range::to_multirange(value)?,
         (_, Some(Boxed::Hstore(_)), Type::Json) => hstore::to_json(value, false)?,
         (_, Some(Boxed::Hstore(pairs)), Type::Jsonb) => pairs.to_json(false).into_value()?,
+        (_, Some(Boxed::Xml(text)), Type::Text | Type::Varchar(_)) => Value::Text(text.clone()),
+        (_, Some(Boxed::Xml(text)), Type::Bpchar(_)) => Value::Bpchar(text[..].into()),
         (Value::Array(array), _, Type::Hstore) => hstore::from_array(array)?,
         (_, Some(Boxed::Shape(_)), Type::Shape(_)) => {
             return Err(SqlError::unsupported("a cast from one shape to another"));

@@ -494,8 +494,16 @@ fn pass(command: &ast::AlterTableCmd) -> u8 {
         AtColumnDefault if command.def.is_none() => 0,
         AtAlterColumnType => 1,
         AtAddColumn => 2,
-        _ => 3,
+        AtSetNotNull => 3,
+        AtAddConstraint if is_key(inner(&command.def)) => 4,
+        AtAddConstraint | AtColumnDefault | AtAddIdentity => 5,
+        _ => 6,
     }
+}
+
+fn is_key(constraint: Option<&NodeEnum>) -> bool {
+    use ast::ConstrType::{ConstrPrimary, ConstrUnique};
+    matches!(constraint, Some(NodeEnum::Constraint(it)) if matches!(it.contype(), ConstrPrimary | ConstrUnique))
 }
 
 fn unsupported(command: AlterTableType) -> SqlError {

@@ -322,6 +322,14 @@ impl Ddl<'_> {
             )?;
             self.refuse_if_type_matters(&old, position)?;
             let using = inner(&written.raw_default);
+            if let (Some(_), Some(ColumnDefault::Generated(_))) =
+                (using, &old.column(position).default)
+            {
+                bail!(
+                    INVALID_COLUMN_DEFINITION,
+                    "cannot specify USING when altering type of generated column"
+                );
+            }
             conversions.push((position, self.conversion(source, position, using, &data_type)?));
             let cast =
                 Cast::find(&old.column(position).data_type, &data_type, CastContext::Assignment);
@@ -391,6 +399,12 @@ impl Ddl<'_> {
                 wanted,
             )
         };
+        // A bare literal has no type of its own.
+        if matches!(using, Some(NodeEnum::AConst(_)))
+            && let Ok(literal) = bind(Some(to))
+        {
+            return Ok(literal);
+        }
         if Cast::find(bind(None)?.data_type(), to, CastContext::Assignment).is_some() {
             return bind(Some(to));
         }

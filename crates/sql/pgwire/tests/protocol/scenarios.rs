@@ -1,9 +1,10 @@
 //! The scripts in `tests/scenarios`. All but those in `unlike` hold PostgreSQL's answers.
 //! Those in `queueing` need increments to wait for each other, which deferred ones don't.
+//! The one in `undisturbed` plays by itself, since others' DDL makes PostgreSQL drop its plans.
 
-use tidepool_testbed::{Postgres, play_all};
+use tidepool_testbed::{Postgres, play, play_all, repository};
 
-use crate::server::{PASSWORD, TestServer};
+use crate::server::{PASSWORD, TestServer, on_both};
 
 #[test]
 fn tidepool_plays_them() {
@@ -21,5 +22,19 @@ fn postgres_plays_them() {
     let postgres = Postgres::start();
     play_all(&["alone", "together", "queueing", "racing"], &[("user", "postgres")], "", |_| {
         postgres.port()
+    });
+}
+
+#[test]
+fn literals_keep_their_first_reading() {
+    let script = repository("crates/sql/pgwire/tests/scenarios/undisturbed/time-literals.txt");
+    on_both(|connect| {
+        play(&script, |_| connect());
+        let mut client = connect();
+        client.query("SET datestyle = 'ISO, MDY'").lines();
+        client.parse("day", "SELECT '01/02/2020'::date").sync().lines();
+        client.query("SET datestyle = 'ISO, DMY'").lines();
+        let answer = client.bind("", "day", &[]).execute("", 0).sync().lines();
+        assert_eq!(answer, ["(2020-01-02)", "SELECT 1"]);
     });
 }

@@ -188,6 +188,7 @@ impl<'a> Binder<'a> {
         let call = SetCall {
             call,
             returns_set: true,
+            is_in_select_list: true,
             spreads: false,
             declared: None,
             outputs: vec![output],

@@ -154,7 +154,8 @@ impl Binder<'_> {
     }
 
     /// A malformed literal is an error even if no row ever reaches it. One whose meaning depends
-    /// on the connection, as a timestamp's does on the time zone, is read again when it runs.
+    /// on the connection, as a timestamp's does on the time zone, is read by the environment's
+    /// [`crate::Reading`], or else when it runs.
     fn read_literal(&mut self, literal: Value, cast: Cast) -> Result<Expr> {
         self.note_literal(&literal, &cast);
         let (mut known, element) = (None, cast.to.element().unwrap_or(&cast.to));
@@ -176,6 +177,11 @@ impl Binder<'_> {
                     known = Some(value)
                 }
                 Err(error) if !cast.reads_somewhere(&literal) => return Err(error),
+                _ if let Some(reading) = &self.environment.reading
+                    && needs_no_names(&cast.to) =>
+                {
+                    known = reading.read(&literal, &cast)?
+                }
                 _ => {}
             }
         }
@@ -302,6 +308,12 @@ impl Binder<'_> {
         require_comparable(&value.data_type, sorted)?;
         Ok(value)
     }
+}
+
+/// Whether its values can be read without the catalog.
+fn needs_no_names(of: &Type) -> bool {
+    let of = of.element().unwrap_or(of);
+    !of.is_object_name() && of.fields().unwrap_or_default().iter().all(|it| needs_no_names(&it.1))
 }
 
 pub fn require_comparable(of: &Type, sorted: bool) -> Result<(), SqlError> {

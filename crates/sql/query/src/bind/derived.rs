@@ -120,6 +120,7 @@ impl Binder<'_> {
         let call = SetCall {
             call: objects.expr,
             returns_set,
+            is_in_select_list: false,
             spreads: false,
             declared: None,
             outputs: vec![output],

@@ -182,8 +182,14 @@ impl<'a> Binder<'a> {
             columns.push(column);
         }
         let outputs = slots_of(&columns);
-        let call =
-            SetCall { call: rows.expr, returns_set: true, spreads: true, declared: None, outputs };
+        let call = SetCall {
+            call: rows.expr,
+            returns_set: true,
+            is_in_select_list: false,
+            spreads: true,
+            declared: None,
+            outputs,
+        };
         let node = Kind::Functions { calls: vec![call], ordinality: None }.over([]);
         self.add_query(&name.relname, name.alias.as_ref(), Query { node, columns }, None)
     }
@@ -434,6 +440,7 @@ impl<'a> Binder<'a> {
             calls.push(SetCall {
                 call: value.expr,
                 returns_set,
+                is_in_select_list: false,
                 spreads,
                 declared,
                 outputs: slots_of(&own),

@@ -30,6 +30,8 @@ pub struct Output {
     order: Vec<(usize, KeyOrder)>,
     distinct_on: Option<Vec<usize>>,
     is_distinct: bool,
+    /// The functions that return sets, if they are called after the sort.
+    late_sets: Vec<SetCall>,
 }
 
 impl Output {
@@ -39,6 +41,7 @@ impl Output {
             targets,
             order: Vec::new(),
             distinct_on: None,
+            late_sets: Vec::new(),
             is_distinct: false,
         }
     }
@@ -121,7 +124,19 @@ impl Binder<'_> {
             node = under_window(window, node);
             node.check_depth()?;
         }
-        self.finish_query(select, expand_sets(node, set_calls), output, lock)
+        // As in PostgreSQL, sets that the order doesn't need are made after the sort, so a LIMIT stops them.
+        let made: Vec<Slot> = set_calls.iter().map(|call| call.outputs[0]).collect();
+        let is_made = |key: &(usize, KeyOrder)| {
+            output.targets[key.0].value.expr.reads(|it| made.contains(&it))
+        };
+        let can_wait = set_calls.iter().any(|it| it.call.is_volatile())
+            && !output.is_distinct
+            && !output.order.iter().any(is_made);
+        match can_wait {
+            true => output.late_sets = set_calls,
+            false => node = expand_sets(node, set_calls),
+        }
+        self.finish_query(select, node, output, lock)
     }
 
     pub(super) fn target_list(&mut self, targets: &[ast::Node]) -> Result<Vec<Column>> {
@@ -261,7 +276,8 @@ impl Binder<'_> {
         output: Output,
         lock: Option<Lock>,
     ) -> Result<Query> {
-        let Output { mut targets, visible, order, distinct_on: distinct, is_distinct } = output;
+        let Output { mut targets, visible, order, distinct_on: distinct, is_distinct, late_sets } =
+            output;
         if is_distinct {
             node = self.deduplicated(node, &mut targets);
         }
@@ -278,7 +294,7 @@ impl Binder<'_> {
         }
         let with_ties = select.limit_option() == ast::LimitOption::WithTies;
         let ties = keys.iter().filter(|_| with_ties).map(|key| key.expr.clone()).collect();
-        node = node.projected(early).sorted(keys);
+        node = expand_sets(node.projected(early).sorted(keys), late_sets);
         if let Some(distinct) = distinct {
             node = Kind::Distinct(distinct.into_iter().map(expr).collect()).over([node]);
         }

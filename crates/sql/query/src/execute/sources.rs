@@ -1,16 +1,18 @@
 //! Operators with no input and no table: VALUES, virtual tables and functions.
 
+use std::any::Any;
+
 use tidepool_catalog::{Language, sequence_position};
 use tidepool_types::{
-    Cast, CastContext, Context, Record, Result, SqlError, Type, Value, bail, sql_error,
+    Cast, CastContext, Context, Record, Result, SqlError, Type, Value, Volatility, bail, sql_error,
 };
 
 use super::deferred::call;
 use super::operator::Operator;
 use super::run::Run;
-use crate::Host;
 use crate::expr::{Deferred, Expr, Operation, Slot};
 use crate::node::{Computed, SetCall};
+use crate::{Host, SetRows};
 
 pub struct Values<'p> {
     pub rows: std::slice::Iter<'p, Vec<Expr>>,
@@ -70,8 +72,14 @@ impl<'p> Operator<'p> for Virtual<'p> {
 pub struct Functions<'p> {
     calls: &'p [SetCall],
     ordinality: Option<Slot>,
-    results: Vec<std::iter::Fuse<tidepool_types::Rows>>,
+    results: Vec<Results>,
     count: i64,
+}
+
+enum Results {
+    AtHand(tidepool_types::Rows),
+    Suspended(Box<dyn Any>),
+    Ended,
 }
 
 impl<'p> Functions<'p> {
@@ -79,18 +87,29 @@ impl<'p> Functions<'p> {
         Functions { calls, ordinality, results: Vec::new(), count: 0 }
     }
 
-    async fn start(
-        set: &SetCall,
-        run: &mut Run<'p>,
-        host: &mut dyn Host,
-    ) -> Result<tidepool_types::Rows> {
+    async fn start(set: &SetCall, run: &mut Run<'p>, host: &mut dyn Host) -> Result<Results> {
         let (Expr::Apply(operation, arguments), true) = (&set.call, set.returns_set) else {
-            return Ok(Box::new(std::iter::once(run.evaluate(host, &set.call).await)));
+            return Ok(Results::AtHand(Box::new(std::iter::once(Ok(run
+                .evaluate(host, &set.call)
+                .await?)))));
         };
         let mut values = Vec::new();
         run.evaluate_all(host, arguments, &mut values).await?;
         let rows = match operation {
-            Operation::Function(function) => return function.call_set(&values, host.context()),
+            Operation::Function(function) => {
+                return function.call_set(&values, host.context()).map(Results::AtHand);
+            }
+            Operation::Deferred(Deferred::Function(function))
+                if set.is_in_select_list
+                    && function.language == Language::Sql
+                    && function.volatility == Volatility::Volatile
+                    && !(function.strict && values.iter().any(Value::is_null)) =>
+            {
+                match host.open_set(function, values).await? {
+                    SetRows::Made(rows) => rows,
+                    SetRows::Suspended(call) => return Ok(Results::Suspended(call)),
+                }
+            }
             Operation::Deferred(deferred) => call(host, deferred, values).await?,
             _ => Value::Null,
         };
@@ -98,18 +117,25 @@ impl<'p> Functions<'p> {
             Value::Array(array) => std::sync::Arc::unwrap_or_clone(array).elements,
             _ => Vec::new(),
         };
-        Ok(Box::new(rows.into_iter().map(Ok)))
+        Ok(Results::AtHand(Box::new(rows.into_iter().map(Ok))))
     }
 }
 
 impl<'p> Operator<'p> for Functions<'p> {
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
-        for set in &self.calls[self.results.len()..] {
-            self.results.push(Box::pin(Self::start(set, run, host)).await?.fuse());
-        }
         let mut found = false;
-        for (set, results) in self.calls.iter().zip(&mut self.results) {
-            let result = results.next().transpose()?;
+        for (position, set) in self.calls.iter().enumerate() {
+            if position == self.results.len() {
+                self.results.push(Box::pin(Self::start(set, run, host)).await?);
+            }
+            let result = match &mut self.results[position] {
+                Results::AtHand(rows) => rows.next().transpose()?,
+                Results::Suspended(call) => host.resume_set(&mut **call).await?,
+                Results::Ended => None,
+            };
+            if result.is_none() {
+                self.results[position] = Results::Ended;
+            }
             found |= result.is_some();
             match result {
                 None | Some(Value::Null) => run.clear(&set.outputs),

@@ -73,7 +73,7 @@ impl Planner<'_> {
         {
             join.kind = JoinKind::Inner;
         }
-        if join.kind == JoinKind::Inner {
+        if join.kind == JoinKind::Inner && !must_come_last(&left, &right) {
             let (mut leaves, mut all) = (Vec::new(), Vec::new());
             flatten(Kind::Join(join).over([left, right]), &mut leaves, &mut all);
             let (volatile, mut all): (Vec<_>, Vec<_>) =
@@ -113,7 +113,7 @@ impl Planner<'_> {
         Some(self.plan_inner(leaves, all, demand))
     }
 
-    /// Any join but an inner one keeps its sides as they are.
+    /// For a join that keeps its sides as they are.
     fn plan_left_first(
         &self,
         kind: JoinKind,
@@ -296,7 +296,9 @@ impl Planner<'_> {
             && on.is_empty()
             && right.bound.is_some()
             && matches!(&right.planned.kind, Kind::Scan(scan) if scan.access.is_keyed());
-        let mut best = if right.outer.is_disjoint(left.filled) && !is_read_once {
+        let is_run_for_each = is_select_list(&right.planned) && right.planned.is_volatile();
+        let mut best = if right.outer.is_disjoint(left.filled) && !is_read_once && !is_run_for_each
+        {
             let (keys, conditions) = hash_keys(on.clone(), left.filled, &right.filled);
             is_known = keys
                 .iter()
@@ -363,6 +365,20 @@ impl Planner<'_> {
     }
 }
 
+fn is_select_list(node: &Node) -> bool {
+    matches!(&node.kind, Kind::Functions { calls, .. } if calls[0].is_in_select_list)
+}
+
+/// The sets of a select list are made for just the rows that FROM and WHERE give. For a row that a
+/// later join would drop, they could fail or have effects.
+fn must_come_last(left: &Node, right: &Node) -> bool {
+    let mut has_join = false;
+    if is_select_list(right) {
+        left.for_each(&mut |node| has_join |= matches!(node.kind, Kind::Join(_)));
+    }
+    has_join || is_select_list(right) && right.is_volatile()
+}
+
 fn may_replan(node: &Node) -> bool {
     let mut sources = 0;
     node.for_each(&mut |node| sources += usize::from(node.inputs.is_empty()));
@@ -397,7 +413,11 @@ fn flatten(node: Node, leaves: &mut Vec<Node>, conditions: &mut Vec<Expr>) {
             && !condition.arguments().iter().any(is_exists)
     };
     let own = match node.kind {
-        Kind::Join(Join { kind: JoinKind::Inner, conditions, .. }) => conditions,
+        Kind::Join(Join { kind: JoinKind::Inner, conditions, .. })
+            if !must_come_last(&node.inputs[0], &node.inputs[1]) =>
+        {
+            conditions
+        }
         Kind::Filter(own) if own.iter().all(is_movable) => own,
         _ => return leaves.push(node),
     };

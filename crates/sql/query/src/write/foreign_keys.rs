@@ -183,6 +183,7 @@ impl Cascades {
         let position = known.unwrap_or(self.0.len() - 1);
         let writer = &mut self.0[position].1;
         writer.begin(host, if deletes { Event::Delete } else { Event::Update }).await?;
+        let mut has_stayed = false;
         let mut children = link.children(&transaction, &orphaned.reference);
         while let Some((at, old)) = children
             .lock_next(if deletes { LockMode::Delete } else { LockMode::NoKeyUpdate })
@@ -215,10 +216,12 @@ impl Cascades {
             if action == ReferentialAction::SetDefault {
                 writer.named.fill_defaults(host, &mut new).await?;
             }
+            has_stayed |= is_same(&old, Some(&new), &key.columns);
             writer.update(host, &at, &old, &mut new).await?;
         }
-        // The default may be the very key that has gone, and a trigger may have kept a child.
-        if action == ReferentialAction::SetDefault || !link.child.triggers.is_empty() {
+        // The default may be the very key that has gone, and so may the new key once it is rounded
+        // to the child's type. A trigger may have kept a child too.
+        if has_stayed || !link.child.triggers.is_empty() {
             agenda.add_check(orphaned);
         }
         writer.end();

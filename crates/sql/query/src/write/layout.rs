@@ -176,8 +176,7 @@ impl TableLayout {
         let Some((_, expr)) = self.generated.iter().find(|it| it.0 == column) else {
             return assigned.contains(&column);
         };
-        expr.reads(|slot| assigned.contains(&(slot.0 as u16)))
-            || self.table.triggers.iter().any(|it| it.before && it.for_each_row && it.on_update)
+        expr.reads(|slot| assigned.contains(&(slot.0 as u16))) || self.has_before_update_trigger()
     }
 
     /// Computes a new row's generated columns, and then checks domains, NOT NULL and CHECK.

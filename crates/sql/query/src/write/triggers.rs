@@ -88,6 +88,9 @@ impl TableLayout {
             self.check_domains(host, new, &is_given).await?;
         }
         for index in 0..self.table.triggers.len() {
+            if let (Some(new), Some(_)) = (&mut new, occasion.old) {
+                self.hide_generated(new);
+            }
             let occasion = Occasion { new: new.as_deref(), ..occasion };
             let Some(call) = self.prepare(host, index, true, occasion).await? else { continue };
             let is_for_row = self.table.triggers[index].for_each_row;
@@ -109,6 +112,17 @@ impl TableLayout {
             }
         }
         Ok(true)
+    }
+
+    /// An update's BEFORE triggers see no generated values, which are all computed after them.
+    fn hide_generated(&self, new: &mut [Value]) {
+        if self.has_before_update_trigger() {
+            self.generated.iter().for_each(|it| new[usize::from(it.0)] = Value::Null);
+        }
+    }
+
+    pub(super) fn has_before_update_trigger(&self) -> bool {
+        self.table.triggers.iter().any(|it| it.before && it.for_each_row && it.on_update)
     }
 
     pub(super) async fn after_triggers(

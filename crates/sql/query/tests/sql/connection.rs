@@ -205,6 +205,7 @@ impl Host for Connection {
                 has_standard_intervals: false,
             },
             host_functions: Rc::new([CURRENT_SETTING]),
+            reading: None,
         }
     }
 

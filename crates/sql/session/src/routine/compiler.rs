@@ -26,6 +26,7 @@ pub(super) struct Compiler<'a> {
     /// How many controls there will be on the stack there.
     pub depth: usize,
     nesting: usize,
+    fragment_count: std::cell::Cell<usize>,
     /// Of the statement being compiled.
     line: usize,
     pub kind: &'static str,
@@ -53,6 +54,7 @@ impl<'a> Compiler<'a> {
             enclosing,
             depth,
             nesting,
+            fragment_count: Default::default(),
             line,
             kind,
         })
@@ -167,7 +169,7 @@ impl<'a> Compiler<'a> {
             .or_else(|_| tidepool_query::parse_expression(&format!("(SELECT {text})")))?;
         // Rows are converted field by field, once their fields are known.
         let target = target.filter(|target| !matches!(target, Type::Record(_)));
-        Ok(Box::new(Fragment::new((node, target), self.namespace)))
+        Ok(Box::new(self.fragment((node, target))))
     }
 
     pub fn expression_until(&mut self, ends: &[&str], target: Option<Type>) -> Result<Expr> {
@@ -180,7 +182,13 @@ impl<'a> Compiler<'a> {
             return Err(self.tokens.unexpected());
         };
         let parsed = Parsed::new(text.into(), statement.span, Some(statement.node));
-        Ok(Rc::new(Fragment::new(parsed, self.namespace)))
+        Ok(Rc::new(self.fragment(parsed)))
+    }
+
+    fn fragment<Syntax, T>(&self, syntax: Syntax) -> Fragment<Syntax, T> {
+        let number = self.fragment_count.replace(self.fragment_count.get() + 1);
+        let identity = self.routine.identity.map(|routine| (routine, number));
+        Fragment { identity, ..Fragment::new(syntax, self.namespace) }
     }
 
     fn label(&mut self) -> Result<Option<String>> {

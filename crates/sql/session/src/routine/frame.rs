@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tidepool_query::{Expression, Host, OutputColumn, Precedence, Variables};
+use tidepool_query::{Environment, Expression, Host, OutputColumn, Precedence, Reading, Variables};
 use tidepool_txn::TableLock;
 use tidepool_types::{
     Array, Cast, CastContext, Context, RecordType, Result, SqlError, Type, Value, bail, sql_error,
@@ -114,31 +114,58 @@ impl<'call> Frame<'call> {
         let bound = fragment.bound.borrow();
         let bound =
             bound.as_ref().filter(|bound| bound.basis == self.session.binder.last_basis())?;
-        bound
-            .shapes
-            .iter()
-            .all(|(slot, shape)| self.type_of(*slot) == *shape)
-            .then(|| bound.value.clone())
+        let fits = bound.shapes.iter().all(|(slot, shape)| self.type_of(*slot) == *shape)
+            && bound.reading.as_ref().is_none_or(|own| own.agrees_with(&self.reading_of(fragment)));
+        if fits && bound.reading.is_some() {
+            self.keep_reading(fragment);
+        }
+        fits.then(|| bound.value.clone())
+    }
+
+    /// PostgreSQL binds a function in SQL for each statement that calls it, and a fragment of
+    /// PL/pgSQL once for each session.
+    #[cold]
+    fn reading_of<Syntax, T>(&self, fragment: &Fragment<Syntax, T>) -> Reading {
+        let Session { context, calls, .. } = &*self.session;
+        match fragment.identity {
+            Some(id) => calls.readings.first(id).unwrap_or_else(|| Reading::for_later(context)),
+            None => Reading::for_now(context),
+        }
+    }
+
+    #[cold]
+    fn keep_reading<Syntax, T>(&self, fragment: &Fragment<Syntax, T>) {
+        let Session { context, calls, .. } = &*self.session;
+        if let Some(id) = fragment.identity {
+            calls.readings.offer(id, || Reading::for_later(context));
+        }
     }
 
     pub fn bind<Syntax, T>(
         &self,
         fragment: &Fragment<Syntax, T>,
-        bind: impl FnOnce(&Session, &[Type], &dyn Variables) -> Result<Rc<T>>,
+        bind: impl FnOnce(&Session, &Environment, &[Type], &dyn Variables) -> Result<Rc<T>>,
     ) -> Result<Rc<T>> {
         let types: Vec<_> = (0..self.values.len()).map(|slot| self.type_of(slot)).collect();
         let (routine, namespace) = (self.routine, fragment.namespace);
         let catalog = &self.session.catalog.last_seen();
         let resolver =
             Resolver { routine, catalog, namespace, types: &types, shapes: RefCell::default() };
-        let (value, shapes) = (bind(self.session, &types, &resolver), resolver.shapes.take());
+        let environment =
+            self.session.binder.environment_with(Some(self.reading_of(fragment).into()));
+        let value = bind(self.session, &environment, &types, &resolver);
+        let shapes = resolver.shapes.take();
         if let (Err(_), Some((slot, _))) = (&value, shapes.last().filter(|it| it.1 == Type::RECORD))
         {
             return Err(self.unassigned(*slot));
         }
         let value = value?;
         let basis = self.session.binder.last_basis();
-        fragment.bound.replace(Some(Bound { value: value.clone(), basis, shapes }));
+        let reading = environment.reading.filter(|it| it.was_used());
+        if reading.is_some() {
+            self.keep_reading(fragment);
+        }
+        fragment.bound.replace(Some(Bound { value: value.clone(), basis, shapes, reading }));
         Ok(value)
     }
 
@@ -147,7 +174,7 @@ impl<'call> Frame<'call> {
         &self,
         fragment: &Fragment<Syntax, T>,
         table_locks_of: impl Fn(&T) -> &[TableLock],
-        bind: impl Fn(&Session, &[Type], &dyn Variables) -> Result<Rc<T>>,
+        bind: impl Fn(&Session, &Environment, &[Type], &dyn Variables) -> Result<Rc<T>>,
     ) -> Result<Rc<T>> {
         loop {
             let value = match self.cached(fragment) {
@@ -168,8 +195,8 @@ impl<'call> Frame<'call> {
         if let Some(prepared) = self.cached(sql) {
             prepared.await_earlier_statements(self.session.transaction()).await?;
         }
-        self.enter(sql, Prepared::table_locks, |session, types, variables| {
-            session.binder.bind_statement(&sql.syntax, types, Some(variables))
+        self.enter(sql, Prepared::table_locks, |session, environment, types, variables| {
+            session.binder.bind_statement(&sql.syntax, environment, types, Some(variables))
         })
         .await
     }
@@ -181,8 +208,8 @@ impl<'call> Frame<'call> {
         types: &[Type],
     ) -> Result<Rc<Prepared>> {
         let tables = TransitionTables(self.routine, types);
-        self.enter(&Fragment::new((), None), Prepared::table_locks, |session, _, _| {
-            session.binder.bind_statement(&parsed, types, Some(&tables))
+        self.enter(&Fragment::new((), None), Prepared::table_locks, |session, environment, _, _| {
+            session.binder.bind_statement(&parsed, environment, types, Some(&tables))
         })
         .await
     }
@@ -200,9 +227,8 @@ impl<'call> Frame<'call> {
         let (node, target) = &expr.syntax;
         let target = target.as_ref().map(|target| (target, CastContext::Procedural));
         let expression = self
-            .enter(expr, Expression::table_locks, |session, types, variables| {
-                Expression::new(node, &session.environment(), types, Some(variables), target)
-                    .map(Rc::new)
+            .enter(expr, Expression::table_locks, |_, environment, types, variables| {
+                Expression::new(node, environment, types, Some(variables), target).map(Rc::new)
             })
             .await?;
         let value = match expression.evaluate_now(&self.values, &self.session.context)? {

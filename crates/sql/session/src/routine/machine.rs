@@ -8,7 +8,7 @@ use tidepool_query::ast::FetchDirection;
 use tidepool_query::{Command, Host, NodeEnum};
 use tidepool_types::{RecordType, Result, SqlError, SqlState, Type, Value, bail};
 
-use super::frame::{Frame, shape_of};
+use super::frame::{Frame, convert, shape_of};
 use super::program::{Address, Count, Expr, Handler, Instruction, Operation, Query, Slot, Target};
 use crate::block::Phase;
 use crate::cursor::{Cursor, Movement};
@@ -27,6 +27,17 @@ pub(super) struct Machine<'call> {
     gathered: Vec<Value>,
     gathered_bytes: usize,
     may_commit: bool,
+    /// Whether the rows of a last query that has effects are left in `suspended`, and not gathered.
+    pub may_suspend: bool,
+    pub suspended: Option<Box<ResultRows>>,
+}
+
+/// A query whose rows the routine returns.
+pub(super) struct ResultRows {
+    cursor: Cursor,
+    shape: Arc<RecordType>,
+    /// The type of its only column, if that is the result itself.
+    lone: Option<Type>,
 }
 
 pub(super) enum Control<'routine> {
@@ -94,7 +105,17 @@ impl LoopRows {
 impl<'call> Machine<'call> {
     pub fn new(frame: Frame<'call>, may_commit: bool) -> Machine<'call> {
         let (controls, gathered) = (Vec::new(), Vec::new());
-        Machine { frame, next: 0, controls, row_count: 0, gathered, gathered_bytes: 0, may_commit }
+        Machine {
+            frame,
+            next: 0,
+            controls,
+            row_count: 0,
+            gathered,
+            gathered_bytes: 0,
+            may_commit,
+            may_suspend: false,
+            suspended: None,
+        }
     }
 
     pub async fn run(&mut self) -> Result<Value> {
@@ -184,7 +205,15 @@ impl<'call> Machine<'call> {
                 return Ok(Some(Value::array(std::mem::take(&mut self.gathered))));
             }
             Operation::Return(None) => return Ok(Some(self.outputs())),
-            Operation::Return(Some(value)) => return self.result_of(value).await.map(Some),
+            // As in PostgreSQL the blocks end first, so no handler catches a value that doesn't fit.
+            Operation::Return(Some(value)) => {
+                let (value, from) = match routine.result {
+                    Type::Record(_) => (self.frame.evaluate(value).await?, Type::RECORD),
+                    _ => Box::pin(self.frame.evaluate_typed(value)).await?,
+                };
+                self.leave(0);
+                return self.result_from(value, &from).await.map(Some);
+            }
             _ => return Box::pin(self.other_step(operation)).await,
         }
         Ok(None)
@@ -264,7 +293,8 @@ impl<'call> Machine<'call> {
             }
             Operation::ReturnNext(value) => {
                 let row = if let Some(value) = value {
-                    self.result_of(value).await?
+                    let value = self.frame.evaluate(value).await?;
+                    self.result_from(value, &self.frame.routine.result).await?
                 } else {
                     self.outputs()
                 };
@@ -623,12 +653,11 @@ impl<'call> Machine<'call> {
         }
     }
 
-    async fn result_of(&mut self, value: &Expr) -> Result<Value> {
+    async fn result_from(&mut self, value: Value, from: &Type) -> Result<Value> {
         let result = &self.frame.routine.result;
         if !matches!(result, Type::Record(_)) {
-            return self.frame.evaluate(value).await;
+            return convert(value, from, result, &self.frame.session.context);
         }
-        let value = self.frame.evaluate(value).await?;
         match (&value, result.fields()) {
             (Value::Record(record), Some(wanted)) if !fit(&record.of.fields, wanted) => {
                 bail!(DATATYPE_MISMATCH, "returned record type does not match expected record type")
@@ -654,7 +683,7 @@ impl<'call> Machine<'call> {
 
     async fn return_query(&mut self, query: &Query) -> Result<Option<Value>> {
         let (routine, before) = (self.frame.routine, self.gathered.len());
-        let (mut cursor, shape) = self.open_rows(query).await?;
+        let (cursor, shape) = self.open_rows(query).await?;
         // A lone column is the result itself, unless that is a row and the column is not.
         let lone = match (&shape.fields[..], &routine.result) {
             // A procedure's result wraps even a lone output.
@@ -680,22 +709,14 @@ impl<'call> Machine<'call> {
         if !fits {
             bail!(DATATYPE_MISMATCH, "structure of query does not match function result type");
         }
-        while let Some(row) = cursor.next(self.frame.session).await? {
-            let (value, from) = match lone {
-                Some(column) => (row[0].clone(), column),
-                None => (Value::record(shape.clone(), row.to_vec()), &Type::RECORD),
-            };
-            if let (Some(_), Value::Record(record), Some(wanted)) =
-                (lone, &value, routine.result.fields())
-                && !fit(&record.of.fields, wanted)
-            {
-                bail!(
-                    DATATYPE_MISMATCH,
-                    "function return row and query-specified return row do not match"
-                );
-            }
-            let value = self.frame.convert(value, from, &routine.result).await?;
-            self.frame.check_fields(&value, &routine.output_domains, Some(&shape)).await?;
+        let mut rows = ResultRows { lone: lone.cloned(), cursor, shape };
+        if self.may_suspend
+            && rows.cursor.prepared.runs_as_read().is_some_and(|it| it.has_effects())
+        {
+            self.suspended = Some(Box::new(rows));
+            return Ok(Some(Value::Null));
+        }
+        while let Some(value) = self.next_result(&mut rows).await? {
             if !routine.returns_set {
                 return Ok(Some(value));
             }
@@ -704,6 +725,37 @@ impl<'call> Machine<'call> {
         self.row_count = (self.gathered.len() - before) as u64;
         self.set_found(self.row_count > 0);
         Ok((!routine.returns_set).then_some(Value::Null))
+    }
+
+    /// The next row of a query that an earlier machine has suspended.
+    pub async fn resume(&mut self, rows: &mut ResultRows) -> Result<Option<Value>> {
+        // The query is the last instruction before the return.
+        self.next = self.frame.routine.instructions.len() - 1;
+        self.next_result(rows).await.map_err(|mut error| {
+            error.position = None;
+            error.with_context(self.place())
+        })
+    }
+
+    async fn next_result(&mut self, rows: &mut ResultRows) -> Result<Option<Value>> {
+        let (routine, ResultRows { cursor, shape, lone }) = (self.frame.routine, rows);
+        let Some(row) = cursor.next(self.frame.session).await? else { return Ok(None) };
+        let (value, from) = match &*lone {
+            Some(column) => (row[0].clone(), column),
+            None => (Value::record(shape.clone(), row.to_vec()), &Type::RECORD),
+        };
+        if let (Some(_), Value::Record(record), Some(wanted)) =
+            (&*lone, &value, routine.result.fields())
+            && !fit(&record.of.fields, wanted)
+        {
+            bail!(
+                DATATYPE_MISMATCH,
+                "function return row and query-specified return row do not match"
+            );
+        }
+        let value = self.frame.convert(value, from, &routine.result).await?;
+        self.frame.check_fields(&value, &routine.output_domains, Some(shape)).await?;
+        Ok(Some(value))
     }
 
     /// Reads the rest of each loop's rows, which are about to lose their transaction.

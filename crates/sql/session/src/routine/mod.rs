@@ -13,10 +13,13 @@ mod frame;
 mod machine;
 mod program;
 mod raise;
+mod readings;
 mod statements;
 mod survey;
+mod suspended;
 mod tokens;
 
+use std::hash::BuildHasher;
 use std::rc::Rc;
 
 use cache::RoutineCache;
@@ -25,6 +28,9 @@ pub(crate) use constants::Constants;
 use frame::Frame;
 use machine::Machine;
 use program::{Operation, Query, Routine};
+pub(crate) use readings::Readings;
+use rustc_hash::FxBuildHasher;
+pub(crate) use suspended::Suspended;
 use tidepool_catalog::{Catalog, Function, Language, ObjectId, Returns};
 use tidepool_query::{Environment, Event, Host, NodeEnum, Precedence, TriggerCall, ast};
 use tidepool_types::{Array, RecordType, Result, SqlError, Type, Value, Volatility, bail};
@@ -81,6 +87,19 @@ impl Session {
         arguments: Vec<Value>,
         table: Option<Firing>,
     ) -> Result<Value> {
+        self.in_scope_of(function, async |session| {
+            let routine = session.routine(function, table)?;
+            session.run_routine(&routine, arguments, false).await
+        })
+        .await
+    }
+
+    /// Does `work` with the role and the settings that the function asks for.
+    async fn in_scope_of<T>(
+        &mut self,
+        function: &Function,
+        work: impl AsyncFnOnce(&mut Session) -> Result<T>,
+    ) -> Result<T> {
         let (definer, settings) = (self.calls.definer, self.settings.layers.clone());
         let result = async {
             if function.security_definer {
@@ -91,8 +110,7 @@ impl Session {
                 .settings
                 .iter()
                 .try_for_each(|(name, value)| self.set(name, Some(value), true))?;
-            let routine = self.routine(function, table)?;
-            self.run_routine(&routine, arguments, false).await
+            work(self).await
         }
         .await;
         self.calls.definer = definer;
@@ -106,9 +124,19 @@ impl Session {
     async fn run_routine(
         &mut self,
         routine: &Routine,
-        mut values: Vec<Value>,
+        values: Vec<Value>,
         may_commit: bool,
     ) -> Result<Value> {
+        self.with_machine(routine, values, may_commit, async |machine| machine.run().await).await
+    }
+
+    async fn with_machine<T>(
+        &mut self,
+        routine: &Routine,
+        mut values: Vec<Value>,
+        may_commit: bool,
+        work: impl AsyncFnOnce(&mut Machine<'_>) -> Result<T>,
+    ) -> Result<T> {
         tidepool_query::check_stack_depth()?;
         // A function that calls itself twice runs for ever, with neither a loop nor a statement.
         self.transaction().breathe().await?;
@@ -127,7 +155,7 @@ impl Session {
         } else {
             transaction.suspend_loan()
         };
-        let result = Machine::new(Frame::new(routine, self, values), may_commit).run().await;
+        let result = work(&mut Machine::new(Frame::new(routine, self, values), may_commit)).await;
         self.calls.routine_depth -= 1;
         result
     }
@@ -235,6 +263,8 @@ impl Session {
         let environment = self.environment();
         let mut compiler =
             Compiler::new(body, &environment, Routine::new("inline_code_block".to_owned()))?;
+        compiler.routine.identity =
+            Some(FxBuildHasher.hash_one((body, self.context.statement_time)));
         compiler.routine.found = compiler.declare("found", None, Type::Bool);
         compiler.body().map_err(without_position)?;
         self.run_routine(&compiler.routine, Vec::new(), may_commit).await.map(drop)
@@ -296,8 +326,8 @@ impl Session {
                 Operation::ReturnQuery(Query::Static(sql)) => (sql, true),
                 _ => continue,
             };
-            let prepared = frame.bind(sql, |session, types, variables| {
-                session.binder.bind_statement(&sql.syntax, types, Some(variables))
+            let prepared = frame.bind(sql, |session, environment, types, variables| {
+                session.binder.bind_statement(&sql.syntax, environment, types, Some(variables))
             })?;
             let casts = |from, to| {
                 tidepool_types::Cast::find(from, to, tidepool_types::CastContext::Assignment)
@@ -361,6 +391,7 @@ fn compile(
         }
     };
     let mut routine = Routine {
+        identity: (!is_sql).then(|| FxBuildHasher.hash_one((function.id, table, &function.body))),
         is_sql,
         precedence: if is_sql { Precedence::Column } else { Precedence::Neither },
         result: result.clone(),
@@ -435,6 +466,7 @@ fn compile_sql(compiler: &mut Compiler<'_>, body: &str) -> Result<()> {
 impl Routine {
     fn new(title: String) -> Routine {
         Routine {
+            identity: None,
             title,
             is_sql: false,
             stored_uses: None,

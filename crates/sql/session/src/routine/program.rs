@@ -23,7 +23,12 @@ pub(super) type Address = usize;
 /// The innermost of the [`Name`]s that are in scope.
 pub(super) type Namespace = Option<usize>;
 
+/// A routine's [`Routine::identity`], and a number within it.
+pub(super) type FragmentId = (u64, usize);
+
 pub(crate) struct Routine {
+    /// Of one in PL/pgSQL. It stays the same if the same body is compiled again.
+    pub(super) identity: Option<u64>,
     /// What the context of an error calls it.
     pub(super) title: String,
     pub(super) is_sql: bool,
@@ -76,6 +81,8 @@ pub(super) struct Fragment<Syntax, Value> {
     pub syntax: Syntax,
     pub namespace: Namespace,
     pub bound: RefCell<Option<Bound<Value>>>,
+    /// If a session keeps the first reading of its literals.
+    pub identity: Option<FragmentId>,
 }
 
 pub(super) struct Bound<Value> {
@@ -83,6 +90,8 @@ pub(super) struct Bound<Value> {
     pub basis: Basis,
     /// The record variables that it reads, and the fields that they had.
     pub shapes: Vec<(Slot, Type)>,
+    /// If it has a date or time that another session might read otherwise.
+    pub reading: Option<Rc<tidepool_query::Reading>>,
 }
 
 pub(super) type Sql = Fragment<Rc<Parsed>, Prepared>;
@@ -250,6 +259,6 @@ impl Routine {
 
 impl<Syntax, Value> Fragment<Syntax, Value> {
     pub fn new(syntax: Syntax, namespace: Namespace) -> Self {
-        Fragment { syntax, namespace, bound: RefCell::new(None) }
+        Fragment { syntax, namespace, bound: RefCell::new(None), identity: None }
     }
 }

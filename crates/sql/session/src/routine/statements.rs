@@ -170,6 +170,8 @@ impl Compiler<'_> {
                 "{} cannot have a parameter in function {reason}",
                 self.kind
             ),
+            // RETURN casts its value only after it has left its blocks.
+            None if self.kind == "RETURN" => Some(self.expression_until(&[";"], None)?),
             None => Some(self.expression_until(&[";"], Some(result))?),
         };
         Ok(if self.kind == "RETURN" {

@@ -56,22 +56,21 @@ impl Session {
         {
             errors.extend(statement.and_then(|sql| {
                 frame
-                    .bind(sql, |session, types, variables| {
-                        session.binder.bind_statement(&sql.syntax, types, Some(variables))
+                    .bind(sql, |session, environment, types, variables| {
+                        session.binder.bind_statement(
+                            &sql.syntax,
+                            environment,
+                            types,
+                            Some(variables),
+                        )
                     })
                     .err()
             }));
             errors.extend(expressions.into_iter().filter_map(|expr| {
                 frame
-                    .bind(expr, |session, types, variables| {
-                        Expression::new(
-                            &expr.syntax.0,
-                            &session.environment(),
-                            types,
-                            Some(variables),
-                            None,
-                        )
-                        .map(Rc::new)
+                    .bind(expr, |_, environment, types, variables| {
+                        Expression::new(&expr.syntax.0, environment, types, Some(variables), None)
+                            .map(Rc::new)
                     })
                     .err()
             }));

@@ -24,6 +24,7 @@ use self::range::Ranges;
 use self::shape::Shape;
 pub use self::transaction::Snapshot;
 use crate::format::binary::take;
+use crate::format::xml;
 use crate::search::query::Query;
 use crate::search::syntax::Dialect;
 use crate::search::vector::Vector;
@@ -49,6 +50,8 @@ pub enum Boxed {
     Hstore(Hstore),
     Vector(Vector),
     Query(Query),
+    /// As it was written, which is what a cast to text gives. It is shown without its declaration.
+    Xml(Text),
 }
 
 impl From<Boxed> for Value {
@@ -106,6 +109,7 @@ impl Type {
                 | Hstore
                 | TsVector
                 | TsQuery
+                | Xml
         )
     }
 }
@@ -126,6 +130,7 @@ impl Boxed {
             Type::Hstore => Boxed::Hstore(Hstore::parse(text)?),
             Type::TsVector => Boxed::Vector(Vector::parse(text)?),
             Type::TsQuery => Boxed::Query(Query::parse(text, None, Dialect::Query)?),
+            Type::Xml => xml::check(text, false).map(|()| Boxed::Xml(text.into()))?,
             _ => return Err(not_boxed(of)),
         })
     }
@@ -144,6 +149,7 @@ impl Boxed {
             Boxed::Hstore(pairs) => write!(output, "{pairs}"),
             Boxed::Vector(vector) => write!(output, "{vector}"),
             Boxed::Query(query) => write!(output, "{query}"),
+            Boxed::Xml(text) => output.write_str(&xml::shown(text)),
         }
     }
 
@@ -166,6 +172,7 @@ impl Boxed {
             Type::Hstore => Boxed::Hstore(Hstore::from_binary(input)?),
             Type::TsVector => Boxed::Vector(Vector::from_binary(input)?),
             Type::TsQuery => Boxed::Query(Query::from_binary(input)?),
+            Type::Xml => Boxed::parse(checked_utf8(std::mem::take(input))?, of, context)?,
             _ => return Err(not_boxed(of)),
         })
     }
@@ -179,7 +186,7 @@ impl Boxed {
             Boxed::Xid8(number) | Boxed::Lsn(number) => number.to_be_bytes().into(),
             Boxed::Snapshot(snapshot) => snapshot.to_binary(),
             Boxed::Shape(shape) => shape.to_binary(),
-            Boxed::Citext(text) => text.as_bytes().into(),
+            Boxed::Citext(text) | Boxed::Xml(text) => text.as_bytes().into(),
             Boxed::Hstore(pairs) => pairs.to_binary(),
             Boxed::Vector(vector) => vector.to_binary(),
             Boxed::Query(query) => query.to_binary(),
@@ -206,7 +213,7 @@ impl Boxed {
                 Boxed::Bits(bits) => bits.0.len(),
                 Boxed::Snapshot(snapshot) => 8 * snapshot.running.len(),
                 Boxed::Shape(shape) => 8 * shape.numbers.len(),
-                Boxed::Citext(text) => text.len(),
+                Boxed::Citext(text) | Boxed::Xml(text) => text.len(),
                 Boxed::Hstore(pairs) => pairs.size_bytes(),
                 Boxed::Vector(vector) => 2 * vector.size_bytes() + 64 * vector.0.len(),
                 Boxed::Query(query) => query.words().map(|word| 96 + word.lexeme.len()).sum(),

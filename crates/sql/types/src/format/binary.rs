@@ -106,6 +106,9 @@ impl Value {
                 output.push(JSONB_VERSION);
                 output.extend(document.to_string().bytes());
             }
+            Value::Boxed(boxed) if let Boxed::Xml(text) = &**boxed => {
+                output.extend(super::xml::shown(text).bytes())
+            }
             Value::Boxed(boxed) => output.extend(boxed.to_binary()),
             Value::Object(object) => output.extend(object.oid.to_be_bytes()),
             Value::Enum(label) => output.extend(label.name.bytes()),

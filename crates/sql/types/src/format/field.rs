@@ -130,12 +130,12 @@ pub(super) fn from_bytes(mut bytes: &[u8], of: &Type) -> Option<Value> {
         | Type::NodeTree
         | Type::AclItem
         | Type::JsonPath
-        | Type::Xml
         | Type::Ltree
         | Type::Lquery
         | Type::RefCursor => text()?.into(),
         Type::Bpchar(_) => Value::Bpchar(text()?.into()),
         Type::Json => Value::Json(text()?.into()),
+        Type::Xml => Boxed::Xml(text()?.into()).into(),
         Type::Jsonb => Value::Jsonb(Arc::new(Json::parse_stored(text()?).ok()?)),
         Type::Numeric(_) => Numeric::parse(text()?).ok()?.into(),
         Type::Float4 => f32::from_le_bytes(bytes.try_into().ok()?).into(),

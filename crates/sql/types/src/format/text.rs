@@ -72,7 +72,6 @@ impl Value {
                 Value::Interval(Interval::parse(rest, *typmod)?.negated()?)
             }
             Type::Interval(typmod) => Value::Interval(Interval::parse(text, *typmod)?),
-            Type::Xml => super::xml::read(text)?.into(),
             Type::Ltree => crate::builtin::ltree::read_path(text)?,
             Type::Lquery => crate::builtin::ltree::read_pattern(text)?,
             Type::JsonPath => crate::json::path::Path::parse(text)?.to_string().into(),

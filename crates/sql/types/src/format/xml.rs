@@ -101,13 +101,12 @@ fn declaration(text: &str) -> Option<(&str, Option<&str>, &str)> {
 }
 
 /// The text as PostgreSQL shows it, without a declaration that says nothing unusual.
-pub(crate) fn read(text: &str) -> Result<String> {
-    check(text, false)?;
-    Ok(match declaration(text).unwrap_or(("1.0", None, text)) {
+pub(crate) fn shown(text: &str) -> String {
+    match declaration(text).unwrap_or(("1.0", None, text)) {
         ("1.0", None, content) => content.strip_prefix('\n').unwrap_or(content).to_owned(),
         (version, None, content) => format!("<?xml version=\"{version}\"?>{content}"),
         (version, Some(it), content) => {
             format!("<?xml version=\"{version}\" standalone=\"{it}\"?>{content}")
         }
-    })
+    }
 }
