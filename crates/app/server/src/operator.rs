@@ -22,7 +22,7 @@ use tidepool_txn::RowKey;
 use tokio::time::{Instant, sleep};
 
 use crate::admin::{self, ForNode, ForStore, ask_store};
-use crate::status::{ask_nodes, ask_stores, spread_of};
+use crate::status::{ask_listed_stores, ask_nodes, ask_stores, spread_of};
 use crate::{ClusterOptions, Milestone, ServerError, cluster_status};
 
 const READ_PATIENCE: Duration = Duration::from_secs(5);
@@ -162,6 +162,11 @@ impl Operator {
         Layout::new(self.options.stores.len()).expect("the list has been checked")
     }
 
+    /// For the start of a command, which must be given every store. More may be added while it runs.
+    pub async fn check_list(&self) -> Result<(), ServerError> {
+        ask_stores(&self.options.stores, &self.secret).await.map(drop)
+    }
+
     /// Which stores hold which pages.
     pub async fn spread(&self) -> Result<Spread, ServerError> {
         let stores = ask_stores(&self.options.stores, &self.secret).await?;
@@ -203,8 +208,9 @@ impl Operator {
         Ok(self.state().await?.view)
     }
 
+    /// The voters come first in any list, so one from before the cluster grew will do.
     async fn state(&self) -> Result<State, ServerError> {
-        let stores = ask_stores(&self.options.stores, &self.secret).await?;
+        let stores = ask_listed_stores(&self.options.stores, &self.secret).await?;
         let states = stores.into_iter().filter_map(|it| Some(it.status.ok()?.control?.state));
         let newest = states.max_by_key(|state| state.revision);
         newest.ok_or(ServerError::Refused("no store answers".into()))

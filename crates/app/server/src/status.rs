@@ -192,7 +192,7 @@ fn unlisted_stores(stores: &[Reached<StoreStatus>]) -> Option<usize> {
 }
 
 /// The same, but the list may stop short of the last groups.
-async fn ask_listed_stores(
+pub(crate) async fn ask_listed_stores(
     addresses: &[String],
     secret: &Secret,
 ) -> Result<Vec<Reached<StoreStatus>>, ServerError> {

@@ -241,11 +241,9 @@ fn a_piece_ends_among_leaves_that_show_nothing() {
     assert!(piece.rows.is_empty() && piece.next.is_some(), "{piece:?}");
 }
 
-#[test]
-fn a_backup_that_lists_only_the_first_stores_reads_the_log_of_a_dead_node() {
-    let (cluster, archive) = (start("--nodes 2"), tempfile::tempdir().unwrap());
-    let backup = followed(&cluster, archive.path());
-    edit_manifest(&cluster, |manifest| {
+/// For a cluster of two nodes, which a backup follows.
+fn add_stores(cluster: &Cluster, archive: &Path) {
+    edit_manifest(cluster, |manifest| {
         manifest.shape.stores = 6;
         let (first, all) = (cluster.process("store0"), manifest.shape.store_addresses());
         manifest.processes.extend((3..6).map(|offset| another_store(&first, offset, &all)));
@@ -253,16 +251,40 @@ fn a_backup_that_lists_only_the_first_stores_reads_the_log_of_a_dead_node() {
     ["store3", "store4", "store5"].into_iter().for_each(|name| cluster.restart(name));
     for node in ["node0", "node1"] {
         cluster.terminate(node);
-        edit_manifest(&cluster, |manifest| {
+        edit_manifest(cluster, |manifest| {
             let all = manifest.shape.store_addresses();
             let process = manifest.processes.iter_mut().find(|process| process.name == node);
             set_flag(process.unwrap(), "--stores", &all);
         });
         cluster.restart(node);
         cluster.wait_until_ready(node);
-        wait_for_the_archive(archive.path());
+        wait_for_the_archive(archive);
     }
     succeed(&mut cluster.tidepool(&["add-stores"]));
+}
+
+#[test]
+fn a_backup_and_a_console_that_list_only_the_first_stores_find_new_nodes() {
+    let (cluster, archive) = (start("--nodes 2"), tempfile::tempdir().unwrap());
+    let (backup, console) = (followed(&cluster, archive.path()), operator_of(&cluster));
+    add_stores(&cluster, archive.path());
+    for node in ["node0", "node1"] {
+        cluster.terminate(node);
+        cluster.restart(node);
+        cluster.wait_until_ready(node);
+        wait_for_the_archive(archive.path());
+    }
+    stop(backup);
+    assert_eq!(files(archive.path()).len(), 1);
+    let login = console.console_verifier("tidepool");
+    assert!(tokio::runtime::Runtime::new().unwrap().block_on(login).unwrap().is_some());
+}
+
+#[test]
+fn a_backup_that_lists_only_the_first_stores_reads_the_log_of_a_dead_node() {
+    let (cluster, archive) = (start("--nodes 2"), tempfile::tempdir().unwrap());
+    let backup = followed(&cluster, archive.path());
+    add_stores(&cluster, archive.path());
     rows(&mut cluster.connect(1), "CREATE TABLE payments AS SELECT 1");
     cluster.kill("node1");
     wait_for_the_archive(archive.path());

@@ -94,6 +94,7 @@ pub(crate) struct Target {
 impl Target {
     pub async fn open(cluster: ClusterOptions) -> Result<Target, Error> {
         let operator = Operator::new(cluster)?;
+        operator.check_list().await?;
         // If nothing answers now, the addresses are more likely wrong than the cluster briefly down.
         operator.view().await?;
         Ok(Target { operator })
