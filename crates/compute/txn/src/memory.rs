@@ -141,8 +141,7 @@ impl Engine for MemoryEngine {
 
     fn submit(&self, transaction: TransactionId, request: Request) {
         let database = &mut *self.0.borrow_mut();
-        database.requests +=
-            u64::from(!matches!(request, Request::Guess | Request::Sample { .. } | Request::LetGo));
+        database.requests += u64::from(!matches!(request, Request::Guess | Request::Sample { .. }));
         if let Request::Sequence(_, SequenceCall::GiveBack(..)) = request {
             _ = database.attempt(transaction, &request);
             return;

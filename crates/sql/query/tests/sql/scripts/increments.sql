@@ -20,25 +20,25 @@ UPDATE 1
 -- When a guard fails, the statement runs again with a lock, for PostgreSQL's exact answer.
 > UPDATE accounts SET balance = balance - 1 WHERE id = 1 \requests
 ERROR 23514: new row for relation "accounts" violates check constraint "accounts_balance_check"
-(requests: 3, in two runs)
+(requests: 4, in two runs)
 > UPDATE accounts SET balance = balance - 1 WHERE id = 1 AND balance - 1 >= 0 \requests
 UPDATE 0
-(requests: 4, in two runs)
+(requests: 5, in two runs)
 > UPDATE accounts SET balance = balance + 1 WHERE id = 1 AND status = 'shut' \requests
 UPDATE 0
-(requests: 4, in two runs)
+(requests: 5, in two runs)
 > UPDATE accounts SET balance = balance + 1 WHERE id = 2 \requests
 UPDATE 0
-(requests: 4, in two runs)
+(requests: 5, in two runs)
 > UPDATE accounts SET moves = moves + 32767 WHERE id = 1 \requests
 ERROR 22003: smallint out of range
-(requests: 3, in two runs)
+(requests: 4, in two runs)
 > UPDATE accounts SET cash = cash + 9999.75 WHERE id = 1 \requests
 ERROR 22003: numeric field overflow
-(requests: 3, in two runs)
+(requests: 4, in two runs)
 > INSERT INTO accounts (id, balance) VALUES (1, 0) \requests
 ERROR 23505: duplicate key value violates unique constraint "accounts_pkey"
-(requests: 2, in two runs)
+(requests: 3, in two runs)
 
 -- These are not increments: rounding, a result that is read, an indexed column, not a sum.
 > UPDATE accounts SET cash = cash + 0.005 WHERE id = 1 \requests
