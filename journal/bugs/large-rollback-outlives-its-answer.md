@@ -7,5 +7,8 @@ are free. But a transaction that spills also holds rows by way of its locker, it
 
 **Fix.** It lets its batches land, and waits for those releases too.
 
-**Test.** The cluster test `generated_transactions` asks for every row with SKIP LOCKED straight after each transaction. That is a race, and
-it was not seen to fail without the fix.
+A COMMIT that was cancelled while it waited for its batches still ended without either. It now ends as a rollback does.
+
+**Tests.** The two with `is_answered_only_when` in their names, in `compute/txn/tests/spilling`. Their engine frees no lock
+that is not waited for. Each of the three parts of the fix was taken out in turn, and a test failed. The cluster test
+`generated_transactions` also asks for every row with SKIP LOCKED straight after each transaction, but that is a race.

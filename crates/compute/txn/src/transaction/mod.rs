@@ -467,8 +467,11 @@ impl Transaction {
     /// [`Self::may_resume`]. After an error, [`Self::is_unverified`] still tells whether there
     /// were assumptions.
     pub async fn commit(&self) -> Result<()> {
-        if self.has_spilled() {
-            Box::pin(self.finish_spilling()).await.inspect_err(|_| self.rollback())?;
+        if self.has_spilled()
+            && let Err(error) = Box::pin(self.finish_spilling()).await
+        {
+            Box::pin(self.let_go()).await;
+            return Err(error);
         }
         // A commit that fails with its predecessor ends the transaction, rerun point and all.
         if self.state().rerun_point.is_some() && self.state().is_following {

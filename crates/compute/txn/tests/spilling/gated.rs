@@ -18,12 +18,20 @@ pub struct Gated {
     /// That engine carries out a request when it is polled, so these have had no effect yet.
     held: RefCell<BTreeSet<TransactionId>>,
     pub largest_commit_bytes: Cell<usize>,
+    /// Once there is a list, only those in it lose their locks at their end.
+    have_let_go: RefCell<Option<BTreeSet<TransactionId>>>,
 }
 
 impl Gated {
     pub fn new() -> Rc<Gated> {
-        let (wanted, held, largest_commit_bytes) = Default::default();
-        Rc::new(Gated { engine: MemoryEngine::new(), wanted, held, largest_commit_bytes })
+        let (wanted, held, largest_commit_bytes, have_let_go) = Default::default();
+        let engine = MemoryEngine::new();
+        Rc::new(Gated { engine, wanted, held, largest_commit_bytes, have_let_go })
+    }
+
+    /// Releases are messages in a cluster. From now on they arrive only if they are waited for.
+    pub fn delay_releases(&self) {
+        *self.have_let_go.borrow_mut() = Some(BTreeSet::new());
     }
 
     /// Holds the next request of this kind.
@@ -45,6 +53,9 @@ impl Engine for Gated {
             let bytes = |change: &Change| if let Change::Put(row) = change { row.len() } else { 0 };
             let bytes = commit.writes.iter().map(|write| bytes(&write.change)).sum();
             self.largest_commit_bytes.update(|largest| largest.max(bytes));
+        }
+        if let (Request::LetGo, Some(all)) = (&request, &mut *self.have_let_go.borrow_mut()) {
+            all.insert(transaction);
         }
         self.engine.submit(transaction, request);
     }
@@ -73,7 +84,9 @@ impl Engine for Gated {
     }
 
     fn end(&self, transaction: TransactionId) {
-        self.engine.end(transaction);
+        if self.have_let_go.borrow().as_ref().is_none_or(|all| all.contains(&transaction)) {
+            self.engine.end(transaction);
+        }
     }
 
     fn try_enter(&self, transaction: TransactionId, lock: TableLock) -> Option<SchemaVersion> {

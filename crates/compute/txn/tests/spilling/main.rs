@@ -442,3 +442,47 @@ fn only_locks_that_are_taken_ahead_are_given_back_for_their_width() {
     now(locker.lock_all(&keys, LockMode::NoKeyUpdate));
     assert_eq!(held(), 10);
 }
+
+fn is_free(engine: &Rc<Gated>) -> bool {
+    let view = begin(engine, Isolation::ReadCommitted).view();
+    now(view.lock(&key(ACCOUNT), LockMode::ForUpdate, WaitPolicy::Skip)).is_some()
+}
+
+#[test]
+fn a_rollback_is_answered_only_when_the_locker_and_the_intents_hold_no_row() {
+    for is_spilled in [false, true] {
+        let engine = bank();
+        let writer = large(&engine);
+        set(&writer, 70);
+        if is_spilled {
+            spill(&writer);
+        }
+        engine.delay_releases();
+        attempt(pin!(writer.let_go())).unwrap();
+        assert!(is_free(&engine), "spilled: {is_spilled}");
+    }
+}
+
+#[test]
+fn a_rollback_or_a_cancelled_commit_is_answered_only_when_no_batch_holds_a_row() {
+    for commits in [false, true] {
+        let engine = bank();
+        let writer = large(&engine);
+        set(&writer, 70);
+        engine.hold(is_commit);
+        spill(&writer);
+        engine.delay_releases();
+        writer.interrupt().raise(EngineError::Cancelled);
+        let mut ending = pin!(async {
+            match commits {
+                true => assert_eq!(writer.commit().await, Err(EngineError::Cancelled)),
+                false => writer.let_go().await,
+            }
+        });
+        if attempt(ending.as_mut()).is_none() {
+            engine.open();
+            attempt(ending).unwrap();
+        }
+        assert!(is_free(&engine), "commits: {commits}");
+    }
+}
