@@ -8,7 +8,7 @@ Listed without a script. Filling the disks while a table of 3 MB was still in th
 - A commit that was on its way when the disks filled, and was larger than the reserve could spare, was passed over for good. Its shard then refused reads and the DROP. It now gives up its incarnation after 10 s, and the recovery leaves the entry out.
 - A batch larger than the whole reserve made the store abstain. A store now takes no write that the reserve could not hold.
 - Logs are trimmed only once *all* older changes are in pages, and the last few writes were passed over. They may now use half of the reserve, and writes to a dropped tree are finished for free.
-- One lane kept freed files as spares for 10 s, while the other waited for the space. A nearly full disk now has no spares. This has no test of its own.
+- One lane kept freed files as spares for 10 s, while the other waited for the space. A nearly full disk now has no spares. The test in `process/files.rs` fails without that.
 
 Tests: `full_stores.rs` in the node's scenarios, and `space.rs` in the store's. A store with little data resizes its reserve under large writes, which costs some calls of `fallocate`.
 

@@ -11,6 +11,6 @@ the row. That wait is not shown to the deadlock detector, so a sweep must never 
 of marks did; it now waits for one row at most, holding none.
 
 **Tests.** `compute/node/tests/scenarios/sweeps.rs`. They use the new kind of lock, so they can't run on the old code. The script failed
-there.
+there, and both scenarios fail if the owner takes a sweep's lock for an ordinary one.
 
 **Cost.** NOWAIT may wait for one commit.

@@ -156,6 +156,29 @@ fn no_application_writes_to_the_source_after_the_cutover() {
 }
 
 #[test]
+fn a_transaction_that_is_prepared_as_the_source_is_closed_stops_the_cutover() {
+    let it = Move::new("CREATE TABLE payments (id int PRIMARY KEY)");
+    it.source("ALTER SYSTEM SET max_prepared_transactions = 1");
+    it.postgres.restart();
+    // This holds the cutover up after its first look, and before it has closed the source.
+    let mut holder = it.postgres.connect("postgres");
+    rows(&mut holder, "BEGIN; LOCK pg_db_role_setting IN SHARE MODE");
+    let mut cutover = it.import(&["--follow", "--cut-over"]);
+    let cutover = std::thread::spawn(move || fail(&mut cutover));
+    let waiters = "SELECT count(*) FROM pg_locks WHERE relation = 'pg_db_role_setting'::regclass \
+                   AND NOT granted";
+    eventually("the cutover waits", || it.source(waiters) == ["1"]);
+    it.source("BEGIN; INSERT INTO payments VALUES (1); PREPARE TRANSACTION 'late'");
+    drop(holder);
+    let errors = cutover.join().unwrap();
+    assert!(errors.contains("prepared transactions"), "{errors}");
+
+    it.source("COMMIT PREPARED 'late'");
+    it.warnings(&["--follow", "--cut-over"]);
+    assert_eq!(it.target("TABLE payments"), ["1"]);
+}
+
+#[test]
 fn a_table_that_was_replaced_or_rewritten_stops_the_import() {
     let create = format!(
         "CREATE TABLE rates (id int PRIMARY KEY, rate int, {SPARSE});

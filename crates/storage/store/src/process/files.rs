@@ -96,6 +96,7 @@ impl Files {
             fill_bytes: fills.then_some(segment_bytes),
             newest: newest.clone(),
             spares: Vec::new(),
+            free_bytes,
             last_begun,
         };
         let (chores, inbox) = mpsc::channel();
@@ -271,6 +272,7 @@ struct Janitor {
     fill_bytes: Option<u64>,
     newest: Arc<Mutex<FileId>>,
     spares: Vec<PathBuf>,
+    free_bytes: fn(&Path) -> u64,
     last_begun: Option<FileId>,
 }
 
@@ -306,8 +308,7 @@ impl Janitor {
     fn retire(&mut self, file: FileId, most_spares: usize) -> io::Result<()> {
         let path = path_of(&self.directory, file, SEGMENT_SUFFIX);
         // The other lane may be waiting for this space, and can't ask for it.
-        let is_scarce =
-            statvfs(&self.directory).is_ok_and(|it| it.f_bavail * it.f_frsize < SCARCE_BYTES);
+        let is_scarce = (self.free_bytes)(&self.directory) < SCARCE_BYTES;
         if is_scarce {
             self.spares.drain(..).try_for_each(fs::remove_file)?;
         }
@@ -340,6 +341,11 @@ impl Janitor {
     }
 }
 
+/// A file system that does not tell is taken to have plenty.
+fn free_bytes(directory: &Path) -> u64 {
+    statvfs(directory).map_or(u64::MAX, |it| it.f_bavail * it.f_frsize)
+}
+
 /// In small synced steps, so that no commit finds megabytes ahead of it in the disk's queue. The
 /// writes are smaller still, for the reason given at [`MAX_WRITE_BYTES`].
 fn fill(path: &Path, bytes: u64) -> io::Result<()> {
@@ -351,4 +357,30 @@ fn fill(path: &Path, bytes: u64) -> io::Result<()> {
         if offset % STEP_BYTES == 0 { file.sync_data() } else { Ok(()) }
     })?;
     file.sync_data()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_nearly_full_disk_keeps_no_spare_from_the_other_lane() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut janitor = Janitor {
+            directory: directory.path().to_owned(),
+            fill_bytes: None,
+            newest: Arc::new(Mutex::new(FileId(3))),
+            spares: Vec::new(),
+            free_bytes: |_| SCARCE_BYTES,
+            last_begun: None,
+        };
+        let retire = |janitor: &mut Janitor, file: FileId| {
+            File::create(path_of(directory.path(), file, SEGMENT_SUFFIX)).unwrap();
+            janitor.retire(file, MIN_SPARES).unwrap();
+            entry_names(directory.path()).unwrap()
+        };
+        assert_eq!(retire(&mut janitor, FileId(1)), ["0000000001.spare"]);
+        janitor.free_bytes = |_| SCARCE_BYTES - 1;
+        assert_eq!(retire(&mut janitor, FileId(2)), [""; 0]);
+    }
 }
