@@ -12,4 +12,4 @@ exit, which cost the others a recovery.
 
 Tests: `lists.rs` in the store's tests, and the cluster test `lists_of_stores.rs`. A node's start takes one more round trip.
 
-With the fix taken out again, a test named here was seen to fail.
+With the fix taken out again, a test named here was seen to fail. `lists_of_stores.rs` fails on `01ec486`, at its first command.
