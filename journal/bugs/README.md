@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of an outside review of
 `01ec486`.
 
-Of 306: 277 fixed, 4 refused, 18 left, 7 no bug.
+Of 308: 282 fixed, 4 refused, 15 left, 7 no bug.
 
 ## backups
 
@@ -101,7 +101,7 @@ Of 306: 277 fixed, 4 refused, 18 left, 7 no bug.
 | stop | [A commit whose client was told "unknown" never came to its end](commit-of-unknown-outcome-never-ends.md) | fixed |
 | stop | [Held cursors, prepared statements and settings took a node far past its memory](connections-kept-any-amount-of-memory.md) | fixed |
 | stop | [Thousands of holders and waiters on one key delayed all commits](crowd-on-one-lock-delayed-everyone.md) | fixed |
-| stop | [A role with CREATEDB can multiply the bound on definitions](definitions-are-bounded-by-database.md) | left |
+| stop | [A role with CREATEDB could multiply the bound on definitions](definitions-are-bounded-by-database.md) | fixed |
 | stop | [Large definitions took the memory of every thread, also after a restart](large-definitions-filled-every-thread.md) | fixed |
 | stop | [Wide rows that are named by their keys are all fetched at once to be locked](listed-wide-rows-are-locked-at-once.md) | left |
 | stop | [A long expression overflowed the stack, and aborted the node](long-expression-aborted-the-node.md) | fixed |
@@ -114,7 +114,7 @@ Of 306: 277 fixed, 4 refused, 18 left, 7 no bug.
 | stop | [Subscripts in an INSERT, many joins and doubled rows ran past the timeout](planning-ignored-the-timeout.md) | fixed |
 | stop | [A costly filter wedged the owner of its page, which neither rejoined nor exited](pushed-down-call-wedged-its-owner.md) | fixed |
 | stop | [A client that stopped reading kept its locks, and could not be ended](stalled-client-could-not-be-ended.md) | fixed |
-| stop | [A log file on a stalled disk blocks its process](stalled-log-file-blocks-a-process.md) | left |
+| stop | [A log file on a stalled disk blocked its process](stalled-log-file-blocks-a-process.md) | fixed |
 | stop | [A standard error that no one read hung every login](stalled-log-hung-logins.md) | fixed |
 | stop | [A store that ran out of descriptors exited](store-exited-without-a-descriptor.md) | fixed |
 | stop | [A text of millions of tokens took a gigabyte before it was refused](tokens-were-counted-too-late.md) | fixed |
@@ -365,7 +365,9 @@ Of 306: 277 fixed, 4 refused, 18 left, 7 no bug.
 | promise | [During a long statement, a join or a restart of the stores evicted healthy nodes](busy-thread-makes-no-links.md) | fixed |
 | promise | [The last fix for the simulator's seed 430 had no scripted test](detour-resumes-without-a-test.md) | fixed |
 | promise | [An encrypted store refused a fresh disk for its logs](encrypted-log-disk.md) | fixed |
+| promise | [On full disks, only the first abandoned tree was freed](garbage-stays-on-full-disks.md) | fixed |
 | promise | [A store whose disk hung was shown as serving](hanging-disk-shows-as-serving.md) | fixed |
-| promise | [On full disks, LISTEN fails, though reads are promised to go on](listen-fails-on-full-disks.md) | left |
+| promise | [On full disks, LISTEN failed, though reads are promised to go on](listen-fails-on-full-disks.md) | fixed |
 | promise | [A dead node's log was not retired, if the coordinator had heard of the death from a peer](log-taken-for-retired-too-soon.md) | fixed |
+| promise | [On full disks, a temporary table could not be dropped](temporary-table-not-dropped-on-full-disks.md) | fixed |
 | promise | [Notifications piled up for the youngest node after it had gone](youngest-node-never-given-up.md) | fixed |

@@ -1,6 +1,6 @@
 //! Writing the log without depending on it.
 //!
-//! Standard error may be a pipe or a socket whose reader has stalled. So unless it is a file, a thread
+//! Standard error may be a pipe whose reader has stalled, or a file on a disk that has. So a thread
 //! of its own does the writing. Whoever logs a line waits until it is written, which keeps the log complete
 //! when the process dies, but only for a moment. After that no one waits until the writer has caught up.
 
@@ -8,7 +8,6 @@ use std::io::{self, Write};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use rustix::fs::{FileType, fstat};
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 
 const PATIENCE: Duration = Duration::from_millis(200);
@@ -34,9 +33,6 @@ struct State {
 
 impl LogWriter {
     pub fn start() -> io::Result<BoxMakeWriter> {
-        if FileType::from_raw_mode(fstat(io::stderr())?.st_mode) == FileType::RegularFile {
-            return Ok(BoxMakeWriter::new(io::stderr));
-        }
         let writer = Arc::new(LogWriter::default());
         let same = writer.clone();
         std::thread::Builder::new().name("log".to_owned()).spawn(move || same.keep_writing())?;

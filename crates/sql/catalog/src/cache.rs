@@ -14,6 +14,7 @@ use tidepool_txn::{Engine, SchemaVersion};
 use tidepool_types::{Result, Value};
 
 use crate::sequence::Supplies;
+use crate::weight::Budget;
 use crate::{Catalog, Errand, Object, ObjectId, Table, VirtualTable, stored};
 
 /// What all SQL threads of one node share.
@@ -22,13 +23,12 @@ pub struct NodeCatalog {
     pub(crate) supplies: Supplies,
     row_id_prefix: std::sync::OnceLock<TreeId>,
     row_id_counter: AtomicI64,
-    /// For the definitions of each database. See [`crate::weight`].
-    pub(crate) limit_bytes: Option<usize>,
+    pub(crate) budget: Option<Budget>,
 }
 
 impl NodeCatalog {
     pub fn within(limit_bytes: usize) -> NodeCatalog {
-        NodeCatalog { limit_bytes: Some(limit_bytes), ..NodeCatalog::default() }
+        NodeCatalog { budget: Some(Budget::new(limit_bytes)), ..NodeCatalog::default() }
     }
 }
 

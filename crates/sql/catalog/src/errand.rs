@@ -25,6 +25,11 @@ impl Errand {
         Ok(Errand { id: engine.begin()?, engine: engine.clone() })
     }
 
+    /// See [`Engine::vouch`].
+    pub fn vouch(&self) -> Result<()> {
+        self.engine.vouch(Some(self.id))
+    }
+
     async fn request(&self, request: Request) -> Result<Reply> {
         self.engine.submit(self.id, request);
         self.reply().await

@@ -78,8 +78,11 @@ async fn free_abandoned_trees(engine: &Rc<dyn Engine>) -> Result<usize, EngineEr
             {
                 engine.drop_tree(tree);
                 let unlist = Write { row: entry(tree), change: Change::Delete, claim: Claim::Held };
-                errand.commit(vec![unlist]).await?;
-                freed += 1;
+                match errand.commit(vec![unlist]).await {
+                    // It stays listed. Freeing the others may be what makes room.
+                    Err(EngineError::DiskFull) => {}
+                    outcome => freed += outcome.map(|_| 1)?,
+                }
             }
         }
     }

@@ -14,7 +14,7 @@ use crate::quota::Quota;
 use crate::temporary::Temporary;
 use crate::{
     Catalog, CatalogCache, Object, ObjectId, Sequence, Table, garbage, sequence, stored,
-    table_locks,
+    table_locks, weight,
 };
 
 /// End each transaction through [`Self::commit`] or [`Self::rollback`], and mirror its savepoints
@@ -390,7 +390,15 @@ impl CatalogSession {
         let committed = self.temporary.borrow_mut().lay_over(committed, &self.cache);
         let mut temporary_trees = Vec::new();
         let changes = draft.net_changes();
-        crate::weight::check(&committed, &changes, self.cache.node.limit_bytes)?;
+        let mut growth_bytes = weight::growth(&committed, &changes)?;
+        for step in &draft.steps {
+            if let Step::Elsewhere { change: Change::Put(row), .. } = step {
+                growth_bytes += weight::of_row(row)?;
+            }
+        }
+        if let Some(budget) = &self.cache.node.budget {
+            budget.charge(transaction, growth_bytes).await?;
+        }
         let mut dead: BTreeSet<TreeId> = draft.new_trees.iter().copied().collect();
         dead.extend(changes.keys().filter_map(|&id| committed.object(id)).flat_map(Object::trees));
         for (&id, &object) in &changes {
@@ -422,9 +430,15 @@ impl CatalogSession {
         for tree in temporary_trees {
             transaction.put(&garbage::entry(tree), garbage::kept_by(transaction.id().node))?;
         }
+        // A temporary table's trees are listed already, so dropping one needs no room on the disks.
+        let old = changes.keys().filter_map(|&id| committed.object(id));
+        let kept: BTreeSet<_> =
+            old.filter(|it| it.is_temporary()).flat_map(Object::trees).collect();
         for &tree in &dead {
             transaction.discard_tree(tree);
-            transaction.put(&garbage::entry(tree), Row::new())?;
+            if !kept.contains(&tree) {
+                transaction.put(&garbage::entry(tree), Row::new())?;
+            }
         }
         Ok(dead.into_iter().collect())
     }

@@ -11,6 +11,10 @@ const SEQUENCE_RESETS: u8 = 3;
 const TREES: u8 = 4;
 const DEFINITIONS: u8 = 5;
 pub(crate) const WRITERS: u8 = 6;
+const WEIGHING: u8 = 15;
+
+/// Closed by a commit that measures the definitions. See [`crate::weight`].
+pub(crate) const FOR_WEIGHING: TableLock = TableLock { space: WEIGHING, id: 0 };
 
 /// Closed by whoever takes or frees a name. Two names that hash alike only wait for each other.
 pub(crate) fn for_name(database: ObjectId, schema: ObjectId, name: &str) -> TableLock {

@@ -2,19 +2,25 @@
 //!
 //! Every thread of every node keeps a copy of each database that its clients use, and reads it again
 //! after a restart. So there is no point at which too large a catalog could be refused but the commit
-//! that would make it so.
+//! that would make it so. The bound is on all databases together, since any role with CREATEDB can make more.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
+use tidepool_base::KeyRange;
+use tidepool_txn::{TableLockMode, Transaction};
 use tidepool_types::{Result, bail, sql_error};
 
-use crate::{Catalog, Object, ObjectId, type_links};
+use crate::{Catalog, Errand, Object, ObjectId, stored, table_locks, type_links};
 
 /// Well within a row, and within what a thread can read without a pause.
 const MAX_DEFINITION_BYTES: usize = 12 << 20;
 /// What a definition, and each of its parts, takes in memory beyond its stored form.
 const OBJECT_BYTES: usize = 512;
 const PART_BYTES: usize = 160;
+/// Measuring reads every definition. So a thread that has may then add this share of the room that it found.
+const ALLOWANCE_DIVISOR: usize = 256;
 
 impl Object {
     /// About how much memory it takes.
@@ -27,12 +33,11 @@ impl Object {
     }
 }
 
-/// Changes that make nothing larger always pass, so that a catalog which is too large can be mended.
-pub(crate) fn check(
+/// How many bytes the changes add, if any. Fails if they make one definition too large.
+pub(crate) fn growth(
     committed: &Catalog,
     changes: &BTreeMap<ObjectId, Option<&Object>>,
-    limit_bytes: Option<usize>,
-) -> Result<()> {
+) -> Result<usize> {
     let weigh = |object: Option<&Object>| {
         object.filter(|it| !it.is_temporary()).map_or(0, Object::size_bytes)
     };
@@ -45,14 +50,57 @@ pub(crate) fn check(
         }
         (before, after) = (before + old, after + new);
     }
-    let Some(limit_bytes) = limit_bytes.filter(|_| after > before) else { return Ok(()) };
-    if committed.objects().map(Some).map(weigh).sum::<usize>() + after - before > limit_bytes {
-        let megabytes = limit_bytes >> 20;
-        return Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "the database's definitions are too large")
+    Ok(after.saturating_sub(before))
+}
+
+pub(crate) fn of_row(row: &[u8]) -> Result<usize> {
+    Ok(stored::decode(row)?.as_ref().map_or(0, Object::size_bytes))
+}
+
+/// What the definitions of all databases together may take.
+pub(crate) struct Budget {
+    limit_bytes: usize,
+    /// What this thread may still add before it measures them again.
+    allowance_bytes: AtomicUsize,
+}
+
+impl Budget {
+    pub fn new(limit_bytes: usize) -> Budget {
+        Budget { limit_bytes, allowance_bytes: AtomicUsize::new(0) }
+    }
+
+    /// For a transaction that is about to commit. One that adds nothing always passes, so that a
+    /// catalog which is too large can be mended.
+    pub async fn charge(&self, transaction: &Transaction, bytes: usize) -> Result<()> {
+        if self.allowance_bytes.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(bytes)).is_ok() {
+            return Ok(());
+        }
+        // Those who measure take turns, so that each counts what the last has added.
+        transaction
+            .hold_table_lock(table_locks::FOR_WEIGHING, TableLockMode::Exclusive, true)
+            .await?;
+        let Some(room) = self.limit_bytes.checked_sub(measure(transaction).await? + bytes) else {
+            let megabytes = self.limit_bytes >> 20;
+            return Err(sql_error!(
+                PROGRAM_LIMIT_EXCEEDED,
+                "the databases' definitions are too large"
+            )
             .with_detail(format!(
                 "Each thread of this node has {megabytes} MB for its copy of them."
             ))
             .with_hint("Drop some, or give the nodes a larger --memory-mib or fewer --threads."));
+        };
+        self.allowance_bytes.store(room / ALLOWANCE_DIVISOR, Relaxed);
+        Ok(())
     }
-    Ok(())
+}
+
+async fn measure(transaction: &Transaction) -> Result<usize> {
+    let errand = Errand::begin(transaction.engine())?;
+    let (snapshot, mut rest, mut bytes) = (errand.snapshot().await?, Some(KeyRange::default()), 0);
+    while let Some(rows) = errand.scan(stored::OBJECTS, &mut rest, snapshot, 256).await? {
+        transaction.breathe().await?;
+        bytes += rows.iter().map(|(_, row)| of_row(row)).sum::<Result<usize>>()?;
+    }
+    Ok(bytes)
 }

@@ -76,6 +76,24 @@ async fn the_tree_of_a_node_that_died_is_collected() {
 }
 
 #[tokio::test]
+async fn every_abandoned_tree_is_freed_while_the_disks_are_full() {
+    let memory = MemoryEngine::new();
+    let mut trees = Vec::new();
+    for _ in 0..2 {
+        let Load { session, transaction, table, .. } = Load::start(memory.clone()).await;
+        trees.push(table.tree);
+        transaction.rollback();
+        std::mem::forget(session);
+    }
+    memory.fill_disks();
+    let engine: Rc<dyn Engine> = memory;
+    _ = collect_garbage(&engine).await;
+    for tree in trees {
+        assert!(is_freed(&engine, tree).await);
+    }
+}
+
+#[tokio::test]
 async fn a_standby_sweeps_no_intents_until_it_is_promoted() {
     let engine: Rc<dyn Engine> = MemoryEngine::new();
     let errand = || Errand::begin(&engine).unwrap();

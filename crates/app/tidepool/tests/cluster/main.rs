@@ -19,6 +19,7 @@ mod databases;
 mod differential;
 mod dumps;
 mod encryption;
+mod full_disks;
 mod generated_transactions;
 mod greedy_clients;
 mod greedy_reads;

@@ -4,6 +4,7 @@
 use std::net::TcpStream;
 use std::process::Stdio;
 
+use tidepool_testbed::postgres::NoTls;
 use tidepool_testbed::{Cluster, RawClient, eventually, rows, sqlstate, succeed};
 
 use crate::greedy_clients::raw;
@@ -98,6 +99,22 @@ fn definitions_are_bounded() {
     assert_eq!(sqlstate(owner, &comment(7, 4)), "54000");
     owner.batch_execute("DROP TABLE t1, t2").unwrap();
     owner.batch_execute(&comment(7, 4)).unwrap();
+
+    // Another database shares the bound, however it is filled.
+    owner.batch_execute("CREATE DATABASE other").unwrap();
+    let connect = || cluster.config(0).dbname("other").connect(NoTls).unwrap();
+    assert_eq!(sqlstate(&mut connect(), &comment(1, 4)), "54000");
+    owner.batch_execute("DROP TABLE t3, t4, t5").unwrap();
+    let mut rivals: Vec<_> = (0..4).map(|_| connect()).collect();
+    for (number, rival) in rivals.iter_mut().enumerate() {
+        rival.batch_execute(&format!("BEGIN; {}", comment(number, 5))).unwrap();
+    }
+    let commits = rivals
+        .into_iter()
+        .map(|mut rival| std::thread::spawn(move || rival.batch_execute("COMMIT").is_ok()));
+    let commits = Vec::from_iter(commits).into_iter().map(|it| it.join().unwrap());
+    assert_eq!(commits.filter(|has_passed| *has_passed).count(), 1);
+    assert_eq!(sqlstate(owner, "CREATE DATABASE copy TEMPLATE other"), "54000");
 }
 
 #[test]
@@ -197,7 +214,7 @@ fn a_log_that_no_one_reads_holds_up_no_login() {
     let logins = std::thread::spawn({
         let config = cluster.config(0);
         move || {
-            let connect = || config.connect(tidepool_testbed::postgres::NoTls).unwrap();
+            let connect = || config.connect(NoTls).unwrap();
             let admin = &mut connect();
             // Each is logged, and a pipe holds 64 KiB.
             (0..1000).for_each(|_| {
@@ -209,4 +226,18 @@ fn a_log_that_no_one_reads_holds_up_no_login() {
     eventually("all have been served", || logins.is_finished());
     node.kill().and_then(|()| node.wait()).unwrap();
     logins.join().unwrap();
+}
+
+/// No file can be made to stall without privileges. So this looks at who would be stalled by it.
+#[test]
+fn a_log_file_is_written_by_a_thread_that_does_nothing_else() {
+    let cluster = start("--nodes 1");
+    let node = cluster.process("node0");
+    let logged = std::fs::metadata(&node.log).unwrap().len();
+    let threads = std::fs::read_dir(format!("/proc/{}/task", node.find().unwrap())).unwrap();
+    let read = |thread: &std::path::Path, name| std::fs::read_to_string(thread.join(name)).unwrap();
+    let writer = threads.map(|it| it.unwrap().path()).find(|it| read(it, "comm") == "log\n");
+    let counts = read(&writer.expect("a thread for the log"), "io");
+    let written: u64 = words(counts.split_once("wchar:").unwrap().1)[0].parse().unwrap();
+    assert!(logged > 0 && written >= logged, "{written} of {logged}");
 }

@@ -43,7 +43,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// In reads. A channel stays listed for a while, since listing one makes every thread reload.
 const DELETE_EVERY: u64 = 10;
 const TIDY_EVERY: u64 = 1000;
-const DELETES_AT_ONCE: usize = 4096;
+const WRITES_AT_ONCE: usize = 4096;
 /// A session that lets this much pile up, unread or in one long transaction, is disconnected. So is one
 /// that has more than its share while the node is short of memory.
 const MAX_MAILBOX_BYTES: usize = 256 << 20;
@@ -142,12 +142,16 @@ struct State {
     address: Option<Address>,
     /// Every channel that the list may have this inbox under.
     channels: BTreeMap<Channel, Audience>,
+    /// Those that the list lacks because the disks were full.
+    owed: BTreeSet<Channel>,
+    /// Whether the task holds the lock that tells notifiers so.
+    has_declared_debt: bool,
 }
 
 #[derive(Default)]
 struct Audience {
     mailboxes: Vec<Arc<Mailbox>>,
-    /// Whether the list is known to have it.
+    /// Whether every notifier finds it in the list, or knows that an entry is owed.
     is_registered: bool,
 }
 
@@ -181,7 +185,7 @@ impl Subscription {
     }
 
     fn with_audience<T>(&self, visit: impl FnOnce(&mut Audience) -> T) -> Option<T> {
-        let State { address, channels } = &mut *self.inbox.state.lock();
+        let State { address, channels, .. } = &mut *self.inbox.state.lock();
         channels.get_mut(&self.channel).filter(|_| *address == Some(self.address)).map(visit)
     }
 }
@@ -221,6 +225,61 @@ impl Inbox {
         })
     }
 
+    /// Adds entries to the list, or else owes them. The caller has closed the channels' table locks.
+    pub(super) async fn list(
+        &self,
+        entries: &[(Channel, Address)],
+        engine: &Rc<dyn Engine>,
+    ) -> Result<()> {
+        match listeners::add(engine, entries).await {
+            Err(EngineError::DiskFull) => {}
+            outcome => return outcome,
+        }
+        self.state.lock().owed.extend(entries.iter().map(|(channel, _)| channel.clone()));
+        listeners::wait_until(async || {
+            let state = self.state.lock();
+            Ok(state.has_declared_debt || state.owed.is_empty())
+        })
+        .await
+    }
+
+    /// `debt` is what [`listeners::declare_debt`] gave, for as long as anything is owed.
+    async fn pay_debt(
+        &self,
+        debt: &mut Option<Errand>,
+        address: Address,
+        engine: &Rc<dyn Engine>,
+    ) -> Result<()> {
+        // After an eviction the state is that of another inbox.
+        let own_state = || {
+            let state = Some(self.state.lock()).filter(|it| it.address == Some(address));
+            state.ok_or(EngineError::Recovery)
+        };
+        let entry = |channel: &Channel| (channel.clone(), address);
+        let owed = Vec::from_iter(own_state()?.owed.iter().take(WRITES_AT_ONCE).map(entry));
+        if debt.is_none() && !owed.is_empty() {
+            *debt = Some(listeners::declare_debt(engine).await?);
+            own_state()?.has_declared_debt = true;
+        }
+        let Some(declared) = debt else { return Ok(()) };
+        let outcome = listeners::add(engine, &owed).await;
+        let state = &mut *own_state()?;
+        if declared.vouch().is_err() {
+            // Someone may have notified without them.
+            for channel in std::mem::take(&mut state.owed) {
+                let Some(audience) = state.channels.get_mut(&channel) else { continue };
+                audience.is_registered = false;
+                audience.end_listeners();
+            }
+        } else if outcome.is_ok() {
+            owed.iter().for_each(|(channel, _)| _ = state.owed.remove(channel));
+        }
+        if state.owed.is_empty() {
+            (*debt, state.has_declared_debt) = (None, false);
+        }
+        outcome
+    }
+
     /// Hands out every row that was committed before the call.
     pub(crate) async fn read(&self, engine: &Rc<dyn Engine>) -> Result<()> {
         let begun_before = self.reads_begun.load(SeqCst);
@@ -251,8 +310,10 @@ impl Inbox {
         let _sentry = Sentry::post(engine.clone(), None, PATIENCE, move || {
             inbox.state.lock().end_listeners()
         });
+        let mut debt = None;
         for round in 1_u64.. {
             tokio::time::sleep(READ_EVERY).await;
+            _ = self.pay_debt(&mut debt, address, &engine).await;
             let was_unlisted = self.state.lock().channels.is_empty();
             let mut is_emptied = self.read(&engine).await.is_ok();
             if was_unlisted || round % DELETE_EVERY == 0 {
@@ -267,7 +328,7 @@ impl Inbox {
                 return;
             }
             if was_unlisted && is_emptied && state.channels.is_empty() {
-                state.address = None;
+                *state = State::default();
                 return;
             }
         }
@@ -275,7 +336,7 @@ impl Inbox {
 
     async fn delete_delivered(&self, engine: &Rc<dyn Engine>) -> Result<()> {
         let keys = Vec::from_iter(self.reader.lock().await.delivered.iter().cloned());
-        for keys in keys.chunks(DELETES_AT_ONCE) {
+        for keys in keys.chunks(WRITES_AT_ONCE) {
             let rows = keys.iter().map(|key| RowKey { tree: INBOXES, key: key.clone() });
             delete(Errand::begin(engine)?, rows).await?;
             // A read whose snapshot still shows them has ended by the time that this gets its turn.
@@ -303,6 +364,7 @@ impl Inbox {
                     continue;
                 }
                 state.channels.insert(channel.clone(), Audience::default());
+                state.owed.remove(&channel);
             }
             delete(errand, [channel.entry_for(address).0]).await?;
             let mut state = self.state.lock();
@@ -318,14 +380,19 @@ impl State {
     fn live_address(&mut self, engine: &Rc<dyn Engine>) -> Option<Address> {
         if self.address.take_if(|address| engine.has_left(address.reader)).is_some() {
             self.end_listeners();
-            self.channels.clear();
+            *self = State::default();
         }
         self.address
     }
 
     fn end_listeners(&self) {
-        let mailboxes = self.channels.values().flat_map(|audience| &audience.mailboxes);
-        mailboxes.for_each(|mailbox| mailbox.interrupt.raise(EngineError::Terminated));
+        self.channels.values().for_each(Audience::end_listeners);
+    }
+}
+
+impl Audience {
+    fn end_listeners(&self) {
+        self.mailboxes.iter().for_each(|mailbox| mailbox.interrupt.raise(EngineError::Terminated));
     }
 }
 
@@ -335,8 +402,7 @@ async fn forget_departed(engine: &Rc<dyn Engine>) -> Result<()> {
         for address in addresses.into_iter().filter(|it| engine.has_left(it.reader)) {
             let errand = Errand::begin(engine)?;
             let (snapshot, mut rest) = (errand.snapshot().await?, address.range());
-            while let Some(rows) =
-                errand.scan(INBOXES, &mut rest, snapshot, DELETES_AT_ONCE).await?
+            while let Some(rows) = errand.scan(INBOXES, &mut rest, snapshot, WRITES_AT_ONCE).await?
             {
                 let keys = rows.iter().map(|(key, _)| RowKey { tree: INBOXES, key: key.into() });
                 delete(Errand::begin(engine)?, keys).await?;

@@ -10,6 +10,8 @@
 //! - A commit that notifies enters the channel's table lock and then looks at the list. The commit
 //!   of a node's first LISTEN closes that table lock and adds to the list. So of the two, either
 //!   the notifier sees the listener, or it has committed before the LISTEN has.
+//! - LISTEN is no write to its client, so it must work on full disks. The node then *owes* the
+//!   entry, and says so by holding a lock until it has written it. Meanwhile no notifier trusts the list.
 //!
 //! Rows sort by a snapshot taken just before their commit. So a transaction that was acknowledged
 //! before another began to commit is heard first. So is one that had a row before another, since the

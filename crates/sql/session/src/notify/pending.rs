@@ -125,8 +125,8 @@ impl Notifications {
             let channel = Channel::new(login.database, name);
             transaction.breathe().await?;
             let version = transaction.enter(channel.table_lock()).await?;
-            let mut addresses: BTreeSet<Address> =
-                thread.listeners.of(&channel, transaction.engine(), version).await?;
+            let listing = thread.listeners.of(&channel, transaction.engine(), version);
+            let mut addresses: BTreeSet<Address> = transaction.wait_for(listing).await??;
             addresses.extend(joining.get(name).map(Subscription::address));
             for address in addresses {
                 let snapshot = match order {
@@ -160,6 +160,7 @@ impl Notifications {
         // What was sent before now is only for those who were listening then.
         inbox.read(transaction.engine()).await?;
         mailbox.retain(|it| self.listening.contains_key(&it.channel));
+        let mut unlisted = Vec::new();
         for name in names {
             let channel = Channel::new(login.database, &name);
             let subscription = inbox.subscribe(&channel, mailbox, transaction)?;
@@ -167,10 +168,12 @@ impl Notifications {
                 transaction
                     .hold_table_lock(channel.table_lock(), TableLockMode::Exclusive, true)
                     .await?;
-                let (key, row) = channel.entry_for(subscription.address());
-                transaction.put(&key, row)?;
+                unlisted.push((channel, subscription.address()));
             }
             joining.insert(name, subscription);
+        }
+        if !unlisted.is_empty() {
+            transaction.wait_for(inbox.list(&unlisted, transaction.engine())).await??;
         }
         Ok(joining)
     }

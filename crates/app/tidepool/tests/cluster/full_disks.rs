@@ -1,0 +1,111 @@
+//! While the stores' disks are full, all that is no write to a client goes on.
+
+use std::fs::File;
+use std::path::PathBuf;
+use std::process::{Child, Stdio};
+
+use tidepool_testbed::postgres::Client;
+use tidepool_testbed::{Cluster, RawClient, eventually, rows, sqlstate};
+
+use crate::greedy_clients::raw;
+use crate::start;
+
+/// A cluster whose stores each run on a small tmpfs, in a mount namespace of their own.
+struct SmallDisks {
+    cluster: Cluster,
+    stores: Vec<Child>,
+    ballasts: Vec<PathBuf>,
+}
+
+impl SmallDisks {
+    fn start(arguments: &str) -> SmallDisks {
+        let (cluster, mut stores, mut ballasts) = (start(arguments), Vec::new(), Vec::new());
+        cluster.down();
+        // The shell's own directory stays the one beneath the mount.
+        let script =
+            r#"cd "$0" && mount -t tmpfs -o size=64m tmpfs "$0" && cp -a . "$0" && exec "$@""#;
+        for name in ["store0", "store1", "store2"] {
+            let process = cluster.process(name);
+            let dir = process.dir.as_ref().unwrap();
+            let mut store = cluster.command("unshare");
+            store.args(["-rm", "sh", "-c", script]).arg(dir).args(&process.argv);
+            let store = store.stderr(Stdio::null()).spawn().unwrap();
+            ballasts.push(format!("/proc/{}/root{}/ballast", store.id(), dir.display()).into());
+            stores.push(store);
+            eventually("it runs", || process.find().is_some());
+        }
+        cluster.up();
+        SmallDisks { cluster, stores, ballasts }
+    }
+
+    /// Takes whatever space is left, or has come free.
+    fn take_space(&self) {
+        for path in &self.ballasts {
+            let mut ballast = File::options().append(true).create(true).open(path).unwrap();
+            std::io::copy(&mut std::io::repeat(0), &mut ballast).unwrap_err();
+        }
+    }
+
+    /// Returns once the client's commits are refused.
+    fn fill(&self, client: &mut Client) {
+        _ = client.batch_execute("CREATE TABLE IF NOT EXISTS filler (text text)");
+        let insert = "INSERT INTO filler SELECT md5(random()::text) FROM generate_series(1, 1000)";
+        let refusal = (0..10_000).find_map(|_| {
+            self.take_space();
+            client.batch_execute(insert).err()
+        });
+        assert_eq!(refusal.unwrap().code().unwrap().code(), "53100");
+    }
+
+    fn free(&self) {
+        self.ballasts.iter().for_each(|path| std::fs::remove_file(path).unwrap());
+    }
+}
+
+impl Drop for SmallDisks {
+    fn drop(&mut self) {
+        self.stores.iter_mut().for_each(|store| _ = store.kill().and_then(|()| store.wait()));
+    }
+}
+
+fn hears(listener: &mut RawClient, notification: &str) -> bool {
+    listener.query("").lines().contains(&format!("notification {notification}"))
+}
+
+#[test]
+fn a_listener_that_came_while_the_disks_were_full_misses_nothing() {
+    let disks = SmallDisks::start("--nodes 3 --threads 1");
+    let (sender, listener) = (&mut disks.cluster.connect(0), &mut raw(&disks.cluster, 1));
+    // The sender now remembers that no one listens.
+    sender.batch_execute("NOTIFY bell0").unwrap();
+    disks.fill(sender);
+    for number in 0..300 {
+        disks.take_space();
+        assert_eq!(listener.query(&format!("LISTEN bell{number}")).lines(), ["LISTEN"]);
+    }
+    disks.cluster.kill("node2");
+    eventually("the others have recovered", || {
+        rows(sender, "SELECT count(*) FROM tidepool_members") == ["2"]
+    });
+    disks.fill(sender);
+    assert_eq!(sqlstate(sender, "NOTIFY bell299, 'too soon'"), "53100");
+
+    disks.free();
+    eventually("there is room", || sender.batch_execute("NOTIFY bell299, 'first'").is_ok());
+    eventually("it is heard", || hears(listener, "bell299: first"));
+    sender.batch_execute("NOTIFY bell0, 'second'").unwrap();
+    eventually("it is heard", || hears(listener, "bell0: second"));
+}
+
+#[test]
+fn a_temporary_table_can_be_dropped() {
+    let disks = SmallDisks::start("--nodes 1 --threads 1");
+    let client = &mut disks.cluster.connect(0);
+    client
+        .batch_execute("CREATE TEMP TABLE a AS SELECT 1; CREATE TEMP TABLE b AS SELECT 1")
+        .unwrap();
+    for statement in ["DROP TABLE a", "DISCARD ALL"] {
+        disks.fill(client);
+        client.batch_execute(statement).unwrap();
+    }
+}
