@@ -6,13 +6,20 @@ from client import Connection, Lost, SqlError, url
 from cluster import Breakdown, Cluster, wait_until
 from faults import FAULTS, cut_power
 from load import Load, Surge
-from machines import Network, run
+from machines import NETWORKS, run
 from record import PATIENCE, write
 from workloads import WORKLOADS, standby
 
 # A fault lasts at least this long, and then until some node has served, though no longer than the documents' longest wait.
 SHORTEST_FAULT, LONGEST_FAULT = 4, 30
 SURGE_SECONDS = 8
+
+
+def prepare_directory(directory):
+    (directory / 'memory').mkdir()
+    run('mount', '-t', 'tmpfs', 'tmpfs', directory / 'memory')
+    (directory / 'secret').touch(0o600)
+    (directory / 'secret').write_text(os.urandom(32).hex())
 
 
 def create_schema(endpoint, options):
@@ -22,13 +29,16 @@ def create_schema(endpoint, options):
     for workload in WORKLOADS: connection.ok(workload.schema(options))
 
 
+def read_rows(url, query, seconds=PATIENCE):
+    "psql reads millions of rows much faster than the recording client does."
+    done = subprocess.run(['timeout', str(seconds), 'psql', '-XAt', '-c', query, url], text=True, capture_output=True)
+    if done.returncode: raise Breakdown(f'`{query}` ended with {done.returncode}: {done.stderr}')
+    return sorted(json.loads('[[' + done.stdout.strip().replace('|', ',').replace('\n', '],[') + ']]')) if done.stdout else []
+
+
 def read_books(endpoint):
-    "Every table, while nothing writes. psql reads millions of rows much faster than the recording client does."
-    def read(query):
-        done = subprocess.run(['timeout', str(PATIENCE), 'psql', '-XAt', '-c', query, url(endpoint)], text=True, capture_output=True)
-        if done.returncode: raise Breakdown(f'`{query}` ended with {done.returncode}: {done.stderr}')
-        return sorted(json.loads('[[' + done.stdout.strip().replace('|', ',').replace('\n', '],[') + ']]')) if done.stdout else []
-    return {name: read(query) for workload in WORKLOADS for name, query in workload.BOOKS.items()}
+    "Every table, while nothing writes."
+    return {name: read_rows(url(endpoint), query) for workload in WORKLOADS for name, query in workload.BOOKS.items()}
 
 
 def serves(endpoint, number, writes):
@@ -52,6 +62,8 @@ def starvation():
 
 
 class Campaign:
+    BACKUP_FLAGS = ['--every', '60s', '--percent', 100]
+
     def __init__(self, options, file):
         self.options, self.file, self.random = options, file, random.Random(options.seed)
         self.archive, self.numbers, self.standby = options.dir / 'memory/archive', itertools.count(1), None
@@ -70,32 +82,40 @@ class Campaign:
 
     def run(self):
         options = self.options
-        (options.dir / 'memory').mkdir()
-        run('mount', '-t', 'tmpfs', 'tmpfs', options.dir / 'memory')
-        (options.dir / 'secret').touch(0o600)
-        (options.dir / 'secret').write_text(os.urandom(32).hex())
-        self.network = Network()
-        flags = ['--threads', options.threads, '--cache-mib', options.cache_mib, '--placement', options.placement, '--relay', options.relay]
-        self.cluster = cluster = Cluster(options, self.network, 'main', options.nodes, flags, real_disks=True)
-        create_schema(cluster.endpoint(cluster.nodes[0]), options)
+        prepare_directory(options.dir)
+        self.network = NETWORKS[options.network]()
+        self.cluster = cluster = Cluster(options, self.network, 'main', options.nodes, self.node_flags(), real_disks=True)
+        self.open_the_bank()
         load = Load(options, cluster.endpoints(), 'clients')
-        cluster.add_service('backup', 'backup', '--follow', '--every', '60s', '--percent', 100, '--to', self.archive)
+        cluster.add_service('backup', 'backup', '--follow', *self.BACKUP_FLAGS, '--to', self.archive)
         with self.promising('Standby'): self.build_standby()
-        with self.promising('Live'):
-            for number, name in enumerate(options.faults):
-                if time.time() - self.began > options.seconds:
-                    self.say(f'no time is left for {options.faults[number:]}')
-                    break
-                self.inflict(name, surging=options.surge_clients and (number - 1) % options.surge_every == 0)
+        with self.promising('Live'): self.inflict_all()
         self.mend()
-        with self.promising('Backup'): self.wait_for_archive(time.time())
-        # A moment under load, for a restore to aim at.
-        moment = time.time()
-        time.sleep(2)
+        moment = self.choose_moment()
         if not load.stop(): self.broken('Live', "a client ended with the audit's own error")
         with self.promising('Live'): self.close_the_books(moment)
         for log in sorted(options.dir.glob('*.log')):
             for panic in re.findall(r'panicked at.*\n.*', log.read_text(errors='replace'))[:1]: self.broken('Live', f'{log.name}: {panic}')
+
+    def node_flags(self):
+        options = self.options
+        return ['--threads', options.threads, '--cache-mib', options.cache_mib, '--placement', options.placement, '--relay', options.relay]
+
+    def open_the_bank(self): create_schema(self.cluster.endpoint(self.cluster.nodes[0]), self.options)
+    def read_books(self, endpoint): return read_books(endpoint)
+
+    def choose_moment(self):
+        "A moment under load, for a restore to aim at."
+        with self.promising('Backup'): self.wait_for_archive(time.time())
+        moment = time.time()
+        time.sleep(2)
+        return moment
+
+    def inflict_all(self):
+        options = self.options
+        for number, name in enumerate(options.faults):
+            if time.time() - self.began > options.seconds: return self.say(f'no time is left for {options.faults[number:]}')
+            self.inflict(name, surging=options.surge_clients and (number - 1) % options.surge_every == 0)
 
     def inflict(self, name, surging):
         cluster, waited, start = self.cluster, starvation(), time.time()
@@ -128,9 +148,11 @@ class Campaign:
                  f"whole {fault['mended'] - fault['end']:.1f} s after its end, starved {fault['starved']:.0%}")
         if fault.get('outage') and self.folders() == folders: time.sleep(3)
         if fault.get('gentle') and self.folders() != folders: self.broken('Backup', f'the archive started a new folder during {name}')
-        if self.standby and self.folders() != self.followed_folders:
-            with self.promising('Standby'): self.promote_standby()
-            with self.promising('Standby'): self.build_standby()
+        if self.standby and self.folders() != self.followed_folders: self.replace_standby()
+
+    def replace_standby(self):
+        with self.promising('Standby'): self.promote_standby()
+        with self.promising('Standby'): self.build_standby()
 
     def probe(self, nodes, writes=True):
         with ThreadPoolExecutor(len(nodes)) as pool:
@@ -205,7 +227,7 @@ class Campaign:
 
     def keep_books(self, cluster, name, promise, is_copy, **bounds):
         "A copy of the final books is kept only if it differs. `promise` is what a mistake in these books breaks."
-        tables = read_books(cluster.endpoint(cluster.nodes[-1]))
+        tables = self.read_books(cluster.endpoint(cluster.nodes[-1]))
         if name == 'final': self.final = tables
         write(self.file, 'books', dict(name=name, promise=promise, is_copy=is_copy, **bounds,
                                        tables=None if is_copy and tables == self.final else tables))

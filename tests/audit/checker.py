@@ -1,7 +1,7 @@
 """Holds a record against each promise. It knows nothing of tidepool but what the documents say."""
 from collections import Counter, defaultdict
 
-from workloads import WORKLOADS, standby
+from workloads import WORKLOADS, payday, standby
 
 PROMISES = {
     'Durable': 'an acknowledged commit survives',
@@ -25,7 +25,7 @@ PROMISES = {
 LEASE_SECONDS = 2
 ALWAYS_ALLOWED = {'40001', '40P01', '57P03', '08007', '57P01', 'lost', 'hung'}
 # These go on when the disks are full.
-READS = {'balance', 'total', 'lane', 'coins', 'imported', 'consume', 'listen', 'counter'}
+READS = {'balance', 'total', 'lane', 'coins', 'imported', 'consume', 'listen', 'counter', *payday.KINDS}
 
 
 def check(record):
@@ -47,13 +47,14 @@ def violations(record):
             if not record.ok(kind): yield 'Live', f'no {kind} ever succeeded'
         yield from workload.check_reads(record)
     yield from standby.check_reads(record)
+    yield from payday.check_reads(record)
     inherited = set()
     for books in sorted(record.books, key=lambda books: books['name'] != 'final'):
         if books['tables'] is None: continue
         if books['is_copy']:
             differing = [name for name, rows in books['tables'].items() if rows != record.final[name]]
             if differing: yield books['promise'], f"{books['name']} differs from the final books in {differing}"
-        for workload in WORKLOADS:
+        for workload in [*WORKLOADS, payday]:
             for promise, evidence in workload.check_books(record, books):
                 # A copy is not to blame for what the first site did wrong.
                 if books['name'] == 'final': inherited.add(evidence)
@@ -91,4 +92,4 @@ def figures(record):
         states = Counter(operation.get('state', 'ok') for operation in operations)
         longest = max((operation['end'] - operation['begin'] for operation in operations), default=0)
         lines.append(f'  {kind:15} longest {longest:5.1f} s  ' + ', '.join(f'{count:,} {state}' for state, count in states.most_common()))
-    return '\n'.join(lines)
+    return '\n'.join([*lines, *payday.figures(record)])

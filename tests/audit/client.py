@@ -8,13 +8,13 @@ sys.path.append(str(Path(__file__).resolve().parent.parent / 'known-issues'))
 from pgwire import Conn, Lost, SqlError  # noqa: E402
 
 
-def url(endpoint): return f'postgres://tidepool:{PASSWORD}@{endpoint}/tidepool?sslmode=disable'
+def url(endpoint, database='tidepool'): return f'postgres://tidepool:{PASSWORD}@{endpoint}/{database}?sslmode=disable'
 
 
 class Connection(Conn):
-    def __init__(self, endpoint, timeout=PATIENCE):
+    def __init__(self, endpoint, timeout=PATIENCE, database='tidepool'):
         self.notifications = []
-        super().__init__(endpoint, 'tidepool', PASSWORD, 'tidepool', timeout)
+        super().__init__(endpoint, 'tidepool', PASSWORD, database, timeout)
 
     def read(self):
         kind, body = super().read()
@@ -32,6 +32,7 @@ class Client:
     "It stays with a random node for a while, and goes to another when that one fails."
     def __init__(self, number, endpoints, options):
         self.endpoints, self.accounts, self.rows = endpoints, options.accounts, options.rows
+        self.database = options.database
         self.random = random.Random(f'{options.seed} {number}')
         self.number, self.count, self.connection, self.node, self.lines = number, 0, None, None, io.StringIO()
 
@@ -39,7 +40,7 @@ class Client:
         if self.connection and self.random.random() < 0.003: self.disconnect()
         if not self.connection:
             self.node = self.random.choice(sorted(self.endpoints))
-            try: self.connection = Connection(self.endpoints[self.node])
+            try: self.connection = Connection(self.endpoints[self.node], database=self.database)
             except Lost: time.sleep(0.05)
         return self.connection
 

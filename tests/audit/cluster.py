@@ -29,8 +29,9 @@ class Cluster:
         for store in self.stores:
             if real_disks: self.disks[store] = Disk(self.data / f'{store}.image', self.data / store)
             self.commands[store] = ['store', '--dir', self.data / store / 'data', *self.listen(store, 7400)]
-        for node in self.nodes:
-            self.commands[node] = ['node', '--name', node, '--sql', self.endpoint(node), *self.listen(node, 7300), *node_flags]
+        for number, node in enumerate(self.nodes, 1):
+            flags = [str(flag).format(number=number) for flag in node_flags]
+            self.commands[node] = ['node', '--name', node, '--sql', self.endpoint(node), *self.listen(node, 7300), *flags]
         self.start_missing()
         self.tool('init')
         self.wait_until_ready()
@@ -52,7 +53,7 @@ class Cluster:
     def tool(self, *arguments):
         try:
             done = subprocess.run([self.options.program, *map(str, arguments)], env=self.environment(), text=True,
-                                  capture_output=True, timeout=2 * PATIENCE)
+                                  capture_output=True, timeout=self.options.tool_seconds)
         except subprocess.TimeoutExpired: raise Breakdown(f'`{arguments[0]}` on {self.name} did not end') from None
         if done.returncode: raise Breakdown(f'`{arguments[0]}` on {self.name} failed: {done.stdout[-1000:]}{done.stderr[-500:]}')
         return done.stdout
@@ -67,7 +68,7 @@ class Cluster:
         for name, command in self.commands.items():
             if name in self.running: continue
             with open(self.log(name), 'a') as log:
-                argv = ['nsenter', f'--net=/run/netns/{name}', self.options.program, *map(str, command)]
+                argv = [*self.network.entering(name), self.options.program, *map(str, command)]
                 self.running[name] = subprocess.Popen(argv, env=self.environment(), stdout=log, stderr=log, start_new_session=True)
 
     def signal(self, names, number):

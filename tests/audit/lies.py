@@ -1,8 +1,9 @@
 """Ways to doctor a record that keeps every promise, each of which the checker must catch under the right promise."""
-import copy
+import copy, functools
 
 import checker
 from record import Record
+from workloads import payday
 
 LIES = []
 
@@ -33,6 +34,21 @@ def copy_of_the_books(record, promise, **bounds):
 
 
 def read_at_standby(record, kind, **fields): record.kinds[f'standby-{kind}'].append(dict(last(record, kind), **fields))
+
+
+def add_payday(record):
+    "A payday of two transfers of 5, one with a fee of 1, which the caller then spoils."
+    run = dict(count=2, unknown=0, audit='ok', errors={}, longest_wait_ms=[1], timeline=[dict(transfers=2, ended=0)])
+    record.paydays.append(run)
+    record.final.update({'payday-accounts': [[1, 1, -11], [2, 1, 10]], 'payday-debits': [[1, 2, 3, 11, 1, 0]],
+                         'payday-credits': [[2, 10]], 'payday-totals': [[1, 0]]})
+    for kind, fields in zip(payday.KINDS, [dict(total=2 * payday.OPENING), dict(seen=1)]):
+        record.kinds[kind].append(dict(kind=kind, outcome='ok', begin=0, end=1, **fields))
+    assert not checker.check(record)
+    return run
+
+
+def payday_lie(promise): return lambda tell: lie(promise)(functools.wraps(tell)(lambda record: tell(record, add_payday(record))))
 
 
 for kind in ['transfer', 'batch', 'call', 'add-shelf', 'move', 'import', 'enqueue', 'publish', 'notify', 'raise']:
@@ -128,6 +144,28 @@ def restore_has_later_commits(record): copy_of_the_books(record, 'Backup', whole
 def promoted_standby_lacks_a_commit(record): copy_of_the_books(record, 'Standby', whole_until=float('inf'))['events'].pop()
 @lie('Standby')
 def standby_shows_half_a_transfer(record): read_at_standby(record, 'total', total=1)
+@payday_lie('Durable')
+def payday_is_short(record, run): run['count'] += 1
+@payday_lie('Durable')
+def payday_has_other_transfers(record, run): run['audit'] = ['stored transfers equal acknowledged ones']
+@payday_lie('RetryIsSafe')
+def payday_is_doubled(record, run): run['count'] -= 1
+@payday_lie('Atomic')
+def payday_credits_another_account(record, run): record.final['payday-credits'][0][0] = 1
+@payday_lie('Atomic')
+def payday_loses_a_fee(record, run): record.final['payday-totals'][0][0] += 1
+@payday_lie('Consistent')
+def payday_is_seen_in_part(record, run): last(record, 'payday-total')['total'] -= 1
+@payday_lie('Fresh')
+def payday_fees_fall(record, run): later(record, 'payday-fees', seen=0)
+@payday_lie('NoDirtyRead')
+def payday_fees_are_ahead(record, run): later(record, 'payday-fees', seen=2)
+@payday_lie('KnownErrors')
+def payday_gets_an_internal_error(record, run): run['errors'] = {'XX000': 1}
+@payday_lie('Live')
+def payday_hangs(record, run): run['longest_wait_ms'].append(90_000)
+@payday_lie('Standby')
+def standby_lacks_some_of_payday(record, run): copy_of_the_books(record, 'Standby', whole_until=1)['payday-debits'][0][1] -= 1
 
 
 def all_are_caught(lines):

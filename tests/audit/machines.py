@@ -33,6 +33,10 @@ class Network:
             link set uplink up
             route add 10.77.0.0/16 via {subnet}.1\n''')
 
+    def entering(self, name):
+        "What runs a command on a host."
+        return ['nsenter', f'--net=/run/netns/{name}']
+
     def cut_one_way(self, senders, receivers):
         pairs = [f'{self.addresses[one]} . {self.addresses[other]}' for one in senders for other in receivers]
         run('nft', '-f', '-', script=f"add element audit cuts {{ {', '.join(pairs)} }}")
@@ -42,6 +46,35 @@ class Network:
         self.cut_one_way(those, these)
 
     def heal(self): run('nft', 'flush set audit cuts')
+
+
+class Loopback(Network):
+    """Hosts that are only addresses on loopback, where a packet costs a fraction of what it does through the router.
+
+    Each host is a user, whose connections a rule of routing gives that host's address. So the same cuts can be made.
+    """
+    FIRST_USER = 47000
+
+    def __init__(self):
+        self.addresses, self.users = {}, {}
+        run('ip', '-batch', '-', script='link set lo up\nrule add pref 2 table local\nrule del pref 0\n')
+        run('nft', '-f', '-', script='''table audit {
+            set cuts { type ipv4_addr . ipv4_addr; }
+            chain hosts { type filter hook input priority 0; ip saddr . ip daddr @cuts drop; }
+        }''')
+
+    def add_host(self, name):
+        number = len(self.addresses) + 1
+        self.addresses[name], self.users[name] = address, user = f'127.77.{number}.2', self.FIRST_USER + number
+        run('ip', '-batch', '-', script=f'''rule add pref 1 uidrange {user}-{user} table {user}
+            route add local 127.77.0.0/16 dev lo src {address} table {user}\n''')
+
+    def entering(self, name):
+        "The users share the audit's files, which are root's."
+        return ['setpriv', f'--reuid={self.users[name]}', '--inh-caps=+dac_override', '--ambient-caps=+dac_override']
+
+
+NETWORKS = {'router': Network, 'loopback': Loopback}
 
 
 class Disk:

@@ -3,34 +3,48 @@ import argparse, gc, math, os, random, re, sys, time
 from collections import defaultdict
 from pathlib import Path
 
-import checker, lies
+import checker, drills, lies
 from campaign import Campaign, create_schema, read_books
 from faults import FAULTS
 from load import Load
-from record import Record, write
+from machines import NETWORKS
+from peak import Peak
+from record import PATIENCE, Record, write
 
 SIZES = {
     'small': dict(nodes=3, clients=8, processes=2, accounts=2000, rows=1500, surge_clients=2, seconds=120,
                   faults='kill-node,medley,isolate-zone,stall-stores,power-cut-everywhere,leave'),
     'medium': dict(nodes=6, clients=16, processes=3, accounts=5000, rows=3000, surge_clients=4, seconds=420),
     'full': dict(nodes=24, clients=96, processes=8, accounts=50000, rows=5000, surge_clients=16, seconds=450),
+    'peak': dict(nodes=24, clients=4, processes=3, accounts=2000, rows=1500, surge_clients=0, seconds=200, payday_clients=1440,
+                 cache_mib=512, network='loopback', faults='calm,kill-node,isolate-node,medley,pause-nodes,kill-in-turn,leave,'
+                 'cut-leaders-zone-from-another,power-cut-in-zone,stall-stores,power-cut-everywhere,replace-disk'),
 }
+OTHERWISE = dict(payday_clients=0, cache_mib=64, network='router')
 
 
 def parse():
     parser = argparse.ArgumentParser(description=__doc__)
+    parser.set_defaults(database='tidepool', tool_seconds=2 * PATIENCE)
     commands = parser.add_subparsers(dest='command', required=True)
     run = commands.add_parser('run', help='record a cluster through faults, and check the record; needs root')
-    run.add_argument('program', type=lambda path: Path(path).resolve(), help='the tidepool binary')
-    run.add_argument('dir', type=lambda path: Path(path).resolve(), help='a new directory for the logs and the record')
+    drill = commands.add_parser('drill', help='try what the documents tell an operator; needs root')
+    for command in run, drill:
+        command.add_argument('program', type=lambda path: Path(path).resolve(), help='the tidepool binary')
+        command.add_argument('dir', type=lambda path: Path(path).resolve(), help='a new directory for the logs and the record')
+    drill.add_argument('drills', nargs='*', metavar='DRILL', help=f"[default: all] {', '.join(drills.DRILLS)}")
+    drill.add_argument('--earlier', type=lambda path: Path(path).resolve(), help='the binary of an earlier release, to upgrade from')
     run.add_argument('--size', choices=SIZES, default='full', help='gives the defaults of the options below')
     run.add_argument('--faults', help=f"[default: each once, shuffled] {', '.join(FAULTS)}")
     for name, meaning in dict(nodes='at least 3', clients='recording clients that transfer', processes='that the clients run in',
                               accounts='at least 60', rows='that a large transaction writes', surge_clients="pgbench's, at each node",
-                              seconds='after which no further fault begins').items():
+                              seconds='after which no further fault begins', cache_mib='of each node',
+                              payday_clients='that post payday as fast as they can, from the first fault to the last').items():
         run.add_argument('--' + name.replace('_', '-'), type=int, help=meaning)
-    for name, default in dict(seed=1, surge_every=5, threads=1, cache_mib=64, placement='adaptive', relay='auto').items():
+    for name, default in dict(seed=1, surge_every=5, threads=1, placement='adaptive', relay='auto',
+                              payday_accounts=1_000_000, payday_flags='').items():
         run.add_argument('--' + name.replace('_', '-'), type=type(default), default=default, help=f'[default: {default}]')
+    run.add_argument('--network', choices=NETWORKS)
     run.add_argument('--without', nargs='+', default=[], metavar='TURN', help='clients to leave out, whose known bug hides others')
     run.set_defaults(turns=math.inf)
     sample = commands.add_parser('sample', help="record a few turns of each client on any server, such as PostgreSQL, and check them")
@@ -45,11 +59,11 @@ def parse():
 
 
 def run(options, file):
-    for name, value in SIZES[options.size].items():
+    for name, value in (OTHERWISE | SIZES[options.size]).items():
         if getattr(options, name) is None: setattr(options, name, value)
     options.faults = options.faults.split(',') if options.faults else random.Random(options.seed).sample(list(FAULTS), len(FAULTS))
     if unknown := set(options.faults) - set(FAULTS): sys.exit(f'there is no fault {unknown}')
-    Campaign(options, file).run()
+    (Peak if options.payday_clients else Campaign)(options, file).run()
 
 
 def sample(options, file):
@@ -80,10 +94,11 @@ def main():
     options = parse()
     if options.command == 'doctor': return lies.all_are_caught(options.record.read_text().splitlines())
     if options.command == 'check': return judge(options.record)
-    if options.command == 'run' and os.getpid() != 1:
+    if options.command in ('run', 'drill') and os.getpid() != 1:
         # Whatever ends the audit also ends its processes, hosts and mounts.
         os.execvp('unshare', ['unshare', '--net', '--mount', '--pid', '--fork', '--kill-child', '--mount-proc', sys.executable, *sys.argv])
     options.dir.mkdir(parents=True)
+    if options.command == 'drill': return drills.all_pass(options)
     path, began = options.dir / 'record', time.time()
     with open(path, 'w', buffering=1) as file:
         (run if options.command == 'run' else sample)(options, file)

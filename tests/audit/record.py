@@ -14,11 +14,12 @@ class Record:
     books      name, tables; has all that was acknowledged before `whole_until`, and nothing begun after `nothing_after`
     event      promise, evidence: what the audit itself saw go wrong, such as a crash
     surge      one run of pgbench: the amount of all its transfers, and how many were acknowledged
+    payday     the summary of `tidepool workload run`, and when each second of its timeline had ended
     """
-    PARTS = ('operation', 'fault', 'books', 'event', 'surge')
+    PARTS = ('operation', 'fault', 'books', 'event', 'surge', 'payday')
 
     def __init__(self, lines):
-        self.operations, self.faults, self.books, self.events, self.surges = parts = [[] for _ in self.PARTS]
+        self.operations, self.faults, self.books, self.events, self.surges, self.paydays = parts = [[] for _ in self.PARTS]
         self.kinds = defaultdict(list)
         for line in lines:
             (part, entry), = json.loads(line).items()

@@ -3,6 +3,6 @@
 `check_books` is given each copy of the books. `check_reads` holds what clients saw against the final ones.
 Both yield a promise and the evidence against it.
 """
-from . import counters, feeds, large, ledger, migrations, partitions, procedures, standby  # noqa: F401
+from . import counters, feeds, large, ledger, migrations, partitions, payday, procedures, standby  # noqa: F401
 
 WORKLOADS = [ledger, large, procedures, partitions, migrations, feeds, counters]
