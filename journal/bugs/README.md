@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of an outside review of
 `01ec486`.
 
-Of 308: 282 fixed, 4 refused, 15 left, 7 no bug.
+Of 308: 285 fixed, 4 refused, 12 left, 7 no bug.
 
 ## backups
 
@@ -19,7 +19,7 @@ Of 308: 282 fixed, 4 refused, 15 left, 7 no bug.
 | loss | [A backup of a standby restored tables that shared their rows](backup-of-a-standby.md) | refused |
 | loss | [A complete backup restored a table empty](backup-of-a-table-dropped-while-read.md) | fixed |
 | loss | [A backup went on in an archive that had lost its end](backup-resumes-over-a-gap.md) | fixed |
-| loss | [A restore gave a clone's data for the original's](clone-shares-an-archive.md) | left |
+| loss | [A restore gave a clone's data for the original's](clone-shares-an-archive.md) | fixed |
 | loss | [Increments whose sum passes 10^24 could not be restored](merged-increments-exceed-escrow.md) | fixed |
 | loss | [A standby was promoted from a place that lacked its archive](promote-accepts-a-place-without-the-archive.md) | fixed |
 | loss | [A backup could not be restored after four million transaction ids](restore-fails-after-many-transaction-ids.md) | fixed |
@@ -32,7 +32,7 @@ Of 308: 282 fixed, 4 refused, 15 left, 7 no bug.
 | wrong | [A restore to a moment had commits from seconds later](restore-at-includes-later-commits.md) | fixed |
 | wrong | [At a standby, DDL on a partition changed a snapshot under its reader](standby-ddl-on-a-partition-passes-readers.md) | fixed |
 | wrong | [A reader at a standby misses the rows of a partition that has just been added](standby-reader-misses-a-new-partition.md) | fixed |
-| wrong | [During its first copy, a standby showed some tables and not others](standby-shows-half-of-its-definitions.md) | left |
+| wrong | [During its first copy, a standby showed some tables and not others](standby-shows-half-of-its-definitions.md) | fixed |
 | stop | [No backup completed while a snapshot kept gigabytes of deleted rows](backup-fails-after-a-mass-delete.md) | fixed |
 | stop | [No backup completed of a table with large rows](backup-fails-on-a-table-of-large-rows.md) | fixed |
 | stop | [A backup that ran through `add-stores` exited when a node next died](backup-stalls-after-add-stores.md) | fixed |
@@ -306,7 +306,7 @@ Of 308: 282 fixed, 4 refused, 15 left, 7 no bug.
 | wrong | [Partitions by ranges of jsonb ignored the database's ICU collation](jsonb-ranges-ignore-icu.md) | refused |
 | wrong | [A foreign key acted before the triggers of a row that moved to another partition](moved-row-cascades-too-early.md) | fixed |
 | wrong | [An ALTER TYPE that changed only the collation did not check a CHECK again](new-collation-left-a-check-unchecked.md) | fixed |
-| wrong | [An index of the last release may not match its rows after the fixes of collations](old-index-no-longer-matches.md) | left |
+| wrong | [An index of the last release missed rows after the fixes of collations](old-index-no-longer-matches.md) | fixed |
 | wrong | [ON CONFLICT DO UPDATE moved a row to another partition](on-conflict-moved-a-row.md) | fixed |
 | wrong | [A function's output parameters were not checked against their domains](output-parameter-skipped-its-domain.md) | fixed |
 | wrong | [A parameter that stood for two columns was cut to the type of the first](parameter-was-cut-to-its-first-type.md) | fixed |

@@ -1,12 +1,12 @@
 # During its first copy, a standby showed some tables and not others
 
-Area: backups. Kind: wrong. Outcome: left.
+Area: backups. Kind: wrong. Outcome: fixed.
 
-Newly found, by reading. `tests/known-issues/backups/standby_shows_half_of_its_definitions.py` shows it.
+Found by reading. A restore did the same.
 
-**Cause.** Definitions of over 64 MiB in all are written in several commits (`write_catalog`), and no one keeps clients out meanwhile. A view whose
-table is still missing fails with 42P01. All rows are there by then, and all is whole once the command says that it serves reads.
+**Cause.** Definitions of over 64 MiB in all are written in several commits (`write_catalog`), and no one keeps clients out meanwhile.
 
-A promotion can't see half: tried in that state, it was refused, since the stage changes only in the last commit. For a restore, the manual already says to keep clients away.
+**Fix.** All but the last of those commits write a *curtain*, a row among the shared objects, and the last deletes it. A node that meets it while loading the catalog
+shows only what is built in. That costs no extra read, and no client has to be refused.
 
-**Why it is left.** The nodes would have to refuse clients while a restore is under way, but not the command's own queries.
+Test: `archives::definitions_that_are_larger_together_than_a_record_are_restored_and_appear_at_once`, which saw 5 of 10 tables without the fix.

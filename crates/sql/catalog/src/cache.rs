@@ -162,12 +162,11 @@ impl CatalogCache {
         let errand = Errand::begin(&self.engine)?;
         let version = self.engine.schema_version();
         let snapshot = errand.snapshot().await?;
-        let mut objects = stored::load(&errand, snapshot, stored::SHARED).await?;
-        if !objects.contains_key(&self.database) {
+        let Some(mut objects) = stored::load_visible(&errand, snapshot, self.database).await?
+        else {
             // It was dropped just as this connection logged in.
             return Err(tidepool_txn::EngineError::Terminated.into());
-        }
-        objects.extend(stored::load(&errand, snapshot, self.database).await?);
+        };
         crate::type_links::link(&mut objects, self.catalog.borrow().by_id());
         // The version also rises for recoveries and advisory locks, which must not cost the plans.
         if objects != *self.catalog.borrow().by_id() {

@@ -13,7 +13,7 @@ use crate::{Errand, Object, ObjectId};
 pub const CATALOG_TREES: [TreeId; 5] =
     [TreeId::OUTCOMES, TreeId::UNSWEPT, OBJECTS, OBJECT_IDS, TRANSACTION_NUMBERS];
 
-/// How far a restore or a standby has come. It is about this cluster, so no backup has it.
+/// How far a restore, a standby or a backup has come. It is about this cluster, so it is never restored.
 pub const RESTORE_STATE: TreeId = TreeId(TreeId::FIRST_UNRESERVED.0 - 1);
 
 /// While this row is there, the cluster is a standby, and its sessions only read.

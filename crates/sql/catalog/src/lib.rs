@@ -77,7 +77,7 @@ pub use sequence::sequence_position;
 pub use session::{CatalogSession, InUse, Mark};
 pub use snapshot::{Catalog, Relation};
 pub use statistics::Statistics;
-pub use stored::{GARBAGE, OBJECTS};
+pub use stored::{GARBAGE, OBJECTS, curtain};
 pub use stored_sql::{Place, StoredSql};
 pub use table::{
     Check, Column, ColumnDefault, Deferrable, Enabled, Exclusion, ForeignKey, Index, IndexMethod,

@@ -39,6 +39,15 @@ pub(crate) fn row_key(database: ObjectId, id: ObjectId) -> RowKey {
     }
 }
 
+/// No object has this id.
+const CURTAIN: ObjectId = ObjectId(2);
+
+/// A row, and the write that makes it. While it is there, a restore has written only some of the
+/// definitions, and sessions see none.
+pub fn curtain() -> (RowKey, Change) {
+    (row_key(SHARED, CURTAIN), change(CURTAIN, None))
+}
+
 /// The write that stores an object, or drops it.
 pub(crate) fn change(id: ObjectId, object: Option<&Object>) -> Change {
     if object.is_none() && id >= ObjectId::FIRST_UNRESERVED {
@@ -69,6 +78,12 @@ pub(crate) fn decode(row: &[u8]) -> Result<Option<Object>> {
                 std::sync::Arc::make_mut(view).triggers =
                     postcard::from_bytes(triggers).map_err(|_| unreadable())?;
             }
+            if let Some(Object::Table(table)) = &mut object
+                && table.old_indexes.is_none()
+            {
+                let all = table.indexes.iter().map(|index| index.id).collect();
+                std::sync::Arc::make_mut(table).old_indexes = Some(all);
+            }
             Ok(object)
         }
         (Some(Field::Integer(format)), Some(_)) => Err(SqlError::new(
@@ -90,6 +105,31 @@ pub(crate) async fn load(
     snapshot: Timestamp,
     database: ObjectId,
 ) -> Result<BTreeMap<ObjectId, Object>> {
+    Ok(load_unless_hidden(errand, snapshot, database).await?.unwrap_or_default())
+}
+
+/// What a session in `database` sees at `snapshot`. `None` if there is no such database.
+pub(crate) async fn load_visible(
+    errand: &Errand,
+    snapshot: Timestamp,
+    database: ObjectId,
+) -> Result<Option<BTreeMap<ObjectId, Object>>> {
+    let mut objects;
+    if let Some(shared) = load_unless_hidden(errand, snapshot, SHARED).await? {
+        objects = shared;
+        objects.extend(load(errand, snapshot, database).await?);
+    } else {
+        objects = built_in().map(|object| (object.id(), object)).collect();
+    }
+    Ok(objects.contains_key(&database).then_some(objects))
+}
+
+/// `None` if it meets the [`curtain`].
+async fn load_unless_hidden(
+    errand: &Errand,
+    snapshot: Timestamp,
+    database: ObjectId,
+) -> Result<Option<BTreeMap<ObjectId, Object>>> {
     let built_in = built_in().filter(|object| object.is_shared() == (database == SHARED));
     let mut objects: BTreeMap<_, _> = built_in.map(|object| (object.id(), object)).collect();
     let mut rest = Some(KeyRange::with_prefix(Key::from(&database.0.to_be_bytes()[..])));
@@ -98,11 +138,12 @@ pub(crate) async fn load(
             let id = ObjectId(u32::from_be_bytes(*key.last_chunk().ok_or_else(unreadable)?));
             match decode(row)? {
                 Some(object) => objects.insert(id, object),
+                None if id == CURTAIN => return Ok(None),
                 None => objects.remove(&id),
             };
         }
     }
-    Ok(objects)
+    Ok(Some(objects))
 }
 
 /// The objects of every database, each with the database's id.

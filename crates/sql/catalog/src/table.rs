@@ -59,6 +59,8 @@ pub struct Table {
     pub transitions: Vec<Transition>,
     /// Counts the partitions that it has been given. See [`crate::CatalogSession::check_partitions`].
     pub attachments: u32,
+    /// The indexes that an earlier release has filled. Its own rows have `None`, which is read as all.
+    pub old_indexes: Option<Vec<ObjectId>>,
 }
 
 /// What makes a table a materialized view.
@@ -134,6 +136,7 @@ impl Table {
             exclusions: Vec::new(),
             transitions: Vec::new(),
             attachments: 0,
+            old_indexes: Some(Vec::new()),
         }
     }
 
@@ -161,6 +164,10 @@ impl Table {
 
     pub fn index(&self, id: ObjectId) -> Option<&Index> {
         self.indexes.iter().find(|index| index.id == id)
+    }
+
+    pub fn is_old_index(&self, id: ObjectId) -> bool {
+        self.old_indexes.iter().flatten().any(|&old| old == id)
     }
 
     /// The operators of an exclusion constraint, given its index.

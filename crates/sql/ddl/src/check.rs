@@ -25,6 +25,11 @@ impl Ddl<'_> {
         let mut table = Table::clone(&*self.table(id)?);
         table.indexes.retain(|index| index.ready);
         let layout = self.layout_of(&table)?;
+        if let Some(Index { name, .. }) = layout.doubtful_indexes().next() {
+            return Ok(Some(format!(
+                "index \"{name}\" is from an earlier release, and is not used until REINDEX"
+            )));
+        }
         for (position, tree) in table.trees().enumerate() {
             let mut start = Key::new();
             while let Some((view, batch)) = self.next_batch(tree, &mut start).await? {

@@ -3,10 +3,11 @@
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use tidepool_base::{Change, Field, Key, KeyRange, Row, TreeId};
 use tidepool_server::{ClusterOptions, Operator, Turn};
-use tidepool_testbed::{Background, Cluster, eventually, fail, rows, succeed};
+use tidepool_testbed::{Background, Cluster, eventually, fail, rows, sqlstate, succeed};
 use tidepool_txn::RowKey;
 
 use crate::backups::{files, restore, wait_for_the_archive};
@@ -72,6 +73,29 @@ fn a_table_that_is_dropped_before_it_is_read_is_not_restored_empty() {
     }
 }
 
+/// After a recovery, a dropped tree's page may lack a commit, though the read reports nothing. So no
+/// base may count from a moment before its reading had ended.
+#[test]
+fn a_table_that_is_dropped_just_after_it_is_read_is_not_restored() {
+    let (cluster, archive) = (start("--nodes 1 --cache-mib 512"), tempfile::tempdir().unwrap());
+    let admin = &mut cluster.connect(0);
+    rows(admin, "CREATE TABLE ledger AS SELECT repeat('x', 6000000)");
+    // It reads every tree at once, and then rests for six seconds.
+    let mut backup = cluster.tidepool(&["backup", "--mib-per-second", "1", "--jobs", "48", "--to"]);
+    let backup = Background::start(backup.arg(archive.path()).args(["--percent", "100"]));
+    let has_two = |series: &PathBuf| series.join("log/0000000001").exists();
+    eventually("it has two segments", || files(archive.path()).iter().any(has_two));
+    backup.pause();
+    // With these rows, the next segment takes longer than the rest of the backup.
+    let bulk =
+        "SELECT string_agg(md5(n::text), '') FROM generate_series(1, 200000) n GROUP BY n % 9";
+    rows(admin, &format!("DROP TABLE ledger; CREATE TABLE bulk AS {bulk}"));
+    std::thread::sleep(Duration::from_secs(6));
+    backup.resume();
+    backup.finish();
+    assert_eq!(sqlstate(&mut restore(archive.path(), &[]).connect(0), "TABLE ledger"), "42P01");
+}
+
 #[test]
 fn a_backup_does_not_go_on_in_an_archive_that_has_lost_its_end() {
     let (cluster, archive) = (start("--nodes 1"), tempfile::tempdir().unwrap());
@@ -98,6 +122,60 @@ fn a_place_takes_backups_of_one_cluster_only() {
     let refusal = fail(drill.tidepool(&["backup", "--to"]).arg(archive.path()));
     assert!(refusal.contains("a backup of another cluster"), "{refusal}");
     succeed(drill.tidepool(&["backup", "--to"]).arg(drill.scratch().join("own")));
+}
+
+/// A new cluster on copies of the disks of one that goes on running.
+fn clone_of(original: &Cluster) -> Cluster {
+    let (clone, stores) = (start("--nodes 1"), ["store0", "store1", "store2"]);
+    clone.down();
+    stores.iter().for_each(|store| original.pause(store));
+    for store in stores {
+        std::fs::remove_dir_all(clone.dir().join(store)).unwrap();
+        succeed(Command::new("cp").arg("-a").arg(original.dir().join(store)).arg(clone.dir()));
+    }
+    stores.iter().for_each(|store| original.resume(store));
+    clone.up();
+    clone
+}
+
+#[test]
+fn a_clone_is_refused_a_place_that_has_commits_which_it_lacks() {
+    let production = start("--nodes 1");
+    let [daily, archive] = ["daily", "archive"].map(|name| production.scratch().join(name));
+    rows(&mut production.connect(0), "CREATE TABLE payments (memo text)");
+    succeed(production.tidepool(&["backup", "--to"]).arg(&daily));
+    let backup = followed(&production, &archive);
+    let clone = clone_of(&production);
+    rows(&mut production.connect(0), "INSERT INTO payments VALUES ('real money')");
+    stop(backup);
+    succeed(production.tidepool(&["backup", "--to"]).arg(&daily));
+
+    for (place, flags) in [(&daily, &[][..]), (&archive, &[]), (&archive, &["--follow"])] {
+        let refusal = fail(clone.tidepool(&["backup", "--to"]).arg(place).args(flags));
+        assert!(refusal.contains("commits that this cluster lacks"), "{refusal}");
+    }
+    production.kill_all();
+    production.up();
+    for place in [&daily, &archive] {
+        succeed(production.tidepool(&["backup", "--to"]).arg(place));
+        assert_eq!(rows(&mut restore(place, &[]).connect(0), "TABLE payments"), ["real money"]);
+    }
+}
+
+#[test]
+fn a_restore_is_refused_if_the_original_went_on_after_a_clone_wrote_to_its_place() {
+    let (production, archive) = (start("--nodes 1"), tempfile::tempdir().unwrap());
+    rows(&mut production.connect(0), "CREATE TABLE payments (memo text)");
+    stop(followed(&production, archive.path()));
+    let (clone, own) = (clone_of(&production), production.scratch().join("own"));
+    succeed(clone.tidepool(&["backup", "--to"]).arg(&own));
+    rows(&mut production.connect(0), "INSERT INTO payments VALUES ('real money')");
+    stop(followed(&production, archive.path()));
+    // As if both had looked at the place before either wrote.
+    succeed(Command::new("mv").arg(files(&own).pop().unwrap()).arg(archive.path()));
+
+    let refusal = fail(clone.tidepool(&["restore", "--dry-run", "--from"]).arg(archive.path()));
+    assert!(refusal.contains("started on copies"), "{refusal}");
 }
 
 #[test]
@@ -308,15 +386,28 @@ fn a_turn_may_be_a_little_larger_than_the_largest_commit() {
 }
 
 #[test]
-fn definitions_that_are_larger_together_than_a_record_are_restored() {
+fn definitions_that_are_larger_together_than_a_record_are_restored_and_appear_at_once() {
     let (cluster, archive) = (start("--nodes 1 --cache-mib 512"), tempfile::tempdir().unwrap());
     let (admin, long) = (&mut cluster.connect(0), "x".repeat(12_000_000));
     for number in 0..10 {
         rows(admin, &format!("CREATE TABLE t{number} (); COMMENT ON TABLE t{number} IS '{long}'"));
     }
     succeed(cluster.tidepool(&["backup", "--to"]).arg(archive.path()));
-    assert_eq!(
-        rows(&mut restore(archive.path(), &[]).connect(0), "SELECT count(*) FROM t0, t9"),
-        ["0"]
-    );
+
+    // The command goes in steps that are too short for it to send a second commit unseen.
+    let restored = start("--nodes 1 --cache-mib 512");
+    let tool = Background::start(restored.tidepool(&["restore", "--from"]).arg(archive.path()));
+    let (tables, mut seen) = ("SELECT count(*) FROM pg_class WHERE relname ~ '^t[0-9]$'", 0_i64);
+    let deadline = Instant::now() + Duration::from_secs(300);
+    while seen == 0 && Instant::now() < deadline {
+        tool.resume();
+        std::thread::sleep(Duration::from_millis(20));
+        tool.pause();
+        let reader = restored.config(0).connect(tidepool_testbed::postgres::NoTls);
+        seen = reader.and_then(|mut it| it.query_one(tables, &[])).map_or(0, |row| row.get(0));
+    }
+    assert_eq!(seen, 10);
+    tool.resume();
+    tool.finish();
+    assert_eq!(rows(&mut restored.connect(0), "SELECT count(*) FROM t0, t9"), ["0"]);
 }

@@ -5,7 +5,8 @@ use std::net::TcpStream;
 use std::process::Command;
 
 use tempfile::TempDir;
-use tidepool_testbed::{Cluster, fail, repository, rows, succeed};
+use tidepool_testbed::postgres::NoTls;
+use tidepool_testbed::{Cluster, fail, repository, rows, sqlstate, succeed};
 
 use crate::start;
 
@@ -13,8 +14,12 @@ struct Written(TempDir);
 
 impl Written {
     fn unpack() -> Written {
+        Written::named("written")
+    }
+
+    fn named(name: &str) -> Written {
         let (directory, packed) =
-            (TempDir::new().unwrap(), repository("tests/last-release/written.tar.gz"));
+            (TempDir::new().unwrap(), repository(&format!("tests/last-release/{name}.tar.gz")));
         succeed(Command::new("tar").arg("-xzf").arg(packed).arg("-C").arg(directory.path()));
         Written(directory)
     }
@@ -97,4 +102,48 @@ fn its_standby_catches_up_and_is_promoted() {
     let cluster = written.start("second");
     succeed(&mut written.archive(cluster.tidepool(&["promote", "--from"])));
     written.assert_is_whole(&cluster);
+}
+
+#[test]
+fn its_indexes_on_expressions_that_have_changed_are_not_trusted_until_rebuilt() {
+    let written = Written::named("old-indexes");
+    let cluster = crate::backups::restore(&written.0.path().join("archive"), &[]);
+    let connect = |database| cluster.config(1).dbname(database).connect(NoTls).unwrap();
+    rows(&mut connect("icu"), "CREATE DATABASE copied TEMPLATE tidepool");
+    // Each with its index, and how many rows it finds.
+    let questions = [
+        ("tidepool", r"payees WHERE name !~ '^\w+$'", "by_predicate", "100"),
+        ("tidepool", r"payees WHERE substring(name FROM '^\w\w') = 'Mü'", "by_expression", "0"),
+        ("tidepool", "payees WHERE is_odd(name) = true", "by_function", "100"),
+        ("copied", r"payees WHERE name !~ '^\w+$'", "by_predicate", "100"),
+        ("icu", r#"documents WHERE (body < '"B"') = true AND body = '"a"'"#, "by_order", "100"),
+    ];
+    let uses = |database, from: &str, index: &str| {
+        let plan = rows(&mut connect(database), &format!("EXPLAIN SELECT count(*) FROM {from}"));
+        plan.concat().contains(index)
+    };
+    let ask = |is_rebuilt| {
+        for (database, from, index, count) in questions {
+            let found = rows(&mut connect(database), &format!("SELECT count(*) FROM {from}"));
+            assert_eq!(found, [count], "{from}");
+            assert_eq!(uses(database, from, index), is_rebuilt, "{from}");
+        }
+    };
+    // Other DDL does not make them pass for new.
+    let admin = &mut connect("tidepool");
+    rows(admin, "ALTER TABLE payees ADD memo text; CREATE INDEX ON payees (memo)");
+    ask(false);
+    assert!(uses("tidepool", "payees WHERE lower(name) = 'mu1'", "unaffected"));
+    assert!(rows(admin, "SELECT tidepool_check_table('payees')")[0].contains("until REINDEX"));
+    let twin = "INSERT INTO logins VALUES ('Mller')";
+    assert_eq!(sqlstate(admin, twin), "55000");
+    rows(admin, "UPDATE logins SET note = 'kept'");
+
+    for database in ["tidepool", "copied"] {
+        rows(&mut connect(database), "REINDEX TABLE payees; REINDEX INDEX one_login");
+    }
+    rows(&mut connect("icu"), "REINDEX TABLE documents");
+    ask(true);
+    assert_eq!(sqlstate(admin, twin), "23505");
+    succeed(&mut cluster.tidepool(&["check"]));
 }

@@ -11,7 +11,7 @@ use tidepool_node::{LoggedWrite, LoggedWrites};
 use tidepool_server::{Mark, Operator, ServerError, Witness};
 
 use crate::archive::{Segment, aside};
-use crate::{Error, former_log};
+use crate::{Error, former_log, history};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Holds {
@@ -135,7 +135,7 @@ impl<'a> Commits<'a> {
         let unreadable = || ServerError::Refused("a log is from another release".into());
         let writes = decoding.await.ok_or_else(unreadable)?;
         // A restore writes its pages past the logs.
-        if writes.iter().any(|(_, row, _)| row.tree == RESTORE_STATE) {
+        if writes.iter().any(|(_, row, _)| row.tree == RESTORE_STATE && !history::is_note(row)) {
             return Err(Error::Gap);
         }
 

@@ -21,6 +21,17 @@ pub enum Error {
     )]
     ForeignPlace { place: String, series: String },
     #[error(
+        "{place} has {series}, with commits that this cluster lacks. It was started on copies of \
+         another's disks, or on old ones, or such a cluster has written there. Give each a place of \
+         its own"
+    )]
+    ForkedPlace { place: String, series: String },
+    #[error(
+        "{0} has commits that the later {1} lacks, so one is of a cluster that was started on copies \
+         of the other's disks. Move the unwanted one's folders away"
+    )]
+    Forked(String, String),
+    #[error(
         "this cluster is a standby, or is being restored. Back up the first site, or this one once \
          it takes writes"
     )]

@@ -6,6 +6,7 @@ mod commits;
 mod envelope;
 mod error;
 mod former_log;
+mod history;
 mod moments;
 mod pace;
 mod pages;

@@ -8,12 +8,13 @@ use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Change, Incarnation, Timestamp, TreeId};
 use tidepool_btree::{Blueprint, Outline};
-use tidepool_catalog::{CATALOG_TREES, GARBAGE};
+use tidepool_catalog::{CATALOG_TREES, GARBAGE, RESTORE_STATE};
 use tidepool_server::{Piece, progress_bar};
 use tidepool_txn::RowKey;
 
 use crate::archive::{Archive, File, Manifest, Moment, Segment, Series};
 use crate::changes::Changes;
+use crate::history::{self, History};
 use crate::pages::Blueprints;
 use crate::survey::Survey;
 use crate::trees::Trees;
@@ -49,8 +50,11 @@ impl Goal {
         Goal { series, manifest, last_segment, through, time, at: None, is_for_standby: false }
     }
 
-    pub async fn choose(archive: &Archive, wish: Wish) -> Result<Goal, Error> {
-        let mut surveys = survey::complete(archive).await?;
+    pub async fn choose(
+        archive: &Archive,
+        mut surveys: Vec<Survey>,
+        wish: Wish,
+    ) -> Result<Goal, Error> {
         match wish {
             Wish::At(wanted) => return moments::aim(surveys, wanted).await,
             Wish::Standby => surveys.retain(|it| it.is_followed() || it.end.is_none()),
@@ -83,14 +87,38 @@ pub(crate) struct Plan {
     pub blueprints: Arc<Blueprints>,
     /// The snapshot of each piece, by its first key.
     snapshots: BTreeMap<RowKey, Timestamp>,
+    history: History,
 }
 
 impl Plan {
+    /// Fails if another series has commits from before the goal that the goal lacks.
+    pub async fn choose(archive: &Archive, wish: Wish) -> Result<Plan, Error> {
+        let surveys = survey::complete(archive).await?;
+        let notes = history::last_notes(&surveys).await?;
+        let plan = Plan::check(archive, Goal::choose(archive, surveys, wish).await?).await?;
+        let (Goal { series, through, .. }, history) = (&plan.goal, &plan.history);
+        // A base that an earlier release took has no notes to go by.
+        let has_notes = plan.snapshots.keys().any(|piece| piece.tree == RESTORE_STATE);
+        let mut earlier = notes.into_iter().filter(|it| it.committed <= *through && has_notes);
+        match earlier.find(|note| !history.has(note)) {
+            Some(note) => Err(Error::Forked(note.series, series.clone())),
+            None => Ok(plan),
+        }
+    }
+
     pub async fn check(archive: &Archive, goal: Goal) -> Result<Plan, Error> {
-        let (series, (newest_incarnation, catalog, trees, blueprints, snapshots)) =
+        let (series, (newest_incarnation, catalog, trees, blueprints, snapshots, history)) =
             (archive.series(goal.series.clone()), Default::default());
-        let mut plan =
-            Plan { series, goal, newest_incarnation, catalog, trees, blueprints, snapshots };
+        let mut plan = Plan {
+            series,
+            goal,
+            newest_incarnation,
+            catalog,
+            trees,
+            blueprints,
+            snapshots,
+            history,
+        };
         let (progress, mut catalog) = (plan.progress("Checking"), Changes::default());
 
         let (mut snapshots, mut outlines) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
@@ -136,7 +164,12 @@ impl Plan {
         progress.abandon();
 
         plan.trees.follow(catalog.by_key.iter())?;
-        catalog.by_key.retain(|row, _| row.tree != GARBAGE);
+        for (row, change) in catalog.by_key.iter().filter(|it| history::is_note(it.0)) {
+            if let Change::Put(note) = change {
+                plan.history.add(&row.key, note);
+            }
+        }
+        catalog.by_key.retain(|row, _| CATALOG_TREES.contains(&row.tree));
         outlines.retain(|&tree, outlines| plan.is_written_early(tree) && !outlines.is_empty());
         let blueprints = outlines.into_iter().map(|(tree, it)| (tree, Blueprint::new(it)));
         let blueprints = Arc::new(blueprints.collect());
@@ -181,7 +214,7 @@ impl Plan {
 }
 
 fn is_catalog(tree: TreeId) -> bool {
-    CATALOG_TREES.contains(&tree) || tree == GARBAGE
+    CATALOG_TREES.contains(&tree) || [GARBAGE, RESTORE_STATE].contains(&tree)
 }
 
 /// Only the catalog's pieces keep their rows.

@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use tidepool_base::{Change, Row, TreeId};
-use tidepool_catalog::{OBJECTS, standby_mark};
+use tidepool_catalog::{OBJECTS, curtain, standby_mark};
 use tidepool_server::ClusterOptions;
 
 use crate::archive::{Archive, KeyOptions};
@@ -48,7 +48,7 @@ pub async fn restore(
     let wish = options.at.map_or(Wish::Latest, Wish::At);
     let archive = Archive::open(&options.from, &options.key, false)?;
     let Some(cluster) = cluster else {
-        let Plan { goal, .. } = Plan::check(&archive, Goal::choose(&archive, wish).await?).await?;
+        let Plan { goal, .. } = Plan::choose(&archive, wish).await?;
         on_restored(&goal.series, goal.time);
         return Ok(());
     };
@@ -76,7 +76,7 @@ pub(crate) async fn fill(
 ) -> Result<Stage, Error> {
     loop {
         let plan = match target.stage().await? {
-            None => Plan::check(archive, Goal::choose(archive, wish).await?).await?,
+            None => Plan::choose(archive, wish).await?,
             Some(Stage::Restoring(goal)) if goal.wish() == wish => {
                 Plan::check(archive, goal).await.map_err(|error| match error {
                     Error::Missing(file) => {
@@ -157,13 +157,18 @@ async fn write_log(
 }
 
 /// The notes of intents follow the outcomes, since a sweep may start as soon as it finds one. The
-/// definitions come last, and in one commit if they fit.
+/// definitions come last. If they take several commits, a curtain hides them until the final one.
 async fn write_catalog(target: &Target, catalog: Changes, last: &State) -> Result<(), Error> {
     let (definitions, mut others): (Vec<_>, Vec<_>) =
         catalog.by_key.into_iter().partition(|(row, _)| row.tree == OBJECTS);
     others.sort_by_key(|(row, _)| row.tree == TreeId::UNSWEPT);
     let mut definitions: Vec<_> = parts(definitions, BYTES_OF_DEFINITIONS).collect();
-    let last_part = definitions.pop().unwrap_or_default();
+    let mut last_part = definitions.pop().unwrap_or_default();
+    if !definitions.is_empty() {
+        let (row, drawn) = curtain();
+        definitions.iter_mut().for_each(|part| part.push((row.clone(), drawn.clone())));
+        last_part.push((row, Change::Delete));
+    }
     for (number, part) in (1..).zip(parts(others, BYTES_PER_PART).chain(definitions)) {
         target.apply(Lane::Catalog, number, part).await?;
     }

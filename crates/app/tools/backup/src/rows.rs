@@ -12,13 +12,14 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use indicatif::ProgressBar;
 use tidepool_base::{Key, KeyRange, Timestamp, TreeId};
+use tidepool_catalog::RESTORE_STATE;
 use tidepool_server::{Operator, Piece, progress_bar};
 use tokio::time::{Instant, sleep};
 
 use crate::archive::{File, Series};
 use crate::pace::Pace;
 use crate::uplink::Window;
-use crate::{Error, persist};
+use crate::{Error, history, persist};
 
 const ROW_FILE_BYTES: usize = 8 << 20;
 const IDLE_POLL: Duration = Duration::from_millis(5);
@@ -49,14 +50,17 @@ pub(crate) async fn copy(
     jobs: usize,
     pace: &Pace,
 ) -> Result<CopiedRows, Error> {
-    let (_, names) = persist(async || Ok(operator.inventory().await?)).await?;
+    let (_, mut names) = persist(async || Ok(operator.inventory().await?)).await?;
+    let whole = names.keys().map(|&tree| (tree, KeyRange::default()));
+    let untaken = RefCell::new(whole.chain([(RESTORE_STATE, history::range())]).collect());
+    names.insert(RESTORE_STATE, "the notes of backups".into());
     let copying = Copying {
         operator,
         series,
         base,
         pace,
         window: Window::new(),
-        untaken: RefCell::new(names.keys().map(|&tree| (tree, KeyRange::default())).collect()),
+        untaken,
         names,
         jobs,
         busy_jobs: Cell::new(0),

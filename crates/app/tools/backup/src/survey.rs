@@ -28,7 +28,7 @@ pub(crate) fn reach(series: &Series, through: Timestamp) -> (bool, Timestamp) {
 }
 
 impl Survey {
-    async fn of(series: Series) -> Result<Survey, Error> {
+    pub async fn of(series: Series) -> Result<Survey, Error> {
         let (manifests, flaw) = series.manifests().await?;
         let mut flaw = flaw.filter(|_| manifests.is_empty());
         let needed = manifests.last().map(|manifest| manifest.first_restorable);

@@ -5,12 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidepool_base::{ClusterId, Timestamp};
+use tidepool_catalog::RESTORE_STATE;
 use tidepool_server::{ClusterOptions, Milestone, Operator};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::archive::{Archive, File, KeyOptions, Manifest, Moment, Origin, Series};
 use crate::commits::Commits;
+use crate::history::{self, History};
 use crate::pace::Pace;
 use crate::survey::Survey;
 use crate::target::{Stage, Target};
@@ -23,6 +25,8 @@ const BUSY_SEGMENT_BYTES: usize = 8 << 20;
 /// How long the next segment waits for the last to be stored. A load waits with it, and so goes at
 /// the archive's pace, but the cluster can't keep its logs for much longer.
 const ARCHIVE_PATIENCE: Duration = Duration::from_secs(5);
+/// How long anything waits for a note. See [`history`].
+const NOTE_PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(Clone, clap::Args)]
 pub struct BackupOptions {
@@ -76,6 +80,7 @@ struct Run<'a> {
     moments: RefCell<Vec<Moment>>,
     /// How far the log must reach for the newest base to be complete.
     awaited: watch::Sender<Timestamp>,
+    note_is_due: Notify,
     stop: &'a Cell<bool>,
     on_restorable: &'a dyn Fn(&str, jiff::Timestamp),
 }
@@ -99,6 +104,7 @@ pub async fn backup(
         let (series, segments, mut commits) = match earlier.take() {
             Some(earlier) => earlier,
             None => {
+                check_history(&source, &archive).await?;
                 let mut commits = persist(async || Ok(Commits::hold(operator).await?)).await?;
                 commits.archived = persist(async || Ok(operator.snapshot().await?)).await?;
                 // A restore that begins after this shows in the log.
@@ -121,6 +127,7 @@ pub async fn backup(
             }),
             moments: RefCell::default(),
             awaited: watch::Sender::default(),
+            note_is_due: Notify::new(),
             stop,
             on_restorable,
         };
@@ -128,6 +135,7 @@ pub async fn backup(
             outcome = run.archive_log(&mut commits) => outcome,
             outcome = run.take_bases() => outcome,
             () = moments::note(operator, &run.moments), if options.follow => unreachable!(),
+            () = run.write_notes() => unreachable!(),
         };
         // Otherwise the holds are left for the next run to take over, until they lapse.
         if !options.follow || matches!(outcome, Err(Error::Gap)) {
@@ -166,6 +174,20 @@ async fn check_source(source: &Target, archive: &Archive) -> Result<ClusterId, E
             Err(Error::ForeignPlace { place: archive.place.to_string(), series: name })
         }
         None => Ok(cluster),
+    }
+}
+
+/// Fails if the place has commits that the cluster lacks, since a new series would hide them.
+async fn check_history(source: &Target, archive: &Archive) -> Result<(), Error> {
+    // In this order, because another backup may be adding notes.
+    let notes = history::recent_notes(archive).await?;
+    let (rows, mut own) = (source.read(RESTORE_STATE, history::range()).await?, History::default());
+    rows.iter().for_each(|(key, row)| own.add(key, row));
+    match notes.into_iter().find(|note| !own.has(note)) {
+        Some(note) => {
+            Err(Error::ForkedPlace { place: archive.place.to_string(), series: note.series })
+        }
+        None => Ok(()),
     }
 }
 
@@ -208,7 +230,16 @@ impl Run<'_> {
         let first = self.archived.borrow().segments;
         for number in first.. {
             let (began, is_last) = (Instant::now(), self.stop.get());
+            // Until a run has read a segment, the series may be a clone's, and must get no note.
+            if is_last && number > first {
+                history::write_note(self.operator, &self.series, NOTE_PATIENCE).await;
+            }
             let (mut segment, bytes) = persist(async || commits.next_segment().await).await?;
+            if (number + 1).is_multiple_of(history::SEGMENTS_PER_NOTE)
+                || segment.writes.iter().any(|(_, row, _)| !history::is_note(row))
+            {
+                self.note_is_due.notify_one();
+            }
             let is_covered = |moment: &mut Moment| moment.snapshot <= segment.through;
             segment.moments = self.moments.borrow_mut().extract_if(.., is_covered).collect();
             segment.moments.retain(|moment| moment.snapshot >= segment.after);
@@ -237,6 +268,14 @@ impl Run<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Runs for ever, beside the segments, since a commit may have to wait for those to make room.
+    async fn write_notes(&self) {
+        loop {
+            self.note_is_due.notified().await;
+            history::write_note(self.operator, &self.series, NOTE_PATIENCE).await;
+        }
     }
 
     async fn store_segments(&self, backlog: &Backlog) -> Result<(), Error> {
@@ -296,6 +335,7 @@ impl Run<'_> {
         let shards = persist(async || Ok(self.operator.view().await?)).await?.members.len();
         let jobs = jobs_for(shards, *jobs);
         let (base, pace) = (start.segments, Pace::new(jobs, shards, *percent, *mib_per_second));
+        history::write_note(self.operator, &self.series, NOTE_PATIENCE).await;
         let rows = tokio::select! {
             rows = rows::copy(self.operator, &self.series, base, jobs, &pace) => rows?,
             () = pace.adapt(self.operator.options()) => unreachable!(),

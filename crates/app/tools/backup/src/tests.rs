@@ -29,7 +29,7 @@ impl Place {
     }
 
     async fn through(&self, wish: Wish) -> Result<u64, Error> {
-        Ok(Goal::choose(&self.0, wish).await?.through.0)
+        Ok(Goal::choose(&self.0, crate::survey::complete(&self.0).await?, wish).await?.through.0)
     }
 
     fn damage(&self, series: &Series, file: &str) {

@@ -137,6 +137,8 @@ impl Loader {
         let mut filler = Filler::new(Table::clone(&old), Activity::Inserting);
         if !can_go_on_filling(ddl, &old) {
             ddl.renew_trees(&mut filler.table)?;
+            // Their entries are copied as they are.
+            filler.table.old_indexes.clone_from(&old.old_indexes);
             for (from, to) in old.trees().zip(filler.table.trees().collect::<Vec<_>>()) {
                 filler.copy_tree(ddl, from, to).await?;
             }

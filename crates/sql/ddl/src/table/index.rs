@@ -344,6 +344,7 @@ impl Ddl<'_> {
             (index.tree, index.ready) = (self.session.new_tree()?, true);
             built.push(index.id);
         }
+        table.old_indexes.iter_mut().for_each(|old| old.retain(|id| !built.contains(id)));
         self.fill_indexes(table, &built).await
     }
 }

@@ -86,7 +86,7 @@ impl Ddl<'_> {
     }
 
     pub fn renew_trees(&self, table: &mut Table) -> Result<()> {
-        table.tree = self.session.new_tree()?;
+        (table.tree, table.old_indexes) = (self.session.new_tree()?, Some(Vec::new()));
         for index in &mut table.indexes {
             index.tree = self.session.new_tree()?;
         }

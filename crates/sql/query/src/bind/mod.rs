@@ -8,6 +8,7 @@ mod coerce;
 mod collation;
 mod derived;
 mod domain;
+mod doubtful;
 mod from;
 mod group;
 mod instead;

@@ -9,8 +9,8 @@ use pg_query::NodeEnum;
 use tidepool_catalog::{Column, ColumnDefault, IndexSource, StoredSql, Table};
 use tidepool_types::{Result, SqlState, Type, Volatility, bail, sql_error};
 
-use super::row_type;
 use super::{Binder, Clause, Typed};
+use super::{doubtful, row_type};
 use crate::expr::{Expr, Operation, Slot};
 use crate::plan::simplify;
 use crate::write::{DomainCheck, IndexShape, TableLayout};
@@ -196,10 +196,14 @@ impl Binder<'_> {
                 Some(text) => self.row_expression(text, table, &Type::Bool)?.into_conjuncts(),
                 None => Vec::new(),
             };
+            let parts: Vec<_> = parts.collect::<Result<_>>()?;
+            let is_doubtful = table.is_old_index(index.id)
+                && parts.iter().chain(&predicate).any(|it| doubtful::has_changed(self.catalog, it));
             shapes.push(IndexShape {
-                parts: parts.collect::<Result<_>>()?,
+                parts,
                 predicate,
                 is_inverted: index.is_inverted(),
+                is_doubtful,
             });
         }
         Ok(shapes)

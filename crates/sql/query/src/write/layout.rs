@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use tidepool_catalog::{ForeignKey, IndexEntry, IndexSource, ObjectId, Table};
+use tidepool_catalog::{ForeignKey, Index, IndexEntry, IndexSource, ObjectId, Table};
 use tidepool_types::{
     Comparison, Context, RecordType, Result, SqlError, Text, Value, quote_identifier, sql_error,
 };
@@ -66,6 +66,8 @@ pub(crate) struct IndexShape {
     /// The conjuncts of a partial index's WHERE.
     pub predicate: Vec<Expr>,
     pub is_inverted: bool,
+    /// See `bind/doubtful.rs`.
+    pub is_doubtful: bool,
 }
 
 impl IndexShape {
@@ -81,9 +83,13 @@ impl IndexShape {
         !self.is_inverted && self.includes(conditions)
     }
 
-    /// Whether the predicate holds of every row that meets `conditions`.
+    /// Whether every row that meets `conditions` is known to have its entries.
     pub fn includes(&self, conditions: &[Expr]) -> bool {
-        self.predicate.iter().all(|wanted| conditions.iter().any(|known| implies(known, wanted)))
+        !self.is_doubtful
+            && self
+                .predicate
+                .iter()
+                .all(|wanted| conditions.iter().any(|known| implies(known, wanted)))
     }
 }
 
@@ -210,6 +216,9 @@ impl TableLayout {
             Box::pin(self.check_domains(host, row, is_checked)).await?;
         }
         policy.admit(host, row).await?;
+        if self.indexes.iter().any(|shape| shape.is_doubtful) {
+            self.refuse_doubtful_constraints(is_computed)?;
+        }
         let table = &self.table;
         for (column, value) in table.columns.iter().zip(&*row) {
             if value.is_null() && column.not_null && !column.dropped {
@@ -235,6 +244,30 @@ impl TableLayout {
             Box::pin(self.check_bounds(host, row)).await?;
         }
         Ok(())
+    }
+
+    /// Those whose entries may not be the ones that this release would make.
+    pub fn doubtful_indexes(&self) -> impl Iterator<Item = &Index> {
+        self.table.indexes.iter().zip(&self.indexes).filter(|it| it.1.is_doubtful).map(|it| it.0)
+    }
+
+    /// Such an index can't tell whether a row collides. One that keeps its entry need not ask.
+    #[cold]
+    fn refuse_doubtful_constraints(&self, is_set: &dyn Fn(u16) -> bool) -> Result<()> {
+        let table = &self.table;
+        let is_asked = |index: &&Index| {
+            (index.unique || table.exclusion(index.id).is_some())
+                && (index.reads.iter().any(|&column| is_set(column))
+                    || table.triggers.iter().any(|it| it.before && it.for_each_row))
+        };
+        let Some(Index { name, .. }) = self.doubtful_indexes().find(is_asked) else {
+            return Ok(());
+        };
+        Err(sql_error!(
+            OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "index \"{name}\" is from an earlier release, whose expression gave other answers"
+        )
+        .with_hint("Rebuild it with REINDEX."))
     }
 
     pub(super) async fn check_domains(
