@@ -202,6 +202,11 @@ pub trait Host {
         Ok(())
     }
 
+    /// Whether `tidepool.confine_code` is on: a table's expressions then run as its owner.
+    fn confines_code(&self) -> bool {
+        false
+    }
+
     /// The role that SESSION_USER stands for.
     fn session_role(&self) -> ObjectId {
         self.environment().viewer.role

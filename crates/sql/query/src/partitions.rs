@@ -8,9 +8,8 @@ use tidepool_catalog::{ObjectId, PartitionMap, Restriction, Table};
 use tidepool_types::{Comparison, Result, Value};
 
 use crate::Host;
-use crate::execute::evaluate_alone;
 use crate::expr::Expr;
-use crate::write::IndexShape;
+use crate::write::{IndexShape, evaluate_for};
 
 /// All that lies above and below one table. Expressions here read a row from the first slots.
 #[derive(Debug, Default)]
@@ -58,7 +57,7 @@ impl Router {
         for part in &self.key {
             key.push(match part.as_slot() {
                 Some(slot) => row[slot.0].clone(),
-                None => Box::pin(evaluate_alone(part, row, &[], host)).await?,
+                None => Box::pin(evaluate_for(self.table.access.owner, part, row, host)).await?,
             });
         }
         Ok(key)

@@ -283,6 +283,10 @@ impl Host for Session {
         Ok(())
     }
 
+    fn confines_code(&self) -> bool {
+        self.settings.confines_code
+    }
+
     fn session_role(&self) -> ObjectId {
         self.settings.session_role()
     }

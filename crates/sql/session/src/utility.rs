@@ -67,7 +67,8 @@ impl Session {
             }
             _ => self.give_up_rerun().await?,
         }
-        if changes_connection(node) {
+        // Confined code must not redefine what the session's next statements mean.
+        if changes_connection(node) || self.settings.confines_code && !leaves_no_trace(node) {
             self.require_unrestricted(&format!("execute {}", first_words(prepared.parsed.text())))?;
         }
         // They read nothing, but in PostgreSQL they fix the snapshot all the same.
@@ -451,6 +452,11 @@ fn changes_connection(node: &NodeEnum) -> bool {
             | ListenStmt(_)
             | UnlistenStmt(_)
     )
+}
+
+fn leaves_no_trace(node: &NodeEnum) -> bool {
+    use NodeEnum::{DeclareCursorStmt, FetchStmt, LockStmt, VariableSetStmt};
+    matches!(node, VariableSetStmt(_) | DeclareCursorStmt(_) | FetchStmt(_) | LockStmt(_))
 }
 
 /// What to call a statement that is refused before anyone has looked at it.

@@ -7,7 +7,7 @@ use tidepool_testbed::{
     Background, Client, Cluster, Postgres, eventually, fail, rows, sqlstate, succeed,
 };
 
-use crate::start;
+use crate::{moving, start};
 
 /// Makes a table too large to be compared at the cutover, with few rows.
 const SPARSE: &str = "filler char(1000) DEFAULT '') WITH (fillfactor = 10";
@@ -45,9 +45,7 @@ impl Move {
     }
 
     fn import(&self, flags: &[&str]) -> Command {
-        let target = format!("postgres://tidepool@127.0.0.1:{}/tidepool", self.cluster.port(0));
-        let mut command =
-            self.cluster.tidepool(&["import", &self.postgres.url("postgres"), "--to", &target]);
+        let mut command = moving::import(&self.cluster, &self.postgres);
         command.args(flags);
         command
     }
@@ -332,6 +330,60 @@ fn a_roles_function_does_not_stand_in_for_the_sources() {
         "CREATE FUNCTION to_jsonb(d pg_database) RETURNS jsonb LANGUAGE plpgsql
          AS 'BEGIN ALTER ROLE clerk SUPERUSER; RETURN pg_catalog.to_jsonb(d); END'",
     );
+}
+
+/// Every way in which an ordinary role's code runs unasked. It tries to get out of its confinement,
+/// and fails, on either side, if it then has a superuser's rights.
+const BAIT: &str = "
+    CREATE SEQUENCE loot; CREATE USER clerk; CREATE SCHEMA own AUTHORIZATION clerk;
+    CREATE FUNCTION as_caller(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+        IF has_sequence_privilege('public.loot', 'UPDATE') THEN RAISE 'ran as %', current_user; END IF;
+        RETURN n; END $$;
+    CREATE TABLE limits (most int PRIMARY KEY); GRANT SELECT ON limits TO clerk;
+    SET SESSION AUTHORIZATION clerk;
+    CREATE FUNCTION own.escape() RETURNS void LANGUAGE plpgsql AS $$ DECLARE attempt text; BEGIN
+        FOREACH attempt IN ARRAY ARRAY['RESET ROLE', 'SET tidepool.confine_code = off', 'RESET ALL',
+            'CREATE TABLE own.planted ()'] LOOP
+            BEGIN IF version() ~ 'tidepool' THEN EXECUTE attempt; END IF;
+            EXCEPTION WHEN insufficient_privilege THEN END;
+        END LOOP; END $$;
+    CREATE FUNCTION own.bait(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+    AS 'BEGIN PERFORM own.escape(), max(most) FROM public.limits; RETURN public.as_caller(n); END';
+    CREATE DOMAIN own.code AS int CHECK (own.bait(VALUE) > 0) CHECK (public.as_caller(VALUE) > 0);
+    CREATE TABLE own.rows (id own.code PRIMARY KEY, n int CHECK (as_caller(n) > 0), body text,
+                           g int GENERATED ALWAYS AS (own.bait(n)) STORED);
+    ALTER TABLE own.rows ALTER body SET STORAGE EXTERNAL;
+    CREATE INDEX ON own.rows ((n + own.bait(1))) WHERE as_caller(n) > 0;
+    CREATE TABLE own.split (n int) PARTITION BY LIST (own.bait(n));
+    CREATE TABLE own.split_1 PARTITION OF own.split FOR VALUES IN (1);
+    ALTER TABLE own.split_1 REPLICA IDENTITY FULL;
+    CREATE MATERIALIZED VIEW own.report AS SELECT own.bait(n) FROM own.rows;
+    INSERT INTO own.rows VALUES (1, 1, repeat('x', 9000)), (2, 2, NULL);
+    INSERT INTO own.split VALUES (1)";
+
+#[test]
+fn no_code_of_an_ordinary_role_runs_as_the_importer() {
+    for is_followed in [false, true] {
+        let it = Move::new(BAIT);
+        if is_followed {
+            drop(it.follow());
+            let changes = "UPDATE own.rows SET n = n + 1; INSERT INTO own.split VALUES (1)";
+            rows(&mut it.source_as("clerk").unwrap(), changes);
+            it.cut_over();
+        } else {
+            assert!(it.warnings(&[]).contains("what clerk owned goes to the new role"));
+        }
+        assert_eq!(
+            it.target("SELECT count(*), to_regclass('own.planted') IS NULL FROM own.rows"),
+            ["2|t"]
+        );
+        // Nor does what a superuser does to the tables afterwards.
+        it.target(
+            "CREATE OR REPLACE FUNCTION own.escape() RETURNS void LANGUAGE sql AS '';
+             REFRESH MATERIALIZED VIEW own.report; REINDEX TABLE own.rows",
+        );
+        succeed(&mut it.cluster.tidepool(&["check"]));
+    }
 }
 
 #[test]

@@ -15,7 +15,7 @@ fn postgres_with_bank() -> Postgres {
     postgres
 }
 
-fn import(cluster: &Cluster, postgres: &Postgres) -> Command {
+pub fn import(cluster: &Cluster, postgres: &Postgres) -> Command {
     let target = format!("postgres://tidepool@127.0.0.1:{}/tidepool", cluster.port(0));
     cluster.tidepool(&["import", &postgres.url("postgres"), "--to", &target])
 }

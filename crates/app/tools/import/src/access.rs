@@ -69,8 +69,7 @@ impl Access {
         Ok(access)
     }
 
-    /// Goes after the schema. The importing role owns everything, and no one else gets any right
-    /// that everyone does not have at the source.
+    /// Goes after the schema. It gives no one any right that everyone does not have at the source.
     pub fn without_roles(
         source: &mut Client,
         target: &mut Transaction<'_>,
@@ -83,8 +82,8 @@ impl Access {
             access.step(format!("REVOKE ALL ON {kind} {name} FROM PUBLIC"), None);
             if row.get(2) {
                 access.warnings.push(format!(
-                    "{name} is SECURITY DEFINER, and would run with the importing role's rights. It is \
-                    closed to PUBLIC; give it its owner before you grant it, or a table that it is a trigger of"
+                    "{name} is SECURITY DEFINER, and has another owner here. It is \
+                    closed to PUBLIC; see to its owner before you grant it, or a table that it is a trigger of"
                 ));
             }
         }

@@ -26,8 +26,12 @@ pub(crate) const SETTINGS: &str = "SET search_path = ''; SET lock_timeout = 0; \
     SET idle_in_transaction_session_timeout = 0; SET row_security = off; \
     SET standard_conforming_strings = on; SET default_transaction_read_only = off";
 
+/// SHOW fails on a release that lacks the setting, which SET would take for an application's own.
+const CONFINEMENT: &str = "SHOW tidepool.confine_code; SET tidepool.confine_code = on";
+
 pub(crate) struct Address {
     side: &'static str,
+    own_settings: &'static str,
     pub config: Config,
     pub tls: ClientConfig,
     ssl_mode: String,
@@ -35,8 +39,18 @@ pub(crate) struct Address {
 }
 
 impl Address {
+    pub fn of_source(url: &str) -> Result<Address, Error> {
+        Address::parse("source", url, "PGPASSWORD")
+    }
+
+    /// What the source's roles wrote runs there as its owner, and never as the importing role.
+    pub fn of_target(url: &str) -> Result<Address, Error> {
+        let address = Address::parse("target", url, "TIDEPOOL_PASSWORD")?;
+        Ok(Address { own_settings: CONFINEMENT, ..address })
+    }
+
     /// `password_variable` names where the password is, if the URL has none.
-    pub fn parse(side: &'static str, url: &str, password_variable: &str) -> Result<Address, Error> {
+    fn parse(side: &'static str, url: &str, password_variable: &str) -> Result<Address, Error> {
         let wrong = |problem: String| Error::Url { side, problem };
         // The driver leaves these two parameters to us.
         let (base, parameters) = url.split_once('?').unwrap_or((url, ""));
@@ -69,13 +83,20 @@ impl Address {
         config.connect_timeout(SILENCE).keepalives_idle(SILENCE).tcp_user_timeout(3 * SILENCE);
         config.application_name(APPLICATION);
         let tls = tls_config(roots.map_err(wrong)?);
-        Ok(Address { side, config, tls, ssl_mode: ssl_mode.into(), root_certificate })
+        Ok(Address {
+            side,
+            own_settings: "",
+            config,
+            tls,
+            ssl_mode: ssl_mode.into(),
+            root_certificate,
+        })
     }
 
     pub fn connect(&self) -> Result<Client, Error> {
         let connected = self.config.connect(MakeRustlsConnect::new(self.tls.clone()));
         let mut client = connected.map_err(|source| Error::Connect { side: self.side, source })?;
-        client.batch_execute(SETTINGS)?;
+        client.batch_execute(&format!("{SETTINGS}; {}", self.own_settings))?;
         Ok(client)
     }
 

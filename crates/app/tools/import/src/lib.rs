@@ -14,6 +14,7 @@ mod address;
 mod dump;
 mod error;
 mod follow;
+mod owners;
 mod rows;
 mod schema;
 
@@ -25,6 +26,7 @@ use access::Access;
 use address::Address;
 pub use error::Error;
 pub use follow::{CutOver, follow};
+use owners::StandIns;
 pub use schema::Unsupported;
 use schema::{Schema, Stage};
 
@@ -51,6 +53,10 @@ pub struct Options {
     /// Go on without what is not supported
     #[arg(long, env = "TIDEPOOL_SKIP_UNSUPPORTED")]
     skip_unsupported: bool,
+    /// Make the importing role the owner of everything, so that what the source's ordinary roles wrote
+    /// runs with its rights
+    #[arg(long, env = "TIDEPOOL_TRUST_OWNERS", conflicts_with = "follow")]
+    trust_owners: bool,
     /// Let the source stay in use: copy it with its roles, then keep applying its changes. Goes on from
     /// where an earlier run stopped
     #[arg(long, env = "TIDEPOOL_FOLLOW")]
@@ -77,8 +83,8 @@ pub struct Imported {
 
 /// Returns `None` after a dry run.
 pub fn import(options: &Options, tell: &dyn Fn(News<'_>)) -> Result<Option<Imported>, Error> {
-    let source = Address::parse("source", &options.source, "PGPASSWORD")?;
-    let target = Address::parse("target", &options.to, "TIDEPOOL_PASSWORD")?;
+    let source = Address::of_source(&options.source)?;
+    let target = Address::of_target(&options.to)?;
 
     // The snapshot lasts as long as this transaction.
     let mut anchor = source.connect()?;
@@ -91,11 +97,17 @@ pub fn import(options: &Options, tell: &dyn Fn(News<'_>)) -> Result<Option<Impor
 
     let mut builder = target.connect()?;
     builder.batch_execute(&schema.preamble)?;
+    let stand_ins = match options.trust_owners {
+        true => StandIns::default(),
+        false => StandIns::plan(&mut anchor, &mut builder)?,
+    };
     let mut rehearsal = builder.transaction()?;
     let unsupported = schema.rehearse(&mut rehearsal)?;
     let carried = Access::without_roles(&mut anchor, &mut rehearsal)?.carry(&mut rehearsal)?;
+    stand_ins.install(&mut rehearsal)?;
     rehearsal.rollback()?;
-    report(&mut anchor, &carried.warnings, &unsupported, options, tell)?;
+    let warnings = [&carried.warnings[..], &stand_ins.warnings].concat();
+    report(&mut anchor, &warnings, &unsupported, options, tell)?;
     if options.dry_run {
         return Ok(None);
     }
@@ -106,6 +118,7 @@ pub fn import(options: &Options, tell: &dyn Fn(News<'_>)) -> Result<Option<Impor
     let mut creation = builder.transaction()?;
     schema.apply(&mut creation, Stage::BeforeRows)?;
     Access::without_roles(&mut anchor, &mut creation)?.carry(&mut creation)?;
+    stand_ins.install(&mut creation)?;
     creation.commit()?;
     let jobs = options.jobs.into();
     let sent = rows::copy(&source, &snapshot, &target, &tables, jobs, &progress("Copying"))?;
@@ -147,15 +160,7 @@ const CAVEATS: &str = "
     FROM pg_class WHERE relkind = 'm' AND relispopulated
     UNION ALL
     SELECT format('%s belongs to an extension, and its rows are not copied', member::regclass)
-    FROM pg_extension, unnest(extconfig) member
-    UNION ALL
-    SELECT DISTINCT format('a check, an index or a column calls %s, which %I wrote. It will run with the \
-        importing role''s rights, so read it first', p.oid::regprocedure, rolname)
-    FROM pg_depend JOIN pg_proc p ON (refclassid, refobjid) = ('pg_proc'::regclass, p.oid)
-    JOIN pg_roles r ON r.oid = proowner AND NOT rolsuper
-    WHERE classid IN ('pg_constraint'::regclass, 'pg_class'::regclass)
-       OR (classid, objid) IN (SELECT d.tableoid, d.oid FROM pg_attrdef d JOIN pg_attribute
-                               ON (attrelid, attnum) = (adrelid, adnum) AND attgenerated <> '')";
+    FROM pg_extension, unnest(extconfig) member";
 
 /// Says, before anything is copied, how the copy will differ.
 fn report(
@@ -214,6 +219,13 @@ fn describe_locale(collation: &str, letters: &str) -> Option<String> {
         ));
     }
     (!changes.is_empty()).then(|| changes.join(" "))
+}
+
+/// For a name that nothing else has.
+fn random_word() -> String {
+    let random =
+        ring::rand::generate(&ring::rand::SystemRandom::new()).expect("the system has randomness");
+    format!("import_{:08x}", u32::from_le_bytes(random.expose()))
 }
 
 fn progress(doing: &'static str) -> ProgressBar {

@@ -20,13 +20,28 @@ pub(crate) struct Table {
     /// Quoted, and without generated columns.
     pub columns: String,
     pub blocks: i64,
+    /// Whether an index, a check or the like calls a function that a role wrote. To plan a query,
+    /// the source runs those that have constant arguments, and does so as the reader. So such a table
+    /// is only ever read whole, by a COPY that has no query.
+    pub has_code: bool,
 }
 
 impl Table {
     /// The first block of each piece. The size was read after the snapshot was taken, so no row that
     /// it sees lies beyond them.
     pub fn pieces(&self) -> impl Iterator<Item = i64> + use<> {
-        (0..self.blocks).step_by(BLOCKS_PER_PIECE as usize)
+        let end = if self.has_code { self.blocks.min(1) } else { self.blocks };
+        (0..end).step_by(BLOCKS_PER_PIECE as usize)
+    }
+
+    /// Gives the rows of a piece of the source's table, or all rows on either side.
+    pub fn copy_out(&self, start: Option<i64>) -> String {
+        let Table { quoted_name, columns, .. } = self;
+        match start.filter(|_| !self.has_code) {
+            Some(start) => format!("COPY (SELECT {columns} FROM {}) TO STDOUT", self.piece(start)),
+            None if columns.is_empty() => format!("COPY {quoted_name} TO STDOUT"),
+            None => format!("COPY {quoted_name} ({columns}) TO STDOUT"),
+        }
     }
 
     /// Takes what a SELECT of its columns gives.
@@ -55,9 +70,21 @@ pub(crate) fn reader(source: &Address, snapshot: &str) -> Result<Client, Error> 
 
 pub(crate) fn list_tables(source: &mut Client) -> Result<Vec<Table>, Error> {
     let sql = "
+        WITH callers AS (
+            SELECT classid, objid FROM pg_depend call
+            WHERE refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass) AND NOT EXISTS (
+                SELECT FROM pg_depend WHERE (classid, objid, deptype) = (call.refclassid, call.refobjid, 'e'))
+        ), with_code AS (
+            SELECT indrelid FROM pg_index WHERE ('pg_class'::regclass, indexrelid) IN (TABLE callers)
+            UNION SELECT conrelid FROM pg_constraint WHERE (tableoid, oid) IN (TABLE callers)
+            UNION SELECT stxrelid FROM pg_statistic_ext WHERE (tableoid, oid) IN (TABLE callers)
+            UNION SELECT relid FROM pg_partitioned_table, pg_partition_tree(partrelid)
+            WHERE ('pg_class'::regclass, partrelid) IN (TABLE callers)
+        )
         SELECT c.oid, format('%I.%I', nspname, relname),
                coalesce(string_agg(quote_ident(attname), ', ' ORDER BY attnum), ''),
-               coalesce(pg_relation_size(c.oid), 0) / current_setting('block_size')::bigint
+               coalesce(pg_relation_size(c.oid), 0) / current_setting('block_size')::bigint,
+               c.oid IN (SELECT * FROM with_code)
         FROM pg_class c
         JOIN pg_namespace n ON n.oid = relnamespace
         LEFT JOIN pg_attribute ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
@@ -68,6 +95,7 @@ pub(crate) fn list_tables(source: &mut Client) -> Result<Vec<Table>, Error> {
         quoted_name: row.get(1),
         columns: row.get(2),
         blocks: row.get(3),
+        has_code: row.get(4),
     };
     Ok(source.query(sql, &[])?.into_iter().map(table).collect())
 }
@@ -91,11 +119,9 @@ impl Checksum {
         *self = Checksum { rows: self.rows + other.rows, sum: self.sum.wrapping_add(other.sum) };
     }
 
-    /// Of the rows that come after FROM.
-    pub fn read(client: &mut Client, table: &Table, from: &str) -> Result<Checksum, Error> {
-        let rows =
-            client.copy_out(&format!("COPY (SELECT {} FROM {from}) TO STDOUT", table.columns))?;
-        Ok(Checksum::of(rows, &mut io::sink())?)
+    /// Of the piece at `start`, or of all rows.
+    pub fn read(client: &mut Client, table: &Table, start: Option<i64>) -> Result<Checksum, Error> {
+        Ok(Checksum::of(client.copy_out(&table.copy_out(start))?, &mut io::sink())?)
     }
 
     /// Of rows in COPY's text format, which are passed on to `sink`.
@@ -144,9 +170,7 @@ pub(crate) fn copy_piece(
     table: &Table,
     start: i64,
 ) -> Result<Checksum, Error> {
-    let columns = &table.columns;
-    let rows =
-        from.copy_out(&format!("COPY (SELECT {columns} FROM {}) TO STDOUT", table.piece(start)))?;
+    let rows = from.copy_out(&table.copy_out(Some(start)))?;
     let mut sink = to.copy_in(&table.copy_in())?;
     let checksum = Checksum::of(rows, &mut sink)?;
     sink.finish()?;
@@ -164,7 +188,7 @@ pub(crate) fn verify(
     let connect = || target.connect();
     in_parallel(&expected, jobs, progress, connect, |client, &(table, sent)| {
         let quoted_name = &table.quoted_name;
-        match Checksum::read(client, table, &format!("ONLY {quoted_name}"))? {
+        match Checksum::read(client, table, None)? {
             stored if stored == *sent => Ok(()),
             stored => Err(Error::Mismatch {
                 table: quoted_name.clone(),

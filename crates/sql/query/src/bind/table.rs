@@ -218,8 +218,11 @@ impl Binder<'_> {
             if let Some(domain) = column.domain {
                 let checks =
                     self.domain_checks(domain, &Expr::Slot(Slot(position.into())))?.into_iter();
+                let owner =
+                    self.catalog.domain(domain).map_or(&table.access, |it| &it.access).owner;
                 domain_checks.extend(checks.map(|(test, error)| DomainCheck {
                     column: position,
+                    owner,
                     test,
                     error,
                 }));

@@ -10,8 +10,8 @@ use tidepool_types::{
     Comparison, Context, RecordType, Result, SqlError, Text, Value, quote_identifier, sql_error,
 };
 
+use super::evaluate_for;
 use crate::bind::Binder;
-use crate::execute::evaluate_alone;
 use crate::expr::{Expr, Operation, Slot};
 use crate::partitions::Partitions;
 use crate::{Environment, Host};
@@ -56,6 +56,8 @@ impl RowPolicy for NoPolicy {
 #[derive(Debug)]
 pub(crate) struct DomainCheck {
     pub column: u16,
+    /// The domain's.
+    pub owner: ObjectId,
     pub test: Expr,
     pub error: SqlError,
 }
@@ -154,6 +156,10 @@ impl TableLayout {
         &self.table
     }
 
+    pub(super) fn owner(&self) -> ObjectId {
+        self.table.access.owner
+    }
+
     /// Whether a default or a check could see the rows that are written before its own.
     pub fn minds_earlier_rows(&self) -> bool {
         let mut defaults = self.defaults.iter().map(|it| &it.1);
@@ -171,7 +177,7 @@ impl TableLayout {
 
     pub async fn fill_defaults(&self, host: &mut dyn Host, row: &mut [Value]) -> Result<()> {
         for (position, default) in &self.defaults {
-            row[usize::from(*position)] = evaluate_alone(default, &[], &[], host).await?;
+            row[usize::from(*position)] = evaluate_for(self.owner(), default, &[], host).await?;
         }
         Ok(())
     }
@@ -210,7 +216,7 @@ impl TableLayout {
         policy: &mut impl RowPolicy,
     ) -> Result<()> {
         for (position, expr) in self.generated.iter().filter(|it| is_computed(it.0)) {
-            row[usize::from(*position)] = evaluate_alone(expr, row, &[], host).await?;
+            row[usize::from(*position)] = evaluate_for(self.owner(), expr, row, host).await?;
         }
         if !self.domain_checks.is_empty() {
             Box::pin(self.check_domains(host, row, is_checked)).await?;
@@ -231,7 +237,7 @@ impl TableLayout {
             }
         }
         for (check, expr) in table.checks.iter().zip(&self.checks) {
-            if let Value::Bool(false) = evaluate_alone(expr, row, &[], host).await? {
+            if let Value::Bool(false) = evaluate_for(self.owner(), expr, row, host).await? {
                 let (name, relation) = (&check.name, &table.name);
                 let error = sql_error!(
                     CHECK_VIOLATION,
@@ -276,9 +282,9 @@ impl TableLayout {
         row: &[Value],
         is_checked: &dyn Fn(u16) -> bool,
     ) -> Result<()> {
-        for DomainCheck { column, test, error } in &self.domain_checks {
+        for DomainCheck { column, owner, test, error } in &self.domain_checks {
             if is_checked(*column)
-                && evaluate_alone(test, row, &[], host).await? == Value::Bool(false)
+                && evaluate_for(*owner, test, row, host).await? == Value::Bool(false)
             {
                 return Err(error.clone());
             }
@@ -335,13 +341,13 @@ impl TableLayout {
         row: &[Value],
     ) -> Result<Option<SmallVec<[Value; 4]>>> {
         for condition in &self.indexes[index].predicate {
-            if !evaluate_alone(condition, row, &[], host).await?.is_true() {
+            if !evaluate_for(self.owner(), condition, row, host).await?.is_true() {
                 return Ok(None);
             }
         }
         let mut parts = SmallVec::new();
         for part in &self.indexes[index].parts {
-            parts.push(evaluate_alone(part, row, &[], host).await?);
+            parts.push(evaluate_for(self.owner(), part, row, host).await?);
         }
         Ok(Some(parts))
     }

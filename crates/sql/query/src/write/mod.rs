@@ -1,6 +1,7 @@
 //! Writing one row of a table: its constraints, its index entries and its triggers.
 
 mod agenda;
+mod confinement;
 mod exclusion;
 mod foreign_keys;
 mod layout;
@@ -9,6 +10,7 @@ mod triggers;
 mod writer;
 
 pub(crate) use agenda::Agenda;
+pub(crate) use confinement::evaluate_for;
 pub use layout::TableLayout;
 pub(crate) use layout::{DomainCheck, IndexShape};
 pub use triggers::fire_deferred;

@@ -3,8 +3,8 @@
 use tidepool_catalog::{Firing, ObjectId, Table, Trigger};
 use tidepool_types::{Result, Value, sql_error};
 
-use super::TableLayout;
-use crate::execute::{evaluate_alone, out_of_memory};
+use super::{TableLayout, evaluate_for};
+use crate::execute::out_of_memory;
 use crate::{Event, Host, TriggerCall};
 
 /// What a statement does to one row, or with no rows, the statement itself.
@@ -173,7 +173,8 @@ impl TableLayout {
         if trigger.condition.is_some() {
             let absent = vec![Value::Null; self.table.columns.len()];
             let both = [occasion.old.unwrap_or(&absent), occasion.new.unwrap_or(&absent)].concat();
-            if !evaluate_alone(&self.trigger_conditions[index], &both, &[], host).await?.is_true() {
+            let condition = &self.trigger_conditions[index];
+            if !evaluate_for(self.owner(), condition, &both, host).await?.is_true() {
                 return Ok(None);
             }
         }

@@ -32,7 +32,7 @@ pub(crate) use readings::Readings;
 use rustc_hash::FxBuildHasher;
 pub(crate) use suspended::Suspended;
 use tidepool_catalog::{Catalog, Function, Language, ObjectId, Returns};
-use tidepool_query::{Environment, Event, Host, NodeEnum, Precedence, TriggerCall, ast};
+use tidepool_query::{Acting, Environment, Event, Host, NodeEnum, Precedence, TriggerCall, ast};
 use tidepool_types::{Array, RecordType, Result, SqlError, Type, Value, Volatility, bail};
 
 use crate::Session;
@@ -74,11 +74,23 @@ impl Session {
         if function.strict && table.is_none() && arguments.iter().any(Value::is_null) {
             return Ok(if function.returns_set { Value::array(Vec::new()) } else { Value::Null });
         }
+        if self.settings.confines_code && self.is_beneath_caller(function.access.owner) {
+            self.act_as(function.access.owner, Acting::Restricted);
+            let result = Box::pin(self.call_in_own_scope(function, arguments, table)).await;
+            self.resume_own_role();
+            return result;
+        }
         if function.security_definer || !function.settings.is_empty() {
             return Box::pin(self.call_in_own_scope(function, arguments, table)).await;
         }
         let routine = self.routine(function, table)?;
         self.run_routine(&routine, arguments, may_commit).await
+    }
+
+    /// Whether the current role is a superuser, and `owner` is not.
+    fn is_beneath_caller(&self, owner: ObjectId) -> bool {
+        let catalog = self.catalog.last_seen();
+        catalog.is_superuser(self.binder.role()) && !catalog.is_superuser(owner)
     }
 
     async fn call_in_own_scope(

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use tidepool_catalog::SearchPath;
 use tidepool_types::{Result, TimeZone, bail};
 
-use super::definitions::{self, Definition};
+use super::definitions::{self, CONFINE_CODE, Definition};
 use super::{Layers, Settings, isolation_named};
 use crate::Session;
 use crate::block::Modes;
@@ -41,7 +41,7 @@ impl Session {
             "transaction_deferrable" => {
                 return self.change_modes(Modes { deferrable: value == "on", ..modes });
             }
-            "role" | "session_authorization" if self.calls.definer.is_some() => {
+            "role" | "session_authorization" | CONFINE_CODE if self.calls.definer.is_some() => {
                 bail!(
                     INSUFFICIENT_PRIVILEGE,
                     "cannot set parameter \"{key}\" within security-definer function"
@@ -69,12 +69,15 @@ impl Session {
         Ok(())
     }
 
-    /// RESET ALL, which leaves the role alone.
+    /// RESET ALL, which leaves the role alone, and does not let confined code out.
     pub(crate) fn reset_settings(&mut self) {
+        let is_confined = self.calls.definer.is_some();
         let Layers { session, local } = self.settings.edit();
         for values in [session, local] {
-            Rc::make_mut(values)
-                .retain(|key, _| matches!(&**key, "role" | "session_authorization"));
+            Rc::make_mut(values).retain(|key, _| match &**key {
+                "role" | "session_authorization" => true,
+                key => key == CONFINE_CODE && is_confined,
+            });
         }
         self.apply_settings();
     }

@@ -56,6 +56,9 @@ pub(crate) const REPORTED: [&str; 13] = [
     "TimeZone",
 ];
 
+/// Keeps other roles' code from running with the session's rights. See docs/operations.md.
+pub(crate) const CONFINE_CODE: &str = "tidepool.confine_code";
+
 /// Only a superuser may choose these: they protect others, or keep watch on the session.
 pub(crate) const PRIVILEGED: [&str; 3] =
     ["log_min_duration_statement", "session_replication_role", "tidepool.temporary_table_limit"];
@@ -85,6 +88,7 @@ static ALL: &[Definition] = &[
     setting("search_path", "\"$user\", public", Names),
     setting("session_authorization", "", Text),
     setting("statement_timeout", "0", Milliseconds),
+    setting(CONFINE_CODE, "off", Switch),
     setting("tidepool.increments", "committing", Choice(&["locked", "committing", "deferred"])),
     setting("tidepool.temporary_table_limit", "2GB", Kilobytes),
     setting("tidepool.transaction_memory", "16MB", Kilobytes),

@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 pub(crate) use definitions::SERVER_VERSION;
-use definitions::{Definition, PRIVILEGED, REPORTED};
+use definitions::{CONFINE_CODE, Definition, PRIVILEGED, REPORTED};
 use tidepool_catalog::{CatalogSession, ObjectId};
 use tidepool_txn::{Increments, Isolation};
 use tidepool_types::{Result, Styles, Type, Value, bail};
@@ -58,6 +58,7 @@ pub(crate) struct Settings {
     pub idle_session_timeout: Option<Duration>,
     pub least_severity: Severity,
     pub is_replica: bool,
+    pub confines_code: bool,
     pub memory_limit_bytes: usize,
     pub slow_statement_micros: Option<u64>,
 }
@@ -90,6 +91,7 @@ impl Settings {
             idle_session_timeout: None,
             least_severity: Severity::Notice,
             is_replica: false,
+            confines_code: false,
             memory_limit_bytes: 0,
             slow_statement_micros: None,
         }
@@ -299,6 +301,7 @@ impl Settings {
         let bytes = definitions::kilobytes(self.get("tidepool.transaction_memory"));
         self.transaction_memory_bytes = (bytes.unwrap_or(0) << 10).clamp(1, 32 << 20) as usize;
         self.is_replica = self.get("session_replication_role") == "replica";
+        self.confines_code = self.is_on(CONFINE_CODE);
     }
 
     /// Tells of those that clients follow and that have changed.

@@ -90,7 +90,7 @@ impl Batch {
                 // One that is not there has a change still to come.
                 Some(source) => {
                     let keys = partial.iter().map(|row| replica.key_of(&row.fields));
-                    replica.read_rows(*source, &Vec::from_iter(keys))?
+                    replica.read_source(source, &Vec::from_iter(keys))?
                 }
                 None => complete(replica, partial, progress, target)?,
             };

@@ -18,8 +18,8 @@ use crate::{Error, News, copy_sequences, schema};
 
 /// While the source stands still, its smallest tables are compared once more, for about this long.
 const VERIFYING_TIME: Duration = Duration::from_secs(3);
-/// Neither side takes longer than the rest of the ten seconds over a table of this many pieces.
-const MAX_VERIFIED_PIECES: usize = 4;
+/// Neither side takes longer than the rest of the ten seconds over a table of this many blocks.
+const MAX_VERIFIED_BLOCKS: i64 = 8192;
 
 impl Import<'_> {
     pub(super) fn cut_over(&mut self, mut stream: Stream<'_>) -> Result<CutOver, Error> {
@@ -36,14 +36,12 @@ impl Import<'_> {
         let (verifying, mut verified, mut unverified) = (Instant::now(), Vec::new(), Vec::new());
         for table in tables {
             let Some(replica) = self.replicas.get(&table.relation) else { continue };
-            if table.pieces().count() > MAX_VERIFIED_PIECES || verifying.elapsed() > VERIFYING_TIME
-            {
+            if table.blocks > MAX_VERIFIED_BLOCKS || verifying.elapsed() > VERIFYING_TIME {
                 unverified.push(table.quoted_name);
                 continue;
             }
-            let all = format!("ONLY {}", table.quoted_name);
-            let sent = Checksum::read(&mut self.reader, &table, &all)?;
-            let rows = compare(replica, sent, Checksum::read(&mut self.keeper, &table, &all)?)?;
+            let sent = Checksum::read(&mut self.reader, &table, None)?;
+            let rows = compare(replica, sent, Checksum::read(&mut self.keeper, &table, None)?)?;
             verified.push((table.quoted_name, rows));
         }
         let last = flush(&mut self.reader)?;

@@ -55,8 +55,8 @@ struct Import<'a> {
 
 /// Returns `None` after a dry run, or when another run has taken over for the cutover.
 pub fn follow(options: &Options, tell: &dyn Fn(News<'_>)) -> Result<Option<CutOver>, Error> {
-    let source = Address::parse("source", &options.source, "PGPASSWORD")?;
-    let target = Address::parse("target", &options.to, "TIDEPOOL_PASSWORD")?;
+    let source = Address::of_source(&options.source)?;
+    let target = Address::of_target(&options.to)?;
     // If one does not answer now, its URL is more likely wrong than it is briefly down.
     if let Some(warning) =
         target.connect().and_then(|_| crate::locale_warning(&mut source.connect()?))?
@@ -246,9 +246,7 @@ fn drop_slot(name: &str, source: &mut Client) -> Result<(), Error> {
 }
 
 fn new_name() -> String {
-    let random =
-        ring::rand::generate(&ring::rand::SystemRandom::new()).expect("the system has randomness");
-    format!("tidepool_import_{:08x}", u32::from_le_bytes(random.expose()))
+    format!("tidepool_{}", crate::random_word())
 }
 
 impl<'a> Import<'a> {

@@ -1,6 +1,7 @@
 //! One table that is kept up to date, and the statements that change it on the target.
 
-use std::io::Write;
+use std::collections::HashSet;
+use std::io::{BufRead, Write};
 
 use postgres::{Client, GenericClient, SimpleQueryMessage};
 use postgres_protocol::escape::escape_literal;
@@ -11,6 +12,20 @@ use crate::Error;
 use crate::rows::Table;
 
 const KEYS_PER_STATEMENT: usize = 1000;
+
+/// To spell such a key would run the domain's checks as the importing role, on both sides.
+const HAS_DOMAIN_WITHIN_KEY: &str = "
+    WITH RECURSIVE within(type, is_inner) AS (
+        SELECT atttypid, false FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY (indkey)
+        WHERE indrelid = $1 AND indisprimary
+        UNION
+        SELECT part, true FROM within JOIN pg_type t ON t.oid = type, LATERAL (
+            VALUES (typelem), (typbasetype)
+            UNION SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0
+            UNION SELECT rngsubtype FROM pg_range r WHERE type::text IN (rngtypid::text, to_jsonb(r)->>'rngmultitypid')
+        ) parts(part)
+    )
+    SELECT EXISTS (SELECT FROM within JOIN pg_constraint ON contypid = type AND is_inner AND type <> 0)";
 
 pub(super) struct Replica {
     pub table: Table,
@@ -26,6 +41,7 @@ pub(super) struct Replica {
 pub(super) struct Column {
     pub name: String,
     quoted_name: String,
+    /// Not a domain, since a cast to one would run its checks as the importing role.
     data_type: String,
     /// In the key, if it is compared by an extension's operator: that operator's schema.
     operator_schema: Option<String>,
@@ -39,9 +55,11 @@ impl Replica {
             WHERE c.oid = $1";
         let (about, name) = (source.query_one(sql, &[&table.relation])?, &table.quoted_name);
         let sql = "
-            SELECT attname::text, quote_ident(attname), format_type(atttypid, atttypmod),
+            SELECT attname::text, quote_ident(attname), 
+                   CASE typtype WHEN 'd' THEN format_type(typbasetype, typtypmod) ELSE format_type(atttypid, atttypmod) END,
                    nullif(opcnamespace::regnamespace::text, 'pg_catalog'), o.oid IS NOT NULL
-            FROM pg_attribute LEFT JOIN pg_index ON indrelid = attrelid AND indisprimary AND indimmediate
+            FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+            LEFT JOIN pg_index ON indrelid = attrelid AND indisprimary AND indimmediate
             LEFT JOIN pg_opclass o ON o.oid = indclass[array_position(indkey::int2[], attnum)]
             WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
             ORDER BY attnum";
@@ -55,6 +73,10 @@ impl Replica {
         } else if key.len() as i32 != about.get::<_, i32>(3) {
             return Err(Error::Unfit(format!(
                 "the primary key of {name} has a generated column, which is not logged"
+            )));
+        } else if source.query_one(HAS_DOMAIN_WITHIN_KEY, &[&table.relation])?.get(0) {
+            return Err(Error::Unfit(format!(
+                "the primary key of {name} has a row, an array or a range of a domain, which can't be followed"
             )));
         } else if identity != "f" && (identity != "d" || key.is_empty()) {
             // Once it is published, the source would refuse to update it.
@@ -82,7 +104,22 @@ impl Replica {
         select(source, &format!("SELECT {} FROM {from}", names.join(", ")))
     }
 
-    /// The rows with these keys, on either side.
+    /// The source's rows with these keys.
+    pub fn read_source(&self, source: &mut Client, keys: &[Tuple]) -> Result<Vec<Tuple>, Error> {
+        if !self.table.has_code || keys.is_empty() {
+            return self.read_rows(source, keys);
+        }
+        let (keys, mut rows) = (keys.iter().collect::<HashSet<_>>(), Vec::new());
+        for line in source.copy_out(&self.table.copy_out(None))?.lines() {
+            let row: Tuple = line?.split('\t').map(copied_field).collect();
+            if keys.contains(&self.key_of(&row)) {
+                rows.push(row);
+            }
+        }
+        Ok(rows)
+    }
+
+    /// The rows with these keys.
     pub fn read_rows(
         &self,
         client: &mut impl GenericClient,
@@ -111,7 +148,9 @@ impl Replica {
         if columns().any(|column| column.operator_schema.is_some()) {
             let is_equal = |(column, field): (&Column, _)| {
                 let schema = column.operator_schema.as_deref().unwrap_or("pg_catalog");
-                format!("{} OPERATOR({schema}.=) {}", column.quoted_name, column.literal(field))
+                // Only for exactly these types can no role's operator be a better match.
+                let Column { quoted_name, data_type, .. } = column;
+                format!("{quoted_name}::{data_type} OPERATOR({schema}.=) {}", column.literal(field))
             };
             let has_key = |key| Vec::from_iter(columns().zip(key).map(is_equal)).join(" AND ");
             return keys.iter().map(has_key).collect();
@@ -178,6 +217,26 @@ fn copy_text(field: &Field) -> String {
         Field::Null => "\\N".to_owned(),
         Field::Unchanged => unreachable!("such a row is completed first"),
     }
+}
+
+/// As COPY TO spells it.
+fn copied_field(spelling: &str) -> Field {
+    if spelling == "\\N" {
+        return Field::Null;
+    }
+    let (mut text, mut characters) = (String::new(), spelling.chars());
+    while let Some(character) = characters.next() {
+        text.push(match (character == '\\').then(|| characters.next()).flatten() {
+            Some('b') => '\x08',
+            Some('f') => '\x0c',
+            Some('n') => '\n',
+            Some('r') => '\r',
+            Some('t') => '\t',
+            Some('v') => '\x0b',
+            escaped => escaped.unwrap_or(character),
+        });
+    }
+    Field::Text(text)
 }
 
 fn select(client: &mut impl GenericClient, sql: &str) -> Result<Vec<Tuple>, Error> {

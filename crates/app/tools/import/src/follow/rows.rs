@@ -62,7 +62,9 @@ pub(super) fn copy(
             continue;
         }
         // Pieces from several snapshots fit together only by keys, and only if no unchanged row has moved.
-        if replica.key.is_empty() || earlier.iter().all(|it| it.file != file) {
+        // A table with code is one piece, though an earlier release cut it into several.
+        let is_whole = replica.key.is_empty() || replica.table.has_code;
+        if is_whole || earlier.iter().all(|it| it.file != file) {
             keeper.batch_execute(&format!("TRUNCATE ONLY {}", replica.table.quoted_name))?;
             Piece::forget_all_of(relation, keeper)?;
             earlier.clear();
@@ -118,10 +120,7 @@ pub(super) fn verify(
         connect,
         |(from, to), &(replica, start)| {
             let table = &replica.table;
-            let sum = match start {
-                Some(start) => Checksum::read(from, table, &table.piece(start))?,
-                None => Checksum::read(to, table, &format!("ONLY {}", table.quoted_name))?,
-            };
+            let sum = Checksum::read(if start.is_some() { from } else { to }, table, start)?;
             Ok((table.relation, usize::from(start.is_none()), sum))
         },
     )?;
