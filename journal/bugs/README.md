@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of an outside review of
 `01ec486`.
 
-Of 308: 285 fixed, 4 refused, 12 left, 7 no bug.
+Of 313: 291 fixed, 4 refused, 11 left, 7 no bug.
 
 ## backups
 
@@ -162,7 +162,7 @@ Of 308: 285 fixed, 4 refused, 12 left, 7 no bug.
 | loss | [An import went on over a gap in the source's changes](import-resumes-over-a-gap.md) | fixed |
 | security | [An imported database was more open than its source](import-loses-restrictions.md) | fixed |
 | security | [The members of a source's role named tidepool became members of the target's superuser](import-merges-a-role-with-the-first.md) | fixed |
-| security | [An import runs the source's checks with the importing role's rights](import-runs-checks-as-superuser.md) | left |
+| security | [An import ran the source's checks with the importing role's rights](import-runs-checks-as-superuser.md) | fixed |
 | security | [A role's search path ran as SQL on the target of an import](import-splices-role-setting.md) | fixed |
 | security | [A comment in the source ran as SQL on the target of an import](import-splits-dump-inside-strings.md) | fixed |
 | security | [The tools ran a role's function in place of the system's](tools-trust-search-path.md) | fixed |
@@ -207,6 +207,7 @@ Of 308: 285 fixed, 4 refused, 12 left, 7 no bug.
 | wrong | [A stored `regclass` showed the name that it had when it was written](stored-regclass-kept-its-name.md) | fixed |
 | wrong | [In a template's copy, stored `regclass` values named the template's objects](template-rows-kept-old-oids.md) | fixed |
 | wrong | [A temporary table kept its own copy of a type that another connection altered or dropped](temporary-table-kept-an-old-type.md) | fixed |
+| wrong | [`$user` in the search path kept the name that the role once had](user-in-the-path-kept-its-old-name.md) | fixed |
 
 ## privileges
 
@@ -220,6 +221,7 @@ Of 308: 285 fixed, 4 refused, 12 left, 7 no bug.
 | security | [DROP OWNED revoked what others had granted](drop-owned-revoked-others-grants.md) | fixed |
 | security | [EXPLAIN's estimates gave away the values of hidden rows](estimates-told-of-hidden-rows.md) | fixed |
 | security | [A foreign key's action ran the child's code as whoever changed the parent](foreign-key-action-ran-as-caller.md) | fixed |
+| security | [A former owner replaced a function or a view after waiting for its new owner](former-owner-acted-after-a-wait.md) | fixed |
 | security | [A table's former owner kept its grants on columns](former-owner-kept-column-grants.md) | fixed |
 | security | [A table's owner could add an index without CREATE on its schema](index-needed-no-create.md) | fixed |
 | security | [A role with no grants could hold any table, database or role locked](locks-before-privileges.md) | fixed |
@@ -237,6 +239,9 @@ Of 308: 285 fixed, 4 refused, 12 left, 7 no bug.
 | security | [TRIGGER on a parent was enough to put a trigger on its partitions](trigger-on-parent-reached-partitions.md) | fixed |
 | security | [A view could have columns of a type that its maker may not use](view-needed-no-usage-on-types.md) | fixed |
 | security | [A write through a view of a view checked nothing of the inner one](write-through-nested-views.md) | fixed |
+| wrong | [DDL asked for rights that PostgreSQL does not](ddl-asked-for-rights-that-it-does-not-need.md) | fixed |
+| wrong | [A role needed EXECUTE on functions that its statement would never call](execute-needed-for-what-did-not-run.md) | fixed |
+| wrong | [`information_schema` left out a table with grants on columns, and showed others' routines in full](information-schema-ignored-column-grants.md) | fixed |
 | promise | [The log missed some CREATE TABLE AS, and denials that a function caught](audit-log-missed-statements.md) | fixed |
 | promise | [A login to the console outlived its role](console-login-outlived-its-role.md) | fixed |
 

@@ -19,11 +19,10 @@ pub struct SearchPath {
 }
 
 impl SearchPath {
-    /// Reads the value of the setting `search_path`, in which `$user` stands for `user`.
-    pub fn parse(setting: &str, user: &str) -> SearchPath {
-        let names = crate::names::split_identifiers(setting, ',').unwrap_or_default().into_iter();
-        let names = names.map(|name| if name == "$user" { user.to_owned() } else { name });
-        SearchPath { names: names.collect(), role: Some(ObjectId::FIRST_ROLE) }
+    /// Reads the value of the setting `search_path`.
+    pub fn parse(setting: &str) -> SearchPath {
+        let names = crate::names::split_identifiers(setting, ',').unwrap_or_default();
+        SearchPath { names: names.into(), role: Some(ObjectId::FIRST_ROLE) }
     }
 
     /// For SQL that the catalog keeps. A name without a schema is a built-in, whoever reads it.
@@ -47,7 +46,7 @@ impl SearchPath {
 
 impl Default for SearchPath {
     fn default() -> SearchPath {
-        SearchPath::parse("public", "")
+        SearchPath::parse("public")
     }
 }
 
@@ -94,7 +93,11 @@ impl Catalog {
     }
 
     fn usable_schemas(&self, path: &SearchPath) -> impl Iterator<Item = ObjectId> {
-        path.names.iter().filter_map(|name| self.usable_schema(path, name))
+        path.names.iter().filter_map(|name| match name.as_str() {
+            // The role may be renamed, and another take its name, while the path is in use.
+            "$user" => self.usable_schema(path, &self.role(path.role?)?.name),
+            name => self.usable_schema(path, name),
+        })
     }
 
     fn usable_schema(&self, path: &SearchPath, name: &str) -> Option<ObjectId> {

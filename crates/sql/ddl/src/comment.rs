@@ -92,8 +92,7 @@ impl Ddl<'_> {
         field: &str,
         text: Option<String>,
     ) -> Result<()> {
-        self.require_owner(Found { id, holder: id })?;
-        let Object::Composite(mut composite) = self.close(id).await? else { return Ok(()) };
+        let Object::Composite(mut composite) = self.close_own(id).await? else { return Ok(()) };
         let Some(position) = composite.definition.fields.iter().position(|it| it.0 == field) else {
             bail!(
                 UNDEFINED_COLUMN,

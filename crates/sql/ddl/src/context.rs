@@ -4,8 +4,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use tidepool_catalog::{
-    Catalog, CatalogSession, Function, MAX_NAME_BYTES, Object, ObjectId, Privileges, Relation,
-    SearchPath, Table,
+    Catalog, CatalogSession, Function, MAX_NAME_BYTES, Object, ObjectId, Place, Privileges,
+    Relation, SearchPath, Table,
 };
 use tidepool_query::Acting;
 use tidepool_query::{Environment, Host, NodeEnum, ast};
@@ -24,6 +24,8 @@ pub struct Ddl<'a> {
     pub notices: Vec<SqlError>,
     /// How many of the transaction's steps the kept texts are in line with. See [`Self::follow`].
     pub followed: usize,
+    /// See [`Self::rearranging`].
+    pub is_rearranging: bool,
 }
 
 /// What a name in a statement stands for.
@@ -44,6 +46,7 @@ impl<'a> Ddl<'a> {
             path: viewer.path,
             notices: Vec::new(),
             followed: host.catalog_session().step_count(),
+            is_rearranging: false,
             host,
         }
     }
@@ -84,17 +87,78 @@ impl<'a> Ddl<'a> {
         table: &Table,
         work: impl AsyncFnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {
-        // A parent's owner writes the functions in its partitions' indexes, but need not own those.
-        let has_domain = table.live_columns().any(|(_, column)| column.domain.is_some());
-        let is_function = |id: &ObjectId| {
-            self.catalog().function(*id).is_some() || self.catalog().domain(*id).is_some()
-        };
-        if has_domain
-            || Object::from(table.clone()).texts().iter().any(|text| text.2.iter().any(is_function))
+        self.require_trust(table, has_domain(table), |_| true)?;
+        self.acting_as(table.access.owner, Acting::Restricted, work).await
+    }
+
+    /// The same, for work that runs only the expressions of these indexes.
+    pub async fn as_owner_of_indexes<T>(
+        &mut self,
+        table: &Table,
+        indexes: &[ObjectId],
+        work: impl AsyncFnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        self.require_trust(table, false, |place| {
+            matches!(place, Place::IndexPart(id, _) | Place::IndexPredicate(id) if indexes.contains(&id))
+        })?;
+        self.acting_as(table.access.owner, Acting::Restricted, work).await
+    }
+
+    /// For a foreign key that a partition gets from its parent. If the partition is detached, the key's
+    /// actions run as its owner, and with them what the parent's owner wrote.
+    pub fn require_trust_for_actions(&self, table: &Table) -> Result<()> {
+        self.require_trust(table, has_domain(table) || !table.triggers.is_empty(), |_| true)
+    }
+
+    /// A parent's owner writes the functions in its partitions' indexes, but need not own those.
+    fn require_trust(
+        &self,
+        table: &Table,
+        has_other_code: bool,
+        is_run: impl Fn(Place) -> bool,
+    ) -> Result<()> {
+        let (catalog, object) = (self.catalog(), Object::from(table.clone()));
+        let is_code =
+            |id: &ObjectId| catalog.function(*id).is_some() || catalog.domain(*id).is_some();
+        if has_other_code
+            || object.texts().iter().any(|text| is_run(text.0) && text.2.iter().any(is_code))
         {
             self.require_owner(Found { id: table.id, holder: table.id })?;
         }
-        self.acting_as(table.access.owner, Acting::Restricted, work).await
+        Ok(())
+    }
+
+    /// Does work that runs as the statement's role, as in PostgreSQL, unless the session confines code.
+    pub async fn confining<T>(
+        &mut self,
+        owner: ObjectId,
+        work: impl AsyncFnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        match self.host.confines_code() {
+            true => self.acting_as(owner, Acting::Restricted, work).await,
+            false => work(self).await,
+        }
+    }
+
+    /// Within [`Self::as_owner`], runs what the statement itself says with the statement's rights.
+    pub async fn as_caller<T>(
+        &mut self,
+        table: &Table,
+        work: impl AsyncFnOnce(&mut dyn Host) -> T,
+    ) -> T {
+        self.host.resume_own_role();
+        let outcome = work(self.host).await;
+        self.host.act_as(table.access.owner, Acting::Restricted);
+        outcome
+    }
+
+    /// Does work that names an index only because it turns one into another, or copies a parent's.
+    /// As in PostgreSQL, that needs no right to create in the schema.
+    pub async fn rearranging<T>(&mut self, work: impl AsyncFnOnce(&mut Self) -> T) -> T {
+        let before = std::mem::replace(&mut self.is_rearranging, true);
+        let outcome = work(self).await;
+        self.is_rearranging = before;
+        outcome
     }
 
     /// All that `work` binds in [`Self::environment`], and all that it runs, has the role's rights.
@@ -151,6 +215,13 @@ impl<'a> Ddl<'a> {
     pub async fn close(&self, id: ObjectId) -> Result<Object> {
         self.session.close(&self.transaction, id).await?;
         self.object(id)
+    }
+
+    /// The same, for an object that the role must own, also after it has waited.
+    pub async fn close_own(&self, id: ObjectId) -> Result<Object> {
+        self.require_owner(Found { id, holder: id })?;
+        let object = self.close(id).await?;
+        self.require_owner(Found { id, holder: id }).map(|()| object)
     }
 
     pub async fn close_table(&self, id: ObjectId) -> Result<Arc<Table>> {
@@ -516,7 +587,7 @@ impl<'a> Ddl<'a> {
 
     /// To own a table is not enough for putting an index or a sequence beside it.
     async fn close_relation_name(&self, schema: ObjectId, name: &str) -> Result<Rc<Catalog>> {
-        if schema != ObjectId::TEMPORARY_SCHEMA {
+        if schema != ObjectId::TEMPORARY_SCHEMA && !self.is_rearranging {
             self.catalog().require(self.role, schema, Privileges::CREATE)?;
         }
         self.close_name(schema, name).await
@@ -580,6 +651,10 @@ impl<'a> Ddl<'a> {
 
 /// In place of a kind of object: a table, view, sequence or index.
 pub const ANY_RELATION: ast::ObjectType = ast::ObjectType::Undefined;
+
+fn has_domain(table: &Table) -> bool {
+    table.live_columns().any(|(_, column)| column.domain.is_some())
+}
 
 fn dropped_concurrently() -> SqlError {
     sql_error!(

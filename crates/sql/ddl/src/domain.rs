@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tidepool_catalog::{Check, Domain, Grantable, Object, ObjectId, StoredSql, Table};
 use tidepool_query::ast::ConstrType;
-use tidepool_query::{Acting, NodeEnum, Purpose, ast};
+use tidepool_query::{NodeEnum, Purpose, ast};
 use tidepool_types::{Category, Result, SqlError, Type, Value, bail, sql_error};
 
 use crate::context::{Ddl, compose_name};
@@ -158,11 +158,8 @@ impl Ddl<'_> {
 
     /// Tries a check, or else NOT NULL, on every stored value of the domain.
     async fn validate_domain(&mut self, domain: &Domain, check: Option<&Check>) -> Result<()> {
-        if !self.host.confines_code() {
-            return self.try_on_values(domain, check).await;
-        }
-        let trying = async |ddl: &mut Self| ddl.try_on_values(domain, check).await;
-        self.acting_as(domain.access.owner, Acting::Restricted, trying).await
+        self.confining(domain.access.owner, async |ddl| ddl.try_on_values(domain, check).await)
+            .await
     }
 
     async fn try_on_values(&mut self, domain: &Domain, check: Option<&Check>) -> Result<()> {

@@ -7,7 +7,7 @@ use tidepool_catalog::{Catalog, ColumnDefault, IndexSource, Object, ObjectId, Re
 use tidepool_query::ast;
 use tidepool_types::{Result, SqlState, bail, sql_error};
 
-use crate::context::Ddl;
+use crate::context::{Ddl, Found};
 use crate::syntax::{cascades, name_parts, refuse};
 use crate::trigger::pending_triggers;
 
@@ -93,6 +93,18 @@ impl Part {
 }
 
 impl Ddl<'_> {
+    /// The owner of a schema may drop whatever is in it.
+    fn require_dropper(&self, found: Found) -> Result<()> {
+        let catalog = self.catalog();
+        let object = catalog
+            .object(found.holder)
+            .filter(|it| !matches!(it, Object::Extension(_)) && !it.is_temporary());
+        match object.and_then(|it| catalog.schema(it.schema()?)) {
+            Some(schema) if catalog.acts_as(self.role, schema.access.owner) => Ok(()),
+            _ => self.require_owner(found),
+        }
+    }
+
     pub async fn drop_objects(&mut self, statement: &ast::DropStmt) -> Result<()> {
         let kind = statement.remove_type();
         refuse(
@@ -108,12 +120,12 @@ impl Ddl<'_> {
             let part = match kind {
                 ast::ObjectType::ObjectTrigger => self.close_trigger(&name_parts(name)).await,
                 ast::ObjectType::ObjectPolicy => self.close_policy(&name_parts(name)).await,
-                _ => {
-                    self.close_named(kind, name).await.map(|found| match found.id == found.holder {
+                _ => self.close_if(kind, name, Ddl::require_dropper).await.map(|found| {
+                    match found.id == found.holder {
                         true => Part::Object(found.id),
                         false => Part::Member(found.holder, found.id),
-                    })
-                }
+                    }
+                }),
             };
             let part = part.map_err(|mut error| {
                 if kind == ast::ObjectType::ObjectIndex && error.state == SqlState::UNDEFINED_TABLE

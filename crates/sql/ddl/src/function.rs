@@ -11,7 +11,7 @@ use tidepool_types::{
     CastContext, Result, SqlError, Type, Volatility, bail, quote_identifier, sql_error,
 };
 
-use crate::context::{Ddl, Found};
+use crate::context::Ddl;
 use crate::settle::Form;
 use crate::syntax::{
     self, Name, constant_text, each, inner, option_boolean, option_text, refuse, required, strings,
@@ -122,8 +122,7 @@ impl Ddl<'_> {
                 return Err(SqlError::unsupported("overloading a function by a domain"));
             }
             Some(old) if replaces => {
-                self.require_owner(Found { id: old.id, holder: old.id })?;
-                let Object::Function(old) = self.close(old.id).await? else {
+                let Object::Function(old) = self.close_own(old.id).await? else {
                     unreachable!("an id keeps its kind")
                 };
                 check_replacement(&old, &function)?;

@@ -41,6 +41,10 @@ impl Ddl<'_> {
                 .close_definition(&self.transaction, id)
                 .await
                 .and_then(|_| self.object(id))?;
+            // It may have been given away meanwhile.
+            if !object.access().is_some_and(|it| self.catalog().acts_as(self.role, it.owner)) {
+                return Err(catalog.permission_denied(id));
+            }
             let Some(access) = object.access_mut().filter(|_| !statement.grant_option) else {
                 continue;
             };

@@ -1,5 +1,6 @@
 //! REASSIGN OWNED and DROP OWNED, which free a role for DROP ROLE.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidepool_catalog::{Object, ObjectId, Privileges, Role};
@@ -17,7 +18,9 @@ impl Ddl<'_> {
         if !self.catalog().acts_as(self.role, self.role_for(heir).await?) {
             bail!(INSUFFICIENT_PRIVILEGE, "permission denied to reassign objects");
         }
-        for id in self.owned_by(&self.roles_acted_as(&statement.roles).await?) {
+        for id in
+            self.close_owned_by(&self.roles_acted_as(&statement.roles).await?, |_| true).await?
+        {
             self.change_owner(id, heir).await?;
         }
         Ok(())
@@ -25,9 +28,9 @@ impl Ddl<'_> {
 
     pub async fn drop_owned(&mut self, statement: &ast::DropOwnedStmt) -> Result<()> {
         let roles = self.roles_acted_as(&statement.roles).await?;
-        let owned =
-            self.owned_by(&roles).into_iter().filter(|id| self.catalog().database(*id).is_none());
-        self.drop_parts(owned.map(Part::Object).collect(), cascades(statement.behavior())).await?;
+        let owned = self.close_owned_by(&roles, |id| self.catalog().database(id).is_none()).await?;
+        let parts = owned.into_iter().map(Part::Object).collect();
+        self.drop_parts(parts, cascades(statement.behavior())).await?;
         let database = self.catalog().own_database();
         let catalog = self.catalog();
         for object in catalog.objects() {
@@ -70,6 +73,22 @@ impl Ddl<'_> {
             roles.push(id);
         }
         Ok(roles)
+    }
+
+    /// While this waits for an object, that may be given to someone else.
+    async fn close_owned_by(
+        &self,
+        roles: &[ObjectId],
+        is_wanted: impl Fn(ObjectId) -> bool,
+    ) -> Result<Vec<ObjectId>> {
+        let mut closed = self.owned_by(roles);
+        closed.retain(|&id| is_wanted(id));
+        for &id in &closed {
+            self.session.close(&self.transaction, id).await?;
+        }
+        let still_owned = BTreeSet::from_iter(self.owned_by(roles));
+        closed.retain(|id| still_owned.contains(id));
+        Ok(closed)
     }
 
     /// A column's sequence goes with its table.

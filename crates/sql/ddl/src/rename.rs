@@ -97,12 +97,9 @@ impl Ddl<'_> {
                 self.rename_column(found.holder, old, new)
             }
             ObjectTabconstraint => {
-                self.rename_member(
-                    found.holder,
-                    constraint_named(&*self.table(found.holder)?, old)?,
-                    new,
-                )
-                .await
+                let member = constraint_named(&*self.table(found.holder)?, old)?;
+                self.rearranging(async |ddl| ddl.rename_member(found.holder, member, new).await)
+                    .await
             }
             ObjectPolicy => self.rename_policy(found.holder, old, new),
             ObjectTrigger if self.catalog().view(found.holder).is_some() => {

@@ -7,7 +7,7 @@ use tidepool_query::{NodeEnum, Plan, ast};
 use tidepool_types::Value;
 use tidepool_types::{Result, bail, quote_identifier};
 
-use crate::context::{Ddl, Found};
+use crate::context::Ddl;
 use crate::follow::{Setting, followed, widths_of};
 use crate::syntax::required;
 use crate::syntax::{Name, each, inner, option_boolean, option_text, refuse};
@@ -69,8 +69,7 @@ impl Ddl<'_> {
 
         let view = match catalog.relation_in(schema, name.name) {
             Some(Relation::View(old)) if statement.replace => {
-                self.require_owner(Found { id: old.id, holder: old.id })?;
-                let Object::View(old) = self.close(old.id).await? else { return Ok(()) };
+                let Object::View(old) = self.close_own(old.id).await? else { return Ok(()) };
                 if plan.dependencies().contains(&old.id) {
                     bail!(
                         INVALID_OBJECT_DEFINITION,

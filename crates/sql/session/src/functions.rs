@@ -122,7 +122,9 @@ impl Session {
                 let names =
                     catalog.schemas_to_search(path, None).into_iter().map(|id| catalog.name_of(id));
                 let is_listed = |name: &&str| {
-                    with_implicit.is_true() || path.names().iter().any(|it| it == name)
+                    with_implicit.is_true()
+                        || !name.starts_with("pg_")
+                        || path.names().iter().any(|it| it == name)
                 };
                 Value::array(names.filter(is_listed).map(Value::from).collect())
             }

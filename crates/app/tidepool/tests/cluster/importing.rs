@@ -357,6 +357,10 @@ const BAIT: &str = "
     CREATE TABLE own.split (n int) PARTITION BY LIST (own.bait(n));
     CREATE TABLE own.split_1 PARTITION OF own.split FOR VALUES IN (1);
     ALTER TABLE own.split_1 REPLICA IDENTITY FULL;
+    -- A dump adds this check after the rows, since its function needs the table.
+    CREATE TABLE own.late (n int PRIMARY KEY); INSERT INTO own.late VALUES (1);
+    CREATE FUNCTION own.has_rows() RETURNS bool RETURN EXISTS (SELECT FROM own.late);
+    ALTER TABLE own.late ADD CHECK (as_caller(n) > 0 AND own.has_rows());
     CREATE MATERIALIZED VIEW own.report AS SELECT own.bait(n) FROM own.rows;
     INSERT INTO own.rows VALUES (1, 1, repeat('x', 9000)), (2, 2, NULL);
     INSERT INTO own.split VALUES (1)";

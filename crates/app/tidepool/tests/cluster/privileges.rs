@@ -95,6 +95,52 @@ fn an_index_on_a_parent_does_not_run_as_the_owner_of_a_partition() {
     );
     rows(&mut admin, "CREATE TABLE rest PARTITION OF events DEFAULT; INSERT INTO rest VALUES (1)");
     assert_eq!(sqlstate(&mut clerk, "CREATE INDEX ON events (innocent(n))"), "42501");
+    // Nor would a foreign key's action, once the partition is detached.
+    rows(&mut admin, "ALTER TABLE events ALTER n SET DEFAULT promote()");
+    rows(&mut clerk, "CREATE TABLE kinds (n int PRIMARY KEY); INSERT INTO kinds VALUES (1)");
+    let key = "ALTER TABLE events ADD FOREIGN KEY (n) REFERENCES kinds ON DELETE SET DEFAULT";
+    assert_eq!(sqlstate(&mut clerk, key), "42501");
+}
+
+#[test]
+fn a_former_owner_that_has_waited_changes_nothing() {
+    let cluster = start("--nodes 1");
+    let (mut admin, mut clerk) = admin_and_clerk(&cluster);
+    rows(&mut admin, "GRANT CREATE ON SCHEMA public TO clerk; CREATE ROLE heir ROLE clerk");
+    rows(&mut admin, "GRANT CREATE ON SCHEMA public TO heir");
+    let (function, view) = ("FUNCTION job() RETURNS int RETURN", "VIEW report AS SELECT");
+    let state = "SELECT prosrc, proowner, proacl FROM pg_proc WHERE proname = 'job';
+        SELECT definition, viewowner FROM pg_views WHERE viewname = 'report'";
+    for attempt in [
+        &*format!("CREATE OR REPLACE {function} 2"),
+        &format!("CREATE OR REPLACE {view} 2 AS n"),
+        "GRANT ALL ON FUNCTION job TO heir",
+        "REASSIGN OWNED BY clerk TO heir",
+        "DROP OWNED BY clerk",
+    ] {
+        rows(&mut clerk, &format!("CREATE {function} 1; CREATE {view} 1 AS n"));
+        rows(&mut admin, "BEGIN; REASSIGN OWNED BY clerk TO tidepool");
+        let handed_over = rows(&mut admin, state);
+        std::thread::scope(|scope| {
+            scope.spawn(|| clerk.batch_execute(attempt));
+            let (watcher, waits) =
+                (&mut cluster.connect(0), "SELECT FROM pg_locks WHERE NOT granted");
+            eventually("it waits", || !watcher.query(waits, &[]).unwrap().is_empty());
+            rows(&mut admin, "COMMIT");
+        });
+        assert_eq!(rows(&mut admin, state), handed_over, "{attempt}");
+        rows(&mut admin, "DROP FUNCTION job; DROP VIEW report");
+    }
+}
+
+#[test]
+fn the_path_follows_a_role_that_is_renamed() {
+    let cluster = start("--nodes 2");
+    let (mut admin, mut clerk) = admin_and_clerk(&cluster);
+    rows(&mut admin, "CREATE SCHEMA AUTHORIZATION clerk; CREATE SCHEMA teller AUTHORIZATION clerk");
+    assert_eq!(rows(&mut clerk, "SELECT current_schemas(false)"), ["{clerk,public}"]);
+    rows(&mut admin, "ALTER ROLE clerk RENAME TO teller");
+    assert_eq!(rows(&mut clerk, "SELECT current_schemas(false)"), ["{teller,public}"]);
 }
 
 #[test]

@@ -34,7 +34,7 @@ fn shown(Viewer { catalog, role, .. }: &Viewer) -> impl Iterator<Item = &Object>
         catalog.objects().filter(|it| matches!(it, Object::View(_)) || it.query().is_none());
     standard.filter(move |object| {
         object.access().is_some_and(|access| catalog.acts_as(*role, access.owner))
-            || catalog.privileges(*role, object.id()) != Privileges::NONE
+            || catalog.privileges_on_any_column(*role, object.id()) != Privileges::NONE
     })
 }
 
@@ -131,7 +131,19 @@ fn describe_size(rows: &mut Rows, of: &Type) {
 
 fn columns(viewer: &Viewer, rows: &mut Rows) {
     for (schema, table, kind, columns) in relations(viewer) {
-        for (position, column) in (1..).zip(columns).filter(|(_, column)| !column.dropped) {
+        let Viewer { catalog, role, .. } = viewer;
+        let is_whole = match catalog.relation_in(schema, table) {
+            Some(crate::Relation::Table(table)) => {
+                catalog.acts_as(*role, table.access.owner)
+                    || catalog.privileges(*role, table.id) != Privileges::NONE
+            }
+            _ => true,
+        };
+        let is_shown = |column: &Column| {
+            !column.dropped
+                && (is_whole || catalog.column_privileges(*role, column) != Privileges::NONE)
+        };
+        for (position, column) in (1..).zip(columns).filter(|(_, column)| is_shown(column)) {
             add_named(rows, "table", viewer, schema, table);
             describe_type(rows, "udt", viewer, &column.data_type);
             describe_size(rows, &column.data_type);
@@ -338,7 +350,10 @@ fn routines(viewer: &Viewer, rows: &mut Rows) {
         }
         fill!(rows, routine_type: if function.is_procedure { "PROCEDURE" } else { "FUNCTION" });
         fill!(rows, routine_body: if function.language == Language::Sql { "SQL" } else { "EXTERNAL" });
-        fill!(rows, routine_definition: &function.body, external_language: function.language.name().to_uppercase());
+        if viewer.catalog.acts_as(viewer.role, function.access.owner) {
+            fill!(rows, routine_definition: &function.body);
+        }
+        fill!(rows, external_language: function.language.name().to_uppercase());
         fill!(rows, is_deterministic: yes_or_no(function.volatility == tidepool_types::Volatility::Immutable));
         fill!(rows, security_type: if function.security_definer { "DEFINER" } else { "INVOKER" });
         fill!(rows, parameter_style: "GENERAL", sql_data_access: "MODIFIES", schema_level_routine: "YES");

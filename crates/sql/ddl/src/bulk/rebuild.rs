@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tidepool_catalog::{ObjectId, Table};
+use tidepool_catalog::{ColumnDefault, ObjectId, Table};
 use tidepool_query::{Expression, IndexProgress, TableLayout};
 use tidepool_types::{Result, SqlError, SqlState, Value, sql_error};
 
@@ -44,6 +44,9 @@ impl Ddl<'_> {
             return Ok(());
         }
         let layout = self.layout_for_rewriting(&table, &conversion)?;
+        // A column's own sequence was checked when it was bound, and gives the same to any role.
+        let is_default_called = matches!(conversion, Conversion::Default(at)
+            if matches!(table.column(at).default, Some(ColumnDefault::Expression(_))));
         let (mut runs, mut rows) = (Runs::new(&table), self.rows_of(old));
         let mut filler = Filler::new(table, Activity::Indexing);
         while let Some((_, values)) = rows.next().await? {
@@ -55,15 +58,26 @@ impl Ddl<'_> {
             if let Conversion::Expressions(conversions) = &conversion {
                 let before = values.clone();
                 for (position, expression) in conversions {
-                    values[usize::from(*position)] =
-                        expression.evaluate(self.host, &before).await?;
+                    values[usize::from(*position)] = match expression.needs_host() {
+                        true => {
+                            self.as_caller(old, async |host| {
+                                expression.evaluate(host, &before).await
+                            })
+                            .await?
+                        }
+                        false => expression.evaluate(self.host, &before).await?,
+                    };
                 }
                 let columns = filler.table.columns.iter().zip(&mut *values);
                 columns
                     .filter(|(column, _)| column.dropped)
                     .for_each(|(_, value)| *value = Value::Null);
             }
-            layout.fill_defaults(self.host, values).await?;
+            if is_default_called {
+                self.as_caller(old, async |host| layout.fill_defaults(host, values).await).await?;
+            } else {
+                layout.fill_defaults(self.host, values).await?;
+            }
             let validity = layout.validate(self.host, values).await;
             validity.map_err(|error| as_alteration_error(&filler.table, error))?;
             runs.add_row(self, &layout, values).await?;
@@ -108,7 +122,8 @@ impl Ddl<'_> {
 
     /// Fills the empty trees of the indexes `built`, and stores the definition.
     pub async fn fill_indexes(&mut self, table: Table, built: &[ObjectId]) -> Result<()> {
-        self.as_owner(&table.clone(), async |ddl| ddl.index_rows(table, built).await).await
+        let old = table.clone();
+        self.as_owner_of_indexes(&old, built, async |ddl| ddl.index_rows(table, built).await).await
     }
 
     async fn index_rows(&mut self, table: Table, built: &[ObjectId]) -> Result<()> {

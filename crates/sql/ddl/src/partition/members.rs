@@ -178,6 +178,7 @@ impl Ddl<'_> {
                 self.session.put(table);
             }
             Member::ForeignKey(key) => {
+                self.require_trust_for_actions(&table)?;
                 let mut key =
                     ForeignKey { id: self.session.new_id().await?, comment: None, ..key.clone() };
                 if table.has_constraint(&key.name) {

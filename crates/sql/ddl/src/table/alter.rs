@@ -120,7 +120,7 @@ impl Ddl<'_> {
         match (command.subtype(), inner(&command.def)) {
             (AtAttachPartition, Some(NodeEnum::PartitionCmd(command))) => {
                 match id == found.holder {
-                    true => self.attach_named(id, command).await,
+                    true => self.rearranging(async |ddl| ddl.attach_named(id, command).await).await,
                     false => self.attach_index(id, found.holder, command).await,
                 }
             }
@@ -470,7 +470,10 @@ pub fn is_concurrent_detach(statement: &ast::AlterTableStmt) -> bool {
 fn reaches_partitions(command: &ast::AlterTableCmd) -> bool {
     let is_listed =
         [AtAddColumn, AtDropColumn, AtAddConstraint, AtDropConstraint].contains(&command.subtype());
-    is_listed || descends(command, false)
+    // As in PostgreSQL, a foreign key is the parent's own affair.
+    let adds_foreign_key = matches!(inner(&command.def), Some(NodeEnum::Constraint(it))
+        if command.subtype() == AtAddConstraint && it.contype() == ast::ConstrType::ConstrForeign);
+    is_listed && !adds_foreign_key || descends(command, false)
 }
 
 fn switches_triggers(command: &ast::AlterTableCmd) -> bool {

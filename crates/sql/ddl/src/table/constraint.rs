@@ -52,7 +52,9 @@ impl Ddl<'_> {
         refuse(written.deferrable && is_primary, "a deferrable primary key")?;
         if !written.indexname.is_empty() {
             refuse(written.deferrable, "a deferrable constraint USING INDEX")?;
-            return self.promote_index(table, written, is_primary).await;
+            return self
+                .rearranging(async |ddl| ddl.promote_index(table, written, is_primary).await)
+                .await;
         }
         let columns = positions_of(table, &written.keys, " named in key")?;
         if let Some(twice) = (1..columns.len()).find(|&at| columns[..at].contains(&columns[at])) {
@@ -219,6 +221,16 @@ impl Ddl<'_> {
     }
 
     pub(super) async fn validate_rows(
+        &mut self,
+        table: &Table,
+        check: &Check,
+        rows: crate::bulk::TableRows,
+    ) -> Result<()> {
+        self.confining(table.access.owner, async |ddl| ddl.try_on_rows(table, check, rows).await)
+            .await
+    }
+
+    async fn try_on_rows(
         &mut self,
         table: &Table,
         check: &Check,

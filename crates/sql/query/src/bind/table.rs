@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use pg_query::NodeEnum;
-use tidepool_catalog::{Column, ColumnDefault, IndexSource, StoredSql, Table};
+use tidepool_catalog::{Column, ColumnDefault, IndexSource, ObjectId, StoredSql, Table};
 use tidepool_types::{Result, SqlState, Type, Volatility, bail, sql_error};
 
 use super::{Binder, Clause, Typed};
@@ -153,13 +153,33 @@ impl Binder<'_> {
         Ok(expr)
     }
 
+    /// For what is bound with every use of a table, though only some statements run it. As in
+    /// PostgreSQL, a role that may not call its functions is denied only then.
+    fn standing_expression(
+        &self,
+        text: &StoredSql,
+        table: &Table,
+        names: &[&str],
+        to: &Type,
+    ) -> Result<Expr> {
+        let denial = match self.stored_expression(text, table, names, to) {
+            Err(error) if error.state == SqlState::INSUFFICIENT_PRIVILEGE => error,
+            bound => return bound,
+        };
+        let mut trusted = self.environment.clone();
+        trusted.viewer.role = ObjectId::FIRST_ROLE;
+        // It is never reached, but still says which columns are read.
+        let expr = Binder::new(&trusted, &[], None).stored_expression(text, table, names, to)?;
+        Ok(Operation::Case.of([Operation::Fail(denial).of([]), Expr::NULL, expr]))
+    }
+
     pub(super) fn row_expression(
         &self,
         text: &StoredSql,
         table: &Table,
         to: &Type,
     ) -> Result<Expr> {
-        self.stored_expression(text, table, &[&table.name], to)
+        self.standing_expression(text, table, &[&table.name], to)
     }
 
     /// NULL for a generated column, which the writer computes.
@@ -232,7 +252,7 @@ impl Binder<'_> {
             }
         }
         let conditions = table.triggers.iter().map(|trigger| match &trigger.condition {
-            Some(text) => self.stored_expression(text, table, &["old", "new"], &Type::Bool),
+            Some(text) => self.standing_expression(text, table, &["old", "new"], &Type::Bool),
             None => Ok(Expr::TRUE),
         });
         let mut references: Vec<_> = self.catalog.references_into(table.id).collect();

@@ -120,8 +120,7 @@ impl Session {
     pub(crate) fn apply_role(&mut self) {
         let role = self.calls.definer.unwrap_or(self.settings.outer_role());
         let settings = &self.settings;
-        let path = SearchPath::parse(settings.get("search_path"), &settings.role_name(role))
-            .for_role(role);
+        let path = SearchPath::parse(settings.get("search_path")).for_role(role);
         let (accepts_policies, has_standard_intervals) =
             (settings.is_on("row_security"), settings.get("intervalstyle") == "sql_standard");
         if let Some(names) =
