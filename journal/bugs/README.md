@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of an outside review of
 `01ec486`.
 
-Of 313: 291 fixed, 4 refused, 11 left, 7 no bug.
+Of 316: 294 fixed, 4 refused, 11 left, 7 no bug.
 
 ## backups
 
@@ -294,6 +294,8 @@ Of 313: 291 fixed, 4 refused, 11 left, 7 no bug.
 | loss | [A value was committed that could never be read again](stored-value-was-unreadable.md) | fixed |
 | wrong | [ON UPDATE CASCADE left an orphan if the new key was rounded back to the old one](cascade-rounds-back-to-the-old-key.md) | fixed |
 | wrong | [A cascade deleted a row that another key RESTRICTs](cascade-took-a-restricted-row.md) | fixed |
+| wrong | [COMMIT was allowed in a loop over UPDATE ... RETURNING](commit-in-a-loop-over-a-write.md) | fixed |
+| wrong | [CREATE TABLE AS lost the domain of a UNION, a function or a COALESCE](computed-column-loses-its-domain.md) | fixed |
 | wrong | [A WHERE missed a setting that its own statement had changed](condition-misses-a-new-setting.md) | fixed |
 | wrong | [COPY could commit on the first byte of a Sync](copy-committed-on-part-of-a-sync.md) | fixed |
 | wrong | [COPY's WHERE ran before the defaults, and a volatile default missed the earlier rows](copy-computed-defaults-at-the-wrong-time.md) | fixed |
@@ -326,6 +328,7 @@ Of 313: 291 fixed, 4 refused, 11 left, 7 no bug.
 | wrong | [A sequence gave out values again after ALTER SEQUENCE OWNED BY was rolled back](sequence-repeated-values-after-owned-by.md) | fixed |
 | wrong | [ON DELETE SET DEFAULT stored the partition's default](set-default-used-the-partitions.md) | fixed |
 | wrong | [A function in SQL that returns a set ran to its end under a LIMIT](set-function-runs-to-its-end.md) | fixed |
+| wrong | [In ON CONFLICT and MERGE, `SET (a, b) = (SELECT ...)` ran its subquery once for each column](subquery-of-several-columns-runs-for-each.md) | fixed |
 | wrong | [A partition's own UNIQUE was silently not made](unique-of-a-partition-was-dropped.md) | fixed |
 | wrong | [An unused aggregate's volatile argument never ran](unused-aggregate-skipped-its-effects.md) | fixed |
 | wrong | [An UPDATE OF trigger did not fire through a parent, or for a generated column](update-of-trigger-was-skipped.md) | fixed |

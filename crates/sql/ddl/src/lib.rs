@@ -178,11 +178,7 @@ pub async fn create_table_as(
 ) -> Result<String> {
     let mut ddl = Ddl::begin(host).await?;
     let into = syntax::required(&statement.into)?;
-    let query = syntax::inner(&statement.query);
-    let query = syntax::required(&query)?;
-    Box::pin(ddl.fill_new_table(into, query, Ok(plan), inputs, statement.if_not_exists))
-        .await
-        .map(stored)
+    Box::pin(ddl.fill_new_table(into, Ok(plan), inputs, statement.if_not_exists)).await.map(stored)
 }
 
 /// Whether the statement has to be all of its transaction.

@@ -499,6 +499,8 @@ pub struct Merge {
 pub struct MergeClause {
     pub matched: bool,
     pub conditions: Vec<Expr>,
+    /// As in [`ConflictUpdate`].
+    pub shared: Vec<(Slot, Expr)>,
     /// `None` for DO NOTHING.
     pub action: Option<Action>,
 }
@@ -517,6 +519,8 @@ pub struct Conflict {
 #[derive(Clone, Debug)]
 pub struct ConflictUpdate {
     pub excluded: TableSlots,
+    /// The subqueries that set several columns, which are computed once, before the assignments.
+    pub shared: Vec<(Slot, Expr)>,
     pub assignments: Vec<(u16, Expr)>,
     pub condition: Vec<Expr>,
 }
@@ -677,8 +681,18 @@ impl Kind {
             Kind::Recursive { round, .. } => _ = slots.insert(*round),
             Kind::Modify(modify) => {
                 slots.extend(modify.of.all());
-                if let Action::Insert { conflict: Some(conflict), .. } = &modify.action {
-                    slots.extend(conflict.update.iter().flat_map(|update| update.excluded.all()));
+                match &modify.action {
+                    Action::Insert {
+                        conflict: Some(Conflict { update: Some(update), .. }),
+                        ..
+                    } => {
+                        slots.extend(update.excluded.all());
+                        slots.extend(update.shared.iter().map(|it| it.0));
+                    }
+                    Action::Merge(merge) => {
+                        slots.extend(merge.clauses.iter().flat_map(|it| &it.shared).map(|it| it.0));
+                    }
+                    _ => {}
                 }
             }
             _ => {}
@@ -713,7 +727,8 @@ macro_rules! each_expr {
                     Action::Insert { values, conflict } => {
                         values.$iter().for_each(&mut *visit);
                         if let Some(Conflict { update: Some(update), .. }) = conflict {
-                            let ConflictUpdate { assignments, condition, .. } = update;
+                            let ConflictUpdate { shared, assignments, condition, .. } = update;
+                            shared.$iter().for_each(|(_, expr)| visit(expr));
                             let assigned = assignments.$iter().map(|(_, expr)| expr);
                             assigned.chain(condition).for_each(visit);
                         }
@@ -724,7 +739,8 @@ macro_rules! each_expr {
                     Action::Delete => {}
                     Action::Merge(Merge { on, clauses }) => {
                         on.$iter().for_each(&mut *visit);
-                        for MergeClause { conditions, action, .. } in clauses {
+                        for MergeClause { conditions, shared, action, .. } in clauses {
+                            shared.$iter().for_each(|(_, expr)| visit(expr));
                             conditions.$iter().for_each(&mut *visit);
                             action.$iter().for_each(|action| action.$name(visit));
                         }

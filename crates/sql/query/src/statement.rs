@@ -33,6 +33,8 @@ pub struct OutputColumn {
     pub data_type: Type,
     /// The table and the position, from 0, of the column that it is a plain copy of.
     pub origin: Option<(ObjectId, u16)>,
+    /// If it is computed, and yet is of a domain. Its type is the domain's base type.
+    pub domain: Option<ObjectId>,
     pub collation: Option<tidepool_catalog::Collation>,
     /// It comes from columns whose collations disagree, and so has none.
     pub has_two_collations: bool,

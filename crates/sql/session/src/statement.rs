@@ -341,6 +341,7 @@ pub(crate) fn column(name: &str, data_type: Type) -> OutputColumn {
         name: name.into(),
         data_type,
         origin: None,
+        domain: None,
         collation: None,
         has_two_collations: false,
     }

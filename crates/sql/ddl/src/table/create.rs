@@ -293,13 +293,12 @@ impl Ddl<'_> {
 
         // The query must not find the table that it is about to fill.
         let plan = self.plan(query).await;
-        self.fill_new_table(into, query, plan, &[], if_not_exists).await
+        self.fill_new_table(into, plan, &[], if_not_exists).await
     }
 
     pub async fn fill_new_table(
         &mut self,
         into: &ast::IntoClause,
-        query: &NodeEnum,
         plan: Result<Rc<Plan>>,
         inputs: &[Value],
         if_not_exists: bool,
@@ -308,7 +307,11 @@ impl Ddl<'_> {
         let plan = plan?;
         let too_many = "too many column names were specified";
         let mut columns = output_columns(&self.catalog(), &plan, &into.col_names, too_many)?;
-        self.keep_cast_domains(query, &mut columns)?;
+        for (column, output) in columns.iter_mut().zip(plan.columns().unwrap_or_default()) {
+            if let Some(domain) = output.domain.and_then(|id| self.catalog().domain(id).cloned()) {
+                (column.domain, column.data_type) = (Some(domain.id), domain.base.clone());
+            }
+        }
         for column in columns {
             let defined = column.domain.or(self.catalog().definition_of(&column.data_type));
             self.rely_on(&Vec::from_iter(
@@ -322,33 +325,6 @@ impl Ddl<'_> {
             return Ok(None);
         }
         self.store_rows(id, plan, inputs).await.map(Some)
-    }
-
-    /// A plan knows only base types, so a result that is cast to a domain gets that from the syntax.
-    fn keep_cast_domains(&self, query: &NodeEnum, columns: &mut [Column]) -> Result<()> {
-        let NodeEnum::SelectStmt(select) = query else { return Ok(()) };
-        let results = Vec::from_iter(each!(select.target_list, ResTarget).map(|it| inner(&it.val)));
-        let is_star = |result: &Option<&NodeEnum>| match result {
-            Some(NodeEnum::ColumnRef(it)) => each!(it.fields, AStar).next().is_some(),
-            Some(NodeEnum::AIndirection(it)) => each!(it.indirection, AStar).next().is_some(),
-            _ => false,
-        };
-        for (at, result) in results.iter().enumerate() {
-            let Some(NodeEnum::TypeCast(cast)) = result else { continue };
-            let name = required(&cast.type_name)?;
-            let (_, domain) = tidepool_query::resolve_declared_type(&self.environment(), name)?;
-            let position =
-                match (results[..at].iter().any(is_star), results[at..].iter().any(is_star)) {
-                    (false, _) => at,
-                    (true, false) => columns.len() - (results.len() - at),
-                    (true, true) => {
-                        refuse(domain.is_some(), "a cast to a domain between two stars")?;
-                        continue;
-                    }
-                };
-            columns[position].domain = domain;
-        }
-        Ok(())
     }
 
     /// Adds a query's rows to a table, and counts them.

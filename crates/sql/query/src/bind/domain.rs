@@ -4,6 +4,7 @@ use pg_query::NodeEnum;
 use tidepool_catalog::{Domain, ObjectId};
 use tidepool_types::{Result, SqlError, Type, Value, quote_identifier, sql_error};
 
+use super::syntax::{each, optional};
 use super::{Binder, Derivation, Typed};
 use crate::expr::{Expr, Operation, Slot};
 
@@ -40,6 +41,7 @@ impl Binder<'_> {
 
     /// A value of the domain's base type, as long as it passes the checks.
     pub fn admitted(&mut self, value: Typed, domain: Option<ObjectId>) -> Result<Typed> {
+        self.last_domain = None;
         let Some(domain) = domain else { return Ok(value) };
         self.depend_on(domain);
         self.domain_uses += 1;
@@ -49,6 +51,7 @@ impl Binder<'_> {
             arms.push(value.expr);
             Ok(Operation::Case.of(arms).typed(value.data_type))
         })?;
+        self.last_domain = Some(domain);
         Ok(Typed { collation: Derivation::of_column(own), ..value })
     }
 
@@ -103,6 +106,47 @@ impl Binder<'_> {
     /// Of a column of a table or view.
     pub(super) fn domain_at(&self, origin: Option<(ObjectId, u16)>) -> Option<&Domain> {
         self.catalog.domain(self.catalog.domain_of_column(origin?)?).map(|it| &**it)
+    }
+
+    pub(super) fn domain_of_column(&self, column: &super::scope::Column) -> Option<ObjectId> {
+        column.domain.or_else(|| self.catalog.domain_of_column(column.origin?))
+    }
+
+    /// Of an expression that has just been bound, or of one of its parts.
+    pub(super) fn domain_of_node(&self, node: &NodeEnum) -> Option<ObjectId> {
+        self.domains_by_node.get(&std::ptr::from_ref(node)).copied()
+    }
+
+    /// As in PostgreSQL, a choice among values keeps a domain only if they all have it.
+    pub(super) fn note_domain(&mut self, node: &NodeEnum, of: &Type) {
+        let own = self.last_domain.take();
+        if own.is_none() && self.domains_by_node.is_empty() {
+            return;
+        }
+        let shared = |choices: &mut dyn Iterator<Item = Option<&NodeEnum>>| {
+            let mut domains = choices.map(|choice| self.domain_of_node(choice?));
+            let first = domains.next().flatten();
+            first.filter(|_| domains.all(|other| other == first))
+        };
+        let domain = match node {
+            NodeEnum::ColumnRef(_)
+            | NodeEnum::TypeCast(_)
+            | NodeEnum::FuncCall(_)
+            | NodeEnum::SubLink(_) => own,
+            NodeEnum::CoalesceExpr(it) => shared(&mut it.args.iter().map(|it| it.node.as_ref())),
+            NodeEnum::MinMaxExpr(it) => shared(&mut it.args.iter().map(|it| it.node.as_ref())),
+            NodeEnum::CaseExpr(it) => {
+                let results = each!(it.args, CaseWhen).map(|arm| optional(&arm.result));
+                shared(&mut results.chain([optional(&it.defresult)]))
+            }
+            _ => None,
+        };
+        let fits = |id: &ObjectId| self.catalog.domain(*id).is_some_and(|it| it.base.same_as(of));
+        // Stored SQL is parsed and dropped along the way, so an address may have been another's.
+        match domain.filter(fits) {
+            Some(domain) => self.domains_by_node.insert(node, domain),
+            None => self.domains_by_node.remove(&std::ptr::from_ref(node)),
+        };
     }
 
     /// `pg_typeof`, if its argument has to do with a domain. Expressions don't keep track of them.

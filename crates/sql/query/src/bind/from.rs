@@ -432,8 +432,10 @@ impl<'a> Binder<'a> {
                 (!definitions.is_empty()).then(|| fields.iter().map(|it| it.1.clone()).collect());
             let mut own: Vec<_> =
                 fields.into_iter().map(|(name, of)| self.new_column(&name, of)).collect();
+            let domains = self.domains_of_row(&value.data_type);
             for (index, column) in own.iter_mut().enumerate() {
                 let field = super::Derivation::of_field(self.catalog, &value.data_type, index);
+                column.domain = domains.get(index).copied().flatten();
                 column.value.collation = if spreads { field } else { value.collation };
             }
             origins.extend(own.iter().map(|it| self.origin_of_field(&value.data_type, &it.name)));
@@ -602,6 +604,9 @@ impl<'a> Binder<'a> {
             name: left.name.clone(),
             value: super::Typed { expr, data_type: common, collation },
             origin,
+            domain: self
+                .domain_of_column(left)
+                .filter(|it| self.domain_of_column(right) == Some(*it)),
             shown: None,
         })
     }

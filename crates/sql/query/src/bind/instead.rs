@@ -113,7 +113,7 @@ impl Binder<'_> {
         let old: Vec<_> = (0..view.columns.len()).map(|at| Expr::Slot(of.column(at))).collect();
         let Some(assigned) = assigned else { return Ok((rows, [Some(old), None])) };
         let (mut new, mut shared) = (old.clone(), Vec::new());
-        for (position, value) in self.assignments(assigned, of, Some(&mut shared))? {
+        for (position, value) in self.assignments(assigned, of, &mut shared)? {
             new[usize::from(position)] = value;
         }
         rows = rows.projected(shared);

@@ -60,10 +60,11 @@ impl Binder<'_> {
     ) -> Result<MergeClause> {
         let conditions =
             self.conditions(&when.condition, Clause::Plain("MERGE WHEN conditions"))?;
+        let mut shared = Vec::new();
         let (privilege, action) = match when.command_type() {
             CmdType::CmdUpdate => (
                 Privileges::UPDATE,
-                Some(Action::Update(self.assignments(&when.target_list, of, None)?)),
+                Some(Action::Update(self.assignments(&when.target_list, of, &mut shared)?)),
             ),
             CmdType::CmdDelete => (Privileges::DELETE, Some(Action::Delete)),
             CmdType::CmdInsert => {
@@ -73,7 +74,7 @@ impl Binder<'_> {
             _ => (Privileges::NONE, None),
         };
         self.require_on_any_column(of.table.id, privilege)?;
-        Ok(MergeClause { matched, conditions, action })
+        Ok(MergeClause { matched, conditions, shared, action })
     }
 }
 

@@ -32,6 +32,7 @@ mod target;
 mod window;
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use pg_query::NodeEnum;
@@ -89,6 +90,12 @@ pub struct Binder<'a> {
     partitioned: Vec<std::sync::Arc<tidepool_catalog::Table>>,
     /// Counts the columns and casts of domains so far.
     domain_uses: usize,
+    /// That of the cast, call, column or subquery that has just been bound.
+    last_domain: Option<ObjectId>,
+    /// The expressions that are of a domain, by the addresses of their syntax.
+    domains_by_node: BTreeMap<*const NodeEnum, ObjectId>,
+    /// The next SELECT is that of an EXISTS.
+    is_for_exists: bool,
     /// That of the parts bound so far of the expression that is being bound.
     collation: Derivation,
     /// The places of the calls of `min` and `max` being bound that were given sort keys.
@@ -193,6 +200,9 @@ impl<'a> Binder<'a> {
             partitioned: Vec::new(),
             inferred: Vec::new(),
             domain_uses: 0,
+            last_domain: None,
+            domains_by_node: BTreeMap::new(),
+            is_for_exists: false,
             collation: Derivation::Default,
             extremes_of_keys: Vec::new(),
             distinct_keys: Vec::new(),

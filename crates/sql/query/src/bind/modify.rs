@@ -56,7 +56,7 @@ impl Binder<'_> {
             // PostgreSQL reads it before SET, which decides the type of a parameter in both.
             let returning = binder.returning(update.returning_clause.as_ref())?;
             let mut shared = Vec::new();
-            let assignments = binder.assignments(&update.target_list, &of, Some(&mut shared))?;
+            let assignments = binder.assignments(&update.target_list, &of, &mut shared)?;
             source = source.projected(shared);
             binder.finish_write(of, Action::Update(assignments), source, returning)
         })
@@ -379,12 +379,12 @@ impl Binder<'_> {
         Ok(values)
     }
 
-    /// A subquery that sets several columns is computed once, in `shared`, if there is one.
+    /// A subquery that sets several columns is computed once, in `shared`.
     pub(super) fn assignments(
         &mut self,
         targets: &[ast::Node],
         of: &TableSlots,
-        mut shared: Option<&mut Vec<(Slot, Expr)>>,
+        shared: &mut Vec<(Slot, Expr)>,
     ) -> Result<Vec<(u16, Expr)>> {
         let table = &of.table;
         let mut assignments: Vec<(u16, Expr)> = Vec::new();
@@ -396,7 +396,7 @@ impl Binder<'_> {
                 NodeEnum::SetToDefault(_) => None,
                 NodeEnum::MultiAssignRef(multiple) => {
                     if multiple.colno == 1 {
-                        tuple = self.assigned_tuple(multiple, shared.as_deref_mut())?.into_iter();
+                        tuple = self.assigned_tuple(multiple, shared)?.into_iter();
                     }
                     tuple.next().flatten()
                 }
@@ -441,7 +441,7 @@ impl Binder<'_> {
     fn assigned_tuple(
         &mut self,
         multiple: &ast::MultiAssignRef,
-        shared: Option<&mut Vec<(Slot, Expr)>>,
+        shared: &mut Vec<(Slot, Expr)>,
     ) -> Result<Vec<Option<Typed>>> {
         let values = match required(&multiple.source)? {
             NodeEnum::RowExpr(row) => self.values_or_defaults(&row.args, "UPDATE")?,
@@ -449,9 +449,7 @@ impl Binder<'_> {
                 let row =
                     self.in_clause(Clause::Plain("UPDATE"), |binder| binder.row_subquery(link))?;
                 let mut row = Column::new("row", row);
-                if let Some(shared) = shared {
-                    self.compute(&mut row, shared);
-                }
+                self.compute(&mut row, shared);
                 scope::fields(self.catalog, row.value)?
                     .into_iter()
                     .map(|field| Some(field.value))
@@ -522,10 +520,11 @@ impl Binder<'_> {
         let excluded = self.add_table(table, Some(&alias), false)?;
         self.note_item(ItemKind::Target, -1);
         self.hide_unreadable(&excluded);
-        let assignments = self.assignments(&clause.target_list, of, None)?;
+        let mut shared = Vec::new();
+        let assignments = self.assignments(&clause.target_list, of, &mut shared)?;
         let condition = self.conditions(&clause.where_clause, WHERE)?;
         self.level().items.pop();
-        let update = Some(ConflictUpdate { excluded, assignments, condition });
+        let update = Some(ConflictUpdate { excluded, shared, assignments, condition });
         Ok(Conflict { arbiters, is_inferred, update, doubt: 0.into() })
     }
 

@@ -24,6 +24,7 @@ impl Binder<'_> {
         let bound =
             self.nested(|binder| binder.deriving_collation(node, |binder| binder.dispatch(node)))?;
         self.written = outer;
+        self.note_domain(node, &bound.data_type);
         if !bound.data_type.fits(MAX_ROW_NESTING, MAX_NESTED_FIELDS) {
             return Err(crate::parse::too_deep());
         }
@@ -52,7 +53,11 @@ impl Binder<'_> {
     fn dispatch(&mut self, node: &NodeEnum) -> Result<Typed> {
         match node {
             NodeEnum::AConst(constant) => literal(constant),
-            NodeEnum::ColumnRef(reference) => Ok(self.column(reference)?.value),
+            NodeEnum::ColumnRef(reference) => {
+                let column = self.column(reference)?;
+                self.last_domain = self.domain_of_column(&column);
+                Ok(column.value)
+            }
             NodeEnum::ParamRef(parameter) => self.parameter(parameter),
             NodeEnum::AExpr(test) if let Some(was_inserted) = self.insertion_test(test) => {
                 Ok(was_inserted)
@@ -329,7 +334,10 @@ impl Binder<'_> {
                 self.note_fields(&row.data_type);
                 scope::fields(self.catalog, row)
             }
-            other => Ok(vec![Column::new(syntax::column_name(other), self.expression(other)?)]),
+            other => {
+                let column = Column::new(syntax::column_name(other), self.expression(other)?);
+                Ok(vec![Column { domain: self.domain_of_node(other), ..column }])
+            }
         }
     }
 

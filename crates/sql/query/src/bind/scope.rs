@@ -68,6 +68,8 @@ pub struct Column {
     pub name: Text,
     pub value: Typed,
     pub origin: Option<(ObjectId, u16)>,
+    /// If it is computed, and yet is of a domain.
+    pub domain: Option<ObjectId>,
     /// Only while a [`super::meaning::Meaning`] is wanted.
     pub shown: Option<std::rc::Rc<super::meaning::Shown>>,
 }
@@ -101,7 +103,7 @@ impl Clause {
 
 impl Column {
     pub fn new(name: impl Into<Text>, value: Typed) -> Column {
-        Column { name: name.into(), value, origin: None, shown: None }
+        Column { name: name.into(), value, origin: None, domain: None, shown: None }
     }
 
     pub fn describe(&self) -> OutputColumn {
@@ -110,6 +112,7 @@ impl Column {
             name: self.name.clone(),
             data_type,
             origin: self.origin,
+            domain: self.domain,
             collation: self.value.collation.collation(),
             has_two_collations: self.value.collation == Derivation::Indeterminate,
         }

@@ -61,20 +61,21 @@ impl Binder<'_> {
         if select.into_clause.is_some() {
             return Err(SqlError::unsupported("SELECT INTO").with_hint("Use CREATE TABLE AS."));
         }
+        let is_for_exists = std::mem::take(&mut self.is_for_exists);
         self.with(select.with_clause.as_ref(), |binder| {
             let own = each!(select.locking_clause, LockingClause).map(read_locking);
             binder.level().locking = own.chain(inherited).collect();
             if select.op() > ast::SetOperation::SetopNone {
                 binder.set_operation(select)
             } else if select.values_lists.is_empty() {
-                binder.select(select)
+                binder.select(select, is_for_exists)
             } else {
                 binder.values(select)
             }
         })
     }
 
-    fn select(&mut self, select: &ast::SelectStmt) -> Result<Query> {
+    fn select(&mut self, select: &ast::SelectStmt, is_for_exists: bool) -> Result<Query> {
         let mut node = self.from(&select.from_clause, None)?;
         self.name_windows(&select.window_clause)?;
         let mut output = Output::new(self.target_list(&select.target_list)?);
@@ -105,6 +106,18 @@ impl Binder<'_> {
             self.refuse_locking(obstacle)?;
         }
         let lock = self.lock_of(select, &node)?;
+        // PostgreSQL does not compute the select list of a simple EXISTS, and so has none of its effects.
+        let is_simple = !is_grouped
+            && windows.is_empty()
+            && set_calls.is_empty()
+            && lock.is_none()
+            && select.limit_offset.is_none()
+            && syntax::optional(&select.limit_count)
+                .is_none_or(|it| syntax::integer_of(it) > Some(0));
+        if is_for_exists && is_simple {
+            let values = output.targets.iter_mut().map(|it| &mut it.value.expr);
+            values.filter(|it| it.has_effects()).for_each(|it| *it = Expr::NULL);
+        }
 
         if is_grouped {
             let (input, mut outcome) = (node.filled(), Ok(()));

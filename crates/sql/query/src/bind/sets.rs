@@ -98,6 +98,10 @@ impl Binder<'_> {
         if compares && collations.contains(&Derivation::Indeterminate) {
             bail!(COLLATION_MISMATCH, "collation mismatch between implicit collations");
         }
+        let domains =
+            Vec::from_iter(left.columns.iter().zip(&right.columns).map(|(left, right)| {
+                self.domain_of_column(left).filter(|it| self.domain_of_column(right) == Some(*it))
+            }));
         // A chain of UNIONs becomes one node, so that it is no deeper for being long.
         let extends = select.op() == SetOperation::SetopUnion
             && select.larg.as_deref().is_some_and(|it| is_bare_union(it) && it.all == select.all)
@@ -115,6 +119,7 @@ impl Binder<'_> {
         };
         inputs.push(self.fill(right, &columns)?);
         columns.iter_mut().zip(collations).for_each(|(column, it)| column.value.collation = it);
+        columns.iter_mut().zip(domains).for_each(|(column, it)| column.domain = it);
         let (all, slots) = (select.all, slots_of(&columns));
         let node = match select.op() {
             SetOperation::SetopUnion if all => Kind::Append.over(inputs),

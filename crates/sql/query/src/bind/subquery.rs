@@ -32,6 +32,7 @@ impl Binder<'_> {
             },
             _ => return self.quantified_subquery(link, query, outputs),
         };
+        self.last_domain = self.domain_of_column(&query.columns[0]);
         let collation = query.columns[0].value.collation.weakened();
         Ok(Typed { expr: self.register(form, query, outputs, Vec::new()), data_type, collation })
     }
@@ -41,6 +42,7 @@ impl Binder<'_> {
             bail!(FEATURE_NOT_SUPPORTED, "cannot use subquery in {}", place.trim_end_matches('s'));
         }
         let outer = self.written.take();
+        self.is_for_exists = link.sub_link_type() == SubLinkType::ExistsSublink;
         let mut query = self.query(syntax::select_of(&link.subselect)?, None)?;
         self.written = outer;
         let outputs = self.finish_columns(&mut query)?;

@@ -110,6 +110,7 @@ impl ExplainOptions {
             name: "QUERY PLAN".into(),
             data_type,
             origin: None,
+            domain: None,
             collation: None,
             has_two_collations: false,
         }

@@ -8,7 +8,7 @@ use tidepool_types::{Result, Value, sql_error};
 use super::lock::{current_key, load, recheck};
 use super::operator::{Cursor, Operator};
 use super::run::Run;
-use crate::expr::Expr;
+use crate::expr::{Expr, Slot};
 use crate::node::TableSlots;
 use crate::node::{Action, Conflict, ConflictUpdate, Merge, Modify, Node};
 use crate::write::RowPolicy;
@@ -166,7 +166,8 @@ impl<'p> Writing<'p> {
     ) -> Result<Option<bool>> {
         let of = &self.modify.of;
         let at = RowKey { tree: run.holder(of).tree, key };
-        let Some(ConflictUpdate { excluded, assignments, condition }) = &conflict.update else {
+        let Some(ConflictUpdate { excluded, shared, assignments, condition }) = &conflict.update
+        else {
             let transaction = host.transaction();
             // An index entry doesn't tell whether its row has changed since the snapshot.
             let must_look = !is_locked && transaction.fixed_snapshot().is_some();
@@ -200,16 +201,23 @@ impl<'p> Writing<'p> {
         run.slots[of.key().0] = Value::Bytea(at.key[..].into());
         run.slots[excluded.columns()].clone_from_slice(proposed);
         run.slots[excluded.key().0] = run.slots[of.key().0].clone();
-        Ok(Some(run.all_hold(host, condition).await? && self.update(assignments, run, host).await?))
+        Ok(Some(
+            run.all_hold(host, condition).await?
+                && self.update(shared, assignments, run, host).await?,
+        ))
     }
 
     async fn update(
         &mut self,
+        shared: &[(Slot, Expr)],
         assignments: &[(u16, Expr)],
         run: &mut Run<'p>,
         host: &mut dyn Host,
     ) -> Result<bool> {
         let of = &self.modify.of;
+        for (slot, expr) in shared {
+            run.slots[slot.0] = Box::pin(run.evaluate(host, expr)).await?;
+        }
         let (at, mut new) = (current_key(of, run)?, run.slots[of.columns()].to_vec());
         for (position, expr) in assignments {
             new[usize::from(*position)] = run.evaluate(host, expr).await?;
@@ -266,10 +274,10 @@ impl<'p> Writing<'p> {
         let of = &self.modify.of;
         let (mut matched, mut is_newest) = (!run.slots[of.key().0].is_null(), false);
         loop {
-            let mut chosen = None;
+            let (mut chosen, mut shared) = (None, &[][..]);
             for clause in merge.clauses.iter().filter(|clause| clause.matched == matched) {
                 if run.all_hold(host, &clause.conditions).await? {
-                    chosen = clause.action.as_ref();
+                    (chosen, shared) = (clause.action.as_ref(), &clause.shared[..]);
                     break;
                 }
             }
@@ -308,7 +316,7 @@ impl<'p> Writing<'p> {
                             (matched, is_newest) = (holds, true);
                         }
                         Some(Action::Update(assignments)) => {
-                            return self.update(assignments, run, host).await;
+                            return self.update(shared, assignments, run, host).await;
                         }
                         _ => return self.delete(run, host).await,
                     }
@@ -342,7 +350,7 @@ impl<'p> Operator<'p> for Writing<'p> {
                     }
                 }
                 _ if !self.input.next(run, host).await? => break,
-                Action::Update(assignments) => self.update(assignments, run, host).await?,
+                Action::Update(assignments) => self.update(&[], assignments, run, host).await?,
                 Action::Delete => self.delete(run, host).await?,
                 Action::Merge(merge) => Box::pin(self.merge(merge, run, host)).await?,
             };

@@ -68,7 +68,14 @@ impl Frame<'_> {
         value: &Value,
         from: &Type,
     ) -> Result<()> {
-        let mut fields = row.fields().unwrap_or_default().iter().zip(self.domains_of(row));
+        let mut domains = self.domains_of(row);
+        // A record has the domains of the columns that it was read from.
+        if let (Type::Record(Some(shape)), true) = (row, domains.is_empty()) {
+            let catalog = self.session.catalog.last_seen();
+            let of = |(table, at): (u32, u16)| catalog.domain_of_column((ObjectId(table), at));
+            domains.extend(shape.origins.iter().map(|origin| origin.and_then(of)));
+        }
+        let mut fields = row.fields().unwrap_or_default().iter().zip(domains);
         if let Some(((_, to), Some(domain))) = fields.find(|(field, _)| field.0 == name) {
             let value = convert(value.clone(), from, to, &self.session.context)?;
             Box::pin(self.check(domain, to, &value)).await?;

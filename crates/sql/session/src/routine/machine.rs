@@ -784,6 +784,13 @@ impl<'call> Machine<'call> {
                 "cannot {verb} while a subtransaction is active"
             );
         }
+        let has_written = |it: &Control<'_>| matches!(it, Control::Loop { source: Source::Rows(rows), .. } if rows.cursor.prepared.runs_as_read().is_none());
+        if self.controls.iter().any(has_written) {
+            bail!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "cannot perform transaction commands inside a cursor loop that is not read-only"
+            );
+        }
         self.store_loops().await?;
         let session = &mut *self.frame.session;
         assert_eq!(session.block.phase, Phase::Implicit);
