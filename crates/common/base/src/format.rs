@@ -9,8 +9,8 @@
 //! wrote (`crates/testing/fuzz/recorded`).
 //!
 //! A release that changes messages in any other way raises both bounds past the last release's, which
-//! the handshake then turns away. It still reads what that release has stored. Formats 6 and 7 are such
-//! a step: they are 4 and 5 with other messages, and a cluster goes on in them once it has been restarted.
+//! the handshake then turns away. It still reads what that release has stored. Formats 8 and 9 are such
+//! a step: they are 6 and 7, or 4 and 5, with other messages, and a cluster goes on in them once it has been restarted.
 
 use serde::{Deserialize, Serialize};
 
@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize};
 pub struct Format(pub u8);
 
 impl Format {
-    pub const OLDEST: Format = Format(6);
-    pub const NEWEST: Format = Format(7);
+    pub const OLDEST: Format = Format(8);
+    pub const NEWEST: Format = Format(9);
 }
 
 impl std::fmt::Display for Format {

@@ -70,16 +70,16 @@ fn its_stores_go_on_and_are_backed_up_to_the_same_place() {
     succeed(&mut written.archive(cluster.tidepool(&["backup", "--to"])));
     written.assert_is_whole(&cluster);
     assert!(
-        cluster.dir().join("store0/tidepool-store-4").exists(),
+        cluster.dir().join("store0/tidepool-store-5").exists(),
         "the last release would open it"
     );
 
-    // It would call with formats 4 to 5, and tells of the mismatch when it has read these.
+    // It would call with formats 4 to 5, or a later build with up to 7, and tells of the mismatch when it has read these.
     for address in cluster.manifest().shape.store_addresses().split(',') {
         let (mut call, mut opening) = (TcpStream::connect(address).unwrap(), [0; 10]);
         call.write_all(b"tidepool\x04\x05").unwrap();
         call.read_exact(&mut opening).unwrap();
-        assert!(opening[8] > 5, "{opening:?}");
+        assert!(opening[8] > 7, "{opening:?}");
     }
 
     let restored = start("--nodes 2");

@@ -17,9 +17,9 @@ use tidepool_net::Secret;
 use crate::Error;
 
 const MAGIC: &[u8] = b"tidepool backup";
-/// The files of format 3 have the same shape, and are read too. But its release would misread rows
+/// The files of formats 3 and 4 have the same shape, and are read too. But their releases would misread rows
 /// that this one writes.
-const FORMAT: u8 = 4;
+const FORMAT: u8 = 5;
 const OLDEST_FORMAT: u8 = 3;
 const PLAIN: u8 = 0;
 const ENCRYPTED: u8 = 1;

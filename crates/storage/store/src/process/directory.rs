@@ -1,7 +1,7 @@
 //! A store's data directory.
 //!
 //! ```text
-//! tidepool-store-4    empty; its name gives the format, so no flipped bit can; holds the lock
+//! tidepool-store-5    empty; its name gives the format, so no flipped bit can; holds the lock
 //! encrypted-1a2b...   empty; its name tells which key, if there is one
 //! logs/  pages/       the segments of each lane
 //! control/            the control plane's
@@ -19,9 +19,9 @@ use tidepool_net::Secret;
 use tidepool_store_client::Lane;
 
 const MARKER_PREFIX: &str = "tidepool-store-";
-const FORMAT: &str = "4";
-/// Is read as it is, until [`Marker::raise`].
-const LAST_FORMAT: &str = "3";
+const FORMAT: &str = "5";
+/// Are read as they are, until [`Marker::raise`].
+const OLD_FORMATS: [&str; 2] = ["3", "4"];
 const KEY_PREFIX: &str = "encrypted-";
 const CONTROL: &str = "control";
 /// A fresh file system is not quite empty.
@@ -69,7 +69,7 @@ impl DataDirectory {
         let names = entry_names(&path).map_err(failed)?;
         let format = names.iter().find_map(|name| name.strip_prefix(MARKER_PREFIX));
         match format {
-            Some(FORMAT | LAST_FORMAT) => {}
+            Some(found) if found == FORMAT || OLD_FORMATS.contains(&found) => {}
             Some(found) => return Err(DirectoryError::Format { path, found: found.to_owned() }),
             None => {
                 // The logs may have a file system of their own.
@@ -122,8 +122,8 @@ impl DataDirectory {
     }
 
     pub fn marker(&self) -> Marker {
-        let is_old = marker_in(&self.path, LAST_FORMAT).exists();
-        Marker { unraised: Mutex::new(is_old.then(|| self.path.clone())) }
+        let old = OLD_FORMATS.iter().map(|it| marker_in(&self.path, it)).find(|it| it.exists());
+        Marker { directory: self.path.clone(), unraised: Mutex::new(old) }
     }
 
     pub fn lane(&self, lane: Lane) -> PathBuf {
@@ -150,6 +150,8 @@ impl DataDirectory {
 
 /// The file that says which releases may open a directory.
 pub struct Marker {
+    directory: PathBuf,
+    /// The marker of an earlier release.
     unraised: Mutex<Option<PathBuf>>,
 }
 
@@ -158,9 +160,9 @@ impl Marker {
     /// that release would overlook the segments of this one.
     pub fn raise(&self) -> io::Result<()> {
         let mut unraised = self.unraised.lock();
-        if let Some(directory) = &*unraised {
-            fs::rename(marker_in(directory, LAST_FORMAT), marker_in(directory, FORMAT))?;
-            sync_directory(directory)?;
+        if let Some(old) = &*unraised {
+            fs::rename(old, marker_in(&self.directory, FORMAT))?;
+            sync_directory(&self.directory)?;
         }
         *unraised = None;
         Ok(())
@@ -217,14 +219,16 @@ mod tests {
 
     #[test]
     fn the_last_release_can_have_its_directory_back_until_the_marker_is_raised() {
-        let root = tempfile::tempdir().unwrap();
-        let markers = || [LAST_FORMAT, FORMAT].map(|it| marker_in(root.path(), it).exists());
-        File::create(marker_in(root.path(), LAST_FORMAT)).unwrap();
-        let directory = DataDirectory::open(root.path()).unwrap();
-        assert_eq!(markers(), [true, false]);
-        directory.marker().raise().unwrap();
-        assert_eq!(markers(), [false, true]);
-        assert!(matches!(DataDirectory::open(root.path()), Err(DirectoryError::Locked { .. })));
+        for old in OLD_FORMATS {
+            let root = tempfile::tempdir().unwrap();
+            let markers = || [old, FORMAT].map(|it| marker_in(root.path(), it).exists());
+            File::create(marker_in(root.path(), old)).unwrap();
+            let directory = DataDirectory::open(root.path()).unwrap();
+            assert_eq!(markers(), [true, false]);
+            directory.marker().raise().unwrap();
+            assert_eq!(markers(), [false, true]);
+            assert!(matches!(DataDirectory::open(root.path()), Err(DirectoryError::Locked { .. })));
+        }
     }
 
     #[test]
