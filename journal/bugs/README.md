@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of an outside review of
 `01ec486`.
 
-Of 316: 294 fixed, 4 refused, 11 left, 7 no bug.
+Of 318: 295 fixed, 5 refused, 11 left, 7 no bug.
 
 ## backups
 
@@ -54,7 +54,9 @@ Of 316: 294 fixed, 4 refused, 11 left, 7 no bug.
 | loss | [A COPY that overlapped a migration landed in a retired table, or in other columns](copy-is-overtaken-by-ddl.md) | fixed |
 | loss | [COPY into a partitioned table gave defaults only to its first row](copy-loses-defaults-in-partitions.md) | fixed |
 | loss | [A row that a function inserted into a table during its large load was lost](function-writes-to-a-private-load.md) | fixed |
+| loss | [What a function wrote to a table that DDL was going through was lost](function-writes-under-a-rewrite.md) | refused |
 | loss | [A trigger gave a table new trees under a COPY or a cascade](trigger-alters-a-table-under-its-writer.md) | fixed |
+| wrong | [A COPY put a row into the default partition, where no query found it](copy-starts-over-in-a-default-partition.md) | fixed |
 | wrong | [DDL ran on temporary tables that were lost with their node](ddl-outlives-temporary-tables.md) | fixed |
 | wrong | [ALTER DOMAIN missed a table that was made while it waited](domain-check-misses-a-new-table.md) | fixed |
 | wrong | [An online index build that had lost its table lock made a valid index without rows](index-build-outlives-its-lock.md) | fixed |

@@ -74,7 +74,7 @@ pub use policy::Policy;
 pub use references::{Cause, Children, Link, Obligation};
 pub use resolver::{FoundType, SearchPath};
 pub use sequence::sequence_position;
-pub use session::{CatalogSession, InUse, Mark};
+pub use session::{CatalogSession, InUse, Mark, Scanning};
 pub use snapshot::{Catalog, Relation};
 pub use statistics::Statistics;
 pub use stored::{GARBAGE, OBJECTS, curtain};

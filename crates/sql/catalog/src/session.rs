@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use tidepool_base::{Change, Key, Row, Timestamp, TreeId};
 use tidepool_txn::{EngineError, Isolation, TableLock, TableLockMode, Transaction, View, ViewAge};
-use tidepool_types::{Context, Result, SqlError, bail};
+use tidepool_types::{Context, Result, SqlError, bail, sql_error};
 
 use crate::deferral::{DeferralMark, Deferrals};
 use crate::drawing::Attempt;
@@ -34,6 +34,26 @@ pub struct CatalogSession {
     pub(crate) id: Cell<Option<u64>>,
     /// The table locks of the statements and cursors that are under way.
     in_use: RefCell<Vec<Rc<[TableLock]>>>,
+    /// The writers' locks of the tables that its DDL is going through.
+    scanned: RefCell<Vec<TableLock>>,
+}
+
+/// Keeps the functions that DDL calls for a table's rows from changing that table. What they wrote
+/// would be missing from the new trees, or unchecked.
+pub struct Scanning {
+    in_use: InUse,
+    writers_locks: Vec<TableLock>,
+}
+
+impl Drop for Scanning {
+    fn drop(&mut self) {
+        let scanned = &mut *self.in_use.0.scanned.borrow_mut();
+        for own in &self.writers_locks {
+            if let Some(position) = scanned.iter().rposition(|it| it == own) {
+                scanned.swap_remove(position);
+            }
+        }
+    }
 }
 
 /// Keeps the connection's own DDL away from tables that a statement or cursor is still using.
@@ -112,6 +132,7 @@ impl CatalogSession {
             temporary_quota: Quota::default(),
             id,
             in_use,
+            scanned: RefCell::default(),
         })
     }
 
@@ -138,6 +159,9 @@ impl CatalogSession {
         table_locks: &[TableLock],
     ) -> Result<Rc<Catalog>> {
         self.check_temporary(transaction)?;
+        if let Some(scanned) = self.scanned.borrow().iter().find(|it| table_locks.contains(it)) {
+            return Err(self.being_scanned(ObjectId(scanned.id as u32)));
+        }
         let mut version = None;
         for &table_lock in table_locks {
             version = Some(transaction.enter(table_lock).await?);
@@ -150,6 +174,13 @@ impl CatalogSession {
             Box::pin(self.check_snapshot(transaction, inherited, table_locks)).await?;
         }
         Ok(catalog)
+    }
+
+    #[cold]
+    fn being_scanned(&self, table: ObjectId) -> SqlError {
+        let catalog = self.last_seen();
+        let name = catalog.name_of(table);
+        sql_error!(OBJECT_IN_USE, "cannot write to \"{name}\" while this session is altering it")
     }
 
     /// Ends the connection if its temporary tables may be gone.
@@ -276,6 +307,13 @@ impl CatalogSession {
     pub fn start_using(self: &Rc<Self>, table_locks: &Rc<[TableLock]>) -> InUse {
         self.in_use.borrow_mut().push(table_locks.clone());
         InUse(self.clone(), table_locks.clone())
+    }
+
+    pub fn start_scanning(self: &Rc<Self>, table: ObjectId) -> Scanning {
+        let lineage = self.last_seen().lineage(table);
+        let writers_locks = Vec::from_iter(lineage.into_iter().map(ObjectId::writers_lock));
+        self.scanned.borrow_mut().extend(&writers_locks);
+        Scanning { in_use: self.start_using(&[table.table_lock()].into()), writers_locks }
     }
 
     pub fn mark(&self) -> Mark {

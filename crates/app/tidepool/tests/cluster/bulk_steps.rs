@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use tidepool_testbed::{Client, Cluster, PASSWORD, RawClient, describe, eventually, rows};
+use tidepool_testbed::{
+    Client, Cluster, PASSWORD, RawClient, describe, eventually, rows, sqlstate,
+};
 
 use crate::start;
 
@@ -253,4 +255,58 @@ fn ddl_ends_a_connection_whose_temporary_tables_were_lost() {
     evict(&cluster, 0, "DROP TABLE t");
     let answer = keeper.query("CREATE INDEX ON notes (id)").send().receive().unwrap();
     assert_eq!(describe(&answer).unwrap(), "FATAL 57P01");
+}
+
+#[test]
+fn a_copy_that_starts_over_puts_no_row_of_a_new_partition_into_the_default_one() {
+    let cluster = start("--nodes 2");
+    let (mut loader, mut migrator) = (raw(&cluster, 0), raw(&cluster, 1));
+    // With a key to its own table, a COPY gives up its transaction at the end, and takes locks in a new one.
+    let schema = "CREATE TABLE staff (id int PRIMARY KEY, boss int) PARTITION BY LIST (id);
+        CREATE TABLE rest PARTITION OF staff DEFAULT; ALTER TABLE rest ADD FOREIGN KEY (boss) REFERENCES rest";
+    run(&mut cluster.connect(0), schema);
+    assert_eq!(loader.query("COPY rest FROM STDIN").send().receive().unwrap().0, b'G');
+    migrator.query("CREATE TABLE first PARTITION OF staff FOR VALUES IN (1)").send();
+    std::thread::sleep(WAIT);
+    let answer = loader.message(b'd', b"1\t\\N\n").message(b'c', &[]).lines().pop().unwrap();
+    migrator.lines();
+    let stored = if answer == "COPY 1" { "1" } else { "0" };
+    assert_eq!(rows(&mut cluster.connect(0), "SELECT count(*) FROM staff WHERE id = 1"), [stored]);
+}
+
+#[test]
+fn a_function_cannot_change_the_table_whose_rows_ddl_is_going_through() {
+    let cluster = start("--nodes 1");
+    let client = &mut cluster.connect(0);
+    run(
+        client,
+        "CREATE TABLE whole (id int PRIMARY KEY, n int) PARTITION BY RANGE (id);
+         CREATE TABLE part PARTITION OF whole DEFAULT; INSERT INTO whole VALUES (1, 1);
+         CREATE TABLE plain (LIKE whole INCLUDING ALL); INSERT INTO plain VALUES (1, 1);
+         CREATE TABLE diary (n int); CREATE TABLE orders (sql text);
+         CREATE FUNCTION obey() RETURNS void LANGUAGE plpgsql AS $$
+           BEGIN EXECUTE coalesce((SELECT sql FROM public.orders), 'SELECT'); END $$;
+         CREATE FUNCTION f(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$
+           BEGIN IF n = 1 THEN PERFORM public.obey(); END IF; RETURN n; END $$",
+    );
+    let order = |sql: &str| format!("DELETE FROM orders; INSERT INTO orders VALUES ('{sql}')");
+    for (table, ddl) in [
+        ("plain", "ALTER TABLE plain ALTER n TYPE bigint USING f(n)"),
+        ("plain", "ALTER TABLE plain ADD twin int GENERATED ALWAYS AS (f(n)) STORED"),
+        ("plain", "ALTER TABLE plain ADD CHECK (f(n) < 2)"),
+        ("plain", "CREATE INDEX ON plain (f(n))"),
+        ("whole", "CREATE INDEX ON part (f(n))"),
+    ] {
+        for change in
+            ["INSERT INTO $t VALUES (2, 2)", "DELETE FROM $t", "ALTER TABLE $t ADD memo text"]
+        {
+            run(client, &order(&change.replace("$t", &format!("public.{table}"))));
+            assert_eq!(sqlstate(client, ddl), "55006", "{change} under {ddl}");
+        }
+        run(
+            client,
+            &order(&format!("INSERT INTO public.diary SELECT count(*) FROM public.{table}")),
+        );
+        run(client, &format!("BEGIN; {ddl}; INSERT INTO {table} VALUES (0, 0); ROLLBACK"));
+    }
 }

@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use tidepool_base::{Change, Key, Row, TreeId};
-use tidepool_catalog::{ForeignKey, InUse, Object, Table};
+use tidepool_catalog::{Catalog, ForeignKey, InUse, Object, Partition, PartitionBound, Table};
 use tidepool_query::TableLayout;
 use tidepool_txn::{Claim, EngineError, Isolation, LockMode, MAX_TRANSACTION_BYTES, RowKey, Write};
 use tidepool_types::{Result, SqlError, Value, sql_error};
@@ -32,8 +32,8 @@ const LOCKS_AT_ONCE: usize = 2048;
 pub struct Loader {
     table: Arc<Table>,
     layout: Rc<TableLayout>,
-    /// The definitions whose checks the rows have passed, besides the table's own.
-    domains: Vec<Option<Object>>,
+    /// What the rows are checked against.
+    catalog: Rc<Catalog>,
     runs: Runs,
     rows: u64,
     /// The most that `runs` may hold while the load is not private.
@@ -80,7 +80,7 @@ impl Loader {
         };
         Loader {
             runs: Runs::new(&table),
-            domains: domains_of(ddl, &table),
+            catalog: ddl.catalog(),
             _in_use: (!may_go_private)
                 .then(|| ddl.session.start_using(&[table.id.table_lock()].into())),
             table,
@@ -158,7 +158,9 @@ impl Loader {
                 .for_each(|index| (index.tree, index.ready) = Default::default());
             Table { access: now.access.clone(), ..table }
         };
-        shape(now) == shape(&self.table) && domains_of(ddl, now) == self.domains
+        shape(now) == shape(&self.table)
+            && domains_of(&ddl.catalog(), now) == domains_of(&self.catalog, &self.table)
+            && bounds_of(&ddl.catalog(), now) == bounds_of(&self.catalog, &self.table)
     }
 
     /// `may_commit` says that the load is all that its transaction will do.
@@ -274,9 +276,18 @@ fn refers_to_itself(table: &Table) -> bool {
     table.foreign_keys.iter().any(|key| key.parent == table.id)
 }
 
-fn domains_of(ddl: &Ddl<'_>, table: &Table) -> Vec<Option<Object>> {
-    let (catalog, ids) = (ddl.catalog(), table.live_columns().filter_map(|it| it.1.domain));
-    ids.map(|id| catalog.object(id).cloned()).collect()
+fn domains_of<'c>(catalog: &'c Catalog, table: &Table) -> Vec<Option<&'c Object>> {
+    table.live_columns().filter_map(|it| it.1.domain).map(|id| catalog.object(id)).collect()
+}
+
+/// Its own and its ancestors'. A default partition's narrow with each partition that its parent gets.
+fn bounds_of(catalog: &Catalog, table: &Table) -> Vec<(PartitionBound, Option<u32>)> {
+    let line = [table].into_iter().chain(catalog.ancestors_of(table.id).map(|it| &**it));
+    let bound = |Partition { parent, bound, .. }: &Partition| {
+        let parent = catalog.table(*parent).filter(|_| *bound == PartitionBound::Default);
+        (bound.clone(), parent.map(|it| it.attachments))
+    };
+    line.filter_map(|it| it.partition.as_ref()).map(bound).collect()
 }
 
 fn checked_keys<'a>(ddl: &Ddl<'_>, table: &'a Table) -> &'a [ForeignKey] {

@@ -1,7 +1,7 @@
 //! Reads a whole tree or table whose table lock is closed, or else as of one snapshot.
 
 use tidepool_base::{Key, KeyRange, RowBatch, TreeId};
-use tidepool_catalog::Table;
+use tidepool_catalog::{Scanning, Table};
 use tidepool_txn::{Scanner, Transaction, View};
 use tidepool_types::{Result, Value};
 
@@ -71,6 +71,8 @@ pub struct TableRows {
     values: Vec<Value>,
     /// Of the keys and rows so far.
     pub bytes: u64,
+    /// Until the last row has been dealt with.
+    scanning: Option<Scanning>,
 }
 
 impl TableRows {
@@ -83,11 +85,14 @@ impl TableRows {
             batch: RowBatch::default(),
             offset: 0,
         };
-        TableRows { table: table.clone(), rows, values: Vec::new(), bytes: 0 }
+        TableRows { table: table.clone(), rows, values: Vec::new(), bytes: 0, scanning: None }
     }
 
     pub async fn next(&mut self) -> Result<Option<(&[u8], &mut Vec<Value>)>> {
-        let Some((key, row)) = self.rows.next().await? else { return Ok(None) };
+        let Some((key, row)) = self.rows.next().await? else {
+            self.scanning = None;
+            return Ok(None);
+        };
         self.bytes += (key.len() + row.len()) as u64;
         self.values.clear();
         self.table.decode_row(row, &mut self.values)?;
@@ -102,6 +107,7 @@ impl Ddl<'_> {
             rows: TreeRows::new(self, table.tree),
             values: Vec::new(),
             bytes: 0,
+            scanning: Some(self.session.start_scanning(table.id)),
         }
     }
 }
