@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of an outside review of
 `01ec486`.
 
-Of 318: 295 fixed, 5 refused, 11 left, 7 no bug.
+Of 322: 297 fixed, 5 refused, 12 left, 8 no bug.
 
 ## backups
 
@@ -355,6 +355,7 @@ Of 318: 295 fixed, 5 refused, 11 left, 7 no bug.
 | loss | [A client's bytes were replayed as a store's own records](forged-batch.md) | fixed |
 | loss | [A list that named one store of three was taken for a quorum](node-lists-one-store.md) | fixed |
 | loss | [Two bad disks lose commits silently if no survivor has heard from the old one](old-disk-that-no-one-can-tell.md) | left |
+| loss | [Read errors that passed destroyed intact pages](passing-read-errors-destroyed-pages.md) | fixed |
 | loss | [One bad disk lost a commit while another store was dead](stand-in-vouches-for-itself.md) | fixed |
 | loss | [Two bad disks lost commits silently, though a survivor knew better](two-bad-disks.md) | fixed |
 | stop | [Over a slow link, a catch-up sent its data many times](catch-up-over-a-slow-link.md) | fixed |
@@ -366,6 +367,8 @@ Of 318: 295 fixed, 5 refused, 11 left, 7 no bug.
 | stop | [On full disks, reads hung](full-disks-reads.md) | fixed |
 | stop | [On full disks a recovery never ended](full-disks-recovery.md) | fixed |
 | stop | [LOCK TABLE let any commit use up the reserve of full disks](full-disks-reserve.md) | fixed |
+| stop | [Stores that were restarted on full disks never served again](full-stores-could-not-boot.md) | fixed |
+| stop | [Full stores that lack more than their reserves hold can't boot](full-stores-lack-more-than-their-reserves.md) | left |
 | stop | [A store that had lost nothing could take its disk for an old one](good-disk-passed-for-old.md) | fixed |
 | stop | [One request outlasted an audit's patience of 12 s](request-outlasted-twelve-seconds.md) | no bug |
 | stop | [A second process that took itself for a store became a second leader](second-process-as-a-store.md) | fixed |
@@ -379,5 +382,6 @@ Of 318: 295 fixed, 5 refused, 11 left, 7 no bug.
 | promise | [A store whose disk hung was shown as serving](hanging-disk-shows-as-serving.md) | fixed |
 | promise | [On full disks, LISTEN failed, though reads are promised to go on](listen-fails-on-full-disks.md) | fixed |
 | promise | [A dead node's log was not retired, if the coordinator had heard of the death from a peer](log-taken-for-retired-too-soon.md) | fixed |
+| promise | [Does a one-way cut between stores act as a full one?](one-way-cut-between-stores.md) | no bug |
 | promise | [On full disks, a temporary table could not be dropped](temporary-table-not-dropped-on-full-disks.md) | fixed |
 | promise | [Notifications piled up for the youngest node after it had gone](youngest-node-never-given-up.md) | fixed |

@@ -305,6 +305,17 @@ impl Health {
             let data = &status.filter(|it| it.data.is_ready() && it.data.is_full())?.data;
             Some(format!("store {store} {data}; add space, or drop a table"))
         });
+        let damaged = statuses.iter().filter_map(|(store, status)| {
+            let data = &(*status)?.data;
+            let lost = data.logs.lost_items + data.pages.lost_items;
+            (lost > 0).then(|| {
+                format!(
+                    "store {store} has lost {lost} pages or log entries, which no peer has mended \
+                     yet; if that lasts, run `tidepool check`"
+                )
+            })
+        });
+        let damaged = Vec::from_iter(damaged);
         let groups = || statuses.chunks(layout.seats().len()).take(in_use);
         let takes_data = |(_, status): &&(StoreId, Option<&StoreStatus>)| {
             status.is_some_and(|it| it.obstacle().is_none() && !it.data.is_full())
@@ -326,11 +337,14 @@ impl Health {
             is_up: serves && spare_stores.is_some(),
             is_read_only: serves && spare_stores.is_none(),
             unlisted_stores,
-            spare_stores: spare_stores.filter(|_| cuts.is_empty()).unwrap_or(0),
+            spare_stores: spare_stores
+                .filter(|_| cuts.is_empty() && damaged.is_empty())
+                .unwrap_or(0),
             spare_nodes: healthy(&of_nodes).saturating_sub(1),
             problems: problems
                 .chain(dead)
                 .chain(full)
+                .chain(damaged)
                 .chain(cuts)
                 .chain(no_node)
                 .chain(numbers)

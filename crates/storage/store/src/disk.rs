@@ -21,7 +21,8 @@ pub trait Disk: Send + Sync {
     /// The file's name is durable on return. It need not be empty: it may be a removed file again.
     fn create(&self, file: FileId) -> io::Result<()>;
 
-    /// Fills the buffer, or fails with [`io::ErrorKind::UnexpectedEof`].
+    /// Fills the buffer, or fails with [`io::ErrorKind::UnexpectedEof`]. EIO means that the bytes
+    /// are gone for good, so one that may pass must not be passed on.
     fn read(&self, file: FileId, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 
     fn write(&self, file: FileId, offset: u64, bytes: &[u8]) -> io::Result<()>;

@@ -79,3 +79,16 @@ pub(crate) enum Answer {
     Pages(Vec<PageCopy>),
     Dropped(TreeSet),
 }
+
+impl Answer {
+    /// The bytes of its pages or entries. `None` if it is of a kind that has none.
+    pub fn payload_bytes(&self) -> Option<usize> {
+        let of_page =
+            |copy: &PageCopy| if let PageCopy::Sent(it) = copy { it.bytes.len() } else { 0 };
+        match self {
+            Answer::Pages(copies) => Some(copies.iter().map(of_page).sum()),
+            Answer::Entries { run, .. } => Some(run.entries.iter().map(|it| it.len()).sum()),
+            _ => None,
+        }
+    }
+}

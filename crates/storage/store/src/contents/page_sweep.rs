@@ -41,6 +41,9 @@ pub(super) struct PageSweep {
     wanted: VecDeque<(PageId, PageVersion)>,
     /// The same for those that have been asked for.
     asked: BTreeMap<PageId, PageVersion>,
+    has_begun: bool,
+    /// Whether the last question has been asked, and whether it has been answered.
+    is_ending: bool,
     is_complete: bool,
 }
 
@@ -149,6 +152,10 @@ impl PageSweep {
         journal: &mut Journal,
         are_all_answered: bool,
     ) -> Option<Question> {
+        // A full store that has missed a drop has no room to get as far as the last question.
+        if !std::mem::replace(&mut self.has_begun, true) && journal.is_short() {
+            return Some(Question::ListDropped);
+        }
         let may_compare = self.comparing < MAX_COMPARISONS && self.wanted.len() < MAX_WANTED;
         if let Some((from, until)) = may_compare.then(|| self.next_stretch(index)).flatten() {
             self.comparing += 1;
@@ -169,6 +176,7 @@ impl PageSweep {
             return Some(Question::FetchPages(wanted.collect()));
         }
         // Last, because a tree that is dropped meanwhile vanishes from the listings.
+        self.is_ending |= are_all_answered;
         (are_all_answered && !self.is_complete).then_some(Question::ListDropped)
     }
 
@@ -213,7 +221,7 @@ impl PageSweep {
             }
             (Question::ListDropped, Answer::Dropped(trees)) => {
                 pages.drop_trees(journal, &trees);
-                self.is_complete = true;
+                self.is_complete = self.is_ending;
             }
             _ => {}
         }

@@ -108,7 +108,7 @@ fn failed(action: &'static str, segment: FileId) -> impl FnOnce(io::Error) -> St
 }
 
 /// Whether the bytes are gone, as opposed to the process being unable to get at them.
-fn is_damage(error: &io::Error) -> bool {
+pub(crate) fn is_damage(error: &io::Error) -> bool {
     const EIO: i32 = 5;
     matches!(error.kind(), ErrorKind::UnexpectedEof | ErrorKind::NotFound)
         || error.raw_os_error() == Some(EIO)

@@ -47,6 +47,13 @@ impl Journal {
         self.reserve_bytes >= needed
     }
 
+    /// Whether a boot may copy this much. It must leave something for the recovery and the DROP
+    /// that it makes possible.
+    pub fn has_room_to_boot(&self, bytes: usize) -> bool {
+        let needed = self.committed_reserve() + bytes as u64 + self.wanted_reserve() / 16;
+        bytes == 0 || !self.is_desperate() || self.reserve_bytes >= needed
+    }
+
     pub fn top_up_reserve(&mut self) {
         let wanted = self.wanted_reserve();
         if !(wanted..=2 * wanted.max(self.committed_reserve())).contains(&self.reserve_bytes) {

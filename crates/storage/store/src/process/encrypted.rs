@@ -14,6 +14,7 @@ use ctr::cipher::{InnerIvInit, KeyInit, StreamCipher, StreamCipherSeek};
 use ctr::{Ctr128BE, CtrCore};
 use parking_lot::{Mutex, RwLock};
 
+use crate::journal::is_damage;
 use crate::{Disk, FileId};
 
 type Nonce = [u8; 16];
@@ -43,13 +44,15 @@ impl<Plain: Disk> Encrypted<Plain> {
 }
 
 impl<Plain: Disk> Disk for Encrypted<Plain> {
-    /// A file whose nonce can't be read is listed all the same, and fails when it is read.
+    /// A file whose nonce is gone is listed all the same, and fails when it is read.
     fn list(&self) -> io::Result<Vec<(FileId, u64)>> {
         let mut files = self.files.list()?;
         for (file, length) in &mut files {
             let mut nonce = Nonce::default();
-            if self.files.read(*file, 0, &mut nonce).is_ok() {
-                self.nonces.write().insert(*file, nonce);
+            match self.files.read(*file, 0, &mut nonce) {
+                Ok(()) => _ = self.nonces.write().insert(*file, nonce),
+                Err(error) if is_damage(&error) => {}
+                Err(error) => return Err(error),
             }
             *length = length.saturating_sub(START);
         }

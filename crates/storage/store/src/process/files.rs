@@ -22,6 +22,7 @@ use rustix::io::{ReadWriteFlags, preadv2};
 use rustix::process::{Resource, getrlimit};
 
 use super::directory::{entry_names, open_patiently, sync_directory};
+use super::read_errors::ReadErrors;
 use crate::{Disk, FileId};
 
 const SEGMENT_SUFFIX: &str = ".segment";
@@ -45,11 +46,14 @@ const UNLINK_PAUSE: Duration = Duration::from_millis(10);
 const SCARCE_BYTES: u64 = 128 << 20;
 /// Spares are given back when no segment has been needed or removed for this long.
 const IDLE: Duration = Duration::from_secs(10);
+/// How long the reads of a file must fail before its bytes count as gone.
+const READ_PATIENCE: Duration = Duration::from_secs(15);
 
 pub struct Files {
     directory: PathBuf,
     segment_bytes: u64,
     descriptors: RwLock<Descriptors>,
+    read_errors: ReadErrors,
     /// The highest segment that has a durable name. Whoever raises it holds the lock meanwhile.
     newest: Arc<Mutex<FileId>>,
     /// The highest that the janitor was asked to prepare.
@@ -109,8 +113,18 @@ impl Files {
             most_open: most_open.max(2),
         };
         let (descriptors, janitor) = (RwLock::new(descriptors), Some((chores, thread)));
-        let requested = AtomicU32::new(0);
-        Ok(Files { directory, segment_bytes, descriptors, newest, requested, last_begun, janitor })
+        let (requested, read_errors) =
+            (AtomicU32::new(0), ReadErrors::new(&directory, READ_PATIENCE));
+        Ok(Files {
+            directory,
+            segment_bytes,
+            descriptors,
+            read_errors,
+            newest,
+            requested,
+            last_begun,
+            janitor,
+        })
     }
 
     fn file(&self, id: FileId) -> io::Result<Arc<File>> {
@@ -186,7 +200,7 @@ impl Disk for Files {
     }
 
     fn read(&self, file: FileId, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.file(file)?.read_exact_at(buffer, offset)
+        self.read_errors.outlast(file, || self.file(file)?.read_exact_at(buffer, offset))
     }
 
     fn read_if_cached(&self, file: FileId, offset: u64, buffer: &mut [u8]) -> bool {
@@ -251,6 +265,7 @@ impl Disk for Files {
         let mut descriptors = self.descriptors.write();
         descriptors.present.remove(&file);
         descriptors.open.remove(&file);
+        self.read_errors.forget(file);
         let most_spares = MIN_SPARES + descriptors.present.len() / SEGMENTS_PER_SPARE;
         self.delegate(Chore::Retire { file, most_spares });
         Ok(())

@@ -4,6 +4,7 @@ mod directory;
 mod encrypted;
 mod files;
 mod lane;
+mod read_errors;
 pub(crate) mod scheduling;
 mod workers;
 

@@ -288,6 +288,11 @@ impl Replica {
                         }
                         self.handle_answer(now, &sender, question, answer);
                     }
+                } else if awaited.is_some() && self.catch_up.stage == Stage::Copying {
+                    // A sweep begins with what the peer has dropped or trimmed, which may make room.
+                    let catch_up = &mut self.catch_up;
+                    (catch_up.pending, catch_up.is_sweeping) = (Vec::new(), false);
+                    catch_up.rest_until = now + RETRY;
                 }
             }
         }
@@ -296,12 +301,9 @@ impl Replica {
     /// Copies may draw on the reserve only to finish a boot. Otherwise three full stores could
     /// never again serve the request that frees their space.
     fn has_room_for(&self, answer: &Answer) -> bool {
-        match answer {
-            Answer::Pages(_) | Answer::Entries { .. } if self.journal.is_short() => {
-                self.catch_up.stage < Stage::Serving && !self.journal.is_desperate()
-            }
-            _ => true,
-        }
+        let is_booting = self.catch_up.stage < Stage::Serving;
+        let bytes = answer.payload_bytes().filter(|_| self.journal.is_short());
+        bytes.is_none_or(|bytes| is_booting && self.journal.has_room_to_boot(bytes))
     }
 
     /// Takes on what the other store knows. Returns whether it is of this cluster.

@@ -7,6 +7,8 @@ use tidepool_store_client::Lane;
 
 use crate::cluster::{A, B, C, Cluster, Weather, append, delta, image, node, page, version};
 
+const SCRATCH: TreeId = TreeId(99);
+
 fn limit_disks(cluster: &mut Cluster, bytes: usize) {
     for store in cluster.stores() {
         cluster.disk(store, Lane::Page).platter().capacity = Some(bytes);
@@ -174,4 +176,77 @@ fn a_trim_frees_the_space_of_the_segment_that_is_being_written() {
     cluster.start(1, StorageCommand::Trim { before: 21 });
     cluster.run(1000);
     assert!(!cluster.node(1).client.is_out_of_space());
+}
+
+/// Fills the pages' disks with a tree that can be dropped, and spends over half of each reserve.
+fn with_little_reserve() -> Cluster {
+    let mut cluster = Cluster::new();
+    let write = |number| StorageCommand::WritePage {
+        page: PageId { tree: SCRATCH, number },
+        version: version(1),
+        write: PageWrite::Image("x".repeat(1000).into()),
+    };
+    (0..300).for_each(|number| cluster.save(1, write(number)));
+    cluster.run(500);
+    [A, B, C].into_iter().for_each(|store| fill_up(&mut cluster, store));
+    cluster.save(1, image(0, 1, &"takes the last space".repeat(50)));
+    (1..60).for_each(|number| save_urgently(&mut cluster, number));
+    cluster
+}
+
+fn save_urgently(cluster: &mut Cluster, number: u64) {
+    cluster.start(1, image(number, 1, &"y".repeat(1000)));
+    let hasten = StorageCommand::Hasten { pages: [(page(number), Urgency::Awaited)].into() };
+    assert_eq!(cluster.ask(1, hasten), StorageEvent::PageWritten { page: page(number) });
+}
+
+#[test]
+fn stores_that_have_spent_most_of_their_reserves_can_boot() {
+    let mut cluster = with_little_reserve();
+    cluster.part_stores();
+    for (number, absent) in (100..).zip([A, B, C]) {
+        cluster.crash(absent);
+        save_urgently(&mut cluster, number);
+        cluster.boot(absent);
+        cluster.nodes.clear();
+        cluster.heal();
+        cluster.await_ready();
+    }
+    assert_eq!(cluster.read(2, 100), "y".repeat(1000));
+}
+
+#[test]
+fn a_full_store_that_has_missed_a_drop_hears_of_it() {
+    for is_restarted in [true, false] {
+        let mut cluster = with_little_reserve();
+        cluster.part_stores();
+        cluster.cut(node(1), &[C]);
+        cluster.start(1, StorageCommand::DropTree { tree: SCRATCH });
+        // More than its reserve would hold.
+        (100..200).for_each(|number| cluster.save(1, image(number, 1, &"z".repeat(1000))));
+        cluster.nodes.clear();
+        if is_restarted {
+            cluster.boot(C);
+        }
+        cluster.heal();
+        cluster.run(5000);
+        assert_eq!(cluster.status(C).to_string(), "is serving");
+        assert_eq!(cluster.status(C).pages.items, cluster.status(A).pages.items);
+    }
+}
+
+/// A known issue, so it is expected to fail.
+#[test]
+#[should_panic(expected = "not ready")]
+fn full_stores_boot_though_one_has_taken_much_that_the_others_passed_over() {
+    let mut cluster = Cluster::new();
+    (0..300).for_each(|number| cluster.save(1, image(number, 1, &"x".repeat(1000))));
+    cluster.run(500);
+    [A, B].into_iter().for_each(|store| fill_up(&mut cluster, store));
+    cluster.save(1, image(300, 1, &"takes the last space".repeat(50)));
+    (301..600).for_each(|number| cluster.start(1, image(number, 1, &"x".repeat(1000))));
+    cluster.run(500);
+    cluster.nodes.clear();
+    cluster.stores().into_iter().for_each(|store| cluster.boot(store));
+    cluster.await_ready();
 }
