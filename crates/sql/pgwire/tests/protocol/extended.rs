@@ -167,8 +167,8 @@ fn a_conflict_clause_costs_no_request_while_conflicts_are_rare() {
         (answer == "INSERT 0 1", server.ask(MemoryEngine::requests) - before)
     };
     assert_eq!(insert(10), (true, 1));
-    // A refused commit, and then a lock and an unlock. The next time it doesn't guess.
-    assert_eq!([insert(10), insert(10)], [(false, 3), (false, 2)]);
+    // A refused commit and its letting go, and then a lock and an unlock. The next time it doesn't guess.
+    assert_eq!([insert(10), insert(10)], [(false, 4), (false, 2)]);
     assert!((100..132).all(|id| insert(id) == (true, 2)));
     assert_eq!(insert(11), (true, 1));
 }
@@ -184,9 +184,9 @@ fn a_statement_that_keeps_guessing_wrong_stops_guessing() {
         server.ask(MemoryEngine::requests) - before
     };
     requests_for(1);
-    // A miss is a reservation, a lock and an unlock, and a wrong guess adds a commit.
+    // A miss is a reservation, a lock and an unlock, and a wrong guess adds a commit and its letting go.
     let misses = requests_for(404);
-    assert!((300..315).contains(&misses), "{misses}");
+    assert!((0..15).any(|wrong_guesses| misses == 300 + 2 * wrong_guesses), "{misses}");
     requests_for(1);
     assert_eq!(requests_for(1), 100);
 }
