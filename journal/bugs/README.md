@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of an outside review of
 `01ec486`.
 
-Of 322: 297 fixed, 5 refused, 12 left, 8 no bug.
+Of 324: 299 fixed, 5 refused, 12 left, 8 no bug.
 
 ## backups
 
@@ -24,6 +24,7 @@ Of 322: 297 fixed, 5 refused, 12 left, 8 no bug.
 | loss | [A standby was promoted from a place that lacked its archive](promote-accepts-a-place-without-the-archive.md) | fixed |
 | loss | [A backup could not be restored after four million transaction ids](restore-fails-after-many-transaction-ids.md) | fixed |
 | loss | [Increments that also set long texts made a restore fail](restore-fails-on-increments-that-set-much.md) | fixed |
+| loss | [A restore overwrote the tables that a client had made meanwhile](restore-overwrites-a-clients-tables.md) | fixed |
 | loss | [A standby dropped what a transaction spilled into a table that it had just made](standby-drops-spilled-rows-of-new-trees.md) | fixed |
 | loss | [A standby took a one-off backup, and never followed](standby-follows-a-backup-that-has-ended.md) | fixed |
 | loss | [A standby's turn could exceed the largest record](standby-turn-exceeds-a-record.md) | fixed |
@@ -60,6 +61,7 @@ Of 322: 297 fixed, 5 refused, 12 left, 8 no bug.
 | wrong | [DDL ran on temporary tables that were lost with their node](ddl-outlives-temporary-tables.md) | fixed |
 | wrong | [ALTER DOMAIN missed a table that was made while it waited](domain-check-misses-a-new-table.md) | fixed |
 | wrong | [An online index build that had lost its table lock made a valid index without rows](index-build-outlives-its-lock.md) | fixed |
+| promise | [A big COPY into a table with a foreign key always deadlocked with the payments beside it](big-copy-deadlocks-with-payments.md) | fixed |
 
 ## fast-paths
 

@@ -553,6 +553,24 @@ impl CatalogSession {
         self.close_definition(transaction, table).await
     }
 
+    /// Keeps others from writing to a table that it has entered, if that needs no wait. Says whether.
+    pub async fn try_close_to_writers(
+        &self,
+        transaction: &Transaction,
+        table: &Table,
+    ) -> Result<bool> {
+        if self.is_own(table.id) {
+            return Ok(true);
+        } else if table.partition.is_some() || table.partitioning.is_some() {
+            return Ok(false);
+        }
+        let lock = table.id.writers_lock();
+        match transaction.hold_table_lock(lock, TableLockMode::Exclusive, false).await {
+            Err(EngineError::WouldWait) => Ok(false),
+            closed => Ok(closed.map(|_| true)?),
+        }
+    }
+
     fn is_in_use(&self, object: ObjectId) -> bool {
         self.in_use.borrow().iter().any(|table_locks| table_locks.contains(&object.table_lock()))
     }

@@ -232,6 +232,33 @@ fn two_runs_of_a_restore_add_once() {
 }
 
 #[test]
+fn a_restore_does_not_overwrite_the_tables_that_a_client_has_made_meanwhile() {
+    let (first, second) = (start("--nodes 1"), start("--nodes 1"));
+    let archive = first.scratch().join("archive");
+    let fill = "SELECT n, repeat(md5(n::text), 30) FROM generate_series(1, 60000) n";
+    rows(&mut first.connect(0), &format!("CREATE TABLE accounts AS {fill}"));
+    succeed(first.tidepool(&["backup", "--to"]).arg(&archive));
+
+    // It goes in short steps, until its first turn has noted its goal.
+    let mut command = second.tidepool(&["restore", "--jobs", "1", "--from"]);
+    let interrupted = Background::start(command.arg(&archive));
+    eventually("it has begun", || {
+        interrupted.resume();
+        interrupted.pause();
+        second.metric("tidepool_log_appended_bytes_total") > 0.0
+    });
+    drop(interrupted);
+    let client = &mut second.connect(0);
+    rows(client, "CREATE TABLE payments AS SELECT 1");
+    // On a crowded machine, one step may have been long enough for all of it.
+    if client.simple_query("TABLE accounts LIMIT 0").is_err() {
+        let refusal = fail(&mut command);
+        assert!(refusal.contains("this cluster has been used"), "{refusal}");
+    }
+    assert_eq!(rows(&mut second.connect(0), "TABLE payments"), ["1"]);
+}
+
+#[test]
 fn a_restore_that_could_not_say_that_it_is_done_says_so_when_run_again() {
     let (first, second) = (start("--nodes 1"), start("--nodes 1"));
     let archive = first.scratch().join("archive");

@@ -175,6 +175,33 @@ fn two_large_copies_into_one_table_both_succeed() {
 }
 
 #[test]
+fn a_large_copy_does_not_deadlock_with_a_payment_that_waits_for_its_table() {
+    let cluster = start("--nodes 2");
+    let (client, mut loader) = (&mut cluster.connect(0), raw(&cluster, 0));
+    run(
+        client,
+        "CREATE TABLE accounts (id int PRIMARY KEY, balance int); INSERT INTO accounts VALUES (1, 0), (2, 0);
+         CREATE TABLE entries (account int REFERENCES accounts, memo text)",
+    );
+    for (last_account, answer) in [(3, "23503"), (2, "COPY 451")] {
+        let mut teller = raw(&cluster, 1);
+        teller.query("BEGIN; UPDATE accounts SET balance = balance + 1 WHERE id = 1").lines();
+        assert_eq!(loader.query("COPY entries FROM STDIN").send().receive().unwrap().0, b'G');
+        for _ in 0..450 {
+            loader.message(b'd', format!("1\t{}\n", "x".repeat(100_000)).as_bytes()).send();
+        }
+        let look = "BEGIN; LOCK entries IN ACCESS SHARE MODE NOWAIT";
+        eventually("the load has the table", || cluster.connect(1).batch_execute(look).is_err());
+        teller.query("INSERT INTO entries VALUES (1, 'paid'); COMMIT").send();
+        loader.message(b'd', format!("{last_account}\tlast\n").as_bytes());
+        let outcome = loader.message(b'c', &[]).lines().concat();
+        assert!(outcome.contains(answer), "{outcome}");
+        assert_eq!(teller.lines(), ["INSERT 0 1", "COMMIT"]);
+    }
+    assert_eq!(rows(client, "SELECT count(*) FROM entries"), ["453"]);
+}
+
+#[test]
 fn a_new_check_of_a_domain_covers_tables_that_are_made_while_it_waits() {
     let cluster = start("--nodes 2");
     let (holder, writer) = (&mut cluster.connect(0), &mut raw(&cluster, 1));

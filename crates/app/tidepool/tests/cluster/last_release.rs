@@ -147,3 +147,10 @@ fn its_indexes_on_expressions_that_have_changed_are_not_trusted_until_rebuilt() 
     assert_eq!(sqlstate(admin, twin), "23505");
     succeed(&mut cluster.tidepool(&["check"]));
 }
+
+#[test]
+fn its_archive_is_not_hidden_by_the_backup_of_a_younger_cluster() {
+    let (written, stranger) = (Written::unpack(), start("--nodes 1"));
+    let refusal = fail(&mut written.archive(stranger.tidepool(&["backup", "--to"])));
+    assert!(refusal.contains("commits that this cluster lacks"), "{refusal}");
+}

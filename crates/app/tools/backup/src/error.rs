@@ -21,9 +21,8 @@ pub enum Error {
     )]
     ForeignPlace { place: String, series: String },
     #[error(
-        "{place} has {series}, with commits that this cluster lacks. It was started on copies of \
-         another's disks, or on old ones, or such a cluster has written there. Give each a place of \
-         its own"
+        "{place} has {series}, with commits that this cluster lacks. That is of another cluster, \
+         perhaps on copies of the same disks, or this one has lost commits. Give it a place of its own"
     )]
     ForkedPlace { place: String, series: String },
     #[error(

@@ -71,19 +71,23 @@ pub(crate) async fn last_notes(surveys: &[Survey]) -> Result<Vec<LastNote>, Erro
     Ok(notes)
 }
 
-/// The same for the series that began last. Old ones may be in cold storage, and must not stop a backup.
-pub(crate) async fn recent_notes(archive: &Archive) -> Result<Vec<LastNote>, Error> {
-    let (mut all, mut notes) = (archive.all_series().await?, Vec::new());
-    all.retain(|series| series.origin().is_some());
+/// The series that began last, with their notes. Old ones may be in cold storage, and must not stop a backup.
+pub(crate) async fn recent(archive: &Archive) -> Result<Vec<(Survey, Option<LastNote>)>, Error> {
+    let (mut all, mut recent) = (archive.all_series().await?, Vec::new());
     all.sort_by_key(|series| series.origin().map(|origin| origin.start));
     for series in all.into_iter().rev().take(RECENT_SERIES) {
         let name = series.name.clone();
-        match async { last_notes(&[Survey::of(series).await?]).await }.await {
-            Ok(note) => notes.extend(note),
+        let reading = async {
+            let survey = Survey::of(series).await?;
+            let note = last_notes(std::slice::from_ref(&survey)).await?.pop();
+            Ok::<_, Error>((survey, note))
+        };
+        match reading.await {
+            Ok(read) => recent.push(read),
             Err(error) => tracing::warn!(%error, "cannot tell whether {name} is this cluster's"),
         }
     }
-    Ok(notes)
+    Ok(recent)
 }
 
 async fn last_note(series: &Series, last_segment: u64) -> Result<Option<LastNote>, Error> {

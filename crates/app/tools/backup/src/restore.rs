@@ -4,9 +4,10 @@ use std::num::NonZeroUsize;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
-use tidepool_base::{Change, Row, TreeId};
+use tidepool_base::{Change, KeyRange, Row, TreeId};
 use tidepool_catalog::{OBJECTS, curtain, standby_mark};
 use tidepool_server::ClusterOptions;
+use tidepool_txn::RowKey;
 
 use crate::archive::{Archive, KeyOptions};
 use crate::changes::{Changes, parts};
@@ -126,9 +127,24 @@ async fn write(
     write_log(target, &plan, jobs_for(target.shards().await?, jobs), &progress).await?;
     progress.abandon();
     let catalog = std::mem::take(&mut plan.catalog);
+    if !plan.goal.is_for_standby {
+        expect_no_other_definitions(target, &catalog).await?;
+    }
     let last = State { turn: 2, stage: last_stage(plan).await? };
     write_catalog(target, catalog, &last).await?;
     Ok(last.stage)
+}
+
+/// Until its tables appear, the cluster looks new, and a client may have set up its own. Those have the
+/// same object ids as the backup's, and would be overwritten, or mixed with them.
+async fn expect_no_other_definitions(target: &Target, catalog: &Changes) -> Result<(), Error> {
+    let is_own = |(key, row): (&[u8], &[u8])| {
+        let at = RowKey { tree: OBJECTS, key: key.into() };
+        at == curtain().0
+            || matches!(catalog.by_key.get(&at), Some(Change::Put(own)) if own[..] == *row)
+    };
+    let stored = target.read(OBJECTS, KeyRange::default()).await?;
+    stored.iter().all(is_own).then_some(()).ok_or(Error::NotEmpty)
 }
 
 /// In rounds, each of which changes a key at most once, so that its parts can go in any order.

@@ -179,16 +179,19 @@ async fn check_source(source: &Target, archive: &Archive) -> Result<ClusterId, E
 
 /// Fails if the place has commits that the cluster lacks, since a new series would hide them.
 async fn check_history(source: &Target, archive: &Archive) -> Result<(), Error> {
-    // In this order, because another backup may be adding notes.
-    let notes = history::recent_notes(archive).await?;
+    // In this order, because another backup may be adding to the place.
+    let recent = history::recent(archive).await?;
     let (rows, mut own) = (source.read(RESTORE_STATE, history::range()).await?, History::default());
     rows.iter().for_each(|(key, row)| own.add(key, row));
-    match notes.into_iter().find(|note| !own.has(note)) {
-        Some(note) => {
-            Err(Error::ForkedPlace { place: archive.place.to_string(), series: note.series })
+    let present = persist(async || Ok(source.operator.snapshot().await?)).await?;
+    for (survey, note) in recent.into_iter().filter(|it| it.0.is_complete()) {
+        // A series of an earlier release has no notes, but may well end in this cluster's future.
+        if survey.reach().1 > present || note.is_some_and(|note| !own.has(&note)) {
+            let (place, series) = (archive.place.to_string(), survey.series.name);
+            return Err(Error::ForkedPlace { place, series });
         }
-        None => Ok(()),
     }
+    Ok(())
 }
 
 /// The latest series that was followed, with its number of segments.

@@ -170,10 +170,7 @@ impl Loader {
             filler.publish(ddl, self.runs).await?;
             let table = ddl.table(self.table.id)?;
             for key in checked_keys(ddl, &table) {
-                // That stands in for a lock on each parent's row, which would not hold up readers either.
-                ddl.session.close_to_writers(&ddl.transaction, key.parent).await?;
-                let parents = Parents::new(&table, key, ddl.table(key.parent)?);
-                parents.read_all(ddl, ddl.rows_of(&table), None).await?;
+                check_parents(ddl, &table, key).await?;
             }
             return Ok(Loaded { rows, has_committed: false });
         }
@@ -332,6 +329,21 @@ async fn insert_run(ddl: &Ddl<'_>, table: &Table, tree: TreeId, run: &Run) -> Re
                 return Err(duplicate(ddl, table, Activity::Inserting, tree, &key.key, row));
             }
         }
+    }
+}
+
+/// For all rows of a table that the load has closed. Keeping writers out of the parent stands in for a
+/// lock on each of its rows. But it must not wait for them, since they may be waiting for the table.
+async fn check_parents(ddl: &Ddl<'_>, table: &Table, key: &ForeignKey) -> Result<()> {
+    ddl.rely_on(&[key.parent]).await?;
+    let parent = ddl.table(key.parent)?;
+    let is_closed = key.parent == table.id
+        || ddl.session.try_close_to_writers(&ddl.transaction, &parent).await?;
+    let (parents, rows) = (Parents::new(table, key, parent), ddl.rows_of(table));
+    if is_closed {
+        parents.read_all(ddl, rows, None).await
+    } else {
+        parents.lock_all(ddl, rows).await
     }
 }
 

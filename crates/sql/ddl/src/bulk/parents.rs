@@ -52,6 +52,17 @@ impl Parents {
         self.read(ddl, view).await
     }
 
+    /// [`Self::lock`] for the parents of all `rows`.
+    pub async fn lock_all(mut self, ddl: &Ddl<'_>, mut rows: TableRows) -> Result<()> {
+        while let Some((_, values)) = rows.next().await? {
+            self.note(values)?;
+            if self.is_full() {
+                self.lock(ddl).await?;
+            }
+        }
+        self.lock(ddl).await
+    }
+
     /// Fails if any of `rows` has its parent in one of `trees`, which are about to leave the table. A
     /// key that is NOT VALID may have had orphans all along, and those don't count.
     pub async fn refuse_any_in(
