@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of an outside review of
 `01ec486`.
 
-Of 324: 299 fixed, 5 refused, 12 left, 8 no bug.
+Of 327: 300 fixed, 5 refused, 14 left, 8 no bug.
 
 ## backups
 
@@ -317,10 +317,12 @@ Of 324: 299 fixed, 5 refused, 12 left, 8 no bug.
 | wrong | [Partitions by ranges of jsonb ignored the database's ICU collation](jsonb-ranges-ignore-icu.md) | refused |
 | wrong | [A foreign key acted before the triggers of a row that moved to another partition](moved-row-cascades-too-early.md) | fixed |
 | wrong | [An ALTER TYPE that changed only the collation did not check a CHECK again](new-collation-left-a-check-unchecked.md) | fixed |
+| wrong | [Three oddities of PostgreSQL give another answer here](oddities-are-not-followed.md) | left |
 | wrong | [An index of the last release missed rows after the fixes of collations](old-index-no-longer-matches.md) | fixed |
 | wrong | [ON CONFLICT DO UPDATE moved a row to another partition](on-conflict-moved-a-row.md) | fixed |
 | wrong | [A function's output parameters were not checked against their domains](output-parameter-skipped-its-domain.md) | fixed |
 | wrong | [A parameter that stood for two columns was cut to the type of the first](parameter-was-cut-to-its-first-type.md) | fixed |
+| wrong | [Five corners of PL/pgSQL](plpgsql-corners.md) | fixed |
 | wrong | [A portal took its snapshot and its locks at Execute, and not at Bind](portal-began-at-execute.md) | fixed |
 | wrong | [The pretty form of a constraint dropped TRIM's brackets](pretty-constraint-dropped-trims-brackets.md) | fixed |
 | wrong | [A regular expression knew all of Unicode's letters under COLLATE "C"](regular-expression-ignored-collation-c.md) | fixed |
@@ -345,7 +347,8 @@ Of 324: 299 fixed, 5 refused, 12 left, 8 no bug.
 | promise | [The regression replay's rules let whole kinds of statement give any answer](loose-rules-hid-differences.md) | fixed |
 | promise | [A later error in a pipeline undid a completed DISCARD ALL](pipeline-undid-what-runs-alone.md) | fixed |
 | promise | [Two statements of PostgreSQL's regression tests seemed to have stopped working](replay-has-two-new-errors.md) | no bug |
-| promise | [About a hundred unusual valid statements fail with an error other than 0A000](unusual-statements-get-other-errors.md) | left |
+| promise | [A few statements that PostgreSQL turns down are run](statement-that-postgresql-turns-down.md) | left |
+| promise | [Ninety unusual valid statements fail with an error other than 0A000](unusual-statements-get-other-errors.md) | left |
 | promise | [Some valid statements got an error other than 0A000](valid-statements-got-other-errors.md) | fixed |
 | promise | [The other lines of "What differs" can't silently give other rows](what-differs-line-by-line.md) | no bug |
 

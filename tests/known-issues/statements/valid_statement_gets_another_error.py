@@ -1,4 +1,4 @@
-"""Some unusual valid statements fail with an error other than 0A000. `scripts/replay-regression` lists about a hundred.
+"""Some unusual valid statements fail with an error other than 0A000. `scripts/replay-regression` lists ninety.
 
 Breaks "PostgreSQL's answer and SQLSTATE, or 0A000".
 """
@@ -8,8 +8,10 @@ from harness import *
 def other_errors():
     with Cluster(nodes=1) as cluster:
         client = cluster.connect()
-        client.ok('create table base(n int); create table derived() inherits (base)')
-        for statement in ('select derived::base from derived', 'select n(b) from base b', "select '(0,0)(0,100)'::box"):
+        client.ok('create table parent(n int constraint positive check (n > 0)) partition by list (n); create table excluded(n int primary key)')
+        for statement in ('create table part partition of parent (constraint positive check (n > 0)) default',
+                          'insert into excluded values (1) on conflict (n) do update set n = 2',
+                          'prepare never_run as select 1 / 0'):
             state = client.query(statement)[-1].state
             expect(state in (None, '0A000'), f'{statement}: {state}')
 

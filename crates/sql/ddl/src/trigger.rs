@@ -115,7 +115,12 @@ impl Ddl<'_> {
         let found = catalog.find_functions(&self.path, name.schema, name.name)?;
         let Some(function) = found.into_iter().find(|function| function.inputs().next().is_none())
         else {
-            refuse(name.name == "suppress_redundant_updates_trigger", name)?;
+            let built_in = [
+                "suppress_redundant_updates_trigger",
+                "tsvector_update_trigger",
+                "tsvector_update_trigger_column",
+            ];
+            refuse(built_in.contains(&name.name), name)?;
             bail!(UNDEFINED_FUNCTION, "function {name}() does not exist");
         };
         if function.returns != Returns::Trigger {

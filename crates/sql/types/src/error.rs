@@ -166,13 +166,18 @@ impl SqlState {
 
     /// By its name in PL/pgSQL, such as `unique_violation`.
     pub fn of_condition(name: &str) -> Option<SqlState> {
+        SqlState::all_of_condition(name).next()
+    }
+
+    /// A few names stand for a state in each of two classes, and a handler catches both.
+    pub fn all_of_condition(name: &str) -> impl Iterator<Item = SqlState> {
         // A function may catch or raise those that tidepool itself never does.
         let others = include_str!("other_conditions.txt").lines().filter_map(|line| {
             let (code, name) = line.split_once(' ')?;
             Some((name, SqlState(*code.as_bytes().first_chunk()?)))
         });
-        let mut all = CONDITIONS.iter().copied().chain(others);
-        all.find(|(known, _)| known.eq_ignore_ascii_case(name)).map(|entry| entry.1)
+        let all = CONDITIONS.iter().copied().chain(others);
+        all.filter(move |(known, _)| known.eq_ignore_ascii_case(name)).map(|entry| entry.1)
     }
 
     pub fn as_str(&self) -> &str {

@@ -355,6 +355,12 @@ impl<'a> Binder<'a> {
         location: i32,
         error: SqlError,
     ) -> Result<Call> {
+        if let [only] = &values[..]
+            && only.data_type.fields().is_some_and(|all| all.iter().any(|it| it.0 == name))
+        {
+            let error = SqlError::unsupported("a field that is written as a call");
+            return Err(error.with_hint(format!("Write (row).{name}.")));
+        }
         match (values.pop(), self.catalog.find_called_type(self.path(), schema, name)) {
             (Some(value), Some(catalog::FoundType { data_type: to, domain, .. }))
                 if values.is_empty()

@@ -137,7 +137,15 @@ impl Binder<'_> {
                 .admitted_row(Operation::Row(target.clone()).of(cast).typed(to.clone()))
                 .map(Some);
         }
-        let Some(cast) = Cast::find(&from, to, context) else { return Ok(None) };
+        let Some(cast) = Cast::find(&from, to, context) else {
+            let parent = self.catalog.table(ObjectId(from.oid())).and_then(|it| it.inherits);
+            return match parent == Some(ObjectId(to.oid())) {
+                true => {
+                    Err(SqlError::unsupported("a cast of a row to the table that it inherits from"))
+                }
+                false => Ok(None),
+            };
+        };
         if to.element().unwrap_or(to).is_string() {
             from.refuse_tid()?;
         }

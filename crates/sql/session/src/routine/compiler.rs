@@ -255,9 +255,10 @@ impl<'a> Compiler<'a> {
                 let next = self.tokens.peek(ahead + 1);
                 let ends_other =
                     ["if", "loop", "case"].iter().any(|it| it.eq_ignore_ascii_case(next));
-                match (is("begin"), is("end") && !ends_other, is("exception")) {
+                let is_handling = is("exception") && follows(&[";", "begin"]);
+                match (is("begin"), is("end") && !ends_other, is_handling) {
                     (true, ..) => open += 1,
-                    (_, true, _) | (.., true) if open == 0 => return is("exception"),
+                    (_, true, _) | (.., true) if open == 0 => return is_handling,
                     (_, true, _) => open -= 1,
                     _ => {}
                 }
@@ -284,11 +285,12 @@ impl<'a> Compiler<'a> {
         while handlers.is_empty() || self.tokens.skip("when") {
             let mut conditions = Vec::new();
             while conditions.is_empty() || self.tokens.skip("or") {
-                conditions.push(if self.tokens.skip("others") {
-                    None
+                if self.tokens.skip("others") {
+                    conditions.push(None);
                 } else {
-                    Some(self.condition()?.0)
-                });
+                    let (state, name) = self.condition()?;
+                    conditions.extend(SqlState::all_of_condition(&name).chain([state]).map(Some));
+                }
             }
             self.tokens.expect("then")?;
             handlers.push(Handler { conditions, address: self.here() });

@@ -23,7 +23,7 @@ impl Frame<'_> {
         !self.domains_of(of).is_empty()
     }
 
-    /// [`convert`], and the checks if that makes a table's row of another.
+    /// [`convert`], and the checks if that makes a table's row of another, or an array of them.
     pub async fn convert(&mut self, value: Value, from: &Type, to: &Type) -> Result<Value> {
         let origins = match (&value, to) {
             (Value::Record(record), Type::Record(Some(row))) if record.of.oid != row.oid => {
@@ -35,6 +35,14 @@ impl Frame<'_> {
         let value = convert(value, from, to, &self.session.context)?;
         if is_new {
             self.check_fields(&value, &self.domains_of(to), origins.as_deref()).await?;
+        }
+        if let (Value::Array(rows), Some(row)) = (&value, to.element())
+            && self.has_domains(row)
+            && !from.same_as(to)
+        {
+            for element in &rows.elements {
+                self.check_fields(element, &self.domains_of(row), None).await?;
+            }
         }
         Ok(value)
     }

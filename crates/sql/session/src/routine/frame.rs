@@ -442,6 +442,9 @@ pub(super) fn convert(value: Value, from: &Type, to: &Type, context: &Context) -
             });
             Ok(Value::record(shape.clone(), values.collect::<Result<_>>()?))
         }
+        (Value::Text(text), Type::Record(Some(shape))) if !shape.is_anonymous() => {
+            Value::parse(&text, to, context)
+        }
         (_, Type::Record(_)) => {
             bail!(DATATYPE_MISMATCH, "cannot assign non-composite value to a record variable")
         }

@@ -8,7 +8,7 @@ use tidepool_query::ast::FetchDirection;
 use tidepool_query::{Command, Host, NodeEnum};
 use tidepool_types::{RecordType, Result, SqlError, SqlState, Type, Value, bail};
 
-use super::frame::{Frame, convert, shape_of};
+use super::frame::{Frame, shape_of};
 use super::program::{Address, Count, Expr, Handler, Instruction, Operation, Query, Slot, Target};
 use crate::block::Phase;
 use crate::cursor::{Cursor, Movement};
@@ -656,7 +656,7 @@ impl<'call> Machine<'call> {
     async fn result_from(&mut self, value: Value, from: &Type) -> Result<Value> {
         let result = &self.frame.routine.result;
         if !matches!(result, Type::Record(_)) {
-            return convert(value, from, result, &self.frame.session.context);
+            return self.frame.convert(value, from, result).await;
         }
         match (&value, result.fields()) {
             (Value::Record(record), Some(wanted)) if !fit(&record.of.fields, wanted) => {

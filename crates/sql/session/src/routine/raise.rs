@@ -42,6 +42,8 @@ impl Machine<'_> {
             }
         }
         let (state, name) = condition.unzip();
+        // To a client this state would say that nothing had gone wrong.
+        let state = state.filter(|it| *it != SqlState::SUCCESSFUL_COMPLETION);
         report.state = state.unwrap_or(match raise.severity {
             None => SqlState::RAISE_EXCEPTION,
             Some(crate::Severity::Warning) => SqlState::WARNING,

@@ -325,6 +325,16 @@ impl Definition {
             Switch => {
                 bail!(INVALID_PARAMETER_VALUE, "parameter \"{name}\" requires a Boolean value")
             }
+            // One that can be on or off takes any spelling of a Boolean.
+            Choice(choices)
+                if choices.contains(&"on")
+                    && choices.contains(&"off")
+                    && let Some(at) = ["0", "false", "no", "1", "true", "yes"]
+                        .iter()
+                        .position(|it| it.eq_ignore_ascii_case(value)) =>
+            {
+                Some(if at < 3 { "off" } else { "on" }.to_owned())
+            }
             Choice(choices) => is_among(choices, value).then(|| value.to_ascii_lowercase()),
             Integer(least, greatest) => match value.trim().parse::<i64>() {
                 Ok(-15..=0) if name == "extra_float_digits" => return Err(unsupported()),

@@ -60,6 +60,8 @@ impl Shape {
             outline.push_str(&piece[number.len()..]);
         }
         let points = outline.replace("(n,n)", "p").replace("n,n", "p");
+        // The comma between a box's corners may be left out.
+        let points = if kind == Box { points.replace("pp", "p,p") } else { points };
         let inside = |open, close| points.strip_prefix(open)?.strip_suffix(close);
         let may_be_open = matches!(kind, Segment | Line | Path);
         let list = inside('(', ')').or(inside('[', ']').filter(|_| may_be_open)).unwrap_or(&points);

@@ -1,0 +1,12 @@
+# Three oddities of PostgreSQL give another answer here
+
+Area: statements. Kind: wrong. Outcome: left.
+
+PL/pgSQL runs an expression with a subquery as a statement, which sets ROW_COUNT to 1. Here ROW_COUNT stays that of
+the last real statement. PostgreSQL computes a select list before FOR UPDATE locks, and then passes over a row that
+the list has updated. Here the lock comes first. And PostgreSQL reads `'3'` as seconds before it fits it to a variable
+of type `interval day`. Here it is three days, as in a cast.
+
+They were left because a program that meets one is wrong on PostgreSQL, and would only become wrong here too.
+
+`tests/known-issues/statements/oddities_are_not_followed.py` shows them.
