@@ -1,12 +1,20 @@
-# An INSERT's subquery sees what was committed while the INSERT waited
+# An INSERT's subquery saw what was committed while the INSERT waited
 
-Area: snapshots. Kind: wrong. Outcome: left.
+Area: snapshots. Kind: wrong. Outcome: fixed.
 
-Newly found, by the final audit. An upsert waits for its row, and a subquery in DO UPDATE then reads another row as the
-holder left it. PostgreSQL's reads it as it was when the statement began. All its reads still share one snapshot, so the
-outcome is that of a statement which arrived later; no torn read was shown.
+Newly found, by the final audit. An upsert waited for its row, and a subquery in DO UPDATE then read another row as the
+holder had left it. PostgreSQL's reads it as it was when the statement began.
 
-The likely cause, read and not proved: `plan/moment.rs` lets a statement put off its snapshot if it does not write before
-it reads, but counts only a WITH query as such a write, and not an INSERT whose only scans are in subqueries.
+**Cause.** There were two. A statement could put off its snapshot until its first read, though a wait came first. And an upsert guessed that it
+had no conflict, waited for the key, and then ran again with a new snapshot.
 
-`tests/known-issues/snapshots/upsert_reads_after_its_wait.py` shows it, and passes on PostgreSQL 15.
+**Siblings.** A subquery or STABLE function in RETURNING; a STABLE trigger or CHECK; an UPDATE of a row that the transaction had under FOR SHARE,
+which it finds with no snapshot; an upsert in a WITH query, as in PostgreSQL's spec `insert-conflict-do-update-3`; and a STABLE function that waits for
+an advisory lock before its first read.
+
+**Fix.** `plan/moment.rs` names the two kinds of statement that may lock or write with no snapshot. Any other takes it before its first lock, and
+does not guess about conflicts. A STABLE function takes its caller's snapshot before it calls anything volatile.
+
+**Cost.** An upsert that reads asks for its keys before it commits. A write with a STABLE check or trigger takes a snapshot.
+
+**Test.** `together/reads-after-waits.txt`.

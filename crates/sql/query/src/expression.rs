@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use pg_query::{NodeEnum, protobuf as ast};
 use tidepool_catalog::{Function, ObjectId, StoredSql, Table};
-use tidepool_txn::{Loan, TableLock};
+use tidepool_txn::{Loan, TableLock, View};
 use tidepool_types::{CastContext, Context, Result, Type, Value, Volatility};
 
 use crate::bind::{Binder, Clause, Needs, Typed};
@@ -222,6 +222,16 @@ impl Expression {
             view.snapshot().await?;
         }
         Ok(Some(view.make_current()))
+    }
+
+    /// The view of a query whose arguments these are, if it must be made before they are evaluated.
+    pub async fn view_before(arguments: &[Expression], host: &dyn Host) -> Result<Option<View>> {
+        if !arguments.iter().any(|each| each.expr.reads_tables() || each.expr.calls_volatile()) {
+            return Ok(None);
+        }
+        let view = host.transaction().view();
+        view.snapshot().await?;
+        Ok(Some(view))
     }
 
     /// Whether only [`Self::evaluate`] can evaluate it.

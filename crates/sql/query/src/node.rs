@@ -30,6 +30,8 @@ pub struct Program {
     pub calls_functions: bool,
     /// Whether it takes its snapshot as it starts, and not at its first read: see `plan/moment.rs`.
     pub takes_snapshot_first: bool,
+    /// Whether it may read at its snapshot after it has locked or written a row.
+    pub reads_after_locking: bool,
     /// The tables of which it may read any row at its snapshot.
     pub scanned_trees: Vec<tidepool_base::TreeId>,
     /// The partitioned tables that it reads, at every level, as they were when it was bound.

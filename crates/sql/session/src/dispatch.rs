@@ -4,6 +4,7 @@ use std::rc::Rc;
 
 use smallvec::SmallVec;
 use tidepool_query::{Command, Execution, Expression, Host, NodeEnum, Plan};
+use tidepool_txn::View;
 use tidepool_types::{Result, Value};
 
 use crate::block::Phase;
@@ -30,7 +31,8 @@ impl Session {
                         plan.run(self, arguments).await?
                     }
                     (Some(columns), []) => {
-                        Box::pin(self.stream(plan, columns, arguments, sink)).await?
+                        let execution = Execution::new(plan.clone(), arguments.to_vec());
+                        Box::pin(self.stream(execution, columns, sink)).await?
                     }
                     (Some(columns), calls) => {
                         self.start_rows(sink, columns);
@@ -56,6 +58,23 @@ impl Session {
         }
     }
 
+    /// [`Self::perform`], for a query whose view was made earlier.
+    pub(crate) async fn perform_in(
+        &mut self,
+        view: View,
+        prepared: &Prepared,
+        arguments: &[Value],
+        sink: &mut Sink<'_>,
+    ) -> Result<Outcome> {
+        let (Action::Query(plan), Some(columns)) = (&prepared.action, &prepared.columns) else {
+            unreachable!("it is a query")
+        };
+        self.block.has_writer |= plan.writes();
+        self.check_writes(plan)?;
+        let execution = Execution::new(plan.clone(), arguments.to_vec()).with_view(view);
+        Ok(outcome_of(plan, self.stream(execution, columns, sink).await?))
+    }
+
     pub(crate) fn check_writes(&self, plan: &Plan) -> Result<()> {
         if plan.writes_lasting() {
             self.block.refuse_if_read_only(writing_command(plan))
@@ -66,13 +85,11 @@ impl Session {
 
     async fn stream(
         &mut self,
-        plan: &Rc<Plan>,
+        mut execution: Execution,
         columns: &Columns,
-        arguments: &[Value],
         sink: &mut Sink<'_>,
     ) -> Result<u64> {
         self.start_rows(sink, columns);
-        let mut execution = Execution::new(plan.clone(), arguments.to_vec());
         while let Some(row) = execution.next(self).await? {
             self.emit(sink, columns, row).await?;
         }

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use tidepool_query::{Host, HostFunction};
-use tidepool_txn::{LockMode, Transaction, WaitPolicy};
+use tidepool_txn::{LockMode, WaitPolicy};
 use tidepool_types::Volatility::{self, Stable, Volatile};
 use tidepool_types::{Result, SqlState, Value, bail, sql_error};
 
@@ -86,8 +86,12 @@ impl Session {
         arguments: Vec<Value>,
     ) -> Result<Value> {
         // It may learn of other transactions, or wait for them, with no request of this one's.
-        if function.volatility == Volatile && function.name != "pg_notify" {
-            self.transaction.iter().for_each(Transaction::discard_draws);
+        if function.volatility == Volatile
+            && function.name != "pg_notify"
+            && let Some(transaction) = &self.transaction
+        {
+            transaction.discard_draws();
+            transaction.fix_lent_snapshot().await?;
         }
         Ok(match (function.name, &arguments[..]) {
             (name, [cursor, table, position]) if name == tidepool_query::CURRENT_OF.name => {

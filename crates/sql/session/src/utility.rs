@@ -6,6 +6,7 @@ use std::rc::Rc;
 use tidepool_ddl::{CopyIn, CopyOut};
 use tidepool_query::ast::{self, DiscardMode};
 use tidepool_query::{Expression, Host, NodeEnum};
+use tidepool_txn::View;
 use tidepool_types::{CastContext, Result, SqlError, Value, bail, sql_error};
 
 use crate::cursor::Movement;
@@ -303,11 +304,23 @@ impl Session {
             Expression::new(node, &environment, &[], None, Some((wanted, CastContext::Assignment)))
         });
         let inputs = inputs.collect::<Result<Vec<_>>>()?;
-        // The arguments and the query are one statement.
-        let statement = Expression::begin_statement(&inputs, self).await?;
-        let _loan = statement.as_ref().map(|_| self.transaction().current_view().lend());
+        let view = Expression::view_before(&inputs, self).await?;
+        let current = view.as_ref().map(View::make_current);
         let arguments = self.evaluate_all(&inputs, outer_arguments).await?;
-        Box::pin(self.perform(&prepared, &arguments, sink, caller)).await
+        drop(current);
+        // Their functions may have changed its tables.
+        self.enter_prepared(&mut prepared).await?;
+        // As in PostgreSQL, a query and its arguments are one statement, but a write begins after them.
+        // Under EXPLAIN either kind sees what they wrote, and nothing else that is newer than they are.
+        let view = match &prepared.action {
+            Action::Query(_) if explain.is_some() => view.map(|view| view.with_later_writes()),
+            Action::Query(plan) if !plan.must_run_to_end() => view,
+            _ => None,
+        };
+        match view {
+            Some(view) => Box::pin(self.perform_in(view, &prepared, &arguments, sink)).await,
+            None => Box::pin(self.perform(&prepared, &arguments, sink, caller)).await,
+        }
     }
 
     async fn declare(

@@ -88,6 +88,16 @@ impl Transaction {
         View { transaction: self.clone(), position }
     }
 
+    /// Comes before a call that may wait, or read at a snapshot of its own. A STABLE function that
+    /// makes one may not have read anything yet, and what it reads later must be from before the call.
+    pub async fn fix_lent_snapshot(&self) -> Result<()> {
+        let lent = self.state().offered.lent;
+        if let Some(view) = lent.map(|position| self.view_at(position)) {
+            Box::pin(view.snapshot()).await?;
+        }
+        Ok(())
+    }
+
     /// Lets statements have views of their own again, as those of a VOLATILE function do.
     pub fn suspend_loan(&self) -> Option<Loan> {
         let previous = std::mem::take(&mut self.state().offered);
@@ -218,6 +228,14 @@ impl View {
     fn offer(&self, offered: Offered) -> Loan {
         let previous = std::mem::replace(&mut self.transaction.state().offered, offered);
         Loan { transaction: self.transaction.clone(), _view: Some(self.clone()), previous }
+    }
+
+    /// A view of the same snapshot, that also sees what the transaction has written since this one began.
+    pub fn with_later_writes(&self) -> View {
+        let (view, snapshot) =
+            (self.transaction.new_view(self.is_repeatable()), self.own_state().snapshot);
+        view.own_state().snapshot = snapshot;
+        view
     }
 
     /// Where a caller keeps what it has worked out from the snapshot, and must not work out twice.

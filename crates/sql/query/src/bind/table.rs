@@ -270,6 +270,10 @@ impl Binder<'_> {
             checks: checks.collect::<Result<_>>()?,
             indexes: self.index_shapes(table)?,
             trigger_conditions: conditions.collect::<Result<_>>()?,
+            has_stable_trigger: table.triggers.iter().any(|trigger| {
+                let function = self.catalog.function(trigger.function);
+                function.is_some_and(|it| it.volatility == Volatility::Stable)
+            }),
         })
     }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use pg_query::{NodeEnum, protobuf as ast};
 use rustc_hash::FxHashMap;
+use tidepool_txn::View;
 use tidepool_types::{Comparison, Context, Result, Type, Value, bail, quote_literal};
 
 use super::Operators;
@@ -121,6 +122,7 @@ pub async fn explain(
     program: &Program,
     options: &ExplainOptions,
     parameters: Vec<Value>,
+    view: Option<View>,
     host: &mut dyn Host,
 ) -> Result<Vec<Vec<Value>>> {
     let (mut profile, mut summary) = (None, Vec::new());
@@ -129,7 +131,7 @@ pub async fn explain(
         host.transaction().stop_speculating().await?;
         let now = |host: &dyn Host| host.context().clock.map_or(0, |clock| clock());
         let (started, before) = (now(host), host.transaction().cost());
-        let mut run = Run::start(program, parameters, None, host).await?;
+        let mut run = Run::start(program, parameters, view, host).await?;
         run.profile = Some(Profile::default());
         let mut operators = Operators::open(run);
         while operators.next_into(host, &mut Vec::new()).await? {}

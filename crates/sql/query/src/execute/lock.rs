@@ -95,6 +95,11 @@ impl<'p> LockRows<'p> {
             }
         }
         self.newest = run.read(&self.overwritten).collect();
+        // The head of a queue is taken without a wait, and only by a statement with no snapshot yet.
+        let may_wait = |target: &LockTarget| target.wait == WaitPolicy::Wait;
+        if self.saved.len() > 0 && self.lock.targets.iter().any(may_wait) {
+            run.prepare_to_wait().await?;
+        }
         listed.retain(|row| !keys[0].contains(row));
         host.transaction().unlock_all_unused(&listed).await?;
         if self.saved.len() > 1 && self.is_batched {

@@ -200,7 +200,7 @@ impl Execution {
         };
         let program = &plan.program;
         if let Some(options) = &plan.explain {
-            let rows = explain::explain(program, options, parameters, host).await?;
+            let rows = explain::explain(program, options, parameters, view, host).await?;
             self.row_count = rows.len() as u64;
             self.stage = Stage::Complete { rows: rows.into(), _memory: None };
         } else if let Some(shortcut) = &plan.shortcut
@@ -254,7 +254,7 @@ pub(crate) async fn run_at_once(
         None => plan.clone(),
     };
     let whole = if let Some(options) = &plan.explain {
-        let explaining = explain::explain(&plan.program, options, parameters.to_vec(), host);
+        let explaining = explain::explain(&plan.program, options, parameters.to_vec(), None, host);
         Some(Box::pin(explaining).await?.into())
     } else if plan.guesses.is_some() && !plan.must_run_to_end() {
         Box::pin(guess::run(&plan, parameters, host)).await?

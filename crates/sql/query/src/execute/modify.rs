@@ -61,7 +61,8 @@ impl<'p> Writing<'p> {
         let mut writer = TableWriter::sharing(modify.layout.clone(), agenda).setting(assigned);
         writer.stays_in_partition = matches!(modify.action, Action::Insert { .. });
         Writing {
-            expects_no_conflict: doubt == 0,
+            // A wrong guess would read again after its wait.
+            expects_no_conflict: doubt == 0 && !run.program.reads_after_locking,
             modify,
             input: Cursor::below(node, run),
             writer,
@@ -102,6 +103,9 @@ impl<'p> Writing<'p> {
                 run.evaluate_all(host, values, &mut row).await?;
                 memory.add_values(&row)?;
                 rows.push(row);
+            }
+            if !rows.is_empty() {
+                run.prepare_to_wait().await?;
             }
             let is_plain = matches!(self.modify.action, Action::Insert { conflict: None, .. });
             // A wrong guess would read again, later, and might then insert something else.
@@ -271,6 +275,7 @@ impl<'p> Writing<'p> {
         run: &mut Run<'p>,
         host: &mut dyn Host,
     ) -> Result<bool> {
+        run.prepare_to_wait().await?;
         let of = &self.modify.of;
         let (mut matched, mut is_newest) = (!run.slots[of.key().0].is_null(), false);
         loop {

@@ -99,6 +99,15 @@ impl<'p> Run<'p> {
         program.fix_moment(&run.view, host).await.map(|()| run)
     }
 
+    /// Comes before a lock or a write, which may have to wait: see `plan/moment.rs`.
+    #[inline]
+    pub async fn prepare_to_wait(&self) -> Result<()> {
+        if self.program.reads_after_locking && !self.view.has_snapshot() {
+            Box::pin(self.view.snapshot()).await?;
+        }
+        Ok(())
+    }
+
     /// The table that the row in the slots is stored in: its partition, if it has one.
     #[inline]
     pub fn holder<'o>(&self, of: &'o TableSlots) -> &'o Arc<Table> {

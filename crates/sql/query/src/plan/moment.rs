@@ -4,12 +4,17 @@
 //! until its first read, and may then do without (`shortcut.rs`). It is then as if it had arrived a little
 //! later. That is allowed only if nothing can come between its start and that read, and all that it reads
 //! is in its own plan. So it must call no function, and neither fire a trigger nor write before it reads.
+//!
+//! Nor may a wait come between them. Only two kinds of statement may lock or write a row with no snapshot:
+//! one that reads nothing but the rows that it locks by their keys, and an INSERT of one row that has read all
+//! it needs by then. Any other takes it before its first lock, if no read has done so yet.
 
 use tidepool_txn::WaitPolicy;
 
 use super::shortcut::skip_snapshot;
 
-use crate::node::{Kind, Program, Scan};
+use crate::expr::Expr;
+use crate::node::{Action, Kind, Node, Program, Scan};
 
 /// `has_subqueries` and `has_ctes` are about those that are left after planning.
 pub(super) fn choose(program: &mut Program, has_subqueries: bool, has_ctes: bool) {
@@ -23,6 +28,7 @@ pub(super) fn choose(program: &mut Program, has_subqueries: bool, has_ctes: bool
         if let Kind::Modify(modify) = &node.kind {
             let mut triggers = modify.of.table.triggers.iter();
             calls_volatile |= triggers.any(|it| it.before && !it.for_each_row && it.may_fire());
+            calls_read |= modify.layout.calls_stable();
         }
     });
     program.takes_snapshot_first = match scans {
@@ -39,13 +45,56 @@ pub(super) fn choose(program: &mut Program, has_subqueries: bool, has_ctes: bool
     mark_tried_rows(program);
 
     let (plain, takes) = plain_scans(program);
+    let is_locked = |scan: &&Scan| scan.reads_whole_keys() && is_lock_target(program, scan);
+    let reads_only_locked_rows = !calls_read && plain.iter().all(is_locked);
+    let reads_after_locking = !reads_only_locked_rows && !reads_before_inserting(program);
     let is_lookup = scans == 1 && plain.iter().all(|scan| scan.is_by_key());
     let mut trees: Vec<_> = plain.iter().map(|scan| scan.of.table.tree).collect();
     // The head of a queue is taken without a wait, and only by a statement with no snapshot yet.
     let writes_first = program.ctes.iter().any(|cte| cte.writes) && !trees.is_empty() && !takes;
     program.takes_snapshot_first |= writes_first;
-    trees.retain(|_| program.takes_snapshot_first || !is_lookup);
+    program.reads_after_locking = reads_after_locking;
+    let locks_first = reads_after_locking && locks_rows(program);
+    trees.retain(|_| program.takes_snapshot_first || locks_first || !is_lookup);
     program.scanned_trees = trees;
+}
+
+fn locks_rows(program: &Program) -> bool {
+    let mut found = false;
+    program.for_each(&mut |node| found |= matches!(node.kind, Kind::Lock(_) | Kind::Modify(_)));
+    found
+}
+
+fn is_lock_target(program: &Program, scan: &Scan) -> bool {
+    let mut found = false;
+    program.for_each(&mut |node| {
+        if let Kind::Lock(lock) = &node.kind {
+            found |= lock.targets.iter().any(|target| target.of.first == scan.of.first);
+        }
+    });
+    found
+}
+
+/// Whether it is an INSERT of one row, which reads only to make that row and to check it.
+fn reads_before_inserting(program: &Program) -> bool {
+    let reads_nothing = |expr: &Expr| !expr.reads_tables();
+    let insert = match (&program.root.kind, &program.root.inputs[..]) {
+        (Kind::Project(returned), [input]) if returned.iter().all(|it| reads_nothing(&it.1)) => {
+            input
+        }
+        _ => &program.root,
+    };
+    let (Kind::Modify(modify), [Node { kind: Kind::Unit, .. }]) =
+        (&insert.kind, &insert.inputs[..])
+    else {
+        return false;
+    };
+    let mut locks = 0;
+    program.for_each(&mut |node| locks += usize::from(matches!(node.kind, Kind::Lock(_))));
+    let mut layouts = modify.layout.leaves.values().chain([&modify.layout]);
+    matches!(modify.action, Action::Insert { conflict: None, .. })
+        && locks == 0
+        && layouts.all(|layout| layout.table.triggers.is_empty())
 }
 
 /// The scans that need the snapshot, and whether there is one that takes the head of a queue.

@@ -134,7 +134,9 @@ pub(super) fn skip_snapshot(node: &mut Node, is_alone: bool) {
         (Kind::Modify(modify), [input]) => {
             // The row of an UPDATE or DELETE is locked, and so fits any snapshot that a trigger takes.
             let is_locked = matches!(modify.action, Action::Update(_) | Action::Delete);
-            skip_snapshot(input, is_alone && (is_locked || !modify.layout.may_read_tables()));
+            let reads_on = modify.layout.may_read_tables()
+                || matches!(modify.action, Action::Insert { conflict: Some(_), .. });
+            skip_snapshot(input, is_alone && (is_locked || !reads_on));
             if let (Action::Update(assignments), Kind::Lock(lock)) =
                 (&modify.action, &mut input.kind)
             {

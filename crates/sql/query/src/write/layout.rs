@@ -7,12 +7,13 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use tidepool_catalog::{ForeignKey, Index, IndexEntry, IndexSource, ObjectId, Table};
 use tidepool_types::{
-    Comparison, Context, RecordType, Result, SqlError, Text, Value, quote_identifier, sql_error,
+    Comparison, Context, RecordType, Result, SqlError, Text, Value, Volatility, quote_identifier,
+    sql_error,
 };
 
 use super::evaluate_for;
 use crate::bind::Binder;
-use crate::expr::{Expr, Operation, Slot};
+use crate::expr::{Deferred, Expr, Operation, Slot};
 use crate::partitions::Partitions;
 use crate::{Environment, Host};
 
@@ -29,6 +30,8 @@ pub struct TableLayout {
     pub(crate) checks: Vec<Expr>,
     pub(crate) indexes: Vec<IndexShape>,
     pub(crate) trigger_conditions: Vec<Expr>,
+    /// Whether the function of one of its triggers is STABLE.
+    pub(crate) has_stable_trigger: bool,
     /// The foreign keys whose parent this table is, each with its child. As in PostgreSQL they are
     /// enforced in the order in which they were declared.
     pub(crate) referenced_by: Vec<(ObjectId, ForeignKey)>,
@@ -134,6 +137,17 @@ impl TableLayout {
         !self.table.triggers.is_empty()
             || self.checks.iter().chain(of_domains).any(Expr::reads_tables)
             || self.leaves.values().any(|leaf| leaf.may_read_tables())
+    }
+
+    /// Whether writing a row may call a function that is declared to read at the statement's snapshot.
+    pub(crate) fn calls_stable(&self) -> bool {
+        let is_stable = &mut |part: &Expr| {
+            matches!(part, Expr::Apply(Operation::Deferred(Deferred::Function(function)), _)
+                if function.volatility == Volatility::Stable)
+        };
+        self.has_stable_trigger
+            || self.constraints().chain(&self.trigger_conditions).any(|expr| expr.any(is_stable))
+            || self.leaves.values().any(|leaf| leaf.calls_stable())
     }
 
     /// For rows in which the columns at `given` have values, and the rest take their defaults.

@@ -225,6 +225,13 @@ impl<'call> Machine<'call> {
                 let (value, from) = self.frame.evaluate_typed(value).await?;
                 self.frame.assign(target, value, &from).await?;
             }
+            Operation::AssignArguments(arguments) => {
+                let _loan = self.frame.session.transaction().view().lend();
+                for (slot, argument) in arguments {
+                    let value = self.frame.evaluate(argument).await?;
+                    self.frame.set(*slot, value)?;
+                }
+            }
             Operation::Run { query, into, is_strict } => {
                 let (prepared, arguments) = self.prepare(query).await?;
                 match &into[..] {

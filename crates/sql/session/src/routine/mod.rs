@@ -159,6 +159,9 @@ impl Session {
         // An input lies later than its argument if an output parameter comes before it.
         routine.inputs.iter().enumerate().rev().for_each(|(given, &slot)| values.swap(given, slot));
         values[routine.found] = false.into();
+        if !routine.only_reads {
+            self.transaction().fix_lent_snapshot().await?;
+        }
         self.calls.routine_depth += 1;
         // All statements of a STABLE function share one view: that of the statement which calls it.
         let transaction = self.transaction();

@@ -134,6 +134,8 @@ pub(super) enum Operation {
         target: Target,
         value: Option<Expr>,
     },
+    /// Gives a cursor's parameters their values, which are worked out as one statement.
+    AssignArguments(Vec<(Slot, Expr)>),
     /// A statement, with the targets of its INTO, if it has one.
     Run {
         query: Query,

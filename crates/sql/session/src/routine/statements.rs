@@ -330,20 +330,21 @@ impl Compiler<'_> {
                 })?;
                 self.tokens.position += 1;
             }
-            if given.contains(&slot) {
+            if given.iter().any(|(earlier, _)| *earlier == slot) {
                 bail!(
                     SYNTAX_ERROR,
                     "value for parameter \"{}\" specified more than once",
                     self.routine.variables[slot].name
                 );
             }
-            given.push(slot);
             let data_type = self.routine.variables[slot].data_type.clone();
-            let value = Some(self.expression_until(&[",", ")"], Some(data_type))?);
-            self.emit(Operation::Assign { target: slot.into(), value });
+            given.push((slot, self.expression_until(&[",", ")"], Some(data_type))?));
         }
         if !parameters.is_empty() {
             self.tokens.expect(")")?;
+            // As in PostgreSQL, those that are named are evaluated in the order of the parameters.
+            given.sort_by_key(|(slot, _)| *slot);
+            self.emit(Operation::AssignArguments(given));
         }
         self.emit(Operation::Open { cursor, query: Query::Static(query), scroll });
         Ok(())

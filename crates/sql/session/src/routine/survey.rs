@@ -110,6 +110,7 @@ fn fragments(operation: &Operation) -> (Option<&Sql>, Vec<&Expr>) {
         }
         Perform(sql) | Call { call: sql, .. } => (Some(sql), Vec::new()),
         Assign { value, .. } | Return(value) | ReturnNext(value) => (None, value.iter().collect()),
+        AssignArguments(all) => (None, all.iter().map(|it| &it.1).collect()),
         JumpUnless { condition, .. } | StartElements(condition) | Assert { condition, .. } => {
             (None, vec![condition])
         }
