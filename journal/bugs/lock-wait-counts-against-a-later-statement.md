@@ -1,10 +1,15 @@
 # The wait for an assumed lock counted against a later statement's timeout
 
-Area: fast-paths. Kind: promise. Outcome: left.
+Area: fast-paths. Kind: promise. Outcome: fixed.
 
-Newly found, by reading. `tests/known-issues/fast-paths/lock_wait_counts_against_a_later_statement.py` shows it, and passes on PostgreSQL.
+Newly found, by reading. Two statements that were sent together, and that would each have fitted into `statement_timeout`, failed with 57014.
+A timeout could also be reported for an earlier statement than the one that waited.
 
-**Cause.** The wait comes when the assumption is verified, under the deadline of the statement that is running then.
+**Cause.** The wait came when the assumption was verified, under the deadline of the statement that was running then.
 
-**Why it is left.** One request settles the assumptions of many statements, so its wait can't be shared out among them. Not guessing under a
-`statement_timeout` would cure it, and take the fast path from everyone who sets one. The error loses nothing.
+**Fix.** Under a `statement_timeout` only the first statement after a rerun point speculates, and its assumptions are verified as it ends
+(`Session::end_statement`). One that commits at once is not affected.
+
+**Cost.** With a timeout set, a batch of statements takes a round trip for each write. A single statement or function call keeps the fast path.
+
+**Test.** `the_wait_for_a_lock_counts_against_its_own_statement` in `cluster/shortcuts.rs`.

@@ -1,12 +1,16 @@
 # After inserting a key that another had deleted, a statement drew a lower value than that one
 
-Area: fast-paths. Kind: promise. Outcome: left.
+Area: fast-paths. Kind: promise. Outcome: fixed.
 
-Newly found, by reading. `tests/known-issues/fast-paths/spare_values_outlive_a_freed_key.py` shows it, and passes on PostgreSQL.
+Newly found, by reading.
 
-**Cause.** A free key does not make a statement give back its spare values, and an insert that is assumed makes no request at all.
+**Cause.** A free key did not make a statement give back its spare values, and an insert that is assumed makes no request at all.
 
-**Why it is left.** If every insert ended a streak, a big INSERT would make a round trip for each row. The likely cure is to claim such keys as a draw
-by request does, on the condition that no one has written them (`Claim::Late`). That changes how every bulk insert commits, and a key that is locked needs another way.
+**Fix.** A lock that finds a key deleted ends the streak. An insert that is assumed while there are spare values is claimed on the condition that no one has
+written its key since the transaction began (`Claim::Late`), which a gap may now stand for too. A parent that is assumed to exist ends the streak as well.
 
-**Wrong guess.** That a single draw has the fault too. With one draw in place of the script's five, the order is right.
+**Cost.** A leaf that has forgotten a deletion dates all its free keys by that. A big INSERT into such leaves draws in shorter runs.
+
+**Wrong guess.** That a single draw has the fault too. With one draw in place of five, the order was right.
+
+**Test.** `spare_values_do_not_outlive_the_insert_of_a_key_that_another_has_freed` in `cluster/shortcuts.rs`.

@@ -77,6 +77,12 @@ pub trait Engine {
     /// Whether several writers were in line for the row, when this thread last locked it. Costs no message.
     fn is_crowded(&self, row: &RowKey) -> bool;
 
+    /// For how long the running request has waited for its present row, if the engine can tell. A request
+    /// may wait for many in turn. Costs no message.
+    fn lock_wait(&self, _transaction: TransactionId) -> Option<Duration> {
+        None
+    }
+
     /// What the transaction's requests have cost so far.
     fn cost(&self, transaction: TransactionId) -> Cost;
 

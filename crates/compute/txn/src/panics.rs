@@ -15,6 +15,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use tidepool_base::{Incarnation, Timestamp, TransactionId, TreeId};
 
@@ -120,6 +121,10 @@ impl Engine for Critical {
 
     fn is_crowded(&self, row: &crate::RowKey) -> bool {
         critical(|| self.0.is_crowded(row))
+    }
+
+    fn lock_wait(&self, transaction: TransactionId) -> Option<Duration> {
+        critical(|| self.0.lock_wait(transaction))
     }
 
     fn cost(&self, transaction: TransactionId) -> Cost {

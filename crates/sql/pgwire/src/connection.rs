@@ -311,6 +311,8 @@ impl<'a> Connection<'a> {
             self.output.start_copy_in(is_binary, columns);
             outcome = Box::pin(self.copy_in(commits)).await?;
         }
+        let is_sync_next = frontend::is_sync(self.input.unread());
+        self.session.end_statement(commits || is_sync_next).await?;
         self.session.vouch().inspect_err(|_| self.output.retract_statement())?;
         if commits {
             self.session.sync().await?;

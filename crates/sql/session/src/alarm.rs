@@ -54,6 +54,8 @@ impl Alarm {
             let known = self.lock_wait.get().filter(|(waiting, _)| *waiting == request);
             let (_, since) = known.unwrap_or_else(|| (request, Instant::now()));
             self.lock_wait.set(Some((request, since)));
+            // As in PostgreSQL, each row has the whole time.
+            let since = self.interrupt.row_wait_start().map_or(since, |start| start.max(since));
             let patience = if self.has_waited.get() { timeout / 8 } else { timeout };
             Some((since + patience, EngineError::LockTimeout))
         });

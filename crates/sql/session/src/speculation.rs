@@ -93,6 +93,22 @@ impl Session {
         Ok(())
     }
 
+    /// Call this after each statement. `commits` says that [`Self::sync`] comes next.
+    ///
+    /// The wait for a lock that was assumed must count against its own statement's timeout. So under a
+    /// timeout only the first statement after the rerun point speculates. Its assumptions are verified here,
+    /// unless its time also covers the commit.
+    pub async fn end_statement(&mut self, commits: bool) -> Result<()> {
+        if self.settings.statement_timeout.is_some()
+            && !(commits && self.block.phase == Phase::Implicit)
+            && let Some(transaction) = &self.transaction
+            && (transaction.is_speculating() || transaction.is_unverified())
+        {
+            self.alarm.watch(Box::pin(transaction.stop_speculating()).as_mut()).await?;
+        }
+        Ok(())
+    }
+
     /// Comes before anything that a second run could not take back or must not repeat.
     pub(crate) async fn give_up_rerun(&mut self) -> Result<()> {
         self.transaction.iter().for_each(Transaction::discard_draws);

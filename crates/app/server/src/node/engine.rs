@@ -58,6 +58,10 @@ impl Engine for LocalEngine {
         self.hub.core.lock().shard.is_crowded(row)
     }
 
+    fn lock_wait(&self, transaction: TransactionId) -> Option<std::time::Duration> {
+        self.hub.core.lock().shard.lock_wait(transaction)
+    }
+
     fn cost(&self, transaction: TransactionId) -> Cost {
         self.hub.core.lock().shard.cost(transaction)
     }

@@ -391,3 +391,71 @@ fn each_statement_of_a_batch_that_runs_again_has_its_own_timeout() {
     assert_eq!(client.query("UPDATE t SET n = n + 1 WHERE id = 1").lines(), ["ERROR 57014"]);
     assert!(began.elapsed() < Duration::from_secs(4));
 }
+
+/// Has two other clients hold a row each, and let go of them one after the other, two seconds apart.
+fn wait_for_two_rows(setting: &str, send: impl Fn(&mut RawClient)) -> Vec<String> {
+    let cluster = start("--nodes 3");
+    let [mut client, mut first, mut second] = clients(&cluster);
+    run(
+        &mut client,
+        "CREATE TABLE t AS SELECT id, 0 n FROM generate_series(1, 2) id; ALTER TABLE t ADD PRIMARY KEY (id)",
+    );
+    run(&mut first, "BEGIN; SELECT FROM t WHERE id = 1 FOR UPDATE");
+    run(&mut second, "BEGIN; SELECT FROM t WHERE id = 2 FOR UPDATE");
+    run(&mut client, setting);
+    send(&mut client);
+    for holder in [&mut first, &mut second] {
+        thread::sleep(Duration::from_secs(2));
+        run(holder, "COMMIT");
+    }
+    client.lines()
+}
+
+const TWO_INCREMENTS: &str =
+    "UPDATE t SET n = n + 1 WHERE id = 1; UPDATE t SET n = n + 1 WHERE id = 2";
+
+#[test]
+fn the_wait_for_a_lock_counts_against_its_own_statement() {
+    let send = |client: &mut RawClient| _ = client.query(TWO_INCREMENTS).send();
+    assert_eq!(wait_for_two_rows("SET statement_timeout = 3500", send), ["UPDATE 1"; 2]);
+
+    let send = |client: &mut RawClient| {
+        TWO_INCREMENTS
+            .split("; ")
+            .fold(client.extended("SELECT 1"), RawClient::extended)
+            .sync()
+            .send();
+    };
+    let answer = wait_for_two_rows("SET statement_timeout = 1000", send);
+    assert_eq!(answer, ["(1)", "SELECT 1", "ERROR 57014"]);
+}
+
+#[test]
+fn each_row_has_the_whole_lock_timeout() {
+    let send = |client: &mut RawClient| _ = client.query("UPDATE t SET n = n + 1").send();
+    assert_eq!(wait_for_two_rows("SET lock_timeout = 3500", send), ["UPDATE 2"]);
+    assert_eq!(wait_for_two_rows("SET lock_timeout = 1000", send), ["ERROR 55P03"]);
+}
+
+#[test]
+fn spare_values_do_not_outlive_the_insert_of_a_key_that_another_has_freed() {
+    let cluster = start("--nodes 3");
+    let [mut client, mut holder, _] = clients(&cluster);
+    run(
+        &mut client,
+        "CREATE TABLE slots (id int PRIMARY KEY); INSERT INTO slots VALUES (1); CREATE SEQUENCE ids;
+         CREATE FUNCTION take_slot() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN
+           PERFORM nextval('ids') FROM generate_series(1, 5); INSERT INTO slots VALUES (1); RETURN nextval('ids');
+         END $$",
+    );
+    // The first guesses that the key is free, and the second asks.
+    for query in ["SELECT take_slot()", "SELECT take_slot() WHERE pg_sleep(0) IS NOT NULL"] {
+        run(&mut holder, "BEGIN; DELETE FROM slots");
+        client.query(query).send();
+        let waiters = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+        eventually("the insert waits", || number(&mut holder, waiters) > 0);
+        let theirs = number(&mut holder, "SELECT nextval('ids'); COMMIT");
+        let ours: i64 = client.lines()[0].trim_matches(['(', ')']).parse().unwrap();
+        assert!(ours > theirs, "{query} drew {ours} after {theirs}");
+    }
+}

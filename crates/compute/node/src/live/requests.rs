@@ -1,5 +1,7 @@
 //! What SQL asks of a live shard. [`tidepool_txn::Engine`] says what each call means.
 
+use std::time::Duration;
+
 use tidepool_base::storage::StorageCommand;
 use tidepool_base::{Moment, Timestamp, TransactionId, TreeId};
 use tidepool_txn::{Cost, EngineError, Reply, Request, SchemaVersion, TableLock};
@@ -60,6 +62,10 @@ impl LiveShard {
 
     pub fn is_crowded(&self, row: &tidepool_txn::RowKey) -> bool {
         self.services.crowds.has(row)
+    }
+
+    pub fn lock_wait(&self, id: TransactionId) -> Option<Duration> {
+        Some(self.services.now - self.transactions.get(id.number)?.waiting_since()?)
     }
 
     pub fn cost(&self, id: TransactionId) -> Cost {

@@ -4,6 +4,8 @@
 //! gave when it was abandoned, which alone knew whether a commit may have happened. All that it
 //! asks after that is refused.
 
+use std::time::Duration;
+
 use tidepool_base::{Moment, Timestamp, TransactionId, TreeId};
 use tidepool_txn::{Cost, EngineError, Reply, Request, SchemaVersion, TableLock};
 
@@ -90,6 +92,10 @@ impl Shard {
 
     pub fn is_crowded(&self, row: &tidepool_txn::RowKey) -> bool {
         self.live().is_some_and(|live| live.is_crowded(row))
+    }
+
+    pub fn lock_wait(&self, transaction: TransactionId) -> Option<Duration> {
+        self.live().filter(|live| live.incarnation() == transaction.node)?.lock_wait(transaction)
     }
 
     pub fn cost(&self, transaction: TransactionId) -> Cost {

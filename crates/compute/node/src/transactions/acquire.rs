@@ -220,18 +220,14 @@ impl Acquisition {
             return;
         }
         for item in std::mem::take(&mut self.items) {
-            match item.gap.clone().filter(|_| is_broken(&item)) {
-                Some(gap) => self.items.extend(commit.writes[gap].iter_mut().filter_map(|write| {
-                    claim(
-                        write,
-                        Terms {
-                            is_brief: item.want.is_brief,
-                            is_chained: false,
-                            began: Timestamp::ZERO,
-                        },
-                    )
-                })),
-                None => self.items.push(item),
+            match (item.gap.clone().filter(|_| is_broken(&item)), &item.want.condition) {
+                // If any of its claims is late, `since` is no later than the transaction's beginning.
+                (Some(gap), &Condition::Vacant { since: began, .. }) => {
+                    let terms = Terms { is_brief: item.want.is_brief, is_chained: false, began };
+                    let writes = commit.writes[gap].iter_mut();
+                    self.items.extend(writes.filter_map(|write| claim(write, terms)));
+                }
+                _ => self.items.push(item),
             }
         }
         self.wave_size = self.items.len();
@@ -276,6 +272,14 @@ impl Acquisition {
 }
 
 impl Transaction {
+    /// When it began to wait for the row that it is waiting for.
+    pub fn waiting_since(&self) -> Option<Moment> {
+        match &self.work {
+            Work::Acquiring(acquisition) => acquisition.waiting_since,
+            _ => None,
+        }
+    }
+
     /// See [`Want::principal`].
     pub fn principal(&self) -> Option<TransactionId> {
         self.companion.filter(|_| self.writes_intents)

@@ -33,6 +33,7 @@ pub fn claims(commit: &mut Commit, terms: Terms, least_rows_per_gap: usize) -> V
         if count >= least_rows_per_gap.max(2) {
             let since = |write: &Write| match write.claim {
                 Claim::AbsentSince(snapshot) => snapshot,
+                Claim::Late => terms.began,
                 _ => Timestamp::MAX,
             };
             let since = run.iter().map(since).fold(Timestamp::MAX, Ord::min);
@@ -77,7 +78,7 @@ pub fn claim(Write { row, change, claim }: &mut Write, terms: Terms) -> Option<I
 fn run_length(writes: &[Write]) -> usize {
     let mut bytes = 0;
     let continues = |&(index, write): &(usize, &Write)| {
-        let (Change::Put(row), Claim::Any | Claim::Absent | Claim::AbsentSince(_)) =
+        let (Change::Put(row), Claim::Any | Claim::Absent | Claim::Late | Claim::AbsentSince(_)) =
             (&write.change, &write.claim)
         else {
             return false;

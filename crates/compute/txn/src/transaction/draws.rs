@@ -15,7 +15,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use smallvec::SmallVec;
-use tidepool_base::TreeId;
+use tidepool_base::{Timestamp, TreeId};
 
 use super::{Result, Transaction};
 use crate::{Dispensed, Generation, Reply, Request, SequenceCall, Values};
@@ -69,6 +69,10 @@ pub(super) struct Draws {
 impl Draws {
     pub fn forget_used(&mut self) {
         self.used.clear();
+    }
+
+    pub fn has_spare_values(&self) -> bool {
+        self.spare.iter().any(|(run, _)| run.values.count > 0)
     }
 
     /// For a request for locks that is about to be made: the draw that is likely to follow it.
@@ -235,7 +239,7 @@ impl Transaction {
 
 impl Request {
     /// Whether its reply may show a commit that drew its values after this transaction's last draw.
-    /// Finding a key free for an insert does not count, or no INSERT could draw ahead.
+    /// A lock for an insert leaves that to its reply, or no INSERT could draw ahead.
     pub(super) fn ends_streak(&self) -> bool {
         match self {
             Request::Sample { .. }
@@ -251,10 +255,12 @@ impl Request {
 }
 
 impl Reply {
-    /// Whether it shows a row after all, where [`Request::ends_streak`] hoped for a free key.
+    /// Whether it shows a row or a deletion, where [`Request::ends_streak`] hoped for a key that no one had had.
     pub(super) fn ends_streak(&self) -> bool {
         match self {
-            Reply::Locked(rows) => rows.iter().flatten().any(|locked| locked.row.is_some()),
+            Reply::Locked(rows) => {
+                rows.iter().flatten().any(|it| it.row.is_some() || it.changed != Timestamp::ZERO)
+            }
             other => *other == Reply::Refused,
         }
     }

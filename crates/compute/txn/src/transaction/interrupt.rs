@@ -32,6 +32,7 @@ struct Detail {
     reason: Option<EngineError>,
     waker: Option<Waker>,
     deadline: Option<Instant>,
+    row_wait_start: Option<Instant>,
 }
 
 impl Interrupt {
@@ -127,6 +128,15 @@ impl Interrupt {
     /// Names the lock request now running, if any, so that whoever has a clock can time it out.
     pub fn lock_wait(&self) -> Option<u64> {
         Some(self.lock_waits.load(Relaxed)).filter(|count| count % 2 == 1)
+    }
+
+    /// The last time at which a request is known to have begun waiting for one of its rows.
+    pub fn row_wait_start(&self) -> Option<Instant> {
+        self.detail().row_wait_start
+    }
+
+    pub(super) fn note_row_wait(&self, so_far: Duration) {
+        self.detail().row_wait_start = Instant::now().checked_sub(so_far);
     }
 
     pub(super) fn toggle_lock_wait(&self) {

@@ -234,7 +234,9 @@ impl Transaction {
             let mut state = self.usable_state()?;
             let position = state.buffer.touch(row)?;
             if state.speculating && state.buffer.slot(position).is_blank() {
-                state.assume(position, Assumption::Absent);
+                // Values that are left over were drawn ahead of this key's lock.
+                let is_late = state.draws.has_spare_values();
+                state.assume(position, if is_late { Assumption::Late } else { Assumption::Absent });
                 return state.write(position, Change::Put(value)).map(|()| true);
             }
         }
@@ -330,6 +332,9 @@ impl Transaction {
             }
             if may_assume && slot.is_blank() {
                 state.assume(position, Assumption::Present(now));
+                drop(state);
+                // The row may turn out to be newer than they are.
+                self.give_back_spare_values();
                 return Ok(true);
             }
             if slot_is_known_present(&state, position) {

@@ -627,10 +627,15 @@ impl Transaction {
             interrupt.toggle_lock_wait();
         }
         engine.submit(*id, request);
+        let mut has_slept = false;
         let reply = poll_fn(|context| {
             let mut reply = engine.poll_reply(*id, context);
             if reply.is_pending() {
                 slice.restart();
+                // What woke it may be the timer of a lock timeout.
+                if std::mem::replace(&mut has_slept, true) && may_wait {
+                    engine.lock_wait(*id).into_iter().for_each(|it| interrupt.note_row_wait(it));
+                }
                 if interruptible && interrupt.watch(context.waker()).is_err() {
                     interruptible = false;
                     engine.cancel(*id);

@@ -136,7 +136,11 @@ impl Transaction {
             if lock.ends_streak() {
                 self.give_back_spare_values();
             }
-            let Some(answers) = answers_in(self.adopt(holder.request_raw(lock).await)?) else {
+            let reply = self.adopt(holder.request_raw(lock).await)?;
+            if reply.ends_streak() {
+                self.give_back_spare_values();
+            }
+            let Some(answers) = answers_in(reply) else {
                 return Ok(None);
             };
             match self.get_past_intents(&holder, run, answers, mode, wait).await? {
