@@ -10,10 +10,10 @@ had no conflict, waited for the key, and then ran again with a new snapshot.
 
 **Siblings.** A subquery or STABLE function in RETURNING; a STABLE trigger or CHECK; an UPDATE of a row that the transaction had under FOR SHARE,
 which it finds with no snapshot; an upsert in a WITH query, as in PostgreSQL's spec `insert-conflict-do-update-3`; and a STABLE function that waits for
-an advisory lock before its first read.
+an advisory lock or a table before its first read.
 
 **Fix.** `plan/moment.rs` names the two kinds of statement that may lock or write with no snapshot. Any other takes it before its first lock, and
-does not guess about conflicts. A STABLE function takes its caller's snapshot before it calls anything volatile.
+does not guess about conflicts. A STABLE function takes its caller's snapshot before it calls anything volatile, or waits for a table.
 
 **Cost.** An upsert that reads asks for its keys before it commits. A write with a STABLE check or trigger takes a snapshot.
 

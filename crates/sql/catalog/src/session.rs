@@ -164,7 +164,11 @@ impl CatalogSession {
         }
         let mut version = None;
         for &table_lock in table_locks {
-            version = Some(transaction.enter(table_lock).await?);
+            version = transaction.try_enter(table_lock)?;
+            if version.is_none() {
+                transaction.fix_lent_snapshot().await?;
+                version = Some(transaction.enter(table_lock).await?);
+            }
         }
         let catalog = match version.and_then(|version| self.cache.cached_at(version)) {
             Some(committed) => self.overlay(committed),

@@ -109,9 +109,6 @@ impl Activity {
         self.state_changed = self.state_changed.max(worked_until);
         if status == Status::Idle {
             (self.transaction, self.transaction_began) = (None, None);
-            if !self.advisory_locks.is_empty() {
-                self.advisory_locks.retain(|lock| !lock.is_for_transaction);
-            }
         }
     }
 }

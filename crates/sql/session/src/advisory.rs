@@ -67,6 +67,15 @@ pub(crate) struct AdvisoryLocks {
     held: BTreeMap<(RowKey, LockMode), u32>,
     /// Those taken for the open transaction, which would otherwise wait for the holder for ever.
     lent: Vec<(RowKey, LockMode)>,
+    /// How the open transaction's locks are shown, in the order in which it first took them.
+    shown: Vec<AdvisoryLock>,
+}
+
+/// How many locks a transaction had at a savepoint.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Mark {
+    lent: usize,
+    shown: usize,
 }
 
 impl AdvisoryLocks {
@@ -77,6 +86,7 @@ impl AdvisoryLocks {
             sentry: None,
             held: BTreeMap::new(),
             lent: Vec::new(),
+            shown: Vec::new(),
         }
     }
 
@@ -103,16 +113,19 @@ impl AdvisoryLocks {
     }
 
     pub async fn end_transaction(&mut self) {
-        self.roll_back_to(0).await;
+        self.roll_back_to(Mark::default()).await;
     }
 
     /// For [`Self::roll_back_to`].
-    pub fn mark(&self) -> usize {
-        self.lent.len()
+    pub fn mark(&self) -> Mark {
+        Mark { lent: self.lent.len(), shown: self.shown.len() }
     }
 
-    pub async fn roll_back_to(&mut self, mark: usize) {
-        while self.lent.len() > mark
+    pub async fn roll_back_to(&mut self, mark: Mark) {
+        for lock in self.shown.drain(mark.shown..) {
+            self.activity.lock().advisory_locks.remove(&lock);
+        }
+        while self.lent.len() > mark.lent
             && let Some((key, mode)) = self.lent.pop()
         {
             // If the holder has failed, the next transaction will find out.
@@ -122,15 +135,21 @@ impl AdvisoryLocks {
 
     async fn release(&mut self, key: RowKey, mode: LockMode) -> Result<()> {
         let (Some(holder), lock) = (&self.holder, (key, mode)) else { return Ok(()) };
-        holder.unlock_unused(&lock.0).await.map_err(lost)?;
-        holder.forget_unless_locked(&lock.0).await.map_err(lost)?;
         match self.held.get_mut(&lock) {
             Some(count @ 2..) => *count -= 1,
             _ => drop(self.held.remove(&lock)),
         }
         let is_held = |mode| self.held.contains_key(&(lock.0.clone(), mode));
-        if mode == LockMode::Update && !is_held(mode) && is_held(LockMode::Share) {
-            holder.weaken(&lock.0, LockMode::Share).await.map_err(lost)?;
+        // A session may let go of its modes in any order, so only its own counts tell what is left.
+        match (is_held(LockMode::Update), is_held(LockMode::Share)) {
+            (false, false) => {
+                holder.unlock(&lock.0).await.map_err(lost)?;
+                holder.forget_unless_locked(&lock.0).await.map_err(lost)?;
+            }
+            (false, true) if mode == LockMode::Update => {
+                holder.weaken(&lock.0, LockMode::Share).await.map_err(lost)?;
+            }
+            _ => {}
         }
         self.holder.take_if(|_| self.held.is_empty());
         self.sentry.take_if(|_| self.holder.is_none());
@@ -178,7 +197,9 @@ impl AdvisoryLocks {
         self.activity.lock().advisory_locks.remove(&wanted);
         let is_locked = outcome?;
         if is_locked {
-            self.activity.lock().advisory_locks.insert(shown);
+            if self.activity.lock().advisory_locks.insert(shown) && shown.is_for_transaction {
+                self.shown.push(shown);
+            }
             if needs_holder && shown.is_for_transaction {
                 self.lent.push((key, mode));
             }

@@ -11,7 +11,7 @@ pub(crate) struct Subtransaction {
     pub writes: Savepoint,
     pub definitions: Mark,
     pub notifications: usize,
-    pub advisory_locks: usize,
+    pub advisory_locks: crate::advisory::Mark,
     pub settings: Layers,
     pub read_only: bool,
     pub portal_count: u64,

@@ -322,6 +322,27 @@ fn the_clock_is_read_after_the_locks_of_earlier_statements() {
 }
 
 #[test]
+fn the_clock_is_read_after_the_locks_of_an_earlier_insert() {
+    let cluster = start("--nodes 3");
+    let [mut client, mut holder, _] = clients(&cluster);
+    run(
+        &mut client,
+        "CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts VALUES (1);
+         CREATE TABLE holds (id int PRIMARY KEY, account int REFERENCES accounts); INSERT INTO holds VALUES (1, 1);
+         CREATE TABLE times (who text, at timestamptz)",
+    );
+    for holding in ["DELETE FROM holds", "SELECT FROM accounts FOR UPDATE"] {
+        run(&mut holder, &format!("BEGIN; DELETE FROM times; {holding}"));
+        let post = "INSERT INTO holds VALUES (1, 1); INSERT INTO times VALUES ('second', clock_timestamp())";
+        assert!(client.query(post).send().is_silent_for(A_MOMENT));
+        run(&mut holder, "INSERT INTO times VALUES ('first', clock_timestamp()); COMMIT");
+        assert_eq!(client.lines(), ["INSERT 0 1"; 2]);
+        let earliest = "DELETE FROM holds; SELECT who FROM times ORDER BY at";
+        assert_eq!(value(&mut client, earliest), "first", "after {holding}");
+    }
+}
+
+#[test]
 fn what_is_read_without_a_request_comes_after_the_lock_of_an_earlier_increment() {
     let cluster = start("--nodes 3");
     let [mut client, mut holder, _] = clients(&cluster);

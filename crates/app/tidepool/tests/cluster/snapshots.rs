@@ -245,3 +245,20 @@ fn a_database_is_created_while_a_role_is_dropped() {
     run(&mut dropper, "COMMIT");
     assert_eq!(creator.lines(), ["CREATE DATABASE"]);
 }
+
+#[test]
+fn a_transactions_advisory_lock_is_shown_no_longer_than_it_is_held() {
+    let cluster = start("--nodes 3");
+    let [mut client, ..] = clients(&cluster);
+    let shown = "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'";
+    let lock = "DO 'BEGIN PERFORM pg_advisory_xact_lock(1); END'";
+    assert_eq!(value(&mut client, &format!("BEGIN; {lock}; COMMIT; {shown}")), "0");
+    assert_eq!(
+        value(&mut client, &format!("BEGIN; SAVEPOINT s; {lock}; ROLLBACK TO s; {shown}")),
+        "0"
+    );
+    assert_eq!(
+        value(&mut client, &format!("{lock}; SAVEPOINT s; {lock}; ROLLBACK TO s; {shown}")),
+        "1"
+    );
+}

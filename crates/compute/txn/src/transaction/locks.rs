@@ -165,6 +165,15 @@ impl Transaction {
         self.request(Request::Weaken(vec![(row.clone(), mode)])).await.map(drop)
     }
 
+    /// Gives up a key that it has locked and not written, however often it has asked for it.
+    pub async fn unlock(&self, row: &RowKey) -> Result<()> {
+        {
+            let buffer = &mut self.usable_state()?.buffer;
+            buffer.forget_lock(buffer.position(row).expect("it is locked"));
+        }
+        self.request(Request::Unlock(vec![row.clone()])).await.map(drop)
+    }
+
     /// Gives back a lock that turned out not to be needed, because the row is absent or does not
     /// match. Does nothing if the row was written. If it was locked for another reason too, it keeps
     /// the lock that it had for that.

@@ -89,10 +89,11 @@ impl ClockGuard {
         let state = &mut *shared.state.borrow_mut();
         let is_early =
             if is_now { state.is_ahead_of_locks() } else { state.unverified.is_statement_early };
+        // Any other assumption stands for a lock too. Only inserts can be checked afterwards.
+        let is_early =
+            is_early || is_now && !state.assumed.is_empty() && !state.leave_inserts_behind();
         if is_early && state.speculating {
             state.failure.get_or_insert(EngineError::Rerun);
-        } else if is_now {
-            state.leave_inserts_behind();
         }
     }
 }

@@ -88,8 +88,8 @@ impl Transaction {
         View { transaction: self.clone(), position }
     }
 
-    /// Comes before a call that may wait, or read at a snapshot of its own. A STABLE function that
-    /// makes one may not have read anything yet, and what it reads later must be from before the call.
+    /// Comes before anything that may wait, or read at a snapshot of its own. A STABLE function may
+    /// not have read anything yet, and what it reads later must be from before that.
     pub async fn fix_lent_snapshot(&self) -> Result<()> {
         let lent = self.state().offered.lent;
         if let Some(view) = lent.map(|position| self.view_at(position)) {

@@ -191,7 +191,7 @@ impl TableWriter {
             let transaction = host.transaction();
             let found = match transaction.lock_to_insert(&at).await? {
                 Some(found) => found,
-                None if arbiter.is_none() && transaction.fixed_snapshot().is_none() => {
+                None if arbiter.is_none() => {
                     for at in &locked {
                         transaction.unlock_unused(at).await?;
                     }
