@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of an outside review of
 `01ec486`.
 
-Of 327: 300 fixed, 5 refused, 14 left, 8 no bug.
+Of 334: 310 fixed, 5 refused, 11 left, 8 no bug.
 
 ## backups
 
@@ -86,14 +86,17 @@ Of 327: 300 fixed, 5 refused, 14 left, 8 no bug.
 | wrong | [`nextval` gave a value that was drawn before a later one was seen](values-drawn-ahead-go-stale.md) | fixed |
 | stop | [A wrong guess led a routine into a loop that never ended](wrong-guess-never-ends.md) | fixed |
 | promise | [Nothing asserted that a follower which the replay found had had a true row](assertion-of-a-replayed-follower.md) | no bug |
+| promise | [The clock was read ahead of an earlier insert's locks](clock-is-read-ahead-of-an-insert.md) | fixed |
 | promise | [`clock_timestamp()` under a row's lock ran backward](clock-runs-backward-on-a-hot-row.md) | fixed |
 | promise | [A transaction that had committed was answered with 57P01, if its session then lost an advisory lock](commit-reported-as-lost-advisory-locks.md) | fixed |
+| promise | [An INSERT draws for its later rows before it waits for an earlier one](insert-draws-for-rows-ahead.md) | left |
 | promise | [A listener on a node that was cut off stayed connected](listener-outlives-its-node.md) | fixed |
-| promise | [The wait for an assumed lock counted against a later statement's timeout](lock-wait-counts-against-a-later-statement.md) | left |
+| promise | [The wait for an assumed lock counted against a later statement's timeout](lock-wait-counts-against-a-later-statement.md) | fixed |
 | promise | [Notifications about a hot row came out of commit order](notifications-out-of-order.md) | fixed |
 | promise | [A READ COMMITTED transaction got 40001 for a promise that it could not keep](promise-outlives-speculation.md) | fixed |
 | promise | [The statements of a batch that ran again shared one timeout](rerun-shares-one-timeout.md) | fixed |
-| promise | [After inserting a key that another had deleted, a statement drew a lower value than that one](spare-values-outlive-a-freed-key.md) | left |
+| promise | [The waits for several rows added up to one lock timeout](rows-share-one-lock-timeout.md) | fixed |
+| promise | [After inserting a key that another had deleted, a statement drew a lower value than that one](spare-values-outlive-a-freed-key.md) | fixed |
 
 ## hangs
 
@@ -256,23 +259,26 @@ Of 327: 300 fixed, 5 refused, 14 left, 8 no bug.
 | loss | [An outbox that was read by `pg_snapshot_xmin` skipped committed messages](outbox-skips-rows.md) | fixed |
 | wrong | [Under `deferred`, a query saw half of a transfer](deferred-increment-tears-a-read.md) | fixed |
 | wrong | [DETACH PARTITION made orphans under a foreign key that was NOT VALID](detach-ignores-a-key-that-is-not-valid.md) | fixed |
-| wrong | [EXECUTE's statement sees what its arguments wrote](execute-sees-writes-of-its-arguments.md) | left |
+| wrong | [pg_locks showed a transaction's advisory lock after it had gone](ended-advisory-lock-is-still-shown.md) | fixed |
+| wrong | [EXECUTE's statement saw what its arguments wrote](execute-sees-writes-of-its-arguments.md) | fixed |
 | wrong | [A statement whose snapshot had expired was told that its row had moved to another key](expired-snapshot-sees-a-move.md) | fixed |
 | wrong | [A new foreign key to a partitioned table could be left with orphans](foreign-key-to-a-partitioned-table.md) | fixed |
 | wrong | [FOR KEY SHARE showed half a transfer](key-share-tears-the-snapshot.md) | fixed |
 | wrong | [A read by key that called a function saw two moments](keyed-read-is-torn.md) | fixed |
 | wrong | [LOCK TABLE left out children, and partitions that were made meanwhile](lock-table-misses-children.md) | fixed |
 | wrong | [A cursor, SELECT INTO or an SQL function locked rows that it never returned](locks-rows-that-it-never-returns.md) | fixed |
+| wrong | [SKIP LOCKED took rows that the query around it never asked for](queue-takes-rows-that-no-one-asks-for.md) | fixed |
 | wrong | [Transactions that locked their rows in one order could deadlock](rerun-keeps-a-stronger-lock.md) | fixed |
 | wrong | [The scenarios took a slow statement for one that waits](scenario-took-slow-for-waiting.md) | no bug |
 | wrong | [SERIALIZABLE let write skew through a new partition](serializable-misses-a-new-partition.md) | fixed |
+| wrong | [Unlocking a shared advisory lock weakened the session's exclusive one](shared-unlock-weakens-an-exclusive-lock.md) | fixed |
 | wrong | [After SKIP LOCKED, an older cursor saw the newest version of the row](skip-locked-leaks-into-an-older-snapshot.md) | fixed |
 | wrong | [A statement missed a new partition, or read rows from after a REVOKE](snapshot-is-younger-than-the-plan.md) | fixed |
 | wrong | [A STABLE function often took a snapshot of its own, and saw half a transfer](stable-function-takes-its-own-snapshot.md) | fixed |
 | wrong | [An UPDATE or DELETE by key saw the writes of its BEFORE STATEMENT trigger](statement-sees-its-before-trigger.md) | fixed |
 | wrong | [SKIP LOCKED with a LIMIT held the index entries of rows that it skipped, and could deadlock](taker-holds-what-it-skips.md) | fixed |
 | wrong | [A statement that named a row by a unique key missed it while its primary key changed](unique-key-loses-a-renumbered-row.md) | fixed |
-| wrong | [An INSERT's subquery sees what was committed while the INSERT waited](upsert-reads-after-its-wait.md) | left |
+| wrong | [An INSERT's subquery saw what was committed while the INSERT waited](upsert-reads-after-its-wait.md) | fixed |
 | stop | [An exclusive advisory lock outlived its release](advisory-lock-is-not-given-back.md) | fixed |
 | stop | [A transaction that waited for its releases on an evicted node could wait for ever](parting-on-an-evicted-node.md) | fixed |
 | promise | [A big COPY kept readers out of its foreign keys' parent tables](big-copy-keeps-readers-out-of-parents.md) | fixed |
@@ -280,6 +286,7 @@ Of 327: 300 fixed, 5 refused, 14 left, 8 no bug.
 | promise | [CREATE DATABASE got 40001 if any role was dropped meanwhile](create-database-fails-beside-drop-role.md) | fixed |
 | promise | [On full disks, `pg_current_snapshot()` failed, though reads are promised to go on](current-snapshot-fails-on-full-disks.md) | fixed |
 | promise | [A cursor FOR UPDATE made a row's lock stronger, though it passed over the row](cursor-locks-a-row-that-it-skips.md) | fixed |
+| promise | [Above READ COMMITTED, ON CONFLICT DO NOTHING waited for a holder of FOR SHARE](do-nothing-waits-for-a-sharer.md) | fixed |
 | promise | [The comparison of random schedules with PostgreSQL admitted too much](interleavings-admitted-too-much.md) | fixed |
 | promise | [Nothing ran PostgreSQL's isolation specs](isolation-specs-were-not-run.md) | fixed |
 | promise | [A try-lock or NOWAIT failed after the holder's end had been acknowledged](lock-outlives-its-transaction.md) | fixed |

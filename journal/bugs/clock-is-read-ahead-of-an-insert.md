@@ -8,6 +8,7 @@ If the key or the parent was held, the time was earlier than one that the holder
 **Cause.** Inserts are checked afterwards (`Claim::Late`) only if nothing else is assumed, and only under READ COMMITTED. Otherwise nothing was done.
 
 **Fix.** A transaction that reads the clock with assumptions that it can't leave behind runs again without guessing, as one with an increment does.
+So does one that reads the `statement_timestamp()` of a statement which began ahead of any assumption.
 
 **Cost.** Such transactions lose the fast path. `now()` is not affected.
 

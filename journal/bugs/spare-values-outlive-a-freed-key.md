@@ -9,7 +9,8 @@ Newly found, by reading.
 **Fix.** A lock that finds a key deleted ends the streak. An insert that is assumed while there are spare values is claimed on the condition that no one has
 written its key since the transaction began (`Claim::Late`), which a gap may now stand for too. A parent that is assumed to exist ends the streak as well.
 
-**Cost.** A leaf that has forgotten a deletion dates all its free keys by that. A big INSERT into such leaves draws in shorter runs.
+**Cost.** A leaf that has forgotten a deletion dates all its free keys by that. A big INSERT into such leaves draws in shorter runs, and runs twice if that
+deletion came after it began.
 
 **Wrong guess.** That a single draw has the fault too. With one draw in place of five, the order was right.
 

@@ -32,6 +32,8 @@ pub struct Program {
     pub takes_snapshot_first: bool,
     /// Whether it may read at its snapshot after it has locked or written a row.
     pub reads_after_locking: bool,
+    /// Whether it may want fewer rows of a lock than that lock's own LIMIT allows.
+    pub may_abandon_locking: bool,
     /// The tables of which it may read any row at its snapshot.
     pub scanned_trees: Vec<tidepool_base::TreeId>,
     /// The partitioned tables that it reads, at every level, as they were when it was bound.

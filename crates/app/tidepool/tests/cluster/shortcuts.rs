@@ -331,14 +331,19 @@ fn the_clock_is_read_after_the_locks_of_an_earlier_insert() {
          CREATE TABLE holds (id int PRIMARY KEY, account int REFERENCES accounts); INSERT INTO holds VALUES (1, 1);
          CREATE TABLE times (who text, at timestamptz)",
     );
-    for holding in ["DELETE FROM holds", "SELECT FROM accounts FOR UPDATE"] {
+    for (holding, clock) in [
+        ("DELETE FROM holds", "clock_timestamp()"),
+        ("SELECT FROM accounts FOR UPDATE", "clock_timestamp()"),
+        ("SELECT FROM accounts FOR UPDATE", "statement_timestamp()"),
+    ] {
         run(&mut holder, &format!("BEGIN; DELETE FROM times; {holding}"));
-        let post = "INSERT INTO holds VALUES (1, 1); INSERT INTO times VALUES ('second', clock_timestamp())";
-        assert!(client.query(post).send().is_silent_for(A_MOMENT));
+        client.extended("INSERT INTO holds VALUES (1, 1)");
+        client.extended(&format!("INSERT INTO times VALUES ('second', {clock})"));
+        assert!(client.sync().send().is_silent_for(A_MOMENT));
         run(&mut holder, "INSERT INTO times VALUES ('first', clock_timestamp()); COMMIT");
         assert_eq!(client.lines(), ["INSERT 0 1"; 2]);
         let earliest = "DELETE FROM holds; SELECT who FROM times ORDER BY at";
-        assert_eq!(value(&mut client, earliest), "first", "after {holding}");
+        assert_eq!(value(&mut client, earliest), "first", "{clock} after {holding}");
     }
 }
 

@@ -68,7 +68,8 @@ impl Transaction {
     /// Call this when the time of one of the client's statements is taken.
     pub fn note_statement_start(&self) {
         let state = &mut *self.state();
-        state.unverified.is_statement_early = state.is_ahead_of_locks();
+        state.unverified.is_statement_early =
+            state.is_ahead_of_locks() || !state.assumed.is_empty();
     }
 
     pub fn clock_guard(&self) -> ClockGuard {

@@ -19,7 +19,7 @@ pub(super) const MAX_SAVED_BYTES: usize = 8 << 20;
 
 impl JoinKind {
     /// Whether a left row may have several matches that count.
-    pub(super) fn wants_every_match(self) -> bool {
+    pub(crate) fn wants_every_match(self) -> bool {
         !matches!(self, JoinKind::Semi | JoinKind::Anti)
     }
 

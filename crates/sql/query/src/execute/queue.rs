@@ -63,7 +63,8 @@ impl<'p> QueueScan<'p> {
             let Some(free) = self.first_free(&range, run).await? else { return Ok(true) };
             (range.start, self.misses) = (free, 0);
         }
-        let most_rows = if run.is_read_in_part { 1 } else { MAX_BATCH_ROWS };
+        let is_read_in_part = run.is_read_in_part || run.program.may_abandon_locking;
+        let most_rows = if is_read_in_part { 1 } else { MAX_BATCH_ROWS };
         let (tree, count) = (tree_of(self.scan), self.expected_rows.clamp(1, most_rows));
         let (batch, rest) = run.view.lock_first(tree, range, self.mode, count as u32).await?;
         self.ranges.get_or_insert_default().extend(rest);

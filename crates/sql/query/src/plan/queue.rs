@@ -8,9 +8,10 @@ use tidepool_txn::{LockMode, WaitPolicy};
 use tidepool_types::Comparison;
 
 use crate::expr::{Expr, Operation};
-use crate::node::{Action, KeyTerm, Kind, Node, Program, Scan};
+use crate::node::{Action, KeyTerm, Kind, Node, Program, Scan, SubqueryForm};
 
 pub(super) fn mark_queues(program: &mut Program) {
+    program.may_abandon_locking = may_abandon_locking(program);
     let Program { root, subqueries, ctes, .. } = program;
     let subqueries = subqueries.iter_mut().map(|it| &mut it.node);
     let mut trees: Vec<_> = subqueries.chain(ctes.iter_mut().map(|it| &mut it.node)).collect();
@@ -42,6 +43,35 @@ pub(super) fn mark_queues(program: &mut Program) {
                 scan.takes = Some(if is_deleted { LockMode::Delete } else { target.mode });
             }
         });
+    }
+}
+
+/// Whether anything but a lock's own LIMIT may stop asking for its rows.
+fn may_abandon_locking(program: &Program) -> bool {
+    let may_lock = |tree: &Node| {
+        let mut found = false;
+        tree.for_each(&mut |node| {
+            found |= matches!(node.kind, Kind::Lock(_) | Kind::ReadCte { .. })
+        });
+        found
+    };
+    let mut subqueries = program.subqueries.iter();
+    let mut found =
+        subqueries.any(|it| matches!(it.form, SubqueryForm::Exists) && may_lock(&it.node));
+    program.for_each(&mut |node| {
+        found |= match &node.kind {
+            Kind::Limit { .. } => !is_lock(&node.inputs[0]) && may_lock(node),
+            Kind::Join(join) => !join.kind.wants_every_match() && may_lock(&node.inputs[1]),
+            _ => false,
+        };
+    });
+    found
+}
+
+fn is_lock(node: &Node) -> bool {
+    match node.kind {
+        Kind::Project(_) => is_lock(&node.inputs[0]),
+        _ => matches!(node.kind, Kind::Lock(_)),
     }
 }
 
