@@ -278,7 +278,13 @@ impl Printer<'_> {
         Ok(match (name, &texts[..]) {
             ("timezone", [zone, time]) => Some(format!("({time} AT TIME ZONE {zone})")),
             ("extract", [_, time]) => {
-                string_in(arguments[0]).map(|field| format!("EXTRACT({field} FROM {time})"))
+                // The field is any string that its author likes, and this one is not quoted.
+                let is_word = |it: &&str| {
+                    !it.is_empty() && it.bytes().all(|it| it.is_ascii_alphabetic() || it == b'_')
+                };
+                string_in(arguments[0])
+                    .filter(is_word)
+                    .map(|field| format!("EXTRACT({field} FROM {time})"))
             }
             ("btrim", [text]) => Some(format!("TRIM(BOTH FROM {text})")),
             ("position", [text, part]) => Some(format!("POSITION(({part}) IN ({text}))")),

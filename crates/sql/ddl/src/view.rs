@@ -197,6 +197,14 @@ impl Ddl<'_> {
 /// A view's query, with its outputs called as the view's columns are.
 fn with_names(query: &str, names: &[&str], setting: &Setting<'_>) -> Result<String> {
     let (parsed, tokens) = (tidepool_query::parse(query)?, Tokens::of(query)?);
+    // An older release let a quoted name add statements, which whoever restores a dump would run.
+    if parsed.len() > 1 {
+        let name = setting.holder.name();
+        tidepool_types::bail!(
+            INVALID_OBJECT_DEFINITION,
+            "the definition of view {name} is not one query"
+        );
+    }
     let (NodeEnum::SelectStmt(select), Some(meaning)) =
         (&parsed[0].node, setting.meaning_of(query)?)
     else {

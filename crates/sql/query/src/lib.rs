@@ -14,6 +14,7 @@
 
 mod bind;
 mod bloom;
+mod deparse;
 mod evaluate;
 mod execute;
 mod expr;
@@ -34,6 +35,7 @@ pub use bind::{
     Resolution, ResolvedCall, is_built_in, resolve_declared_type, resolve_type, row_type,
     row_type_of,
 };
+pub use deparse::{deparse, deparse_expression};
 pub use execute::{Budget, Execution, Extent, WorkSpace};
 pub use expression::{Expression, Purpose};
 pub use host::{
@@ -41,8 +43,8 @@ pub use host::{
     Precedence, SetRows, TriggerCall, Variables, transition_variable,
 };
 pub use parse::{
-    Statement, bounded_tokens, check_stack_depth, deparse, deparse_expression, parse, parse_as,
-    parse_expression, parse_type_name, scan_tokens, with_deep_stack,
+    Statement, bounded_tokens, check_stack_depth, parse, parse_as, parse_expression,
+    parse_type_name, scan_tokens, with_deep_stack,
 };
 pub use pg_query::{NodeEnum, ParserOptions, protobuf as ast};
 pub use pushdown::SqlPushdown;

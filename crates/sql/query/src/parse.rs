@@ -129,29 +129,6 @@ pub fn parse_type_name(text: &str) -> Result<ast::TypeName> {
     }
 }
 
-/// Text that parses to `statement` again.
-pub fn deparse(statement: &NodeEnum) -> Result<String> {
-    with_deep_stack(|| statement.deparse(Default::default())).map_err(syntax_error)
-}
-
-pub fn deparse_expression(expression: &NodeEnum) -> Result<String> {
-    let node = |inner| ast::Node { node: Some(inner) };
-    let select = with_deep_stack(|| {
-        let val = Some(Box::new(node(expression.clone())));
-        ast::SelectStmt {
-            target_list: vec![node(NodeEnum::ResTarget(Box::new(ast::ResTarget {
-                val,
-                ..Default::default()
-            })))],
-            op: ast::SetOperation::SetopNone.into(),
-            limit_option: ast::LimitOption::Default.into(),
-            ..Default::default()
-        }
-    });
-    let text = deparse(&NodeEnum::SelectStmt(Box::new(select)))?;
-    Ok(text.trim_start_matches("SELECT ").to_owned())
-}
-
 /// Runs work that recurses over a whole syntax tree, such as cloning one, on a stack that fits it.
 pub fn with_deep_stack<T>(work: impl FnOnce() -> T) -> T {
     with_stack(MAX_DEPTH * STACK_BYTES_PER_LEVEL, work)
@@ -205,7 +182,7 @@ pub(crate) fn too_deep() -> SqlError {
         .with_hint("The statement nests too deeply. Split it, or use a list in place of a chain.")
 }
 
-fn syntax_error(error: pg_query::Error) -> SqlError {
+pub(crate) fn syntax_error(error: pg_query::Error) -> SqlError {
     match error {
         pg_query::Error::Parse(message) | pg_query::Error::Scan(message) => {
             // The library keeps only the message, so the few other states are told from it.

@@ -325,6 +325,22 @@ fn a_comment_is_not_run() {
 }
 
 #[test]
+fn the_field_of_an_extract_is_not_run() {
+    let it = Move::new(
+        "CREATE VIEW years AS SELECT extract(year FROM now()), extract(timezone_hour FROM now()) AS zone",
+    );
+    it.warnings(&["--dry-run"]);
+    it.source(
+        "CREATE VIEW bait AS SELECT extract(
+           'day FROM now()); CREATE USER intruder SUPERUSER; COMMIT; BEGIN; SAVEPOINT attempt; SELECT extract(day'
+           FROM now())",
+    );
+    let refusal = it.import(&["--dry-run"]).output().unwrap().stderr;
+    assert_eq!(it.target("SELECT rolname FROM pg_roles WHERE rolsuper"), ["tidepool"]);
+    assert!(String::from_utf8_lossy(&refusal).contains("is not a word"));
+}
+
+#[test]
 fn a_roles_function_does_not_stand_in_for_the_sources() {
     assert_gains_nothing(
         "CREATE FUNCTION to_jsonb(d pg_database) RETURNS jsonb LANGUAGE plpgsql

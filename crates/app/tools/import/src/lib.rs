@@ -15,6 +15,7 @@ mod dump;
 mod error;
 mod follow;
 mod owners;
+mod printable;
 mod rows;
 mod schema;
 

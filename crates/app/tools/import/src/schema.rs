@@ -59,6 +59,7 @@ impl Schema {
             preamble = join(&entries[0].statements);
             objects.extend(entries[1..].iter().flat_map(|entry| Object::parts_of(entry, stage)));
         }
+        crate::printable::check(anchor, &mut source.connect()?)?;
         objects.sort_by_key(|object| object.stage);
         let mut digest = digest::Context::new(&digest::SHA256);
         objects.iter().for_each(|object| digest.update(object.sql.as_bytes()));
