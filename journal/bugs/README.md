@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of an outside review of
 `01ec486`.
 
-Of 334: 310 fixed, 5 refused, 11 left, 8 no bug.
+Of 344: 318 fixed, 6 refused, 11 left, 9 no bug.
 
 ## backups
 
@@ -167,8 +167,10 @@ Of 334: 310 fixed, 5 refused, 11 left, 8 no bug.
 | loss | [An import copied no rows of a table with an odd name or no columns](import-passes-over-tables.md) | fixed |
 | loss | [An import lost rows with long values, or kept an old value](import-reads-long-values-too-early.md) | fixed |
 | loss | [An import went on over a gap in the source's changes](import-resumes-over-a-gap.md) | fixed |
+| security | [A plain import left a SECURITY DEFINER function open, if its body needed a key](import-left-a-late-function-open.md) | fixed |
 | security | [An imported database was more open than its source](import-loses-restrictions.md) | fixed |
 | security | [The members of a source's role named tidepool became members of the target's superuser](import-merges-a-role-with-the-first.md) | fixed |
+| security | [An import ran the field of a role's EXTRACT as SQL](import-ran-the-field-of-an-extract.md) | fixed |
 | security | [An import ran the source's checks with the importing role's rights](import-runs-checks-as-superuser.md) | fixed |
 | security | [A role's search path ran as SQL on the target of an import](import-splices-role-setting.md) | fixed |
 | security | [A comment in the source ran as SQL on the target of an import](import-splits-dump-inside-strings.md) | fixed |
@@ -177,6 +179,7 @@ Of 334: 310 fixed, 5 refused, 11 left, 8 no bug.
 | wrong | [After a dump, NULLIF and its like compared `citext` as `text`](dump-compares-citext-as-text.md) | no bug |
 | wrong | [A dump made domains, views and procedures before what they need](dump-is-out-of-order.md) | fixed |
 | wrong | [In a dump, `citext` turned case-sensitive, and what used `hstore` or `ltree` was lost](dump-loses-the-operators-of-extensions.md) | fixed |
+| wrong | [A dump lost a procedure that says ON CONFLICT ON CONSTRAINT](dump-lost-a-procedure-that-names-a-constraint.md) | fixed |
 | wrong | [A dump gave a view's columns the names that its query would have](dump-lost-the-column-names-of-views.md) | fixed |
 | wrong | [A view whose tables had grown was dumped as another view](dump-of-a-view-whose-tables-had-grown.md) | fixed |
 | wrong | [An import deleted a row that was only equal to the source's](import-confuses-equal-rows.md) | fixed |
@@ -200,9 +203,12 @@ Of 334: 310 fixed, 5 refused, 11 left, 8 no bug.
 | loss | [A database made from a template lost the triggers of its views](template-lost-triggers-of-views.md) | fixed |
 | security | [A user's function won over a built-in that fitted better, or came earlier in the path](own-function-beat-a-built-in.md) | fixed |
 | security | [USAGE on a schema was checked by each caller, and several forgot](schema-usage-not-checked.md) | fixed |
+| security | [A quoted name of a window, an argument or a join became SQL in a definition](stored-text-lost-its-quotes.md) | fixed |
 | security | [The system's views looked their tables up in the reader's path](system-views-read-temporary-tables.md) | fixed |
 | security | [A temporary range type took over calls of a built-in, also in stored SQL](temporary-range-replaced-a-built-in.md) | fixed |
 | security | [Types were sought kind by kind, so a temporary one shadowed those of a hardened function](types-were-sought-by-kind.md) | fixed |
+| wrong | [A column could not take the name by which a definition means a whole row](column-named-like-a-whole-row.md) | fixed |
+| wrong | [DROP took away what a definition still needed](drop-missed-some-dependents.md) | fixed |
 | wrong | [DROP TABLE left behind a function that took the table's row](dropped-table-left-its-functions.md) | fixed |
 | wrong | [A function that took a table's row read the columns as they once were](function-kept-an-old-row-type.md) | fixed |
 | wrong | [A default of `nextval('name'::text)` was tied to the sequence of that moment](nextval-of-text-bound-early.md) | fixed |
@@ -210,6 +216,7 @@ Of 334: 310 fixed, 5 refused, 11 left, 8 no bug.
 | wrong | [A prepared statement read a date or time literal again at each execution](prepared-literal-follows-the-zone.md) | fixed |
 | wrong | [After ADD COLUMN, a view with `(f()).*` showed or stored other columns](refresh-stored-shifted-columns.md) | fixed |
 | wrong | [RENAME VALUE missed a label inside an array literal](renamed-label-in-an-array-literal.md) | fixed |
+| wrong | [After a change of columns, a row that a definition casts to the table had other fields](row-cast-by-position-shifted.md) | refused |
 | wrong | [A function's SET clause undid every SET LOCAL made inside it](set-clause-undid-every-set-local.md) | fixed |
 | wrong | [A stored `regclass` showed the name that it had when it was written](stored-regclass-kept-its-name.md) | fixed |
 | wrong | [In a template's copy, stored `regclass` values named the template's objects](template-rows-kept-old-oids.md) | fixed |
@@ -249,6 +256,9 @@ Of 334: 310 fixed, 5 refused, 11 left, 8 no bug.
 | wrong | [DDL asked for rights that PostgreSQL does not](ddl-asked-for-rights-that-it-does-not-need.md) | fixed |
 | wrong | [A role needed EXECUTE on functions that its statement would never call](execute-needed-for-what-did-not-run.md) | fixed |
 | wrong | [`information_schema` left out a table with grants on columns, and showed others' routines in full](information-schema-ignored-column-grants.md) | fixed |
+| wrong | [A function's SET clause was not checked, and maintenance could leave a transaction read-only](set-clauses-were-not-checked.md) | fixed |
+| wrong | [To set an element of a column counted as reading it](setting-an-element-counted-as-reading.md) | fixed |
+| wrong | [A few things are allowed that PostgreSQL denies, and give nothing away](small-leniencies-in-rights.md) | no bug |
 | promise | [The log missed some CREATE TABLE AS, and denials that a function caught](audit-log-missed-statements.md) | fixed |
 | promise | [A login to the console outlived its role](console-login-outlived-its-role.md) | fixed |
 

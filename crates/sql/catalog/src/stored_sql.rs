@@ -18,7 +18,7 @@ use std::sync::Arc;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredSql {
     pub text: String,
-    /// The functions, types and relations that it names, and the primary keys that its grouping needs.
+    /// The functions, types and relations that it names, and the keys that its grouping or ON CONFLICT needs.
     pub uses: Vec<ObjectId>,
 }
 

@@ -280,6 +280,11 @@ impl Ddl<'_> {
                 found.push((Part::Object(sequence.id), Bond::Owned));
             }
         }
+        // A definition may name an index as a `regclass`.
+        let indexes = catalog.table(part.holder()).into_iter().flat_map(|it| it.index_names());
+        for (index, _) in indexes.filter(|it| Part::Member(part.holder(), it.0).lies_in(part)) {
+            found.extend(self.users_of(index)?.into_iter().map(|user| (user, Bond::Needs)));
+        }
         match part {
             Part::Object(id) => {
                 found.extend(self.users_of(id)?.into_iter().map(|user| (user, Bond::Needs)))
@@ -312,6 +317,12 @@ impl Ddl<'_> {
                     !matches!(object, Object::Sequence(it) if it.owned_by.is_some())
                 }
                 _ if let Some(view) = object.query() => {
+                    if let Object::Table(materialized) = object {
+                        let mut parts = Vec::new();
+                        self.users_in_table(materialized, id, &mut parts);
+                        // Its indexes. A column goes only with the whole.
+                        users.extend(parts.into_iter().filter(|it| matches!(it, Part::Member(..))));
+                    }
                     view.depends_on.contains(&id)
                         || view.columns.iter().any(|it| {
                             is_type(&it.data_type)
@@ -377,7 +388,10 @@ impl Ddl<'_> {
             });
         }
         let mut key = table.partitioning.iter().flat_map(|partitioning| &partitioning.key);
-        if key.any(|part| matches!(&part.source, IndexSource::Expression(text) if uses(text))) {
+        if key.any(|part| {
+            part.collation == Some(id.into())
+                || matches!(&part.source, IndexSource::Expression(text) if uses(text))
+        }) {
             users.push(Part::Object(table.id));
         }
         let checks =

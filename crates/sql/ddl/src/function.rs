@@ -333,6 +333,10 @@ impl Ddl<'_> {
                         .settings
                         .push((set.name.clone(), values.map(quote).collect::<Vec<_>>().join(", ")));
                 }
+                if let Some((name, value)) = function.settings.last().filter(|it| it.0 == set.name)
+                {
+                    self.host.check_setting(name, value)?;
+                }
             }
             _ => {
                 return Err(SqlError::unsupported(format_args!(

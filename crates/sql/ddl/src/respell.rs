@@ -22,14 +22,17 @@ pub struct Style {
     qualifies: bool,
     /// Aliases give each item of FROM its old look, and hide its new columns under other names.
     aliases: bool,
+    /// A whole row is written `item.*`, which no column can be taken for.
+    stars: bool,
 }
 
 impl Style {
-    pub const EACH: [Style; 4] = [
-        Style { qualifies: false, aliases: false },
-        Style { qualifies: true, aliases: false },
-        Style { qualifies: false, aliases: true },
-        Style { qualifies: true, aliases: true },
+    pub const EACH: [Style; 5] = [
+        Style { qualifies: false, aliases: false, stars: false },
+        Style { qualifies: true, aliases: false, stars: false },
+        Style { qualifies: false, aliases: true, stars: false },
+        Style { qualifies: true, aliases: true, stars: false },
+        Style { qualifies: true, aliases: false, stars: true },
     ];
 }
 
@@ -351,6 +354,9 @@ impl<'a> Draft<'a> {
                 let mut name = self.qualifier((*item)?, *parts > 1);
                 name.drain(..usize::from(first == last && name.len() > 1));
                 self.rename(first, first + 2 * (parts - 1), &name);
+                if self.style.stars && first == last {
+                    self.edits.push((self.tokens.after(last), ".*".to_owned()));
+                }
             }
             Referent::Parameter(index, parts) => {
                 let [old, new] =

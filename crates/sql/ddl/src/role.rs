@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidepool_catalog::{Object, ObjectId, Privileges, Role, Verifier};
+use tidepool_catalog::{Database, Object, ObjectId, Privileges, Role, Verifier};
 use tidepool_query::{NodeEnum, ast};
 use tidepool_types::{Result, SqlError, Type, Value, bail, sql_error};
 
@@ -301,6 +301,18 @@ if table.live_columns().any(|it| is_listed(&it.1.grants)) || table.policies.iter
             }
             for member in catalog.roles().filter(|member| member.member_of.contains(&role.id)) {
                 self.set_membership(member.id, role.id, false).await?;
+            }
+            for database in catalog.objects().filter_map(|it| catalog.database(it.id())) {
+                if database.settings.iter().any(|it| it.0 == role.id) {
+                    let catalog =
+                        self.session.close_definition(&self.transaction, database.id).await?;
+                    if let Some(mut database) =
+                        catalog.database(database.id).map(|it| Database::clone(it))
+                    {
+                        database.settings.retain(|it| it.0 != role.id);
+                        self.session.put(database);
+                    }
+                }
             }
             self.session.remove(role.id);
         }

@@ -235,6 +235,11 @@ pub trait Host {
         Err(tidepool_types::SqlError::unsupported(format_args!("reading {name} here")))
     }
 
+    /// Fails if a function's SET clause is one that the role may not write, or that no server takes.
+    fn check_setting(&self, _name: &str, _value: &str) -> Result<()> {
+        Ok(())
+    }
+
     /// The rows of a virtual table that describes the connection itself, if this is one.
     fn own_rows(&self, _table: &VirtualTable) -> Option<Vec<Vec<Value>>> {
         None

@@ -72,7 +72,12 @@ pub(crate) struct Calls {
     /// The owner of the innermost function that is SECURITY DEFINER.
     pub definer: Option<ObjectId>,
     /// What [`Host::act_as`] has put aside: the definer, and the settings if they are to come back.
-    own_roles: Vec<(Option<ObjectId>, Option<Layers>)>,
+    own_roles: Vec<(Option<ObjectId>, Option<SavedSettings>)>,
+}
+
+struct SavedSettings {
+    layers: Layers,
+    read_only: bool,
 }
 
 impl Session {
@@ -268,7 +273,10 @@ impl Host for Session {
     }
 
     fn act_as(&mut self, role: ObjectId, acting: Acting) {
-        let settings = (acting == Acting::Restricted).then(|| self.settings.layers.clone());
+        let settings = (acting == Acting::Restricted).then(|| SavedSettings {
+            layers: self.settings.layers.clone(),
+            read_only: self.block.modes.read_only,
+        });
         self.calls.own_roles.push((self.calls.definer.replace(role), settings));
         self.apply_role();
     }
@@ -294,7 +302,10 @@ impl Host for Session {
     fn resume_own_role(&mut self) {
         let (definer, settings) = self.calls.own_roles.pop().expect("it was acting as another");
         self.calls.definer = definer;
-        settings.into_iter().for_each(|settings| self.restore_settings(settings));
+        if let Some(SavedSettings { layers, read_only }) = settings {
+            self.restore_settings(layers);
+            self.block.modes.read_only = read_only;
+        }
         self.apply_role();
     }
 
@@ -365,6 +376,10 @@ impl Host for Session {
 
     fn current_setting(&self, name: &str) -> Result<String> {
         Ok(self.setting(name)?.1)
+    }
+
+    fn check_setting(&self, name: &str, value: &str) -> Result<()> {
+        self.check_clause(name, value)
     }
 
     fn is_replica(&self) -> bool {

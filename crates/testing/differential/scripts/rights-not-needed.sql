@@ -78,3 +78,14 @@ DROP TABLE cards;
 SELECT column_name::text FROM information_schema.columns WHERE (table_schema, table_name) = ('unneeded', 'cards');
 SELECT routine_definition IS NULL FROM information_schema.routines WHERE (routine_schema, routine_name) = ('unneeded', 'rate');
 RESET ROLE;
+-- To set an element is not to read the column.
+CREATE TABLE lists (items int[]);
+INSERT INTO lists VALUES ('{1}');
+GRANT UPDATE ON lists TO unneeded_clerk;
+SET ROLE unneeded_clerk;
+UPDATE lists SET items[2] = 2;
+UPDATE lists SET items[3] = items[1];
+UPDATE lists SET items[3] = 3 WHERE items[1] = 1;
+UPDATE lists SET items[3] = 3 RETURNING *;
+RESET ROLE;
+TABLE lists;

@@ -181,3 +181,15 @@ ALTER TABLE rights_closed.lent ADD UNIQUE (n);
 ALTER TABLE rights_closed.lent ADD CHECK (n > 0);
 CREATE VIEW of_guarded AS SELECT 'a'::guarded AS g;
 RESET ROLE;
+-- A function's SET clauses are checked when they are written, and maintenance leaves no mode behind.
+SET ROLE rights_clerk;
+CREATE FUNCTION sets() RETURNS int LANGUAGE sql AS 'SELECT 1';
+ALTER FUNCTION sets SET session_replication_role = replica;
+ALTER FUNCTION sets SET work_mem = 'much';
+CREATE FUNCTION stiffen() RETURNS text LANGUAGE sql AS $$ SELECT set_config('transaction_read_only', 'on', true) $$;
+CREATE MATERIALIZED VIEW stiff AS SELECT 1 AS n WHERE stiffen() = 'off' WITH NO DATA;
+RESET ROLE;
+BEGIN;
+REFRESH MATERIALIZED VIEW stiff;
+SHOW transaction_read_only;
+ROLLBACK;

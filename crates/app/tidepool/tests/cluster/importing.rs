@@ -356,6 +356,7 @@ const BAIT: &str = "
         IF has_sequence_privilege('public.loot', 'UPDATE') THEN RAISE 'ran as %', current_user; END IF;
         RETURN n; END $$;
     CREATE TABLE limits (most int PRIMARY KEY); GRANT SELECT ON limits TO clerk;
+    GRANT pg_monitor TO clerk; GRANT ALL ON SCHEMA own TO pg_monitor;
     SET SESSION AUTHORIZATION clerk;
     CREATE FUNCTION own.escape() RETURNS void LANGUAGE plpgsql AS $$ DECLARE attempt text; BEGIN
         FOREACH attempt IN ARRAY ARRAY['RESET ROLE', 'SET tidepool.confine_code = off', 'RESET ALL',
@@ -377,7 +378,9 @@ const BAIT: &str = "
     CREATE TABLE own.late (n int PRIMARY KEY); INSERT INTO own.late VALUES (1);
     CREATE FUNCTION own.has_rows() RETURNS bool RETURN EXISTS (SELECT FROM own.late);
     ALTER TABLE own.late ADD CHECK (as_caller(n) > 0 AND own.has_rows());
-    CREATE MATERIALIZED VIEW own.report AS SELECT own.bait(n) FROM own.rows;
+    CREATE MATERIALIZED VIEW own.report AS SELECT own.bait(n) FROM own.rows GROUP BY id;
+    CREATE TABLE own.given (n int PRIMARY KEY CHECK (as_caller(n) > 0)); INSERT INTO own.given VALUES (1);
+    ALTER TABLE own.given OWNER TO pg_monitor;
     INSERT INTO own.rows VALUES (1, 1, repeat('x', 9000)), (2, 2, NULL);
     INSERT INTO own.split VALUES (1)";
 
@@ -430,13 +433,17 @@ fn an_ordinary_role_does_not_become_the_targets_first() {
 fn a_plain_import_opens_nothing() {
     let it = Move::new(
         "CREATE FUNCTION report() RETURNS int SECURITY DEFINER RETURN 1;
+         CREATE TABLE rates (id int PRIMARY KEY, rate int);
+         CREATE FUNCTION late() RETURNS int SECURITY DEFINER RETURN (SELECT rate FROM rates GROUP BY id);
          CREATE FUNCTION closed() RETURNS int RETURN 1; REVOKE ALL ON FUNCTION closed FROM PUBLIC;
          CREATE FUNCTION open() RETURNS int RETURN 1; REVOKE TEMPORARY ON DATABASE postgres FROM PUBLIC",
     );
     let warnings = it.warnings(&[]);
     it.target("CREATE USER clerk PASSWORD 'secret'");
     let clerk = &mut it.target_as("clerk").unwrap();
-    for sql in ["SELECT report()", "SELECT closed()", "CREATE TEMPORARY TABLE t ()"] {
+    for sql in
+        ["SELECT report()", "SELECT late()", "SELECT closed()", "CREATE TEMPORARY TABLE t ()"]
+    {
         assert_eq!(sqlstate(clerk, sql), "42501", "{sql}");
     }
     assert_eq!(rows(clerk, "SELECT open()"), ["1"]);

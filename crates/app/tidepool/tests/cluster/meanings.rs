@@ -78,3 +78,18 @@ fn the_rows_of_a_copied_database_name_its_own_objects() {
     rows(&mut enter(&cluster, "model"), "CREATE INDEX ON kinds (kind) WHERE n > 0");
     assert_eq!(sqlstate(&mut admin, "CREATE DATABASE refused TEMPLATE model"), "0A000");
 }
+
+#[test]
+fn a_row_that_is_cast_by_position_keeps_its_columns() {
+    let cluster = start("--nodes 1");
+    let client = &mut cluster.connect(0);
+    rows(
+        client,
+        "CREATE TABLE rates (fee int, rate int);
+         CREATE VIEW usual AS SELECT (ROW(1, 2)::rates).rate",
+    );
+    for change in ["ADD tax int", "DROP fee", "DROP fee, ADD tax int"] {
+        assert_eq!(sqlstate(client, &format!("ALTER TABLE rates {change}")), "0A000", "{change}");
+    }
+    assert_eq!(rows(client, "ALTER TABLE rates RENAME fee TO charge; TABLE usual"), ["2"]);
+}

@@ -105,7 +105,8 @@ pub fn import(options: &Options, tell: &dyn Fn(News<'_>)) -> Result<Option<Impor
     let mut rehearsal = builder.transaction()?;
     let unsupported = schema.rehearse(&mut rehearsal)?;
     let carried = Access::without_roles(&mut anchor, &mut rehearsal)?.carry(&mut rehearsal)?;
-    stand_ins.install(&mut rehearsal)?;
+    stand_ins.create(&mut rehearsal)?;
+    stand_ins.endow(&mut rehearsal)?;
     rehearsal.rollback()?;
     let warnings = [&carried.warnings[..], &stand_ins.warnings].concat();
     report(&mut anchor, &warnings, &unsupported, options, tell)?;
@@ -115,12 +116,16 @@ pub fn import(options: &Options, tell: &dyn Fn(News<'_>)) -> Result<Option<Impor
 
     let mut tables = rows::list_tables(&mut anchor)?;
     tables.retain(|table| schema.creates(table.relation));
-    // In one transaction, so that nothing is open to everyone even for a moment.
+    // It ends a transaction, so that nothing is open to everyone or the importer's even for a moment.
+    let secure = |mut creation: Transaction<'_>, anchor: &mut Client| -> Result<(), Error> {
+        Access::without_roles(anchor, &mut creation)?.carry(&mut creation)?;
+        stand_ins.endow(&mut creation)?;
+        Ok(creation.commit()?)
+    };
     let mut creation = builder.transaction()?;
     schema.apply(&mut creation, Stage::BeforeRows)?;
-    Access::without_roles(&mut anchor, &mut creation)?.carry(&mut creation)?;
-    stand_ins.install(&mut creation)?;
-    creation.commit()?;
+    stand_ins.create(&mut creation)?;
+    secure(creation, &mut anchor)?;
     let jobs = options.jobs.into();
     let sent = rows::copy(&source, &snapshot, &target, &tables, jobs, &progress("Copying"))?;
     let rewritten = rows::rewritten_tables(&mut anchor)?;
@@ -133,7 +138,16 @@ pub fn import(options: &Options, tell: &dyn Fn(News<'_>)) -> Result<Option<Impor
     rows::verify(&target, &tables, &sent, jobs, &progress("Verifying"))?;
     let (rest, indexing) = (Vec::from_iter(schema.objects(Stage::AfterRows)), progress("Indexing"));
     indexing.set_length(rest.len() as u64);
-    rest.into_iter().progress_with(indexing).try_for_each(|object| object.create(&mut builder))?;
+    for object in rest.into_iter().progress_with(indexing) {
+        // A dump puts a function or a materialized view this late if it needs a key.
+        if object.has_owner {
+            let mut creation = builder.transaction()?;
+            object.create(&mut creation)?;
+            secure(creation, &mut anchor)?;
+        } else {
+            object.create(&mut builder)?;
+        }
+    }
     schema.apply(&mut builder, Stage::Last)?;
 
     copy_sequences(&mut anchor, &mut builder, &schema)?;

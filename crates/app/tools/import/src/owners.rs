@@ -11,11 +11,12 @@ use postgres_protocol::escape::escape_identifier;
 use crate::Error;
 
 /// Each object that an ordinary role owns, unless that role is the operator's on either side.
+/// A predefined role counts too, since its members can give it what they wrote.
 /// A column's sequence, an index and a row type go with their table.
 const OWNED: &str = "
     SELECT r.oid, rolname::text, kind, name FROM (
         SELECT nspowner, 'SCHEMA', oid::regnamespace::text, tableoid, oid FROM pg_namespace
-        WHERE nspname !~ '^pg_'
+        WHERE nspname !~ '^pg_' AND (nspname, nspowner::regrole::text) <> ('public', 'pg_database_owner')
         UNION ALL
         SELECT relowner, CASE relkind WHEN 'c' THEN 'TYPE' ELSE 'TABLE' END, oid::regclass::text, tableoid, oid
         FROM pg_class WHERE relkind IN ('r', 'p', 'v', 'm', 'S', 'c') AND relpersistence <> 't'
@@ -24,7 +25,7 @@ const OWNED: &str = "
         UNION ALL
         SELECT typowner, 'TYPE', oid::regtype::text, tableoid, oid FROM pg_type WHERE typtype IN ('d', 'e', 'r')
     ) object(owner, kind, name, class, id)
-    JOIN pg_roles r ON r.oid = owner AND NOT rolsuper AND rolname !~ '^pg_' AND rolname <> session_user
+    JOIN pg_roles r ON r.oid = owner AND NOT rolsuper AND rolname <> session_user
     WHERE rolname <> $1::text AND name !~ '^pg_temp' AND NOT EXISTS (
         SELECT FROM pg_depend LEFT JOIN pg_sequence ON seqrelid = objid
         WHERE (classid, objid) = (class, id) AND (deptype = 'e' OR deptype IN ('a', 'i')
@@ -55,7 +56,7 @@ const RIGHTS: &str = "
     WHERE proowner <> $1 AND has_function_privilege($1, p.oid, 'EXECUTE')
       AND (prosecdef OR NOT has_function_privilege('public', p.oid, 'EXECUTE'))";
 
-/// The answers about an object that was not created, and has been named as unsupported.
+/// The answers about an object that comes later, or has been named as unsupported.
 const MISSING: [SqlState; 4] = [
     SqlState::UNDEFINED_TABLE,
     SqlState::UNDEFINED_FUNCTION,
@@ -65,6 +66,7 @@ const MISSING: [SqlState; 4] = [
 
 #[derive(Default)]
 pub(crate) struct StandIns {
+    creations: Vec<String>,
     statements: Vec<String>,
     pub warnings: Vec<String>,
 }
@@ -90,11 +92,11 @@ impl StandIns {
             let (id, name): (u32, &str) = (objects[0].get(0), objects[0].get(1));
             // No role that is already there, and may have members, can have this name.
             let stand_in =
-                format!("{}_{}", &name[..name.floor_char_boundary(40)], crate::random_word());
+                format!("{}_{}", crate::random_word(), &name[..name.floor_char_boundary(40)]);
             let role = escape_identifier(&stand_in);
             let sql = "SELECT CASE WHEN rolbypassrls THEN 'BYPASSRLS' ELSE '' END FROM pg_roles WHERE oid = $1";
             let attribute: String = source.query_one(sql, &[&id])?.get(0);
-            plan.statements.push(format!("CREATE ROLE {role} {attribute}"));
+            plan.creations.push(format!("CREATE ROLE {role} {attribute}"));
             plan.statements.extend(objects.iter().map(|object| {
                 let (kind, name): (&str, &str) = (object.get("kind"), object.get("name"));
                 format!("ALTER {kind} {name} OWNER TO {role}")
@@ -110,8 +112,12 @@ impl StandIns {
         Ok(plan)
     }
 
-    /// Goes after the schema.
-    pub fn install(&self, target: &mut Transaction<'_>) -> Result<(), Error> {
+    pub fn create(&self, target: &mut Transaction<'_>) -> Result<(), Error> {
+        Ok(self.creations.iter().try_for_each(|statement| target.batch_execute(statement))?)
+    }
+
+    /// Gives them what has been created so far.
+    pub fn endow(&self, target: &mut Transaction<'_>) -> Result<(), Error> {
         for statement in &self.statements {
             if let Some(answer) = crate::attempt(target, statement)?
                 && !MISSING.contains(answer.code())

@@ -71,9 +71,10 @@ pub(crate) fn reader(source: &Address, snapshot: &str) -> Result<Client, Error> 
 pub(crate) fn list_tables(source: &mut Client) -> Result<Vec<Table>, Error> {
     let sql = "
         WITH callers AS (
-            SELECT classid, objid FROM pg_depend call
-            WHERE refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass) AND NOT EXISTS (
-                SELECT FROM pg_depend WHERE (classid, objid, deptype) = (call.refclassid, call.refobjid, 'e'))
+            SELECT classid, objid FROM pg_depend
+            LEFT JOIN pg_operator o ON (refclassid, refobjid) = (o.tableoid, o.oid)
+            JOIN pg_proc p ON p.oid = coalesce(oprcode::oid, refobjid) AND refclassid IN (p.tableoid, o.tableoid)
+            JOIN pg_language l ON l.oid = prolang AND lanname NOT IN ('c', 'internal')
         ), with_code AS (
             SELECT indrelid FROM pg_index WHERE ('pg_class'::regclass, indexrelid) IN (TABLE callers)
             UNION SELECT conrelid FROM pg_constraint WHERE (tableoid, oid) IN (TABLE callers)

@@ -9,6 +9,7 @@ use crate::address::Address;
 use crate::dump::{Entry, Statement, dump};
 
 /// The oids of the source's catalogs.
+const PG_PROC: u32 = 1255;
 const PG_CLASS: u32 = 1259;
 const PG_CONSTRAINT: u32 = 2606;
 const PG_TRIGGER: u32 = 2620;
@@ -26,6 +27,8 @@ pub(crate) struct Object {
     label: String,
     /// The source's oid, if it is a table, a sequence or the like.
     relation: Option<u32>,
+    /// Whether it is a function, a view or the like, and not a part of a table.
+    pub has_owner: bool,
     sql: String,
     stage: Stage,
     is_omitted: bool,
@@ -138,7 +141,12 @@ impl Object {
             _ => (leading(Token::Revoke), [stage; 2]),
         };
         let parts = [&statements[..split], &statements[split..]].into_iter().zip(stages);
+        let is_index =
+            |it: &Statement| it.tokens.iter().take(3).any(|token| *token == Token::Index);
+        let has_owner =
+            entry.class == PG_PROC || entry.class == PG_CLASS && !statements.iter().any(is_index);
         let object = |(statements, stage)| Object {
+            has_owner,
             label: entry.label.clone(),
             relation: (entry.class == PG_CLASS).then_some(entry.oid),
             sql: join(statements),

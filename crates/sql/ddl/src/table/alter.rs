@@ -379,6 +379,15 @@ impl Ddl<'_> {
             }
             (AtDropIdentity, Some(ColumnDefault::Identity { sequence, .. }), _) => {
                 self.close(sequence).await?;
+                let own = Part::Default(id, position);
+                if let Some(user) = self.users_of(sequence)?.into_iter().find(|it| *it != own) {
+                    let catalog = self.catalog();
+                    let (user, name) = (user.describe(&catalog), catalog.name_of(sequence));
+                    bail!(
+                        DEPENDENT_OBJECTS_STILL_EXIST,
+                        "cannot drop sequence {name} because {user} depends on it"
+                    );
+                }
                 self.session.remove(sequence);
                 column.default = None;
             }

@@ -122,6 +122,9 @@ impl Binder<'_> {
             return Ok(Some(expr.typed(from)));
         }
         let was_such_a_row = from.same_as(to);
+        if !was_such_a_row && matches!(from, Type::Record(_)) {
+            self.note_positions(to);
+        }
         if let (Type::Unknown, Expr::Parameter(index)) = (&from, &expr) {
             from = self.infer_parameter(*index, to)?;
         }

@@ -405,6 +405,15 @@ impl Binder<'_> {
         }
     }
 
+    /// Another kind of row is made one of a table or view by position, which a change of columns upsets.
+    pub(super) fn note_positions(&mut self, of: &Type) {
+        let relation = self.meaning.as_ref().and(self.catalog.object(ObjectId(of.oid())));
+        if let Some(columns) = relation.map(Object::columns).filter(|all| !all.is_empty()) {
+            self.note(-1, Referent::Width(columns.len()));
+            self.note(-1, Referent::Width(columns.iter().filter(|it| !it.dropped).count()));
+        }
+    }
+
     pub(super) fn note_fields(&mut self, of: &Type) {
         of.fields().unwrap_or_default().iter().for_each(|field| self.note_field(of, &field.0));
     }

@@ -47,7 +47,7 @@ pub use self::collation::Derivation;
 pub(crate) use self::modify::unique_indexes;
 pub use self::scope::Clause;
 use self::scope::{Column, Level};
-use crate::expr::{Expr, Slot};
+use crate::expr::{Expr, Slot, Slots};
 use crate::node::{Cte, Node, Program, Subquery};
 use crate::parse::{too_deep, with_room};
 use crate::{Command, Environment, Variables};
@@ -104,6 +104,10 @@ pub struct Binder<'a> {
     distinct_keys: Vec<(i32, Vec<Expr>)>,
     /// The slots of columns that the role may not read, with their tables.
     unreadable: Vec<(Slot, ObjectId)>,
+    /// The slots of the columns that the text names for their values.
+    named: Slots,
+    /// Those of the columns of which it sets only an element or a field.
+    partly_set: Vec<Slot>,
     /// The tables whose policies are being bound.
     guarding: Vec<ObjectId>,
     /// The operator that is being bound, if the text has one there.
@@ -135,7 +139,7 @@ pub struct Resolution {
     /// The relations, functions and types that it names.
     pub dependencies: Vec<ObjectId>,
     pub calls: Vec<ResolvedCall>,
-    /// The primary keys that let it show columns which it does not group by.
+    /// The primary keys that let it show columns which it does not group by, and the keys that ON CONFLICT names.
     pub keys: Vec<ObjectId>,
     /// The literals whose meaning depends on the connection or the moment, such as `'now'` or
     /// the name of a table, with their types.
@@ -207,6 +211,8 @@ impl<'a> Binder<'a> {
             extremes_of_keys: Vec::new(),
             distinct_keys: Vec::new(),
             unreadable: Vec::new(),
+            named: Slots::new(),
+            partly_set: Vec::new(),
             guarding: Vec::new(),
             needs: Needs::default(),
             written: None,

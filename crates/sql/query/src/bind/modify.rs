@@ -178,6 +178,8 @@ impl Binder<'_> {
         let mut read = Slots::new();
         node.for_each(&mut |node| node.kind.each_expr(&mut |expr| expr.add_slots_to(&mut read)));
         computed.iter().for_each(|(_, expr)| expr.add_slots_to(&mut read));
+        // As in PostgreSQL, to set an element or a field is not to read the others.
+        read.retain(|slot| !self.partly_set.contains(slot) || self.named.contains(slot));
         let (catalog, view) = (self.catalog, self.level().target_view.as_ref());
         let reads = view.map_or(read.iter().any(|&slot| of.contains(slot)), |view| view.is_read);
         if reads {
@@ -424,6 +426,7 @@ impl Binder<'_> {
                 (None, _, []) => self.default_of(table, column)?,
                 (Some(value), _, []) => self.assign(value, name, &column.data_type)?,
                 (Some(value), _, steps) => {
+                    self.partly_set.push(of.column(position));
                     let old = Expr::Slot(of.column(position));
                     let old = earlier.map_or(old, |earlier| assignments.remove(earlier).1);
                     self.with_part(old.typed(column.data_type.clone()), name, steps, value)?.expr
@@ -543,7 +546,12 @@ impl Binder<'_> {
             let checks = table.checks.iter().map(|check| &check.name);
             let mut others = checks.chain(table.foreign_keys.iter().map(|key| &key.name));
             return match unique_indexes(table).find(is_named) {
-                Some(found) => Ok(vec![found]),
+                Some(found) => {
+                    let key = found.map(|at| table.indexes[at].id);
+                    let key = key.or(table.primary_key.as_ref().map(|it| it.id));
+                    self.needs.resolution.keys.extend(key);
+                    Ok(vec![found])
+                }
                 None if table
                     .exclusions
                     .iter()

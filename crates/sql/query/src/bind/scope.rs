@@ -479,6 +479,7 @@ impl Binder<'_> {
             .iter_mut()
             .flat_map(|it| &mut it.target_view)
             .for_each(|it| it.note_read(column));
+        column.value.expr.add_slots_to(&mut self.named);
         self.check_readable(&column.value.expr)
     }
 }

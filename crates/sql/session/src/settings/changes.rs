@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use tidepool_catalog::SearchPath;
-use tidepool_types::{Result, TimeZone, bail};
+use tidepool_types::{Result, SqlState, TimeZone, bail};
 
 use super::definitions::{self, CONFINE_CODE, Definition};
 use super::{Layers, Settings, isolation_named};
@@ -67,6 +67,18 @@ impl Session {
         }
         self.apply_settings();
         Ok(())
+    }
+
+    /// What tidepool merely lacks, and a role that is yet to come, are left for the function's calls.
+    pub(crate) fn check_clause(&self, name: &str, value: &str) -> Result<()> {
+        let key = name.to_ascii_lowercase();
+        self.settings.check_privilege(&key, self.binder.role())?;
+        let Ok(definition) = definitions::find(name) else { return Ok(()) };
+        match self.settings.normalize(self.context.styles, definition, value) {
+            Err(_) if matches!(&*key, "role" | "session_authorization") => Ok(()),
+            Err(error) if error.state == SqlState::INVALID_PARAMETER_VALUE => Err(error),
+            _ => Ok(()),
+        }
     }
 
     /// RESET ALL, which leaves the role alone, and does not let confined code out.
