@@ -1,20 +1,22 @@
 //! Making links: calling, calling again, and answering.
 
 use std::collections::VecDeque;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
-use tokio::task::JoinHandle;
+use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{Greeting, Link, NetError, Secret, handshake, resolve};
 
 /// Just under the kernel's first retransmission, after which it would back off for ever longer.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
+/// How long one of a name's addresses is tried alone.
+const HEAD_START: Duration = Duration::from_millis(50);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// How many callers may be connected without having proved themselves.
 const MAX_STRANGERS: usize = 512;
@@ -25,7 +27,7 @@ const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
 /// Calls `address` (host:port) once.
 pub async fn connect(address: &str, secret: &Secret, greeting: Greeting) -> Result<Link, NetError> {
     let addresses = resolve(address).await?;
-    let connecting = timeout(CONNECT_TIMEOUT, TcpStream::connect(&addresses[..]));
+    let connecting = timeout(CONNECT_TIMEOUT, connect_to_any(&addresses));
     let stream = connecting.await.map_err(|_| NetError::Timeout)??;
     // A call to a free port of this machine can, rarely, be answered by itself.
     if stream.local_addr()? == stream.peer_addr()? {
@@ -33,6 +35,28 @@ pub async fn connect(address: &str, secret: &Secret, greeting: Greeting) -> Resu
     }
     let handshake = timeout(HANDSHAKE_TIMEOUT, handshake::call(stream, secret, greeting));
     handshake.await.map_err(|_| NetError::Timeout)?
+}
+
+/// A silent address must not use up the time of the next, so they race, as in RFC 8305. If all fail,
+/// the error is a refusal if any was, since that says the most.
+async fn connect_to_any(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
+    if let [only] = addresses {
+        return TcpStream::connect(only).await;
+    }
+    let (mut calls, mut waiting) = (JoinSet::new(), addresses.iter());
+    let mut failure = io::Error::from(ErrorKind::AddrNotAvailable);
+    loop {
+        calls.extend(waiting.next().copied().map(TcpStream::connect));
+        match timeout(HEAD_START, calls.join_next()).await {
+            Ok(Some(outcome)) => match outcome? {
+                Ok(stream) => return Ok(stream),
+                Err(_) if failure.kind() == ErrorKind::ConnectionRefused => {}
+                Err(error) => failure = error,
+            },
+            Ok(None) => return Err(failure),
+            Err(_) => {}
+        }
+    }
 }
 
 /// Makes one link after another to the same address.
@@ -168,5 +192,24 @@ impl Complaints {
             self.last = Some(Instant::now());
         }
         due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_silent_address_does_not_hide_the_next() {
+        // The kernel ignores callers once a listener's queue is full.
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let silent = socket.listen(0).unwrap();
+        let _queued = TcpStream::connect(silent.local_addr().unwrap()).await.unwrap();
+        let live = TcpListener::bind("127.0.0.1:0").await.unwrap();
+
+        let addresses = [silent.local_addr().unwrap(), live.local_addr().unwrap()];
+        let stream = timeout(10 * CONNECT_TIMEOUT, connect_to_any(&addresses)).await;
+        assert_eq!(stream.unwrap().unwrap().peer_addr().unwrap(), addresses[1]);
     }
 }
