@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of an outside review of
 `01ec486`.
 
-Of 344: 318 fixed, 6 refused, 11 left, 9 no bug.
+Of 348: 322 fixed, 6 refused, 11 left, 9 no bug.
 
 ## backups
 
@@ -118,6 +118,8 @@ Of 344: 318 fixed, 6 refused, 11 left, 9 no bug.
 | stop | [A notice was held back while its statement waited for a lock](notice-waited-for-its-statement.md) | fixed |
 | stop | [Object ids end at 2^31, and are never used again](object-ids-come-to-an-end.md) | left |
 | stop | [A COMMIT followed a circle of temporary views for ever](on-commit-drop-never-ended.md) | fixed |
+| stop | [One long string in many columns took gigabytes](one-string-many-times.md) | fixed |
+| stop | [A search for a long phrase ran past its timeout](phrase-search-ignored-the-timeout.md) | fixed |
 | stop | [Subscripts in an INSERT, many joins and doubled rows ran past the timeout](planning-ignored-the-timeout.md) | fixed |
 | stop | [A costly filter wedged the owner of its page, which neither rejoined nor exited](pushed-down-call-wedged-its-owner.md) | fixed |
 | stop | [A client that stopped reading kept its locks, and could not be ended](stalled-client-could-not-be-ended.md) | fixed |
@@ -125,6 +127,7 @@ Of 344: 318 fixed, 6 refused, 11 left, 9 no bug.
 | stop | [A standard error that no one read hung every login](stalled-log-hung-logins.md) | fixed |
 | stop | [A store that ran out of descriptors exited](store-exited-without-a-descriptor.md) | fixed |
 | stop | [A text of millions of tokens took a gigabyte before it was refused](tokens-were-counted-too-late.md) | fixed |
+| stop | [Clients that read no answers, or sent half a message, took a node far past its memory](unread-answers-exhausted-memory.md) | fixed |
 | stop | [Idle listeners took a node far past its memory](unread-notifications-had-no-sum.md) | fixed |
 | stop | [A join of wide rows took gigabytes on every node](wide-rows-exhausted-every-node.md) | fixed |
 | promise | [A connection that held one advisory lock leaked every other key](advisory-locks-leaked.md) | fixed |
@@ -394,6 +397,7 @@ Of 344: 318 fixed, 6 refused, 11 left, 9 no bug.
 | stop | [A store that had lost nothing could take its disk for an old one](good-disk-passed-for-old.md) | fixed |
 | stop | [One request outlasted an audit's patience of 12 s](request-outlasted-twelve-seconds.md) | no bug |
 | stop | [A second process that took itself for a store became a second leader](second-process-as-a-store.md) | fixed |
+| stop | [A name whose first address was silent could never be called](silent-address-hid-the-next.md) | fixed |
 | stop | [With one name server dead, no link could be made](slow-lookup.md) | fixed |
 | stop | [A member that could not commit kept out a node that could](useless-member.md) | fixed |
 | stop | [A write waited without end for a page that could not be read](write-waits-for-a-page.md) | fixed |

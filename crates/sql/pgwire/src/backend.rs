@@ -2,11 +2,13 @@
 
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
+use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 use tidepool_base::prefetch;
 use tidepool_query::{OutputColumn, Pending};
-use tidepool_session::{Client, Formats, STALE_PLAN, Severity, Status, Tag};
+use tidepool_session::{Client, Formats, NodeSessions, STALE_PLAN, Severity, Status, Tag};
 use tidepool_txn::{EngineError, Interrupt};
 use tidepool_types::{Context, Result, SqlError, Type, Value, sql_error};
 
@@ -14,6 +16,8 @@ use crate::socket::{KEPT_BUFFER_BYTES, Socket};
 
 /// A result is sent on, and its statement waits for the client, whenever this much has gathered.
 const FULL_BYTES: usize = 64 << 10;
+/// How long a client may take nothing of a large answer, while its node is over its limit of memory.
+const PATIENCE_IN_A_SHORTAGE: Duration = Duration::from_millis(500);
 
 /// Messages without a body, by their type byte.
 #[derive(Clone, Copy)]
@@ -44,12 +48,13 @@ pub struct Output {
     /// What was being sent when an interrupt came. It may begin within a message, and goes first.
     backlog: Cell<Vec<u8>>,
     has_notice: Cell<bool>,
+    node: Arc<NodeSessions>,
 }
 
 impl Output {
-    pub fn new(socket: Socket) -> Output {
+    pub fn new(socket: Socket, node: Arc<NodeSessions>) -> Output {
         let (buffer, statement_start, backlog, has_notice) = Default::default();
-        Output { socket, buffer, statement_start, backlog, has_notice }
+        Output { socket, buffer, statement_start, backlog, has_notice, node }
     }
 
     pub fn start_statement(&self) {
@@ -103,14 +108,11 @@ impl Output {
     async fn send_unless(&self, stops: fn(EngineError) -> bool) -> Result<()> {
         let mut buffer = self.take_unsent();
         let mut rest = &buffer[..];
-        let sent = poll_fn(|context| match self.socket.poll_write_all(context, &mut rest) {
-            Poll::Ready(written) => Poll::Ready(written.map_err(lost)),
-            Poll::Pending => match Interrupt::watch_current(context.waker()) {
-                Err(reason) if stops(reason) => Poll::Ready(Err(reason.into())),
-                _ => Poll::Pending,
-            },
-        });
-        sent.await.inspect_err(|_| self.backlog.set(rest.to_vec()))?;
+        let sent = match buffer.len() > 4 * FULL_BYTES {
+            true => Box::pin(self.write_much(&mut rest, stops)).await,
+            false => self.write(&mut rest, stops).await,
+        };
+        sent.inspect_err(|_| self.backlog.set(rest.to_vec()))?;
         // Keep a large buffer only while a result streams through it.
         let is_streaming = (FULL_BYTES..4 * FULL_BYTES).contains(&buffer.len());
         buffer.clear();
@@ -118,6 +120,35 @@ impl Output {
             self.buffer.replace(buffer);
         }
         Ok(())
+    }
+
+    /// Leaves in `rest` what the socket has not taken.
+    async fn write(&self, rest: &mut &[u8], stops: fn(EngineError) -> bool) -> Result<()> {
+        let writing = poll_fn(|context| match self.socket.poll_write_all(context, rest) {
+            Poll::Ready(written) => Poll::Ready(written.map_err(lost)),
+            Poll::Pending => match Interrupt::watch_current(context.waker()) {
+                Err(reason) if stops(reason) => Poll::Ready(Err(reason.into())),
+                _ => Poll::Pending,
+            },
+        });
+        writing.await
+    }
+
+    /// Half a message can't be taken back, so only the connection's end frees what a client leaves unread.
+    async fn write_much(&self, rest: &mut &[u8], stops: fn(EngineError) -> bool) -> Result<()> {
+        let kept_bytes = rest.len();
+        loop {
+            let before = rest.len();
+            let writing = tokio::time::timeout(PATIENCE_IN_A_SHORTAGE, self.write(rest, stops));
+            if let Ok(outcome) = writing.await {
+                return outcome;
+            }
+            let shortage = self.node.shortage().filter(|it| it.is_severe);
+            if rest.len() == before && shortage.is_some_and(|it| kept_bytes > it.share_bytes) {
+                tracing::warn!(kib = kept_bytes >> 10, "ending a session that reads no answers");
+                return Err(lost(std::io::ErrorKind::OutOfMemory.into()));
+            }
+        }
     }
 
     fn take_unsent(&self) -> Vec<u8> {
@@ -285,9 +316,7 @@ impl Client for Output {
                 } else {
                     with_length(body, 0, |field| value.write_text(field, context));
                 }
-                if body.len() - start > 4 * Value::MAX_BYTES {
-                    return Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "result row is too large"));
-                }
+                Value::check_row_size(body.len() - start)?;
             }
             Ok(())
         });

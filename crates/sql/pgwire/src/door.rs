@@ -65,7 +65,7 @@ impl Server {
             Err(error) if error.state == SqlState::CONNECTION_FAILURE => None,
             Err(error) => {
                 tracing::warn!(client = %address, reason = ?error.message, "login failed");
-                Output::new(socket).close_with(&error).await;
+                Output::new(socket, self.sessions.clone()).close_with(&error).await;
                 None
             }
         }

@@ -59,7 +59,8 @@ pub struct ClientOptions {
     #[arg(long, value_name = "N", env = "TIDEPOOL_MAX_CONNECTIONS")]
     #[arg(default_value_t = Self::default().max_connections)]
     pub max_connections: usize,
-    /// The memory that this node's connections may use between them to receive long messages
+    /// The memory that this node's connections may use between them to receive long messages. It is at most
+    /// half of what --memory-mib leaves beside the cache
     #[arg(long, value_name = "N", env = "TIDEPOOL_INPUT_MEMORY_MIB")]
     #[arg(default_value_t = Self::default().input_memory_mib)]
     pub input_memory_mib: usize,
@@ -271,7 +272,7 @@ impl Worker {
     pub async fn serve_arrival(self: Rc<Self>, arrival: Arrival) {
         let Arrival { socket, mut input, startup_packet, address, place, deadline } = arrival;
         let output = match socket.attach() {
-            Ok(socket) => Rc::new(Output::new(socket)),
+            Ok(socket) => Rc::new(Output::new(socket, self.server.sessions.clone())),
             Err(error) => return tracing::warn!(%error, "could not take a client"),
         };
         let login = Login { worker: &self, input: &mut input, output: &output, address };
@@ -291,7 +292,8 @@ impl Worker {
     /// it, and so the session's randomness is given.
     pub async fn serve_in_memory(self: Rc<Self>, stream: DuplexStream, seed: [u8; 32]) {
         let input = Input::new(self.server.input_budget.clone());
-        let output = Rc::new(Output::new(Socket::new(Stream::Right(stream))));
+        let output =
+            Rc::new(Output::new(Socket::new(Stream::Right(stream)), self.server.sessions.clone()));
         let session = Session::start(&self.sessions, output.clone(), first_role(seed), &[]).await;
         self.converse(session.map(Some), input, output).await;
     }

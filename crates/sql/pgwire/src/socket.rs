@@ -213,9 +213,9 @@ impl InputBudget {
             .is_err()
         {
             let error = sql_error!(OUT_OF_MEMORY, "out of memory for incoming messages");
-            return Err(
-                error.with_hint("Send fewer long messages at once, or raise --input-memory-mib.")
-            );
+            return Err(error.with_hint(
+                "Send fewer long messages at once, or raise --input-memory-mib and --memory-mib.",
+            ));
         }
         Ok(())
     }

@@ -54,6 +54,10 @@ impl NodeSessions {
         self.gauge.share_bytes.store(share_bytes, Relaxed);
     }
 
+    pub fn shortage(&self) -> Option<Shortage> {
+        self.gauge.shortage()
+    }
+
     /// The caches are bounded by their texts, but a short text can have a large plan.
     pub fn drop_cached_plans(&self) {
         self.gauge.purges.fetch_add(1, Relaxed);

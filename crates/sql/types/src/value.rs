@@ -196,6 +196,15 @@ impl Value {
         Ok(())
     }
 
+    /// For a row that is being written out for a client. Its values may all share one string.
+    #[inline]
+    pub fn check_row_size(bytes: usize) -> Result<()> {
+        if bytes > 4 * Value::MAX_BYTES {
+            crate::bail!(PROGRAM_LIMIT_EXCEEDED, "result row is too large");
+        }
+        Ok(())
+    }
+
     /// Quoting makes a string only a few times as long, but it can be applied again and again.
     #[inline]
     pub fn not_too_long(self) -> Result<Value> {

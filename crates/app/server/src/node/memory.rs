@@ -14,7 +14,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidepool_pgwire::{Server, Shortage};
+use tidepool_pgwire::{ClientOptions, Server, Shortage};
 
 use crate::NodeOptions;
 
@@ -24,6 +24,8 @@ const LONG_TRANSACTION: Duration = Duration::from_millis(100);
 /// The allocator keeps what was freed for a while, so only growth counts.
 const GROWTH_BYTES: usize = 16 << 20;
 const ROOM_FOR_CLIENTS_BYTES: usize = 4 << 30;
+/// What it takes to receive one of the longest.
+const LONGEST_MESSAGE_MIB: usize = 64;
 /// A node should need no more than twice this besides its cache.
 const USUAL_OVERHEAD_BYTES: usize = 128 << 20;
 
@@ -48,6 +50,13 @@ fn room_bytes(options: &NodeOptions) -> usize {
 /// For the definitions of all databases, of which each thread has a copy.
 pub(super) fn catalog_bytes(options: &NodeOptions, threads: usize) -> usize {
     room_bytes(options) / 3 / threads
+}
+
+/// Messages that have half arrived belong to no statement, so nothing that the guard does frees them.
+pub(super) fn client_options(options: &NodeOptions) -> ClientOptions {
+    let most_mib = ((room_bytes(options) / 2) >> 20).max(LONGEST_MESSAGE_MIB);
+    let input_memory_mib = options.clients.input_memory_mib.min(most_mib);
+    ClientOptions { input_memory_mib, ..options.clients.clone() }
 }
 
 pub(super) struct Guard {

@@ -158,7 +158,7 @@ impl Process {
             supervisor: Mutex::new(Supervisor::new(identity, stores, rand::random())),
             hubs: (0..threads).map(hub).collect(),
             switch,
-            clients: tidepool_pgwire::Server::new(&options.clients)?,
+            clients: tidepool_pgwire::Server::new(&memory::client_options(&options))?,
             options,
             secret,
             started: Instant::now(),

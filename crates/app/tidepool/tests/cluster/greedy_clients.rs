@@ -129,6 +129,23 @@ fn no_statement_outlasts_its_timeout() {
 }
 
 #[test]
+fn a_search_for_a_long_phrase_can_be_stopped() {
+    let cluster = start("--nodes 1");
+    let client = &mut raw(&cluster, 0);
+    let places = "(SELECT string_agg((p * 60 + w % 60)::text, ',') FROM generate_series(1, 250) p)";
+    let document = format!(
+        "CREATE TABLE t AS SELECT string_agg('w' || w || ':' || {places}, ' ')::tsvector AS v \
+         FROM generate_series(1, 2000) w"
+    );
+    assert_eq!(promptly(client, &document), "SELECT 1");
+    client.query("SET statement_timeout = 300").lines();
+    let (search, start) =
+        (format!("SELECT v @@ '{}' FROM t", ["w:*"; 499].join(" <-> ")), Instant::now());
+    assert_eq!(promptly(client, &search), "ERROR 57014");
+    assert!(start.elapsed() < Duration::from_secs(3), "{:?}", start.elapsed());
+}
+
+#[test]
 fn views_in_a_circle_are_dropped_at_a_commit() {
     let cluster = start("--nodes 1");
     let client = &mut raw(&cluster, 0);

@@ -1,8 +1,10 @@
 //! A node that is short of memory or descriptors, or whose log has stalled, refuses whoever is to
 //! blame and serves the others.
 
+use std::io::Write;
 use std::net::TcpStream;
 use std::process::Stdio;
+use std::time::Duration;
 
 use tidepool_testbed::postgres::NoTls;
 use tidepool_testbed::{Cluster, RawClient, eventually, rows, sqlstate, succeed};
@@ -18,9 +20,13 @@ fn start_within_limit(arguments: &str) -> Cluster {
 }
 
 fn peak_mib(cluster: &Cluster, name: &str) -> usize {
+    memory_mib(cluster, name, "VmHWM:")
+}
+
+fn memory_mib(cluster: &Cluster, name: &str, label: &str) -> usize {
     let status = format!("/proc/{}/status", cluster.process(name).find().unwrap());
     let status = std::fs::read_to_string(status).unwrap();
-    words(status.split_once("VmHWM:").unwrap().1)[0].parse::<usize>().unwrap() >> 10
+    words(status.split_once(label).unwrap().1)[0].parse::<usize>().unwrap() >> 10
 }
 
 /// From now on it can open no file and no socket.
@@ -74,6 +80,51 @@ fn listeners_that_take_nothing_are_ended() {
     }
     let is_any_ended = |count: &str| ["(0)", "(1)", "(2)", "(3)"].contains(&count);
     eventually("one is ended", || is_any_ended(&sender.query(idlers).lines()[0]));
+}
+
+#[test]
+fn clients_that_read_no_answers_are_ended() {
+    let cluster = start_within_limit("--nodes 1");
+    let stall = |_| {
+        let mut client = raw(&cluster, 0);
+        client.query("SELECT repeat('x', 30000000)").send().is_silent_for(Duration::from_secs(60));
+        client
+    };
+    let _stalled: Vec<RawClient> = (0..30).map(stall).collect();
+    eventually("enough are ended", || memory_mib(&cluster, "node0", "VmRSS:") <= LIMIT_MIB);
+}
+
+#[test]
+fn messages_that_have_half_arrived_are_within_the_limit() {
+    let cluster = start_within_limit("--nodes 1");
+    let half = [&b"Q"[..], &39_000_000_u32.to_be_bytes(), &vec![b' '; 20_000_000]].concat();
+    let stall = |_| {
+        let mut client = raw(&cluster, 0);
+        // It may be turned away.
+        _ = client.stream.write_all(&half);
+        client
+    };
+    let _stalled: Vec<RawClient> = (0..30).map(stall).collect();
+    assert!(peak_mib(&cluster, "node0") < LIMIT_MIB, "{}", peak_mib(&cluster, "node0"));
+}
+
+#[test]
+fn a_row_that_repeats_one_long_string_is_refused_in_time() {
+    let cluster = start("--nodes 1");
+    let with = |list: String| {
+        format!(
+            "WITH long AS MATERIALIZED (SELECT repeat('x', 20000000) s) SELECT {list} FROM long"
+        )
+    };
+    let (client, many) = (&mut raw(&cluster, 0), ["s"; 60].join(", "));
+    for sql in [
+        with(format!("json_build_array({many})")),
+        format!("COPY ({}) TO STDOUT", with(many.clone())),
+        format!("COPY ({}) TO STDOUT BINARY", with(many)),
+    ] {
+        assert_eq!(client.query(&sql).lines().pop().unwrap(), "ERROR 54000");
+        assert!(peak_mib(&cluster, "node0") < 1100, "{}", peak_mib(&cluster, "node0"));
+    }
 }
 
 #[test]

@@ -81,7 +81,7 @@ impl CopyOut {
         match (execution.next(host).await?, self.format.encoding) {
             (Some(row), Encoding::Binary) => write_tuple(row, &self.types, &mut self.message)?,
             (Some(row), _) => {
-                write_line(row, &self.format, host.context(), &mut self.scratch, &mut self.message)
+                write_line(row, &self.format, host.context(), &mut self.scratch, &mut self.message)?
             }
             (None, encoding) => {
                 self.execution = None;
@@ -131,13 +131,15 @@ fn write_line(
     context: &Context,
     scratch: &mut Vec<u8>,
     line: &mut Vec<u8>,
-) {
+) -> Result<()> {
     for (position, value) in row.iter().enumerate() {
         scratch.clear();
         value.write_text(scratch, context);
         format.write_field(position, (!value.is_null()).then_some(scratch), false, line);
+        Value::check_row_size(line.len())?;
     }
     line.push(b'\n');
+    Ok(())
 }
 
 fn write_tuple(row: &[Value], types: &[Type], tuple: &mut Vec<u8>) -> Result<()> {
@@ -149,6 +151,7 @@ fn write_tuple(row: &[Value], types: &[Type], tuple: &mut Vec<u8>) -> Result<()>
             value.write_binary(of, tuple)?;
             let length = (tuple.len() - start - 4) as i32;
             tuple[start..start + 4].copy_from_slice(&length.to_be_bytes());
+            Value::check_row_size(tuple.len())?;
         }
     }
     Ok(())

@@ -64,10 +64,13 @@ pub(super) const TABLE: &[Builtin] = &[
     scalar("row_to_json", "record, bool? -> json", with_line_feeds).stable(),
     scalar("array_to_json", "anyarray, bool? -> json", with_line_feeds).stable(),
     scalar("json_build_array", "-> json; any... -> json", |args, context| {
-        built(format!(
-            "[{}]",
-            args.iter().map(|element| to_json(element, context)).collect::<Vec<_>>().join(", ")
-        ))
+        let mut elements = String::new();
+        for element in args {
+            elements
+                .extend([if elements.is_empty() { "" } else { ", " }, &to_json(element, context)]);
+            Value::check_size(elements.len())?;
+        }
+        built(format!("[{elements}]"))
     })
     .stable()
     .taking_nulls(),

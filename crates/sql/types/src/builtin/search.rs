@@ -159,7 +159,7 @@ fn show(configuration: Configuration, args: &[Value]) -> Result<Value> {
 }
 
 fn finds(query: &Value, document: &Value) -> Result<Value> {
-    value(query.as_query()?.finds(document.as_vector()?))
+    value(query.as_query()?.finds(document.as_vector()?)?)
 }
 
 fn join(joint: Joint, args: &[Value]) -> Result<Value> {

@@ -145,6 +145,7 @@ impl Options {
                 best = Some((merit, shown));
             }
         }
+        check_interrupt()?;
         let counts = tokens
             .iter()
             .scan(0, |words, token| Some(std::mem::replace(words, *words + token.words())));

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use super::query::{Joint, Query, Word};
 use super::vector::{Place, Vector};
+use crate::{Result, check_interrupt};
 
 /// Where a word is. `None` if it is there, but its places have been stripped.
 pub(super) type Finder<'a> = &'a dyn Fn(&Word) -> Option<BTreeSet<u32>>;
@@ -41,17 +42,20 @@ impl Vector {
 }
 
 impl Query {
-    pub(crate) fn finds(&self, document: &Vector) -> bool {
-        self.holds(&|word| {
+    pub(crate) fn finds(&self, document: &Vector) -> Result<bool> {
+        let is_found = self.holds(&|word| {
             let is_stripped = document.places_of(word).any(Vec::is_empty);
             let places = document.places_of(word).flatten().filter(|place| word.admits(place));
             (!is_stripped).then(|| places.map(|place| place.at.into()).collect())
-        })
+        });
+        check_interrupt().map(|()| is_found)
     }
 
+    /// Once the statement is interrupted this gives up, with any answer. So the caller must look too.
     pub(super) fn holds(&self, find: Finder<'_>) -> bool {
         match self {
             Query::Empty => false,
+            _ if check_interrupt().is_err() => false,
             Query::Word(word) => find(word).is_none_or(|places| !places.is_empty()),
             Query::Not(inner) => !inner.holds(find),
             Query::Pair(Joint::And, sides) => sides.iter().all(|side| side.holds(find)),
@@ -67,6 +71,7 @@ impl Query {
         let nowhere = Ends { places: BTreeSet::new(), is_negated: false, width: 0 };
         let (joint, [left, right]) = match self {
             Query::Empty => return Some(nowhere),
+            _ if check_interrupt().is_err() => return Some(nowhere),
             Query::Word(word) => return Some(Ends { places: find(word)?, ..nowhere }),
             Query::Not(inner) => {
                 return inner.ends(find).map(|it| Ends { is_negated: !it.is_negated, ..it });
