@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of an outside review of
 `01ec486`.
 
-Of 348: 322 fixed, 6 refused, 11 left, 9 no bug.
+Of 349: 323 fixed, 6 refused, 11 left, 9 no bug.
 
 ## backups
 
@@ -335,6 +335,7 @@ Of 348: 322 fixed, 6 refused, 11 left, 9 no bug.
 | wrong | [hstore of a row with a constant timestamptz was folded into a shared plan](hstore-of-a-row-was-folded.md) | fixed |
 | wrong | [width_bucket, DISTINCT aggregates and the order of jsonb ignored an ICU collation](icu-collation-was-ignored.md) | fixed |
 | wrong | [Partitions by ranges of jsonb ignored the database's ICU collation](jsonb-ranges-ignore-icu.md) | refused |
+| wrong | [In a procedure, any CALL, SET or DDL made the loops around it read all their rows](loop-is-read-at-any-call.md) | fixed |
 | wrong | [A foreign key acted before the triggers of a row that moved to another partition](moved-row-cascades-too-early.md) | fixed |
 | wrong | [An ALTER TYPE that changed only the collation did not check a CHECK again](new-collation-left-a-check-unchecked.md) | fixed |
 | wrong | [Three oddities of PostgreSQL give another answer here](oddities-are-not-followed.md) | left |

@@ -69,6 +69,7 @@ pub(crate) struct Calls {
     pub trigger_depth: u32,
     pub constants: crate::routine::Constants,
     pub readings: crate::routine::Readings,
+    pub loops: crate::routine::LentLoops,
     /// The owner of the innermost function that is SECURITY DEFINER.
     pub definer: Option<ObjectId>,
     /// What [`Host::act_as`] has put aside: the definer, and the settings if they are to come back.

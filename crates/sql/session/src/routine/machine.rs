@@ -66,6 +66,31 @@ pub(super) enum Source {
     Elements(std::vec::IntoIter<Value>, Type),
 }
 
+/// The loops of the procedures that are waiting for another.
+#[derive(Default)]
+pub(crate) struct LentLoops(Vec<Source>);
+
+impl LentLoops {
+    async fn store(&mut self, session: &mut Session) -> Result<()> {
+        for source in &mut self.0 {
+            if let Source::Portal(name) = source {
+                let cursor = session.detach_cursor(name).await?;
+                let shape = shape_of(cursor.columns.as_deref().unwrap_or_default());
+                *source = Source::Rows(LoopRows::new(*cursor, shape, true));
+            }
+            let Source::Rows(rows) = source else { continue };
+            if rows.cursor.prepared.runs_as_read().is_none() {
+                bail!(
+                    OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "cannot perform transaction commands inside a cursor loop that is not read-only"
+                );
+            }
+            rows.cursor.store(session).await?;
+        }
+        Ok(())
+    }
+}
+
 /// The rows of a loop's query.
 pub(super) struct LoopRows {
     cursor: Cursor,
@@ -440,14 +465,14 @@ impl<'call> Machine<'call> {
     ) -> Result<()> {
         self.check_volatility(prepared)?;
         let caller = if arguments.is_some() { Caller::Function } else { self.caller() };
-        if caller == Caller::Procedure && !matches!(prepared.action, Action::Query(_)) {
-            Box::pin(self.store_loops()).await?;
-        }
+        self.frame.session.transaction().breathe().await?;
+        let may_end = caller == Caller::Procedure && !matches!(prepared.action, Action::Query(_));
+        let lent = may_end.then(|| self.lend_loops());
         let Frame { session, values, .. } = &mut self.frame;
         let arguments = arguments.unwrap_or(values);
-        session.transaction().breathe().await?;
-        self.row_count =
-            session.perform(prepared, arguments, &mut Sink::Discard, caller).await?.rows();
+        let outcome = session.perform(prepared, arguments, &mut Sink::Discard, caller).await;
+        lent.into_iter().for_each(|first| self.take_back_loops(first));
+        self.row_count = outcome?.rows();
         Ok(())
     }
 
@@ -539,14 +564,15 @@ impl<'call> Machine<'call> {
                 (count, shape, false)
             }
         };
+        // A handler of the errors below sees these too.
+        self.row_count = count;
+        if is_static {
+            self.set_found(count > 0);
+        }
         if count == 0 && is_strict {
             bail!(NO_DATA_FOUND, "query returned no rows");
         } else if count > 1 && (is_strict || (is_static && is_write)) {
             bail!(TOO_MANY_ROWS, "query returned more than one row");
-        }
-        self.row_count = count;
-        if is_static {
-            self.set_found(count > 0);
         }
         self.frame.assign_row(into, &shape, (count > 0).then_some(row)).await
     }
@@ -578,10 +604,10 @@ impl<'call> Machine<'call> {
             targets.push((target, &parameter.data_type));
         }
         let caller = self.caller();
-        if caller == Caller::Procedure {
-            self.store_loops().await?;
-        }
-        let mut cursor = self.frame.session.open(prepared, &self.frame.values, caller).await?;
+        let lent = (caller == Caller::Procedure).then(|| self.lend_loops());
+        let cursor = self.frame.session.open(prepared, &self.frame.values, caller).await;
+        lent.into_iter().for_each(|first| self.take_back_loops(first));
+        let mut cursor = cursor?;
         let outputs = cursor.next(self.frame.session).await?.unwrap_or_default();
         for ((target, from), value) in targets.iter().zip(outputs) {
             self.frame.assign(target, value.clone(), from).await?;
@@ -765,20 +791,36 @@ impl<'call> Machine<'call> {
         Ok(Some(value))
     }
 
-    /// Reads the rest of each loop's rows, which are about to lose their transaction.
+    fn loops(&mut self) -> impl Iterator<Item = &mut Source> {
+        self.controls.iter_mut().filter_map(|control| match control {
+            Control::Loop { source, .. } => Some(source),
+            _ => None,
+        })
+    }
+
+    /// Leaves its loops with the session, where a procedure that ends the transaction finds them.
+    /// Returns the position of the first.
+    fn lend_loops(&mut self) -> usize {
+        let mut lent = std::mem::take(&mut self.frame.session.calls.loops.0);
+        let first = lent.len();
+        lent.extend(self.loops().map(|it| std::mem::replace(it, Source::Portal(String::new()))));
+        self.frame.session.calls.loops.0 = lent;
+        first
+    }
+
+    fn take_back_loops(&mut self, first: usize) {
+        let lent = self.frame.session.calls.loops.0.split_off(first);
+        self.loops().zip(lent).for_each(|(place, source)| *place = source);
+    }
+
+    /// Reads the rest of the rows of its loops and its callers', which are about to lose their transaction.
     async fn store_loops(&mut self) -> Result<()> {
-        for control in &mut self.controls {
-            let Control::Loop { source, .. } = control else { continue };
-            if let Source::Portal(name) = source {
-                let cursor = self.frame.session.detach_cursor(name).await?;
-                let shape = shape_of(cursor.columns.as_deref().unwrap_or_default());
-                *source = Source::Rows(LoopRows::new(*cursor, shape, true));
-            }
-            if let Source::Rows(rows) = source {
-                rows.cursor.store(self.frame.session).await?;
-            }
-        }
-        Ok(())
+        let first = self.lend_loops();
+        let mut all = std::mem::take(&mut self.frame.session.calls.loops);
+        let outcome = all.store(self.frame.session).await;
+        self.frame.session.calls.loops = all;
+        self.take_back_loops(first);
+        outcome
     }
 
     async fn end_transaction(&mut self, commits: bool, chains: bool) -> Result<()> {
@@ -789,13 +831,6 @@ impl<'call> Machine<'call> {
             bail!(
                 INVALID_TRANSACTION_TERMINATION,
                 "cannot {verb} while a subtransaction is active"
-            );
-        }
-        let has_written = |it: &Control<'_>| matches!(it, Control::Loop { source: Source::Rows(rows), .. } if rows.cursor.prepared.runs_as_read().is_none());
-        if self.controls.iter().any(has_written) {
-            bail!(
-                OBJECT_NOT_IN_PREREQUISITE_STATE,
-                "cannot perform transaction commands inside a cursor loop that is not read-only"
             );
         }
         self.store_loops().await?;

@@ -26,6 +26,7 @@ use cache::RoutineCache;
 use compiler::Compiler;
 pub(crate) use constants::Constants;
 use frame::Frame;
+pub(crate) use machine::LentLoops;
 use machine::Machine;
 use program::{Operation, Query, Routine};
 pub(crate) use readings::Readings;
