@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of an outside review of
 `01ec486`.
 
-Of 349: 323 fixed, 6 refused, 11 left, 9 no bug.
+Of 350: 323 fixed, 6 refused, 12 left, 9 no bug.
 
 ## backups
 
@@ -19,6 +19,7 @@ Of 349: 323 fixed, 6 refused, 11 left, 9 no bug.
 | loss | [A backup of a standby restored tables that shared their rows](backup-of-a-standby.md) | refused |
 | loss | [A complete backup restored a table empty](backup-of-a-table-dropped-while-read.md) | fixed |
 | loss | [A backup went on in an archive that had lost its end](backup-resumes-over-a-gap.md) | fixed |
+| loss | [A clone can hide the last segment of a backup that was killed](clone-hides-the-last-segment.md) | left |
 | loss | [A restore gave a clone's data for the original's](clone-shares-an-archive.md) | fixed |
 | loss | [Increments whose sum passes 10^24 could not be restored](merged-increments-exceed-escrow.md) | fixed |
 | loss | [A standby was promoted from a place that lacked its archive](promote-accepts-a-place-without-the-archive.md) | fixed |

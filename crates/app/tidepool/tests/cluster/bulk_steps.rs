@@ -321,6 +321,10 @@ fn a_function_cannot_change_the_table_whose_rows_ddl_is_going_through() {
         ("plain", "ALTER TABLE plain ALTER n TYPE bigint USING f(n)"),
         ("plain", "ALTER TABLE plain ADD twin int GENERATED ALWAYS AS (f(n)) STORED"),
         ("plain", "ALTER TABLE plain ADD CHECK (f(n) < 2)"),
+        (
+            "plain",
+            "ALTER TABLE plain ADD CONSTRAINT low CHECK (f(n) < 2) NOT VALID; ALTER TABLE plain VALIDATE CONSTRAINT low",
+        ),
         ("plain", "CREATE INDEX ON plain (f(n))"),
         ("whole", "CREATE INDEX ON part (f(n))"),
     ] {

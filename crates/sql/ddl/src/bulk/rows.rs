@@ -76,7 +76,7 @@ pub struct TableRows {
 }
 
 impl TableRows {
-    pub fn seen_by(view: &View, table: &Table) -> TableRows {
+    pub fn seen_by(ddl: &Ddl<'_>, view: &View, table: &Table) -> TableRows {
         let rows = TreeRows {
             transaction: view.transaction().clone(),
             tree: table.tree,
@@ -85,7 +85,8 @@ impl TableRows {
             batch: RowBatch::default(),
             offset: 0,
         };
-        TableRows { table: table.clone(), rows, values: Vec::new(), bytes: 0, scanning: None }
+        let scanning = Some(ddl.session.start_scanning(table.id));
+        TableRows { table: table.clone(), rows, values: Vec::new(), bytes: 0, scanning }
     }
 
     pub async fn next(&mut self) -> Result<Option<(&[u8], &mut Vec<Value>)>> {

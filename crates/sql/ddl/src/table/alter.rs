@@ -411,13 +411,13 @@ impl Ddl<'_> {
         let (mut table, view) = (Table::clone(&old), self.transaction.latest_view());
         if let Some(check) = table.checks.iter_mut().find(|check| check.name == name) {
             if !std::mem::replace(&mut check.validated, true) {
-                self.validate_rows(&old, check, TableRows::seen_by(&view, &old)).await?;
+                self.validate_rows(&old, check, TableRows::seen_by(self, &view, &old)).await?;
             }
         } else if let Some(key) = table.foreign_keys.iter_mut().find(|key| key.name == name) {
             if !std::mem::replace(&mut key.validated, true) {
                 self.rely_on(&[key.parent]).await?;
                 let parents = Parents::new(&old, key, self.table(key.parent)?);
-                parents.read_all(self, TableRows::seen_by(&view, &old), Some(&view)).await?;
+                parents.read_all(self, TableRows::seen_by(self, &view, &old), Some(&view)).await?;
             }
         } else {
             bail!(
