@@ -24,6 +24,7 @@ PROMISES = {
 # The design allows a lease 2 s at most.
 LEASE_SECONDS = 2
 ALWAYS_ALLOWED = {'40001', '40P01', '57P03', '08007', '57P01', 'lost', 'hung'}
+TIMEOUTS = {'statement_timeout': '57014', 'lock_timeout': '55P03'}
 # These go on when the disks are full.
 READS = {'balance', 'total', 'lane', 'coins', 'imported', 'consume', 'listen', 'counter', *payday.KINDS}
 
@@ -68,6 +69,7 @@ def check_errors(record):
         state = operation.get('state')
         if state == 'hung': yield 'Live', f'no answer to {operation}'
         if state is None or state in ALWAYS_ALLOWED or state in operation.get('provokes', ()): continue
+        if state == TIMEOUTS.get(operation.get('setting', '').partition('=')[0]): continue
         met_full_disks = any(operation['end'] > start and operation['begin'] < end for start, end in full)
         if state == '53100' and met_full_disks and operation['kind'] not in READS: continue
         yield 'KnownErrors', str(operation)

@@ -32,7 +32,7 @@ class Client:
     "It stays with a random node for a while, and goes to another when that one fails."
     def __init__(self, number, endpoints, options):
         self.endpoints, self.accounts, self.rows = endpoints, options.accounts, options.rows
-        self.database = options.database
+        self.database, self.settings, self.setting = options.database, options.settings, None
         self.random = random.Random(f'{options.seed} {number}')
         self.number, self.count, self.connection, self.node, self.lines = number, 0, None, None, io.StringIO()
 
@@ -40,9 +40,15 @@ class Client:
         if self.connection and self.random.random() < 0.003: self.disconnect()
         if not self.connection:
             self.node = self.random.choice(sorted(self.endpoints))
-            try: self.connection = Connection(self.endpoints[self.node], database=self.database)
-            except Lost: time.sleep(0.05)
+            try: self.connection = self.log_in()
+            except (Lost, SqlError): time.sleep(0.05)
         return self.connection
+
+    def log_in(self):
+        connection = Connection(self.endpoints[self.node], database=self.database)
+        if self.settings: self.setting = self.random.choice([None, *self.settings])
+        if self.setting: connection.ok(f'set {self.setting}')
+        return connection
 
     def disconnect(self):
         self.connection.close()
@@ -53,6 +59,7 @@ class Client:
         "Records what the block does. An error ends the block, and the client's turn goes on after it."
         self.count += 1
         operation = dict(kind=kind, id=self.number * 10**7 + self.count, node=self.node, **fields, begin=time.time())
+        if self.setting: operation['setting'] = self.setting
         try:
             yield operation
             operation.update(end=time.time(), outcome='ok')

@@ -125,6 +125,8 @@ def node_serves_without_a_lease(record):
 @lie('KnownErrors')
 def internal_error(record): later(record, 'draw', outcome='failed', state='XX000')
 @lie('KnownErrors')
+def timeout_that_was_not_set(record): later(record, 'draw', outcome='failed', state='57014', setting='lock_timeout=5')
+@lie('KnownErrors')
 def full_without_a_full_disk(record): later(record, 'draw', outcome='failed', state='53100')
 @lie('KnownErrors')
 def read_fails_on_full_disks(record):

@@ -25,7 +25,7 @@ OTHERWISE = dict(payday_clients=0, cache_mib=64, network='router')
 
 def parse():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.set_defaults(database='tidepool', tool_seconds=2 * PATIENCE)
+    parser.set_defaults(database='tidepool', settings=[], tool_seconds=2 * PATIENCE)
     commands = parser.add_subparsers(dest='command', required=True)
     run = commands.add_parser('run', help='record a cluster through faults, and check the record; needs root')
     drill = commands.add_parser('drill', help='try what the documents tell an operator; needs root')
@@ -45,6 +45,7 @@ def parse():
                               payday_accounts=1_000_000, payday_flags='').items():
         run.add_argument('--' + name.replace('_', '-'), type=type(default), default=default, help=f'[default: {default}]')
     run.add_argument('--network', choices=NETWORKS)
+    run.add_argument('--settings', nargs='+', default=[], metavar='NAME=VALUE', help='each connection of a client takes one of them, or none')
     run.add_argument('--without', nargs='+', default=[], metavar='TURN', help='clients to leave out, whose known bug hides others')
     run.set_defaults(turns=math.inf)
     sample = commands.add_parser('sample', help="record a few turns of each client on any server, such as PostgreSQL, and check them")
