@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of an outside review of
 `01ec486`.
 
-Of 350: 323 fixed, 6 refused, 12 left, 9 no bug.
+Of 351: 324 fixed, 6 refused, 12 left, 9 no bug.
 
 ## backups
 
@@ -397,6 +397,7 @@ Of 350: 323 fixed, 6 refused, 12 left, 9 no bug.
 | stop | [Stores that were restarted on full disks never served again](full-stores-could-not-boot.md) | fixed |
 | stop | [Full stores that lack more than their reserves hold can't boot](full-stores-lack-more-than-their-reserves.md) | left |
 | stop | [A store that had lost nothing could take its disk for an old one](good-disk-passed-for-old.md) | fixed |
+| stop | [With one store full and another dead, commits spent the reserve, and DROP hung](one-full-store-and-one-dead.md) | fixed |
 | stop | [One request outlasted an audit's patience of 12 s](request-outlasted-twelve-seconds.md) | no bug |
 | stop | [A second process that took itself for a store became a second leader](second-process-as-a-store.md) | fixed |
 | stop | [A name whose first address was silent could never be called](silent-address-hid-the-next.md) | fixed |

@@ -29,6 +29,11 @@ pub const RUN_BYTES: usize = 1 << 20;
 /// Boots have even numbers. An odd one means that the store's peers have written it off.
 pub type Boots = [u64; COPIES];
 
+/// No boot has an odd number. A store's peers give it one when they take it for dead.
+pub fn is_written_off(boot: u64) -> bool {
+    boot % 2 == 1
+}
+
 /// How far a store's disk has come: its last boot that served, and a count of its synced batches.
 /// A store that hears of more than its disk has knows that the disk is old.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -21,6 +21,8 @@ pub struct History {
     pub fair_until: Time,
     /// The stores whose disks have been full, and when that began and ended.
     pub full_disks: Vec<(usize, Range<Time>)>,
+    /// The stores that have crashed, from then until they served again.
+    pub dead_stores: Vec<(usize, Range<Time>)>,
     /// When each node was told to leave.
     pub leaving: BTreeMap<Incarnation, Time>,
     pub evicted: BTreeMap<Incarnation, Time>,
@@ -147,12 +149,16 @@ impl History {
             .flat_map(|attempt| attempt.calls.iter().map(move |call| (attempt, call)))
     }
 
-    /// Whether two stores of one group are full, or were so lately that a node may not know better.
+    /// Whether two stores of one group are full, or one is and another is dead, or that was so lately
+    /// that a node may not know better.
     pub fn lacks_space(&self, at: Time) -> bool {
         let is_recent =
             |time: &Range<Time>| time.start < at && at.saturating_sub(seconds(2)) < time.end;
         let full = || self.full_disks.iter().filter(|(_, time)| is_recent(time)).map(|it| it.0);
-        full().any(|one| full().any(|other| one != other && one / COPIES == other / COPIES))
+        let dead = || self.dead_stores.iter().filter(|(_, time)| is_recent(time)).map(|it| it.0);
+        full().any(|one| {
+            full().chain(dead()).any(|other| one != other && one / COPIES == other / COPIES)
+        })
     }
 
     pub fn log(&mut self, log: Incarnation) -> &mut Log {

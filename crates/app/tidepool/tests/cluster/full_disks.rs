@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::{Child, Stdio};
 
 use tidepool_testbed::postgres::Client;
-use tidepool_testbed::{Cluster, RawClient, eventually, rows, sqlstate};
+use tidepool_testbed::{Cluster, RawClient, eventually, rows, sqlstate, succeed};
 
 use crate::greedy_clients::raw;
 use crate::start;
@@ -95,6 +95,19 @@ fn a_listener_that_came_while_the_disks_were_full_misses_nothing() {
     eventually("it is heard", || hears(listener, "bell299: first"));
     sender.batch_execute("NOTIFY bell0, 'second'").unwrap();
     eventually("it is heard", || hears(listener, "bell0: second"));
+}
+
+#[test]
+fn one_full_disk_beside_a_dead_store_refuses_commits_and_keeps_its_reserve_for_a_drop() {
+    let mut disks = SmallDisks::start("--nodes 1 --threads 1");
+    let client = &mut disks.cluster.connect(0);
+    disks.cluster.kill("store2");
+    disks.ballasts.truncate(1);
+    eventually("it is written off", || {
+        succeed(&mut disks.cluster.tidepool(&["status"])).contains("either can restart")
+    });
+    disks.fill(client);
+    client.batch_execute("DROP TABLE filler").unwrap();
 }
 
 #[test]

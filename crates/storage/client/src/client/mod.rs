@@ -233,14 +233,19 @@ impl QuorumClient {
         self.channels.iter().flatten().any(|channel| channel.is_at_work(now))
     }
 
-    /// Whether so many stores of some group have full disks that it can take no more data.
+    /// Whether so many stores of some group have full disks that it can take no more data. One that
+    /// its peers have written off has no space to offer either, so then one full disk is enough.
     pub fn is_out_of_space(&self) -> bool {
         let layout = self.config.layout;
         self.places().any(|(lane, group)| {
             let channels = &self.channels[lane as usize];
+            let boots = &self.boots[lane as usize][usize::from(group.0)];
+            let is_full =
+                |seat: Seat| channels[usize::from(layout.store_at(group, seat).0)].is_full;
             let has_space =
-                |seat: &Seat| !channels[usize::from(layout.store_at(group, *seat).0)].is_full;
-            layout.seats().filter(has_space).count() < layout.quorum()
+                |seat: &Seat| !is_full(*seat) && !protocol::is_written_off(boots[*seat]);
+            layout.seats().any(is_full)
+                && layout.seats().filter(has_space).count() < layout.quorum()
         })
     }
 

@@ -16,7 +16,9 @@ mod write_off;
 use bytes::Bytes;
 use tidepool_base::storage::Urgency;
 use tidepool_base::{ClusterId, Incarnation, Moment, StoreId};
-use tidepool_store_client::protocol::{self, Boots, Call, Outcome, Progress, Reply, Request};
+use tidepool_store_client::protocol::{
+    self, Boots, Call, Outcome, Progress, Reply, Request, is_written_off,
+};
 use tidepool_store_client::{COPIES, Lane, RangeSet, Seat, Spread};
 
 use self::catch_up::{CatchUp, Stage};
@@ -25,7 +27,7 @@ use self::moving_in::MovingIn;
 use self::outbox::{Frame, Outbox};
 use self::progress::Counts;
 use self::upkeep::Upkeep;
-use self::write_off::{Attendance, is_written_off};
+use self::write_off::Attendance;
 use crate::contents::{self, Contents};
 use crate::journal::{BatchNumber, Journal, Location};
 use crate::peer::{Body, PeerMessage};

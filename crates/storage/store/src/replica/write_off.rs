@@ -12,6 +12,7 @@
 //! death costs A a catch-up, and nothing more.
 
 use tidepool_base::{Moment, StoreId};
+use tidepool_store_client::protocol::is_written_off;
 use tidepool_store_client::{COPIES, Seat};
 
 use super::Replica;
@@ -38,10 +39,6 @@ impl Attendance {
         (self.last_heard[seat], self.refuses_calls[seat]) = (now, false);
         self.has_heard_a_peer = true;
     }
-}
-
-pub(super) fn is_written_off(boot: u64) -> bool {
-    boot % 2 == 1
 }
 
 pub(super) fn boot_after(boot: u64) -> u64 {

@@ -12,7 +12,7 @@ use super::consensus::{ConsensusEvent, VOTERS, caller};
 use super::disk::SimulatedDisk;
 use crate::network::{Packet, Place};
 use crate::random::Random;
-use crate::time::{Clock, millis};
+use crate::time::{Clock, NEVER, millis};
 use crate::world::{Event, World, note};
 
 pub const CLUSTER: ClusterId = ClusterId(7);
@@ -146,6 +146,7 @@ impl World {
             process.boot += 1;
             note!(self, "store{store} crashes");
             self.count("store crashes", 1);
+            self.history.dead_stores.push((store, self.now()..NEVER));
             self.disconnect(Place::Store(store));
             self.refuse_calls(store, true);
         }
@@ -251,6 +252,20 @@ impl World {
             self.start_jobs(store, lane);
         }
         self.carry_out_for_keeper(store);
+        self.note_return(store);
+    }
+
+    fn note_return(&mut self, store: usize) {
+        let now = self.now();
+        let spells = self.history.dead_stores.iter_mut();
+        for (_, spell) in spells.filter(|(dead, spell)| *dead == store && spell.end == NEVER) {
+            let serves = |it: &LaneStatus| {
+                matches!(it.condition, Condition::Serving | Condition::ShortOfSpace)
+            };
+            if self.stores[store].statuses().is_some_and(|lanes| lanes.iter().all(serves)) {
+                spell.end = now;
+            }
+        }
     }
 
     /// Each takes its own time, so reads finish in any order.
