@@ -1,13 +1,13 @@
-# Wide rows that are named by their keys are all fetched at once to be locked
+# Locking many wide rows needs more memory than a tight limit leaves
 
 Area: hangs. Kind: stop. Outcome: left.
 
-Newly found, as a sibling of the join of wide rows. `hangs/listed_wide_rows_are_locked_at_once.py` shows it, and is
-expected to fail. A lock brings its whole row, and these locks are asked for before any row has been seen, so nothing
-tells their size. The same goes for a queue's SKIP LOCKED.
+Found as a sibling of the join of wide rows. `hangs/listed_wide_rows_are_locked_at_once.py` shows it, and is expected to fail.
 
-It is left. The owner would have to grant a lock and hold its row back, which changes what a grant means for chains
-and for spills.
+**What is fixed.** A lock brings its whole row, and up to 255 were asked for before any had been seen. A transaction now asks for 32 of a tree's
+rows at first, and then for as many as the widths so far allow. `few_rows_are_asked_for_until_their_width_is_known` in
+`compute/txn/tests/spilling` holds it to that. It costs a round trip for a statement that locks or inserts 33 to 256 rows, and two for a longer one.
 
-Rows that a scan finds are locked in batches too. Ending those by the bytes scanned was tried, and taken out again: the peaks
-(about 700 MiB for 400 MB of rows) did not reliably fall, so the spill that follows may hold as much.
+**What is left.** The script's node has 120 MiB to spare, and spilling rows of 2 MB takes about 150: the slots, four batches, the log, and pages that
+hold both the row and its intent. A loop that locks one row at a time peaks as high (329 MiB) as the list does now (341), and gets 53200 too.
+An intent that only locks would have to leave its row in place. And a run of narrow rows may still be followed by one of wide ones.

@@ -14,10 +14,14 @@ the stores, which were asked for 1,000 pages a second. The trace shows two sourc
 - The tree of a spill's notes empties in long runs, and each retirement's detour walks along its run, some with over 400 messages.
   Half of all page reads are of that tree.
 
-**Why it is left.** Either cure changes how leaves are retired, which needs more review and more sweeps than there was time for.
+**What was done.** `--seed 32 --spills` began to fail the same way when locking changed. Small batches now widen the same few notes (`spill/notes.rs`),
+and a scan whose snapshot sees all batches no longer reads its range twice. Of 24 runs of the first shape, 14 failed before, 6 with the first change, and 4 with both.
+Merely leaving out the notes that others cover did little, since most batches of an index lie side by side.
+
+**Why it is left.** The rest is the links to retired leaves. That cure changes the tree's invariants, which is a greater risk than the issue.
 The simulator's limit and workload are unchanged.
 
 **The test.** `a_queue_of_spilling_transactions_drains_in_time` in the simulator's `tests/seeds.rs` is expected to fail. It runs the shape
-under up to 24 seeds, since any change moves the course of a single one.
+under up to 99 seeds, since any change moves the course of a single one.
 
 **A wrong guess.** We first took it for a lost wake-up, since one client had waited for the lock for 44 s. It was the last in the queue.

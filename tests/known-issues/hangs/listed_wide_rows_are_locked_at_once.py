@@ -1,7 +1,6 @@
-"""A statement that names its rows by a list of keys locks up to 255 of them in one request, and each lock brings its whole row.
+"""A statement locks its first 32 rows in one request. Each lock brings its whole row, and is spilled with it.
 
-With rows of megabytes that takes the node, and the rows' owners, far past --memory-mib before the guard can stop it.
-A statement that finds its rows by a scan locks as many at once. Should: lock them a few at a time, as they are read.
+With rows of megabytes that takes a node past a tight --memory-mib, and the guard stops it. Should: need little memory for locks.
 """
 import re
 from harness import *

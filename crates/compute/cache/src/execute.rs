@@ -97,7 +97,7 @@ impl PageCache {
                 }
             }
             Action::Lock { ref key, ref want, .. }
-                if reads_beside_writers(key, want, page, locks) =>
+                if reads_beside_writers(caller.transaction, key, want, page, locks) =>
             {
                 unblocked.extend(locks.admit_read(operation, outbox));
             }
@@ -284,10 +284,19 @@ fn must_not_grow(owned: &Owned, writer: TransactionId, site: &Site) -> bool {
 
 /// `KeyShare` doesn't wait for a writer's lock, and nor does an increment that misses its row. Yet
 /// a writer that has been acknowledged may not have installed. So where the answer depends on the
-/// row, they first wait as a read would.
-fn reads_beside_writers(key: &[u8], want: &Want, page: &Page, locks: &LockTable) -> bool {
+/// row, they first wait as a read would. So does a large transaction, which passes its own batches' locks.
+fn reads_beside_writers(
+    asker: TransactionId,
+    key: &[u8],
+    want: &Want,
+    page: &Page,
+    locks: &LockTable,
+) -> bool {
     match (want.mode, &want.condition) {
         (LockMode::KeyShare, Condition::Fetch) => true,
+        (_, Condition::Fetch | Condition::FetchUnlessTaken) if locks.has_writer_for(key, asker) => {
+            true
+        }
         (LockMode::KeyShare, _) => leaf(page).newest(key).0.is_none(),
         _ => locks.has_writer(key) && misses_row(key, want, leaf(page)),
     }

@@ -102,6 +102,14 @@ impl LockTable {
             || self.locks.gap_at(key).is_some()
     }
 
+    /// Whether one of the key's writers works for this transaction: see [`Want::principal`].
+    ///
+    /// [`Want::principal`]: crate::message::Want::principal
+    pub fn has_writer_for(&self, key: &[u8], principal: TransactionId) -> bool {
+        let row = self.locks.rows.get(key);
+        row.is_some_and(|row| row.writers().any(|holder| holder.principal == Some(principal)))
+    }
+
     pub fn keeps_a_reader_waiting(&self, writer: TransactionId) -> bool {
         self.readers.iter().any(|reader| reader.writers.binary_search(&writer).is_ok())
     }

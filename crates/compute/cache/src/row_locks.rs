@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tidepool_base::{Key, Row, Timestamp, TransactionId, is_intent};
 use tidepool_btree::Leaf;
-use tidepool_txn::{LockMode, LockedRow};
+use tidepool_txn::{LockMode, LockedRow, is_surely_a_row};
 
 use crate::chain::{Chain, Tail};
 use crate::escrow::Terms;
@@ -262,7 +262,7 @@ impl RowLocks {
             want.condition,
             Condition::Absent | Condition::AbsentSince(_) | Condition::FetchUnlessTaken
         ) && self.holders.iter().all(|holder| holder.mode.only_locks())
-            && leaf.newest(key).0.is_some_and(|row| !is_intent(&row))
+            && leaf.newest(key).0.is_some_and(|row| is_surely_a_row(&row))
     }
 
     pub fn admits(&mut self, terms: &Terms, row: &[u8]) -> bool {

@@ -28,7 +28,8 @@ use tidepool_base::{Incarnation, RowBatch, Timestamp, TransactionId, TreeId};
 pub use tokio::time::Instant;
 pub use transaction::{
     ClockGuard, DrawingHabit, IncrementHabit, Increments, Interrupt, Isolation, Loan, Locked,
-    RehearsalHabit, Savepoint, Scanner, Script, Transaction, View, ViewAge, sweep, unswept_tree,
+    RehearsalHabit, Savepoint, Scanner, Script, Transaction, View, ViewAge, is_surely_a_row, sweep,
+    unswept_tree,
 };
 
 /// Rises on every node before a transaction that closed a table lock is acknowledged, before that table lock

@@ -444,7 +444,10 @@ impl Database {
         row: &RowKey,
         conflicts: impl Fn(&Hold) -> bool,
     ) -> Result<(), Stop> {
-        let is_own = |holder| holder == id || Some(holder) == self.transactions[&id].principal;
+        let works_for = |errand, main| {
+            self.transactions.get(&errand).is_some_and(|it| it.principal == Some(main))
+        };
+        let is_own = |holder| holder == id || works_for(id, holder) || works_for(holder, id);
         let blockers = self.holders(row).filter(|(by, hold)| !is_own(*by) && conflicts(hold));
         blocked_by(blockers.map(|(holder, _)| *holder).collect())
     }
@@ -572,7 +575,7 @@ impl Database {
     /// Whether there is a row that no one has done more than lock.
     fn is_taken(&self, row: &RowKey) -> bool {
         self.read(row, Timestamp::MAX)
-            .is_ok_and(|found| found.row.is_some_and(|it| !is_intent(&it)))
+            .is_ok_and(|found| found.row.is_some_and(|it| crate::is_surely_a_row(&it)))
             && self.holders(row).all(|(_, hold)| matches!(hold, Hold::Lock(it) if it.only_locks()))
     }
 

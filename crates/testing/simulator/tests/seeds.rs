@@ -55,7 +55,7 @@ fn seeds_that_once_failed_pass() {
     assert_all_pass(shapes.len(), |index| shapes[index as usize].clone());
 }
 
-/// A known issue. About half of this shape's runs show it, so it takes no particular course.
+/// A known issue. About a sixth of this shape's runs show it, so it takes no particular course.
 #[test]
 #[should_panic(expected = "no request hangs: clients remain")]
 fn a_queue_of_spilling_transactions_drains_in_time() {
@@ -65,7 +65,7 @@ fn a_queue_of_spilling_transactions_drains_in_time() {
         shape
     };
     let mut failure = None;
-    sweep(1..25, 2, shape_of, |_, violation| {
+    sweep(1..100, 2, shape_of, |_, violation| {
         failure = Some(violation);
         false
     });

@@ -17,7 +17,7 @@ pub struct Held {
     pub location: Location,
     /// One bit for each mode. The weaker ones count too, since a savepoint may go back to them.
     modes: u8,
-    is_sweep: bool,
+    pub is_sweep: bool,
     /// Each is a [`Condition::Allows`].
     reservations: Vec<Condition>,
 }

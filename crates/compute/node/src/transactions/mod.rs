@@ -25,7 +25,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId};
 use tidepool_cache::{Action, Answer, Location, Locks, Ticket};
-use tidepool_txn::{Cost, EngineError, Reply, Request, RowKey, TableLock};
+use tidepool_txn::{Cost, EngineError, Reply, Request, RowKey, TableLock, WaitPolicy};
 
 use crate::services::Services;
 use crate::transactions::acquire::Acquisition;
@@ -177,12 +177,27 @@ impl Transaction {
         }
     }
 
+    /// A sweep waits for room before it locks, and not as it commits: NOWAIT waits for its locks.
+    fn lacks_log_room(&self, shard: &Services, request: &Request) -> bool {
+        let (log, max_bytes) = (&shard.log, shard.config.max_log_bytes);
+        let is_sweeping = || self.held.values().any(|held| held.is_sweep);
+        let has_room = match request {
+            Request::Commit(it) => it.writes.is_empty() || log.has_room_for(&it.writes, max_bytes),
+            // A statement that sweeps a row in order to lock it may be a NOWAIT itself.
+            Request::Lock { wait: WaitPolicy::Sweep, .. } => match self.companion {
+                Some(_) if !self.writes_intents => log.has_room(max_bytes),
+                _ => log.has_bulk_room(max_bytes),
+            },
+            _ => true,
+        };
+        !has_room && !is_sweeping()
+    }
+
     pub fn start(&mut self, shard: &mut Services, request: Request) {
         // "Committed" is the one reply that is not checked against the lease, so its request is.
-        let must_wait = matches!(&request, Request::Commit(it) if !it.writes.is_empty()
-            && (shard.now >= shard.standing.lease_until
-                || !shard.log.has_room_for(&it.writes, shard.config.max_log_bytes)));
-        if !shard.standing.is_open() || must_wait {
+        let lacks_lease = matches!(&request, Request::Commit(it) if !it.writes.is_empty())
+            && shard.now >= shard.standing.lease_until;
+        if !shard.standing.is_open() || lacks_lease || self.lacks_log_room(shard, &request) {
             self.work = Work::Parked(request);
             return;
         }

@@ -214,7 +214,15 @@ impl Log {
 
     /// Whether a commit of these writes may start, if ordinary records may take up `max_bytes`.
     pub fn has_room_for(&self, writes: &[Write], max_bytes: usize) -> bool {
-        self.ordinary_bytes() <= max_bytes && (self.bulk_bytes <= max_bytes / 2 || !is_bulk(writes))
+        self.has_room(max_bytes) && (self.has_bulk_room(max_bytes) || !is_bulk(writes))
+    }
+
+    pub fn has_room(&self, max_bytes: usize) -> bool {
+        self.ordinary_bytes() <= max_bytes
+    }
+
+    pub fn has_bulk_room(&self, max_bytes: usize) -> bool {
+        self.has_room(max_bytes) && self.bulk_bytes <= max_bytes / 2
     }
 
     pub fn entries(&self) -> impl ExactSizeIterator<Item = &Entry> {

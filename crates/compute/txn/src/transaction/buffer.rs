@@ -124,6 +124,14 @@ impl Slot {
         self.is_spillable && self.stable().is_some()
     }
 
+    /// Whether it is a table's, and has the transaction's own `Share` lock and no write.
+    pub fn only_shares(&self) -> bool {
+        self.row.tree >= TreeId::FIRST_UNRESERVED
+            && !self.is_spillable
+            && self.mode == Some(LockMode::Share)
+            && self.newest().is_none()
+    }
+
     pub fn into_intent(self, writer: WriterId, marks: Vec<(Step, u8)>) -> (RowKey, Intent) {
         let needed = self.newest().map(|(_, change)| match change {
             Change::Delete => LockMode::Update,
@@ -363,9 +371,9 @@ impl Buffer {
     }
 
     /// Makes the slots spillable that stand for nothing, and all that are made from now on.
-    pub fn begin_spilling(&mut self) {
+    pub fn make_blank_slots_spillable(&mut self) {
         for slot in self.slots.iter_mut().filter(|slot| slot.row.tree >= TreeId::FIRST_UNRESERVED) {
-            slot.is_spillable = !slot.may_be_held() && slot.newest().is_none();
+            slot.is_spillable |= !slot.may_be_held() && slot.newest().is_none();
         }
         let first = self.slots.iter().position(|slot| slot.is_spillable);
         self.residents = first.or(Some(self.slots.len()));

@@ -10,6 +10,9 @@ use super::{Increments, Isolation, Result, State, Transaction};
 use crate::{EngineError, LockMode, LockedRow, Need, Reply, Request, RowKey, WaitPolicy};
 
 const MAX_BYTES_LOCKED_AHEAD: usize = 4 << 20;
+/// Each lock brings its row. So few are asked for at once, until it is known how wide a tree's rows are.
+const FIRST_LOCKS_AHEAD: usize = 32;
+const GROWTH_OF_LOCKS_AHEAD: usize = 8;
 
 /// A key that the transaction has locked.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -63,18 +66,21 @@ impl Transaction {
 
     /// Locks many keys, in one round trip.
     pub async fn lock_all(&self, rows: &[RowKey], mode: LockMode) -> Result<()> {
-        self.lock_many(rows, mode, WaitPolicy::Wait).await.map(drop)
+        if self.prepare_to_lock(rows, mode).await? {
+            self.lock_many(rows, mode, WaitPolicy::Wait, &mut Vec::new()).await?;
+        }
+        Ok(())
     }
 
-    /// Locks many keys in one round trip, so that locking or inserting each costs no request. If the
+    /// Locks many keys in few round trips, so that locking or inserting each costs no request. If the
     /// rows are wide it keeps only the first locks, so the caller must still lock each that it needs.
     pub async fn lock_ahead(&self, rows: &[RowKey], mode: LockMode) -> Result<()> {
-        self.keep_first_locks(&self.lock_many(rows, mode, WaitPolicy::Wait).await?).await.map(drop)
+        self.lock_while_narrow(rows, mode, WaitPolicy::Wait).await
     }
 
     /// The same for those of the keys that no one else has locked.
     pub async fn lock_free(&self, rows: &[RowKey], mode: LockMode) -> Result<()> {
-        self.keep_first_locks(&self.lock_many(rows, mode, WaitPolicy::Skip).await?).await.map(drop)
+        self.lock_while_narrow(rows, mode, WaitPolicy::Skip).await
     }
 
     /// The same for keys to be inserted, except that it may give up if one is taken.
@@ -83,25 +89,62 @@ impl Transaction {
         if self.state().staging.is_staged() {
             return Ok(());
         }
-        let fresh = self.lock_many(rows, LockMode::NoKeyUpdate, WaitPolicy::UnlessTaken).await?;
+        self.lock_while_narrow(rows, LockMode::NoKeyUpdate, WaitPolicy::UnlessTaken).await
+    }
+
+    /// Locks the rows a run at a time, each as long as the width of the last allows, until they are as
+    /// much as it may keep.
+    async fn lock_while_narrow(
+        &self,
+        mut rows: &[RowKey],
+        mode: LockMode,
+        wait: WaitPolicy,
+    ) -> Result<()> {
+        if !self.prepare_to_lock(rows, mode).await? {
+            return Ok(());
+        }
+        let (tree, mut fresh, mut bytes) = (rows[0].tree, Vec::new(), 0);
+        while !rows.is_empty() && bytes < MAX_BYTES_LOCKED_AHEAD {
+            let (pace, seen) = (self.state().locking_pace(tree), fresh.len());
+            let run;
+            (run, rows) = rows.split_at(pace.min(rows.len()));
+            if !self.lock_many(run, mode, wait, &mut fresh).await? && wait != WaitPolicy::Skip {
+                break;
+            }
+            let state = &mut *self.state();
+            let bytes_of = |&position: &usize| state.buffer.slots()[position].held_bytes();
+            let run_bytes: usize = fresh[seen..].iter().map(bytes_of).sum();
+            bytes += run_bytes;
+            let fit = MAX_BYTES_LOCKED_AHEAD.saturating_mul(run.len()) / run_bytes.max(1);
+            let next = pace.max(GROWTH_OF_LOCKS_AHEAD * run.len()).min(fit.max(1));
+            if next != pace {
+                state.locking_paces.insert(tree, next);
+            }
+        }
         self.keep_first_locks(&fresh).await.map(drop)
     }
 
-    /// Returns the positions of the slots that were blank before.
-    async fn lock_many(
-        &self,
-        rows: &[RowKey],
-        mode: LockMode,
-        wait: WaitPolicy,
-    ) -> Result<Vec<usize>> {
+    /// Returns whether any of the keys is still to be locked.
+    async fn prepare_to_lock(&self, rows: &[RowKey], mode: LockMode) -> Result<bool> {
         let is_held = |row| self.state().holds(row, mode);
         if rows.iter().all(is_held) {
-            return self.usable_state().map(|_| Vec::new());
+            return self.usable_state().map(|_| false);
         }
         self.settle().await?;
         if self.is_spill_due() {
             Box::pin(self.relieve()).await?;
         }
+        Ok(true)
+    }
+
+    /// Adds the positions of the slots that were blank before to `fresh`. Returns whether none was skipped.
+    async fn lock_many(
+        &self,
+        rows: &[RowKey],
+        mode: LockMode,
+        wait: WaitPolicy,
+        fresh: &mut Vec<usize>,
+    ) -> Result<bool> {
         let mut positions = Vec::with_capacity(rows.len());
         for row in rows {
             let mut state = self.usable_state()?;
@@ -115,8 +158,8 @@ impl Transaction {
             positions.retain(|position| seen.insert(*position));
         }
         let was_free = |&position: &usize| self.state().buffer.slots()[position].is_blank();
-        let fresh: Vec<usize> = positions.iter().copied().filter(was_free).collect();
-        self.lock_slots(&positions, mode, wait).await.map(|_| fresh)
+        fresh.extend(positions.iter().copied().filter(was_free));
+        self.lock_slots(&positions, mode, wait).await
     }
 
     /// Only a lock tells how wide its row is. Of those that were taken ahead, this gives back the
@@ -478,6 +521,9 @@ impl Transaction {
     /// Locks rows in the order given, each as [`Need::Incumbent`], in one round trip if none is busy.
     /// Says whether it could, and holds only the first if they are wide. The transaction must have done no more than require them.
     pub async fn lock_incumbents(&self, rows: &[RowKey], mode: LockMode) -> Result<bool> {
+        if rows.first().is_some_and(|first| rows.len() > self.state().locking_pace(first.tree)) {
+            return Ok(false);
+        }
         let mut wanted = SmallVec::new();
         for row in rows {
             self.settle_earlier_requirement(row).await?;
@@ -564,6 +610,11 @@ fn slot_is_known_present(state: &State, position: usize) -> bool {
 impl State {
     pub(super) fn is_untouched(&self, row: &RowKey) -> bool {
         self.buffer.find(row).is_none_or(Slot::is_at_most_required)
+    }
+
+    /// How many of a tree's rows one request may lock ahead.
+    fn locking_pace(&self, tree: TreeId) -> usize {
+        self.locking_paces.get(&tree).copied().unwrap_or(FIRST_LOCKS_AHEAD)
     }
 
     /// The transaction's snapshot, if the slot has another's row that was written after it.

@@ -39,7 +39,7 @@ use rerun::RerunPoint;
 pub use scanner::Scanner;
 use smallvec::SmallVec;
 use spill::{Allowance, Outcomes, Reading, Spill};
-pub use spill::{sweep, unswept_tree};
+pub use spill::{is_surely_a_row, sweep, unswept_tree};
 use tidepool_base::{Change, Row, Timestamp, TransactionId, TreeId, is_intent};
 pub use unverified::ClockGuard;
 pub use view::{Loan, View, ViewAge};
@@ -130,6 +130,8 @@ struct State {
     /// When more was asked for on a locked slot, and what its lock was before. Since the first savepoint
     /// or the rerun point.
     upgrades: Vec<(Step, usize, LockMode)>,
+    /// See [`State::locking_pace`].
+    locking_paces: BTreeMap<TreeId, usize>,
     table_locks: SmallVec<[(TableLock, TableLockMode); 4]>,
     allowance: Allowance,
     spill: Option<Box<Spill>>,

@@ -119,6 +119,9 @@ impl Scanner {
             let reply = match self.ahead.take() {
                 Some(reply) => reply,
                 None => {
+                    if transaction.has_spilled() {
+                        Box::pin(self.view.await_spilled(self.tree, &range)).await?;
+                    }
                     let snapshot = self.view.read_time().await?;
                     let scan = self.scan(range.clone(), snapshot, wanted_rows);
                     transaction.request(Request::Scan(scan)).await?
@@ -134,11 +137,17 @@ impl Scanner {
             {
                 return Err(crate::EngineError::WrongGuess);
             }
+            let is_plain = self.program.is_none() && !is_guess;
+            let at_hand = is_plain.then(|| self.view.spilled_among(&rows, snapshot)).flatten();
             let (mut rows, mut rest) = (transaction.resolve_batch(rows, snapshot).await?, rest);
             let Some(mut covered) = self.before(&range, &rest) else { continue };
             if self.program.is_none() && self.view.may_see_spilled(self.tree, &covered) {
-                let spilled = self.view.spilled_in(self.tree, &covered, self.reverse);
-                let (own, unread) = Box::pin(spilled).await?;
+                let (own, unread) = match at_hand {
+                    Some(own) => (own, None),
+                    None => {
+                        Box::pin(self.view.spilled_in(self.tree, &covered, self.reverse)).await?
+                    }
+                };
                 if let Some(KeyRange { start, end }) = unread {
                     rest = Some(match self.reverse {
                         true => KeyRange { start: range.start.clone(), end },

@@ -183,7 +183,10 @@ impl Transaction {
 
     async fn take_snapshot(&self) -> Result<Timestamp> {
         match self.request(Request::Snapshot).await? {
-            Reply::Snapshot(snapshot) => Ok(snapshot),
+            Reply::Snapshot(snapshot) => {
+                self.note_snapshot(snapshot);
+                Ok(snapshot)
+            }
             reply => unreachable!("{reply:?} to a snapshot"),
         }
     }

@@ -486,3 +486,121 @@ fn a_rollback_or_a_cancelled_commit_is_answered_only_when_no_batch_holds_a_row()
         assert!(is_free(&engine), "commits: {commits}");
     }
 }
+
+/// Rows 10 and up, which are more than a transaction with no memory keeps locked by itself.
+fn ledger(engine: &Rc<Gated>) -> Vec<RowKey> {
+    let (loader, keys) =
+        (begin(engine, Isolation::ReadCommitted), Vec::from_iter((10..60).map(key)));
+    keys.iter().for_each(|at| loader.put(at, row(1)).unwrap());
+    now(loader.commit());
+    keys
+}
+
+fn free_rows(engine: &Rc<Gated>, keys: &[RowKey], mode: LockMode) -> usize {
+    let view = begin(engine, Isolation::ReadCommitted).view();
+    keys.iter().filter_map(|at| now(view.lock(at, mode, WaitPolicy::Skip))).count()
+}
+
+#[test]
+fn large_transactions_share_rows_with_each_other_and_with_small_ones() {
+    let engine = Gated::new();
+    let keys = ledger(&engine);
+    let small = begin(&engine, Isolation::ReadCommitted);
+    now(small.lock_all(&keys[..5], LockMode::Share));
+    let sharers = [(); 2].map(|()| large(&engine));
+    for sharer in &sharers {
+        now(sharer.lock_all(&keys, LockMode::Share));
+        assert_eq!(free_rows(&engine, &keys, LockMode::Share), keys.len());
+        spill(sharer);
+        assert_eq!(free_rows(&engine, &keys, LockMode::Share), keys.len());
+    }
+    now(small.commit());
+    for sharer in sharers {
+        assert_eq!(free_rows(&engine, &keys, LockMode::NoKeyUpdate), 0);
+        now(sharer.commit());
+    }
+    assert_eq!(free_rows(&engine, &keys, LockMode::Update), keys.len());
+}
+
+#[test]
+fn locks_that_no_one_else_shares_leave_the_memory_and_are_swept() {
+    let engine = Gated::new();
+    let keys = ledger(&engine);
+    let sharer = large(&engine);
+    now(sharer.lock_all(&keys, LockMode::Share));
+    spill(&sharer);
+    assert_eq!(sharer.memory_bytes(), 0);
+    assert_eq!(free_rows(&engine, &keys, LockMode::NoKeyUpdate), 0);
+    now(sharer.commit());
+    assert_eq!(now(sweep(&(engine.clone() as Rc<dyn Engine>))), 1);
+    assert_eq!(committed(&engine, 59), Some(1));
+}
+
+#[test]
+fn an_insert_waits_only_for_an_intent_that_may_free_its_key() {
+    for (mode, waits) in [(LockMode::ForUpdate, false), (LockMode::Delete, true)] {
+        let engine = bank();
+        let holder = large(&engine);
+        now(lock(&holder, mode));
+        spill(&holder);
+        for inserter in [begin(&engine, Isolation::ReadCommitted), large(&engine)] {
+            let outcome = attempt(pin!(inserter.insert(&key(ACCOUNT), row(1))));
+            assert_eq!(outcome, (!waits).then_some(Ok(false)), "{mode:?}");
+        }
+    }
+}
+
+#[test]
+fn an_insert_does_not_wait_for_a_mere_lock_on_a_row_that_is_not_swept_yet() {
+    let engine = bank();
+    let writer = large(&engine);
+    set(&writer, 70);
+    now(writer.commit());
+    let [holder, inserter] = [(); 2].map(|()| begin(&engine, Isolation::ReadCommitted));
+    now(lock(&holder, LockMode::ForUpdate));
+    assert!(!now(inserter.insert(&key(ACCOUNT), row(1))));
+}
+
+#[test]
+fn small_batches_share_their_notes_in_whichever_order_they_commit() {
+    let engine = Gated::new();
+    let (keys, writer) = (ledger(&engine), large(&engine));
+    for pair in keys.chunks(2) {
+        engine.hold(is_commit);
+        for at in pair {
+            now(writer.lock_newest(at, LockMode::NoKeyUpdate));
+            spill(&writer);
+        }
+        engine.open();
+        now(writer.view().are_free(Vec::new(), LockMode::Share));
+    }
+    now(writer.commit());
+    let view = begin(&engine, Isolation::ReadCommitted).view();
+    let (mut notes, mut count) = (view.scan(TreeId::UNSWEPT, KeyRange::default(), false), 0);
+    while let Some(batch) = now(notes.next_batch(100)) {
+        count += batch.len();
+    }
+    assert_eq!(count, 2);
+
+    // This kind of lock gives up at an intent.
+    sweep_all(&engine);
+    let holder = begin(&engine, Isolation::ReadCommitted);
+    assert!(keys.chunks(10).all(|rows| now(holder.lock_incumbents(rows, LockMode::NoKeyUpdate))));
+}
+
+#[test]
+fn few_rows_are_asked_for_until_their_width_is_known() {
+    let (engine, keys) = (Gated::new(), Vec::from_iter((0..200).map(key)));
+    let [loader, locker] = [(); 2].map(|()| begin(&engine, Isolation::ReadCommitted));
+    keys.iter().for_each(|at| loader.put(at, vec![0; 200 << 10].into()).unwrap());
+    now(loader.commit());
+    engine.hold(|request| match request {
+        Request::Lock { rows, .. } => rows.len() > 32,
+        Request::Acquire(needs) => needs.len() > 32,
+        _ => false,
+    });
+    assert!(!now(locker.lock_incumbents(&keys, LockMode::NoKeyUpdate)));
+    now(locker.lock_free(&keys, LockMode::NoKeyUpdate));
+    now(locker.lock_ahead(&keys[50..], LockMode::NoKeyUpdate));
+    now(locker.lock_all_to_insert(&keys[100..]));
+}

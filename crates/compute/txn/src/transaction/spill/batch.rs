@@ -9,7 +9,7 @@ use std::task::Context;
 use tidepool_base::{Change, Key, KeyRange, TransactionId, TreeId};
 
 use super::intent::{Intent, Undone, WriterId};
-use super::sweep::unswept;
+use super::notes::Lane;
 use crate::transaction::buffer::{Evicted, Step};
 use crate::transaction::{Isolation, Result, Transaction};
 use crate::{
@@ -24,6 +24,7 @@ pub const MAX_FOUND_BYTES: usize = 4 << 20;
 type Work = Pin<Box<dyn Future<Output = Result<()>>>>;
 
 pub struct Batch {
+    pub lane: Lane,
     /// The keys that it covers in each tree.
     ranges: BTreeMap<TreeId, KeyRange>,
     /// The locker's commit, until that is over.
@@ -67,7 +68,7 @@ struct Blind {
 /// All that a batch needs of its transaction, which goes on meanwhile.
 pub struct Outgoing {
     pub writer: WriterId,
-    pub number: u64,
+    pub lane: Lane,
     pub main: TransactionId,
     pub engine: Rc<dyn Engine>,
     pub locker: Option<Transaction>,
@@ -77,12 +78,15 @@ pub struct Outgoing {
 }
 
 impl Outgoing {
-    /// `slots` are in key order.
-    pub fn start(mut self, slots: Vec<Evicted>) -> Result<Batch> {
-        let (mut ranges, mut locked, mut blind) = (BTreeMap::new(), Vec::new(), Blind::default());
+    /// `slots` are in key order. The first commit has the `notes`, so that the intents are swept whatever happens.
+    pub fn start(
+        mut self,
+        slots: Vec<Evicted>,
+        ranges: BTreeMap<TreeId, KeyRange>,
+        mut notes: Vec<Write>,
+    ) -> Result<Batch> {
+        let (mut locked, mut blind) = (Vec::new(), Blind::default());
         for (slot, marks) in slots {
-            let range = ranges.entry(slot.row.tree);
-            widen(range.or_insert_with(|| KeyRange::only(slot.row.key.clone())), &slot.row.key);
             let (is_locked, was_never_locked) =
                 (slot.is_locked_for_spilling(), slot.mode.is_none());
             let (row, intent) = slot.into_intent(self.writer, marks);
@@ -94,10 +98,6 @@ impl Outgoing {
                 false => blind.others.push((row, intent)),
             }
         }
-        let notes =
-            ranges.iter().map(|(&tree, range)| unswept(self.writer, tree, self.number, range));
-        // The first commit says where the intents are, so that they are swept whatever happens.
-        let mut notes: Vec<Write> = notes.collect();
         let hand_over = self.locker.take().filter(|_| !locked.is_empty()).map(|locker| -> Work {
             locked.append(&mut notes);
             Box::pin(async move {
@@ -107,7 +107,13 @@ impl Outgoing {
                 Ok(())
             })
         });
-        Ok(Batch { ranges, hand_over, blind_writes: Box::pin(self.write_blindly(notes, blind)) })
+        let lane = self.lane;
+        Ok(Batch {
+            lane,
+            ranges,
+            hand_over,
+            blind_writes: Box::pin(self.write_blindly(notes, blind)),
+        })
     }
 
     async fn write_blindly(self, mut notes: Vec<Write>, blind: Blind) -> Result<()> {
@@ -186,7 +192,7 @@ impl Outgoing {
 }
 
 /// A page must be able to hold an intent and its replacement, so none is larger than a commit may be.
-fn write_of(row: RowKey, intent: &Intent, claim: Claim) -> Result<Write> {
+pub fn write_of(row: RowKey, intent: &Intent, claim: Claim) -> Result<Write> {
     let stored = intent.encode();
     if row.key.len() + stored.len() > MAX_TRANSACTION_BYTES {
         return Err(EngineError::TooLarge);
@@ -195,7 +201,7 @@ fn write_of(row: RowKey, intent: &Intent, claim: Claim) -> Result<Write> {
 }
 
 /// Says whether the claims held.
-pub async fn commit(errand: &Transaction, writes: Vec<Write>) -> Result<bool> {
+async fn commit(errand: &Transaction, writes: Vec<Write>) -> Result<bool> {
     let reply = ask(errand, Request::Commit(Commit { writes, ..Commit::default() })).await?;
     Ok(reply == Reply::Committed)
 }
@@ -204,6 +210,15 @@ pub async fn commit(errand: &Transaction, writes: Vec<Write>) -> Result<bool> {
 async fn ask(errand: &Transaction, request: Request) -> Result<Reply> {
     errand.engine().submit(errand.id(), request);
     poll_fn(|context| errand.engine().poll_reply(errand.id(), context)).await
+}
+
+/// The keys that these rows span in each tree.
+pub fn ranges_of<'a>(rows: impl Iterator<Item = &'a RowKey>) -> BTreeMap<TreeId, KeyRange> {
+    let mut ranges = BTreeMap::new();
+    for RowKey { tree, key } in rows {
+        widen(ranges.entry(*tree).or_insert_with(|| KeyRange::only(key.clone())), key);
+    }
+    ranges
 }
 
 /// Makes a range, which has an end, include a key.

@@ -153,6 +153,13 @@ impl Intent {
     }
 }
 
+/// Whether what is stored at a key is a row, or an intent that is the same row however its writer ends.
+pub fn is_surely_a_row(stored: &[u8]) -> bool {
+    Intent::decode(stored).is_none_or(|Intent { base, versions, marks, .. }| {
+        base.row.is_some() && versions.iter().all(|(_, row)| row.is_some()) && marks.is_empty()
+    })
+}
+
 fn number(value: u64) -> Field<'static> {
     Field::Integer(value as i64)
 }

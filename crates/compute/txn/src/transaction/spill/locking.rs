@@ -120,17 +120,19 @@ impl Transaction {
             self.wait_for_batches(0).await?;
         }
         if mode == LockMode::KeyShare {
-            self.prepare_to_share(positions).await?;
+            self.prepare_to_share_keys(positions).await?;
+        } else if mode == LockMode::Share {
+            // See `sharing.rs`.
+            for &position in positions {
+                let buffer = &mut self.state().buffer;
+                let slot = buffer.slot(position);
+                slot.is_spillable = slot.is_locked_for_spilling();
+            }
         }
         let is_spillable = |position: &usize| self.state().buffer.slots()[*position].is_spillable;
         let (mut rows, mut all) = (rows.into_iter(), Vec::with_capacity(positions.len()));
         for run in positions.chunk_by(|left, right| is_spillable(left) == is_spillable(right)) {
-            // An intent has room for only one holder.
-            let (holder, mode) = match is_spillable(&run[0]) {
-                true if mode == LockMode::Share => (self.locker().await?, LockMode::NoKeyUpdate),
-                true => (self.locker().await?, mode),
-                false => (self.clone(), mode),
-            };
+            let holder = if is_spillable(&run[0]) { self.locker().await? } else { self.clone() };
             let lock = Request::Lock { rows: rows.by_ref().take(run.len()).collect(), mode, wait };
             self.enter_to_delete(&lock).await?;
             if lock.ends_streak() {
@@ -153,7 +155,7 @@ impl Transaction {
 
     /// A foreign key's lock can't become an intent, which would hold up the row's updates. So those
     /// stay in memory while there is room. After that, the whole tree is closed to deleters instead.
-    async fn prepare_to_share(&self, positions: &[usize]) -> Result<()> {
+    async fn prepare_to_share_keys(&self, positions: &[usize]) -> Result<()> {
         for &position in positions {
             let tree = {
                 let state = &mut *self.state();
@@ -259,6 +261,8 @@ impl Transaction {
         let is_skipping = matches!(wait, WaitPolicy::Skip | WaitPolicy::Peek);
         while let Some(answer) = answers.get_mut(next) {
             let intent = answer.as_ref().and_then(Intent::of_locked);
+            let is_taken = wait == WaitPolicy::UnlessTaken
+                && intent.as_ref().is_some_and(|it| it.mode.only_locks() && it.base.row.is_some());
             let obstacle = match intent {
                 None if answer.is_none() && !is_skipping => Some(Obstacle::Unanswered),
                 Some(intent) => self
@@ -281,6 +285,10 @@ impl Transaction {
             let rows = self.give_back_locks(holder, &positions[next..]).await?;
             match obstacle {
                 Obstacle::Unanswered => {}
+                Obstacle::Pending(_) if is_taken => {
+                    answers[next..].fill(None);
+                    break;
+                }
                 Obstacle::Pending(writer) => {
                     let wait = if wait == WaitPolicy::Fail { wait } else { WaitPolicy::Wait };
                     self.ending_of(writer, wait).await?;
@@ -381,7 +389,7 @@ impl Transaction {
     }
 
     /// For the rows of one reply. `at_work` lists the writers that were at work after it came.
-    async fn ending_unless_known(
+    pub(super) async fn ending_unless_known(
         &self,
         writer: WriterId,
         at_work: &mut Vec<WriterId>,

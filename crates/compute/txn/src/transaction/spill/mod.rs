@@ -4,7 +4,9 @@
 mod batch;
 mod intent;
 mod locking;
+mod notes;
 mod reading;
+mod sharing;
 mod signatures;
 mod sweep;
 
@@ -16,14 +18,16 @@ use batch::{Batch, Outgoing};
 pub(super) use intent::Intent;
 use intent::Undone;
 pub(super) use intent::WriterId;
+pub use intent::is_surely_a_row;
 pub(super) use locking::{Outcomes, has_intents};
+use notes::{Lane, Notes};
 pub(super) use reading::Reading;
 pub use sweep::{sweep, unswept_tree};
 use tidepool_base::{Change, KeyRange, Timestamp, TreeId};
 
 use super::buffer::Step;
 use super::{Isolation, Result, State, Transaction};
-use crate::{Claim, EngineError, LockMode, Request, Write};
+use crate::{Claim, EngineError, LockMode, Request, RowKey, Write};
 
 /// What a transaction keeps in memory before it spills, unless it is told otherwise.
 const DEFAULT_MEMORY_BYTES: usize = 16 << 20;
@@ -41,6 +45,8 @@ pub(super) struct Allowance {
     /// The buffer's footprint at which a spill is due, and at which it can't be put off.
     due_at: usize,
     urgent_at: usize,
+    /// The footprint of the slots that stay in memory, at which their `Share` locks are spilled.
+    shares_due_at: usize,
 }
 
 impl Default for Allowance {
@@ -51,7 +57,8 @@ impl Default for Allowance {
 
 impl Allowance {
     fn of(memory_bytes: usize) -> Allowance {
-        Allowance { memory_bytes, due_at: memory_bytes, urgent_at: memory_bytes }
+        let (due_at, urgent_at, shares_due_at) = (memory_bytes, memory_bytes, memory_bytes);
+        Allowance { memory_bytes, due_at, urgent_at, shares_due_at }
     }
 }
 
@@ -62,7 +69,7 @@ pub(super) struct Spill {
     locker: Option<Transaction>,
     /// Oldest first.
     in_flight: VecDeque<Batch>,
-    batches: u64,
+    notes: Notes,
     trees: BTreeMap<TreeId, Extent>,
     /// Every spilled write is below this step.
     through: Step,
@@ -70,6 +77,8 @@ pub(super) struct Spill {
     written_bytes: usize,
     /// A snapshot that sees all intents so far, and the transaction that holds it.
     reader: Option<(Transaction, Timestamp)>,
+    /// The first of the transaction's own snapshots that sees them all too.
+    landed_by: Option<Timestamp>,
     /// The trees in which no one else can delete a row.
     guarded: BTreeSet<TreeId>,
 }
@@ -118,6 +127,7 @@ impl Transaction {
             self.wait_for_batches(BATCHES_IN_FLIGHT - 1).await?;
             self.send_batch(true)?;
             self.limit_residents().await?;
+            self.limit_shared_locks().await?;
         }
         let state = &mut *self.state();
         let (kept, batch) =
@@ -152,18 +162,20 @@ impl Transaction {
         let (rows, wait) = (vec![writer.outcome_key()], crate::WaitPolicy::Wait);
         self.request_raw(Request::Lock { rows, mode: LockMode::Update, wait }).await?;
         let state = &mut *self.state();
-        state.buffer.begin_spilling();
+        state.buffer.make_blank_slots_spillable();
+        state.allow_more_shares();
         state.has_spilled = true;
         state.spill = Some(Box::new(Spill {
             writer,
             locker: None,
             in_flight: VecDeque::new(),
-            batches: 0,
+            notes: Notes::default(),
             trees: BTreeMap::new(),
             through: 0,
             undone: Undone::default(),
             written_bytes: 0,
             reader: None,
+            landed_by: None,
             guarded: BTreeSet::new(),
         }));
         Ok(())
@@ -178,25 +190,24 @@ impl Transaction {
         let cuts = state.steps_in_use();
         let spill = state.spill.as_mut().expect("it is spilling");
         spill.written_bytes += before - state.buffer.written_bytes();
-        (spill.through, spill.reader) = (now, None);
-        spill.batches += 1;
+        spill.through = now;
+        if !slots.is_empty() {
+            (spill.reader, spill.landed_by) = (None, None);
+        }
+        slots.iter().for_each(|(slot, _)| spill.extend_to(&slot.row, slot.first_step()));
+        let ranges = batch::ranges_of(slots.iter().map(|(slot, _)| &slot.row));
+        let lane = spill.free_lane();
+        let notes = spill.notes.for_batch(spill.writer, lane, slots.len(), &ranges);
         let outgoing = Outgoing {
+            lane,
             writer: spill.writer,
-            number: spill.batches,
             main: self.id(),
             engine: self.engine().clone(),
             locker: spill.locker.take(),
             undone: spill.undone.clone(),
             cuts,
         };
-        for (slot, _) in &slots {
-            let only = || KeyRange::only(slot.row.key.clone());
-            let extent = (spill.trees.entry(slot.row.tree))
-                .or_insert_with(|| Extent { keys: only(), first_write: Step::MAX });
-            batch::widen(&mut extent.keys, &slot.row.key);
-            extent.first_write = extent.first_write.min(slot.first_step().unwrap_or(Step::MAX));
-        }
-        let progress = outgoing.start(slots).and_then(|batch| {
+        let progress = outgoing.start(slots, ranges, notes).and_then(|batch| {
             spill.in_flight.push_back(batch);
             spill.poll_batches(&mut Context::from_waker(Waker::noop()))
         });
@@ -279,6 +290,20 @@ impl Spill {
             EngineError::OutcomeUnknown(_) => EngineError::Recovery,
             other => other,
         })
+    }
+
+    /// Notes a key that is being spilled.
+    fn extend_to(&mut self, row: &RowKey, first_write: Option<Step>) {
+        let only = || Extent { keys: KeyRange::only(row.key.clone()), first_write: Step::MAX };
+        let extent = self.trees.entry(row.tree).or_insert_with(only);
+        batch::widen(&mut extent.keys, &row.key);
+        extent.first_write = extent.first_write.min(first_write.unwrap_or(Step::MAX));
+    }
+
+    /// The first that no batch in flight has.
+    fn free_lane(&self) -> Lane {
+        let is_free = |lane: &Lane| self.in_flight.iter().all(|batch| batch.lane != *lane);
+        (0..Lane::MAX).find(is_free).expect("few are in flight")
     }
 
     pub fn has_touched(&self, tree: TreeId) -> bool {

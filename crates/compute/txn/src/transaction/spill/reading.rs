@@ -136,6 +136,14 @@ impl Transaction {
         Ok(resolved)
     }
 
+    /// For a snapshot that has just been taken. Batches move on only while they are polled, so any that
+    /// has landed by now did so before it was asked for.
+    pub(in crate::transaction) fn note_snapshot(&self, snapshot: Timestamp) {
+        if let Some(spill) = self.state().spill.as_mut().filter(|it| it.in_flight.is_empty()) {
+            spill.landed_by.get_or_insert(snapshot);
+        }
+    }
+
     /// A view's snapshot may be older than the intents that it must see, so they are read apart.
     async fn own_reader(&self) -> Result<(Transaction, Timestamp)> {
         self.wait_for_batches(0).await?;
@@ -191,6 +199,32 @@ impl View {
             }
         }
         Ok(())
+    }
+
+    /// Comes before a scan takes the snapshot. It would have to wait for the batches afterwards, and read twice.
+    pub(in crate::transaction) async fn await_spilled(
+        &self,
+        tree: TreeId,
+        range: &KeyRange,
+    ) -> Result<()> {
+        match !self.has_snapshot() && self.may_see_spilled(tree, range) {
+            true => self.transaction().wait_for_batches(0).await,
+            false => Ok(()),
+        }
+    }
+
+    /// The spilled writes among rows that were read at a snapshot, if that is sure to see them all.
+    pub(in crate::transaction) fn spilled_among(
+        &self,
+        rows: &RowBatch,
+        snapshot: Timestamp,
+    ) -> Option<Vec<(tidepool_base::Key, Option<Row>)>> {
+        let transaction = self.transaction();
+        let landed_by = transaction.state().spill.as_ref()?.landed_by?;
+        let own = |(key, stored): (&[u8], _)| {
+            Some((key.into(), transaction.own_version(stored, self.step())?))
+        };
+        (landed_by <= snapshot).then(|| rows.iter().filter_map(own).collect())
     }
 
     /// The spilled writes in the first part of a range, in the scan's order, and the rest of it.

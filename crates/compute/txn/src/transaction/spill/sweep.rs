@@ -1,33 +1,20 @@
 //! Replacing the intents of transactions that have ended with plain rows. No answer depends on it.
-//!
-//! Each batch notes where its intents lie, in a reserved tree:
-//!
-//! ```text
-//! key = writer, tree, batch (8 bytes each)      row = first key, key after the last
-//! ```
 
 use std::rc::Rc;
 
 use tidepool_base::{Change, Field, Fields, Key, KeyRange, Row, RowBatch, TreeId};
 
-use super::batch::{MAX_FOUND_BYTES, commit};
+use super::batch::MAX_FOUND_BYTES;
 use super::intent::{Intent, WriterId};
 use super::locking::{Ending, answers_in};
 use super::signatures::signature;
 use crate::transaction::{Isolation, Result, Transaction};
 use crate::{
-    Claim, Engine, EngineError, LockMode, Reply, Request, RowKey, Scan, WaitPolicy, Write,
+    Claim, Commit, Engine, EngineError, LockMode, Reply, Request, RowKey, Scan, WaitPolicy, Write,
 };
 
 /// The rows of one commit. Their writers wait for it, so it is small.
-const ROWS_PER_COMMIT: usize = 2048;
-
-pub(super) fn unswept(writer: WriterId, tree: TreeId, batch: u64, keys: &KeyRange) -> Write {
-    let key = Key::from([writer.0, tree.0, batch].map(u64::to_be_bytes).as_flattened());
-    let edges = std::iter::once(&keys.start).chain(&keys.end).map(|key| Field::Bytes(key));
-    let (row, change) = (RowKey { tree: TreeId::UNSWEPT, key }, Change::Put(edges.collect()));
-    Write { row, change, claim: Claim::Any }
-}
+pub(super) const ROWS_PER_COMMIT: usize = 2048;
 
 /// The tree that a key of [`TreeId::UNSWEPT`] is about.
 pub fn unswept_tree(key: &[u8]) -> Option<TreeId> {
@@ -82,7 +69,10 @@ async fn sweep_tree(engine: &Rc<dyn Engine>, job: Key) -> Result<bool> {
             outcome => is_clean &= outcome?,
         }
     }
-    Ok(is_clean && commit(&keeper, deletions).await?)
+    if is_clean {
+        commit_sweep(&keeper, deletions).await?;
+    }
+    Ok(is_clean)
 }
 
 /// It passes over rows that are locked, so that it never waits while others wait for it.
@@ -152,9 +142,15 @@ pub(super) async fn sweep_rows(
             }
         }
     }
-    match commit(errand, writes).await {
-        Err(EngineError::OutcomeUnknown(_)) => Err(EngineError::Recovery),
-        outcome => outcome.map(|_| is_clean),
+    commit_sweep(errand, writes).await.map(|()| is_clean)
+}
+
+/// Commits writes that assume nothing and change no row's meaning. So no client is left in doubt by them.
+pub(super) async fn commit_sweep(errand: &Transaction, writes: Vec<Write>) -> Result<()> {
+    match errand.request_raw(Request::Commit(Commit { writes, ..Commit::default() })).await {
+        Ok(Reply::Committed) => Ok(()),
+        Ok(_) | Err(EngineError::OutcomeUnknown(_)) => Err(EngineError::Recovery),
+        Err(error) => Err(error),
     }
 }
 
