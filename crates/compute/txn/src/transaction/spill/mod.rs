@@ -36,6 +36,8 @@ const BATCH_BYTES: usize = 1 << 20;
 /// Between two runs of locks is the best time to spill. Elsewhere it waits for this many batches.
 const BATCHES_UNTIL_URGENT: usize = 8;
 const BATCHES_IN_FLIGHT: usize = 4;
+/// Blind writes land one batch after another. Rather than wait its turn, a batch may grow by this much.
+const SLACK_BYTES: usize = 16 << 10;
 /// So much may always stay in memory. Handing a lock over makes its waiters start their waits again.
 const LEAST_RESIDENT_BYTES: usize = 1 << 10;
 
@@ -123,6 +125,8 @@ impl Transaction {
             return Ok(());
         } else if self.state().spill.is_none() {
             self.begin_spilling().await?;
+        } else if self.may_put_batch_off()? {
+            return Ok(());
         } else {
             self.wait_for_batches(BATCHES_IN_FLIGHT - 1).await?;
             self.send_batch(true)?;
@@ -135,6 +139,13 @@ impl Transaction {
         state.allowance.due_at = kept + batch;
         state.allowance.urgent_at = kept + BATCHES_UNTIL_URGENT * batch;
         Ok(())
+    }
+
+    fn may_put_batch_off(&self) -> Result<bool> {
+        self.nudge_batches()?;
+        let State { spill, buffer, allowance, .. } = &*self.state();
+        Ok(spill.as_ref().is_some_and(|spill| spill.in_flight.len() >= BATCHES_IN_FLIGHT)
+            && buffer.footprint() < allowance.due_at + SLACK_BYTES)
     }
 
     /// The slots that stay in memory can be written again, and so grow without bound. Their writes are then

@@ -39,7 +39,7 @@ DELETE 1
 (requests: 4)
 > UPDATE accounts SET balance = 100 WHERE id <= 150 \requests
 UPDATE 150
-(requests: 4)
+(requests: 5)
 
 -- Indexes give order, in both directions.
 > EXPLAIN (COSTS off) SELECT * FROM transfers WHERE src = $1 ORDER BY id DESC LIMIT 10
