@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of an outside review of
 `01ec486`.
 
-Of 351: 324 fixed, 6 refused, 12 left, 9 no bug.
+Of 353: 326 fixed, 6 refused, 12 left, 9 no bug.
 
 ## backups
 
@@ -111,7 +111,7 @@ Of 351: 324 fixed, 6 refused, 12 left, 9 no bug.
 | stop | [Thousands of holders and waiters on one key delayed all commits](crowd-on-one-lock-delayed-everyone.md) | fixed |
 | stop | [A role with CREATEDB could multiply the bound on definitions](definitions-are-bounded-by-database.md) | fixed |
 | stop | [Large definitions took the memory of every thread, also after a restart](large-definitions-filled-every-thread.md) | fixed |
-| stop | [Wide rows that are named by their keys are all fetched at once to be locked](listed-wide-rows-are-locked-at-once.md) | left |
+| stop | [Locking many wide rows needs more memory than a tight limit leaves](listed-wide-rows-are-locked-at-once.md) | left |
 | stop | [A long expression overflowed the stack, and aborted the node](long-expression-aborted-the-node.md) | fixed |
 | stop | [Long lists in a statement ran far past the timeout](long-lists-ignored-the-timeout.md) | fixed |
 | stop | [Several functions and statements ran far past their timeout](loops-ignored-the-timeout.md) | fixed |
@@ -151,13 +151,15 @@ Of 351: 324 fixed, 6 refused, 12 left, 9 no bug.
 | wrong | [SKIP LOCKED gave one job to several workers](queue-job-taken-twice.md) | fixed |
 | wrong | [REPEATABLE READ took a write of the same bytes for a sweep](same-bytes-pass-for-a-sweep.md) | fixed |
 | wrong | [SERIALIZABLE missed a large commit to a row that it had read FOR KEY SHARE](serializable-key-share-beside-an-intent.md) | fixed |
-| wrong | [A large transaction's locks hold up sharers and duplicate inserts](spilled-locks-are-too-strong.md) | left |
+| wrong | [A large transaction's locks held up sharers and duplicate inserts](spilled-locks-are-too-strong.md) | fixed |
 | wrong | [NOWAIT failed and SKIP LOCKED omitted rows that only a sweep held](sweep-looks-like-a-lock.md) | fixed |
 | wrong | [SKIP LOCKED passed over rows that an acknowledged commit had deleted and inserted again](taker-passes-a-row-that-was-put-back.md) | fixed |
 | stop | [One huge intent made its page unwritable, and stopped all commits](huge-intent-stops-all-commits.md) | fixed |
 | stop | [After a mass delete, counting ten rows took minutes](mass-delete-makes-quadratic-detours.md) | fixed |
 | stop | [A queue of spilling transactions took longer to drain than the simulator allows](queue-of-spilling-transactions-drains-slowly.md) | left |
+| promise | [An INSERT waits for a mere lock on a row that a large transaction has just inserted](insert-waits-for-a-locked-new-row.md) | left |
 | promise | [NOWAIT could fail just after a large transaction had rolled back](large-rollback-outlives-its-answer.md) | fixed |
+| promise | [NOWAIT and SKIP LOCKED waited behind a sweep that had no room in its log](nowait-waits-for-a-sweep-without-log-room.md) | fixed |
 | promise | [A transaction got 54000 if it widened rows that it had locked before it spilled](resident-rows-never-spill.md) | fixed |
 | promise | [The status said "limited by nothing" while no log was being trimmed](status-hides-a-stuck-log.md) | fixed |
 | promise | [A sweep rewrote any number of wide rows in one commit](sweep-of-wide-rows-is-too-large.md) | fixed |

@@ -14,14 +14,19 @@ the stores, which were asked for 1,000 pages a second. The trace shows two sourc
 - The tree of a spill's notes empties in long runs, and each retirement's detour walks along its run, some with over 400 messages.
   Half of all page reads are of that tree.
 
-**What was done.** `--seed 32 --spills` began to fail the same way when locking changed. Small batches now widen the same few notes (`spill/notes.rs`),
-and a scan whose snapshot sees all batches no longer reads its range twice. Of 24 runs of the first shape, 14 failed before, 6 with the first change, and 4 with both.
-Merely leaving out the notes that others cover did little, since most batches of an index lie side by side.
+**What was done.** Three kinds of waste are gone. The simulator's limit and workload are unchanged.
 
-**Why it is left.** The rest is the links to retired leaves. That cure changes the tree's invariants, which is a greater risk than the issue.
-The simulator's limit and workload are unchanged.
+| Change | Failures in 24 runs of the shape |
+|---|---|
+| None | 14 |
+| Small batches widen the same few notes (`spill/notes.rs`) | 6 |
+| A scan whose snapshot sees all batches reads its range once | 4 |
+| A batch that would have to wait for four others grows instead, by up to 16 KiB | 0 |
 
-**The test.** `a_queue_of_spilling_transactions_drains_in_time` in the simulator's `tests/seeds.rs` is expected to fail. It runs the shape
-under up to 99 seeds, since any change moves the course of a single one.
+**Why it is left.** Of 75 further runs, one failed. The links to retired leaves are as they were, since that cure would change the tree's invariants. So with such pages and caches a transaction
+still takes most of a second, and a long queue outlasts the limit. `--seed 32 --spills` is near it: it failed after each of the first changes.
+
+**The test.** `a_queue_of_spilling_transactions_drains_in_time` in the simulator's `tests/seeds.rs` runs four of those.
+`a_longer_queue_of_spilling_transactions_drains_in_time` has twice the clients, and is expected to fail.
 
 **A wrong guess.** We first took it for a lost wake-up, since one client had waited for the lock for 44 s. It was the last in the queue.

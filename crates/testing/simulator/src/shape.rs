@@ -185,6 +185,11 @@ impl Shape {
         shape
     }
 
+    pub fn with_times_the_clients(mut self, factor: usize) -> Shape {
+        self.workload.clients_per_node *= factor;
+        self
+    }
+
     pub fn with_chains(mut self) -> Shape {
         self.workload.has_chains = true;
         self.workload.hot_percent = self.workload.hot_percent.max(50);

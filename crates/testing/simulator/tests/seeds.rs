@@ -55,17 +55,27 @@ fn seeds_that_once_failed_pass() {
     assert_all_pass(shapes.len(), |index| shapes[index as usize].clone());
 }
 
-/// A known issue. About a sixth of this shape's runs show it, so it takes no particular course.
+/// Tiny pages and caches, and dozens of batches behind one lock.
+fn queue_of_spills(seed: u64) -> Shape {
+    let mut shape = Shape::draw(3300484, Some(Stack::Full)).with_spills();
+    shape.seed = seed;
+    shape
+}
+
+/// More than half of this shape's runs once failed.
 #[test]
-#[should_panic(expected = "no request hangs: clients remain")]
 fn a_queue_of_spilling_transactions_drains_in_time() {
-    let shape_of = |seed| {
-        let mut shape = Shape::draw(3300484, Some(Stack::Full)).with_spills();
-        shape.seed = seed;
-        shape
-    };
+    assert_all_pass(4, |index| queue_of_spills(1 + index));
+}
+
+/// A known issue. The shape itself shows it too seldom for a test that takes no particular course.
+/// A node whose clients are all in the queue counts as stuck, so either rule of liveness may be the first to fail.
+#[test]
+#[should_panic(expected = "liveness")]
+fn a_longer_queue_of_spilling_transactions_drains_in_time() {
+    let shape_of = |seed| queue_of_spills(seed).with_times_the_clients(2);
     let mut failure = None;
-    sweep(1..100, 2, shape_of, |_, violation| {
+    sweep(1..25, 2, shape_of, |_, violation| {
         failure = Some(violation);
         false
     });
