@@ -126,6 +126,14 @@ impl Ddl<'_> {
                     unreachable!("an id keeps its kind")
                 };
                 check_replacement(&old, &function)?;
+                // The calls that definitions keep would no longer find it.
+                let is_variadic =
+                    |it: &Function| it.inputs().any(|it| it.mode == ParameterMode::Variadic);
+                refuse(
+                    is_variadic(&old) != is_variadic(&function)
+                        && !self.users_of(old.id)?.is_empty(),
+                    "adding or removing VARIADIC in a function that a definition calls",
+                )?;
                 (function.id, function.access, function.comment) =
                     (old.id, old.access.clone(), old.comment.clone());
             }

@@ -37,10 +37,13 @@ pub struct Cast {
 impl Cast {
     /// From [`Type::Unknown`], whose values are text, there is a cast to every type.
     pub fn find(from: &Type, to: &Type, context: CastContext) -> Option<Cast> {
+        // Between numbers it does the same whether it is written or implied, and so is the same cast.
+        let is_alike = [from, to].iter().all(|it| it.category() == Category::Numeric)
+            && context != CastContext::Procedural;
         exists(from, to, context).then(|| Cast {
             from: from.clone(),
             to: to.clone(),
-            context,
+            context: if is_alike { CastContext::Explicit } else { context },
             is_compared: false,
         })
     }

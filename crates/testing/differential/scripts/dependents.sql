@@ -37,3 +37,10 @@ CREATE ROLE dependents_leaver;
 DO $$ BEGIN EXECUTE format('ALTER ROLE dependents_leaver IN DATABASE %I SET work_mem = 5000', current_database()); END $$;
 DROP ROLE dependents_leaver;
 SELECT count(*) FROM pg_db_role_setting WHERE setrole <> 0 AND setrole NOT IN (SELECT oid FROM pg_roles);
+-- A cast between numbers that was only implied stays when the other operand's type changes.
+CREATE TABLE shares (parts int, amount numeric CHECK (amount / parts * parts = amount));
+ALTER TABLE shares ALTER amount TYPE int;
+INSERT INTO shares VALUES (2, 3);
+CREATE TABLE orders (units int, price numeric);
+CREATE UNIQUE INDEX ON orders ((price * units::numeric));
+INSERT INTO orders VALUES (1, 1) ON CONFLICT ((price * units)) DO NOTHING;

@@ -93,3 +93,17 @@ fn a_row_that_is_cast_by_position_keeps_its_columns() {
     }
     assert_eq!(rows(client, "ALTER TABLE rates RENAME fee TO charge; TABLE usual"), ["2"]);
 }
+
+#[test]
+fn a_function_stays_variadic_while_a_definition_calls_it() {
+    let cluster = start("--nodes 1");
+    let client = &mut cluster.connect(0);
+    rows(
+        client,
+        "CREATE FUNCTION size(VARIADIC int[]) RETURNS int RETURN cardinality($1);
+         CREATE VIEW pair AS SELECT size(1, 2)",
+    );
+    let replace = "CREATE OR REPLACE FUNCTION size(int[]) RETURNS int RETURN 0";
+    assert_eq!(sqlstate(client, replace), "0A000");
+    assert_eq!(rows(client, &format!("TABLE pair; DROP VIEW pair; {replace}")), ["2"]);
+}
