@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of an outside review of
 `01ec486`.
 
-Of 353: 326 fixed, 6 refused, 12 left, 9 no bug.
+Of 355: 327 fixed, 7 refused, 12 left, 9 no bug.
 
 ## backups
 
@@ -217,11 +217,13 @@ Of 353: 326 fixed, 6 refused, 12 left, 9 no bug.
 | wrong | [DROP took away what a definition still needed](drop-missed-some-dependents.md) | fixed |
 | wrong | [DROP TABLE left behind a function that took the table's row](dropped-table-left-its-functions.md) | fixed |
 | wrong | [A function that took a table's row read the columns as they once were](function-kept-an-old-row-type.md) | fixed |
+| wrong | [After a change of type, a check divided integers where it had divided decimals](implied-cast-was-not-kept.md) | fixed |
 | wrong | [A default of `nextval('name'::text)` was tied to the sequence of that moment](nextval-of-text-bound-early.md) | fixed |
 | wrong | [`pg_catalog` came first even where the search path placed it later](pg-catalog-later-in-the-path.md) | fixed |
 | wrong | [A prepared statement read a date or time literal again at each execution](prepared-literal-follows-the-zone.md) | fixed |
 | wrong | [After ADD COLUMN, a view with `(f()).*` showed or stored other columns](refresh-stored-shifted-columns.md) | fixed |
 | wrong | [RENAME VALUE missed a label inside an array literal](renamed-label-in-an-array-literal.md) | fixed |
+| wrong | [A view broke when its function was replaced by one that is not VARIADIC](replaced-function-was-no-longer-variadic.md) | refused |
 | wrong | [After a change of columns, a row that a definition casts to the table had other fields](row-cast-by-position-shifted.md) | refused |
 | wrong | [A function's SET clause undid every SET LOCAL made inside it](set-clause-undid-every-set-local.md) | fixed |
 | wrong | [A stored `regclass` showed the name that it had when it was written](stored-regclass-kept-its-name.md) | fixed |

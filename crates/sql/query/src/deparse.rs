@@ -10,7 +10,7 @@ use std::io;
 use pg_query::NodeEnum;
 use pg_query::protobuf as ast;
 use serde_json::Value as Json;
-use tidepool_types::{Result, SqlError, quote_identifier};
+use tidepool_types::{Result, SqlError, SqlState, quote_identifier};
 
 use crate::parse::{parse, syntax_error, with_deep_stack};
 
@@ -34,7 +34,12 @@ pub fn deparse(statement: &NodeEnum) -> Result<String> {
         .map_err(SqlError::internal)?;
     // It has only chosen another spelling, such as `true` for `'t'::boolean`.
     if names.is_empty() {
-        return Ok(text);
+        return match parse(&text) {
+            Err(error) if error.state == SqlState::SYNTAX_ERROR => {
+                Err(SqlError::unsupported("keeping a definition that is spelled like this"))
+            }
+            _ => Ok(text),
+        };
     }
     let mut quoted = text;
     for (before, name, after) in &names {

@@ -20,12 +20,6 @@ DROP INDEX by_n;
 ALTER TABLE tickets DROP n;
 DROP TABLE tickets;
 TABLE sizes;
--- A whole row stays one when a column takes its name.
-CREATE TABLE memo (id int);
-INSERT INTO memo VALUES (1);
-CREATE VIEW as_json AS SELECT to_jsonb(memo) AS body FROM memo;
-ALTER TABLE memo ADD memo text;
-TABLE as_json;
 -- A dump has the procedure before the constraint that it names.
 CREATE TABLE counts (id int PRIMARY KEY, n int);
 CREATE PROCEDURE bump() BEGIN ATOMIC INSERT INTO counts VALUES (1, 1) ON CONFLICT ON CONSTRAINT counts_pkey DO UPDATE SET n = counts.n + 1; END;

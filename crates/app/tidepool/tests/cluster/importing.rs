@@ -1,10 +1,12 @@
 //! An import is a true copy that is no more open than its source, or says that it is not.
 
+use std::panic::AssertUnwindSafe;
 use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use tidepool_testbed::postgres::NoTls;
 use tidepool_testbed::{
-    Background, Client, Cluster, Postgres, eventually, fail, rows, sqlstate, succeed,
+    Background, Client, Cluster, PASSWORD, Postgres, eventually, fail, rows, sqlstate, succeed,
 };
 
 use crate::{moving, start};
@@ -407,6 +409,46 @@ fn no_code_of_an_ordinary_role_runs_as_the_importer() {
         );
         succeed(&mut it.cluster.tidepool(&["check"]));
     }
+}
+
+#[test]
+fn long_values_of_a_table_with_code_are_read_without_a_query() {
+    let it = Move::new(BAIT);
+    let clerk = &mut it.source_as("clerk").unwrap();
+    rows(clerk, r"UPDATE own.rows SET body = repeat(E'\\N\t\n\r\b\f\x0b é', 2000) WHERE id = 1");
+    let is_copied = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        // Those that come before the tables are compared leave out a value that the target may lack.
+        scope.spawn(|| {
+            while !is_copied.load(Relaxed) {
+                rows(clerk, "UPDATE own.rows SET n = n + 1; SELECT pg_sleep(0.005)");
+            }
+        });
+        let imported = std::panic::catch_unwind(AssertUnwindSafe(|| drop(it.follow())));
+        is_copied.store(true, Relaxed);
+        imported.unwrap();
+    });
+    it.cut_over();
+    let all = "SELECT id, n, md5(body) FROM own.rows ORDER BY id";
+    assert_eq!(
+        it.target(all),
+        rows(&mut it.postgres.connect("postgres"), &format!("SET ROLE clerk; {all}"))
+    );
+}
+
+#[test]
+fn a_role_that_can_make_no_stand_in_imports_others_code_only_if_told_to() {
+    let it = Move::new(
+        "CREATE ROLE clerk; CREATE FUNCTION one() RETURNS int RETURN 1; ALTER FUNCTION one OWNER TO clerk",
+    );
+    it.target(&format!(
+        "CREATE USER bank PASSWORD '{PASSWORD}'; GRANT ALL ON SCHEMA public TO bank"
+    ));
+    let target = format!("postgres://bank@127.0.0.1:{}/tidepool", it.cluster.port(0));
+    let import = || it.cluster.tidepool(&["import", &it.postgres.url("postgres"), "--to", &target]);
+    assert!(fail(&mut import()).contains("clerk wrote public.one()"));
+    succeed(import().arg("--trust-owners"));
+    assert_eq!(it.target("SELECT one()"), ["1"]);
 }
 
 #[test]

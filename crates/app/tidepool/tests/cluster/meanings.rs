@@ -107,3 +107,15 @@ fn a_function_stays_variadic_while_a_definition_calls_it() {
     assert_eq!(sqlstate(client, replace), "0A000");
     assert_eq!(rows(client, &format!("TABLE pair; DROP VIEW pair; {replace}")), ["2"]);
 }
+
+#[test]
+fn a_whole_row_stays_one_when_a_column_takes_its_name() {
+    let cluster = start("--nodes 1");
+    let client = &mut cluster.connect(0);
+    rows(
+        client,
+        "CREATE TABLE memo (id int, CHECK (to_jsonb(memo) ? 'id'));
+         ALTER TABLE memo ADD memo text",
+    );
+    assert_eq!(rows(client, "INSERT INTO memo VALUES (1, 'text') RETURNING id"), ["1"]);
+}
