@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of an outside review of
 `01ec486`.
 
-Of 355: 327 fixed, 7 refused, 12 left, 9 no bug.
+Of 358: 329 fixed, 7 refused, 13 left, 9 no bug.
 
 ## backups
 
@@ -85,6 +85,7 @@ Of 355: 327 fixed, 7 refused, 12 left, 9 no bug.
 | wrong | [A sequence's row, a system view and a statement's time were taken ahead of an earlier lock](system-view-is-read-ahead-of-a-lock.md) | fixed |
 | wrong | [A notification that was acknowledged before UNLISTEN never came](unlisten-drops-earlier-notifications.md) | fixed |
 | wrong | [`nextval` gave a value that was drawn before a later one was seen](values-drawn-ahead-go-stale.md) | fixed |
+| wrong | [A write that is sent behind a waiting one misses a REVOKE or a replaced function](write-goes-ahead-of-a-change-of-definition.md) | left |
 | stop | [A wrong guess led a routine into a loop that never ended](wrong-guess-never-ends.md) | fixed |
 | promise | [Nothing asserted that a follower which the replay found had had a true row](assertion-of-a-replayed-follower.md) | no bug |
 | promise | [The clock was read ahead of an earlier insert's locks](clock-is-read-ahead-of-an-insert.md) | fixed |
@@ -275,6 +276,8 @@ Of 355: 327 fixed, 7 refused, 12 left, 9 no bug.
 | Kind | Bug | Outcome |
 |---|---|---|
 | loss | [An outbox that was read by `pg_snapshot_xmin` skipped committed messages](outbox-skips-rows.md) | fixed |
+| security | [A statement that was sent behind a waiting write read rows from after its REVOKE](locking-statement-reads-after-a-revoke.md) | fixed |
+| security | [A query that came to its table late saw what was committed since it began](slow-query-takes-its-snapshot-late.md) | fixed |
 | wrong | [Under `deferred`, a query saw half of a transfer](deferred-increment-tears-a-read.md) | fixed |
 | wrong | [DETACH PARTITION made orphans under a foreign key that was NOT VALID](detach-ignores-a-key-that-is-not-valid.md) | fixed |
 | wrong | [pg_locks showed a transaction's advisory lock after it had gone](ended-advisory-lock-is-still-shown.md) | fixed |

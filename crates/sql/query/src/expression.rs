@@ -207,6 +207,11 @@ impl Expression {
         &self.needs.table_locks
     }
 
+    /// The plan that it is run by, if it has subqueries.
+    pub fn plan(&self) -> Option<&Plan> {
+        self.query.as_deref()
+    }
+
     /// See [`Plan::suits_literals`].
     pub fn suits_literals(&self) -> bool {
         !self.needs.reuses_inferred_type

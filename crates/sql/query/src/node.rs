@@ -30,8 +30,10 @@ pub struct Program {
     pub calls_functions: bool,
     /// Whether it takes its snapshot as it starts, and not at its first read: see `plan/moment.rs`.
     pub takes_snapshot_first: bool,
-    /// Whether it may read at its snapshot after it has locked or written a row.
-    pub reads_after_locking: bool,
+    /// Whether it may go on to read at its snapshot after a wait, and so must have that by then.
+    pub needs_snapshot_to_wait: bool,
+    /// Whether it scans for any row other than those that it locks by their keys.
+    pub reads_without_locking: bool,
     /// Whether it may want fewer rows of a lock than that lock's own LIMIT allows.
     pub may_abandon_locking: bool,
     /// The tables of which it may read any row at its snapshot.

@@ -237,17 +237,10 @@ impl Plan {
 
     /// Call this before the plan is checked against the catalog. The locks that earlier statements have
     /// only assumed may take long, and what was allowed before that wait may not be after it. A
-    /// statement that locks rows shares their request, as it may have to wait itself.
+    /// statement that reads only rows which it locks by their keys shares their request. It could have
+    /// waited as long itself, and would then get their newest versions in PostgreSQL too.
     pub async fn await_earlier_statements(&self, transaction: &Transaction) -> Result<()> {
-        if !transaction.is_unverified() {
-            return Ok(());
-        }
-        let (mut reads_others, mut locks) = (false, false);
-        self.program.for_each(&mut |node| match &node.kind {
-            Kind::Scan(scan) => reads_others |= !transaction.has_touched(scan.of.table.tree),
-            kind => locks |= matches!(kind, Kind::Lock(_)),
-        });
-        if self.program.takes_snapshot_first || reads_others && !locks {
+        if self.program.takes_snapshot_first || self.program.reads_without_locking {
             transaction.settle().await?;
         }
         Ok(())

@@ -247,10 +247,14 @@ impl Prepared {
     }
 
     pub(crate) async fn await_earlier_statements(&self, transaction: &Transaction) -> Result<()> {
-        match &self.action {
-            Action::Query(plan) => plan.await_earlier_statements(transaction).await,
-            _ => Ok(()),
+        match self.plan() {
+            Some(plan) => plan.await_earlier_statements(transaction).await,
+            None => Ok(()),
         }
+    }
+
+    pub(crate) fn plan(&self) -> Option<&Plan> {
+        if let Action::Query(plan) = &self.action { Some(plan) } else { None }
     }
 
     /// About how much memory it holds.

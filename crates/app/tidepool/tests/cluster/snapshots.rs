@@ -101,13 +101,18 @@ fn a_statement_reads_nothing_that_was_written_after_a_revoke() {
     run(
         &mut owner,
         "CREATE TABLE secrets (s text); CREATE TABLE turns (id int PRIMARY KEY, n int); INSERT INTO turns VALUES (1, 0);
-         CREATE ROLE leaver; GRANT ALL ON turns TO leaver",
+         CREATE ROLE leaver; GRANT ALL ON turns TO leaver; GRANT INSERT ON secrets TO leaver;
+         CREATE FUNCTION peek() RETURNS text LANGUAGE plpgsql AS
+           'BEGIN UPDATE turns SET n = n + 1 WHERE id = 1; RETURN (SELECT max(s) FROM secrets); END'",
     );
     run(&mut reader, "SET ROLE leaver");
     for query in [
         "SELECT pg_advisory_xact_lock(1), (SELECT max(s) FROM secrets)",
         "WITH turn AS (UPDATE turns SET n = n + 1 WHERE id = 1 RETURNING n) SELECT s FROM turn LEFT JOIN secrets ON true",
         "UPDATE turns SET n = n + 1 WHERE id = 1; SELECT max(s) FROM secrets",
+        "UPDATE turns SET n = n + 1 WHERE id = 1; SELECT (SELECT max(s) FROM secrets) FROM turns FOR UPDATE",
+        "INSERT INTO secrets VALUES ('own'); UPDATE turns SET n = n + 1 WHERE id = 1; SELECT s FROM secrets",
+        "SELECT peek()",
     ] {
         run(&mut owner, "DELETE FROM secrets; GRANT SELECT ON secrets TO leaver");
         run(&mut gate, "BEGIN; SELECT pg_advisory_xact_lock(1) FROM turns FOR UPDATE");
@@ -118,6 +123,27 @@ fn a_statement_reads_nothing_that_was_written_after_a_revoke() {
         let answer = reader.lines();
         assert!(!answer.concat().contains("new"), "{query}: {answer:?}");
     }
+}
+
+#[test]
+fn a_query_that_comes_to_its_table_late_reads_it_as_it_was_at_the_start() {
+    let cluster = start("--nodes 3");
+    let [mut reader, mut writer, _] = clients(&cluster);
+    run(&mut writer, "CREATE TABLE notes (note text); INSERT INTO notes VALUES ('old')");
+    reader.extended("BEGIN").parse("", "SELECT random()::text UNION ALL SELECT note FROM notes");
+    reader.bind("", "", &[]).execute("", 1).sync().lines();
+    run(&mut writer, "UPDATE notes SET note = 'new'");
+    assert_eq!(reader.execute("", 0).sync().lines()[0], "(old)");
+
+    let slow = "(SELECT count(*) FROM generate_series(1, 3000) a, generate_series(1, 3000) b WHERE a + b > 0)";
+    reader.query(&format!("SELECT CASE WHEN {slow} > 0 THEN (SELECT note FROM notes) END")).send();
+    let is_running = "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND query LIKE 'SELECT CASE%'";
+    tidepool_testbed::eventually("it runs", || {
+        value(&mut writer, is_running) == "1" || !reader.is_silent_for(Duration::from_millis(1))
+    });
+    std::thread::sleep(Duration::from_millis(200));
+    run(&mut writer, "UPDATE notes SET note = 'newer'");
+    assert_eq!(reader.lines()[0], "(new)");
 }
 
 #[test]

@@ -380,7 +380,7 @@ impl View {
     }
 
     /// Whether it has yet to choose the moment that it reads at.
-    fn is_timeless(&self) -> bool {
+    pub fn is_timeless(&self) -> bool {
         let view = self.own_state();
         !view.is_repeatable && view.snapshot.is_none() && view.guess.is_none()
     }

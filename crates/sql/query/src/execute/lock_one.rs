@@ -85,7 +85,7 @@ impl<'p> LockOne<'p> {
         if target.wait != WaitPolicy::Wait {
             transaction.refuse_to_wait()?;
         }
-        if !row.is_alone && (run.view.has_snapshot() || run.program.reads_after_locking) {
+        if !row.is_alone && (run.view.has_snapshot() || run.program.needs_snapshot_to_wait) {
             return Ok(None);
         }
 

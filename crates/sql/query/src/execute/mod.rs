@@ -171,7 +171,13 @@ impl Execution {
         match &mut self.stage {
             Stage::Streaming(running) => {
                 let step = running.with_dependent_mut(|_, operators| -> Pending<'_, bool> {
-                    Box::pin(operators.next_into(host, row))
+                    Box::pin(async move {
+                        let found = operators.next_into(host, row).await?;
+                        if found {
+                            operators.run.prepare_to_wait().await?;
+                        }
+                        Ok(found)
+                    })
                 });
                 let found = step.await?;
                 self.row_count += u64::from(found);

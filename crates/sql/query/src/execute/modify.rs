@@ -62,7 +62,7 @@ impl<'p> Writing<'p> {
         writer.stays_in_partition = matches!(modify.action, Action::Insert { .. });
         Writing {
             // A wrong guess would read again after its wait.
-            expects_no_conflict: doubt == 0 && !run.program.reads_after_locking,
+            expects_no_conflict: doubt == 0 && !run.program.needs_snapshot_to_wait,
             modify,
             input: Cursor::below(node, run),
             writer,

@@ -1,6 +1,6 @@
 //! [`Run`]: the state that all the operators of one execution share.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -19,6 +19,9 @@ use crate::evaluate::{Answers, Inputs, Stop};
 use crate::expr::{Expr, Slot};
 use crate::node::{Program, TableSlots};
 use crate::write::Agenda;
+
+/// A statement that computes for longer than this can't pass for one that has arrived a little later.
+const MAX_STEPS_BEFORE_SNAPSHOT: u32 = 1024;
 
 pub struct Run<'p> {
     pub program: &'p Program,
@@ -45,6 +48,7 @@ pub struct Run<'p> {
     /// For EXPLAIN ANALYZE.
     pub profile: Option<Profile>,
     budget: Rc<Budget>,
+    steps: Cell<u32>,
 }
 
 impl Program {
@@ -84,6 +88,7 @@ impl<'p> Run<'p> {
             join_filters: Vec::new(),
             memoized: BTreeMap::new(),
             profile: None,
+            steps: Cell::new(0),
             budget: Budget::new(host.work_space().clone(), host.memory_limit_bytes()),
         }
     }
@@ -99,10 +104,10 @@ impl<'p> Run<'p> {
         program.fix_moment(&run.view, host).await.map(|()| run)
     }
 
-    /// Comes before a lock or a write, which may have to wait: see `plan/moment.rs`.
+    /// Comes before a lock, a write or a row for the caller, each of which may mean a wait: see `plan/moment.rs`.
     #[inline]
     pub async fn prepare_to_wait(&self) -> Result<()> {
-        if self.program.reads_after_locking && !self.view.has_snapshot() {
+        if self.program.needs_snapshot_to_wait && !self.view.has_snapshot() {
             Box::pin(self.view.snapshot()).await?;
         }
         Ok(())
@@ -164,6 +169,10 @@ impl<'p> Run<'p> {
     /// Every loop that may go on for long calls this.
     #[inline]
     pub async fn breathe(&self) -> Result<()> {
+        self.steps.update(|steps| steps.saturating_add(1));
+        if self.steps.get() == MAX_STEPS_BEFORE_SNAPSHOT && self.view.is_timeless() {
+            self.prepare_to_wait().await?;
+        }
         Ok(self.view.transaction().breathe().await?)
     }
 

@@ -7,7 +7,8 @@
 //!
 //! Nor may a wait come between them. Only two kinds of statement may lock or write a row with no snapshot:
 //! one that reads nothing but the rows that it locks by their keys, and an INSERT of one row that has read all
-//! it needs by then. Any other takes it before its first lock, if no read has done so yet.
+//! it needs by then. Any other takes it before its first lock, if no read has done so yet. So it does before
+//! it gives its caller a row, and once it has computed for a while.
 
 use tidepool_txn::WaitPolicy;
 
@@ -45,16 +46,21 @@ pub(super) fn choose(program: &mut Program, has_subqueries: bool, has_ctes: bool
     mark_tried_rows(program);
 
     let (plain, takes) = plain_scans(program);
-    let is_locked = |scan: &&Scan| scan.reads_whole_keys() && is_lock_target(program, scan);
-    let reads_only_locked_rows = !calls_read && plain.iter().all(is_locked);
-    let reads_after_locking = !reads_only_locked_rows && !reads_before_inserting(program);
+    let is_locked = |scan: &Scan| scan.reads_whole_keys() && is_lock_target(program, scan);
+    let reads_only_locked_rows = !calls_read && plain.iter().all(|scan| is_locked(scan));
+    let needs_snapshot_to_wait = !reads_only_locked_rows && !reads_before_inserting(program);
+    let mut reads_without_locking = false;
+    program.for_each(&mut |node| {
+        reads_without_locking |= matches!(&node.kind, Kind::Scan(scan) if !is_locked(scan));
+    });
     let is_lookup = scans == 1 && plain.iter().all(|scan| scan.is_by_key());
     let mut trees: Vec<_> = plain.iter().map(|scan| scan.of.table.tree).collect();
     // The head of a queue is taken without a wait, and only by a statement with no snapshot yet.
     let writes_first = program.ctes.iter().any(|cte| cte.writes) && !trees.is_empty() && !takes;
     program.takes_snapshot_first |= writes_first;
-    program.reads_after_locking = reads_after_locking;
-    let locks_first = reads_after_locking && locks_rows(program);
+    program.needs_snapshot_to_wait = needs_snapshot_to_wait;
+    program.reads_without_locking = reads_without_locking;
+    let locks_first = needs_snapshot_to_wait && locks_rows(program);
     trees.retain(|_| program.takes_snapshot_first || locks_first || !is_lookup);
     program.scanned_trees = trees;
 }

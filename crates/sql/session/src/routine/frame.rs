@@ -4,7 +4,9 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tidepool_query::{Environment, Expression, Host, OutputColumn, Precedence, Reading, Variables};
+use tidepool_query::{
+    Environment, Expression, Host, OutputColumn, Plan, Precedence, Reading, Variables,
+};
 use tidepool_txn::TableLock;
 use tidepool_types::{
     Array, Cast, CastContext, Context, RecordType, Result, SqlError, Type, Value, bail, sql_error,
@@ -174,6 +176,7 @@ impl<'call> Frame<'call> {
         &self,
         fragment: &Fragment<Syntax, T>,
         table_locks_of: impl Fn(&T) -> &[TableLock],
+        plan_of: impl Fn(&T) -> Option<&Plan>,
         bind: impl Fn(&Session, &Environment, &[Type], &dyn Variables) -> Result<Rc<T>>,
     ) -> Result<Rc<T>> {
         loop {
@@ -185,19 +188,25 @@ impl<'call> Frame<'call> {
                 }
             };
             let (binder, transaction) = (&self.session.binder, self.session.transaction());
-            if binder.enter(transaction, binder.last_basis(), table_locks_of(&value)).await? {
+            let basis = binder.last_basis();
+            if let Some(plan) = plan_of(&value) {
+                plan.await_earlier_statements(transaction).await?;
+            }
+            if binder.enter(transaction, basis, table_locks_of(&value)).await? {
                 return Ok(value);
             }
         }
     }
 
     pub async fn prepare(&self, sql: &Sql) -> Result<Rc<Prepared>> {
-        if let Some(prepared) = self.cached(sql) {
-            prepared.await_earlier_statements(self.session.transaction()).await?;
-        }
-        self.enter(sql, Prepared::table_locks, |session, environment, types, variables| {
-            session.binder.bind_statement(&sql.syntax, environment, types, Some(variables))
-        })
+        self.enter(
+            sql,
+            Prepared::table_locks,
+            Prepared::plan,
+            |session, environment, types, variables| {
+                session.binder.bind_statement(&sql.syntax, environment, types, Some(variables))
+            },
+        )
         .await
     }
 
@@ -208,9 +217,14 @@ impl<'call> Frame<'call> {
         types: &[Type],
     ) -> Result<Rc<Prepared>> {
         let tables = TransitionTables(self.routine, types);
-        self.enter(&Fragment::new((), None), Prepared::table_locks, |session, environment, _, _| {
-            session.binder.bind_statement(&parsed, environment, types, Some(&tables))
-        })
+        self.enter(
+            &Fragment::new((), None),
+            Prepared::table_locks,
+            Prepared::plan,
+            |session, environment, _, _| {
+                session.binder.bind_statement(&parsed, environment, types, Some(&tables))
+            },
+        )
         .await
     }
 
@@ -227,9 +241,14 @@ impl<'call> Frame<'call> {
         let (node, target) = &expr.syntax;
         let target = target.as_ref().map(|target| (target, CastContext::Procedural));
         let expression = self
-            .enter(expr, Expression::table_locks, |_, environment, types, variables| {
-                Expression::new(node, environment, types, Some(variables), target).map(Rc::new)
-            })
+            .enter(
+                expr,
+                Expression::table_locks,
+                Expression::plan,
+                |_, environment, types, variables| {
+                    Expression::new(node, environment, types, Some(variables), target).map(Rc::new)
+                },
+            )
             .await?;
         let value = match expression.evaluate_now(&self.values, &self.session.context)? {
             Some(value) => value,
