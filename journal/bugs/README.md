@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of an outside review of
 `01ec486`.
 
-Of 358: 329 fixed, 7 refused, 13 left, 9 no bug.
+Of 359: 329 fixed, 7 refused, 14 left, 9 no bug.
 
 ## backups
 
@@ -405,6 +405,7 @@ Of 358: 329 fixed, 7 refused, 13 left, 9 no bug.
 | stop | [Full stores that lack more than their reserves hold can't boot](full-stores-lack-more-than-their-reserves.md) | left |
 | stop | [A store that had lost nothing could take its disk for an old one](good-disk-passed-for-old.md) | fixed |
 | stop | [With one store full and another dead, commits spent the reserve, and DROP hung](one-full-store-and-one-dead.md) | fixed |
+| stop | [With one store full and another silent, commits spend the reserve](one-full-store-and-one-silent.md) | left |
 | stop | [One request outlasted an audit's patience of 12 s](request-outlasted-twelve-seconds.md) | no bug |
 | stop | [A second process that took itself for a store became a second leader](second-process-as-a-store.md) | fixed |
 | stop | [A name whose first address was silent could never be called](silent-address-hid-the-next.md) | fixed |

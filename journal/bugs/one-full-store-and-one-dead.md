@@ -6,7 +6,7 @@ Newly found, as a sibling of `stores/full_disks_reserve.py`. Nodes refused commi
 full store's reserve until one got 08007, and then no table could be dropped.
 
 A store that its peers have written off now counts as having no space, if another of its group is full. That takes a moment if its port is closed, and 30 s if it is silent. Within those 30 s, or while it
-catches up after its return, the reserve can still be spent. That was not tried.
+catches up after its return, [the reserve can still be spent](one-full-store-and-one-silent.md).
 
 The simulator allowed 53100 only with two full disks in a group. It now allows it too with one full disk and one store that has crashed and does not yet serve.
 

@@ -237,6 +237,22 @@ fn a_full_store_that_has_missed_a_drop_hears_of_it() {
 
 /// A known issue, so it is expected to fail.
 #[test]
+#[should_panic(expected = "the reserve is spent")]
+fn a_full_log_warns_a_node_that_does_not_reach_the_third_store() {
+    let mut cluster = Cluster::new();
+    cluster.disk(A, Lane::Log).platter().capacity = Some(100_000);
+    cluster.cut(node(1), &[C]);
+    cluster.run(2000);
+    let mut next = 0;
+    while !cluster.node(1).client.is_out_of_space() {
+        cluster.start(1, append(next, &"x".repeat(500)));
+        cluster.event_within(1, 3000).expect("the reserve is spent");
+        next += 1;
+    }
+}
+
+/// A known issue, so it is expected to fail.
+#[test]
 #[should_panic(expected = "not ready")]
 fn full_stores_boot_though_one_has_taken_much_that_the_others_passed_over() {
     let mut cluster = Cluster::new();
