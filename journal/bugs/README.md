@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of an outside review of
 `01ec486`.
 
-Of 359: 329 fixed, 7 refused, 14 left, 9 no bug.
+Of 360: 330 fixed, 7 refused, 14 left, 9 no bug.
 
 ## backups
 
@@ -181,6 +181,7 @@ Of 359: 329 fixed, 7 refused, 14 left, 9 no bug.
 | security | [An import ran the source's checks with the importing role's rights](import-runs-checks-as-superuser.md) | fixed |
 | security | [A role's search path ran as SQL on the target of an import](import-splices-role-setting.md) | fixed |
 | security | [A comment in the source ran as SQL on the target of an import](import-splits-dump-inside-strings.md) | fixed |
+| security | [An import ran what a role had written into its records](import-trusted-its-records.md) | fixed |
 | security | [The tools ran a role's function in place of the system's](tools-trust-search-path.md) | fixed |
 | wrong | [An index on `text || date` was accepted, though its keys depend on DateStyle](concatenation-is-not-immutable.md) | fixed |
 | wrong | [After a dump, NULLIF and its like compared `citext` as `text`](dump-compares-citext-as-text.md) | no bug |

@@ -452,6 +452,28 @@ fn a_role_that_can_make_no_stand_in_imports_others_code_only_if_told_to() {
 }
 
 #[test]
+fn no_role_writes_the_imports_own_records() {
+    let it = Move::new("CREATE USER clerk PASSWORD 'secret' IN ROLE pg_write_all_data");
+    it.target("CREATE USER clerk PASSWORD 'secret'; GRANT CREATE ON DATABASE tidepool TO clerk");
+    let clerk = &mut it.target_as("clerk").unwrap();
+    rows(
+        clerk,
+        "CREATE SCHEMA tidepool_import;
+         CREATE TABLE tidepool_import.progress AS SELECT 'x; CREATE USER intruder SUPERUSER' AS name,
+            ''::bytea AS fingerprint, '{}'::int[] AS omitted, '{}'::text[] AS undo, 5 AS stage, 0 AS built,
+            0::bigint AS applied, '{}'::oid[] AS unverified",
+    );
+    _ = it.import(&["--follow", "--cut-over"]).output();
+    assert_eq!(it.source("SELECT rolname FROM pg_roles WHERE rolsuper"), ["postgres"]);
+
+    rows(clerk, "DROP SCHEMA IF EXISTS tidepool_import CASCADE");
+    drop(it.follow());
+    rows(clerk, "UPDATE tidepool_import.progress SET undo = '{CREATE USER intruder SUPERUSER}'");
+    it.cut_over();
+    assert_eq!(it.target("SELECT count(*) FROM pg_roles WHERE rolname = 'intruder'"), ["0"]);
+}
+
+#[test]
 fn a_roles_function_does_not_stand_in_for_the_check() {
     let cluster = start("--nodes 1");
     let root = &mut cluster.connect(0);

@@ -65,11 +65,14 @@ pub(super) struct Piece {
 
 impl Progress {
     pub fn create(&self, target: &mut impl GenericClient) -> Result<(), Error> {
+        // With no policy, neither default privileges nor `pg_write_all_data` let another role in.
         target.batch_execute(
             "CREATE SCHEMA tidepool_import;
              CREATE TABLE tidepool_import.progress (name text PRIMARY KEY, fingerprint bytea, omitted int[], undo text[],
                  stage int DEFAULT 0, built int DEFAULT 0, applied bigint DEFAULT 0, unverified oid[] DEFAULT '{}');
-             CREATE TABLE tidepool_import.pieces (relation oid, file oid, start bigint, copied_at bigint)",
+             CREATE TABLE tidepool_import.pieces (relation oid, file oid, start bigint, copied_at bigint);
+             ALTER TABLE tidepool_import.progress ENABLE ROW LEVEL SECURITY;
+             ALTER TABLE tidepool_import.pieces ENABLE ROW LEVEL SECURITY",
         )?;
         let sql = "INSERT INTO tidepool_import.progress VALUES ($1, $2, $3, $4)";
         Ok(target
@@ -78,6 +81,17 @@ impl Progress {
     }
 
     pub fn load(target: &mut Client) -> Result<Option<Progress>, Error> {
+        // What it says is run on both sides, so it must be an import's own.
+        let stranger =
+            "SELECT rolname::text FROM pg_namespace n LEFT JOIN pg_class ON relnamespace = n.oid
+            JOIN pg_roles r ON r.oid IN (nspowner, relowner)
+            WHERE nspname = 'tidepool_import' AND NOT rolsuper AND rolname <> current_user LIMIT 1";
+        if let Some(row) = target.query_opt(stranger, &[])? {
+            return Err(Error::Unfit(format!(
+                "the target's schema tidepool_import is not an import's, but {}'s; drop it",
+                row.get::<_, &str>(0)
+            )));
+        }
         let is_absent =
             |code| [SqlState::UNDEFINED_TABLE, SqlState::INVALID_SCHEMA_NAME].contains(code);
         let sql = "SELECT name, fingerprint, omitted, undo, stage, built, applied, unverified
