@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of an outside review of
 `01ec486`.
 
-Of 360: 330 fixed, 7 refused, 14 left, 9 no bug.
+Of 361: 330 fixed, 7 refused, 15 left, 9 no bug.
 
 ## backups
 
@@ -148,6 +148,7 @@ Of 360: 330 fixed, 7 refused, 14 left, 9 no bug.
 | wrong | [A slow batch overwrote later entries of an index](late-batch-corrupts-index.md) | fixed |
 | wrong | [An UPDATE passed over rows that a large transaction had just reloaded](late-marks-hide-reloaded-rows.md) | fixed |
 | wrong | [Locks on wide rows were given back to callers that relied on them](locks-on-wide-rows-were-given-back.md) | fixed |
+| wrong | [A large transaction's NOWAIT fails on a row that it has locked itself](own-spilled-lock-looks-taken.md) | left |
 | wrong | [SKIP LOCKED passed over the transaction's own rows](own-spilled-row-is-skipped.md) | fixed |
 | wrong | [SKIP LOCKED gave one job to several workers](queue-job-taken-twice.md) | fixed |
 | wrong | [REPEATABLE READ took a write of the same bytes for a sweep](same-bytes-pass-for-a-sweep.md) | fixed |
