@@ -21,6 +21,8 @@ pub(crate) struct Cursor {
     skipped: u64,
     /// The number of the row last read, from 1, or one more than the last row's at the end.
     position: u64,
+    /// Whether `position` is that of a row, and not before the first or after the last.
+    is_on_row: bool,
     /// How the statement ended, if it has been run to its end already.
     pub outcome: Option<Outcome>,
     pub scroll: Scroll,
@@ -41,9 +43,11 @@ impl Cursor {
             let row = execution.next(session).await?;
             self.position += 1;
             self.skipped += 1;
+            self.is_on_row = row.is_some();
             return Ok(row);
         }
         self.position += u64::from(index <= self.kept.rows.len());
+        self.is_on_row = index < self.kept.rows.len();
         Ok(self.kept.rows.get(index).map(Vec::as_slice))
     }
 
@@ -105,12 +109,20 @@ impl Cursor {
                 (self.kept.rows.len() as i64 + 1 + count, 1, true)
             }
             (FetchDirection::FetchAbsolute, _) => (count, 1, true),
+            // Only showing the present row again needs a step back.
+            (_, 0) if !self.is_on_row || matches!(sink, Sink::Discard) => {
+                return Ok(self.is_on_row.into());
+            }
             (FetchDirection::FetchRelative, _) | (_, 0) => (here.saturating_add(count), 1, true),
             _ if (direction == FetchDirection::FetchForward) == (count > 0) => {
                 (here + 1, count.unsigned_abs(), true)
             }
             _ => (here - 1, count.unsigned_abs(), false),
         };
+        let locks_rows = || self.prepared.runs_as_read().is_some_and(|plan| plan.writes());
+        if !is_forward && (self.scroll == Scroll::No || locks_rows()) {
+            self.expect_scroll()?;
+        }
         for step in 0..steps {
             let number =
                 if is_forward { first.saturating_add(step as i64) } else { first - step as i64 };
@@ -124,7 +136,7 @@ impl Cursor {
         let number = number.max(0) as u64;
         if number <= self.position && self.position > 0 {
             self.expect_scroll()?;
-            self.position = number.saturating_sub(1);
+            (self.position, self.is_on_row) = (number.saturating_sub(1), false);
         }
         if number == 0 {
             return Ok(None);
@@ -183,6 +195,7 @@ impl Session {
             kept,
             skipped: 0,
             position: 0,
+            is_on_row: false,
             outcome,
             scroll: Scroll::No,
         })
