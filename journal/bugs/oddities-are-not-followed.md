@@ -9,4 +9,8 @@ of type `interval day`. Here it is three days, as in a cast.
 
 They were left because a program that meets one is wrong on PostgreSQL, and would only become wrong here too.
 
-`tests/known-issues/statements/oddities_are_not_followed.py` shows them.
+`tests/known-issues/statements/oddities_are_not_followed.py` shows them. Smaller ones, which it does not: a parameter
+first used in a window's definition or as a RANGE offset may get a wider type; MERGE says 21000 where a function has
+changed its row, for 27000; an `xml` default keeps its declaration when its column becomes a `name`; a CHECK lacks the
+casts that an earlier ALTER TYPE would have left in it; a sequence drawn from after SET UNLOGGED does not go back at a
+rollback; and the array of a table's row type is `_record` as a `regtype`.
