@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of an outside review of
 `01ec486`.
 
-Of 362: 331 fixed, 7 refused, 15 left, 9 no bug.
+Of 363: 332 fixed, 7 refused, 15 left, 9 no bug.
 
 ## backups
 
@@ -135,6 +135,7 @@ Of 362: 331 fixed, 7 refused, 15 left, 9 no bug.
 | promise | [A connection that held one advisory lock leaked every other key](advisory-locks-leaked.md) | fixed |
 | promise | [Some bad input gave XX000, and the fuzzer passed it](internal-errors-for-bad-input.md) | fixed |
 | promise | [The superuser could be crowded out, or lock itself out](no-way-in-for-the-superuser.md) | fixed |
+| promise | [A wait for the definitions ignored timeouts and cancel requests](reading-definitions-ignored-timeouts.md) | fixed |
 
 ## large-transactions
 

@@ -155,7 +155,7 @@ impl CatalogCache {
     }
 
     async fn load(&self, wanted: SchemaVersion) -> Result<Rc<Catalog>> {
-        let _turn = self.loading.lock().await;
+        let _turn = crate::unless_interrupted(self.loading.lock()).await?;
         if let Some(catalog) = self.cached_at(wanted) {
             return Ok(catalog);
         }

@@ -1,15 +1,36 @@
 //! Small transactions that commit on their own, beside the client's.
 
 use std::future::poll_fn;
+use std::pin::pin;
 use std::rc::Rc;
+use std::task::Poll;
+use std::time::Duration;
 
 use tidepool_base::{Key, KeyRange, Row, RowBatch, Timestamp, TransactionId, TreeId};
 use tidepool_txn::{
-    Commit, Engine, EngineError, LockMode, Reply, Request, RowKey, Scan, SchemaVersion,
+    Commit, Engine, EngineError, Interrupt, LockMode, Reply, Request, RowKey, Scan, SchemaVersion,
     SequenceCall, TableLock, TableLockMode, Values, WaitPolicy, Write,
 };
 
 type Result<T> = std::result::Result<T, EngineError>;
+
+/// What a statement reads in an errand often serves others too, such as the catalog. If a short timeout
+/// stopped that each time, it might never be read. So only a wait that goes on for this long is stopped.
+const GRACE: Duration = Duration::from_millis(500);
+
+/// Waits for `work`, but drops it soon after the running statement, if there is one, is interrupted.
+pub async fn unless_interrupted<T>(work: impl Future<Output = T>) -> Result<T> {
+    let mut work = pin!(work);
+    let watched = poll_fn(|context| match work.as_mut().poll(context) {
+        Poll::Ready(done) => Poll::Ready(Ok(done)),
+        Poll::Pending => Interrupt::watch_current(context.waker())
+            .map_or_else(|reason| Poll::Ready(Err(reason)), |()| Poll::Pending),
+    });
+    match watched.await {
+        Err(reason) => Box::pin(tokio::time::timeout(GRACE, work)).await.map_err(|_| reason),
+        done => done,
+    }
+}
 
 /// A bare transaction of the engine, rolled back if it is dropped.
 ///
@@ -35,12 +56,17 @@ impl Errand {
         self.reply().await
     }
 
+    /// For a request that only reads. After an error the errand must be dropped.
+    async fn inquire(&self, request: Request) -> Result<Reply> {
+        unless_interrupted(self.request(request)).await?
+    }
+
     async fn reply(&self) -> Result<Reply> {
         poll_fn(|context| self.engine.poll_reply(self.id, context)).await
     }
 
     pub async fn snapshot(&self) -> Result<Timestamp> {
-        match self.request(Request::Snapshot).await? {
+        match self.inquire(Request::Snapshot).await? {
             Reply::Snapshot(snapshot) => Ok(snapshot),
             other => unreachable!("a snapshot was answered with {other:?}"),
         }
@@ -64,7 +90,7 @@ impl Errand {
     }
 
     async fn rows(&self, request: Request) -> Result<Vec<Option<Row>>> {
-        match self.request(request).await? {
+        match self.inquire(request).await? {
             Reply::Rows(rows) => Ok(rows),
             other => unreachable!("a read was answered with {other:?}"),
         }
@@ -80,7 +106,7 @@ impl Errand {
     ) -> Result<Option<RowBatch>> {
         let Some(range) = rest.take() else { return Ok(None) };
         let scan = Scan::plain(tree, range, snapshot, wanted_rows);
-        match self.request(Request::Scan(scan)).await? {
+        match self.inquire(Request::Scan(scan)).await? {
             Reply::Scanned { rows, rest: unread } => {
                 *rest = unread;
                 Ok(Some(rows))
@@ -106,7 +132,7 @@ impl Errand {
             program: None,
             lender: None,
         };
-        match self.request(Request::Scan(scan)).await? {
+        match self.inquire(Request::Scan(scan)).await? {
             Reply::Scanned { rows, rest } => {
                 Ok(rows.iter().next().map(|(key, _)| key.into()).or(rest.and_then(|rest| rest.end)))
             }
@@ -119,7 +145,7 @@ impl Errand {
         tree: TreeId,
         leaves: u32,
     ) -> Result<Vec<tidepool_txn::SampledLeaf>> {
-        match self.request(Request::Sample { tree, leaves }).await? {
+        match self.inquire(Request::Sample { tree, leaves }).await? {
             Reply::Sampled(leaves) => Ok(leaves),
             other => unreachable!("a sample was answered with {other:?}"),
         }

@@ -55,7 +55,7 @@ pub use deferral::{Event, Firing};
 pub use defined_type::{Composite, Domain, Enum, Range};
 pub use departure::Departure;
 pub use describe::value_list;
-pub use errand::Errand;
+pub use errand::{Errand, unless_interrupted};
 pub use garbage::{collect_garbage, entry as garbage_entry, listed_tree};
 pub use inventory::{
     CATALOG_TREES, RESTORE_STATE, inventory, standby_mark, table_locks_of_changes, trees_named_by,

@@ -698,7 +698,9 @@ impl CatalogSession {
 
     pub async fn new_id(&self) -> Result<ObjectId> {
         let ids = Sequence::counter(stored::OBJECT_IDS, i32::MAX.into());
-        let id = ObjectId(crate::sequence::take_one(&self.cache.engine, &ids).await? as u32);
+        let id = ObjectId(
+            crate::unless_interrupted(sequence::take_one(&self.cache.engine, &ids)).await?? as u32,
+        );
         self.draft.borrow_mut().new_ids.insert(id);
         Ok(id)
     }

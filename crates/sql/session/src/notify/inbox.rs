@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tidepool_base::{
     Change, Field, Fields, Incarnation, Key, KeyRange, Row, Timestamp, TransactionId, TreeId,
 };
-use tidepool_catalog::Errand;
+use tidepool_catalog::{Errand, unless_interrupted};
 use tidepool_txn::{Claim, Engine, EngineError, Interrupt, RowKey, Transaction, Write};
 
 use super::listeners::{self, Channel};
@@ -283,7 +283,7 @@ impl Inbox {
     /// Hands out every row that was committed before the call.
     pub(crate) async fn read(&self, engine: &Rc<dyn Engine>) -> Result<()> {
         let begun_before = self.reads_begun.load(SeqCst);
-        let mut reader = self.reader.lock().await;
+        let mut reader = unless_interrupted(self.reader.lock()).await?;
         let address = self.state.lock().live_address(engine);
         let Some(address) = address.filter(|_| reader.finished <= begun_before) else {
             return Ok(());
