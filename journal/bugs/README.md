@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of an outside review of
 `01ec486`.
 
-Of 363: 332 fixed, 7 refused, 15 left, 9 no bug.
+Of 365: 334 fixed, 7 refused, 15 left, 9 no bug.
 
 ## backups
 
@@ -281,6 +281,7 @@ Of 363: 332 fixed, 7 refused, 15 left, 9 no bug.
 | loss | [An outbox that was read by `pg_snapshot_xmin` skipped committed messages](outbox-skips-rows.md) | fixed |
 | security | [A statement that was sent behind a waiting write read rows from after its REVOKE](locking-statement-reads-after-a-revoke.md) | fixed |
 | security | [A query that came to its table late saw what was committed since it began](slow-query-takes-its-snapshot-late.md) | fixed |
+| wrong | [A STABLE function in a cascade saw the parent that had been deleted](cascade-reads-at-its-parents-snapshot.md) | fixed |
 | wrong | [Under `deferred`, a query saw half of a transfer](deferred-increment-tears-a-read.md) | fixed |
 | wrong | [DETACH PARTITION made orphans under a foreign key that was NOT VALID](detach-ignores-a-key-that-is-not-valid.md) | fixed |
 | wrong | [pg_locks showed a transaction's advisory lock after it had gone](ended-advisory-lock-is-still-shown.md) | fixed |
@@ -292,6 +293,7 @@ Of 363: 332 fixed, 7 refused, 15 left, 9 no bug.
 | wrong | [LOCK TABLE left out children, and partitions that were made meanwhile](lock-table-misses-children.md) | fixed |
 | wrong | [A cursor, SELECT INTO or an SQL function locked rows that it never returned](locks-rows-that-it-never-returns.md) | fixed |
 | wrong | [SKIP LOCKED took rows that the query around it never asked for](queue-takes-rows-that-no-one-asks-for.md) | fixed |
+| wrong | [SKIP LOCKED with no LIMIT returned rows that were added after it began](queue-without-a-limit-has-no-end.md) | fixed |
 | wrong | [Transactions that locked their rows in one order could deadlock](rerun-keeps-a-stronger-lock.md) | fixed |
 | wrong | [The scenarios took a slow statement for one that waits](scenario-took-slow-for-waiting.md) | no bug |
 | wrong | [SERIALIZABLE let write skew through a new partition](serializable-misses-a-new-partition.md) | fixed |

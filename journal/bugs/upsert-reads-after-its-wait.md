@@ -8,7 +8,7 @@ holder had left it. PostgreSQL's reads it as it was when the statement began.
 **Cause.** There were two. A statement could put off its snapshot until its first read, though a wait came first. And an upsert guessed that it
 had no conflict, waited for the key, and then ran again with a new snapshot.
 
-**Siblings.** A subquery or STABLE function in RETURNING; a STABLE trigger or CHECK; an UPDATE of a row that the transaction had under FOR SHARE,
+**Siblings.** A subquery or STABLE function in RETURNING; a STABLE trigger, CHECK or default; an UPDATE of a row that the transaction had under FOR SHARE,
 which it finds with no snapshot; an upsert in a WITH query, as in PostgreSQL's spec `insert-conflict-do-update-3`; and a STABLE function that waits for
 an advisory lock or a table before its first read.
 

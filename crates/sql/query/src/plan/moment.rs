@@ -100,7 +100,8 @@ fn reads_before_inserting(program: &Program) -> bool {
     let mut layouts = modify.layout.leaves.values().chain([&modify.layout]);
     matches!(modify.action, Action::Insert { conflict: None, .. })
         && locks == 0
-        && layouts.all(|layout| layout.table.triggers.is_empty())
+        && layouts
+            .all(|it| it.table.triggers.is_empty() && !it.constraints().any(Expr::calls_volatile))
 }
 
 /// The scans that need the snapshot, and whether there is one that takes the head of a queue.

@@ -2,7 +2,8 @@
 //!
 //! An owner locks the first free keys of a range, and knows no conditions. A row that was locked
 //! only to be turned down would be skipped meanwhile by a worker that wanted it. So the range must
-//! be all the conditions that there are.
+//! be all the conditions that there are. And there must be a LIMIT: such a scan has no snapshot, and
+//! would go on for as long as others add rows.
 
 use tidepool_txn::{LockMode, WaitPolicy};
 use tidepool_types::Comparison;
@@ -28,11 +29,13 @@ pub(super) fn mark_queues(program: &mut Program) {
     }
     for tree in trees {
         tree.for_each_mut(&mut |node| {
-            if let Kind::Lock(lock) = &node.kind
+            if let Kind::Limit { .. } = node.kind
+                && let node = beneath_projections(&mut node.inputs[0])
+                && let Kind::Lock(lock) = &node.kind
                 && let [target] = &lock.targets[..]
                 && target.wait == WaitPolicy::Skip
                 && target.mode.writes()
-                && let Some(scan) = scan_below(&mut node.inputs[0])
+                && let Kind::Scan(scan) = &mut beneath_projections(&mut node.inputs[0]).kind
                 && scan.only_key().is_none()
                 && !scan.access.reverse
                 && scan.filter.iter().all(|condition| is_enforced(scan, condition))
@@ -75,11 +78,10 @@ fn is_lock(node: &Node) -> bool {
     }
 }
 
-fn scan_below(node: &mut Node) -> Option<&mut Scan> {
-    match &mut node.kind {
-        Kind::Scan(scan) => Some(scan),
-        Kind::Project(_) => scan_below(&mut node.inputs[0]),
-        _ => None,
+fn beneath_projections(node: &mut Node) -> &mut Node {
+    match node.kind {
+        Kind::Project(_) => beneath_projections(&mut node.inputs[0]),
+        _ => node,
     }
 }
 

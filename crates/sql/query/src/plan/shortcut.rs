@@ -36,7 +36,7 @@ impl Shortcut {
         let (Kind::Modify(modify), [input]) = (&program.root.kind, &program.root.inputs[..]) else {
             return None;
         };
-        if program.takes_snapshot_first {
+        if program.takes_snapshot_first || program.needs_snapshot_to_wait {
             return None;
         }
         let triggers = || modify.of.table.triggers.iter().filter(|trigger| trigger.may_fire());

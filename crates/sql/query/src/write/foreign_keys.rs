@@ -182,6 +182,12 @@ impl Cascades {
         }
         let position = known.unwrap_or(self.0.len() - 1);
         let writer = &mut self.0[position].1;
+        // It is a statement of its own, so its STABLE functions see what has become of the parent.
+        let view = transaction.view();
+        let _current = view.make_current();
+        if writer.named.calls_stable() {
+            view.snapshot().await?;
+        }
         writer.begin(host, if deletes { Event::Delete } else { Event::Update }).await?;
         let mut has_stayed = false;
         let mut children = link.children(&transaction, &orphaned.reference);

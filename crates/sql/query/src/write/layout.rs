@@ -190,6 +190,10 @@ impl TableLayout {
     }
 
     pub async fn fill_defaults(&self, host: &mut dyn Host, row: &mut [Value]) -> Result<()> {
+        let defaults = || self.defaults.iter().map(|it| &it.1);
+        if defaults().any(Expr::calls_reader) && defaults().any(Expr::calls_volatile) {
+            Box::pin(host.transaction().current_view().snapshot()).await?;
+        }
         for (position, default) in &self.defaults {
             row[usize::from(*position)] = evaluate_for(self.owner(), default, &[], host).await?;
         }
