@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of an outside review of
 `01ec486`.
 
-Of 365: 334 fixed, 7 refused, 15 left, 9 no bug.
+Of 366: 334 fixed, 7 refused, 16 left, 9 no bug.
 
 ## backups
 
@@ -380,6 +380,7 @@ Of 365: 334 fixed, 7 refused, 15 left, 9 no bug.
 | promise | [The examples destroyed money on a transfer to oneself, and made a cent from 0.005](examples-did-not-conserve-money.md) | fixed |
 | promise | [A cursor that can't scroll failed at MOVE 0, and allowed FETCH PRIOR at its start](forward-cursor-could-not-stay.md) | fixed |
 | promise | [The regression replay's rules let whole kinds of statement give any answer](loose-rules-hid-differences.md) | fixed |
+| promise | [A parent can't be altered while its child awaits a deferred check](parent-is-not-altered-before-a-deferred-check.md) | left |
 | promise | [A later error in a pipeline undid a completed DISCARD ALL](pipeline-undid-what-runs-alone.md) | fixed |
 | promise | [Two statements of PostgreSQL's regression tests seemed to have stopped working](replay-has-two-new-errors.md) | no bug |
 | promise | [A few statements that PostgreSQL turns down are run](statement-that-postgresql-turns-down.md) | left |
