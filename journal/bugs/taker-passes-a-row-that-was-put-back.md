@@ -11,6 +11,9 @@ stopped, the sweep, and an outcome that seemed still open.
 
 **Fix.** Such a commit is answered only once those installs have arrived, like that of a taker. A locker's commit waits likewise.
 
-**Test.** `a_job_that_was_deleted_and_put_back_is_free_when_its_writer_has_let_go` in `compute/node/tests/scenarios`.
+That first fix missed wide rows. Their installs wait for a split, and the question whether they had arrived passed them: 15 of 30 jobs were
+found. The owner now keeps it behind them. As for any release, the commit waits for a second at most.
+
+**Tests.** `so_are_jobs_that_come_back_too_wide_for_their_page` and `a_job_that_was_deleted_and_put_back_is_free_when_its_writer_has_let_go` in `compute/node/tests/scenarios`.
 
 **Cost.** One more round trip for such a commit.

@@ -9,7 +9,9 @@ use tidepool_txn::LockMode;
 use crate::contents::Contents;
 use crate::hollow::is_blind_lock;
 use crate::locks::{LockTable, misses_row};
-use crate::message::{Action, Condition, Locks, Message, OfferId, Operation, Outcome, Want};
+use crate::message::{
+    Action, Condition, Locks, Message, OfferId, Operation, Outcome, Ticket, Want,
+};
 use crate::outbox::Caller;
 use crate::page_cache::PageCache;
 use crate::placement::Advice;
@@ -61,7 +63,9 @@ impl PageCache {
             owned.deferred.push(operation);
             return self.pool.revoke(&mut self.site, index, revoked);
         }
-        if operation.action.installs() && must_not_grow(owned, operation.transaction, &self.site) {
+        if operation.action.installs() && must_not_grow(owned, operation.transaction, &self.site)
+            || is_behind_an_install(owned, &operation)
+        {
             return owned.deferred.push(operation);
         }
         let advice =
@@ -91,7 +95,8 @@ impl PageCache {
                 unblocked.extend(locks.admit_read(operation, outbox));
                 if unblocked.is_empty() {
                     let is_awaited = |it: &mut Operation| {
-                        it.action.installs() && locks.keeps_a_reader_waiting(it.transaction)
+                        (it.action.installs() || asks_after_installs(&it.action))
+                            && locks.keeps_a_reader_waiting(it.transaction)
                     };
                     deferred.extract_if(.., is_awaited).for_each(|it| outbox.requeue(it));
                 }
@@ -280,6 +285,16 @@ fn must_not_grow(owned: &Owned, writer: TransactionId, site: &Site) -> bool {
         && !site.stores_are_full
         && (is_past(MAX_STRETCH_FOR_READERS) || !locks.keeps_a_reader_waiting(writer))
         || owned.writing.is_some() && page.memory_bytes() > config.max_page_bytes
+}
+
+/// A release of no lock only asks whether its transaction's installs have been made.
+fn asks_after_installs(action: &Action) -> bool {
+    matches!(action, Action::Release { locks: Locks::One(Ticket::NONE), .. })
+}
+
+fn is_behind_an_install(owned: &Owned, operation: &Operation) -> bool {
+    let is_own = |it: &Operation| it.transaction == operation.transaction && it.action.installs();
+    asks_after_installs(&operation.action) && owned.deferred.iter().rev().any(is_own)
 }
 
 /// `KeyShare` doesn't wait for a writer's lock, and nor does an increment that misses its row. Yet

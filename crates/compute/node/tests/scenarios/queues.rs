@@ -1,6 +1,6 @@
 //! SKIP LOCKED finds the head of a queue at once, and never passes over a row.
 
-use tidepool_base::{KeyRange, TransactionId};
+use tidepool_base::{Change, KeyRange, TransactionId};
 use tidepool_cache::Placement;
 use tidepool_txn::{Claim, LockMode, Reply, Request, WaitPolicy, Write};
 
@@ -94,6 +94,23 @@ fn a_job_that_was_deleted_and_put_back_is_free_when_its_writer_has_let_go() {
     cluster.ask(writer, lock(1, LockMode::Delete, WaitPolicy::Wait)).unwrap();
     let put_back = Write { claim: Claim::Held, ..put(1, 2) };
     assert_eq!(cluster.ask(writer, commit([put_back])), Ok(Reply::Committed));
+    assert_eq!(cluster.ask(writer, Request::LetGo), Ok(Reply::Released));
+    assert!(!cluster.has_locks());
+}
+
+/// Their installs wait for the page to be split.
+#[test]
+fn so_are_jobs_that_come_back_too_wide_for_their_page() {
+    let mut cluster = Cluster::start(2, |config| config.cache.page_bytes = 512);
+    cluster.commit(2, (0..10).map(|number| put(number, 1)));
+    cluster.rest();
+    let writer = cluster.begin(1);
+    for number in 0..10 {
+        cluster.ask(writer, lock(number, LockMode::Delete, WaitPolicy::Wait)).unwrap();
+    }
+    let change = Change::Put(vec![0; 40_000].into());
+    let put_back = |number| Write { claim: Claim::Held, change: change.clone(), ..put(number, 2) };
+    assert_eq!(cluster.ask(writer, commit((0..10).map(put_back))), Ok(Reply::Committed));
     assert_eq!(cluster.ask(writer, Request::LetGo), Ok(Reply::Released));
     assert!(!cluster.has_locks());
 }
