@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of an outside review of
 `01ec486`.
 
-Of 366: 334 fixed, 7 refused, 16 left, 9 no bug.
+Of 367: 334 fixed, 7 refused, 16 left, 10 no bug.
 
 ## backups
 
@@ -316,6 +316,7 @@ Of 366: 334 fixed, 7 refused, 16 left, 9 no bug.
 | promise | [The comparison of random schedules with PostgreSQL admitted too much](interleavings-admitted-too-much.md) | fixed |
 | promise | [Nothing ran PostgreSQL's isolation specs](isolation-specs-were-not-run.md) | fixed |
 | promise | [A try-lock or NOWAIT failed after the holder's end had been acknowledged](lock-outlives-its-transaction.md) | fixed |
+| promise | [The tests' engine let waiters change places](memory-engine-reorders-waiters.md) | no bug |
 | promise | [ROLLBACK TO kept a row locked](rollback-to-keeps-a-row-locked.md) | fixed |
 | promise | [Any recent moment could be imported as a snapshot](snapshot-imported-without-its-exporter.md) | fixed |
 | promise | [An open transaction counted as ended after ROLLBACK TO, and could not commit](transaction-id-lost-to-a-savepoint.md) | fixed |

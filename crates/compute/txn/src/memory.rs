@@ -57,6 +57,10 @@ enum Hold {
 #[derive(Default)]
 struct Open {
     request: Option<Request>,
+    /// How many requests the engine had had with this one.
+    turn: u64,
+    /// One that it waited for, and that has let go of something since it last tried.
+    freed_by: Option<TransactionId>,
     /// What an `Acquire` has got so far, each with the number of holds that it added.
     acquired: Vec<(Option<LockedRow>, usize)>,
     blockers: Vec<TransactionId>,
@@ -146,7 +150,9 @@ impl Engine for MemoryEngine {
             _ = database.attempt(transaction, &request);
             return;
         }
+        let turn = database.requests;
         let open = database.open(transaction);
+        open.turn = turn;
         assert!(open.request.replace(request).is_none(), "one request at a time");
         open.cancelled = false;
         open.acquired.clear();
@@ -160,6 +166,14 @@ impl Engine for MemoryEngine {
     ) -> Poll<Result<Reply, EngineError>> {
         let database = &mut *self.0.borrow_mut();
         database.waiting.retain(|(waiter, _)| *waiter != transaction);
+        // The first to try again gets the lock, so it gives those who asked earlier a chance to.
+        let open = database.open(transaction);
+        let (freed_by, turn) = (open.freed_by.take(), open.turn);
+        let is_ahead = |other: &Open| other.freed_by == freed_by && other.turn < turn;
+        if freed_by.is_some() && database.transactions.values().any(is_ahead) {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
         let open = database.open(transaction);
         let request = open.request.take().expect("a reply needs a request");
         open.blockers.clear();
@@ -785,6 +799,7 @@ impl Database {
         // so that a deadlock costs whoever closes it, whatever else goes on.
         for (&id, open) in &mut self.transactions {
             if id == changed || open.blockers.contains(&changed) {
+                open.freed_by = Some(changed).filter(|_| id != changed);
                 open.blockers.clear();
             }
         }
