@@ -24,8 +24,8 @@ b> UPDATE job SET state = 'taken' WHERE id = 2 AND state = 'new'
 c> SELECT id FROM job WHERE state = 'done' FOR UPDATE
 (waits)
 a> COMMIT
-c: (no rows)
 b: UPDATE 0
+c: (no rows)
 
 -- And in a join, whose condition is checked again too.
 a> BEGIN
@@ -84,9 +84,9 @@ b> INSERT INTO job VALUES (5, 'new', 0, 'second')
 c> INSERT INTO job VALUES (6, 'new', 0, 'fourth') ON CONFLICT (name) DO UPDATE SET tries = job.tries + 1 RETURNING id, tries
 (waits)
 a> COMMIT
+b: INSERT 1
 c: 4 | 1
 c: INSERT 1
-b: INSERT 1
 
 > SELECT count(*) FROM job FOR UPDATE
 ERROR 0A000: FOR UPDATE or FOR SHARE is not allowed with GROUP BY clause or aggregate functions
