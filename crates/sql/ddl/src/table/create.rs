@@ -335,8 +335,7 @@ impl Ddl<'_> {
         inputs: &[Value],
     ) -> Result<u64> {
         let table = self.table(id)?;
-        let all: Vec<u16> = table.live_columns().map(|column| column.0).collect();
-        let layout = tidepool_query::TableLayout::new(&self.environment(), &table, &all)?;
+        let layout = tidepool_query::TableLayout::for_own_query(&self.environment(), &table)?;
         let mut loader = Loader::new(self, layout, plan.calls_functions());
         let mut execution = Execution::new(plan, inputs.to_vec());
         let mut values = Vec::new();

@@ -166,6 +166,13 @@ impl TableLayout {
         Ok(Rc::new(layout))
     }
 
+    /// For whole rows that come from the query by which the table was made. As in PostgreSQL their
+    /// domains are not checked again, since an outer join gives NULL even in one that is NOT NULL.
+    pub fn for_own_query(environment: &Environment, table: &Arc<Table>) -> Result<Rc<TableLayout>> {
+        let layout = Binder::new(environment, &[], None).layout(table)?;
+        Ok(Rc::new(TableLayout { domain_checks: Vec::new(), ..layout }))
+    }
+
     pub fn table(&self) -> &Arc<Table> {
         &self.table
     }

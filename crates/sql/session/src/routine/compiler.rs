@@ -169,7 +169,11 @@ impl<'a> Compiler<'a> {
             .or_else(|_| tidepool_query::parse_expression(&format!("(SELECT {text})")))?;
         // Rows are converted field by field, once their fields are known.
         let target = target.filter(|target| !matches!(target, Type::Record(_)));
-        Ok(Box::new(self.fragment((node, target))))
+        // PostgreSQL takes a bare literal for text, and casts it each time.
+        Ok(Box::new(match matches!(node, NodeEnum::AConst(_)) {
+            true => Fragment::new((node, target), self.namespace),
+            false => self.fragment((node, target)),
+        }))
     }
 
     pub fn expression_until(&mut self, ends: &[&str], target: Option<Type>) -> Result<Expr> {
@@ -185,7 +189,7 @@ impl<'a> Compiler<'a> {
         Ok(Rc::new(self.fragment(parsed)))
     }
 
-    fn fragment<Syntax, T>(&self, syntax: Syntax) -> Fragment<Syntax, T> {
+    pub fn fragment<Syntax, T>(&self, syntax: Syntax) -> Fragment<Syntax, T> {
         let number = self.fragment_count.replace(self.fragment_count.get() + 1);
         let identity = self.routine.identity.map(|routine| (routine, number));
         Fragment { identity, ..Fragment::new(syntax, self.namespace) }

@@ -103,7 +103,9 @@ impl Compiler<'_> {
         self.tokens.skip_any(&[":=", "="]).ok_or_else(|| self.tokens.unexpected())?;
         let is_whole = target.field.is_none() && target.subscript.is_none();
         let data_type = is_whole.then(|| self.routine.variables[target.slot].data_type.clone());
-        let value = Some(self.expression_until(&[";"], data_type)?);
+        let syntax = self.expression_until(&[";"], data_type)?.syntax;
+        // Here even a bare literal is read only once.
+        let value = Some(Box::new(self.fragment(syntax)));
         self.emit(Operation::Assign { target, value });
         Ok(())
     }
