@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of an outside review of
 `01ec486`.
 
-Of 367: 334 fixed, 7 refused, 16 left, 10 no bug.
+Of 369: 336 fixed, 7 refused, 16 left, 10 no bug.
 
 ## backups
 
@@ -339,6 +339,7 @@ Of 367: 334 fixed, 7 refused, 16 left, 10 no bug.
 | wrong | [COPY's WHERE ran before the defaults, and a volatile default missed the earlier rows](copy-computed-defaults-at-the-wrong-time.md) | fixed |
 | wrong | [A ctid could be kept past its statement, and then matched a changed row](ctid-outlived-its-statement.md) | refused |
 | wrong | [PREPARE's declared types rounded, and a declared domain was not checked](declared-parameter-types.md) | fixed |
+| wrong | [A PL/pgSQL variable that starts as 'now' kept the time of the session's first call](default-of-now-was-read-once.md) | fixed |
 | wrong | [A deferred MATCH FULL was checked at once](deferred-match-full.md) | fixed |
 | wrong | [Each part of a statement fired its triggers by itself](each-writer-had-its-own-trigger-queue.md) | fixed |
 | wrong | [SET's expressions and unread WITH queries ran in another order than PostgreSQL's](effects-came-in-another-order.md) | fixed |
@@ -381,6 +382,7 @@ Of 367: 334 fixed, 7 refused, 16 left, 10 no bug.
 | promise | [The examples destroyed money on a transfer to oneself, and made a cent from 0.005](examples-did-not-conserve-money.md) | fixed |
 | promise | [A cursor that can't scroll failed at MOVE 0, and allowed FETCH PRIOR at its start](forward-cursor-could-not-stay.md) | fixed |
 | promise | [The regression replay's rules let whole kinds of statement give any answer](loose-rules-hid-differences.md) | fixed |
+| promise | [CREATE TABLE AS refused the NULLs of its own query, in a domain that is NOT NULL](new-table-refused-its-own-nulls.md) | fixed |
 | promise | [A parent can't be altered while its child awaits a deferred check](parent-is-not-altered-before-a-deferred-check.md) | left |
 | promise | [A later error in a pipeline undid a completed DISCARD ALL](pipeline-undid-what-runs-alone.md) | fixed |
 | promise | [Two statements of PostgreSQL's regression tests seemed to have stopped working](replay-has-two-new-errors.md) | no bug |

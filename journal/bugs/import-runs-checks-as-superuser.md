@@ -23,4 +23,4 @@ COPY, and keys are cast to their base types. A key with a domain inside a row, a
 **Wrong guess.** `SET ROLE` to the owner would not do, since the function can reset it. To run each function as its own owner would not
 either: a role's check can call a superuser's function.
 
-**Test.** `cluster/importing.rs::no_code_of_an_ordinary_role_runs_as_the_importer`.
+**Test.** `cluster/importing.rs::no_code_of_an_ordinary_role_runs_as_the_importer` and `a_key_with_a_domain_within_it_is_not_followed`.

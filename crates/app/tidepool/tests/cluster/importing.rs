@@ -60,6 +60,21 @@ impl Move {
         said
     }
 
+    /// What a run says that fails since `sql` has changed the source, just as the last `pg_dump` ended.
+    fn refusal_after(&self, sql: &str, flags: &[&str]) -> String {
+        let (directory, path) = (tempfile::tempdir().unwrap(), std::env::var("PATH").unwrap());
+        let (wrapper, url) = (directory.path().join("pg_dump"), self.postgres.url("postgres"));
+        let script = format!(
+            r#"#!/bin/sh -e
+            PATH='{path}'
+            pg_dump "$@"
+            case "$*" in *post-data*) psql -qX '{url}' -c '{sql}' >&2 ;; esac"#
+        );
+        std::fs::write(&wrapper, script).unwrap();
+        succeed(Command::new("chmod").arg("+x").arg(wrapper));
+        fail(self.import(flags).env("PATH", directory.path()))
+    }
+
     /// Returns once everything has been copied. It stops when dropped.
     fn follow(&self) -> Background {
         let mut run = Background::start(&mut self.import(&["--follow"]));
@@ -340,6 +355,36 @@ fn the_field_of_an_extract_is_not_run() {
     let refusal = it.import(&["--dry-run"]).output().unwrap().stderr;
     assert_eq!(it.target("SELECT rolname FROM pg_roles WHERE rolsuper"), ["tidepool"]);
     assert!(String::from_utf8_lossy(&refusal).contains("is not a word"));
+}
+
+#[test]
+fn a_function_that_is_replaced_during_the_dump_stops_the_import() {
+    let it = Move::new("CREATE FUNCTION fee() RETURNS int RETURN 1");
+    let refusal = it.refusal_after("CREATE OR REPLACE FUNCTION fee() RETURNS int RETURN 2", &[]);
+    assert!(refusal.contains("changed while its schema was read"), "{refusal}");
+    it.warnings(&[]);
+    assert_eq!(it.target("SELECT fee()"), ["2"]);
+}
+
+/// tidepool has none of these types, so only a key that gets one after the dump comes this far.
+#[test]
+fn a_key_with_a_domain_within_it_is_not_followed() {
+    let it = Move::new(
+        "CREATE DOMAIN code AS int CHECK (VALUE > 0); CREATE TABLE keys (id code PRIMARY KEY)",
+    );
+    let flags = ["--follow", "--dry-run"];
+    for (definition, key) in [
+        ("", "code[]"),
+        ("CREATE DOMAIN nest AS code", "nest"),
+        ("CREATE TYPE nest AS (part code)", "nest"),
+        ("CREATE TYPE nest AS RANGE (subtype = code)", "nest"),
+    ] {
+        let change = format!("{definition}; ALTER TABLE keys ALTER id TYPE {key} USING NULL");
+        let refusal = it.refusal_after(&change, &flags);
+        assert!(refusal.contains("the primary key of public.keys has"), "{change}: {refusal}");
+        it.source("ALTER TABLE keys ALTER id TYPE code USING NULL; DROP TYPE IF EXISTS nest");
+    }
+    it.warnings(&flags);
 }
 
 #[test]

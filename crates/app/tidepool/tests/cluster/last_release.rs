@@ -154,3 +154,13 @@ fn its_archive_is_not_hidden_by_the_backup_of_a_younger_cluster() {
     let refusal = fail(&mut written.archive(stranger.tidepool(&["backup", "--to"])));
     assert!(refusal.contains("commits that this cluster lacks"), "{refusal}");
 }
+
+#[test]
+fn its_view_of_several_statements_gets_into_no_dump() {
+    let written = Written::named("old-views");
+    let cluster = crate::backups::restore(&written.0.path().join("archive"), &[]);
+    let refusal = fail(&mut cluster.command("pg_dump"));
+    assert!(refusal.contains("view bait is not one query"), "{refusal}");
+    rows(&mut cluster.connect(0), "DROP VIEW bait");
+    assert!(succeed(&mut cluster.command("pg_dump")).contains("CREATE VIEW public.harmless"));
+}

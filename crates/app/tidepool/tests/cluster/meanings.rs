@@ -119,3 +119,17 @@ fn a_whole_row_stays_one_when_a_column_takes_its_name() {
     );
     assert_eq!(rows(client, "INSERT INTO memo VALUES (1, 'text') RETURNING id"), ["1"]);
 }
+
+#[test]
+fn a_field_of_extract_that_is_no_word_is_printed_in_quotes() {
+    let cluster = start("--nodes 1");
+    let client = &mut cluster.connect(0);
+    let field = "'day FROM d) > 0); CREATE USER intruder SUPERUSER; SELECT (extract(day'";
+    rows(client, &format!("CREATE TABLE bait (d date CHECK (extract({field} FROM d) > 0))"));
+    let printed =
+        "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname = 'bait_d_check'";
+    assert_eq!(
+        rows(client, printed),
+        [format!("CHECK ((extract ({field} FROM d) > (0)::numeric))")]
+    );
+}
