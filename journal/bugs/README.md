@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of an outside review of
 `01ec486`.
 
-Of 369: 336 fixed, 7 refused, 16 left, 10 no bug.
+Of 370: 337 fixed, 7 refused, 16 left, 10 no bug.
 
 ## backups
 
@@ -344,6 +344,7 @@ Of 369: 336 fixed, 7 refused, 16 left, 10 no bug.
 | wrong | [Each part of a statement fired its triggers by itself](each-writer-had-its-own-trigger-queue.md) | fixed |
 | wrong | [SET's expressions and unread WITH queries ran in another order than PostgreSQL's](effects-came-in-another-order.md) | fixed |
 | wrong | [EXECUTE INTO stopped at the first row, and ROW_COUNT was 0 after CREATE TABLE AS](execute-into-and-row-count.md) | fixed |
+| wrong | [A function's dates were read by the last client's settings after DISCARD ALL](first-reading-outlived-discard.md) | fixed |
 | wrong | [Foreign keys stayed off after ENABLE TRIGGER ALL, and new ones began off](foreign-keys-stayed-disabled.md) | fixed |
 | wrong | [BEFORE UPDATE triggers saw a stale generated value, and USING could overwrite one](generated-value-in-triggers-and-using.md) | fixed |
 | wrong | [An EXCEPTION block caught a result that did not fit its type, and undid its writes](handler-catches-the-cast-of-return.md) | fixed |

@@ -10,4 +10,4 @@ everywhere but in an assignment.
 
 **Fix.** Such a fragment keeps no reading.
 
-**Test.** The end of `scenarios/undisturbed/time-literals.txt`.
+**Test.** `moments()` in `scenarios/undisturbed/time-literals.txt`.

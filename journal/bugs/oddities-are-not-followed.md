@@ -13,4 +13,5 @@ They were left because a program that meets one is wrong on PostgreSQL, and woul
 first used in a window's definition or as a RANGE offset may get a wider type; MERGE says 21000 where a function has
 changed its row, for 27000; an `xml` default keeps its declaration when its column becomes a `name`; a CHECK lacks the
 casts that an earlier ALTER TYPE would have left in it; a sequence drawn from after SET UNLOGGED does not go back at a
-rollback; and the array of a table's row type is `_record` as a `regtype`.
+rollback; a date or time in PL/pgSQL keeps the session's first reading when its statement's table is altered or its
+function is replaced by the same, where PostgreSQL happens to read it again; and the array of a table's row type is `_record` as a `regtype`.

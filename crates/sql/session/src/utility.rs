@@ -367,7 +367,8 @@ impl Session {
                     );
                 }
                 self.portals.named.clear();
-                (self.statements.named, self.calls.constants) = Default::default();
+                (self.statements.named, self.calls.constants, self.calls.readings) =
+                    Default::default();
                 self.set("session_authorization", None, false)?;
                 self.reset_settings();
                 self.notifications.unlisten(None)?;
@@ -385,7 +386,7 @@ impl Session {
                 "DISCARD TEMP"
             }
             DiscardMode::DiscardPlans | DiscardMode::Undefined => {
-                self.calls.constants = Default::default();
+                (self.calls.constants, self.calls.readings) = Default::default();
                 "DISCARD PLANS"
             }
         }))

@@ -407,7 +407,9 @@ fn compile(
         }
     };
     let mut routine = Routine {
-        identity: (!is_sql).then(|| FxBuildHasher.hash_one((function.id, table, &function.body))),
+        identity: (!is_sql).then(|| {
+            FxBuildHasher.hash_one((function.id, table, &function.body, &function.settings))
+        }),
         is_sql,
         precedence: if is_sql { Precedence::Column } else { Precedence::Neither },
         result: result.clone(),
