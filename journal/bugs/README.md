@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of an outside review of
 `01ec486`.
 
-Of 370: 337 fixed, 7 refused, 16 left, 10 no bug.
+Of 371: 338 fixed, 7 refused, 16 left, 10 no bug.
 
 ## backups
 
@@ -354,7 +354,7 @@ Of 370: 337 fixed, 7 refused, 16 left, 10 no bug.
 | wrong | [In a procedure, any CALL, SET or DDL made the loops around it read all their rows](loop-is-read-at-any-call.md) | fixed |
 | wrong | [A foreign key acted before the triggers of a row that moved to another partition](moved-row-cascades-too-early.md) | fixed |
 | wrong | [An ALTER TYPE that changed only the collation did not check a CHECK again](new-collation-left-a-check-unchecked.md) | fixed |
-| wrong | [Three oddities of PostgreSQL give another answer here](oddities-are-not-followed.md) | left |
+| wrong | [Some oddities of PostgreSQL give another answer here](oddities-are-not-followed.md) | left |
 | wrong | [An index of the last release missed rows after the fixes of collations](old-index-no-longer-matches.md) | fixed |
 | wrong | [ON CONFLICT DO UPDATE moved a row to another partition](on-conflict-moved-a-row.md) | fixed |
 | wrong | [A function's output parameters were not checked against their domains](output-parameter-skipped-its-domain.md) | fixed |
@@ -388,6 +388,7 @@ Of 370: 337 fixed, 7 refused, 16 left, 10 no bug.
 | promise | [A later error in a pipeline undid a completed DISCARD ALL](pipeline-undid-what-runs-alone.md) | fixed |
 | promise | [Two statements of PostgreSQL's regression tests seemed to have stopped working](replay-has-two-new-errors.md) | no bug |
 | promise | [A few statements that PostgreSQL turns down are run](statement-that-postgresql-turns-down.md) | left |
+| promise | [A setting that is on or off took no prefix of those words](switch-took-no-prefix.md) | fixed |
 | promise | [Ninety unusual valid statements fail with an error other than 0A000](unusual-statements-get-other-errors.md) | left |
 | promise | [Some valid statements got an error other than 0A000](valid-statements-got-other-errors.md) | fixed |
 | promise | [The other lines of "What differs" can't silently give other rows](what-differs-line-by-line.md) | no bug |

@@ -1,4 +1,4 @@
-"""Three oddities of PostgreSQL give another answer here.
+"""Some oddities of PostgreSQL give another answer here.
 
 Breaks "PostgreSQL's answer and SQLSTATE, or 0A000".
 """
@@ -20,4 +20,16 @@ def answers_differ():
         same('the answers', answers, ['1', [], '00:00:00'])
 
 
-main(answers_differ)
+def first_reading_outlives_an_alteration():
+    with Cluster(nodes=1) as cluster:
+        client = cluster.connect()
+        client.ok("""create table t as select 1 as id;
+            create function due() returns int language plpgsql as
+                $$ begin return (select extract(month from date '01/02/2030') from t); end $$""")
+        client.ok('select due()')
+        client.ok("set datestyle = 'iso, dmy'")
+        client.ok('alter table t add note text')
+        same('the month', client.one('select due()'), '2')
+
+
+main(answers_differ, first_reading_outlives_an_alteration)

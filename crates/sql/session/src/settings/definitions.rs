@@ -1,6 +1,6 @@
 //! Every setting, and the values that it takes.
 
-use tidepool_types::{Result, SqlError, TimeZone, bail, sql_error};
+use tidepool_types::{Result, SqlError, TimeZone, bail, parse_bool, sql_error};
 
 pub(crate) struct Definition {
     pub name: &'static str,
@@ -318,9 +318,8 @@ impl Definition {
         let normal = match self.kind {
             Text | Constant => Some(value.to_owned()),
             Names => tidepool_catalog::split_identifiers(value, ',').map(|_| value.to_owned()),
-            Switch if is_among(ON, value) || is_among(&["t", "y"], value) => Some("on".to_owned()),
-            Switch if is_among(OFF, value) || is_among(&["f", "n"], value) => {
-                Some("off".to_owned())
+            Switch if let Some(is_on) = parse_bool(value) => {
+                Some(if is_on { "on" } else { "off" }.to_owned())
             }
             Switch => {
                 bail!(INVALID_PARAMETER_VALUE, "parameter \"{name}\" requires a Boolean value")

@@ -14,6 +14,7 @@ use std::fmt;
 pub use self::binary::checked_utf8;
 pub use self::key::KeyOrder;
 pub use self::quote::{quote_identifier, quote_literal};
+pub use self::text::parse_bool;
 use crate::{SqlError, Type, sql_error};
 
 pub(crate) fn invalid_syntax(of: &Type, text: &str) -> SqlError {

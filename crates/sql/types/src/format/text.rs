@@ -177,7 +177,7 @@ impl Value {
 }
 
 /// Any prefix of a word that tells it from the others will do.
-fn parse_bool(text: &str) -> Option<bool> {
+pub fn parse_bool(text: &str) -> Option<bool> {
     const WORDS: [(&str, bool); 8] = [
         ("true", true),
         ("yes", true),
