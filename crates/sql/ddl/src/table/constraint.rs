@@ -2,7 +2,7 @@
 
 use tidepool_catalog::{
     Check, ColumnDefault, Deferrable, ForeignKey, ObjectId, PrimaryKey, Privileges,
-    ReferentialAction, Table,
+    ReferentialAction, Relation, Table,
 };
 use tidepool_query::ast::ConstrType;
 use tidepool_query::{NodeEnum, Purpose, ast};
@@ -90,7 +90,19 @@ impl Ddl<'_> {
         let old_name = &written.indexname;
         let name = if written.conname.is_empty() { old_name } else { &written.conname };
         let Some(at) = table.indexes.iter().position(|index| index.name == *old_name) else {
-            bail!(UNDEFINED_OBJECT, "index \"{old_name}\" does not exist");
+            match self.catalog().relation_in(table.schema, old_name) {
+                None => bail!(UNDEFINED_OBJECT, "index \"{old_name}\" does not exist"),
+                Some(Relation::Index(owner, _)) if owner.id == table.id => bail!(
+                    OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "index \"{old_name}\" is already associated with a constraint"
+                ),
+                Some(Relation::Index(..)) => bail!(
+                    OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "index \"{old_name}\" does not belong to table \"{}\"",
+                    table.name
+                ),
+                Some(_) => bail!(WRONG_OBJECT_TYPE, "\"{old_name}\" is not an index"),
+            }
         };
         let index = &table.indexes[at];
         if index.is_constraint || !index.ready {
