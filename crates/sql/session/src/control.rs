@@ -228,6 +228,12 @@ impl Session {
 
     /// Returns its depth.
     pub(crate) fn begin_subtransaction(&mut self, name: Option<String>) -> usize {
+        let same_settings_from = match self.subtransactions.last() {
+            Some(last) if last.settings.is_copy_of(&self.settings.layers) => {
+                last.same_settings_from
+            }
+            _ => self.subtransactions.len(),
+        };
         self.subtransactions.push(Subtransaction {
             name,
             writes: self.transaction().savepoint(),
@@ -235,6 +241,7 @@ impl Session {
             notifications: self.notifications.mark(),
             advisory_locks: self.advisory.mark(),
             settings: self.settings.layers.clone(),
+            same_settings_from,
             read_only: self.block.modes.read_only,
             portal_count: self.portals.count,
         });

@@ -13,6 +13,7 @@ use tidepool_types::{Result, sql_error};
 
 use crate::block::Phase;
 use crate::portals::Portal;
+use crate::subtransaction::kept_settings;
 use crate::{NodeSessions, Session};
 
 /// However many connections there are, each may keep this much.
@@ -101,7 +102,7 @@ impl Session {
             + self.notifications.channels().count();
         let lasting = statements.map(|(name, it)| name.len() + it.size_bytes()).sum::<usize>()
             + portals.map(|(name, it)| name.len() + it.size_bytes()).sum::<usize>()
-            + self.settings.size_bytes(self.subtransactions.iter().map(|it| &it.settings))
+            + self.settings.size_bytes(kept_settings(&self.subtransactions))
             + self.catalog.own_bytes()
             + self.notifications.pending_bytes()
             + small * SMALL_ITEM_BYTES;

@@ -1,5 +1,7 @@
 //! No statement recurses without end, builds a value of any size, or outlasts its timeout.
 
+use std::time::{Duration, Instant};
+
 use crate::server::TestServer;
 
 /// Each case is a script, whose last statement must fail with `state`.
@@ -79,4 +81,30 @@ fn a_timeout_ends_a_long_computation() {
 #[test]
 fn a_search_that_could_not_be_stopped_is_refused() {
     assert_all_fail("0A000", "", &["SELECT repeat('ab', 1000000) ~ '[ab]*a([ab]{255}){20}c'"]);
+}
+
+#[test]
+fn a_shortage_does_not_make_each_statement_weigh_every_savepoint() {
+    let server = TestServer::start();
+    server.run_short_of_memory(128 << 20);
+    let (mut client, thousand) = (server.connect(), "SAVEPOINT s;".repeat(1000));
+    client.query("BEGIN").lines();
+    // It takes about a second. The square of their number would take many minutes.
+    let deadline = Instant::now() + Duration::from_secs(40);
+    for round in 0..200 {
+        assert_eq!(client.query(&thousand).lines().last().unwrap(), "SAVEPOINT");
+        assert!(Instant::now() < deadline, "only {round} thousand savepoints were made in time");
+    }
+}
+
+#[test]
+fn settings_that_only_savepoints_keep_count_in_a_shortage() {
+    let server = TestServer::start();
+    server.run_short_of_memory(8 << 20);
+    let mut client = server.connect();
+    client.query("BEGIN").lines();
+    let step =
+        "SELECT FROM set_config('my.note', repeat('x', 1000000), true); SAVEPOINT a; SAVEPOINT b";
+    let is_refused = |_: &u32| client.query(step).lines().last().unwrap() == "ERROR 53200";
+    assert_eq!((1..20).find(is_refused), Some(9));
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tidepool_catalog::VirtualTable;
 use tidepool_pgwire::{ClientOptions, Server, Worker, pushdown, scram_verifier};
+use tidepool_session::Shortage;
 use tidepool_testbed::RawClient;
 use tidepool_txn::MemoryEngine;
 use tokio::net::TcpListener;
@@ -86,6 +87,11 @@ impl TestServer {
         let (sender, answer) = mpsc::channel();
         self.errands.send(Box::new(move |engine| sender.send(question(engine)).unwrap())).unwrap();
         answer.recv().unwrap()
+    }
+
+    /// As when the node is near its memory limit.
+    pub fn run_short_of_memory(&self, share_bytes: usize) {
+        self.server.sessions().set_shortage(Some(Shortage { share_bytes, is_severe: false }));
     }
 
     pub fn start_draining(&self, grace: Duration) {

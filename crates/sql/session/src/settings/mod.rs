@@ -31,6 +31,12 @@ pub(crate) struct Layers {
     local: Rc<Values>,
 }
 
+impl Layers {
+    pub fn is_copy_of(&self, other: &Layers) -> bool {
+        Rc::ptr_eq(&self.session, &other.session) && Rc::ptr_eq(&self.local, &other.local)
+    }
+}
+
 pub(crate) struct Settings {
     /// For the roles that settings name, and that may change them.
     catalog: Rc<CatalogSession>,
