@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of an outside review of
 `01ec486`.
 
-Of 371: 338 fixed, 7 refused, 16 left, 10 no bug.
+Of 377: 340 fixed, 7 refused, 18 left, 12 no bug.
 
 ## backups
 
@@ -124,6 +124,7 @@ Of 371: 338 fixed, 7 refused, 16 left, 10 no bug.
 | stop | [A search for a long phrase ran past its timeout](phrase-search-ignored-the-timeout.md) | fixed |
 | stop | [Subscripts in an INSERT, many joins and doubled rows ran past the timeout](planning-ignored-the-timeout.md) | fixed |
 | stop | [A costly filter wedged the owner of its page, which neither rejoined nor exited](pushed-down-call-wedged-its-owner.md) | fixed |
+| stop | [Near the memory limit, savepoints took the square of their number](savepoints-were-weighed-one-by-one.md) | fixed |
 | stop | [A client that stopped reading kept its locks, and could not be ended](stalled-client-could-not-be-ended.md) | fixed |
 | stop | [A log file on a stalled disk blocked its process](stalled-log-file-blocks-a-process.md) | fixed |
 | stop | [A standard error that no one read hung every login](stalled-log-hung-logins.md) | fixed |
@@ -313,6 +314,7 @@ Of 371: 338 fixed, 7 refused, 16 left, 10 no bug.
 | promise | [On full disks, `pg_current_snapshot()` failed, though reads are promised to go on](current-snapshot-fails-on-full-disks.md) | fixed |
 | promise | [A cursor FOR UPDATE made a row's lock stronger, though it passed over the row](cursor-locks-a-row-that-it-skips.md) | fixed |
 | promise | [Above READ COMMITTED, ON CONFLICT DO NOTHING waited for a holder of FOR SHARE](do-nothing-waits-for-a-sharer.md) | fixed |
+| promise | [An exported snapshot seemed to be released by a later statement](exported-snapshot-is-not-released-early.md) | no bug |
 | promise | [The comparison of random schedules with PostgreSQL admitted too much](interleavings-admitted-too-much.md) | fixed |
 | promise | [Nothing ran PostgreSQL's isolation specs](isolation-specs-were-not-run.md) | fixed |
 | promise | [A try-lock or NOWAIT failed after the holder's end had been acknowledged](lock-outlives-its-transaction.md) | fixed |
@@ -326,6 +328,7 @@ Of 371: 338 fixed, 7 refused, 16 left, 10 no bug.
 | Kind | Bug | Outcome |
 |---|---|---|
 | loss | [COPY threw input away and reported success](copy-dropped-input.md) | fixed |
+| loss | [COPY FROM fails where PostgreSQL 15 leaves rows out](copy-is-stricter-about-its-end.md) | no bug |
 | loss | [A purge by ctid deleted a row that an update had just rescued](ctid-survived-an-update.md) | fixed |
 | loss | [WHERE CURRENT OF changed whichever row had the fetched key](current-of-went-by-key.md) | refused |
 | loss | [A FOR loop over a query FOR UPDATE skipped rows that its body had written](for-update-loop-skipped-rows.md) | fixed |
@@ -356,6 +359,7 @@ Of 371: 338 fixed, 7 refused, 16 left, 10 no bug.
 | wrong | [An ALTER TYPE that changed only the collation did not check a CHECK again](new-collation-left-a-check-unchecked.md) | fixed |
 | wrong | [Some oddities of PostgreSQL give another answer here](oddities-are-not-followed.md) | left |
 | wrong | [An index of the last release missed rows after the fixes of collations](old-index-no-longer-matches.md) | fixed |
+| wrong | [A generated column or a partition key of the last release keeps its old answer](old-rows-keep-old-answers.md) | left |
 | wrong | [ON CONFLICT DO UPDATE moved a row to another partition](on-conflict-moved-a-row.md) | fixed |
 | wrong | [A function's output parameters were not checked against their domains](output-parameter-skipped-its-domain.md) | fixed |
 | wrong | [A parameter that stood for two columns was cut to the type of the first](parameter-was-cut-to-its-first-type.md) | fixed |
@@ -371,6 +375,7 @@ Of 371: 338 fixed, 7 refused, 16 left, 10 no bug.
 | wrong | [A sequence gave out values again after ALTER SEQUENCE OWNED BY was rolled back](sequence-repeated-values-after-owned-by.md) | fixed |
 | wrong | [ON DELETE SET DEFAULT stored the partition's default](set-default-used-the-partitions.md) | fixed |
 | wrong | [A function in SQL that returns a set ran to its end under a LIMIT](set-function-runs-to-its-end.md) | fixed |
+| wrong | [`statement_timestamp()` advances within a query string](statement-timestamp-advances-in-a-query-string.md) | left |
 | wrong | [In ON CONFLICT and MERGE, `SET (a, b) = (SELECT ...)` ran its subquery once for each column](subquery-of-several-columns-runs-for-each.md) | fixed |
 | wrong | [A partition's own UNIQUE was silently not made](unique-of-a-partition-was-dropped.md) | fixed |
 | wrong | [An unused aggregate's volatile argument never ran](unused-aggregate-skipped-its-effects.md) | fixed |
@@ -390,6 +395,7 @@ Of 371: 338 fixed, 7 refused, 16 left, 10 no bug.
 | promise | [A few statements that PostgreSQL turns down are run](statement-that-postgresql-turns-down.md) | left |
 | promise | [A setting that is on or off took no prefix of those words](switch-took-no-prefix.md) | fixed |
 | promise | [Ninety unusual valid statements fail with an error other than 0A000](unusual-statements-get-other-errors.md) | left |
+| promise | [USING INDEX said that another table's index does not exist](using-index-of-another-table.md) | fixed |
 | promise | [Some valid statements got an error other than 0A000](valid-statements-got-other-errors.md) | fixed |
 | promise | [The other lines of "What differs" can't silently give other rows](what-differs-line-by-line.md) | no bug |
 

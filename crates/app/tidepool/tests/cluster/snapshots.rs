@@ -95,6 +95,22 @@ fn a_snapshot_can_be_imported_only_while_its_exporter_is_open() {
 }
 
 #[test]
+fn an_exported_snapshot_outlives_the_statements_that_share_its_timestamp() {
+    let cluster = start("--nodes 3");
+    let [mut exporter, mut importer, mut writer] = clients(&cluster);
+    run(&mut writer, "CREATE TABLE counter AS SELECT 0 AS value");
+    let name = value(&mut exporter, "BEGIN; SELECT pg_export_snapshot() FROM counter");
+    run(&mut exporter, &"SELECT sum(value) FROM counter;".repeat(10));
+    for _ in 0..15 {
+        run(&mut writer, "UPDATE counter SET value = value + 1");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    run(&mut importer, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
+    run(&mut importer, &format!("SET TRANSACTION SNAPSHOT '{name}'"));
+    assert_eq!(value(&mut importer, "SELECT value FROM counter"), "0");
+}
+
+#[test]
 fn a_statement_reads_nothing_that_was_written_after_a_revoke() {
     let cluster = start("--nodes 3");
     let [mut reader, mut owner, mut gate] = clients(&cluster);
