@@ -300,6 +300,8 @@ impl Session {
             Kind::TransStmtSavepoint => {
                 self.block.require_explicit("SAVEPOINT")?;
                 self.begin(None).await?;
+                // A query string may have thousands, and nothing else that would heed a cancel.
+                self.transaction().breathe().await?;
                 self.begin_subtransaction(Some(name.clone()));
                 Ok(Outcome::done("SAVEPOINT"))
             }

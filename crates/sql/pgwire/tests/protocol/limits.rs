@@ -108,3 +108,16 @@ fn settings_that_only_savepoints_keep_count_in_a_shortage() {
     let is_refused = |_: &u32| client.query(step).lines().last().unwrap() == "ERROR 53200";
     assert_eq!((1..20).find(is_refused), Some(9));
 }
+
+#[test]
+fn a_cancel_ends_a_query_string_of_savepoints() {
+    let server = TestServer::start();
+    // With settings of its own each savepoint is weighed apart, so the string runs for long.
+    server.run_short_of_memory(128 << 20);
+    let mut client = server.connect();
+    client.query("BEGIN").lines();
+    client.query(&"SET LOCAL my.note = 'x'; SAVEPOINT s;".repeat(12_000)).send();
+    std::thread::sleep(Duration::from_secs(2));
+    client.cancel();
+    assert_eq!(client.lines().last().unwrap(), "ERROR 57014");
+}
