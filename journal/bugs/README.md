@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of an outside review of
 `01ec486`.
 
-Of 377: 340 fixed, 7 refused, 18 left, 12 no bug.
+Of 380: 340 fixed, 7 refused, 21 left, 12 no bug.
 
 ## backups
 
@@ -332,6 +332,7 @@ Of 377: 340 fixed, 7 refused, 18 left, 12 no bug.
 | loss | [A purge by ctid deleted a row that an update had just rescued](ctid-survived-an-update.md) | fixed |
 | loss | [WHERE CURRENT OF changed whichever row had the fetched key](current-of-went-by-key.md) | refused |
 | loss | [A FOR loop over a query FOR UPDATE skipped rows that its body had written](for-update-loop-skipped-rows.md) | fixed |
+| loss | [A materialized view that reads itself loses its earlier rows at REFRESH](refresh-reads-its-own-view-empty.md) | left |
 | loss | [A value was committed that could never be read again](stored-value-was-unreadable.md) | fixed |
 | wrong | [ON UPDATE CASCADE left an orphan if the new key was rounded back to the old one](cascade-rounds-back-to-the-old-key.md) | fixed |
 | wrong | [A cascade deleted a row that another key RESTRICTs](cascade-took-a-restricted-row.md) | fixed |
@@ -344,6 +345,7 @@ Of 377: 340 fixed, 7 refused, 18 left, 12 no bug.
 | wrong | [PREPARE's declared types rounded, and a declared domain was not checked](declared-parameter-types.md) | fixed |
 | wrong | [A PL/pgSQL variable that starts as 'now' kept the time of the session's first call](default-of-now-was-read-once.md) | fixed |
 | wrong | [A deferred MATCH FULL was checked at once](deferred-match-full.md) | fixed |
+| wrong | [Three details of definitions give another answer here](details-of-definitions-differ.md) | left |
 | wrong | [Each part of a statement fired its triggers by itself](each-writer-had-its-own-trigger-queue.md) | fixed |
 | wrong | [SET's expressions and unread WITH queries ran in another order than PostgreSQL's](effects-came-in-another-order.md) | fixed |
 | wrong | [EXECUTE INTO stopped at the first row, and ROW_COUNT was 0 after CREATE TABLE AS](execute-into-and-row-count.md) | fixed |
@@ -353,6 +355,7 @@ Of 377: 340 fixed, 7 refused, 18 left, 12 no bug.
 | wrong | [An EXCEPTION block caught a result that did not fit its type, and undid its writes](handler-catches-the-cast-of-return.md) | fixed |
 | wrong | [hstore of a row with a constant timestamptz was folded into a shared plan](hstore-of-a-row-was-folded.md) | fixed |
 | wrong | [width_bucket, DISTINCT aggregates and the order of jsonb ignored an ICU collation](icu-collation-was-ignored.md) | fixed |
+| wrong | [A DELETE leaves an index entry behind if an IMMUTABLE function has changed its answer](index-of-a-function-that-is-not-immutable.md) | left |
 | wrong | [Partitions by ranges of jsonb ignored the database's ICU collation](jsonb-ranges-ignore-icu.md) | refused |
 | wrong | [In a procedure, any CALL, SET or DDL made the loops around it read all their rows](loop-is-read-at-any-call.md) | fixed |
 | wrong | [A foreign key acted before the triggers of a row that moved to another partition](moved-row-cascades-too-early.md) | fixed |
