@@ -79,6 +79,21 @@ fn a_timeout_ends_a_long_computation() {
 }
 
 #[test]
+fn a_timeout_ends_the_check_of_xml() {
+    let server = TestServer::start();
+    let mut client = server.connect();
+    let attributes = String::from_iter((100..1000).map(|number| format!(" a{number}=\"\"")));
+    let text = format!("repeat('<a{attributes}/>', 8000)");
+    client.query("SET statement_timeout = 200").lines();
+    for check in [format!("{text}::xml IS NULL"), format!("xml_is_well_formed({text})")] {
+        let began = std::time::Instant::now();
+        let answers = client.query(&format!("SELECT {check}")).lines();
+        assert_eq!(answers.last().map(String::as_str), Some("ERROR 57014"));
+        assert!(began.elapsed().as_secs() < 4, "it took {:?}", began.elapsed());
+    }
+}
+
+#[test]
 fn a_search_that_could_not_be_stopped_is_refused() {
     assert_all_fail("0A000", "", &["SELECT repeat('ab', 1000000) ~ '[ab]*a([ab]{255}){20}c'"]);
 }

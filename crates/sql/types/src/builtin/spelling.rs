@@ -151,7 +151,7 @@ fn size_bytes(args: &[Value], context: &Context) -> Result<Value> {
 
 fn is_xml(text: &Value, is_document: bool) -> Result<Value> {
     match crate::format::xml::check(text.as_str()?, is_document) {
-        Err(error) if error.state == crate::SqlState::FEATURE_NOT_SUPPORTED => Err(error),
+        Err(error) if error.state != crate::SqlState::INVALID_XML_CONTENT => Err(error),
         outcome => value(outcome.is_ok()),
     }
 }

@@ -1,6 +1,6 @@
 //! Checks that XML is well formed. It is kept as it was written, and never taken apart.
 
-use crate::{Result, SqlError, SqlState};
+use crate::{Result, SqlError, SqlState, check_interrupt};
 
 fn take_name<'a>(rest: &mut &'a str) -> Option<&'a str> {
     let is_part = |it: char| it.is_alphanumeric() || "_:-.".contains(it);
@@ -47,10 +47,11 @@ fn take_attributes<'a>(rest: &mut &'a str) -> Option<Vec<(&'a str, &'a str)>> {
     }
 }
 
-/// A document has one element, and no text outside it.
+/// A document has one element, and no text outside it. It also gives up if the statement is interrupted.
 fn check_content(mut rest: &str, is_document: bool) -> Option<()> {
     let (mut open, mut roots) = (Vec::new(), 0);
     while !rest.is_empty() {
+        check_interrupt().ok()?;
         let may_have_text = !is_document || !open.is_empty();
         rest = if let Some(comment) = rest.strip_prefix("<!--") {
             comment.split_once("--")?.1.strip_prefix('>')?
@@ -82,8 +83,11 @@ pub(crate) fn check(text: &str, is_document: bool) -> Result<()> {
         return Err(SqlError::unsupported("XML with a DOCTYPE"));
     }
     let content = declaration(text).map_or(text, |it| it.2);
-    check_content(content, is_document)
-        .ok_or_else(|| SqlError::new(SqlState::INVALID_XML_CONTENT, "invalid XML content"))
+    if check_content(content, is_document).is_none() {
+        check_interrupt()?;
+        return Err(SqlError::new(SqlState::INVALID_XML_CONTENT, "invalid XML content"));
+    }
+    Ok(())
 }
 
 /// The version, whether it stands alone, and what follows.
