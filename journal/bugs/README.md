@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of an outside review of
 `01ec486`.
 
-Of 382: 341 fixed, 7 refused, 22 left, 12 no bug.
+Of 382: 341 fixed, 8 refused, 21 left, 12 no bug.
 
 ## backups
 
@@ -334,7 +334,7 @@ Of 382: 341 fixed, 7 refused, 22 left, 12 no bug.
 | loss | [A purge by ctid deleted a row that an update had just rescued](ctid-survived-an-update.md) | fixed |
 | loss | [WHERE CURRENT OF changed whichever row had the fetched key](current-of-went-by-key.md) | refused |
 | loss | [A FOR loop over a query FOR UPDATE skipped rows that its body had written](for-update-loop-skipped-rows.md) | fixed |
-| loss | [A materialized view that reads itself loses its earlier rows at REFRESH](refresh-reads-its-own-view-empty.md) | left |
+| loss | [A materialized view that reads itself lost its earlier rows at REFRESH](refresh-reads-its-own-view-empty.md) | refused |
 | loss | [A value was committed that could never be read again](stored-value-was-unreadable.md) | fixed |
 | wrong | [ON UPDATE CASCADE left an orphan if the new key was rounded back to the old one](cascade-rounds-back-to-the-old-key.md) | fixed |
 | wrong | [A cascade deleted a row that another key RESTRICTs](cascade-took-a-restricted-row.md) | fixed |

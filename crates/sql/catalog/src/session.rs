@@ -34,7 +34,7 @@ pub struct CatalogSession {
     pub(crate) id: Cell<Option<u64>>,
     /// The table locks of the statements and cursors that are under way.
     in_use: RefCell<Vec<Rc<[TableLock]>>>,
-    /// The writers' locks of the tables that its DDL is going through.
+    /// What no statement may enter while its DDL is going through a table. See [`Scanning`].
     scanned: RefCell<Vec<TableLock>>,
 }
 
@@ -42,13 +42,13 @@ pub struct CatalogSession {
 /// would be missing from the new trees, or unchecked.
 pub struct Scanning {
     in_use: InUse,
-    writers_locks: Vec<TableLock>,
+    barred: Vec<TableLock>,
 }
 
 impl Drop for Scanning {
     fn drop(&mut self) {
         let scanned = &mut *self.in_use.0.scanned.borrow_mut();
-        for own in &self.writers_locks {
+        for own in &self.barred {
             if let Some(position) = scanned.iter().rposition(|it| it == own) {
                 scanned.swap_remove(position);
             }
@@ -160,7 +160,7 @@ impl CatalogSession {
     ) -> Result<Rc<Catalog>> {
         self.check_temporary(transaction)?;
         if let Some(scanned) = self.scanned.borrow().iter().find(|it| table_locks.contains(it)) {
-            return Err(self.being_scanned(ObjectId(scanned.id as u32)));
+            return Err(self.being_scanned(*scanned));
         }
         let mut version = None;
         for &table_lock in table_locks {
@@ -181,9 +181,14 @@ impl CatalogSession {
     }
 
     #[cold]
-    fn being_scanned(&self, table: ObjectId) -> SqlError {
-        let catalog = self.last_seen();
+    fn being_scanned(&self, barred: TableLock) -> SqlError {
+        let (catalog, table) = (self.last_seen(), ObjectId(barred.id as u32));
         let name = catalog.name_of(table);
+        if barred == table.table_lock() {
+            return SqlError::unsupported(format_args!(
+                "reading \"{name}\" during its own REFRESH"
+            ));
+        }
         sql_error!(OBJECT_IN_USE, "cannot write to \"{name}\" while this session is altering it")
     }
 
@@ -315,9 +320,17 @@ impl CatalogSession {
 
     pub fn start_scanning(self: &Rc<Self>, table: ObjectId) -> Scanning {
         let lineage = self.last_seen().lineage(table);
-        let writers_locks = Vec::from_iter(lineage.into_iter().map(ObjectId::writers_lock));
-        self.scanned.borrow_mut().extend(&writers_locks);
-        Scanning { in_use: self.start_using(&[table.table_lock()].into()), writers_locks }
+        self.bar(table, lineage.into_iter().map(ObjectId::writers_lock).collect())
+    }
+
+    /// Keeps a materialized view's query from reading the view, whose old rows are out of reach by then.
+    pub fn start_refreshing(self: &Rc<Self>, view: ObjectId) -> Scanning {
+        self.bar(view, vec![view.table_lock()])
+    }
+
+    fn bar(self: &Rc<Self>, table: ObjectId, barred: Vec<TableLock>) -> Scanning {
+        self.scanned.borrow_mut().extend(&barred);
+        Scanning { in_use: self.start_using(&[table.table_lock()].into()), barred }
     }
 
     pub fn mark(&self) -> Mark {

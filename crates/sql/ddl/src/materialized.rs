@@ -49,6 +49,7 @@ impl Ddl<'_> {
         table.rebuilds += 1;
         self.session.put(table.clone());
         if !statement.skip_data {
+            let _refreshing = self.session.start_refreshing(found.id);
             self.populate(found.id).await?;
         }
         Ok(())
