@@ -10,6 +10,7 @@ where PostgreSQL has one queue. TRUNCATE, CREATE INDEX and most of ALTER TABLE g
 and it is made at the commit. A trigger that updates its own row to the same values gets no 27000, and a row that it
 returns is fitted to the columns' modifiers. In PL/pgSQL a variable does not make a column of `ON CONFLICT (...)`
 ambiguous, nor a record hide a table's column; a record's field may change its type; and EXECUTE runs SELECT INTO.
+A generated column may be set to DEFAULT through a view.
 
 They were left because each fix would only turn away a statement that works, and the first needs one queue for both
 kinds.

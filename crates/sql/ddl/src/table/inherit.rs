@@ -87,6 +87,14 @@ impl Ddl<'_> {
         refuse(has_children, format_args!("{deed} a table that others inherit from"))
     }
 
+    /// Whether any table that inherits this column allows NULL in it.
+    fn is_nullable_below(&self, table: &Table, column: &str) -> bool {
+        self.catalog().children_of(table).any(|child| {
+            child.column_named(column).is_some_and(|(_, it)| !it.not_null)
+                || self.is_nullable_below(child, column)
+        })
+    }
+
     /// Refuses to change a column or constraint that a parent and its child share.
     pub fn refuse_if_inherited(&self, table: &Table, name: &str) -> Result<()> {
         let catalog = self.catalog();
@@ -114,6 +122,20 @@ impl Ddl<'_> {
                 if it.contype() == ast::ConstrType::ConstrCheck =>
             {
                 self.refuse_with_children(table, "adding a check to")
+            }
+            // It would make its columns NOT NULL in the children too.
+            (AtAddConstraint, Some(NodeEnum::Constraint(it)))
+                if it.contype() == ast::ConstrType::ConstrPrimary && !is_only =>
+            {
+                let mut names = each!(it.keys, String);
+                let reaches_children = !it.indexname.is_empty()
+                    || names.any(|name| self.is_nullable_below(table, &name.sval));
+                match reaches_children {
+                    true => {
+                        self.refuse_with_children(table, "without ONLY, adding a primary key to")
+                    }
+                    false => Ok(()),
+                }
             }
             (AtSetNotNull | AtDropNotNull | AtColumnDefault, _) if !is_only => {
                 self.refuse_with_children(table, "without ONLY, altering")

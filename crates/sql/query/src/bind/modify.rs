@@ -248,13 +248,10 @@ impl Binder<'_> {
                 );
             }
         }
-        let or_default = |(value, column): (Option<_>, _)| {
-            value.map_or_else(|| self.default_of(&of.table, column), Ok)
+        let or_default = |(value, position): (Option<_>, _)| {
+            value.map_or_else(|| self.target_default(&of.table, position, false), Ok)
         };
-        Ok((
-            source,
-            values.into_iter().zip(&of.table.columns).map(or_default).collect::<Result<_>>()?,
-        ))
+        Ok((source, values.into_iter().zip(0..).map(or_default).collect::<Result<_>>()?))
     }
 
     /// The rows to insert, and the value in them of each column that is given.
@@ -352,7 +349,7 @@ impl Binder<'_> {
             }
             let column = table.column(position);
             let Some(value) = value else {
-                values.push(self.default_of(table, column)?);
+                values.push(self.target_default(table, position, false)?);
                 continue;
             };
             let value = self.assign(value, &column.name, &column.data_type)?;
@@ -423,7 +420,7 @@ impl Binder<'_> {
                 (_, _, []) if earlier.is_some() => {
                     bail!(SYNTAX_ERROR, "multiple assignments to same column \"{name}\"")
                 }
-                (None, _, []) => self.default_of(table, column)?,
+                (None, _, []) => self.target_default(table, position, true)?,
                 (Some(value), _, []) => self.assign(value, name, &column.data_type)?,
                 (Some(value), _, steps) => {
                     self.partly_set.push(of.column(position));

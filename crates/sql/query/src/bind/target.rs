@@ -3,7 +3,7 @@
 use pg_query::NodeEnum;
 use pg_query::protobuf as ast;
 use tidepool_catalog::Catalog;
-use tidepool_catalog::{ObjectId, Privileges, Relation, Table, View};
+use tidepool_catalog::{ColumnDefault, ObjectId, Privileges, Relation, Table, View};
 use tidepool_types::{Result, SqlError, Text, Type, bail, sql_error};
 
 use super::meaning::{ItemKind, Referent};
@@ -21,6 +21,8 @@ pub struct TargetView {
     name: Text,
     /// Each with its position in the table, unless it is computed.
     columns: Vec<(Text, Option<u16>)>,
+    /// The positions in the table of the columns that the lowest view shows.
+    exposed: Vec<u16>,
     /// WITH CHECK OPTION, of it and of the views below it. Each is true, or fails.
     pub checks: Vec<Expr>,
     /// It and each view below it, with the role whose privileges on that view count.
@@ -107,6 +109,9 @@ impl Binder<'_> {
         };
         target.columns =
             columns.iter().map(|it| (it.name.clone(), position(&it.value.expr))).collect();
+        if target.levels.is_empty() {
+            target.exposed = target.columns.iter().filter_map(|it| it.1).collect();
+        }
         target.levels.push((view.id, self.role));
         (target.id, target.name, target.is_read) = (view.id, name.into(), false);
         self.level().target_view = Some(target);
@@ -161,9 +166,18 @@ impl Binder<'_> {
         {
             return Err(not_updatable());
         }
-        let (id, name, shown, checks, levels, is_read) = Default::default();
-        let lowest =
-            TargetView { id, name, columns: shown, checks, levels, table_role, of, is_read };
+        let (id, name, shown, exposed, checks, levels, is_read) = Default::default();
+        let lowest = TargetView {
+            id,
+            name,
+            columns: shown,
+            exposed,
+            checks,
+            levels,
+            table_role,
+            of,
+            is_read,
+        };
         let mut target = level.target_view.take().unwrap_or(lowest);
         if !conditions.is_empty() && (is_checked || view.options.check.is_some()) {
             let name = &view.name;
@@ -176,6 +190,24 @@ impl Binder<'_> {
             target.checks.push(Operation::Case.of([holds, Expr::TRUE, fails]));
         }
         Ok((target, Query { node: rows.filtered(conditions), columns }))
+    }
+
+    /// What DEFAULT stands for in the target's column. A view's column has no default but its
+    /// domain's. If it has none, an INSERT goes on to the table's, and an UPDATE stores NULL.
+    pub(super) fn target_default(
+        &mut self,
+        table: &Table,
+        position: u16,
+        is_update: bool,
+    ) -> Result<Expr> {
+        let mut column = table.column(position).clone();
+        let domain = column.domain.and_then(|id| self.catalog.domain(id));
+        let is_settled = is_update || domain.is_some_and(|it| it.default.is_some());
+        let view = self.level().target_view.as_ref();
+        if is_settled && view.is_some_and(|it| it.exposed.contains(&position)) {
+            column.default.take_if(|it| !matches!(it, ColumnDefault::Generated(_)));
+        }
+        self.default_of(table, &column)
     }
 
     /// The position in the table of a column that the statement names.
