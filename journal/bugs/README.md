@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of an outside review of
 `01ec486`.
 
-Of 384: 342 fixed, 9 refused, 21 left, 12 no bug.
+Of 386: 343 fixed, 9 refused, 22 left, 12 no bug.
 
 ## backups
 
@@ -287,6 +287,7 @@ Of 384: 342 fixed, 9 refused, 21 left, 12 no bug.
 | wrong | [A STABLE function in a cascade saw the parent that had been deleted](cascade-reads-at-its-parents-snapshot.md) | fixed |
 | wrong | [Under `deferred`, a query saw half of a transfer](deferred-increment-tears-a-read.md) | fixed |
 | wrong | [DETACH PARTITION made orphans under a foreign key that was NOT VALID](detach-ignores-a-key-that-is-not-valid.md) | fixed |
+| wrong | [SERIALIZABLE let write skew through ON CONFLICT DO NOTHING](do-nothing-is-not-a-read.md) | fixed |
 | wrong | [pg_locks showed a transaction's advisory lock after it had gone](ended-advisory-lock-is-still-shown.md) | fixed |
 | wrong | [EXECUTE's statement saw what its arguments wrote](execute-sees-writes-of-its-arguments.md) | fixed |
 | wrong | [A statement whose snapshot had expired was told that its row had moved to another key](expired-snapshot-sees-a-move.md) | fixed |
@@ -306,6 +307,7 @@ Of 384: 342 fixed, 9 refused, 21 left, 12 no bug.
 | wrong | [A STABLE function often took a snapshot of its own, and saw half a transfer](stable-function-takes-its-own-snapshot.md) | fixed |
 | wrong | [An UPDATE or DELETE by key saw the writes of its BEFORE STATEMENT trigger](statement-sees-its-before-trigger.md) | fixed |
 | wrong | [SKIP LOCKED with a LIMIT held the index entries of rows that it skipped, and could deadlock](taker-holds-what-it-skips.md) | fixed |
+| wrong | [SERIALIZABLE forgets what the constraints of an undone write have found](undone-write-is-not-a-read.md) | left |
 | wrong | [A statement that named a row by a unique key missed it while its primary key changed](unique-key-loses-a-renumbered-row.md) | fixed |
 | wrong | [An INSERT's subquery saw what was committed while the INSERT waited](upsert-reads-after-its-wait.md) | fixed |
 | stop | [An exclusive advisory lock outlived its release](advisory-lock-is-not-given-back.md) | fixed |

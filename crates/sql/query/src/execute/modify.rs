@@ -2,7 +2,7 @@
 
 use tidepool_base::Key;
 use tidepool_catalog::Departure;
-use tidepool_txn::{EngineError, LockMode, Locked, RowKey, WaitPolicy};
+use tidepool_txn::{EngineError, Isolation, LockMode, Locked, RowKey, WaitPolicy};
 use tidepool_types::{Result, Value, sql_error};
 
 use super::lock::{current_key, load, recheck};
@@ -180,6 +180,10 @@ impl<'p> Writing<'p> {
             }
             if is_locked || must_look {
                 transaction.unlock_unused(&at).await?;
+            }
+            // The client learns that the row is there, so the commit must check it like any that was read.
+            if transaction.isolation() == Isolation::Serializable {
+                run.view.get(&at).await?;
             }
             return Ok(Some(false));
         };
