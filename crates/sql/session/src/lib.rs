@@ -44,6 +44,8 @@ mod vouching;
 
 pub use activity::{Activity, AdvisoryLock};
 pub use client::{Client, Columns, Formats, Outcome, Severity, Status, Tag};
+#[cfg(feature = "simulated-clock")]
+pub use clock::simulated::start_simulated_clock;
 pub use cluster::{Answering, Courier, Finding, Inquiry};
 pub use login::Identity;
 pub use memory::Shortage;

@@ -90,3 +90,16 @@ fn a_seed_replays_exactly() {
         }
     }
 }
+
+/// The same summary could hide a difference that changes the course only now and then.
+#[test]
+fn a_seed_with_sql_sends_the_same_bytes_at_any_time_of_day() {
+    let trace = || {
+        let mut simulator = std::process::Command::new(env!("CARGO_BIN_EXE_simulator"));
+        let output = simulator.args(["--seed", "2", "--sql", "--trace"]).output().unwrap();
+        assert!(output.status.success());
+        String::from_utf8(output.stdout).unwrap()
+    };
+    let (first, second) = (trace(), trace());
+    assert_eq!(first.lines().zip(second.lines()).find(|(a, b)| a != b), None);
+}

@@ -16,7 +16,7 @@ use super::engine::SimulatedEngine;
 use crate::tasks::Handle;
 use crate::time::{Time, millis};
 
-/// Tokio's clock, stopped, and moved on to follow true time.
+/// Tokio's clock, stopped, and moved on to follow true time. The time of day is simulated too.
 pub struct Timers {
     pub runtime: Runtime,
     start: tokio::time::Instant,
@@ -24,6 +24,7 @@ pub struct Timers {
 
 impl Timers {
     pub fn new() -> Timers {
+        tidepool_session::start_simulated_clock();
         let mut builder = tokio::runtime::Builder::new_current_thread();
         let runtime = builder.enable_time().start_paused(true).build().expect("it needs no I/O");
         Timers { start: runtime.block_on(async { tokio::time::Instant::now() }), runtime }
