@@ -138,5 +138,6 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [SQL in the simulator](sql-in-the-simulator.md)
 - [Running other people's test suites](applications.md)
 - [Finding wrong answers](comparing-with-postgresql.md)
+- [Doubts that are not settled](doubts.md)
 - [Races, compared with PostgreSQL](races-against-postgresql.md)
 - [The load generator, and auditing through failures](workload-generator.md)

@@ -1,0 +1,26 @@
+# Doubts that are not settled
+
+[The known issues](../README.md#known-issues) have been reproduced, and have tests. These have not, or seemed too slight. They are where to look next.
+
+## Read in the code, and not reproduced
+
+- A commit waits a second at most for its installs. A split that takes longer could still let SKIP LOCKED
+  [pass a free row](bugs/taker-passes-a-row-that-was-put-back.md).
+- A large transaction whose [own lock looks taken](bugs/own-spilled-lock-looks-taken.md) might also queue for it, into a false deadlock.
+- If a failed writer's last batch commits after its note was swept, some rolled-back intents stay. That would waste space, and change no answer.
+- A store that is upgraded on a full disk has no witness file, so a bad sector would end it at each start.
+- A fatal error's last message may keep a process from exiting, if its standard error has stalled.
+- An operator's command has no time limit on the first lookup of a name that never resolves.
+- A long query string of nothing but SET or LISTEN may not heed a cancel.
+- Near the memory limit, very many prepared statements, portals or channels may slow each statement of their connection, as
+  [savepoints did](bugs/savepoints-were-weighed-one-by-one.md).
+- A role that logs in to the target during `import --follow` could put a view in place of its table. The manual says to keep clients away.
+
+## Seen, and judged harmless
+
+- A timeout of 1 s came after 2.0 s for a view with an IN list of 120,000 items, and after 2.7 s for a literal array of two million timestamps.
+  A CHECK with such a list got 53200 at `--memory-mib 500`.
+- A duplicate INSERT does not wait for a holder of FOR UPDATE that has changed only other columns.
+- Under REPEATABLE READ, a foreign key's check passes after another unique column of the parent has changed. PostgreSQL gives 40001.
+- A failed INSERT of several rows leaves a larger gap in its sequence than in PostgreSQL.
+- FOR SHARE of 1.3 million rows had not ended after 150 s on a very busy machine. 150,000 rows took 14 s there.
