@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of an outside review of
 `01ec486`.
 
-Of 387: 344 fixed, 9 refused, 22 left, 12 no bug.
+Of 388: 344 fixed, 9 refused, 23 left, 12 no bug.
 
 ## backups
 
@@ -449,4 +449,5 @@ Of 387: 344 fixed, 9 refused, 22 left, 12 no bug.
 | promise | [A dead node's log was not retired, if the coordinator had heard of the death from a peer](log-taken-for-retired-too-soon.md) | fixed |
 | promise | [Does a one-way cut between stores act as a full one?](one-way-cut-between-stores.md) | no bug |
 | promise | [On full disks, a temporary table could not be dropped](temporary-table-not-dropped-on-full-disks.md) | fixed |
+| promise | [No timeout ends a commit's wait for a slow log](timeout-does-not-end-a-commit.md) | left |
 | promise | [Notifications piled up for the youngest node after it had gone](youngest-node-never-given-up.md) | fixed |

@@ -204,7 +204,7 @@ def waits_are_bounded(site):
             began = time.time()
             connection.s.settimeout(30 + SLACK)
             with contextlib.closing(connection), contextlib.suppress(Lost): connection.query(sql)
-            # As in PostgreSQL, no timeout takes back a commit that is on its way to the log.
+            # A known issue, which has its own test: no timeout ends a commit's wait for the log.
             bound = 10 if name == 'no disk syncs' and sql in commits else timeout + 2 if timeout else 30
             if (took := time.time() - began) > bound + SLACK:
                 late.append(f'`{sql}` with a timeout of {timeout} s took {took:.0f} s while {name}')
