@@ -30,9 +30,13 @@ local entry for each table that a transaction writes. CREATE INDEX still keeps r
 
 ## How the figures were taken
 
-Debug builds, on a busy machine, as the features landed: not all on one commit. On tidepool, Rails' files
+All eight ran again on a release build of `5d8ee447`, over three nodes, and had their earlier counts. Django's packages ran in three parts, and Rails' files in six.
+That gave Rails 7,796 tests, of which 10 are skipped and 7,762 pass. The 24 that fail are the same on `01ec486`. Some of Procrastinate's tests give a worker a second to start:
+five failed while the machine had a load of over 200, and one at about 80.
+
+The first figures were of debug builds, on a busy machine, as the features landed: not all on one commit. On tidepool, Rails' files
 ran in five parts and Django's packages, from its source package, in four. On PostgreSQL each ran in one. Formance passed three
-runs of three. pgledger, Blnk, Cala, Procrastinate and pg-boss last ran their own tests before transaction ids were put in order. Django's packages were:
+runs of three. Django's packages were:
 
     basic aggregation aggregation_regress annotations backends bulk_create constraints
     custom_lookups datetimes dates db_functions delete delete_regress expressions expressions_case

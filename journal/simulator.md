@@ -170,7 +170,7 @@ With `--like 2000924 --sql`, 7 of 40 runs had a false deadlock behind a spilled 
 and 1003128 passed 30, 12 and 40 runs.
 
 **Sweeps after the outside review's bugs were fixed.** Seeds from 1,000,000 had been swept before, so these lie between 3,000,000 and 3,400,000.
-Each ran once. We changed to a new build after each fix, sometimes just before it was committed, so only the last row is of the final code.
+Each ran once. We changed to a new build after each fix, sometimes just before it was committed, so only the last row had all those fixes.
 
 | Code | Plain | `--sql` | `--chains` | `--spills` | Failed |
 |---|--:|--:|--:|--:|---|
@@ -191,3 +191,17 @@ each showed once in thousands of seeds, which is more than a hunt runs.
 
 **All 115 planted bugs were caught after the fixes**, on commits between `6fc9ed6` and `c720951`. Four were missed by their recorded seeds and the first 300,
 since the fixes had changed those seeds' courses. Three of them were caught within 3,000. `no-write-back` was caught by seed 3449, in a hunt by hand.
+
+**Sweeps after the last fixes**, with seeds from 4,000,000 on. Each ran once. Nothing below SQL changed after `e5524d36`, and plain and `--chains`
+runs use no SQL. So the last two rows are of the final code, but for the first one's `--spills`.
+
+| Code | Plain | `--sql` | `--chains` | `--spills` | Failed |
+|---|--:|--:|--:|--:|---|
+| `c69e8abf` | 8,000 | | 4,000 | | none |
+| `e5524d36` | 20,000 | 200 | 10,000 | 1,000 | none |
+| `fc6769a4` | | 10,000 | | 500 | 4900311 |
+
+`--seed 4900311 --stack full --spills` is [the slow queue](bugs/queue-of-spilling-transactions-drains-slowly.md) again, with pages of 128 bytes and
+caches of 4 KiB. It kept moving, and its last client had just got the lock.
+
+All 115 planted bugs were caught at `d7928c90`, and the 26 that need SQL again at `fc6769a4`.

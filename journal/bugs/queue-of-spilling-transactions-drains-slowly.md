@@ -25,6 +25,7 @@ the stores, which were asked for 1,000 pages a second. The trace shows two sourc
 
 **Why it is left.** Of 75 further runs, one failed. The links to retired leaves are as they were, since that cure would change the tree's invariants. So with such pages and caches a transaction
 still takes most of a second, and a long queue outlasts the limit. `--seed 32 --spills` is near it: it failed after each of the first changes.
+Of 1,500 fresh seeds with `--spills`, 4900311 fails this way.
 
 **The test.** `a_queue_of_spilling_transactions_drains_in_time` in the simulator's `tests/seeds.rs` runs four of those.
 `a_longer_queue_of_spilling_transactions_drains_in_time` has twice the clients, and is expected to fail.
