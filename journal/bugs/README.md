@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of an outside review of
 `01ec486`.
 
-Of 388: 344 fixed, 9 refused, 23 left, 12 no bug.
+Of 389: 345 fixed, 9 refused, 23 left, 12 no bug.
 
 ## backups
 
@@ -313,6 +313,7 @@ Of 388: 344 fixed, 9 refused, 23 left, 12 no bug.
 | wrong | [An INSERT's subquery saw what was committed while the INSERT waited](upsert-reads-after-its-wait.md) | fixed |
 | stop | [An exclusive advisory lock outlived its release](advisory-lock-is-not-given-back.md) | fixed |
 | stop | [A transaction that waited for its releases on an evicted node could wait for ever](parting-on-an-evicted-node.md) | fixed |
+| promise | [An ANALYZE of a whole database deadlocked with a migration](analyze-deadlocked-with-a-migration.md) | fixed |
 | promise | [A big COPY kept readers out of its foreign keys' parent tables](big-copy-keeps-readers-out-of-parents.md) | fixed |
 | promise | [ON CONFLICT DO NOTHING kept a row locked, if its transaction had a child of that row](conflict-keeps-a-stronger-lock.md) | fixed |
 | promise | [CREATE DATABASE got 40001 if any role was dropped meanwhile](create-database-fails-beside-drop-role.md) | fixed |

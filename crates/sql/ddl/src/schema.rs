@@ -2,7 +2,7 @@
 
 use tidepool_catalog::{Grantable, ObjectId, Privileges, Schema};
 use tidepool_query::{NodeEnum, ast};
-use tidepool_txn::TableLockMode;
+use tidepool_txn::{EngineError, TableLockMode};
 use tidepool_types::{Result, bail, sql_error};
 
 use crate::context::{ANY_RELATION, Ddl};
@@ -139,17 +139,29 @@ impl Ddl<'_> {
         if analyzes {
             tables.sort_unstable();
             for id in tables {
-                self.analyze(id).await?;
+                self.analyze(id, is_alone && statement.rels.is_empty()).await?;
             }
         }
         Ok(())
     }
 
     /// The table's users don't wait for this. Like PostgreSQL, it skips what the role does not own.
-    async fn analyze(&self, id: tidepool_catalog::ObjectId) -> Result<()> {
+    async fn analyze(&self, id: ObjectId, skips_locked: bool) -> Result<()> {
         let is_owned = self.require_owner(crate::context::Found { id, holder: id }).is_ok();
         if !is_owned || self.catalog().table(id).is_none() || self.host.is_read_only() {
             return Ok(());
+        }
+        // It keeps the locks of all earlier tables, so a wait could close a circle with anyone's DDL.
+        if skips_locked {
+            for (lock, mode) in [
+                (id.table_lock(), TableLockMode::Shared),
+                (id.definition_lock(), TableLockMode::Exclusive),
+            ] {
+                match self.transaction.hold_table_lock(lock, mode, false).await {
+                    Err(EngineError::WouldWait) => return Ok(()),
+                    outcome => _ = outcome?,
+                }
+            }
         }
         self.transaction.enter(id.table_lock()).await?;
         self.session.close_definition(&self.transaction, id).await?;

@@ -136,3 +136,16 @@ fn a_cancel_ends_a_query_string_of_savepoints() {
     client.cancel();
     assert_eq!(client.lines().last().unwrap(), "ERROR 57014");
 }
+
+#[test]
+fn analyzing_a_database_does_not_deadlock_with_a_migration() {
+    let server = TestServer::start();
+    let (mut migration, mut analysis) = (server.connect(), server.connect());
+    migration.query("CREATE TABLE first (n int); CREATE TABLE second (n int)").lines();
+    migration.query("BEGIN; ALTER TABLE second ADD note text").lines();
+    analysis.query("ANALYZE").send();
+    std::thread::sleep(Duration::from_millis(300));
+    let answers = migration.query("ALTER TABLE first ADD note text; COMMIT").lines();
+    assert_eq!(answers, ["ALTER TABLE", "COMMIT"]);
+    assert_eq!(analysis.lines(), ["ANALYZE"]);
+}
