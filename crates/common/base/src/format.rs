@@ -9,8 +9,10 @@
 //! wrote (`crates/testing/fuzz/recorded`).
 //!
 //! A release that changes messages in any other way raises both bounds past the last release's, which
-//! the handshake then turns away. It still reads what that release has stored. Formats 8 and 9 are such
-//! a step: they are 6 and 7, or 4 and 5, with other messages, and a cluster goes on in them once it has been restarted.
+//! the handshake then turns away. It still reads what that release has stored.
+//!
+//! This build speaks formats 10 and 11. It reads what formats 4 to 9 stored, but can't run beside them, so
+//! upgrading needs a full stop.
 
 use serde::{Deserialize, Serialize};
 
@@ -18,8 +20,8 @@ use serde::{Deserialize, Serialize};
 pub struct Format(pub u8);
 
 impl Format {
-    pub const OLDEST: Format = Format(8);
-    pub const NEWEST: Format = Format(9);
+    pub const OLDEST: Format = Format(10);
+    pub const NEWEST: Format = Format(11);
 }
 
 impl std::fmt::Display for Format {

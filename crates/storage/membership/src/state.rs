@@ -34,8 +34,8 @@ pub struct State {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 enum Additions {
     #[default]
-    Format8,
-    Format9 {
+    Format10,
+    Format11 {
         dead: Vec<Member>,
     },
 }
@@ -99,7 +99,7 @@ pub enum Command {
     Upgrade {
         format: Format,
     },
-    /// A dead node is not expected back. Since format 9.
+    /// A dead node is not expected back. Since format 11.
     Forget {
         name: String,
     },
@@ -161,36 +161,36 @@ impl State {
 
     pub fn format(&self) -> Format {
         match self.additions {
-            Additions::Format8 => Format(8),
-            Additions::Format9 { .. } => Format(9),
+            Additions::Format10 => Format(10),
+            Additions::Format11 { .. } => Format(11),
         }
     }
 
     fn upgrade(&mut self, format: Format) {
-        // The consensus log may be from when format 9 was called 5 or 7.
-        if self.additions == Additions::Format8 && matches!(format, Format(5 | 7 | 9..)) {
-            self.additions = Additions::Format9 { dead: Vec::new() };
+        // The consensus log may be from when format 11 was called 5, 7 or 9.
+        if self.additions == Additions::Format10 && matches!(format, Format(5 | 7 | 9 | 11..)) {
+            self.additions = Additions::Format11 { dead: Vec::new() };
         }
     }
 
     /// The nodes that were evicted and have not joined again, oldest first. Only operators care.
     pub fn dead(&self) -> &[Member] {
         match &self.additions {
-            Additions::Format8 => &[],
-            Additions::Format9 { dead } => dead,
+            Additions::Format10 => &[],
+            Additions::Format11 { dead } => dead,
         }
     }
 
     fn remember(&mut self, evicted: Incarnation) {
         let member = self.member(evicted).cloned();
-        if let Additions::Format9 { dead } = &mut self.additions {
+        if let Additions::Format11 { dead } = &mut self.additions {
             dead.extend(member);
             dead.drain(..dead.len().saturating_sub(MOST_DEAD));
         }
     }
 
     fn forget(&mut self, name: &str) {
-        if let Additions::Format9 { dead } = &mut self.additions {
+        if let Additions::Format11 { dead } = &mut self.additions {
             dead.retain(|member| member.name != name);
         }
     }

@@ -74,12 +74,12 @@ fn its_stores_go_on_and_are_backed_up_to_the_same_place() {
         "the last release would open it"
     );
 
-    // It would call with formats 4 to 5, or a later build with up to 7, and tells of the mismatch when it has read these.
+    // It would call with formats 4 to 5, or a later build with up to 9, and tells of the mismatch when it has read these.
     for address in cluster.manifest().shape.store_addresses().split(',') {
         let (mut call, mut opening) = (TcpStream::connect(address).unwrap(), [0; 10]);
         call.write_all(b"tidepool\x04\x05").unwrap();
         call.read_exact(&mut opening).unwrap();
-        assert!(opening[8] > 7, "{opening:?}");
+        assert!(opening[8] > 9, "{opening:?}");
     }
 
     let restored = start("--nodes 2");
