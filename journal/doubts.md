@@ -1,6 +1,6 @@
 # Doubts that are not settled
 
-[The known issues](../README.md#known-issues) have been reproduced, and have tests. These have not, or seemed too slight. They are where to look next.
+[The known issues](../docs/known-issues.md) have been reproduced, and have tests. These have not, or seemed too slight. They are where to look next.
 
 ## Read in the code, and not reproduced
 

@@ -60,7 +60,7 @@ faults did not help. *Ambushes* did: faults aimed at one point of one transactio
 seed's old rounds and draw from a stream of their own, so old seeds keep their shape. Three rules also
 look closer. `horizon` counts only page versions that a writer was told of. `fence` forbids telling an
 evicted node of a write that a read has missed, which found a real bug. `eviction` lets only a leader
-condemn. See [the reading of the code](../docs/audits/code-reading.md).
+condemn. See [the reading of the code](audits/code-reading.md).
 
 **What the third attempt taught.** A bug that luck once found can drift out of reach as the system changes.
 Five took hundreds or thousands of seeds, or were given up on. Two of them now trip an assertion at the cause, where

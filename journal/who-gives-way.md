@@ -1,6 +1,6 @@
 # Who gives way when nodes can't reach each other
 
-**Problem.** Twice the wrong nodes were evicted. In [an audit](../docs/audits/shards-and-chains.md), a node that was
+**Problem.** Twice the wrong nodes were evicted. In [an audit](audits/shards-and-chains.md), a node that was
 cut off from all others was the last member, and kept two healthy nodes out for 90 s. On
 [separate machines](../docs/scaling.md), three healthy nodes were condemned in turn for one machine's stall.
 

@@ -2,7 +2,7 @@
 //!
 //! Clients on every node ([`Recorder`]) run a small ledger and write down each request and answer
 //! ([`History`]), while processes are killed, paused and cut off ([`Campaign`]). Afterwards
-//! [`check`] holds the record against each promise. `docs/audits/` has the list and the results.
+//! [`check`] holds the record against each promise. `journal/audits/` has the list and the results.
 
 mod campaign;
 mod checker;

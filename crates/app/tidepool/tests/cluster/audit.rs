@@ -1,5 +1,5 @@
 //! Clients on every node are recorded through faults, and the record must keep every promise.
-//! `docs/audits/` has longer campaigns, with every fault in every placement mode.
+//! `journal/audits/` has longer campaigns, with every fault in every placement mode.
 
 use tidepool_blackbox::Fault::{self, *};
 use tidepool_blackbox::{Campaign, Load, Shape, check, figures};

@@ -62,13 +62,13 @@ request still fails the audit. Two people who did not write the change checked t
 Run 2 had the same faults, times, load, seed and limits. Runs 2 and 3 set the options through a
 preloaded library; `crates/testing/blackbox` has since been given keepalive of its own.
 
-Applications need the same: a keepalive or a timeout. [guarantees.md](../guarantees.md) now says so.
+Applications need the same: a keepalive or a timeout. [guarantees.md](../../docs/guarantees.md) now says so.
 
 ## Not tested
 
 - Any commit after `10ec7ec`.
 - More than four nodes or three stores, nodes with several threads, and data larger than the caches.
-- Peak load, except for [one node's loss](../scaling.md#a-machine-lost-at-peak), without the recorder.
+- Peak load, except for [one node's loss](../../docs/scaling.md#a-machine-lost-at-peak), without the recorder.
 - Torn blocks, and disks that lie about `fsync`. No missing `fsync` was planted to show that these
   power cuts would catch it. A sync takes under a millisecond here, so little is unsynced at any time.
 - Clocks that drift. Only the time of day jumped, not the monotonic clock.

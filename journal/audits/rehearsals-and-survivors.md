@@ -84,7 +84,7 @@ From 61 scripted races and 29 functions on a crowded row, beside PostgreSQL, man
 | A loop on a rehearsal's made-up `nextval` ran until its timeout. | the same |
 | Followers pinned rows that they only read. SKIP LOCKED skipped those, NOWAIT failed, others deadlocked, and a role with only SELECT could block writers. | taken out in `222d392` |
 | An upsert's error told whether a row existed that a policy hid. | fixed in `74e3ced` |
-| A keyed statement that has waited reads other rows as of then. | [documented](../compatibility.md) |
+| A keyed statement that has waited reads other rows as of then. | [documented](../../docs/compatibility.md) |
 | A cursor FOR UPDATE locks rows before they are fetched. It did so in `419b471` too. | **open** |
 | An interrupted restore rightly refuses another backup, but says that a file is missing. | **open** |
 

@@ -2,7 +2,7 @@
 
 A reader who wrote none of it looked for ways to break it, on 2027-01-01.
 
-**What is promised:** the six promises of [guarantees.md](../guarantees.md), and there too: that 40001,
+**What is promised:** the six promises of [guarantees.md](../../docs/guarantees.md), and there too: that 40001,
 40P01 and 57P03 mean "never will commit", that increments break no bound, PostgreSQL's isolation
 levels, and a bound on every wait but a lock's. The README adds that any nodes, or one disk of three,
 may be lost.

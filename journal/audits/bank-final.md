@@ -3,7 +3,7 @@
 Made by someone who wrote neither the database nor its fixes, with [the recorder and checker](../../tests/audit/README.md) of
 [the early audit](bank-early.md). Every node and store was a process on a host of its own, with a backup and a standby throughout.
 **15 of its 16 promises were kept, where `01ec486` kept 8. One is broken: on full disks, LISTEN fails.** No acknowledged commit was lost, and no
-read was stale or torn. Comparing with PostgreSQL found two more small bugs. All three are [known issues](../../README.md#known-issues).
+read was stale or torn. Comparing with PostgreSQL found two more small bugs. All three are [known issues](../../docs/known-issues.md).
 
 The last release build that was audited is `396ef68`. The three fixes after it (`2fcc255`, `c720951` and `b3e85ec`) were only in run 8, of a debug
 build of `250d4e8`. Later builds have [their own report](bank-last.md).
@@ -57,7 +57,7 @@ The machine was shared with compilers and other tests, with a load of 40 to 205 
 | 8 | `250d4e8`, debug | 24, seed 6 | 21 | 264,942 | 24,563 | **KnownErrors**: finding 1, 10 times |
 
 **The audit was changed once, after run 1.** `promote --from` now refuses an archive with a later backup that the standby can't follow, as
-[the documents](../operations.md#keep-a-standby-site) say, and the audit took that for a failure. It now accepts that one refusal, only if the archive has started a new folder, and
+[the documents](../../docs/operations.md#keep-a-standby-site) say, and the audit took that for a failure. It now accepts that one refusal, only if the archive has started a new folder, and
 then promotes without `--from` and checks the books as before. [Someone else checked the change](changed-tests.md). The checker still catches all 61 doctored records.
 
 Five campaigns of [the older audit](../../scripts/audit) ran on `2e5b61d` with their usual options, and each kept every promise: `disks` (27 faults, with flipped bits
