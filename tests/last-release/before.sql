@@ -13,7 +13,7 @@ CREATE TABLE bank.accounts (
     balance bank.amount,
     visits bigint DEFAULT 0,
     tags text[] DEFAULT '{new}',
-    tag_list text GENERATED ALWAYS AS (tags::text) STORED,
+    tag_list text GENERATED ALWAYS AS (upper(tags[1])) STORED, -- 01ec486 had tags::text
     extra jsonb DEFAULT '{"a": [1, 2]}'
 );
 CREATE INDEX ON bank.accounts USING gin (extra);

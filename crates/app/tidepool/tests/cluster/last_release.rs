@@ -1,5 +1,6 @@
-//! What the last release wrote is read, and that release itself is turned away. See `tests/last-release`.
+//! What earlier releases wrote is read, and they themselves are turned away. See `tests/last-release`.
 
+use std::collections::BTreeSet;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::process::Command;
@@ -13,10 +14,6 @@ use crate::start;
 struct Written(TempDir);
 
 impl Written {
-    fn unpack() -> Written {
-        Written::named("written")
-    }
-
     fn named(name: &str) -> Written {
         let (directory, packed) =
             (TempDir::new().unwrap(), repository(&format!("tests/last-release/{name}.tar.gz")));
@@ -45,14 +42,22 @@ impl Written {
         command
     }
 
-    fn assert_is_whole(&self, cluster: &Cluster) {
-        let mut psql = cluster.command("psql");
-        psql.args(["-qXAt", "-v", "ON_ERROR_STOP=1", "-f"])
-            .arg(repository("tests/last-release/questions.sql"));
-        assert_eq!(
-            succeed(&mut psql),
-            std::fs::read_to_string(self.0.path().join("answers")).unwrap()
-        );
+    /// `transfers` names the file of those that must have survived, in a fixture that had a load.
+    fn assert_is_whole(&self, cluster: &Cluster, transfers: &str) {
+        let recorded = |name| std::fs::read_to_string(self.0.path().join(name));
+        let ask = |questions| {
+            let mut psql = cluster.command("psql");
+            psql.args(["-qXAt", "-v", "ON_ERROR_STOP=1", "-f"]);
+            succeed(psql.arg(repository("tests/last-release").join(questions)))
+        };
+        assert_eq!(ask("questions.sql"), recorded("answers").unwrap());
+        if let Ok(answers) = recorded("more-answers") {
+            assert_eq!(ask("more-questions.sql"), answers);
+            let stored = rows(&mut cluster.connect(0), "SELECT id FROM more.transfers");
+            let (stored, wanted) = (BTreeSet::from_iter(stored), recorded(transfers).unwrap());
+            assert!(wanted.lines().count() > 20, "there was no load");
+            assert_eq!(wanted.lines().find(|id| !stored.contains(*id)), None, "a lost transfer");
+        }
         let writes = "INSERT INTO bank.accounts (holder, balance) VALUES ('new', 0);
             INSERT INTO bank.entries SELECT '2027-06-01', id, 1 FROM bank.accounts;
             ALTER TABLE bank.accounts ADD twice numeric GENERATED ALWAYS AS (2 * balance) STORED;
@@ -63,12 +68,34 @@ impl Written {
     }
 }
 
-#[test]
-fn its_stores_go_on_and_are_backed_up_to_the_same_place() {
-    let written = Written::unpack();
+macro_rules! for_each_release {
+    ($($release:ident: $fixture:literal),*) => {$(
+        mod $release {
+            #[test]
+            fn its_stores_go_on_and_are_backed_up_to_the_same_place() {
+                super::go_on_with_its_stores($fixture);
+            }
+
+            #[test]
+            fn its_archive_is_restored() {
+                super::restore_its_archive($fixture);
+            }
+
+            #[test]
+            fn its_standby_catches_up_and_is_promoted() {
+                super::promote_its_standby($fixture);
+            }
+        }
+    )*};
+}
+
+for_each_release!(formats_4_and_5: "written", formats_6_and_7: "26ad91b", formats_8_and_9: "0f2cabe1");
+
+fn go_on_with_its_stores(fixture: &str) {
+    let written = Written::named(fixture);
     let cluster = written.start("first");
     succeed(&mut written.archive(cluster.tidepool(&["backup", "--to"])));
-    written.assert_is_whole(&cluster);
+    written.assert_is_whole(&cluster, "acknowledged");
     assert!(
         cluster.dir().join("store0/tidepool-store-5").exists(),
         "the last release would open it"
@@ -84,24 +111,22 @@ fn its_stores_go_on_and_are_backed_up_to_the_same_place() {
 
     let restored = start("--nodes 2");
     succeed(&mut written.archive(restored.tidepool(&["restore", "--from"])));
-    written.assert_is_whole(&restored);
+    written.assert_is_whole(&restored, "acknowledged");
 }
 
-#[test]
-fn its_archive_is_restored() {
-    let (written, cluster) = (Written::unpack(), start("--nodes 2"));
+fn restore_its_archive(fixture: &str) {
+    let (written, cluster) = (Written::named(fixture), start("--nodes 2"));
     succeed(&mut written.archive(cluster.tidepool(&["restore", "--from"])));
-    written.assert_is_whole(&cluster);
+    written.assert_is_whole(&cluster, "archived");
     let refusal = fail(&mut written.archive(cluster.tidepool(&["backup", "--to"])));
     assert!(refusal.contains("another cluster"), "{refusal}");
 }
 
-#[test]
-fn its_standby_catches_up_and_is_promoted() {
-    let written = Written::unpack();
+fn promote_its_standby(fixture: &str) {
+    let written = Written::named(fixture);
     let cluster = written.start("second");
     succeed(&mut written.archive(cluster.tidepool(&["promote", "--from"])));
-    written.assert_is_whole(&cluster);
+    written.assert_is_whole(&cluster, "archived");
 }
 
 #[test]
@@ -150,7 +175,7 @@ fn its_indexes_on_expressions_that_have_changed_are_not_trusted_until_rebuilt() 
 
 #[test]
 fn its_archive_is_not_hidden_by_the_backup_of_a_younger_cluster() {
-    let (written, stranger) = (Written::unpack(), start("--nodes 1"));
+    let (written, stranger) = (Written::named("written"), start("--nodes 1"));
     let refusal = fail(&mut written.archive(stranger.tidepool(&["backup", "--to"])));
     assert!(refusal.contains("commits that this cluster lacks"), "{refusal}");
 }
