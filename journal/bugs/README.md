@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 389: 345 fixed, 9 refused, 23 left, 12 no bug.
+Of 391: 347 fixed, 9 refused, 23 left, 12 no bug.
 
 ## backups
 
@@ -73,6 +73,7 @@ Of 389: 345 fixed, 9 refused, 23 left, 12 no bug.
 | wrong | [A plain CREATE INDEX outlived its rollback, and could not be stopped](create-index-outlives-its-transaction.md) | fixed |
 | wrong | [A new era forgot which dropped trees had been given up](dropped-tree-is-forgotten-in-a-new-era.md) | fixed |
 | wrong | [When the epoch changed, a later entry of an account got a lower id](follower-draws-before-its-predecessor.md) | fixed |
+| wrong | [WHEN OTHERS caught an abort that was only meant to run the statement again](handler-swallows-a-hidden-abort.md) | fixed |
 | wrong | [An increment dropped the cast that was written around it](increment-drops-its-cast.md) | fixed |
 | wrong | [A snapshot found a hot row by its key but not by an index](index-forgets-a-chained-entry.md) | fixed |
 | wrong | [An expression with a literal was not recognised in GROUP BY or ORDER BY](literal-hides-a-grouped-expression.md) | fixed |
@@ -80,6 +81,7 @@ Of 389: 345 fixed, 9 refused, 23 left, 12 no bug.
 | wrong | [A session that had lost its advisory lock went on answering pings](lost-advisory-lock-passes-a-ping.md) | fixed |
 | wrong | [A notification from before an UNLISTEN came after a new LISTEN](old-notification-after-a-new-listen.md) | fixed |
 | wrong | [A transaction that ran again forgot its LISTEN](rerun-forgets-listen.md) | fixed |
+| wrong | [A batch that had spilled and was run again credited its accounts twice](rerun-in-midway-applies-spilled-writes-twice.md) | fixed |
 | wrong | [A transaction that ran again unseen repeated its `setval`, and a value was drawn twice](rerun-repeats-setval.md) | fixed |
 | wrong | [SKIP LOCKED passed over an acknowledged update after a recovery](skip-locked-passes-over-a-relocked-row.md) | fixed |
 | wrong | [A sequence's row, a system view and a statement's time were taken ahead of an earlier lock](system-view-is-read-ahead-of-a-lock.md) | fixed |

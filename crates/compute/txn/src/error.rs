@@ -61,6 +61,24 @@ impl EngineError {
     pub const NO_ANSWER: EngineError =
         EngineError::NotServing("the cluster did not answer in time");
 
+    /// Whether an EXCEPTION block may catch it: only if PostgreSQL could raise it in the same place.
+    /// A handler would take any other for a fact about its data, and commit its fallback.
+    pub fn may_be_caught(self) -> bool {
+        matches!(
+            self,
+            Self::ReadsChanged
+                | Self::ConcurrentUpdate
+                | Self::Deadlock
+                | Self::WouldWait
+                | Self::LockTimeout
+                | Self::StatementTimeout
+                | Self::Cancelled
+                | Self::OutOfMemory
+                | Self::TooLarge
+                | Self::DiskFull
+        )
+    }
+
     pub fn sqlstate(self) -> &'static str {
         match self {
             Self::ReadsChanged | Self::SnapshotTooOld | Self::Recovery | Self::TreeDropped => {

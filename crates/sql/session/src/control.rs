@@ -383,11 +383,13 @@ impl Session {
         Ok(())
     }
 
-    /// Whether the transaction can go on once the failed subtransaction is rolled back.
+    /// Whether the transaction can go on once the failed subtransaction is rolled back, and the
+    /// error is one that its client could have heard of.
     pub(crate) fn can_outlive(&self, error: &SqlError) -> bool {
-        let is_usable = self.transaction.as_ref().is_some_and(|it| it.failure().is_none());
-        let is_unknown = matches!(error.engine, Some(EngineError::OutcomeUnknown(_)));
-        is_usable && !is_unknown && !is_fatal(self.transaction.as_ref(), error)
+        let transaction = self.transaction.as_ref();
+        transaction.is_some_and(|it| it.failure().is_none())
+            && error.engine.is_none_or(EngineError::may_be_caught)
+            && !(self.can_rerun() && self.speculation.hides_abort(transaction, &self.block, error))
     }
 }
 

@@ -140,7 +140,7 @@ impl Speculation {
             && ((is_unverified && !self.has_missed) || self.hides_abort(transaction, block, error))
     }
 
-    fn hides_abort(
+    pub fn hides_abort(
         &self,
         transaction: Option<&Transaction>,
         block: &Block,

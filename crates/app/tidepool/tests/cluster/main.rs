@@ -40,6 +40,7 @@ mod operating;
 mod payday;
 mod privileges;
 mod queues;
+mod reruns;
 mod schema;
 mod sequences;
 mod short_queries;

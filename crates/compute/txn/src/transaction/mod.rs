@@ -424,28 +424,28 @@ impl Transaction {
     pub async fn rollback_to(&self, savepoint: Savepoint) -> Result<()> {
         // Whatever led here may itself be the result of a wrong assumption.
         self.settle().await?;
+        let (step, _) = self.usable_state()?.savepoints[savepoint.depth];
+        self.undo(step, |state| {
+            state.savepoints.truncate(savepoint.depth + 1);
+            state.touched.split_off(state.savepoints[savepoint.depth].1)
+        })
+        .await
+    }
+
+    /// Undoes all that was done from `step` on, spilled or not. `touched` lists the slots that may
+    /// have changed since, and is asked once slots have stopped moving.
+    async fn undo(&self, step: Step, touched: impl FnOnce(&mut State) -> Vec<usize>) -> Result<()> {
         if self.has_spilled() {
             Box::pin(self.land_batches()).await?;
         }
-        let (step, touched) = {
-            let state = &mut *self.usable_state()?;
-            let (step, touched) = state.savepoints[savepoint.depth];
-            state.savepoints.truncate(savepoint.depth + 1);
-            let mut touched = state.touched.split_off(touched);
-            // A spilled write may have come back into any slot: see `spill/README.md`.
-            if state.spill.as_mut().is_some_and(|spill| spill.undo(step)) {
-                touched = (0..state.buffer.slots().len()).collect();
-            }
-            (step, touched)
-        };
-        self.undo(touched, step).await
-    }
-
-    /// Undoes all that was done to these slots from `step` on.
-    async fn undo(&self, positions: impl IntoIterator<Item = usize>, step: Step) -> Result<()> {
         let (mut unlocked, mut weakened) = (Vec::new(), BTreeMap::new());
         {
-            let state = &mut *self.state();
+            let state = &mut *self.usable_state()?;
+            let mut positions = touched(state);
+            // A spilled write may have come back into any slot: see `spill/README.md`.
+            if state.spill.as_mut().is_some_and(|spill| spill.undo(step)) {
+                positions = (0..state.buffer.slots().len()).collect();
+            }
             unlocked.extend(positions.into_iter().filter_map(|it| state.buffer.undo(it, step)));
             while let Some((_, position, mode)) = state.upgrades.pop_if(|it| it.0 >= step) {
                 let slot = state.buffer.slot(position);

@@ -5,15 +5,14 @@
 //! it drops the assumptions where a savepoint would verify them.
 
 use super::buffer::Step;
-use super::{Isolation, Result, Transaction};
+use super::{Isolation, Result, Savepoint, Transaction};
 use crate::EngineError;
 
 #[derive(Clone, Copy)]
 pub(super) struct RerunPoint {
     pub step: Step,
-    /// How long the transaction's lists of these were.
+    /// How many there were.
     savepoints: usize,
-    touched: usize,
 }
 
 impl Transaction {
@@ -25,11 +24,8 @@ impl Transaction {
         let is_possible = state.failure.is_none()
             && !state.has_spilled
             && state.isolation == Isolation::ReadCommitted;
-        state.rerun_point = is_possible.then(|| RerunPoint {
-            step: state.buffer.now(),
-            savepoints: state.savepoints.len(),
-            touched: state.touched.len(),
-        });
+        state.rerun_point = is_possible
+            .then(|| RerunPoint { step: state.buffer.now(), savepoints: state.savepoints.len() });
         is_possible
     }
 
@@ -48,7 +44,7 @@ impl Transaction {
 
     /// Undoes the writes, locks and assumptions since the rerun point, and stops speculating.
     pub async fn return_to_rerun_point(&self) -> Result<()> {
-        let (positions, step) = {
+        let RerunPoint { step, savepoints } = {
             let state = &mut *self.state();
             state.speculating = false;
             state
@@ -59,12 +55,10 @@ impl Transaction {
             for position in assumed {
                 state.buffer.slot(position).assumption = None;
             }
-            let RerunPoint { step, savepoints, touched } = state.rerun_point.expect("one was set");
-            state.savepoints.truncate(savepoints);
-            state.touched.truncate(touched);
-            (0..state.buffer.slots().len(), step)
+            state.rerun_point.expect("one was set")
         };
         self.unfollow().await?;
-        self.undo(positions, step).await
+        self.release(Savepoint { depth: savepoints });
+        self.undo(step, |state| (0..state.buffer.slots().len()).collect()).await
     }
 }
