@@ -45,6 +45,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 ## Failure and recovery
 
 - [Leases without a disk, and nodes that never look for the leader](leases.md)
+- [A short lease that the stores grant: the model](leases-from-the-stores.md)
 - [What failures cost, measured](control-plane-timings.md)
 - [Raft on disks that may be wiped or rolled back](raft-on-forgetful-disks.md)
 - [A node that has a lease but no log](losing-the-stores.md)
@@ -65,6 +66,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [An index of pages that does not grow with history](store-index.md)
 - [A store that boots: what it must do before it answers](store-boots.md)
 - [One store is dead and another restarts; and what an old disk gives away](a-dead-store-and-a-restart.md)
+- [Stores that heal, and disks that may be old: the models](healing-stores.md)
 - [A store whose disk is full](store-full-disk.md)
 - [Adding stores to a running cluster](store-growth.md)
 - [What 300 GB showed about catching up](three-hundred-gigabytes.md)

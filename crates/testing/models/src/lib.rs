@@ -4,9 +4,13 @@
 pub mod chains;
 pub mod ghosts;
 pub mod handover;
+pub mod healing;
+pub mod leases;
 pub mod retiring;
 pub mod sealing;
 pub mod standing_in;
+pub mod voters;
+pub mod witnesses;
 
 use std::fmt::Debug;
 use std::hash::Hash;

@@ -2,7 +2,10 @@
 
 use std::fmt::Debug;
 
-use tidepool_models::{chains, ghosts, handover, refute, retiring, sealing, standing_in, verify};
+use tidepool_models::{
+    chains, ghosts, handover, healing, leases, refute, retiring, sealing, standing_in, verify,
+    voters, witnesses,
+};
 
 fn expect_violation(without: impl Debug, found: Option<(&str, Vec<impl Debug>)>) {
     let (property, steps) = found.unwrap_or_else(|| panic!("nothing fails without {without:?}"));
@@ -109,4 +112,74 @@ fn standing_in_needs_each_safeguard() {
     for safeguard in [PeersWord, ServingSource] {
         expect_violation(safeguard, refute(standing_in::StandingIn { without: Some(safeguard) }));
     }
+}
+
+#[test]
+fn leases_are_safe() {
+    println!("leases: {} states", verify(leases::Leases { without: None }));
+}
+
+#[test]
+fn leases_need_each_safeguard() {
+    use leases::Safeguard::*;
+    for safeguard in [
+        Fence,
+        Wait,
+        Margin,
+        LatestGrant,
+        CountFromSending,
+        PresumeGrant,
+        PresumeAfterAnnouncing,
+        LearnFences,
+        NodeHeedsBoots,
+        EvictorHeedsBoots,
+        NameTheIncarnation,
+    ] {
+        expect_violation(safeguard, refute(leases::Leases { without: Some(safeguard) }));
+    }
+}
+
+#[test]
+fn healing_is_safe() {
+    println!("healing: {} states", verify(healing::Healing { without: None }));
+}
+
+#[test]
+fn healing_needs_each_safeguard() {
+    use healing::Safeguard::*;
+    for safeguard in [
+        Generations,
+        CopyAfterAnnouncing,
+        FollowSuccessors,
+        SoundSource,
+        ReturnIsUnsound,
+        ClientHeedsBoots,
+        FreeWhenSound,
+    ] {
+        expect_violation(safeguard, refute(healing::Healing { without: Some(safeguard) }));
+    }
+}
+
+#[test]
+fn witnesses_are_safe() {
+    println!("witnesses: {} states", verify(witnesses::Witnesses { without: None }));
+}
+
+#[test]
+fn witnesses_need_each_safeguard() {
+    use witnesses::Safeguard::*;
+    for safeguard in
+        [AskTheWitness, WitnessOnlyRefuses, EveryNode, DeadNodesToo, WordVoidsAcknowledgments]
+    {
+        expect_violation(safeguard, refute(witnesses::Witnesses { without: Some(safeguard) }));
+    }
+}
+
+#[test]
+fn voters_recover_from_all_others_or_with_boot_numbers() {
+    let voters = |hears, has_boot_numbers| voters::Voters { hears, has_boot_numbers };
+    println!("voters, four heard: {} states", verify(voters(4, false)));
+    println!("voters, three heard: {} states", verify(voters(3, true)));
+    expect_violation("boot numbers", refute(voters(3, false)));
+    expect_violation("a third voter", refute(voters(2, true)));
 }
