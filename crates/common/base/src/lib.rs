@@ -1,4 +1,5 @@
-//! The words that every layer of tidepool shares. Nothing here does I/O or keeps state.
+//! The words that every layer of tidepool shares. Nothing here does I/O, and only the tests'
+//! [`switches`] keep state.
 
 pub mod control;
 mod format;
@@ -9,6 +10,7 @@ mod key_map;
 mod prefetch;
 mod row;
 pub mod storage;
+pub mod switches;
 mod time;
 mod varint;
 

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tidepool_base::{Change, Edit, Edits, Row, Timestamp};
+use tidepool_base::{Change, Edit, Edits, Row, Timestamp, planted};
 
 /// Adding up this many increments at each read is cheaper than keeping their sum.
 const HOT_VERSIONS: usize = 4;
@@ -64,7 +64,10 @@ impl History {
     /// Adds a version unless it is there already.
     pub fn insert(&mut self, base: Option<&[u8]>, version: Version) -> bool {
         let index = self.count_through(version.timestamp);
-        if index > 0 && self.versions[index - 1].timestamp == version.timestamp {
+        if index > 0
+            && self.versions[index - 1].timestamp == version.timestamp
+            && !planted!(apply_twice)
+        {
             return false;
         }
         let later = &self.versions[index..];

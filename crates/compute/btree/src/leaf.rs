@@ -12,7 +12,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tidepool_base::{Change, Key, KeyMap, KeyRange, Row, RowBatch, Timestamp};
+use tidepool_base::{Change, Key, KeyMap, KeyRange, Row, RowBatch, Timestamp, planted};
 
 use crate::history::{History, Version};
 use crate::packed::{Builder, Entry, Kind, Packed, Step};
@@ -329,7 +329,9 @@ impl Leaf {
     }
 
     pub(crate) fn forget_through(&mut self, deletion: Timestamp) {
-        self.forgotten = self.forgotten.max(deletion);
+        if !planted!(heir_forgets_deletions) {
+            self.forgotten = self.forgotten.max(deletion);
+        }
     }
 
     /// Whether anything in `range` may have been written above `after` and at or below `through`.

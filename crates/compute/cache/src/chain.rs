@@ -15,7 +15,7 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use tidepool_base::{Change, Row, TransactionId};
+use tidepool_base::{Change, Row, TransactionId, planted};
 
 use crate::message::{Draft, Message, OfferId, Verdict};
 use crate::outbox::Outbox;
@@ -140,13 +140,15 @@ impl Chain {
         let Some(place) = self.place_of(transaction) else { return Vec::new() };
         let Writer { offer, row, .. } = &self.writers[place];
         let dropped = match (self.writers.get(place + 1), change) {
-            (Some(follower), Change::Put(written)) if row.as_ref() == Some(written) => {
+            (Some(follower), Change::Put(written))
+                if row.as_ref() == Some(written) || planted!(chain_install_not_compared) =>
+            {
                 tell(follower, *offer, true, outbox);
                 Vec::new()
             }
             _ => self.drop_followers(place, true, outbox),
         };
-        self.writers.drain(..=place);
+        self.writers.drain(if planted!(chain_keeps_overtaken_writers) { place } else { 0 }..=place);
         dropped
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::storage::PageVersion;
-use tidepool_base::{Epoch, Moment, PageId, Timestamp};
+use tidepool_base::{Epoch, Moment, PageId, Timestamp, planted};
 use tidepool_btree::Page;
 
 use crate::config::Config;
@@ -83,5 +83,6 @@ impl Stored {
 
 /// A dead owner may have left a later counter on one store. The new epoch outranks it.
 pub fn next_version(last: PageVersion, epoch: Epoch) -> PageVersion {
+    let epoch = if planted!(version_without_epoch) { last.epoch } else { epoch };
     PageVersion { epoch: epoch.max(last.epoch), counter: last.counter + 1 }
 }

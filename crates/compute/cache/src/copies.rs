@@ -1,6 +1,6 @@
 //! Read rights: an owner grants copies of a page, and revokes them before anyone may write it.
 
-use tidepool_base::{Incarnation, PageId};
+use tidepool_base::{Incarnation, PageId, planted};
 
 use crate::message::{Message, Operation};
 use crate::pool::Pool;
@@ -39,7 +39,9 @@ impl Pool {
         page: PageId,
     ) -> Vec<Operation> {
         let owned = self.owned.get_mut(&page).expect("a page with sharers stays put");
-        site.floors.note_look(&mut owned.contents.traces);
+        if !planted!(early_after_copy) {
+            site.floors.note_look(&mut owned.contents.traces);
+        }
         match owned.sharers.note_revoked(from, site.homes.staying()) {
             true => std::mem::take(&mut owned.deferred),
             false => Vec::new(),

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use tidepool_base::{KeyRange, Timestamp, TreeId};
+use tidepool_base::{KeyRange, Timestamp, TreeId, planted};
 
 const MAX_DEPARTURES: usize = 2048;
 
@@ -19,7 +19,9 @@ pub struct Departures {
 
 impl Departures {
     pub fn note(&mut self, newest: Timestamp, tree: TreeId, range: KeyRange) {
-        self.ranges.push_back((newest, tree, range));
+        if !planted!(departure_not_listed) {
+            self.ranges.push_back((newest, tree, range));
+        }
         if self.ranges.len() > MAX_DEPARTURES {
             let (newest, ..) = self.ranges.pop_front().expect("there are many");
             self.forgotten_through = self.forgotten_through.max(newest);

@@ -12,7 +12,7 @@
 //! The operation may then use routes freely. It takes only those that start beyond the page it has
 //! reached, so it never meets the same retired page twice.
 
-use tidepool_base::PageId;
+use tidepool_base::{PageId, planted};
 use tidepool_btree::Link;
 
 use crate::message::{Action, Message, Operation};
@@ -42,7 +42,9 @@ impl Pool {
         assert!(owned.contents.page.range.start < estate.page.range.start);
         if owned.contents.page.right == Some(estate.number) {
             // A split has written its pieces with the old fence, and copies would keep it in use.
-            if owned.writing.as_ref().is_some_and(|writing| writing.split.is_some()) {
+            if owned.writing.as_ref().is_some_and(|writing| writing.split.is_some())
+                && !planted!(heir_absorbs_in_split)
+            {
                 return owned.deferred.push(operation);
             } else if owned.sharers.hold(Revoked::Copies) {
                 owned.deferred.push(operation);
@@ -51,13 +53,19 @@ impl Pool {
                 // Its sharers don't travel with it. Its home holds operations until it has arrived.
                 return site.outbox.send(site.homes.of(id), Message::Operation(operation));
             }
-            owned.sharers = Sharers::of_vacancies(site.homes.staying());
+            if !planted!(sql_heir_forgets_vacancies) {
+                owned.sharers = Sharers::of_vacancies(site.homes.staying());
+            }
             owned.contents.page.absorb(&estate.page);
-            owned.contents.stored.takes_deltas = false;
+            if !planted!(heir_writes_delta) {
+                owned.contents.stored.takes_deltas = false;
+            }
             self.note_change(site, index, None);
         }
         let has_rows = estate.page.bequest().is_some();
-        let is_absorbed_for_good = has_rows && self.owned[index].has_stored_its_fences(site);
+        let is_absorbed_for_good = has_rows
+            && (self.owned[index].has_stored_its_fences(site)
+                || planted!(merged_rows_dropped_early));
         // No client waits for the operation that retired the page, so it can see the merge through.
         let is_retirer =
             detour.other.is_none() && matches!(detour.operation.action, Action::Retire { .. });

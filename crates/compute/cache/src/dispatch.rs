@@ -5,7 +5,7 @@
 //! home, and the home passes it to the owner or loads the page. An owner that finds the key past
 //! the page's fence starts it again at the right neighbour.
 
-use tidepool_base::{Incarnation, KeyRange, PageId, TransactionId, TreeId};
+use tidepool_base::{Incarnation, KeyRange, PageId, TransactionId, TreeId, planted};
 use tidepool_btree::{Inner, Link, Page, Position, ROOT};
 
 use crate::batch::{BATCH, Batch};
@@ -202,7 +202,9 @@ impl PageCache {
             // A leaving node waits only for its answers, and may be gone when a release comes back.
             Next::Right { level, link }
                 if operation.steps >= MAX_STEPS
-                    && (operation.ticket != Ticket::NONE || self.site.homes.is_staying(origin)) =>
+                    && (operation.ticket != Ticket::NONE
+                        || self.site.homes.is_staying(origin)
+                        || planted!(release_returned_to_leaver)) =>
             {
                 let returned =
                     Message::Returned { operation: Box::new(operation), level, reached: link };

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use tidepool_base::control::View;
-use tidepool_base::{Incarnation, PageId};
+use tidepool_base::{Incarnation, PageId, planted};
 
 use crate::departures::Custody;
 use crate::directory::Homes;
@@ -30,7 +30,9 @@ impl PageCache {
         // No operation runs until every member has been through here, so no copy outlives this.
         self.pool.remove_copies();
         // A page's new home may load it and change it.
-        self.pool.outlines = Default::default();
+        if !planted!(outline_outlives_epoch) {
+            self.pool.outlines = Default::default();
+        }
         self.router.vacancies = Default::default();
         for owned in self.pool.owned.values_mut() {
             self.moves.in_flight -= usize::from(owned.departing_to.take().is_some());

@@ -12,7 +12,7 @@
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tidepool_base::{Amount, Edit, Field, Fields, Guard, Increment};
+use tidepool_base::{Amount, Edit, Field, Fields, Guard, Increment, planted};
 
 /// What one reservation, or all on a row together, may do to a column and need of it. In units.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -110,7 +110,8 @@ impl Terms {
                 let all =
                     self.find(term.column).map_or(term, |index| self.numbers[index].and(term));
                 field(row, term.column).and_then(Amount::of).is_some_and(|value| {
-                    value.units() + all.down >= all.floor && value.units() + all.up <= all.ceiling
+                    let low = if planted!(escrow_ignores_others) { term } else { all };
+                    value.units() + low.down >= low.floor && value.units() + all.up <= all.ceiling
                 })
             })
     }

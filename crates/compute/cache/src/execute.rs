@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use tidepool_base::{Change, KeyRange, PageId, Row, RowBatch, Timestamp, TransactionId};
+use tidepool_base::{Change, KeyRange, PageId, Row, RowBatch, Timestamp, TransactionId, planted};
 use tidepool_btree::{Leaf, Page};
 use tidepool_txn::LockMode;
 
@@ -144,8 +144,9 @@ impl PageCache {
                 locks.note_install(&key, transaction, &change, outbox);
                 // Even if the page has the change: a dead owner may have left a higher version
                 // without it on one store, and that must be outranked before the log is trimmed.
-                rows.install(&key, timestamp, change);
-                changed_at = Some(Some(timestamp));
+                let is_new = rows.install(&key, timestamp, change);
+                changed_at =
+                    (is_new || !planted!(replay_leaves_page_clean)).then_some(Some(timestamp));
                 unblocked = locks.release(key, (transaction, Locks::All), rows, outbox);
                 outbox.answer(caller, Outcome::Installed);
             }
@@ -182,7 +183,10 @@ impl PageCache {
                 changed_at = inner.insert(&link).then_some(None);
             }
             // A piece may start at this link.
-            Action::RemoveLink { .. } if writing.as_ref().is_some_and(|it| it.split.is_some()) => {
+            Action::RemoveLink { .. }
+                if writing.as_ref().is_some_and(|it| it.split.is_some())
+                    && !planted!(link_removed_in_split) =>
+            {
                 return self.pool.owned[index].deferred.push(operation);
             }
             Action::RemoveLink { link } => {
@@ -207,7 +211,9 @@ impl PageCache {
 
         let mut takers = Vec::new();
         for operation in unblocked {
-            self.site.floors.note_look(traces);
+            if !planted!(early_after_read) {
+                self.site.floors.note_look(traces);
+            }
             let caller = Caller { moves_page, ..operation.caller() };
             if matches!(&operation.action, Action::ReadNewest { key } if locks.is_in_flux(key)) {
                 outbox.answer(caller, Outcome::NeedsSnapshot);
@@ -267,7 +273,7 @@ fn rights_in_the_way(action: &Action, contents: &mut Contents) -> Option<Revoked
         Action::LockFirst { range, mode, .. } => {
             contents.locks.first_free_row(range, *mode, &contents.page).is_some()
         }
-        Action::Lock { want, .. } => want.mode.writes(),
+        Action::Lock { want, .. } => want.mode.writes() && !planted!(copies_not_revoked),
         other => matches!(other, Action::Install { .. } | Action::Fill { .. }),
     };
     writes.then_some(Revoked::All)
@@ -308,6 +314,7 @@ fn reads_beside_writers(
     locks: &LockTable,
 ) -> bool {
     match (want.mode, &want.condition) {
+        (LockMode::KeyShare, _) if planted!(key_share_ignores_writers) => false,
         (LockMode::KeyShare, Condition::Fetch) => true,
         (_, Condition::Fetch | Condition::FetchUnlessTaken) if locks.has_writer_for(key, asker) => {
             true
@@ -334,12 +341,13 @@ fn read(page: &Page, action: &Action, programs: &mut Programs) -> Outcome {
     match action {
         Action::ReadNewest { key } | Action::Glimpse { key, .. } => row(leaf(page).newest(key).0),
         Action::Read { key, snapshot, is_guess: true, .. }
-            if leaf(page).newest(key).1 > *snapshot =>
+            if leaf(page).newest(key).1 > *snapshot && !planted!(guess_misses_newer_row) =>
         {
             Outcome::WrongGuess
         }
         Action::Scan { range, snapshot, is_guess: true, .. }
-            if leaf(page).changed_between(range, *snapshot, Timestamp::MAX) =>
+            if leaf(page).changed_between(range, *snapshot, Timestamp::MAX)
+                && !planted!(guess_misses_newer_range) =>
         {
             Outcome::WrongGuess
         }
@@ -347,7 +355,7 @@ fn read(page: &Page, action: &Action, programs: &mut Programs) -> Outcome {
             leaf(page).read(key, *snapshot).map_or(Outcome::SnapshotTooOld, row)
         }
         Action::Validate { range, after, through } => {
-            match leaf(page).changed_between(range, *after, *through) {
+            match leaf(page).changed_between(range, *after, *through) && !planted!(no_validation) {
                 true => Outcome::Changed,
                 false => Outcome::Unchanged { rest: to_the_right(range) },
             }

@@ -14,7 +14,7 @@
 //! drawn early (`compute/node/src/transactions/drawing.rs`), which need only follow the row's last holder.
 
 use serde::{Deserialize, Serialize};
-use tidepool_base::{Epoch, Timestamp};
+use tidepool_base::{Epoch, Timestamp, planted};
 
 use crate::message::{Action, Locks};
 
@@ -54,6 +54,9 @@ impl Floors {
     pub fn begin_round(&mut self, issued: Timestamp) {
         // This lags by a round, so that the floor is below the timestamps that are on their way.
         self.settled_before.number = self.round.number.saturating_sub(1);
+        if planted!(early_floor_too_low) {
+            self.settled_before.number = self.round.number + 1;
+        }
         self.floor = std::mem::replace(&mut self.issued, issued);
         self.round.number += 1;
     }
@@ -75,6 +78,9 @@ impl Floors {
         match *action {
             Action::Lock { ref want, .. } if want.is_brief => {
                 if traces.looked_at < self.settled_before {
+                    if planted!(early_after_install) {
+                        return self.floor;
+                    }
                     return self.floor.max(traces.written_at);
                 }
             }
@@ -91,6 +97,8 @@ impl Floors {
             }
             // Its client never heard that it held this.
             Action::Release { locks: Locks::One(_), .. } => {}
+            Action::Release { .. } if planted!(early_after_release) => {}
+            _ if planted!(early_after_read) && action.only_reads() => {}
             // The holder of a lock could rely on the page until it let go, so a release counts too.
             // So does a detour, which may bring the keys of a retired leaf.
             Action::Release { .. } | Action::Detour(_) => self.note_release(traces),

@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use tidepool_base::{Incarnation, PageId, Timestamp};
+use tidepool_base::{Incarnation, PageId, Timestamp, planted};
 
 use crate::contents::Contents;
 use crate::departures::Departures;
@@ -115,6 +115,9 @@ impl Moves {
 
     pub fn handle_page_received(&mut self, pool: &mut Pool, mark: Option<Timestamp>) {
         self.in_flight -= 1;
+        if planted!(page_in_transit_holds_nothing) {
+            return mark.into_iter().for_each(|mark| pool.checkpoints.release(mark));
+        }
         pool.checkpoints.handed_over.extend(mark);
     }
 

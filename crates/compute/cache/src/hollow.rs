@@ -12,7 +12,7 @@
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 use tidepool_base::storage::{PageVersion, StoredPage};
-use tidepool_base::{Change, Key, KeyRange, PageId};
+use tidepool_base::{Change, Key, KeyRange, PageId, planted};
 use tidepool_btree::{Body, Leaf, Page};
 
 use crate::config::Config;
@@ -107,6 +107,7 @@ impl Owned {
                 has_room(Leaf::size_of_row(key, row))
             }
             Action::Release { .. } | Action::Stamped { .. } => true,
+            Action::Read { .. } if planted!(hollow_page_is_read) => true,
             _ => false,
         }
     }

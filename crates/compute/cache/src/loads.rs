@@ -7,8 +7,8 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use tidepool_base::PageId;
 use tidepool_base::storage::{PageVersion, PageWrite, StorageCommand, StoredPage};
+use tidepool_base::{PageId, planted};
 use tidepool_btree::Page;
 
 use crate::contents::{Contents, Stored, next_version};
@@ -116,12 +116,14 @@ impl Loads {
             return Vec::new();
         }
         let index = pool.insert(id, contents);
-        site.floors.note_release(&mut pool.owned[index].contents.traces);
+        if !planted!(early_after_load) {
+            site.floors.note_release(&mut pool.owned[index].contents.traces);
+        }
         if pool.owned[index].memory_bytes() > site.config.max_page_bytes {
             pool.prune(site, index);
         }
         pool.note_if_deserted(site, index);
-        if ends_in_cut {
+        if ends_in_cut && !planted!(cut_not_repeated) {
             pool.note_change(site, index, None);
         }
         waiting
@@ -136,7 +138,8 @@ impl Loads {
         found: &StoredPage,
     ) -> bool {
         let StoredPage::Present { version, bytes, deltas: 0 } = found else { return false };
-        let is_in_doubt = version.epoch < site.era && Page::is_cut_image(bytes);
+        let is_in_doubt =
+            version.epoch < site.era && Page::is_cut_image(bytes) && !planted!(cut_not_repeated);
         if is_in_doubt {
             self.write_and_load(site, pool, id, next_version(*version, site.epoch), bytes.clone());
         }
@@ -145,8 +148,12 @@ impl Loads {
 
     /// Whether a dead owner may have left this loaded page's retirement on one store.
     pub fn may_have_been_retired(&self, site: &Site, id: PageId, contents: &Contents) -> bool {
-        let is_sparse = || contents.page.sparse_since(sparse_bytes(&site.config, id)).is_some();
-        contents.stored.version.epoch < site.era && is_sparse()
+        let bytes =
+            || if planted!(merge_not_outranked) { 0 } else { sparse_bytes(&site.config, id) };
+        let is_sparse = || contents.page.sparse_since(bytes()).is_some();
+        contents.stored.version.epoch < site.era
+            && is_sparse()
+            && !planted!(retirement_not_outranked)
     }
 
     /// Outranks such a ghost. If the leaf took a row first and the ghost then won, the row would be

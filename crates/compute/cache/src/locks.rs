@@ -5,7 +5,9 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tidepool_base::{Change, Key, KeyMap, KeyRange, PageId, RowBatch, Timestamp, TransactionId};
+use tidepool_base::{
+    Change, Key, KeyMap, KeyRange, PageId, RowBatch, Timestamp, TransactionId, planted,
+};
 use tidepool_btree::{Leaf, Page};
 use tidepool_txn::LockMode;
 
@@ -337,7 +339,9 @@ impl LockTable {
             .iter()
             .position(|(gap, holder)| gap.start == key && is_released(holder));
         let gap = gap.map(|index| self.locks.gaps.swap_remove(index));
-        self.reopen(&key, || gap.is_some() || leaf.newest(&key).0.is_some());
+        if !planted!(sql_taker_passes_freed_row) {
+            self.reopen(&key, || gap.is_some() || leaf.newest(&key).0.is_some());
+        }
         let has_readers = self.readers.iter().any(|reader| reader.range.contains(&key));
         let mut was_sweep = false;
         if let Some(row) = self.locks.rows.get_mut(&key) {
@@ -507,7 +511,10 @@ impl LockTable {
         matters: impl Fn(&Holder) -> bool,
         outbox: &mut Outbox,
     ) -> Option<Operation> {
-        if self.locks.is_empty() {
+        if self.locks.is_empty()
+            || planted!(guess_passes_committer)
+                && matches!(operation.action, Action::Scan { is_guess: true, .. })
+        {
             return Some(operation);
         }
         let (range, sight) = operation.read_set();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidepool_base::{
     Change, Incarnation, Increment, Key, KeyRange, PageId, Row, RowBatch, Timestamp, TransactionId,
-    TreeId,
+    TreeId, planted,
 };
 use tidepool_btree::{Link, Page, Position};
 use tidepool_txn::{LockMode, LockedRow};
@@ -298,7 +298,7 @@ impl Operation {
             Action::Read { key, snapshot, is_guess: false, .. } => {
                 (KeyRange::only(key.clone()), Sight::Through(*snapshot))
             }
-            Action::Scan { range, is_guess: true, .. } => {
+            Action::Scan { range, is_guess: true, .. } if !planted!(guess_taken_for_snapshot) => {
                 (range.clone(), Sight::StampedBefore(self.transaction, self.ticket))
             }
             Action::Read { key, .. } | Action::ReadNewest { key } => {

@@ -6,7 +6,7 @@
 //!
 //! The rows that are left go into that write, and the heir takes them from there. That is a *merge*.
 
-use tidepool_base::{PageId, Timestamp};
+use tidepool_base::{PageId, Timestamp, planted};
 use tidepool_btree::Link;
 
 use crate::config::Config;
@@ -30,6 +30,8 @@ impl Pool {
     /// Starts a round. Returns the timestamp through which no one needs deleted rows any more.
     pub fn begin_retiring(&mut self, saved_through: Timestamp) -> Option<Timestamp> {
         debug_assert!(self.checkpoints.allows_trim_through(saved_through), "a mark was missed");
+        let saved_through =
+            if planted!(retired_before_saved) { Timestamp::MAX } else { saved_through };
         self.checkpoints.saved_through = self.checkpoints.saved_through.max(saved_through);
         Some(
             self.checkpoints
@@ -86,7 +88,7 @@ impl Pool {
         // outranked. It may not be, if it has yet to store the deletions of a page that it absorbed.
         let is_deserted = contents.page.deserted_since().is_some();
         let is_stored = holds_no_log && (is_deserted || contents.stored.takes_deltas);
-        if !(owned.can_move() && contents.locks.is_empty() && is_stored)
+        if !(owned.can_move() && (contents.locks.is_empty() || planted!(retired_with_locks)) && is_stored)
             || contents.usage.expects_rows
             // The head of a queue will be empty soon enough, and takers know where it is.
             || !is_deserted && contents.locks.has_had_taker()
@@ -121,7 +123,12 @@ impl Pool {
         // The operation is then the first to make the detour.
         self.awaited.insert(id, vec![operation]);
         let version = next_version(contents.stored.version, site.epoch);
-        loads.write_and_load(site, self, id, version, retired.take_cut_image().into());
+        let image = if planted!(retirement_not_repeated) {
+            retired.take_image()
+        } else {
+            retired.take_cut_image()
+        };
+        loads.write_and_load(site, self, id, version, image.into());
         Some(link)
     }
 }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tidepool_base::{Key, Row, Timestamp, TransactionId, is_intent};
+use tidepool_base::{Key, Row, Timestamp, TransactionId, is_intent, planted};
 use tidepool_btree::Leaf;
 use tidepool_txn::{LockMode, LockedRow, is_surely_a_row};
 
@@ -207,7 +207,8 @@ impl RowLocks {
                 let Some(terms) = Terms::of(increment, &row) else { return Some(Outcome::Refused) };
                 if !self.admits(&terms, &row) {
                     let depends = self.writers().any(|holder| holder.transaction != transaction);
-                    return (!depends).then_some(Outcome::Refused);
+                    return (!depends || planted!(refuse_without_waiting))
+                        .then_some(Outcome::Refused);
                 }
                 self.reserved.add(&terms);
                 holder.reservation = Some(terms);

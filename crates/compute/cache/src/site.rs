@@ -1,7 +1,7 @@
 //! What every part of the cache works with: where this shard stands among the others, and its outbox.
 
 use rustc_hash::FxHashSet;
-use tidepool_base::{Epoch, Incarnation, Moment, PageId, TransactionId, TreeId};
+use tidepool_base::{Epoch, Incarnation, Moment, PageId, TransactionId, TreeId, planted};
 
 use crate::config::Config;
 use crate::directory::{Directory, Homes, OwnerHints};
@@ -91,7 +91,10 @@ impl Site {
         let ends_a_lock = matches!(outcome, Outcome::Installed | Outcome::Released)
             || matches!(operation.action, Action::Cancel { .. });
         // A replay may come to thousands of dropped trees, and has no locks.
-        if ends_a_lock && operation.transaction.number != REPLAY_NUMBER {
+        if ends_a_lock
+            && operation.transaction.number != REPLAY_NUMBER
+            && !planted!(dropped_tree_keeps_locks)
+        {
             self.outbox.send(self.me, Message::TreeDropped { tree });
         }
         self.outbox.answer(operation.caller(), outcome);

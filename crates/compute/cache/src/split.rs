@@ -15,7 +15,7 @@
 
 use rustc_hash::FxHashMap;
 use tidepool_base::storage::{PageVersion, PageWrite};
-use tidepool_base::{Key, KeyRange, PageId, Timestamp};
+use tidepool_base::{Key, KeyRange, PageId, Timestamp, planted};
 use tidepool_btree::{Link, Page, ROOT};
 
 use crate::config::Placement;
@@ -206,7 +206,7 @@ impl Splits {
             .map(|page| Contents {
                 unsaved: old.unsaved.filter(|_| page.leaf().is_none_or(|leaf| leaf.has_unsaved())),
                 usage: old.usage.inherited(site.now),
-                traces: old.traces,
+                traces: if planted!(early_after_split) { Default::default() } else { old.traces },
                 is_made_in_bulk: pieces.len() >= BULK_PIECES,
                 ..Contents::new(page, Stored::after_image(version))
             })

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use rangemap::RangeSet;
-use tidepool_base::{Key, KeyRange, TreeId};
+use tidepool_base::{Key, KeyRange, TreeId, planted};
 
 /// A shard may forget its vacancies at any time, and beyond this many it does.
 const MAX_VACANCIES: usize = 4096;
@@ -45,7 +45,9 @@ impl Vacancies {
     }
 
     pub fn remove(&mut self, tree: TreeId, range: KeyRange) {
-        self.0.remove(bounds(tree, range));
+        if !planted!(sql_vacancy_not_revoked) {
+            self.0.remove(bounds(tree, range));
+        }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (TreeId, KeyRange)> {

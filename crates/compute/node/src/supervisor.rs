@@ -18,7 +18,7 @@ use std::collections::{BTreeSet, VecDeque};
 use bytes::Bytes;
 use tidepool_base::control::{ControlCommand, ControlEvent, View};
 use tidepool_base::storage::Reach;
-use tidepool_base::{Incarnation, Moment, StoreId};
+use tidepool_base::{Incarnation, Moment, StoreId, planted};
 pub use tidepool_membership::{Identity, Probe};
 use tidepool_membership::{LeaseClient, LeaseEvent, State};
 
@@ -103,7 +103,9 @@ impl Supervisor {
         match report {
             Report::Command(ControlCommand::FinishLeaving) => {
                 self.shards[shard].has_handed_over = self.incarnation.is_some();
-                if self.shards.iter().all(|shard| shard.has_handed_over) {
+                if self.shards.iter().all(|shard| shard.has_handed_over)
+                    || planted!(leave_with_the_first_shard) && self.incarnation.is_some()
+                {
                     self.lease.handle_command(now, ControlCommand::FinishLeaving);
                 }
             }
@@ -183,7 +185,10 @@ impl Supervisor {
 
     /// They would surrender the old incarnation, or apply for the next.
     fn discard_frames_while_ending(&mut self) {
-        while self.is_ending() && self.lease.poll_frame().is_some() {}
+        while self.is_ending()
+            && !planted!(surrender_before_all_shards_stop)
+            && self.lease.poll_frame().is_some()
+        {}
     }
 
     fn pass_lease_events(&mut self) {

@@ -6,7 +6,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidepool_base::TreeId;
+use tidepool_base::{TreeId, planted};
 use tidepool_txn::TableLock;
 use tidepool_types::{Family, Type, Volatility};
 
@@ -418,7 +418,7 @@ impl Sequence {
 
     /// Whether a later `nextval` gets a later value, on whichever node.
     pub fn is_ordered(&self) -> bool {
-        self.cache == 1
+        self.cache == 1 && !planted!(sql_sequence_in_blocks)
     }
 
     /// Whether it is part of an identity column, and can't be dropped or given away on its own.

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use tidepool_base::{Change, Key, Row, Timestamp, TreeId};
+use tidepool_base::{Change, Key, Row, Timestamp, TreeId, planted};
 use tidepool_txn::{EngineError, Isolation, TableLock, TableLockMode, Transaction, View, ViewAge};
 use tidepool_types::{Context, Result, SqlError, bail, sql_error};
 
@@ -174,7 +174,10 @@ impl CatalogSession {
             Some(committed) => self.overlay(committed),
             None => self.current().await?,
         };
-        if let Some(inherited) = transaction.inherited_snapshot() {
+        if let Some(inherited) = transaction.inherited_snapshot()
+            && !(planted!(sql_stable_function_misses_rows)
+                && transaction.isolation() == Isolation::ReadCommitted)
+        {
             Box::pin(self.check_snapshot(transaction, inherited, table_locks)).await?;
         }
         Ok(catalog)

@@ -10,7 +10,7 @@
 
 use std::collections::BTreeMap;
 
-use tidepool_base::{Change, Field, Fields, Key, KeyRange, Row, Timestamp, TreeId};
+use tidepool_base::{Change, Field, Fields, Key, KeyRange, Row, Timestamp, TreeId, planted};
 use tidepool_txn::RowKey;
 use tidepool_types::{Result, SqlError, SqlState};
 
@@ -53,7 +53,11 @@ pub(crate) fn change(id: ObjectId, object: Option<&Object>) -> Change {
     if object.is_none() && id >= ObjectId::FIRST_UNRESERVED {
         return Change::Delete;
     }
-    let object = object.map(crate::type_links::unlinked);
+    let object = if planted!(composite_types_copy_their_fields) {
+        object.cloned()
+    } else {
+        object.map(crate::type_links::unlinked)
+    };
     let definition = postcard::to_stdvec(&object).expect("definitions are plain data");
     // A view is also a part of a materialized one, so nothing can be added at its end.
     let triggers = match &object {

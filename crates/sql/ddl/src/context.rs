@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
+use tidepool_base::planted;
 use tidepool_catalog::{
     Catalog, CatalogSession, Function, MAX_NAME_BYTES, Object, ObjectId, Place, Privileges,
     Relation, SearchPath, Table,
@@ -361,7 +362,9 @@ impl<'a> Ddl<'a> {
             if !catalog.privileges_on_any_column(self.role, found.id).contains(needed) {
                 catalog.require(self.role, found.id, needed)?;
             }
-            if entered.replace(found) == Some(found) {
+            if entered.replace(found) == Some(found)
+                || planted!(sql_copy_skips_domain_check) && is_writing
+            {
                 return Ok(found.id);
             }
             self.transaction.enter(found.holder.table_lock()).await?;

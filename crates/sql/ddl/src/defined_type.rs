@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tidepool_base::planted;
 use tidepool_catalog::{Composite, Enum, Grantable, MAX_NAME_BYTES, Object, ObjectId, Range};
 use tidepool_query::{NodeEnum, ast};
 use tidepool_types::{
@@ -70,7 +71,9 @@ impl Ddl<'_> {
         }
         let (id, array_id) = (self.session.new_id().await?, self.session.new_id().await?);
         let definition = Arc::new(RecordType::named(id.0, array_id.0, name.name, fields));
-        check_size(&Type::Record(Some(definition.clone())))?;
+        if !planted!(composite_types_copy_their_fields) {
+            check_size(&Type::Record(Some(definition.clone())))?;
+        }
         let access = self.first_access(self.role, Grantable::Type, Some(schema)).await?;
         self.session.put(Composite {
             id,

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 
+use tidepool_base::planted;
 use tidepool_catalog::{Catalog, SearchPath, StoredSql};
 use tidepool_query::ast::{ScanToken, Token};
 use tidepool_query::{Resolution, ResolvedCall};
@@ -55,8 +56,14 @@ impl Ddl<'_> {
         if tokens.len() > MAX_TOKENS {
             bail!(PROGRAM_LIMIT_EXCEEDED, "a definition may have at most {MAX_TOKENS} tokens");
         }
-        let mut edits = self.literal_edits(written, &tokens, &resolution, resolve)?;
-        for (at, token) in tokens.iter().enumerate() {
+        let mut edits = if planted!(sql_literal_follows_time_zone) {
+            Vec::new()
+        } else {
+            self.literal_edits(written, &tokens, &resolution, resolve)?
+        };
+        for (at, token) in
+            tokens.iter().enumerate().filter(|_| !planted!(sql_overload_defeats_check))
+        {
             tidepool_types::check_interrupt()?;
             if let Some(call) = resolution.calls.iter().find(|call| call.location == token.start) {
                 call_edits(&catalog, call, &tokens[at..], &mut edits);

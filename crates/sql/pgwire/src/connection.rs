@@ -8,6 +8,7 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::task::Poll;
 
+use tidepool_base::planted;
 use tidepool_session::{Client, Failure, Formats, Outcome, Script, Session, Status};
 use tidepool_txn::panics::{Panic, contain, contain_future};
 use tidepool_txn::{EngineError, Interrupt};
@@ -204,7 +205,8 @@ impl<'a> Connection<'a> {
 
     /// Sends the output, unless it turns out to be wrong and is to be made again. Says which.
     async fn release_output(&mut self) -> Result<bool, Farewell> {
-        if let Err(error) = self.session.verify().await
+        if !(planted!(sql_answer_before_verifying) && self.session.is_speculating())
+            && let Err(error) = self.session.verify().await
             && Box::pin(self.fail(error)).await?
         {
             return Ok(false);

@@ -9,6 +9,7 @@ use std::ops::Range;
 
 use pg_query::protobuf::{self as ast, Token};
 use pg_query::{NodeEnum, ParserOptions};
+use tidepool_base::planted;
 use tidepool_types::{Result, SqlError, bail, sql_error};
 
 /// How deeply the structures of a tree may nest. Each link of a chain such as `a + b + c` takes three
@@ -59,7 +60,9 @@ pub fn scan_tokens(text: &str) -> pg_query::Result<Vec<pg_query::protobuf::ScanT
 pub fn parse_as(text: &str, mode: ParserOptions) -> Result<Vec<Statement>> {
     let tokens =
         if text.len() <= SHORT_TEXT_BYTES { text.len() } else { bounded_tokens(text)?.len() };
-    tidepool_types::check_interrupt()?;
+    if !planted!(stored_expression_starts_at_depth_zero) {
+        tidepool_types::check_interrupt()?;
+    }
     refuse_later_numbers(text)?;
     let most_levels = tokens * LEVELS_PER_TOKEN;
     let parsed = with_stack(most_levels.min(MAX_MESSAGE_DEPTH) * STACK_BYTES_PER_MESSAGE, || {
@@ -166,7 +169,9 @@ pub fn check_stack_depth() -> Result<()> {
         WHOLE_STACK_BYTES.set(WHOLE_STACK_BYTES.get().max(bytes));
         bytes < ROOM_BYTES.max(WHOLE_STACK_BYTES.get() / 2)
     };
-    if SEGMENTS.get() > 0 || stacker::remaining_stack().is_some_and(is_short) {
+    if (SEGMENTS.get() > 0 || stacker::remaining_stack().is_some_and(is_short))
+        && !planted!(calls_nest_without_limit)
+    {
         bail!(STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
     }
     Ok(())

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
-use tidepool_base::{Field, Fields, Row, RowBatch};
+use tidepool_base::{Field, Fields, Row, RowBatch, planted};
 use tidepool_catalog::Column;
 use tidepool_txn::{Pushdown, panics};
 use tidepool_types::{
@@ -79,7 +79,9 @@ impl Summary {
         let mut batch = RowBatch::default();
         let keys = self.keys.iter().map(Value::size_bytes);
         let states = self.states.iter().map(Accumulator::size_bytes);
-        if keys.chain(states).sum::<usize>() > MAX_SUMMARY_BYTES {
+        if keys.chain(states).sum::<usize>() > MAX_SUMMARY_BYTES
+            && !planted!(pushdown_has_no_budget)
+        {
             return None;
         } else if self.groups > 0 {
             batch.push(SUMMARY_KEY, &postcard::to_stdvec(&self).ok()?);
@@ -170,7 +172,9 @@ fn encode(
         statement_time: context.statement_time,
     };
     let program = postcard::to_stdvec(&fragment).ok();
-    program.filter(|program| program.len() <= MAX_PROGRAM_BYTES).map(Into::into)
+    program
+        .filter(|program| program.len() <= MAX_PROGRAM_BYTES || planted!(pushdown_has_no_budget))
+        .map(Into::into)
 }
 
 /// The expression as one of the row alone, if any node can evaluate it.
@@ -194,7 +198,8 @@ fn detach(expr: &Expr, scan: &Scan, inputs: &Inputs<'_>) -> Option<Expr> {
         Expr::Apply(operation, _) => !is_quick(operation),
         _ => false,
     });
-    (!is_too_slow && detached.size() <= MAX_SIZE).then_some(detached)
+    ((!is_too_slow || planted!(pushdown_has_no_budget)) && detached.size() <= MAX_SIZE)
+        .then_some(detached)
 }
 
 /// Whether it needs no catalog, and the sizes of its arguments bound its time, as [`Allowance`] assumes.
@@ -387,7 +392,8 @@ impl Decoded {
             styles: self.fragment.styles,
             transaction_time: fragment.transaction_time,
             statement_time: fragment.statement_time,
-            allowance: Some(Allowance::starting_now(TIME_PER_PAGE)),
+            allowance: (!planted!(pushdown_has_no_budget))
+                .then(|| Allowance::starting_now(TIME_PER_PAGE)),
             ..Context::default()
         };
         let output = match &fragment.output {
@@ -468,7 +474,7 @@ impl Fragment {
             if !keys.is_empty() {
                 inputs.values_into(keys, &mut values)?;
                 key_bytes += values.iter().map(Value::size_bytes).sum::<usize>();
-                if key_bytes > 4 * MAX_SUMMARY_BYTES {
+                if key_bytes > 4 * MAX_SUMMARY_BYTES && !planted!(pushdown_has_no_budget) {
                     return Err(SqlError::internal("the groups are left to the reader"));
                 }
                 group = table.intern(&values).0;

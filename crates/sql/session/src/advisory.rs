@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidepool_base::{Key, TreeId};
+use tidepool_base::{Key, TreeId, planted};
 use tidepool_catalog::ObjectId;
 use tidepool_txn::{EngineError, LockMode, RowKey, Transaction, WaitPolicy};
 use tidepool_types::{Result, SqlError, Value};
@@ -101,13 +101,19 @@ impl AdvisoryLocks {
     /// Fails if the locks are lost. If they are held after a transaction's last statement, any
     /// eviction that takes them also ends the transaction, and so keeps it from committing.
     pub fn vouch(&self) -> Result<()> {
+        if planted!(sql_advisory_lock_lost) || planted!(sql_advisory_lock_never_missed) {
+            return Ok(());
+        }
         self.holder.as_ref().map_or(Ok(()), |holder| holder.vouch().map_err(lost))
     }
 
     /// Call it after a transaction has begun.
     pub async fn accompany(&self, transaction: &Transaction) -> Result<()> {
         match &self.holder {
-            Some(holder) => holder.accompany(transaction).await.map_err(lost),
+            Some(holder) => match holder.accompany(transaction).await {
+                Err(_) if planted!(sql_advisory_lock_never_missed) => Ok(()),
+                result => result.map_err(lost),
+            },
             None => Ok(()),
         }
     }

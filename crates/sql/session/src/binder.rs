@@ -3,6 +3,7 @@
 use std::cell::OnceCell;
 use std::rc::Rc;
 
+use tidepool_base::planted;
 use tidepool_catalog::{CatalogSession, Object, ObjectId, SearchPath, Viewer};
 use tidepool_query::{Environment, Expression, NodeEnum, Plan, Reading, Variables};
 use tidepool_txn::{Interrupt, TableLock, Transaction};
@@ -115,7 +116,8 @@ impl Binder {
         let needs_binding = statement.parsed.needs_binding();
         // DECLARE, CREATE TABLE AS and their like look names up too, to find their parameters.
         let reads_no_name =
-            matches!(statement.parsed.node, None | Some(NodeEnum::TransactionStmt(_)));
+            matches!(statement.parsed.node, None | Some(NodeEnum::TransactionStmt(_)))
+                || planted!(sql_declare_misses_ddl) && !needs_binding;
         let basis = if reads_no_name { self.last_basis() } else { self.basis().await? };
         let mut variants = statement.variants.borrow_mut();
         let fits = |it: &&Rc<Prepared>| {

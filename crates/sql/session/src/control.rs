@@ -3,6 +3,7 @@
 use std::pin::pin;
 use std::rc::Rc;
 
+use tidepool_base::planted;
 use tidepool_query::Host;
 use tidepool_query::ast::{self, TransactionStmtKind as Kind};
 use tidepool_txn::{EngineError, Transaction};
@@ -135,7 +136,10 @@ impl Session {
             if self.catalog.has_firings() {
                 Box::pin(tidepool_query::fire_deferred(self, None)).await?;
             }
-            if self.portals.named.is_empty() || !Box::pin(self.hold_cursors()).await? {
+            if self.portals.named.is_empty()
+                || !Box::pin(self.hold_cursors()).await?
+                || planted!(sql_held_cursor_skips_trigger)
+            {
                 break;
             }
         }

@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use tidepool_base::planted;
 use tidepool_txn::{EngineError, Transaction};
 use tidepool_types::SqlError;
 
@@ -133,7 +134,7 @@ impl Speculation {
         let is_unverified =
             self.has_failed_late || transaction.is_some_and(Transaction::is_unverified);
         self.rerun_point.is_some()
-            && !may_have_committed
+            && (!may_have_committed || planted!(sql_rerun_after_unknown))
             // A second run would wait as long again.
             && error.engine != Some(EngineError::NO_ANSWER)
             && !is_fatal(transaction, error)
@@ -152,6 +153,9 @@ impl Speculation {
             // What it did before the rerun point has gone too.
             _ if is_over && self.midway().is_some() => false,
             Some(EngineError::Recovery) => {
+                self.midway().is_none() && self.hidden_aborts < MAX_RECOVERIES
+            }
+            Some(EngineError::OutcomeUnknown(_)) if planted!(sql_rerun_after_unknown) => {
                 self.midway().is_none() && self.hidden_aborts < MAX_RECOVERIES
             }
             Some(EngineError::Cascade) => self.cascades < MAX_CASCADES,
@@ -198,7 +202,10 @@ impl Speculation {
 pub fn is_fatal(transaction: Option<&Transaction>, error: &SqlError) -> bool {
     match error.engine {
         Some(EngineError::Terminated) => true,
-        Some(EngineError::OutcomeUnknown(_)) => transaction.is_some_and(Transaction::is_following),
+        Some(EngineError::OutcomeUnknown(_)) => {
+            transaction.is_some_and(Transaction::is_following)
+                && !planted!(sql_follower_tells_of_unknown)
+        }
         _ => false,
     }
 }

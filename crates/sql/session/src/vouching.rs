@@ -13,7 +13,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use tidepool_base::TransactionId;
+use tidepool_base::{TransactionId, planted};
 use tidepool_txn::{Engine, EngineError};
 use tidepool_types::{Result, SqlError};
 use tokio::task::{AbortHandle, spawn_local};
@@ -31,7 +31,7 @@ impl Session {
     pub fn vouch(&self) -> Result<()> {
         let Some(transaction) = &self.transaction else { return Ok(()) };
         self.advisory.vouch()?;
-        Ok(transaction.vouch()?)
+        if planted!(sql_stale_read_after_eviction) { Ok(()) } else { Ok(transaction.vouch()?) }
     }
 
     /// Comes before every message, since a client takes any answer to mean that it still has its

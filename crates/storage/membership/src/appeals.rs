@@ -15,7 +15,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidepool_base::{Incarnation, Moment};
+use tidepool_base::{Incarnation, Moment, planted};
 
 use crate::Identity;
 use crate::message::Appeal;
@@ -109,6 +109,7 @@ impl<'a> Faction<'a> {
     }
 
     fn prevails(&self, is_useful: impl Fn(Incarnation) -> bool) -> bool {
-        self.appeals.len() > self.obstacles.iter().filter(|member| is_useful(**member)).count()
+        let counts = |member: &&Incarnation| is_useful(**member) || planted!(useless_member_stays);
+        self.appeals.len() > self.obstacles.iter().filter(counts).count()
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidepool_base::control::{ControlCommand, ControlEvent, Member};
 use tidepool_base::storage::Reach;
-use tidepool_base::{Incarnation, Moment, StoreId};
+use tidepool_base::{Incarnation, Moment, StoreId, planted};
 
 use crate::message::{Appeal, Departure, Renewal, Request, Response, encode};
 use crate::probes::{Probe, Probes};
@@ -371,7 +371,8 @@ impl LeaseClient {
             Phase::Member(me) => {
                 let granted_lately = now + LEASE < me.lease_until + RELAY_AFTER;
                 let misses_a_keeper =
-                    self.unanswered.values().any(|it| *it > RELAY_AFTER_UNANSWERED);
+                    self.unanswered.values().any(|it| *it > RELAY_AFTER_UNANSWERED)
+                        && !planted!(renewals_relayed_seldom);
                 request.relay =
                     misses_a_keeper || (!granted_lately && now - me.joined > RENEWAL_INTERVAL);
                 request.renewal = Some(Renewal {

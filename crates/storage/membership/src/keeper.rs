@@ -11,15 +11,15 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidepool_base::control::Member;
 use tidepool_base::storage::Reach;
-use tidepool_base::{Incarnation, Moment};
+use tidepool_base::{Incarnation, Moment, planted};
 
 use crate::appeals::Appeals;
 use crate::message::{Appeal, Departure, Renewal, Request, Response, encode};
 use crate::ration::JoinRation;
 use crate::suspicion::Suspicions;
 use crate::timing::{
-    APPEAL_STANDING, EXPIRY_SPREAD, LEASE, LEASE_WAIT, LOSS_STANDING, LOSS_STANDING_AFTER_OUTAGE,
-    RENEWAL_INTERVAL,
+    APPEAL_STANDING, EXPIRY_SPREAD, LEASE, LOSS_STANDING, LOSS_STANDING_AFTER_OUTAGE,
+    RENEWAL_INTERVAL, lease_wait,
 };
 use crate::{Changes, Command, Proposal, State, Term};
 
@@ -250,7 +250,9 @@ impl Keeper {
         let gap = now - std::mem::replace(&mut self.last_tick, now);
         self.audience.retain(|_, called| now - *called < LEASE);
         if let Some(reign) = &mut self.reign {
-            if gap > STALL || now - reign.confirmed_at > UNCONFIRMED {
+            if gap > STALL
+                || now - reign.confirmed_at > UNCONFIRMED && !planted!(deposed_leader_condemns)
+            {
                 reign.forgive(now, gap);
             }
             reign.condemn_culprits(now);
@@ -288,6 +290,12 @@ impl Keeper {
             reign.unconfirmed.push_back(renewal);
         }
         if lease.standing != Standing::Good {
+            if planted!(deposed_leader_condemns)
+                && let Some(cluster) = self.state.cluster
+            {
+                let condemned = encode(&Response::Condemned { cluster, incarnation });
+                self.outputs.push_back(KeeperOutput::Send(caller, condemned));
+            }
             return;
         }
         if !lease.is_renewing(now) || reach != Reach::Prompt {
@@ -390,13 +398,13 @@ impl Reign {
 
     fn end_expired_leases(&mut self, now: Moment) {
         let running = self.leases.values().filter(|lease| lease.standing != Standing::Ended);
-        let expiries = running.map(|lease| lease.renewed + LEASE_WAIT);
+        let expiries = running.map(|lease| lease.renewed + lease_wait());
         let Some(first) = expiries.clone().min() else { return };
         if expiries.filter(|&expiry| expiry <= first + EXPIRY_SPREAD).any(|expiry| now < expiry) {
             return;
         }
         for (incarnation, lease) in &mut self.leases {
-            if lease.standing != Standing::Ended && now >= lease.renewed + LEASE_WAIT {
+            if lease.standing != Standing::Ended && now >= lease.renewed + lease_wait() {
                 tracing::warn!(%incarnation, "evicting a node whose lease ran out");
                 if lease.standing == Standing::Good {
                     self.suspicions.forget(*incarnation);
@@ -408,7 +416,7 @@ impl Reign {
 
     /// Also those of members that the state has forgotten, which earlier leaders granted.
     fn all_leases_are_over(&self, now: Moment) -> bool {
-        now >= self.began + LEASE_WAIT
+        now >= self.began + lease_wait()
             && self.leases.values().all(|lease| lease.standing == Standing::Ended)
     }
 

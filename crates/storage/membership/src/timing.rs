@@ -2,12 +2,18 @@
 
 use std::time::Duration;
 
+use tidepool_base::planted;
+
 /// How long a node may serve after *sending* a renewal that was granted.
 pub const LEASE: Duration = Duration::from_millis(1200);
 
 /// How long after a renewal *arrived* its lease is surely over. The margin lets the node's clock
 /// run 8% slower than the leader's.
-pub const LEASE_WAIT: Duration = Duration::from_millis(1310);
+const LEASE_WAIT: Duration = Duration::from_millis(1310);
+
+pub fn lease_wait() -> Duration {
+    if planted!(no_margin_for_drift) { LEASE } else { LEASE_WAIT }
+}
 
 /// A lease outlasts a dozen renewals, so it also outlasts the election of a new leader.
 pub const RENEWAL_INTERVAL: Duration = Duration::from_millis(100);

@@ -11,6 +11,7 @@ mod ideal;
 mod invariants;
 mod network;
 mod nodes;
+pub mod planted;
 mod program;
 mod random;
 mod shape;
@@ -24,6 +25,8 @@ use std::cell::RefCell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 
+use tidepool_base::switches::{Marks, Planted};
+
 pub use check::Violation;
 pub use shape::{Shape, Stack};
 pub use sweep::{Summary, sweep};
@@ -35,6 +38,7 @@ use crate::world::World;
 
 /// Runs one seed. With `trace`, prints all that happens.
 pub fn run(shape: &Shape, trace: bool) -> Result<Summary, Violation> {
+    let (_bug, marks) = (shape.planted.map(Planted::new), Marks::start());
     let world = Handle::new(World::new(shape.clone(), trace));
     let timers = shape.sql.is_some().then(Timers::new);
     let _context = timers.as_ref().map(|timers| timers.runtime.enter());
@@ -52,7 +56,7 @@ pub fn run(shape: &Shape, trace: bool) -> Result<Summary, Violation> {
             Some(_) => sql::check(&world.sql.history, shape)?,
             None => check::check(&world.history, shape)?,
         }
-        Ok(Summary::of(world))
+        Ok(Summary::of(world, &marks))
     })
 }
 

@@ -4,6 +4,8 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
+use clap::builder::ArgPredicate;
+use tidepool_simulator::planted::{Bug, LIST_PATH, hunt};
 use tidepool_simulator::{Shape, Stack, run, sweep};
 
 #[global_allocator]
@@ -21,7 +23,7 @@ struct Arguments {
     #[arg(long, requires = "seed")]
     trace: bool,
     /// How many seeds to run
-    #[arg(long, default_value_t = 100)]
+    #[arg(long, default_value_t = 100, default_value_if("hunt", ArgPredicate::IsPresent, "5000"))]
     seeds: u64,
     /// The first of them
     #[arg(long, default_value_t = 0)]
@@ -38,6 +40,16 @@ struct Arguments {
     /// Let the clients speak SQL, and run transactions that spill
     #[arg(long, conflicts_with_all = ["sql", "chains"])]
     spills: bool,
+    /// Switch on this bug of planted-bugs.txt, with the clients that its line names
+    #[arg(long, value_name = "BUG", value_parser = Bug::named)]
+    plant: Option<Bug>,
+    /// Find a seed that catches each of these planted bugs, or of all: a remembered one, or else one of 5000
+    #[arg(long, value_name = "BUG", value_parser = Bug::named, num_args = 0..)]
+    #[arg(conflicts_with_all = ["seed", "plant", "stack", "sql", "chains", "spills", "like"])]
+    hunt: Option<Vec<Bug>>,
+    /// Write the seeds that the hunt finds into planted-bugs.txt
+    #[arg(long, requires = "hunt")]
+    remember: bool,
     /// Give every seed this one's shape, so that only the course of the run differs
     #[arg(long)]
     like: Option<u64>,
@@ -51,9 +63,14 @@ struct Arguments {
 impl Arguments {
     fn shape_of(&self, seed: u64) -> Shape {
         let shape = Shape::draw(self.like.unwrap_or(seed), self.stack);
-        let shape = if self.chains { shape.with_chains() } else { shape };
-        let shape = if self.spills { shape.with_spills() } else { shape };
-        let mut shape = if self.sql { shape.with_sql() } else { shape };
+        let mut shape = match &self.plant {
+            _ if self.chains => shape.with_chains(),
+            _ if self.spills => shape.with_spills(),
+            _ if self.sql => shape.with_sql(),
+            Some(bug) => bug.plant(shape),
+            None => shape,
+        };
+        shape.planted = self.plant.as_ref().map(|bug| bug.name);
         shape.seed = seed;
         shape
     }
@@ -61,9 +78,14 @@ impl Arguments {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    let passed = match arguments.seed {
-        Some(seed) => run_one(&arguments.shape_of(seed), arguments.trace),
-        None => run_many(&arguments),
+    if !cfg!(debug_assertions) && (arguments.plant.is_some() || arguments.hunt.is_some()) {
+        eprintln!("a release build has no planted bugs: build with --profile simulation");
+        return ExitCode::FAILURE;
+    }
+    let passed = match (arguments.seed, &arguments.hunt) {
+        (Some(seed), _) => run_one(&arguments.shape_of(seed), arguments.trace),
+        (None, Some(bugs)) => run_hunt(&arguments, bugs),
+        (None, None) => run_many(&arguments),
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
@@ -100,4 +122,28 @@ fn run_many(arguments: &Arguments) -> bool {
     let passed = summary.counts.get("runs").unwrap_or(&0);
     println!("{summary}{passed} seeds passed and {failures} failed in {:.1?}", started.elapsed());
     failures == 0
+}
+
+fn run_hunt(arguments: &Arguments, named: &[Bug]) -> bool {
+    let all = Vec::from_iter(Bug::all().filter(Bug::is_for_simulator));
+    let bugs = if named.is_empty() { &all } else { named };
+    // Many bugs are caught by an assertion, whose text is in the violation.
+    std::panic::set_hook(Box::new(|_| {}));
+    let (started, mut missed) = (Instant::now(), 0);
+    let seeds = arguments.first..arguments.first + arguments.seeds;
+    hunt(bugs, seeds, arguments.threads, |bug, catch| {
+        let Some(catch) = catch else {
+            missed += 1;
+            return println!("{}: MISSED", bug.name);
+        };
+        println!("{}: seed {} [{}]", bug.name, catch.seed, catch.violation.rule);
+        if arguments.remember {
+            let list = std::fs::read_to_string(LIST_PATH);
+            let written =
+                list.and_then(|it| std::fs::write(LIST_PATH, bug.remember(catch.seed, &it)));
+            written.unwrap_or_else(|error| eprintln!("could not update {LIST_PATH}: {error}"));
+        }
+    });
+    println!("{} caught and {missed} missed in {:.1?}", bugs.len() - missed, started.elapsed());
+    missed == 0
 }

@@ -40,6 +40,8 @@ pub struct Shape {
     /// The seed that all the rest came from, which is usually the same.
     drawn_from: u64,
     pub stack: Stack,
+    /// The name of a bug that is switched on.
+    pub planted: Option<&'static str>,
     pub(crate) weather: Weather,
     /// At the start. Up to two more may join.
     pub(crate) nodes: usize,
@@ -131,6 +133,7 @@ impl Shape {
         Shape {
             seed,
             drawn_from: seed,
+            planted: None,
             stack,
             weather,
             nodes,
@@ -209,7 +212,12 @@ impl Shape {
             self.sql.as_ref().map_or("", |it| if it.has_batches { " --spills" } else { " --sql" });
         let chains = if self.workload.has_chains { " --chains" } else { "" };
         let like = (self.drawn_from != self.seed).then(|| format!(" --like {}", self.drawn_from));
-        format!("--seed {} --stack {stack}{sql}{chains}{}", self.seed, like.unwrap_or_default())
+        let plant = self.planted.map(|name| format!(" --plant {name}")).unwrap_or_default();
+        format!(
+            "--seed {} --stack {stack}{sql}{chains}{plant}{}",
+            self.seed,
+            like.unwrap_or_default()
+        )
     }
 }
 

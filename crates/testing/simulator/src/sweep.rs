@@ -6,6 +6,8 @@ use std::hash::{Hash, Hasher};
 use std::ops::Range;
 use std::sync::Mutex;
 
+use tidepool_base::switches::Marks;
+
 use crate::world::World;
 use crate::{Shape, Violation};
 
@@ -18,9 +20,12 @@ pub struct Summary {
 }
 
 impl Summary {
-    pub(crate) fn of(world: &World) -> Summary {
+    pub(crate) fn of(world: &World, marks: &Marks) -> Summary {
         let counts = world.counts.iter().map(|(name, count)| (name.to_string(), *count));
         let mut summary = Summary { counts: counts.collect(), fingerprint: 0 };
+        for (name, count) in marks.counts() {
+            summary.count(&format!("mark {name}"), count);
+        }
         summary.count("runs", 1);
         summary.count("events", world.events);
         summary.count("simulated seconds", world.now().as_secs());
@@ -35,6 +40,11 @@ impl Summary {
             .into_iter()
             .for_each(|(name, count)| summary.count(&format!("heard {name}"), count));
         Summary { fingerprint: hasher.finish(), ..summary }
+    }
+
+    /// How often the runs reached a `mark!`.
+    pub fn mark(&self, name: &str) -> u64 {
+        self.counts.get(&format!("mark {name}")).copied().unwrap_or(0)
     }
 
     fn count(&mut self, name: &str, count: u64) {

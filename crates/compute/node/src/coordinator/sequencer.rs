@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
-use tidepool_base::{Incarnation, Moment, TransactionId};
+use tidepool_base::{Incarnation, Moment, TransactionId, planted};
 use tidepool_cache::{OfferId, Probe, Ticket, Verdict};
 
 use crate::coordinator::numbers::Numbers;
@@ -45,15 +45,18 @@ pub struct Sequencer {
 impl Sequencer {
     fn has_passed(&self, offer: &OfferId, item: &Item) -> bool {
         let passed = self.passed.iter().find_map(|passed| passed.get(&offer.transaction));
-        passed
-            .is_some_and(|offers| matches!(item, Item::Draw(_)) || offers.contains(&offer.version))
+        passed.is_some_and(|offers| {
+            matches!(item, Item::Draw(_))
+                || offers.contains(&offer.version)
+                || planted!(chain_any_offer_will_do)
+        })
     }
 
     /// Takes out what `transaction` has submitted, if that need wait no longer.
     fn take_if_ready(&mut self, transaction: TransactionId) -> Option<Item> {
         let mut held = self.held.remove(&transaction)?;
         held.awaited.retain(|offer| !self.has_passed(offer, &held.item));
-        if held.awaited.is_empty() {
+        if held.awaited.is_empty() || planted!(chain_logged_out_of_order) {
             return Some(held.item);
         }
         self.held.insert(transaction, held);
@@ -111,7 +114,7 @@ impl Sequencer {
             return;
         }
         let verdict = Verdict { follower: follower.number, offer, is_durable: true };
-        if !shard.log.await_all(follower.node, verdict) {
+        if planted!(chain_told_before_sync) || !shard.log.await_all(follower.node, verdict) {
             shard.send(follower.node, Message::Durable(verdict));
         }
     }

@@ -14,7 +14,7 @@
 use std::collections::BTreeSet;
 
 use tidepool_base::control::View;
-use tidepool_base::{Incarnation, PageId, Timestamp};
+use tidepool_base::{Incarnation, PageId, Timestamp, planted};
 
 use crate::recovery::relock::Relock;
 use crate::recovery::replay::{Replay, fence_former_members};
@@ -51,7 +51,12 @@ impl Recovery {
         let joined: Vec<_> =
             view.shards().filter(|&it| it != shard.me && old.member_with(it).is_none()).collect();
         // A commit of an earlier era may have been installed by a replay, and so anywhere.
-        let installed = Timestamp::start_of(old.era)..=shard.progress.watermark;
+        let last = if planted!(uninstalled_write_trusted) {
+            Timestamp::MAX
+        } else {
+            shard.progress.watermark
+        };
+        let installed = Timestamp::start_of(old.era)..=last;
         shard.outbox.channels.enter(&view);
         shard.cache.enter(&view, is_new_era);
         shard.standing.enter(view.clone(), shard.now);
@@ -67,7 +72,9 @@ impl Recovery {
         shard.broadcast(|| Message::Enter { view: Box::new(view.clone()), has_recovered });
 
         if is_new_era {
-            fence_former_members(shard);
+            if !planted!(only_the_sealer_fences) {
+                fence_former_members(shard);
+            }
             self.relock = Relock::default();
             transactions.enter_era(shard);
         } else {
@@ -111,6 +118,11 @@ impl Recovery {
                 }
                 Step::Replaying if barrier.replayed.len() == all => Step::Relocking,
                 Step::Relocking if barrier.relocked.len() == all => Step::Open,
+                Step::Relocking
+                    if planted!(open_before_relocking) && barrier.relocked.contains(&shard.me) =>
+                {
+                    Step::Open
+                }
                 _ => return,
             };
             if shard.speaks_for_node() {

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use tidepool_base::{Incarnation, TransactionId};
+use tidepool_base::{Incarnation, TransactionId, planted};
 use tidepool_cache::{Action, Answer, Location, Locks, Outcome, Ticket, Want};
 use tidepool_txn::{EngineError, LockMode, RowKey};
 
@@ -27,7 +27,9 @@ impl Relock {
     pub fn start(&mut self, shard: &mut Services, transactions: &mut Transactions) {
         if !std::mem::replace(&mut self.has_begun, true) {
             transactions.with_each(Transaction::is_forwarded, |it| it.take_back_commit(shard));
-            transactions.with_each(|it| !it.held.is_empty(), |it| self.ask(shard, it));
+            if !planted!(survivor_forgets_locks) {
+                transactions.with_each(|it| !it.held.is_empty(), |it| self.ask(shard, it));
+            }
         }
         self.finish(shard);
     }
@@ -74,6 +76,7 @@ impl Relock {
         let location = Location { page: page.number, node: from };
         match (transactions.get_mut(number).and_then(|it| it.held.get_mut(&row)), outcome) {
             (_, Outcome::TreeDropped) => {}
+            (None, _) if planted!(relock_outlives_transaction) => {}
             (Some(held), Outcome::Granted(_) | Outcome::GrantedInDemand) => {
                 held.location = location;
             }

@@ -13,7 +13,7 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use tidepool_base::storage::{LogIndex, StorageCommand};
-use tidepool_base::{Incarnation, Timestamp, TransactionId};
+use tidepool_base::{Incarnation, Timestamp, TransactionId, planted};
 use tidepool_cache::{Action, Custody, REPLAY_NUMBER, Ticket};
 
 use crate::services::Services;
@@ -99,7 +99,7 @@ impl Replay {
     }
 
     pub fn start(&mut self, shard: &mut Services) {
-        for log in share_of_logs(shard) {
+        for log in share_of_logs(shard).into_iter().skip(planted!(skip_one_log).into()) {
             if self.begun.insert(log) {
                 self.unread.push_back((log, 0));
             }
@@ -135,7 +135,10 @@ impl Replay {
             return;
         }
         // Nothing may be installed before it is durable.
-        if shard.log.is_drained() && self.begun.insert(shard.me) {
+        if shard.log.is_drained()
+            && self.begun.insert(shard.me)
+            && !planted!(survivors_do_not_replay)
+        {
             self.entries.extend(shard.log.entries().cloned());
         }
         let own_entries = shard.log.entries().len();
@@ -161,7 +164,10 @@ impl Replay {
             // The stores have checked the bytes, so this is a bug or a newer release's log.
             let write = write.unwrap_or_else(|why| panic!("a log record is malformed: {why}"));
             let commit = (write.transaction, write.timestamp);
-            if write.timestamp > shard.progress.watermark && self.found.last() != Some(&commit) {
+            if write.timestamp > shard.progress.watermark
+                && self.found.last() != Some(&commit)
+                && !planted!(chain_outcome_not_told)
+            {
                 self.found.push(commit);
             }
             let owner = self.owners.next().filter(|_| !shard.log.strays.contains(&write.timestamp));

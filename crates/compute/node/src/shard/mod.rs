@@ -15,7 +15,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashSet;
 use tidepool_base::control::{ControlEvent, View};
 use tidepool_base::storage::{Reach, StorageCommand, StorageEvent};
-use tidepool_base::{Incarnation, Moment, StoreId, TransactionId};
+use tidepool_base::{Incarnation, Moment, StoreId, TransactionId, planted};
 use tidepool_store_client::{Lane, QuorumClient, RangeSet, Sounding};
 use tidepool_txn::{EngineError, Pushdown, Reply, SchemaVersion};
 
@@ -360,7 +360,9 @@ impl Life {
             for log in in_use.iter().map(|log| u64::from(log.0)) {
                 retired.remove_range(log..log + 1);
             }
-            self.storage.delete_logs(&retired);
+            if !planted!(retired_log_leaks) {
+                self.storage.delete_logs(&retired);
+            }
         }
         self.logs = Some(in_use);
     }

@@ -12,7 +12,7 @@
 
 use std::ops::Range;
 
-use tidepool_base::{Increment, Moment, Timestamp, TransactionId, is_intent};
+use tidepool_base::{Increment, Moment, Timestamp, TransactionId, is_intent, planted};
 use tidepool_cache::{Action, Condition, Location, Locks, Outcome, Ticket, Want};
 use tidepool_txn::{
     Commit, EngineError, LockMode, LockedRow, Need, Reply, RowKey, TableLock, WaitPolicy,
@@ -211,6 +211,7 @@ impl Acquisition {
 
     pub fn is_giving_back(&self) -> bool {
         self.items.iter().any(|item| matches!(item.state, State::GivingBack))
+            && !planted!(deadlock_through_slow_release)
     }
 
     /// Replaces gaps by claims on their rows, one by one.
@@ -467,7 +468,9 @@ impl Transaction {
                 return self.abandon_locks(shard, acquisition);
             }
             (Some(_), WaitPolicy::Skip) => return self.finish_acquiring(shard, acquisition),
-            _ if done == count || acquisition.is_behind_intent() => {
+            _ if done == count
+                || acquisition.is_behind_intent() && !planted!(sql_waits_behind_intent) =>
+            {
                 return self.finish_acquiring(shard, acquisition);
             }
             _ => {}

@@ -8,7 +8,7 @@
 //! validates, and the first two usually overlap (`stamping.rs`).
 
 use tidepool_base::{
-    Change, Epoch, Incarnation, KeyRange, Moment, Timestamp, TransactionId, TreeId,
+    Change, Epoch, Incarnation, KeyRange, Moment, Timestamp, TransactionId, TreeId, planted,
 };
 use tidepool_cache::{Action, Location, Locks, Outcome, Probe, Sight, Ticket};
 use tidepool_txn::{
@@ -99,7 +99,9 @@ impl Committing {
 
     /// Its timestamp, for as long as that has to stay above the watermark.
     pub fn unfinished_timestamp(&self) -> Option<Timestamp> {
-        (Stage::Validating..=Stage::Installing).contains(&self.stage).then_some(self.timestamp)
+        let last =
+            if planted!(watermark_ignores_installs) { Stage::Logging } else { Stage::Installing };
+        (Stage::Validating..=last).contains(&self.stage).then_some(self.timestamp)
     }
 
     /// The commit may go ahead if what it read is still so at its own timestamp. Readers of its
@@ -161,7 +163,7 @@ impl Transaction {
         if has_claims
             && is_brief
             && !commit.may_pass_on
-            && !commit.writes.iter().any(claims_deletion)
+            && (!commit.writes.iter().any(claims_deletion) || planted!(early_deletion))
         {
             self.want_early(shard);
         }
@@ -230,7 +232,10 @@ impl Transaction {
     pub fn commit_alone(&mut self, shard: &mut Services) {
         self.committing().stage = Stage::Stamping;
         let only_reads = self.committing().writes.is_empty();
-        if only_reads && shard.now >= shard.standing.lease_until {
+        if only_reads
+            && shard.now >= shard.standing.lease_until
+            && !planted!(empty_commit_without_lease)
+        {
             // With no record for the stores to refuse, only the lease says that its locks held.
             self.abort_commit(shard, EngineError::NotServing(crate::standing::NO_LEASE));
         } else if only_reads {
@@ -292,7 +297,9 @@ impl Transaction {
             }
             (Stage::Validating, other) => self.abort_commit(shard, error_of(&other)),
             (Stage::Installing, _) => {
-                if committing.places[index].location.node != from {
+                if committing.places[index].location.node != from
+                    && !planted!(stray_install_trusted)
+                {
                     shard.log.strays.insert(committing.timestamp);
                 }
                 committing.outstanding -= 1;
@@ -425,7 +432,9 @@ impl Transaction {
     /// timestamp will get a higher one, as will one that gives up its early one.
     pub fn handle_probe(&mut self, shard: &mut Services, probe: Probe) {
         let Work::Committing(committing) = &mut self.work else {
-            self.raise_floor(None);
+            if !planted!(early_after_probe) {
+                self.raise_floor(None);
+            }
             return shard.cache.clear(probe);
         };
         match probe.sight {
@@ -437,6 +446,11 @@ impl Transaction {
             }
             Sight::Through(_) if committing.stage == Stage::Stamping => {
                 committing.probes.push(probe)
+            }
+            Sight::Through(last)
+                if planted!(reader_ignores_committer) && committing.timestamp == last =>
+            {
+                shard.cache.clear(probe)
             }
             Sight::Through(last) if committing.timestamp <= last => {}
             Sight::KnownBefore(..) if committing.stage >= Stage::Logging => {}

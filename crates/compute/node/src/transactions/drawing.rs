@@ -15,7 +15,7 @@
 //! For example, A draws 7 early, but its lock on an account is slow. B takes that account, draws 8
 //! and commits. A's grant now shows B's timestamp, which is above that of A's draw. So A draws 9.
 
-use tidepool_base::{Timestamp, TreeId};
+use tidepool_base::{Timestamp, TreeId, planted};
 use tidepool_cache::Ticket;
 use tidepool_txn::{Dispensed, Reply, SequenceCall};
 
@@ -47,6 +47,7 @@ impl Transaction {
     pub fn raise_floor_of_draw(&mut self, shard: &mut Services, floor: Option<Timestamp>) {
         match (&mut self.early_draw, floor) {
             (Some(early), Some(floor)) => early.floor = early.floor.max(floor),
+            _ if planted!(sql_early_draw_always_kept) => {}
             _ => self.waste_early_draw(shard),
         }
     }
@@ -76,7 +77,8 @@ impl Transaction {
         };
         // Followers may draw as soon as it is served, even if the answer is never heard.
         self.chains.has_promised = matches!(call, SequenceCall::DrawLast(_));
-        let is_sequenced = self.chains.is_following() || self.chains.has_promised;
+        let is_sequenced = self.chains.is_following() && !planted!(sql_follower_draws_first)
+            || self.chains.has_promised;
         let call = self.next_call(sequence, call);
         self.work = Work::Drawing(call.clone());
         let coordinator = shard.standing.coordinator().expect("an open node has one");
@@ -117,7 +119,7 @@ impl Transaction {
         else {
             return;
         };
-        if drawn.at > floor {
+        if drawn.at > floor || planted!(sql_early_draw_always_kept) && dispensed.values.count > 0 {
             self.early_draw = None;
             shard.metrics.early_draws += 1;
             self.finish_drawing(shard, dispensed);

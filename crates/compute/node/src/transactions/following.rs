@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use tidepool_base::{Change, Moment, Row, TransactionId};
+use tidepool_base::{Change, Moment, Row, TransactionId, planted};
 use tidepool_cache::{Action, Draft, Location, OfferId, Ticket, Verdict};
 use tidepool_txn::{Claim, Commit, EngineError, Reply, Request, RowKey};
 
@@ -78,7 +78,9 @@ impl Chains {
 
     /// All chains end with their era. Returns the rows that were provisional, and so are lost.
     pub fn enter_era(&mut self) -> Vec<RowKey> {
-        self.give_up();
+        if !planted!(chain_follower_outlives_era) {
+            self.give_up();
+        }
         self.places.retain(|place| place.is_lost);
         self.places.iter_mut().for_each(|place| place.offer = None);
         self.early_verdicts.clear();
@@ -145,6 +147,7 @@ impl Transaction {
     pub fn has_stalled(&self, now: Moment, patience: Duration) -> bool {
         let Some(since) = self.chains.oldest_offer() else { return false };
         match &self.work {
+            _ if planted!(chain_never_withdraws) => false,
             Work::Committing(committing) if committing.stage > Stage::Following => false,
             Work::Acquiring(acquisition)
                 if acquisition.waiting_since().is_some_and(|it| now - it > patience) =>
@@ -179,7 +182,7 @@ impl Transaction {
             | Request::Glance(_)
             | Request::Glimpse(_)
             | Request::Sequence(..) => true,
-            _ => !chains.is_following(),
+            _ => !chains.is_following() || planted!(chain_follower_reads),
         };
         if may_go_ahead {
             return Some(request);

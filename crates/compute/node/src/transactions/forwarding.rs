@@ -9,7 +9,7 @@
 //! is then in a sealed or drained log or in none. Whoever replays that log says so before anyone opens.
 //! It can't have been trimmed, since a forwarded commit holds the watermark back until it has heard.
 
-use tidepool_base::{Incarnation, Timestamp};
+use tidepool_base::{Incarnation, Timestamp, planted};
 use tidepool_cache::Ticket;
 
 use crate::services::Services;
@@ -27,7 +27,9 @@ impl Transaction {
     pub fn forward(&mut self, shard: &mut Services) {
         let sequencer = shard.standing.coordinator().expect("an open node has one");
         // Its timestamp will be no lower than this.
-        let least = Timestamp(shard.known_issued().0 + 1);
+        let least = Timestamp(
+            shard.known_issued().0 + if planted!(chain_holds_no_watermark) { 1 << 20 } else { 1 },
+        );
         let (offers, committing) = (self.chains.kept_offers(), self.committing());
         (committing.stage, committing.timestamp) = (Stage::Forwarded, least);
         committing.sequencer = sequencer;

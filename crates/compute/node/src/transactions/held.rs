@@ -1,5 +1,6 @@
 //! What a transaction's node knows of each lock that it holds: enough to take it again.
 
+use tidepool_base::planted;
 use tidepool_cache::{Condition, Location};
 use tidepool_txn::LockMode;
 
@@ -52,6 +53,7 @@ impl Held {
         let locks = MODES.into_iter().filter(|&mode| self.modes & 1 << mode as u8 != 0);
         let reservations = self.reservations.iter().map(|it| (LockMode::NoKeyUpdate, it.clone()));
         let condition = if self.is_sweep { Condition::Sweep } else { Condition::Any };
+        let reservations = reservations.filter(|_| !planted!(survivor_forgets_reservations));
         locks.map(move |mode| (mode, condition.clone())).chain(reservations)
     }
 }

@@ -23,7 +23,7 @@ pub(crate) mod table_locks;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId};
+use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId, planted};
 use tidepool_cache::{Action, Answer, Location, Locks, Ticket};
 use tidepool_txn::{Cost, EngineError, Reply, Request, RowKey, TableLock, WaitPolicy};
 
@@ -196,7 +196,8 @@ impl Transaction {
     pub fn start(&mut self, shard: &mut Services, request: Request) {
         // "Committed" is the one reply that is not checked against the lease, so its request is.
         let lacks_lease = matches!(&request, Request::Commit(it) if !it.writes.is_empty())
-            && shard.now >= shard.standing.lease_until;
+            && shard.now >= shard.standing.lease_until
+            && !planted!(commit_without_lease);
         if !shard.standing.is_open() || lacks_lease || self.lacks_log_room(shard, &request) {
             self.work = Work::Parked(request);
             return;
@@ -361,6 +362,9 @@ impl Transaction {
         match &self.work {
             Work::Committing(committing) if committing.stage >= Stage::Forwarded => {
                 let reason = if let EngineError::NotServing(reason) = error { reason } else { "" };
+                if planted!(retry_after_logging) {
+                    return self.reply(shard, Err(EngineError::NotServing(reason)));
+                }
                 return self.reply(shard, Err(EngineError::OutcomeUnknown(reason)));
             }
             Work::Committing(_) => return self.abort_commit(shard, error),
@@ -398,7 +402,7 @@ impl Transaction {
             Work::Closing(closing) => closing.ticket == ticket,
             _ => false,
         };
-        if is_still_waiting {
+        if is_still_waiting && !planted!(no_deadlock_detection) {
             shard.metrics.deadlocks += 1;
             self.interrupt(shard, EngineError::Deadlock);
         }

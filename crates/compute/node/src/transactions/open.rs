@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId};
+use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId, planted};
 use tidepool_btree::Horizon;
 use tidepool_cache::{Probe, Ticket};
 use tidepool_txn::{Dispensed, EngineError, Reply, Request, SchemaVersion, TableLock};
@@ -168,7 +168,9 @@ impl Transactions {
         let has_lease = now.max(shard.now) < shard.standing.lease_until;
         let failure = match (&reply, transaction.failure) {
             (Ok(Reply::Committed) | Err(_), _) => return Some(reply),
-            (Ok(Reply::Refused), Some(COMMIT_IS_OVER)) | (_, None) if has_lease => {
+            (Ok(Reply::Refused), Some(COMMIT_IS_OVER)) | (_, None)
+                if has_lease || planted!(no_lease_check) =>
+            {
                 return Some(reply);
             }
             (_, Some(failure)) if failure != COMMIT_IS_OVER => failure,
@@ -317,6 +319,7 @@ impl Transactions {
             },
         );
         let era = shard.standing.view.era;
+        let joined = if planted!(joiner_ignores_gates) { &[] } else { joined };
         self.with_each(|it| it.is_closer(era), |it| it.update_table_locks(shard, joined));
     }
 
@@ -367,6 +370,7 @@ impl Transactions {
     pub fn installed_through(&mut self, issued: Timestamp, stale: Timestamp) -> Timestamp {
         let unfinished = self.open.values_mut().filter_map(|it| match &it.work {
             Work::Committing(committing) => committing.unfinished_timestamp(),
+            _ if planted!(early_below_watermark) => None,
             _ => it.review_early_timestamp(stale),
         });
         unfinished.map(Timestamp::previous).fold(issued, Ord::min)

@@ -3,7 +3,7 @@
 //! A commit asks *early*, beside its claims, which saves it a round trip. It keeps that timestamp
 //! if it lies above the floor of every grant (`compute/cache/src/floor.rs`), and otherwise asks again.
 
-use tidepool_base::Timestamp;
+use tidepool_base::{Timestamp, planted};
 use tidepool_cache::Ticket;
 
 use crate::services::Services;
@@ -33,6 +33,7 @@ impl Transaction {
     pub fn raise_floor(&mut self, floor: Option<Timestamp>) {
         let raise =
             |(early, floor): (Early, Timestamp)| Early { floor: early.floor.max(floor), ..early };
+        let floor = if planted!(early_ignores_floor) { Some(Timestamp::ZERO) } else { floor };
         self.early = self.early.zip(floor).map(raise);
     }
 

@@ -4,6 +4,7 @@
 //! But a transaction's own shard knows what it holds and what it has asked for. So its request is put
 //! aside, its locks are taken again (`recovery/relock.rs`), and then the request starts again.
 
+use tidepool_base::planted;
 use tidepool_txn::{EngineError, Reply, Request, TableLockMode};
 
 use crate::services::Services;
@@ -16,7 +17,11 @@ impl Transaction {
         for row in self.chains.enter_era() {
             self.held.remove(&row);
         }
-        (self.early, self.in_demand) = Default::default();
+        self.early = self.early.filter(|_| planted!(survivor_keeps_early_timestamp));
+        self.in_demand = Vec::new();
+        if planted!(survivor_forgets_snapshots) {
+            self.snapshots.clear();
+        }
         match std::mem::take(&mut self.work) {
             Work::Committing(committing) if committing.stage >= Stage::Forwarded => {
                 return self.hand_commit_to_replay(shard, committing);
@@ -25,7 +30,9 @@ impl Transaction {
             Work::Committing(_) if self.chains.is_doomed() => return self.lose(shard),
             work => self.put_aside(shard, work),
         }
-        self.tell_of_table_locks(shard, &Vec::from_iter(shard.standing.view.shards()));
+        if !planted!(survivor_forgets_table_locks) {
+            self.tell_of_table_locks(shard, &Vec::from_iter(shard.standing.view.shards()));
+        }
     }
 
     /// Turns what was running into something that starts when the shard opens.

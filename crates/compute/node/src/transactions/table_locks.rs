@@ -2,7 +2,7 @@
 //! it on every shard.
 
 use serde::{Deserialize, Serialize};
-use tidepool_base::{Epoch, Incarnation, Key, TransactionId, TreeId};
+use tidepool_base::{Epoch, Incarnation, Key, TransactionId, TreeId, planted};
 use tidepool_cache::{Action, Condition, Locks, Ticket};
 use tidepool_txn::{
     EngineError, LockMode, Reply, Request, RowKey, TableLock, TableLockMode, WaitPolicy,
@@ -196,7 +196,9 @@ impl Transaction {
     pub fn is_closer(&self, era: Epoch) -> bool {
         match &self.work {
             // Its table locks opened with the era, and it will tell no one when it ends.
-            Work::Committing(it) if it.is_from_before(era) => false,
+            Work::Committing(it) if it.is_from_before(era) && !planted!(old_era_closes_gate) => {
+                false
+            }
             Work::Committing(it) if it.stage == Stage::Reopening => true,
             _ => !self.closed.is_empty(),
         }

@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 use tidepool_base::control::View;
-use tidepool_base::{Epoch, Incarnation, Moment};
+use tidepool_base::{Epoch, Incarnation, Moment, planted};
 
 use tidepool_cache::Urgency;
 
@@ -360,7 +360,7 @@ impl Channels {
             channel.finish_frame(self.epoch, self.now);
             (channel.is_urgent, number) = (true, channel.next_number() - 1);
         }
-        if message.is_vital() {
+        if message.is_vital() || planted!(leaver_waits_for_reports) {
             channel.last_vital = number;
         }
         self.has_urgent |= channel.is_urgent;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use tidepool_base::{Change, Edit, Increment, Row, TreeId};
+use tidepool_base::{Change, Edit, Increment, Row, TreeId, planted};
 
 use super::buffer::{Assumption, Slot};
 use super::{Increments, Isolation, Result, State, Transaction};
@@ -298,7 +298,10 @@ impl Transaction {
         };
         // The snapshot may still show a row here that another transaction has deleted since. A key
         // holds one row, so the new one would hide it from scans but not from its index entries.
-        if changed && Box::pin(self.repeatable_view().get(row)).await?.is_some() {
+        if changed
+            && !planted!(sql_row_counted_twice)
+            && Box::pin(self.repeatable_view().get(row)).await?.is_some()
+        {
             return Err(EngineError::ConcurrentUpdate);
         }
         self.put(row, value).map(|()| true)

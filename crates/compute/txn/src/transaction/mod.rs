@@ -40,7 +40,7 @@ pub use scanner::Scanner;
 use smallvec::SmallVec;
 use spill::{Allowance, Outcomes, Reading, Spill};
 pub use spill::{is_surely_a_row, sweep, unswept_tree};
-use tidepool_base::{Change, Row, Timestamp, TransactionId, TreeId, is_intent};
+use tidepool_base::{Change, Row, Timestamp, TransactionId, TreeId, is_intent, planted};
 pub use unverified::ClockGuard;
 pub use view::{Loan, View, ViewAge};
 use view::{Reads, ViewState};
@@ -221,7 +221,9 @@ impl Transaction {
     /// Verifies all assumptions and makes no more. Call it before any effect that a second run
     /// must not repeat.
     pub async fn stop_speculating(&self) -> Result<()> {
-        self.verify().await?;
+        if !(planted!(sql_rehearsal_answers) && self.is_rehearsing()) {
+            self.verify().await?;
+        }
         self.state().speculating = false;
         Ok(())
     }
@@ -443,7 +445,9 @@ impl Transaction {
             let state = &mut *self.usable_state()?;
             let mut positions = touched(state);
             // A spilled write may have come back into any slot: see `spill/README.md`.
-            if state.spill.as_mut().is_some_and(|spill| spill.undo(step)) {
+            if state.spill.as_mut().is_some_and(|spill| spill.undo(step))
+                && !planted!(spill_rollback_misses_restored_write)
+            {
                 positions = (0..state.buffer.slots().len()).collect();
             }
             unlocked.extend(positions.into_iter().filter_map(|it| state.buffer.undo(it, step)));

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use tidepool_base::{Key, KeyRange, TreeId};
+use tidepool_base::{Key, KeyRange, TreeId, planted};
 use tidepool_catalog::{CatalogSession, Errand, Index, ObjectId, Table};
 use tidepool_query::{IndexProgress, ast};
 use tidepool_txn::{EngineError, TableLockMode, Transaction};
@@ -142,7 +142,7 @@ impl Ddl<'_> {
         let transaction =
             Transaction::begin(self.transaction.engine().clone(), Default::default())?;
         let closing = async {
-            if is_accompanied {
+            if is_accompanied && !planted!(sql_index_build_hides_deadlock) {
                 transaction.accompany(&self.transaction).await?;
             }
             transaction.hold_table_lock(table.table_lock(), TableLockMode::Exclusive, true).await

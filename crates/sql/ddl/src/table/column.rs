@@ -1,5 +1,6 @@
 //! Adding columns, and changing their defaults and types.
 
+use tidepool_base::planted;
 use tidepool_catalog::{
     Check, Collation, Column, ColumnDefault, IndexSource, ObjectId, Relation, Table,
 };
@@ -360,7 +361,9 @@ impl Ddl<'_> {
             self.rewrite(source, table, Conversion::Expressions(conversions)).await?;
             let table = self.table(old.id)?;
             for index in table.indexes.iter().filter(|index| index.deferrable.is_some()) {
-                self.check_distinct(&table, index).await?;
+                if !planted!(sql_duplicates_after_alter_type) {
+                    self.check_distinct(&table, index).await?;
+                }
             }
             self.check_exclusions(old.id).await?;
         }

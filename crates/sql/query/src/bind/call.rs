@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use pg_query::NodeEnum;
 use pg_query::protobuf as ast;
+use tidepool_base::planted;
 use tidepool_catalog::{self as catalog, ParameterMode, Privileges, Returns};
 use tidepool_types::{
     CastContext, Function, RecordType, Result, Signature, SqlError, SqlState, Text, Type, Value,
@@ -204,7 +205,9 @@ impl<'a> Binder<'a> {
         name: &str,
     ) -> Result<Vec<&'a Arc<catalog::Function>>> {
         let mut found = self.catalog.find_functions(self.path(), schema, name)?;
-        found.retain(|it| self.stored_uses.as_ref().is_none_or(|uses| uses.contains(&it.id)));
+        if !planted!(sql_overload_defeats_check) {
+            found.retain(|it| self.stored_uses.as_ref().is_none_or(|uses| uses.contains(&it.id)));
+        }
         Ok(found)
     }
 

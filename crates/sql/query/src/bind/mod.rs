@@ -36,6 +36,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use pg_query::NodeEnum;
+use tidepool_base::planted;
 pub use tidepool_catalog::row_type;
 use tidepool_catalog::{Catalog, ObjectId, Privileges, SearchPath};
 use tidepool_txn::TableLock;
@@ -222,7 +223,7 @@ impl<'a> Binder<'a> {
     }
 
     pub fn with_fixed_parameters(self) -> Binder<'a> {
-        Binder { has_fixed_parameters: true, ..self }
+        Binder { has_fixed_parameters: !planted!(execute_takes_parameters), ..self }
     }
 
     /// What it binds from now on is stored SQL.
@@ -302,6 +303,9 @@ impl<'a> Binder<'a> {
     /// A binder whose slots start at zero, and which shares this one's limits.
     fn inner(&self) -> Binder<'a> {
         let fresh = Binder::new(self.environment, &[], None);
+        if planted!(stored_expression_starts_at_depth_zero) {
+            return fresh;
+        }
         Binder { depth: self.depth, parts: self.parts.clone(), ..fresh }
     }
 
@@ -311,7 +315,9 @@ impl<'a> Binder<'a> {
         if self.depth == MAX_DEPTH || self.labels.len() > MAX_SLOTS || parts > MAX_PARTS {
             return Err(too_deep());
         }
-        tidepool_types::check_interrupt()?;
+        if !planted!(stored_expression_starts_at_depth_zero) {
+            tidepool_types::check_interrupt()?;
+        }
         self.depth += 1;
         let bound = with_room(|| bind(self));
         self.depth -= 1;

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use tidepool_base::storage::{PageVersion, StorageEvent, StoredPage, Urgency};
-use tidepool_base::{Moment, PageId};
+use tidepool_base::{Moment, PageId, planted};
 
 use super::operation::{Conclusion, Context, Seats, Step};
 use crate::protocol::{PageCopy, Piece, Request, Response};
@@ -139,7 +139,9 @@ impl PageReading {
         });
         match newest {
             PageCopy::Absent => self.finish(StoredPage::Absent),
-            PageCopy::Sent(piece) if holders.count() >= context.quorum => {
+            PageCopy::Sent(piece)
+                if holders.count() >= context.quorum || planted!(no_write_back) =>
+            {
                 self.finish_with(piece.clone())
             }
             PageCopy::Sent(piece) => {

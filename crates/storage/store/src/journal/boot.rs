@@ -5,6 +5,8 @@
 
 use std::collections::BTreeMap;
 
+use tidepool_base::planted;
+
 use super::batch::{HEADER_BYTES, Mark};
 use super::{Journal, Location, Segment};
 use crate::record::Record;
@@ -54,7 +56,7 @@ impl Journal {
         let gone = self.disk.last_begun().filter(|begun| Some(*begun) > newest);
         if let Some(file) = short.map(|(file, _)| *file).or(gone) {
             tracing::warn!(segment = file.0, "a segment is missing or has been cut short");
-            self.is_incomplete = true;
+            self.is_incomplete = !planted!(missing_segment_unnoticed);
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use crc32c::crc32c;
+use tidepool_base::planted;
 
 use super::batch::{ALIGNMENT, HEADER_BYTES, Header, Mark, UNMARKED_HEADER_BYTES};
 use super::jobs::Task;
@@ -105,7 +106,9 @@ impl Journal {
         mark: Option<Mark>,
     ) -> Option<Header> {
         const STRIDE_BYTES: usize = 64 << 10;
-        let is_ours = |header: &Header| mark.is_none() || header.mark == mark;
+        let is_ours = |header: &Header| {
+            mark.is_none() || header.mark == mark || planted!(stale_bytes_replayed)
+        };
         if start >= end {
             return None;
         } else if let Some(header) = self.load_header(file, start).filter(is_ours) {

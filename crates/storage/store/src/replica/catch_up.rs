@@ -16,7 +16,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidepool_base::{Moment, StoreId};
+use tidepool_base::{Moment, StoreId, planted};
 use tidepool_store_client::{Seat, protocol};
 
 use super::inquest::Inquest;
@@ -148,7 +148,7 @@ impl Replica {
         let plan = (peers().map(Step::Introduce))
             .chain([Step::ChooseBoot])
             .chain(peers().map(Step::Announce))
-            .chain(peers().map(Step::Sweep))
+            .chain(peers().map(Step::Sweep).filter(|_| !planted!(wiped_store_says_absent)))
             .chain([Step::Serve]);
         let CatchUp { rumoured_boot, rumoured_sound_boot, last_number, .. } = self.catch_up;
         let (plan, excused) = (plan.collect(), self.catch_up.excused.take());

@@ -15,7 +15,7 @@ mod write_off;
 
 use bytes::Bytes;
 use tidepool_base::storage::Urgency;
-use tidepool_base::{ClusterId, Incarnation, Moment, StoreId};
+use tidepool_base::{ClusterId, Incarnation, Moment, StoreId, planted};
 use tidepool_store_client::protocol::{
     self, Boots, Call, Outcome, Progress, Reply, Request, is_written_off,
 };
@@ -324,7 +324,7 @@ impl Replica {
         };
         if call.cluster.is_some_and(|theirs| theirs != cluster) {
             return Outcome::Abstained { reason: "belongs to another cluster".to_owned() };
-        } else if self.standing.fenced.contains(node.0.into()) {
+        } else if self.standing.fenced.contains(node.0.into()) && !planted!(no_fence) {
             // A node that has lost the stores takes `Fenced` for a sign that it has them back.
             let serves = self.catch_up.stage == Stage::Serving;
             return if serves { Outcome::Fenced } else { abstain(self.condition(now)) };
@@ -382,6 +382,7 @@ impl Replica {
                 return true;
             }
             Request::WritePage { urgency, .. } => match urgency {
+                _ if planted!(awaited_write_not_hastened) => false,
                 Urgency::Routine => false,
                 Urgency::FreesLogs => !self.journal.is_desperate(),
                 Urgency::Awaited => true,
@@ -441,7 +442,9 @@ impl Replica {
 
     fn send(&mut self, frame: Frame, is_urgent: bool) {
         self.disk_work.is_urgent |= is_urgent && self.journal.wants_seal();
-        match self.journal.last_used() > self.journal.last_synced() {
+        match self.journal.last_used() > self.journal.last_synced()
+            && !planted!(acknowledge_before_sync)
+        {
             true => self.outbox.hold(self.journal.last_used(), frame),
             false => self.outbox.release(frame),
         }

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use tidepool_base::Moment;
+use tidepool_base::{Moment, planted};
 use tidepool_store_client::COPIES;
 use tidepool_store_client::protocol::Progress;
 
@@ -50,7 +50,8 @@ impl Replica {
                 self.counts.unsaved_since.get_or_insert(now);
             }
         }
-        let is_old = heard[self.seat] > self.counts.known[self.seat];
+        let is_old =
+            heard[self.seat] > self.counts.known[self.seat] && !planted!(old_disk_unnoticed);
         if is_old && self.catch_up.stage < Stage::Syncing && !self.standing.has_lost_data {
             self.standing.note_damage();
             self.save_standing();

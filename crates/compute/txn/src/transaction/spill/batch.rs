@@ -6,7 +6,7 @@ use std::pin::Pin;
 use std::rc::Rc;
 use std::task::Context;
 
-use tidepool_base::{Change, Key, KeyRange, TransactionId, TreeId};
+use tidepool_base::{Change, Key, KeyRange, TransactionId, TreeId, planted};
 
 use super::intent::{Intent, Undone, WriterId};
 use super::notes::Lane;
@@ -42,6 +42,16 @@ pub fn advance(in_flight: &mut VecDeque<Batch>, context: &mut Context<'_>) -> Re
         {
             batch.hand_over = None;
         }
+    }
+    if planted!(spill_batch_overtakes) {
+        for index in (0..in_flight.len()).rev() {
+            if let Batch { hand_over: None, blind_writes, .. } = &mut in_flight[index]
+                && blind_writes.as_mut().poll(context)?.is_ready()
+            {
+                in_flight.remove(index);
+            }
+        }
+        return Ok(());
     }
     while let Some(Batch { hand_over: None, blind_writes, .. }) = in_flight.front_mut()
         && blind_writes.as_mut().poll(context)?.is_ready()

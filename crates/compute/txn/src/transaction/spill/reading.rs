@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use tidepool_base::{KeyRange, Row, RowBatch, Timestamp, TreeId, is_intent};
+use tidepool_base::{KeyRange, Row, RowBatch, Timestamp, TreeId, is_intent, planted};
 
 use super::intent::{Intent, Undone, WriterId};
 use crate::transaction::buffer::Step;
@@ -85,7 +85,7 @@ impl Transaction {
         while let Some(intent) = stored.as_deref().and_then(Intent::decode) {
             let was_known = self.state().outcomes.seen_at(intent.writer, None).is_some();
             let outcome = self.outcome_at(intent.writer, None).await?;
-            if was_known || outcome.is_none() {
+            if was_known || outcome.is_none() || planted!(spill_old_intent_new_outcome) {
                 return Ok(intent.into_row(outcome.as_deref()));
             }
             let reply = self.request_raw(Request::ReadLatest(at.clone())).await?;
