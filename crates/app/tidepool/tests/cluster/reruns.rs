@@ -97,21 +97,22 @@ fn no_handler_catches_a_deadlock_that_only_our_ddl_has_made() {
          CREATE FUNCTION rate() RETURNS int LANGUAGE plpgsql AS
            'BEGIN RETURN (SELECT percent FROM rates); EXCEPTION WHEN others THEN RETURN 0; END'",
     );
-    run(&mut watcher, "SELECT pg_advisory_lock(1)");
-    run(&mut builder, "BEGIN; LOCK rates IN SHARE MODE");
     let gated = "SELECT balance + rate() FROM accounts WHERE pg_advisory_xact_lock(1)::text = ''";
-    for (client, sql) in
-        [(&mut reader, gated), (&mut builder, "LOCK accounts IN SHARE MODE; COMMIT")]
-    {
-        let is_blocked = format!("SELECT pg_blocking_pids({}) <> '{{}}'", client.process_id());
-        client.query(sql).send();
-        eventually("it waits", || value(&mut watcher, &is_blocked) == "t");
-    }
-    // The younger wait of a cycle is its victim, and that is to be the reader's.
-    assert!(builder.is_silent_for(std::time::Duration::from_millis(500)));
-    run(&mut watcher, "SELECT pg_advisory_unlock(1)");
-    assert_eq!(builder.lines(), ["LOCK TABLE", "COMMIT"]);
-    assert_eq!(reader.lines(), ["(105)", "SELECT 1"]);
+    let locking = "BEGIN; LOCK rates IN SHARE MODE; LOCK accounts IN SHARE MODE";
+    // The reader is the victim unless the search for deadlocks comes between those two locks.
+    eventually("the reader steps back", || {
+        run(&mut watcher, "SELECT pg_advisory_lock(1)");
+        for (client, sql) in [(&mut reader, gated), (&mut builder, locking)] {
+            let is_blocked = format!("SELECT pg_blocking_pids({}) <> '{{}}'", client.process_id());
+            client.query(sql).send();
+            eventually("it waits", || value(&mut watcher, &is_blocked) == "t");
+        }
+        run(&mut watcher, "SELECT pg_advisory_unlock(1)");
+        let has_locked = builder.lines() == ["BEGIN", "LOCK TABLE", "LOCK TABLE"];
+        run(&mut builder, "ROLLBACK");
+        assert_eq!(reader.lines(), ["(105)", "SELECT 1"]);
+        has_locked
+    });
 }
 
 #[test]
