@@ -5,16 +5,19 @@
 use std::sync::LazyLock;
 
 use libfuzzer_sys::{fuzz_mutator, fuzz_target};
+use tidepool_base::switches::Planted;
 use tidepool_sqlfuzz::{Mutator, play, seeds};
 
 static SEEDS: LazyLock<Vec<String>> = LazyLock::new(seeds);
 static MUTATOR: LazyLock<Mutator> = LazyLock::new(|| Mutator::new(&SEEDS));
+static BUG: LazyLock<Option<String>> = LazyLock::new(|| std::env::var("PLANT").ok());
 
 fuzz_target!(|bytes: &[u8]| {
     // After a stack overflow, libFuzzer has no room to save the script.
     if let Some(path) = std::env::var_os("LAST_SCRIPT") {
         std::fs::write(path, bytes).expect("the script can be saved");
     }
+    let _bug = BUG.as_deref().map(Planted::new);
     play(&String::from_utf8_lossy(bytes));
 });
 
