@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 391: 347 fixed, 9 refused, 23 left, 12 no bug.
+Of 396: 352 fixed, 9 refused, 23 left, 12 no bug.
 
 ## backups
 
@@ -61,8 +61,10 @@ Of 391: 347 fixed, 9 refused, 23 left, 12 no bug.
 | wrong | [A COPY put a row into the default partition, where no query found it](copy-starts-over-in-a-default-partition.md) | fixed |
 | wrong | [DDL ran on temporary tables that were lost with their node](ddl-outlives-temporary-tables.md) | fixed |
 | wrong | [ALTER DOMAIN missed a table that was made while it waited](domain-check-misses-a-new-table.md) | fixed |
+| wrong | [An empty file passed HEADER MATCH](empty-file-passes-header-match.md) | fixed |
 | wrong | [An online index build that had lost its table lock made a valid index without rows](index-build-outlives-its-lock.md) | fixed |
 | promise | [A big COPY into a table with a foreign key always deadlocked with the payments beside it](big-copy-deadlocks-with-payments.md) | fixed |
+| promise | [Files and clients in Windows-1252 or Latin-1 were refused](windows-bank-file-is-refused.md) | fixed |
 
 ## fast-paths
 
@@ -136,6 +138,7 @@ Of 391: 347 fixed, 9 refused, 23 left, 12 no bug.
 | stop | [A text of millions of tokens took a gigabyte before it was refused](tokens-were-counted-too-late.md) | fixed |
 | stop | [Clients that read no answers, or sent half a message, took a node far past its memory](unread-answers-exhausted-memory.md) | fixed |
 | stop | [Idle listeners took a node far past its memory](unread-notifications-had-no-sum.md) | fixed |
+| stop | [A client that vanished kept its locks for a quarter of an hour, or for ever](vanished-client-keeps-its-locks.md) | fixed |
 | stop | [A join of wide rows took gigabytes on every node](wide-rows-exhausted-every-node.md) | fixed |
 | stop | [The check of an XML value ran past its timeout](xml-check-ignored-the-timeout.md) | fixed |
 | promise | [A connection that held one advisory lock leaked every other key](advisory-locks-leaked.md) | fixed |
@@ -352,6 +355,7 @@ Of 391: 347 fixed, 9 refused, 23 left, 12 no bug.
 | wrong | [A ctid could be kept past its statement, and then matched a changed row](ctid-outlived-its-statement.md) | refused |
 | wrong | [PREPARE's declared types rounded, and a declared domain was not checked](declared-parameter-types.md) | fixed |
 | wrong | [A PL/pgSQL variable that starts as 'now' kept the time of the session's first call](default-of-now-was-read-once.md) | fixed |
+| wrong | [A deferrable UNIQUE counted the rows of inheritance children](deferrable-unique-counts-childrens-rows.md) | fixed |
 | wrong | [A deferred MATCH FULL was checked at once](deferred-match-full.md) | fixed |
 | wrong | [Three details of definitions give another answer here](details-of-definitions-differ.md) | left |
 | wrong | [Each part of a statement fired its triggers by itself](each-writer-had-its-own-trigger-queue.md) | fixed |
@@ -402,6 +406,7 @@ Of 391: 347 fixed, 9 refused, 23 left, 12 no bug.
 | promise | [A cursor that can't scroll failed at MOVE 0, and allowed FETCH PRIOR at its start](forward-cursor-could-not-stay.md) | fixed |
 | promise | [The regression replay's rules let whole kinds of statement give any answer](loose-rules-hid-differences.md) | fixed |
 | promise | [CREATE TABLE AS refused the NULLs of its own query, in a domain that is NOT NULL](new-table-refused-its-own-nulls.md) | fixed |
+| promise | [Clients could not begin with TLS, or ask for protocol 3.2](newer-client-options-are-refused.md) | fixed |
 | promise | [A parent can't be altered while its child awaits a deferred check](parent-is-not-altered-before-a-deferred-check.md) | left |
 | promise | [A later error in a pipeline undid a completed DISCARD ALL](pipeline-undid-what-runs-alone.md) | fixed |
 | promise | [Two statements of PostgreSQL's regression tests seemed to have stopped working](replay-has-two-new-errors.md) | no bug |

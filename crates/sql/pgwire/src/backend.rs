@@ -8,9 +8,11 @@ use std::time::Duration;
 
 use tidepool_base::prefetch;
 use tidepool_query::{OutputColumn, Pending};
-use tidepool_session::{Client, Formats, NodeSessions, STALE_PLAN, Severity, Status, Tag};
+use tidepool_session::{
+    Client, Formats, Keepalive, NodeSessions, STALE_PLAN, Severity, Status, Tag,
+};
 use tidepool_txn::{EngineError, Interrupt};
-use tidepool_types::{Context, Result, SqlError, Type, Value, sql_error};
+use tidepool_types::{Context, Encoding, Result, SqlError, Type, Value, sql_error};
 
 use crate::socket::{KEPT_BUFFER_BYTES, Socket};
 
@@ -48,13 +50,20 @@ pub struct Output {
     /// What was being sent when an interrupt came. It may begin within a message, and goes first.
     backlog: Cell<Vec<u8>>,
     has_notice: Cell<bool>,
+    encoding: Cell<Encoding>,
+    keepalive: Cell<Keepalive>,
     node: Arc<NodeSessions>,
 }
 
 impl Output {
     pub fn new(socket: Socket, node: Arc<NodeSessions>) -> Output {
-        let (buffer, statement_start, backlog, has_notice) = Default::default();
-        Output { socket, buffer, statement_start, backlog, has_notice, node }
+        let (buffer, statement_start, backlog, has_notice, encoding, keepalive) =
+            Default::default();
+        Output { socket, buffer, statement_start, backlog, has_notice, encoding, keepalive, node }
+    }
+
+    pub fn keepalive(&self) -> Keepalive {
+        self.keepalive.get()
     }
 
     pub fn start_statement(&self) {
@@ -170,6 +179,12 @@ impl Output {
         with_length(buffer, 4, body)
     }
 
+    /// A zero byte inside would end the string early, and let the rest pose as other fields.
+    fn put_string(&self, body: &mut Vec<u8>, text: &str) {
+        body.extend(self.encoding.get().encode_or_escape(text).iter().filter(|&&byte| byte != 0));
+        body.push(0);
+    }
+
     pub fn signal(&self, signal: Signal) {
         self.buffer.borrow_mut().extend_from_slice(&[signal as u8, 0, 0, 0, 4]);
     }
@@ -181,28 +196,30 @@ impl Output {
         });
     }
 
-    /// Tells a newer client that we speak version 3.0, without these options.
+    /// Tells a newer client which version we speak, and that it is without these options.
     pub fn negotiate_version(&self, version: u32, unknown_options: &[&str]) {
         self.message(b'v', |body| {
             body.extend_from_slice(&version.to_be_bytes());
             body.extend_from_slice(&(unknown_options.len() as u32).to_be_bytes());
-            unknown_options.iter().for_each(|option| put_string(body, option));
+            unknown_options.iter().for_each(|option| self.put_string(body, option));
         });
     }
 
-    pub fn cancel_key(&self, process_id: i32, secret: [u8; 4]) {
-        self.message(b'K', |body| body.extend([process_id.to_be_bytes(), secret].as_flattened()));
+    pub fn cancel_key(&self, process_id: i32, secret: &[u8]) {
+        self.message(b'K', |body| body.extend(process_id.to_be_bytes().iter().chain(secret)));
     }
 
     pub fn setting(&self, name: &str, value: &str) {
-        self.message(b'S', |body| [name, value].iter().for_each(|text| put_string(body, text)));
+        self.message(b'S', |body| {
+            [name, value].iter().for_each(|text| self.put_string(body, text))
+        });
     }
 
     pub fn notification(&self, notification: &tidepool_session::Notification) {
         self.message(b'A', |body| {
             body.extend_from_slice(&notification.process_id.to_be_bytes());
-            put_string(body, &notification.channel);
-            put_string(body, &notification.payload);
+            self.put_string(body, &notification.channel);
+            self.put_string(body, &notification.payload);
         });
     }
 
@@ -273,7 +290,7 @@ impl Output {
             for (code, text) in fields {
                 if let Some(text) = text {
                     body.push(code);
-                    put_string(body, text);
+                    self.put_string(body, text);
                 }
             }
             body.push(0);
@@ -282,12 +299,21 @@ impl Output {
 }
 
 impl Client for Output {
+    fn configure(&self, encoding: Encoding, keepalive: Keepalive) {
+        self.encoding.set(encoding);
+        if self.keepalive.replace(keepalive) != keepalive
+            && let Some(stream) = self.socket.tcp()
+        {
+            _ = crate::keepalive::configure(&stream, keepalive);
+        }
+    }
+
     fn describe_rows(&self, columns: &[OutputColumn], formats: &Formats) {
         self.message(b'T', |body| {
             put_count(body, columns.len());
             for (position, column) in columns.iter().enumerate() {
                 let (table, number) = column.origin.map_or((0, 0), |(id, at)| (id.0, at + 1));
-                put_string(body, &column.name);
+                self.put_string(body, &column.name);
                 body.extend_from_slice(&table.to_be_bytes());
                 body.extend_from_slice(&number.to_be_bytes());
                 body.extend_from_slice(&column.data_type.oid().to_be_bytes());
@@ -305,16 +331,22 @@ impl Client for Output {
         formats: &Formats,
         context: &Context,
     ) -> Result<()> {
-        let start = self.unsent_bytes();
+        let (start, encoding) = (self.unsent_bytes(), context.client_encoding);
         let written = self.message(b'D', |body| {
             put_count(body, columns.len());
             for (position, (value, column)) in values.iter().zip(columns).enumerate() {
                 if value.is_null() {
                     body.extend_from_slice(&(-1_i32).to_be_bytes());
                 } else if formats.is_binary(position) {
-                    with_length(body, 0, |field| value.write_binary(&column.data_type, field))?;
+                    with_length(body, 0, |field| {
+                        value.write_binary(&column.data_type, encoding, field)
+                    })?;
                 } else {
-                    with_length(body, 0, |field| value.write_text(field, context));
+                    with_length(body, 0, |field| {
+                        let start = field.len();
+                        value.write_text(field, context);
+                        encoding.encode_from(start, field)
+                    })?;
                 }
                 Value::check_row_size(body.len() - start)?;
             }
@@ -371,10 +403,4 @@ fn with_length<T>(buffer: &mut Vec<u8>, extra: usize, body: impl FnOnce(&mut Vec
 
 fn put_count(body: &mut Vec<u8>, count: usize) {
     body.extend_from_slice(&(count as u16).to_be_bytes());
-}
-
-/// A zero byte inside would end the string early, and let the rest pose as other fields.
-fn put_string(body: &mut Vec<u8>, text: &str) {
-    body.extend(text.bytes().filter(|&byte| byte != 0));
-    body.push(0);
 }

@@ -141,10 +141,7 @@ impl<'a> Connection<'a> {
             self.session.restart_timeout();
         }
         let runs_next = kind == b'B' && frontend::is_bind_and_execute(self.input.unread());
-        let next = match frontend::decode(self.input.take(length)) {
-            Ok(message) => handle(&mut self.session, self.output, message, runs_next).await,
-            Err(error) => Err(error),
-        };
+        let next = handle(&mut self.session, self.output, self.input.take(length), runs_next).await;
         let outcome = match next {
             Ok(Next::Nothing) => Ok(()),
             Ok(Next::Script(script)) => self.run_script(&script, start, first_statement).await,
@@ -342,7 +339,8 @@ impl<'a> Connection<'a> {
                 self.session.note_input();
                 continue;
             };
-            match frontend::decode(self.input.take(length))? {
+            let encoding = self.session.context().client_encoding;
+            match frontend::decode(&frontend::in_utf8(self.input.take(length), encoding)?)? {
                 Message::CopyData(data) => self.session.copy_data(data).await?,
                 Message::CopyDone => {
                     let is_sync_next = frontend::is_sync(self.input.unread());
@@ -377,14 +375,15 @@ fn pass_on_notifications(session: &Session, output: &Output) -> bool {
 async fn handle(
     session: &mut Session,
     output: &Output,
-    message: Message<'_>,
+    message: &[u8],
     runs_next: bool,
 ) -> Result<Next> {
     let describe = |columns: Option<&[_]>, formats: &Formats| match columns {
         Some(columns) => output.describe_rows(columns, formats),
         None => output.signal(Signal::NoData),
     };
-    match message {
+    let message = frontend::in_utf8(message, session.context().client_encoding)?;
+    match frontend::decode(&message)? {
         Message::Query(text) => return session.script(text).await.map(Next::Script),
         Message::Parse { name, text, types } => {
             session.parse(name, text, &types).await?;
@@ -451,7 +450,8 @@ async fn bind(
                 Value::from_binary(bytes, of, session.context())
             }
             Some(bytes) => {
-                frontend::text(bytes).and_then(|text| Value::parse(text, of, session.context()))
+                let text = session.context().client_encoding.decode(bytes);
+                text.and_then(|text| Value::parse(&text, of, session.context()))
             }
         };
         let place = || match portal {

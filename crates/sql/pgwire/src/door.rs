@@ -1,4 +1,4 @@
-//! A new socket's first words: a request for TLS, and then a startup packet or a cancel request.
+//! A new socket's first words: TLS or a request for it, and then a startup packet or a cancel request.
 //!
 //! This needs no catalog, so it can run on a thread that runs no SQL. It must, or a cancel request
 //! could wait behind the very statement that it is to stop.
@@ -7,21 +7,24 @@ use std::net::SocketAddr;
 use std::pin::pin;
 use std::time::Duration;
 
-use tidepool_session::Courier;
+use tidepool_session::{Courier, Keepalive};
 use tidepool_txn::panics::contain_future;
 use tidepool_types::{Result, SqlError, SqlState, bail, sql_error};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout_at};
 
-use crate::Server;
 use crate::backend::{Output, lost};
 use crate::frontend::{MAX_SMALL_MESSAGE_BYTES, Reader};
 use crate::lobby::Place;
 use crate::socket::{DetachedSocket, Input, Socket, Stream};
+use crate::{Server, keepalive};
 
 const CANCEL_REQUEST: u32 = 1234 << 16 | 5678;
 const TLS_REQUEST: u32 = 1234 << 16 | 5679;
 const GSS_REQUEST: u32 = 1234 << 16 | 5680;
+/// The first byte of TLS. A packet that began so would be far too long.
+const TLS_HANDSHAKE: u8 = 0x16;
+const MAX_CANCEL_KEY_BYTES: usize = 256;
 
 /// A client that wants a session, on its way to the thread that will serve it.
 pub struct Arrival {
@@ -46,7 +49,7 @@ impl Server {
     pub async fn greet(&self, stream: TcpStream, courier: Option<&dyn Courier>) -> Option<Arrival> {
         let (place, address) = (self.lobby.enter()?, stream.peer_addr().ok()?);
         _ = stream.set_nodelay(true);
-        _ = keep_alive(&stream);
+        _ = keepalive::configure(&stream, Keepalive::default());
         let mut input = Input::new(self.input_budget.clone());
         let socket = Socket::new(Stream::Left(stream));
         let patience = Duration::from_secs(self.options.login_timeout_seconds.min(u32::MAX.into()));
@@ -78,9 +81,20 @@ impl Server {
         input: &mut Input,
         courier: Option<&dyn Courier>,
     ) -> Result<Option<Vec<u8>>> {
+        let is_direct = socket.peek().await.map_err(lost)? == Some(TLS_HANDSHAKE);
+        if is_direct {
+            socket.start_tls(self.tls.config.clone()).map_err(lost)?;
+        }
         let mut asked_before = Vec::new();
         loop {
             let packet = read_packet(socket, input).await?;
+            // Nothing else shows that the handshake was meant for a database, and not for a web server.
+            if is_direct && !socket.has_agreed_protocol() {
+                bail!(
+                    PROTOCOL_VIOLATION,
+                    "received direct SSL connection request without ALPN protocol negotiation extension"
+                );
+            }
             let mut fields = Reader(&packet);
             match u32::from_be_bytes(fields.array()?) {
                 request @ (TLS_REQUEST | GSS_REQUEST) if !asked_before.contains(&request) => {
@@ -89,21 +103,24 @@ impl Server {
                     if !input.unread().is_empty() {
                         bail!(PROTOCOL_VIOLATION, "received unencrypted data after SSL request");
                     }
-                    let answer = if request == TLS_REQUEST { b"S" } else { b"N" };
-                    socket.write_all(answer).await.map_err(lost)?;
-                    if request == TLS_REQUEST {
+                    let starts_tls = request == TLS_REQUEST && !is_direct;
+                    socket.write_all(if starts_tls { b"S" } else { b"N" }).await.map_err(lost)?;
+                    if starts_tls {
                         socket.start_tls(self.tls.config.clone()).map_err(lost)?;
                     }
                 }
                 CANCEL_REQUEST => {
                     let process_id = i32::from_be_bytes(fields.array()?);
-                    self.sessions.cancel(process_id, fields.array()?, courier).await;
+                    if !(1..=MAX_CANCEL_KEY_BYTES).contains(&fields.0.len()) {
+                        bail!(PROTOCOL_VIOLATION, "invalid length of cancel key");
+                    }
+                    self.sessions.cancel(process_id, fields.0, courier).await;
                     return Ok(None);
                 }
                 version if version >> 16 == 3 => return Ok(Some(packet)),
                 version => bail!(
                     FEATURE_NOT_SUPPORTED,
-                    "unsupported frontend protocol {}.{}: server supports 3.0 to 3.0",
+                    "unsupported frontend protocol {}.{}: server supports 3.0 to 3.2",
                     version >> 16,
                     version & 0xffff
                 ),
@@ -125,13 +142,4 @@ pub(crate) async fn read_packet(socket: &Socket, input: &mut Input) -> Result<Ve
 
 pub(crate) fn too_slow() -> SqlError {
     sql_error!(QUERY_CANCELED, "canceling authentication due to timeout")
-}
-
-/// A client whose machine has vanished would otherwise hold its locks for ever.
-fn keep_alive(stream: &TcpStream) -> std::io::Result<()> {
-    let probes = socket2::TcpKeepalive::new()
-        .with_time(Duration::from_secs(30))
-        .with_interval(Duration::from_secs(10))
-        .with_retries(3);
-    socket2::SockRef::from(stream).set_tcp_keepalive(&probes)
 }

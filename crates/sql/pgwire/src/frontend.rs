@@ -1,7 +1,9 @@
 //! The messages that clients send, decoded in place.
 
+use std::borrow::Cow;
+
 use tidepool_session::Formats;
-use tidepool_types::{Oid, Result, SqlError, bail, sql_error};
+use tidepool_types::{Encoding, Oid, Result, SqlError, bail, sql_error};
 
 /// Room for the largest row in hexadecimal, and then some.
 pub const MAX_MESSAGE_BYTES: usize = 40 << 20;
@@ -95,6 +97,26 @@ pub fn is_sync(input: &[u8]) -> bool {
     input.starts_with(b"S\0\0\0\x04")
 }
 
+/// A whole message with its names and its SQL in UTF-8, for [`decode`]. Arguments are left as they are,
+/// since only their types say which are text.
+#[inline]
+pub fn in_utf8(message: &[u8], encoding: Encoding) -> Result<Cow<'_, [u8]>> {
+    let (skipped, strings) = match message[0] {
+        _ if !encoding.is_converted() => return Ok(Cow::Borrowed(message)),
+        b'Q' | b'E' | b'f' => (0, 1),
+        b'P' | b'B' => (0, 2),
+        b'D' | b'C' => (1, 1),
+        _ => return Ok(Cow::Borrowed(message)),
+    };
+    let mut rest = Reader(message);
+    let mut converted = rest.bytes(HEADER_BYTES + skipped)?.to_vec();
+    for _ in 0..strings {
+        converted.extend(encoding.decode(rest.terminated()?)?.bytes().chain([0]));
+    }
+    converted.extend(rest.0);
+    Ok(Cow::Owned(converted))
+}
+
 /// Decodes a whole message whose [`header`] was accepted.
 pub fn decode(message: &[u8]) -> Result<Message<'_>> {
     let mut body = Reader(&message[HEADER_BYTES..]);
@@ -152,13 +174,17 @@ impl<'input> Reader<'input> {
         Ok(*first)
     }
 
-    pub fn string(&mut self) -> Result<&'input str> {
+    fn terminated(&mut self) -> Result<&'input [u8]> {
         let Ok(string) = std::ffi::CStr::from_bytes_until_nul(self.0) else {
             bail!(PROTOCOL_VIOLATION, "invalid string in message");
         };
         self.0 = &self.0[string.count_bytes() + 1..];
-        str::from_utf8(string.to_bytes())
-            .map_err(|error| not_utf8(string.to_bytes()[error.valid_up_to()]))
+        Ok(string.to_bytes())
+    }
+
+    pub fn string(&mut self) -> Result<&'input str> {
+        let bytes = self.terminated()?;
+        str::from_utf8(bytes).map_err(|error| not_utf8(bytes[error.valid_up_to()]))
     }
 
     /// A length, or -1 for null, and that many bytes.
@@ -200,15 +226,6 @@ impl<'input> Reader<'input> {
             [b'P'] => Ok(Target::Portal),
             [other] => bail!(PROTOCOL_VIOLATION, "invalid {message} message subtype {other}"),
         }
-    }
-}
-
-/// A value in text format.
-pub fn text(bytes: &[u8]) -> Result<&str> {
-    match str::from_utf8(bytes) {
-        Ok(_) if bytes.contains(&0) => Err(not_utf8(0)),
-        Ok(text) => Ok(text),
-        Err(error) => Err(not_utf8(bytes[error.valid_up_to()])),
     }
 }
 

@@ -49,7 +49,7 @@ pub(crate) fn first_role(seed: [u8; 32]) -> Identity {
         role: role.into(),
         database: ObjectId::FIRST_DATABASE,
         address: None,
-        cancel_secret: random_bytes(),
+        cancel_secret: random_bytes::<32>().into(),
         seed,
     }
 }

@@ -8,6 +8,7 @@ mod connection;
 mod door;
 mod frontend;
 mod internal;
+mod keepalive;
 mod lobby;
 mod login;
 mod scram;

@@ -5,17 +5,18 @@ use std::rc::Rc;
 
 use tidepool_catalog::{MAX_NAME_BYTES, VerifierParts};
 use tidepool_session::{Identity, Session};
-use tidepool_types::{Result, SqlError, SqlState, bail, sql_error};
+use tidepool_types::{Result, SqlError, SqlState, bail, checked_utf8, sql_error};
 
 use crate::backend::{Authentication, Output, lost};
 use crate::door::read_packet;
-use crate::frontend::{self, Reader};
+use crate::frontend::Reader;
 use crate::scram::{self, Challenge};
 use crate::server::random_bytes;
 use crate::socket::Input;
 use crate::{ClientCertificates, Worker};
 
-const VERSION_3: u32 = 3 << 16;
+/// It differs from 3.0 only in its longer cancel keys.
+const VERSION_3_2: u32 = 3 << 16 | 2;
 
 pub struct Login<'a> {
     pub worker: &'a Worker,
@@ -26,6 +27,7 @@ pub struct Login<'a> {
 
 #[derive(Default)]
 struct Startup {
+    version: u32,
     user: String,
     database: String,
     settings: Vec<(String, String)>,
@@ -55,7 +57,8 @@ impl Login<'_> {
 
     fn parameters(&self, mut packet: Reader<'_>) -> Result<Startup> {
         let version = u32::from_be_bytes(packet.array()?);
-        let (mut startup, mut unknown_options) = (Startup::default(), Vec::new());
+        let (mut startup, mut unknown_options) =
+            (Startup { version: version.min(VERSION_3_2), ..Startup::default() }, Vec::new());
         loop {
             let name = packet.string()?;
             if name.is_empty() {
@@ -73,8 +76,8 @@ impl Login<'_> {
                 (_, value) => startup.settings.push((name.to_owned(), value.to_owned())),
             }
         }
-        if version != VERSION_3 || !unknown_options.is_empty() {
-            self.output.negotiate_version(VERSION_3, &unknown_options);
+        if version != startup.version || !unknown_options.is_empty() {
+            self.output.negotiate_version(startup.version, &unknown_options);
         }
         if startup.user.is_empty() {
             bail!(
@@ -85,7 +88,8 @@ impl Login<'_> {
         Ok(startup)
     }
 
-    async fn admit(&mut self, Startup { user, database, settings }: Startup) -> Result<Session> {
+    async fn admit(&mut self, startup: Startup) -> Result<Session> {
+        let Startup { version, user, database, settings } = startup;
         let Worker { server, sessions } = self.worker;
         if server.options.requires_tls_of(self.address.ip()) && !self.output.socket.is_encrypted() {
             let error = sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "this server requires TLS");
@@ -129,12 +133,12 @@ impl Login<'_> {
         }
         let database = if database.is_empty() { &user } else { &database };
         let database = sessions.database_for_login(database, &role).await?;
-        let cancel_secret = random_bytes();
+        let cancel_secret = &random_bytes::<32>()[..if version == VERSION_3_2 { 32 } else { 4 }];
         let identity = Identity {
             role,
             database,
             address: Some(self.address),
-            cancel_secret,
+            cancel_secret: cancel_secret.to_vec(),
             seed: random_bytes(),
         };
         let session = Session::start(sessions, self.output.clone(), identity, &settings).await?;
@@ -149,10 +153,10 @@ impl Login<'_> {
         let first = self.ask(Authentication::Mechanisms, &scram::mechanisms(binding)).await?;
         let mut first = Reader(&first);
         let (mechanism, message) = (first.string()?, first.value()?.unwrap_or_default());
-        let (message, nonce) = (frontend::text(message)?, random_bytes::<18>());
+        let (message, nonce) = (checked_utf8(message)?, random_bytes::<18>());
         let challenge = Challenge::new(verifier, mechanism, message, binding, &nonce)?;
         let last = self.ask(Authentication::Challenge, &challenge.message).await?;
-        let proof = challenge.check(frontend::text(&last)?)?;
+        let proof = challenge.check(checked_utf8(&last)?)?;
         let (throttle, now) = (&self.worker.server.throttle, std::time::Instant::now());
         let pause = throttle.judge(now, self.address.ip(), user, proof.is_some());
         if !pause.is_zero() {

@@ -25,6 +25,7 @@ use crate::backend::Output;
 use crate::connection::Connection;
 use crate::door::{Arrival, too_slow};
 use crate::internal::first_role;
+use crate::keepalive::Watch;
 use crate::lobby::Lobby;
 use crate::login::Login;
 use crate::socket::{Input, InputBudget, Socket, Stream};
@@ -306,6 +307,7 @@ impl Worker {
     ) {
         let farewell = match login {
             Ok(Some(session)) => {
+                let _watch = Watch::start(&output, session.interrupt());
                 let connection = Connection::new(&self.server, session, input, &output);
                 let mut running = pin!(connection.serve());
                 let outcome = poll_fn(|context| {

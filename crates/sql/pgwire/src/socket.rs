@@ -1,6 +1,6 @@
 //! A client's socket, with or without TLS, and the buffer of what it has sent.
 
-use std::cell::RefCell;
+use std::cell::{Ref, RefCell};
 use std::future::poll_fn;
 use std::io::{self, Read, Write};
 use std::pin::Pin;
@@ -58,6 +58,33 @@ impl Socket {
         if let Some(tls) = self.tls.borrow().as_deref() {
             prefetch::<ServerConnection>(tls);
         }
+    }
+
+    /// `None` for a client within this process.
+    pub fn tcp(&self) -> Option<Ref<'_, TcpStream>> {
+        let tcp = Ref::filter_map(self.stream.borrow(), |stream| match stream {
+            Either::Left(stream) => Some(stream),
+            Either::Right(_) => None,
+        });
+        tcp.ok()
+    }
+
+    /// The next byte on the wire, which stays there.
+    pub async fn peek(&self) -> io::Result<Option<u8>> {
+        poll_fn(|context| {
+            let mut space = [0];
+            let mut space = ReadBuf::new(&mut space);
+            if let Some(stream) = self.tcp() {
+                ready!(stream.poll_peek(context, &mut space))?;
+            }
+            Poll::Ready(Ok(space.filled().first().copied()))
+        })
+        .await
+    }
+
+    /// Whether the handshake has named PostgreSQL's protocol, which is the only one on offer.
+    pub fn has_agreed_protocol(&self) -> bool {
+        self.tls.borrow().as_ref().is_some_and(|tls| tls.alpn_protocol().is_some())
     }
 
     pub fn is_encrypted(&self) -> bool {

@@ -2,9 +2,10 @@
 
 use std::borrow::Cow;
 use std::rc::Rc;
+use std::time::Duration;
 
 use tidepool_query::{OutputColumn, Pending};
-use tidepool_types::{Context, Result, SqlError, Value};
+use tidepool_types::{Context, Encoding, Result, SqlError, Value};
 
 pub type Columns = Rc<[OutputColumn]>;
 
@@ -12,6 +13,9 @@ pub type Columns = Rc<[OutputColumn]>;
 ///
 /// The defaults are for a client within this process, which takes each row as it comes and wants no more.
 pub trait Client {
+    /// Told the settings that concern the connection itself, whenever any may have changed.
+    fn configure(&self, _encoding: Encoding, _keepalive: Keepalive) {}
+
     fn describe_rows(&self, _columns: &[OutputColumn], _formats: &Formats) {}
 
     fn row(
@@ -41,6 +45,20 @@ pub trait Client {
 
     fn flush(&self) -> Pending<'_, ()> {
         Box::pin(async { Ok(()) })
+    }
+}
+
+/// When a silent client counts as gone: after `idle`, and then `count` probes that are `interval` apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Keepalive {
+    pub idle: Duration,
+    pub interval: Duration,
+    pub count: u32,
+}
+
+impl Default for Keepalive {
+    fn default() -> Keepalive {
+        Keepalive { idle: Duration::from_secs(30), interval: Duration::from_secs(10), count: 3 }
     }
 }
 

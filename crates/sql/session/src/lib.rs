@@ -43,7 +43,7 @@ mod views;
 mod vouching;
 
 pub use activity::{Activity, AdvisoryLock};
-pub use client::{Client, Columns, Formats, Outcome, Severity, Status, Tag};
+pub use client::{Client, Columns, Formats, Keepalive, Outcome, Severity, Status, Tag};
 #[cfg(feature = "simulated-clock")]
 pub use clock::simulated::start_simulated_clock;
 pub use cluster::{Answering, Courier, Finding, Inquiry};

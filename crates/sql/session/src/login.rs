@@ -10,7 +10,7 @@ pub struct Identity {
     pub role: Arc<Role>,
     pub database: ObjectId,
     pub address: Option<SocketAddr>,
-    pub cancel_secret: [u8; 4],
+    pub cancel_secret: Vec<u8>,
     /// Secret randomness, for `random()` and `gen_random_uuid()`.
     pub seed: [u8; 32],
 }

@@ -46,7 +46,7 @@ pub struct NodeSessions {
 #[derive(Clone)]
 pub(crate) struct Registered {
     pub role: ObjectId,
-    pub cancel_secret: [u8; 4],
+    pub cancel_secret: Vec<u8>,
     pub interrupt: Arc<Interrupt>,
     pub activity: Arc<Mutex<Activity>>,
 }

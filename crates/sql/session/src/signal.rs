@@ -1,6 +1,7 @@
 //! Cancelling a statement or ending a session from outside it, whichever node it is on.
 
 use serde::{Deserialize, Serialize};
+use subtle::ConstantTimeEq;
 use tidepool_catalog::{Catalog, ObjectId};
 use tidepool_txn::EngineError;
 
@@ -16,7 +17,7 @@ pub struct Signal {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Authority {
     /// The session's own, which it was given at login.
-    Secret([u8; 4]),
+    Secret(Vec<u8>),
     Superuser,
     /// Over the sessions of these roles.
     Over(Vec<ObjectId>),
@@ -60,7 +61,7 @@ impl NodeSessions {
     pub fn deliver(&self, signal: &Signal) -> Delivery {
         let Some(target) = self.find(signal.process_id) else { return Delivery::NoSuchSession };
         let is_allowed = match &signal.authority {
-            Authority::Secret(secret) => *secret == target.cancel_secret,
+            Authority::Secret(secret) => secret.ct_eq(&target.cancel_secret).into(),
             Authority::Superuser => true,
             Authority::Over(roles) => roles.contains(&target.role),
         };
@@ -74,8 +75,8 @@ impl NodeSessions {
     }
 
     /// The protocol's cancel request, which a load balancer may have sent to any node.
-    pub async fn cancel(&self, process_id: i32, secret: [u8; 4], courier: Option<&dyn Courier>) {
-        let authority = Authority::Secret(secret);
+    pub async fn cancel(&self, process_id: i32, secret: &[u8], courier: Option<&dyn Courier>) {
+        let authority = Authority::Secret(secret.to_vec());
         self.send(Signal { process_id, terminates: false, authority }, courier).await;
     }
 

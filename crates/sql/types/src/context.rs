@@ -18,6 +18,8 @@ const FIRST_DEFINED_OID: Oid = 16384;
 pub struct Context {
     pub time_zone: TimeZone,
     pub styles: crate::Styles,
+    /// Of the text in binary formats, and of COPY unless it names another.
+    pub client_encoding: crate::Encoding,
     /// `now()`, in microseconds since 2000 like every timestamp.
     pub transaction_time: i64,
     pub statement_time: i64,

@@ -50,7 +50,7 @@ pub use datetime::{
     timestamp_from_unix_micros,
 };
 pub use error::{ErrorFields, Result, SqlError, SqlState, check_interrupt};
-pub use format::{KeyOrder, checked_utf8, parse_bool, quote_identifier, quote_literal};
+pub use format::{Encoding, KeyOrder, checked_utf8, parse_bool, quote_identifier, quote_literal};
 pub use function::{Comparison, Function, Implementation, Rows, ScalarFn, SetFn, Volatility};
 pub use inverted::{Search, Term, terms_of};
 pub use json::Json;

@@ -44,7 +44,7 @@ fn values_survive_text_binary_and_rows() {
             assert_eq!(value.to_text(&context), text);
 
             let mut binary = Vec::new();
-            value.write_binary(&of, &mut binary).unwrap();
+            value.write_binary(&of, Default::default(), &mut binary).unwrap();
             assert_eq!(Value::from_binary(&binary, &of, &context).unwrap().to_text(&context), text);
 
             let mut row = Row::new();
@@ -94,7 +94,7 @@ fn damaged_input_is_an_error_and_never_a_panic() {
     for (of, values) in samples() {
         for (text, value) in values {
             let mut binary = Vec::new();
-            value.write_binary(&of, &mut binary).unwrap();
+            value.write_binary(&of, Default::default(), &mut binary).unwrap();
             for reader in Type::builtins().flat_map(|builtin| [builtin.clone().array(), builtin]) {
                 for cut in 0..=binary.len() {
                     let read = Value::from_binary(&binary[..cut], &reader, &context);

@@ -32,7 +32,7 @@ fn use_it(bytes: &[u8], of: &Type, context: &Context) -> Result<()> {
     let value = Value::from_binary(bytes, of, context)?;
     value.to_text(context);
     value.write_field(&mut tidepool_base::Row::new());
-    value.write_binary(of, &mut Vec::new())
+    value.write_binary(of, Default::default(), &mut Vec::new())
 }
 
 #[test]
@@ -46,8 +46,8 @@ fn no_binary_value_gives_an_internal_error() {
         for text in TEXTS.iter().flat_map(|text| [text.to_string(), format!("{{\"{text}\",NULL}}")])
         {
             let mut form = Vec::new();
-            let written =
-                Value::parse(&text, &of, &context).and_then(|it| it.write_binary(&of, &mut form));
+            let written = Value::parse(&text, &of, &context)
+                .and_then(|it| it.write_binary(&of, Default::default(), &mut form));
             forms.extend(written.ok().map(|()| form));
         }
         for form in forms {

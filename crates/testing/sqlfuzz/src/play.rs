@@ -70,7 +70,7 @@ async fn log_in(thread: &Rc<ThreadSessions>, name: &str) -> Session {
         role,
         database: tidepool_catalog::ObjectId::FIRST_DATABASE,
         address: None,
-        cancel_secret: [0; 4],
+        cancel_secret: vec![0; 4],
         seed: [0; 32],
     };
     Session::start(thread, Rc::new(Printer), identity, &[]).await.expect("a session")
@@ -151,7 +151,7 @@ impl Client for Printer {
         assert_eq!(values.len(), columns.len());
         for (value, column) in values.iter().zip(columns).filter(|(value, _)| !value.is_null()) {
             value.write_text(&mut Vec::new(), context);
-            match value.write_binary(&column.data_type, &mut Vec::new()) {
+            match value.write_binary(&column.data_type, Default::default(), &mut Vec::new()) {
                 Err(error) if error.state == SqlState::INTERNAL_ERROR => return Err(error),
                 _ => {}
             }

@@ -12,7 +12,8 @@ const PATIENCE: Duration = Duration::from_secs(120);
 pub struct RawClient {
     pub stream: TcpStream,
     unsent: Vec<u8>,
-    cancel_key: Vec<u8>,
+    /// The process id, and then the secret.
+    pub cancel_key: Vec<u8>,
 }
 
 /// A type byte and a body.
@@ -36,10 +37,20 @@ impl RawClient {
         password: &str,
         parameters: &[(&str, &str)],
     ) -> Result<RawClient, String> {
+        RawClient::log_in_speaking(0, port, password, parameters)
+    }
+
+    /// Asks for version 3.`minor` of the protocol.
+    pub fn log_in_speaking(
+        minor: u8,
+        port: u16,
+        password: &str,
+        parameters: &[(&str, &str)],
+    ) -> Result<RawClient, String> {
         let mut client = RawClient::open(port);
         let parameters: String =
             parameters.iter().map(|(name, value)| format!("{name}\0{value}\0")).collect();
-        client.packet(&[&[0, 3, 0, 0], parameters.as_bytes(), b"\0"].concat()).send();
+        client.packet(&[&[0, 3, 0, minor], parameters.as_bytes(), b"\0"].concat()).send();
         let mut scram = ScramSha256::new(password.as_bytes(), ChannelBinding::unsupported());
         loop {
             let (kind, body) = client.receive().ok_or("closed")?;

@@ -2,7 +2,7 @@
 
 use tidepool_types::{ObjectNames, Result, SqlState, Typmod, bail};
 
-use super::objects::{UTF8, comments, type_with_oid};
+use super::objects::{comments, type_with_oid};
 use super::relations::{all_indexes, view_definition};
 use super::*;
 use crate::brackets::shown;
@@ -68,8 +68,8 @@ pub const FUNCTIONS: &[CatalogFunction] = functions! {
     to_regprocedure "text -> regprocedure" |viewer, arguments| find(viewer, arguments, Type::RegProcedure);
     to_regnamespace "text -> regnamespace" |viewer, arguments| find(viewer, arguments, Type::RegNamespace);
     to_regrole "text -> regrole" |viewer, arguments| find(viewer, arguments, Type::RegRole);
-    pg_encoding_to_char "int4 -> name" |_, arguments| Ok(if arguments[0] == UTF8.into() { "UTF8" } else { "" }.into());
-    pg_char_to_encoding "name -> int4" |_, arguments| Ok(if arguments[0] == "UTF8".into() { UTF8 } else { -1 }.into());
+    pg_encoding_to_char "int4 -> name" |_, arguments| Ok(tidepool_types::Encoding::name_of(arguments[0].as_int()?).unwrap_or("").into());
+    pg_char_to_encoding "name -> int4" |_, arguments| Ok(tidepool_types::Encoding::number_of(arguments[0].as_str()?).map_or(-1, i32::from).into());
     getdatabaseencoding "-> name" |_, _| Ok("UTF8".into());
     pg_my_temp_schema "-> oid" |viewer, _| Ok(viewer.catalog.schema(ObjectId::TEMPORARY_SCHEMA).map_or(0, |it| it.id.0).into());
     pg_is_other_temp_schema "oid -> bool" |_, _| Ok(false.into());

@@ -3,12 +3,12 @@
 use std::ops::Range;
 
 use tidepool_query::{NodeEnum, ast};
-use tidepool_types::{Result, SqlError, bail, sql_error};
+use tidepool_types::{Encoding, Result, SqlError, bail, sql_error};
 
 use crate::syntax::{self, inner, option_boolean, option_text, refuse};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Encoding {
+pub enum Syntax {
     Text,
     Csv,
     Binary,
@@ -22,6 +22,8 @@ pub enum Header {
 }
 
 pub struct Format {
+    pub syntax: Syntax,
+    /// Of lines. The text within the binary format is always in the client's.
     pub encoding: Encoding,
     pub header: Header,
     /// FREEZE. Rows are never vacuumed, so it only limits which tables may be loaded.
@@ -39,7 +41,7 @@ pub struct Format {
 pub const BINARY_SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
 
 impl Format {
-    pub fn new(statement: &ast::CopyStmt, columns: &[&str]) -> Result<Format> {
+    pub fn new(statement: &ast::CopyStmt, columns: &[&str], encoding: Encoding) -> Result<Format> {
         refuse(statement.is_program, "COPY with a program")?;
         if !statement.filename.is_empty() {
             let error = SqlError::unsupported("COPY with a file on the server");
@@ -47,14 +49,15 @@ impl Format {
         }
         let options = syntax::options(&statement.options)?;
         let find = |name: &str| options.iter().copied().find(|option| option.defname == name);
-        let encoding = match find("format").map(option_text).transpose()?.as_deref() {
-            None | Some("text") => Encoding::Text,
-            Some("csv") => Encoding::Csv,
-            Some("binary") => Encoding::Binary,
+        let syntax = match find("format").map(option_text).transpose()?.as_deref() {
+            None | Some("text") => Syntax::Text,
+            Some("csv") => Syntax::Csv,
+            Some("binary") => Syntax::Binary,
             Some(other) => bail!(INVALID_PARAMETER_VALUE, "COPY format \"{other}\" not recognized"),
         };
-        let is_csv = encoding == Encoding::Csv;
+        let is_csv = syntax == Syntax::Csv;
         let mut format = Format {
+            syntax,
             encoding,
             header: Header::Absent,
             freezes: false,
@@ -78,11 +81,11 @@ impl Format {
 
     fn apply(&mut self, option: &ast::DefElem, is_from: bool, columns: &[&str]) -> Result<()> {
         let name = option.defname.as_str();
-        if self.encoding == Encoding::Binary && ["delimiter", "null", "header"].contains(&name) {
+        if self.syntax == Syntax::Binary && ["delimiter", "null", "header"].contains(&name) {
             bail!(SYNTAX_ERROR, "cannot specify {} in BINARY mode", name.to_uppercase());
         }
         let is_forcing = name.starts_with("force_");
-        if self.encoding != Encoding::Csv && (is_forcing || ["quote", "escape"].contains(&name)) {
+        if self.syntax != Syntax::Csv && (is_forcing || ["quote", "escape"].contains(&name)) {
             bail!(
                 FEATURE_NOT_SUPPORTED,
                 "COPY {} available only in CSV mode",
@@ -115,10 +118,13 @@ impl Format {
             "force_quote" => self.force_quote = chosen(option, columns)?,
             "force_not_null" => self.force_not_null = chosen(option, columns)?,
             "force_null" => self.force_null = chosen(option, columns)?,
-            "encoding" => {
-                let encoding = option_text(option)?.to_ascii_uppercase().replace(['-', '_'], "");
-                refuse(encoding != "UTF8", "COPY in an encoding other than UTF8")?;
-            }
+            "encoding" => match Encoding::named(&option_text(option)?)? {
+                Some(encoding) => self.encoding = encoding,
+                None => bail!(
+                    INVALID_PARAMETER_VALUE,
+                    "argument to option \"encoding\" must be a valid encoding name"
+                ),
+            },
             _ => {
                 return Err(sql_error!(SYNTAX_ERROR, "option \"{name}\" not recognized")
                     .at(option.location));
@@ -129,7 +135,7 @@ impl Format {
 
     fn check(&self) -> Result<()> {
         let is_newline = |byte: &u8| matches!(byte, b'\r' | b'\n');
-        let is_csv = self.encoding == Encoding::Csv;
+        let is_csv = self.syntax == Syntax::Csv;
         let delimiter = self.delimiter;
         if is_newline(&delimiter) {
             bail!(INVALID_PARAMETER_VALUE, "COPY delimiter cannot be newline or carriage return");
@@ -167,7 +173,7 @@ impl Format {
         input: &[u8],
         search: &mut Search,
     ) -> Result<Option<(usize, usize)>> {
-        let is_csv = self.encoding == Encoding::Csv;
+        let is_csv = self.syntax == Syntax::Csv;
         let (quote, escape) = if is_csv { (self.quote, self.escape) } else { (b'\\', b'\\') };
         loop {
             let rest = &input[search.offset..];
@@ -213,8 +219,8 @@ impl Format {
     /// Splits a line, without its newline, into `fields`.
     pub fn split(&self, line: &[u8], fields: &mut Fields) -> Result<()> {
         fields.clear();
-        match self.encoding {
-            Encoding::Csv => self.split_csv(line, fields),
+        match self.syntax {
+            Syntax::Csv => self.split_csv(line, fields),
             _ => self.split_text(line, fields),
         }
     }
@@ -288,9 +294,9 @@ impl Format {
         if position > 0 {
             line.push(self.delimiter);
         }
-        match (text, self.encoding) {
+        match (text, self.syntax) {
             (None, _) => line.extend_from_slice(&self.null),
-            (Some(text), Encoding::Csv) => {
+            (Some(text), Syntax::Csv) => {
                 self.write_csv(text, !is_header && self.force_quote[position], line);
             }
             (Some(text), _) => {

@@ -1,22 +1,25 @@
 //! COPY FROM: bytes, in pieces of any size, to rows.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use tidepool_base::Row;
 use tidepool_catalog::{InUse, Privileges, Table};
 use tidepool_query::{Event, Expression, Host, Purpose, TableLayout, TableWriter, ast};
 use tidepool_types::{
-    Context, Result, SqlError, Type, Value, Volatility, bail, checked_utf8, sql_error,
+    Context, Result, SqlError, SqlState, Type, Value, Volatility, bail, checked_utf8, sql_error,
 };
 
 use super::copied_columns;
-use super::format::{BINARY_SIGNATURE, Encoding, Fields, Format, Header, Search};
+use super::format::{BINARY_SIGNATURE, Fields, Format, Header, Search, Syntax};
 use crate::bulk::{Loaded, Loader};
 use crate::context::Ddl;
 use crate::syntax::{inner, required};
 
 /// A line may spell a row in several times the row's size.
 const MAX_LINE_BYTES: usize = 4 * Row::MAX_BYTES;
+/// Spreadsheets put it at the start of a file in UTF-8.
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 pub struct CopyIn {
     table: Arc<Table>,
@@ -90,7 +93,7 @@ impl CopyIn {
         let columns = copied_columns(statement, &table.name, &table.columns)?;
         let names: Vec<&str> =
             columns.iter().map(|&position| table.column(position).name.as_str()).collect();
-        let format = Format::new(statement, &names)?;
+        let format = Format::new(statement, &names, ddl.host.context().client_encoding)?;
         if format.freezes && !ddl.session.is_new_tree(table.tree) {
             bail!(
                 OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -123,7 +126,7 @@ impl CopyIn {
                 filter.iter().any(Expression::calls_functions),
             ))),
         };
-        let has_header = format.encoding == Encoding::Binary || format.header != Header::Absent;
+        let has_header = format.syntax == Syntax::Binary || format.header != Header::Absent;
         Ok(CopyIn {
             table,
             columns,
@@ -145,7 +148,7 @@ impl CopyIn {
     }
 
     pub fn is_binary(&self) -> bool {
-        self.format.encoding == Encoding::Binary
+        self.format.syntax == Syntax::Binary
     }
 
     /// After an error, the statement has failed and nothing more may be called.
@@ -194,12 +197,14 @@ impl CopyIn {
         let may_commit = self.is_first && is_last;
         self.search.is_at_end = true;
         self.feed(host, &[]).await?;
-        match (self.stage, self.format.encoding) {
-            (Stage::Header, Encoding::Binary) => {
+        match (self.stage, self.format.syntax) {
+            (Stage::Header, Syntax::Binary) => {
                 bail!(BAD_COPY_FILE_FORMAT, "COPY file signature not recognized")
             }
+            // No line at all is no header either.
+            (Stage::Header, _) if self.pending.is_empty() => self.check_header(b"")?,
             _ if self.stage == Stage::Ended || self.pending.is_empty() => {}
-            (_, Encoding::Csv) => bail!(BAD_COPY_FILE_FORMAT, "unterminated CSV quoted field"),
+            (_, Syntax::Csv) => bail!(BAD_COPY_FILE_FORMAT, "unterminated CSV quoted field"),
             _ => bail!(BAD_COPY_FILE_FORMAT, "unexpected EOF in COPY data"),
         }
         match self.destination {
@@ -218,28 +223,52 @@ impl CopyIn {
         *rest = &rest[next..];
         self.line_number += 1;
         // In CSV it is data, unless a line's end follows.
-        if line == b"\\." && (next > end || self.format.encoding == Encoding::Text) {
-            self.stage = Stage::Ended;
-            return Ok(Taken::Other);
-        }
-        if std::mem::replace(&mut self.stage, Stage::Rows) == Stage::Header {
-            if self.format.header == Header::MustMatch {
-                self.format.split(line, &mut self.fields)?;
-                let names = self
-                    .columns
-                    .iter()
-                    .map(|&position| Some(self.table.column(position).name.as_bytes()));
-                if !self.fields.iter().eq(names) {
-                    bail!(BAD_COPY_FILE_FORMAT, "column name mismatch in header line");
-                }
+        if line == b"\\." && (next > end || self.format.syntax == Syntax::Text) {
+            if std::mem::replace(&mut self.stage, Stage::Ended) == Stage::Header {
+                self.check_header(b"")?;
             }
             return Ok(Taken::Other);
         }
-        self.format.split(line, &mut self.fields)?;
+        // Escapes stand for bytes of UTF-8, so the fields are checked only once those are decoded.
+        let line = match self.format.encoding.is_converted() {
+            true => Cow::Owned(self.format.encoding.decode(line)?.into_owned().into_bytes()),
+            false => Cow::Borrowed(line),
+        };
+        if std::mem::replace(&mut self.stage, Stage::Rows) == Stage::Header {
+            return self.check_header(&line).map(|()| Taken::Other);
+        }
+        self.format.split(&line, &mut self.fields)?;
         if self.columns.is_empty() && line.is_empty() {
             self.fields.clear();
         }
         Ok(Taken::Row)
+    }
+
+    fn check_header(&mut self, line: &[u8]) -> Result<()> {
+        // A header that is not checked for its encoding could hide that the file is in UTF-16.
+        let line = checked_utf8(line)?.as_bytes();
+        if self.format.header != Header::MustMatch {
+            return Ok(());
+        }
+        self.format.split(line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line), &mut self.fields)?;
+        let (given, expected) = (self.fields.len(), self.columns.len());
+        if given != expected {
+            bail!(
+                BAD_COPY_FILE_FORMAT,
+                "wrong number of fields in header line: got {given}, expected {expected}"
+            );
+        }
+        for (number, (field, &position)) in (1..).zip(self.fields.iter().zip(&self.columns)) {
+            let expected = &self.table.column(position).name;
+            if field != Some(expected.as_bytes()) {
+                let given = String::from_utf8_lossy(field.unwrap_or_default());
+                bail!(
+                    BAD_COPY_FILE_FORMAT,
+                    "column name mismatch in header line field {number}: got \"{given}\", expected \"{expected}\""
+                );
+            }
+        }
+        Ok(())
     }
 
     fn take_tuple(&mut self, rest: &mut &[u8]) -> Result<Taken> {
@@ -292,7 +321,7 @@ impl CopyIn {
             let value = match fields.next() {
                 None => bail!(BAD_COPY_FILE_FORMAT, "missing data for column \"{}\"", column.name),
                 Some(None) => continue,
-                Some(Some(bytes)) if self.format.encoding == Encoding::Binary => {
+                Some(Some(bytes)) if self.format.syntax == Syntax::Binary => {
                     Value::from_binary(bytes, &column.data_type, context)
                 }
                 Some(Some(bytes)) => checked_utf8(bytes)
@@ -308,11 +337,28 @@ impl CopyIn {
         Ok(())
     }
 
+    fn likely_cause(&self, error: &SqlError) -> Option<&'static str> {
+        let first = self.fields.iter().next().flatten().unwrap_or_default();
+        match error.state {
+            SqlState::CHARACTER_NOT_IN_REPERTOIRE | SqlState::UNTRANSLATABLE_CHARACTER => Some(
+                "Name the file's encoding, as in ENCODING 'WIN1252'. Convert UTF-16 to UTF-8 first.",
+            ),
+            _ if self.line_number == 1 && first.starts_with(BYTE_ORDER_MARK) => {
+                Some("The file begins with a byte order mark. Save it without one.")
+            }
+            _ => None,
+        }
+    }
+
     /// Adds the line to an error, unless the error is about rows that came before it.
     fn locate(&self, error: SqlError) -> SqlError {
+        let error = match self.likely_cause(&error) {
+            Some(hint) if error.hint.is_none() && !self.is_binary() => error.with_hint(hint),
+            _ => error,
+        };
         let is_located = error.context.as_ref().is_some_and(|context| context.starts_with("COPY "));
         let is_late = matches!(self.destination, Destination::Loader(_))
-            && error.state == tidepool_types::SqlState::UNIQUE_VIOLATION;
+            && error.state == SqlState::UNIQUE_VIOLATION;
         if is_located || is_late {
             error
         } else {

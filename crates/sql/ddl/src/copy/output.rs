@@ -5,7 +5,7 @@ use tidepool_query::{Execution, Host, NodeEnum, ast};
 use tidepool_types::{Context, Result, Type, Value, bail, quote_identifier, sql_error};
 
 use super::copied_columns;
-use super::format::{BINARY_SIGNATURE, Encoding, Format, Header};
+use super::format::{BINARY_SIGNATURE, Format, Header, Syntax};
 use crate::context::Ddl;
 use crate::syntax::{inner, refuse, required};
 
@@ -35,15 +35,16 @@ impl CopyOut {
             bail!(FEATURE_NOT_SUPPORTED, "COPY query must have a RETURNING clause")
         };
         let names: Vec<&str> = columns.iter().map(|column| &*column.name).collect();
-        let format = Format::new(statement, &names)?;
+        let format = Format::new(statement, &names, ddl.host.context().client_encoding)?;
         let mut message = Vec::new();
-        if format.encoding == Encoding::Binary {
+        if format.syntax == Syntax::Binary {
             message.extend(BINARY_SIGNATURE.iter().chain(&[0; 8]));
         } else if format.header == Header::Present {
             for (position, name) in names.iter().enumerate() {
                 format.write_field(position, Some(name.as_bytes()), true, &mut message);
             }
             message.push(b'\n');
+            format.encoding.encode_from(0, &mut message)?;
         }
         let types = columns.iter().map(|column| column.data_type.clone()).collect();
         let execution = Some(Execution::new(plan, Vec::new()));
@@ -63,7 +64,7 @@ impl CopyOut {
     }
 
     pub fn is_binary(&self) -> bool {
-        self.format.encoding == Encoding::Binary
+        self.format.syntax == Syntax::Binary
     }
 
     pub fn row_count(&self) -> u64 {
@@ -78,15 +79,17 @@ impl CopyOut {
             return Ok(Some(&self.message));
         }
         let Some(execution) = &mut self.execution else { return Ok(None) };
-        match (execution.next(host).await?, self.format.encoding) {
-            (Some(row), Encoding::Binary) => write_tuple(row, &self.types, &mut self.message)?,
+        match (execution.next(host).await?, self.format.syntax) {
+            (Some(row), Syntax::Binary) => {
+                write_tuple(row, &self.types, host.context(), &mut self.message)?
+            }
             (Some(row), _) => {
                 write_line(row, &self.format, host.context(), &mut self.scratch, &mut self.message)?
             }
-            (None, encoding) => {
+            (None, syntax) => {
                 self.execution = None;
                 self.message.extend((-1_i16).to_be_bytes());
-                return Ok((encoding == Encoding::Binary).then_some(&self.message));
+                return Ok((syntax == Syntax::Binary).then_some(&self.message));
             }
         }
         self.rows += 1;
@@ -139,16 +142,21 @@ fn write_line(
         Value::check_row_size(line.len())?;
     }
     line.push(b'\n');
-    Ok(())
+    format.encoding.encode_from(0, line)
 }
 
-fn write_tuple(row: &[Value], types: &[Type], tuple: &mut Vec<u8>) -> Result<()> {
+fn write_tuple(
+    row: &[Value],
+    types: &[Type],
+    context: &Context,
+    tuple: &mut Vec<u8>,
+) -> Result<()> {
     tuple.extend((row.len() as i16).to_be_bytes());
     for (value, of) in row.iter().zip(types) {
         let start = tuple.len();
         tuple.extend((-1_i32).to_be_bytes());
         if !value.is_null() {
-            value.write_binary(of, tuple)?;
+            value.write_binary(of, context.client_encoding, tuple)?;
             let length = (tuple.len() - start - 4) as i32;
             tuple[start..start + 4].copy_from_slice(&length.to_be_bytes());
             Value::check_row_size(tuple.len())?;

@@ -279,8 +279,10 @@ impl Ddl<'_> {
         } else {
             String::new()
         };
+        // A constraint covers partitions, but no children that merely inherit.
+        let only = if table.partitioning.is_none() { "ONLY" } else { "" };
         let query = format!(
-            "SELECT {columns} FROM {schema}.{name} {filter} GROUP BY {columns} HAVING count(*) > 1"
+            "SELECT {columns} FROM {only} {schema}.{name} {filter} GROUP BY {columns} HAVING count(*) > 1"
         );
         let plan = Plan::new(
             &tidepool_query::parse(&query)?[0].node,

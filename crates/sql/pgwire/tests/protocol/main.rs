@@ -1,14 +1,17 @@
 //! The protocol and sessions, over the engine in memory.
 
 mod chains;
+mod encodings;
 mod extended;
 mod fuzz;
 mod inputs;
 mod limits;
 mod login;
 mod mirror;
+mod newer_clients;
 mod panics;
 mod portals;
 mod scenarios;
 mod server;
 mod sessions;
+mod vanishing;

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use tidepool_catalog::SearchPath;
-use tidepool_types::{Result, SqlState, TimeZone, bail};
+use tidepool_types::{Encoding, Result, SqlState, TimeZone, bail};
 
 use super::definitions::{self, CONFINE_CODE, Definition};
 use super::{Layers, Settings, isolation_named};
@@ -154,6 +154,12 @@ impl Session {
         if self.context.time_zone.name() != settings.get("timezone") {
             self.context.time_zone = TimeZone::parse(settings.get("timezone")).unwrap_or_default();
         }
+        let encoding = settings.chosen("client_encoding").unwrap_or(Encoding::UTF8.name());
+        if self.context.client_encoding.name() != encoding {
+            self.context.client_encoding =
+                Encoding::named(encoding).ok().flatten().unwrap_or_default();
+        }
+        self.client.configure(self.context.client_encoding, settings.keepalive());
         if let Some(transaction) = &self.transaction {
             transaction.set_memory(settings.transaction_memory_bytes);
             transaction.set_increments(settings.increments);

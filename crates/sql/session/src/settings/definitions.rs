@@ -21,7 +21,6 @@ enum Kind {
     Threshold,
     Kilobytes,
     Zone,
-    /// UTF8, or SQL_ASCII, which asks for no conversion and so comes to the same.
     Encoding,
     /// Only the default is supported. It may be spelled with these words, in any order.
     Only(&'static [&'static str]),
@@ -72,6 +71,7 @@ pub(crate) const SERVER_VERSION: &str = concat!("15.0 (tidepool ", env!("CARGO_P
 static ALL: &[Definition] = &[
     setting("application_name", "", Text),
     setting("check_function_bodies", "on", Switch),
+    setting("client_encoding", "UTF8", Encoding),
     setting("client_min_messages", "notice", Choice(MESSAGE_LEVELS)),
     setting("default_transaction_deferrable", "off", Switch),
     setting("default_transaction_isolation", "read committed", Choice(ISOLATION_LEVELS)),
@@ -88,6 +88,9 @@ static ALL: &[Definition] = &[
     setting("search_path", "\"$user\", public", Names),
     setting("session_authorization", "", Text),
     setting("statement_timeout", "0", Milliseconds),
+    setting("tcp_keepalives_count", "3", Integer(0, i32::MAX as i64)),
+    setting("tcp_keepalives_idle", "30", Integer(0, i32::MAX as i64)),
+    setting("tcp_keepalives_interval", "10", Integer(0, i32::MAX as i64)),
     setting(CONFINE_CODE, "off", Switch),
     setting("tidepool.increments", "committing", Choice(&["locked", "committing", "deferred"])),
     setting("tidepool.temporary_table_limit", "2GB", Kilobytes),
@@ -100,7 +103,6 @@ static ALL: &[Definition] = &[
     // Any other value would change results in a way that we don't offer.
     setting("array_nulls", "on", Only(ON)),
     setting("bytea_output", "hex", Only(&["hex"])),
-    setting("client_encoding", "UTF8", Encoding),
     setting("DateStyle", "ISO, MDY", Text),
     setting("debug_print_plan", "off", Only(OFF)),
     setting("default_table_access_method", "heap", Only(&["heap"])),
@@ -191,9 +193,6 @@ static ALL: &[Definition] = &[
         "on",
         Choice(&["local", "remote_write", "remote_apply", "on", "off"]),
     ),
-    setting("tcp_keepalives_count", "3", Integer(0, i32::MAX as i64)),
-    setting("tcp_keepalives_idle", "30", Integer(0, i32::MAX as i64)),
-    setting("tcp_keepalives_interval", "10", Integer(0, i32::MAX as i64)),
     setting("xmloption", "content", Only(&["content"])),
     // Facts.
     setting("autovacuum", "off", Constant),
@@ -354,13 +353,7 @@ impl Definition {
             }
             Kilobytes => kilobytes(value).map(|amount| with_unit(amount, MEMORY_UNITS)),
             Zone => Some(TimeZone::parse(value)?.name().to_owned()),
-            Encoding => {
-                match value.replace(|it: char| !it.is_alphanumeric(), "").to_lowercase().as_str() {
-                    "utf8" | "unicode" => Some("UTF8".to_owned()),
-                    "sqlascii" => Some("SQL_ASCII".to_owned()),
-                    _ => return Err(unsupported()),
-                }
-            }
+            Encoding => tidepool_types::Encoding::named(value)?.map(|it| it.name().to_owned()),
             Only(_) if value.is_empty() && !self.default.is_empty() => None,
             Only(words) => {
                 let mut given = value.split([',', ' ']).filter(|word| !word.is_empty());

@@ -16,7 +16,7 @@ use tidepool_txn::{Increments, Isolation};
 use tidepool_types::{Result, Styles, Type, Value, bail};
 
 use crate::block::Modes;
-use crate::client::{Columns, Severity};
+use crate::client::{Columns, Keepalive, Severity};
 use crate::statement::column;
 
 /// By name in lower case. Roles are kept as their ids, since a name can pass to another role.
@@ -120,6 +120,20 @@ impl Settings {
 
     fn timeout(&self, key: &str) -> Option<Duration> {
         definitions::milliseconds(self.get(key)).filter(|&it| it > 0).map(Duration::from_millis)
+    }
+
+    /// Zero asks for the default. The limits are Linux's.
+    fn keepalive(&self) -> Keepalive {
+        let number = |key, most: u32| {
+            self.chosen(key)?.parse::<u32>().ok().filter(|&it| it > 0).map(|it| it.min(most))
+        };
+        let time = |key| number(key, 32_767).map(|it| Duration::from_secs(it.into()));
+        let usual = Keepalive::default();
+        Keepalive {
+            idle: time("tcp_keepalives_idle").unwrap_or(usual.idle),
+            interval: time("tcp_keepalives_interval").unwrap_or(usual.interval),
+            count: number("tcp_keepalives_count", 127).unwrap_or(usual.count),
+        }
     }
 
     fn role(&self, key: &str) -> Option<ObjectId> {

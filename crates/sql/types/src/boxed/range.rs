@@ -217,8 +217,10 @@ impl Span {
         {
             bytes[0] |= if edge.is_included() { included } else { 0 };
             match edge.value() {
-                Some(value) => put_with_length(value, &of.subtype(), &mut bytes)
-                    .expect("a bound has its subtype"),
+                Some(value) => {
+                    put_with_length(value, &of.subtype(), crate::Encoding::UTF8, &mut bytes)
+                        .expect("a bound has its subtype")
+                }
                 None => bytes[0] |= absent,
             }
         }

@@ -11,7 +11,7 @@ use super::string::{overlay_range, substring_range};
 use super::{Builtin, missing, scalar, value};
 use crate::error::check_work;
 use crate::format::bytes::{from_escaped, from_hex, to_escaped, to_hex};
-use crate::{Context, Result, SqlError, Value, bail, checked_utf8, sql_error};
+use crate::{Context, Encoding, Result, Value, bail, sql_error};
 
 const BYTEA: &str = "bytea -> bytea";
 const BYTEAS: &str = "bytea, bytea -> bytea";
@@ -60,11 +60,17 @@ pub(super) const TABLE: &[Builtin] = &[
     scalar("encode", "bytea, text -> text", encode),
     scalar("decode", "text, text -> bytea", decode),
     scalar("convert_to", "text, name -> bytea", |args, _| {
-        check_utf8(&args[1]).and(joined(&[args[0].as_bytes()?]))
+        joined(&[&Encoding::UTF8.convert(args[0].as_bytes()?, named(&args[1], "destination")?)?])
     })
     .stable(),
     scalar("convert_from", "bytea, name -> text", |args, _| {
-        check_utf8(&args[1]).and_then(|()| value(checked_utf8(args[0].as_bytes()?)?))
+        let text = named(&args[1], "source")?.decode(args[0].as_bytes()?)?;
+        Value::check_size(text.len()).and_then(|()| value(&*text))
+    })
+    .stable(),
+    scalar("convert", "bytea, name, name -> bytea", |args, _| {
+        let (source, target) = (named(&args[1], "source")?, named(&args[2], "destination")?);
+        joined(&[&source.convert(args[0].as_bytes()?, target)?])
     })
     .stable(),
     scalar("md5", "text -> text; bytea -> text", |args, _| {
@@ -131,9 +137,9 @@ fn decode(args: &[Value], _: &Context) -> Result<Value> {
     })
 }
 
-fn check_utf8(encoding: &Value) -> Result<()> {
-    match encoding.as_str()?.to_ascii_lowercase().replace(['-', '_'], "").as_str() {
-        "utf8" | "unicode" => Ok(()),
-        _ => Err(SqlError::unsupported("an encoding other than UTF8")),
-    }
+fn named(name: &Value, role: &str) -> Result<Encoding> {
+    let name = name.as_str()?;
+    Encoding::named(name)?.ok_or_else(|| {
+        sql_error!(INVALID_PARAMETER_VALUE, "invalid {role} encoding name \"{name}\"")
+    })
 }

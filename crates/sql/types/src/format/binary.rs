@@ -5,8 +5,8 @@ use std::sync::Arc;
 use super::bytes;
 use crate::datetime::{self, DAY};
 use crate::{
-    Array, Boxed, CastContext, Context, Dimension, Interval, Network, Numeric, RecordType, Result,
-    SqlError, Type, Value, bail, cast, sql_error,
+    Array, Boxed, CastContext, Context, Dimension, Encoding, Interval, Network, Numeric,
+    RecordType, Result, SqlError, Type, Value, bail, cast, sql_error,
 };
 
 const JSONB_VERSION: u8 = 1;
@@ -62,11 +62,22 @@ impl Value {
             {
                 bail!(INVALID_BINARY_REPRESENTATION, "unsupported jsonb version number")
             }
-            _ if of.is_boxed() => Boxed::from_binary(input, of, context)?.into(),
+            _ if of.is_boxed() && *of != Type::Citext => {
+                let (encoding, given) = (context.client_encoding, *input);
+                let boxed = Boxed::from_binary(input, of, context).map(Value::from);
+                encoding.check_unconverted(|| match &boxed {
+                    Ok(value) => value.to_text(context).to_string(),
+                    Err(_) => String::from_utf8_lossy(given).into_owned(),
+                })?;
+                boxed?
+            }
             _ if of.is_object_name() => {
                 context.object_numbered(of, u32::from_be_bytes(take(input)?))
             }
-            _ => Value::parse_unfitted(checked_utf8(std::mem::take(input))?, of, context)?,
+            _ => {
+                let text = context.client_encoding.decode(std::mem::take(input))?;
+                Value::parse_unfitted(&text, of, context)?
+            }
         };
         if !input.is_empty() {
             bail!(INVALID_BINARY_REPRESENTATION, "incorrect binary data format for type {of}");
@@ -75,7 +86,8 @@ impl Value {
     }
 
     /// Appends the binary format, without a length. NULL appends nothing.
-    pub fn write_binary(&self, of: &Type, output: &mut Vec<u8>) -> Result<()> {
+    pub fn write_binary(&self, of: &Type, encoding: Encoding, output: &mut Vec<u8>) -> Result<()> {
+        let start = output.len();
         match self {
             Value::Null | Value::Void => {}
             Value::Int(number) => match of {
@@ -88,11 +100,14 @@ impl Value {
             Value::Float8(number) => output.extend(number.to_be_bytes()),
             Value::Numeric(number) => number.write_binary(output),
             Value::Text(text) if matches!(of, Type::JsonPath | Type::Ltree | Type::Lquery) => {
-                output.extend([JSONB_VERSION].iter().chain(text.as_bytes()))
+                output.extend([JSONB_VERSION].iter().chain(text.as_bytes()));
+                encoding.encode_from(start, output)?;
             }
             Value::Text(text) if *of == Type::Char => output.push(text.bytes().next().unwrap_or(0)),
-            Value::Text(_) | Value::Bpchar(_) | Value::Json(_) | Value::Bytea(_) => {
-                output.extend(self.as_bytes()?)
+            Value::Bytea(_) => output.extend(self.as_bytes()?),
+            Value::Text(_) | Value::Bpchar(_) | Value::Json(_) => {
+                output.extend(self.as_bytes()?);
+                encoding.encode_from(start, output)?;
             }
             Value::Date(days) => output.extend(days.to_be_bytes()),
             Value::Time(micros) | Value::Timestamp(micros) | Value::TimestampTz(micros) => {
@@ -105,13 +120,24 @@ impl Value {
             Value::Jsonb(document) => {
                 output.push(JSONB_VERSION);
                 output.extend(document.to_string().bytes());
+                encoding.encode_from(start, output)?;
             }
-            Value::Boxed(boxed) if let Boxed::Xml(text) = &**boxed => {
-                output.extend(super::xml::shown(text).bytes())
+            Value::Boxed(boxed) if let Boxed::Citext(text) = &**boxed => {
+                output.extend(text.bytes());
+                encoding.encode_from(start, output)?;
             }
-            Value::Boxed(boxed) => output.extend(boxed.to_binary()),
+            Value::Boxed(boxed) => {
+                encoding.check_unconverted(|| self.to_text(&Context::default()).to_string())?;
+                match &**boxed {
+                    Boxed::Xml(text) => output.extend(super::xml::shown(text).bytes()),
+                    _ => output.extend(boxed.to_binary()),
+                }
+            }
             Value::Object(object) => output.extend(object.oid.to_be_bytes()),
-            Value::Enum(label) => output.extend(label.name.bytes()),
+            Value::Enum(label) => {
+                output.extend(label.name.bytes());
+                encoding.encode_from(start, output)?;
+            }
             Value::Array(array) => {
                 let element = of.element().ok_or_else(|| self.is_not(&of.to_string()))?;
                 let has_nulls = array.elements.iter().any(Value::is_null);
@@ -122,13 +148,13 @@ impl Value {
                 array
                     .elements
                     .iter()
-                    .try_for_each(|value| put_with_length(value, element, output))?;
+                    .try_for_each(|value| put_with_length(value, element, encoding, output))?;
             }
             Value::Record(record) => {
                 output.extend((record.values.len() as i32).to_be_bytes());
                 for ((_, field), value) in record.of.fields.iter().zip(&record.values) {
                     output.extend(field.oid().to_be_bytes());
-                    put_with_length(value, field, output)?;
+                    put_with_length(value, field, encoding, output)?;
                 }
             }
         }
@@ -230,11 +256,16 @@ pub(crate) fn take_with_length(input: &mut &[u8], of: &Type, context: &Context) 
     }
 }
 
-pub(crate) fn put_with_length(value: &Value, of: &Type, output: &mut Vec<u8>) -> Result<()> {
+pub(crate) fn put_with_length(
+    value: &Value,
+    of: &Type,
+    encoding: Encoding,
+    output: &mut Vec<u8>,
+) -> Result<()> {
     output.extend((-1_i32).to_be_bytes());
     if !value.is_null() {
         let start = output.len();
-        value.write_binary(of, output)?;
+        value.write_binary(of, encoding, output)?;
         let length = (output.len() - start) as i32;
         output[start - 4..start].copy_from_slice(&length.to_be_bytes());
     }

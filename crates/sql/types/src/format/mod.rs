@@ -3,6 +3,7 @@
 pub(crate) mod binary;
 pub(crate) mod bytes;
 pub(crate) mod composite;
+mod encoding;
 mod field;
 mod key;
 mod quote;
@@ -12,6 +13,7 @@ pub(crate) mod xml;
 use std::fmt;
 
 pub use self::binary::checked_utf8;
+pub use self::encoding::Encoding;
 pub use self::key::KeyOrder;
 pub use self::quote::{quote_identifier, quote_literal};
 pub use self::text::parse_bool;

@@ -1,0 +1,102 @@
+//! Ending the session of a client whose machine has vanished, so that its locks are freed.
+//!
+//! A client counts as gone when its kernel has answered nothing for a while, though it was asked
+//! several times. The kernel of a live client answers even if the program reads nothing.
+//!
+//! TCP's keepalive alone is not enough. It sends no probe while an answer is on its way, and a
+//! session that waits for a lock does not look at its socket. `TCP_USER_TIMEOUT` would also cut off
+//! a live client that has let its window fill. So a task for each connection asks the kernel.
+
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
+use std::rc::{Rc, Weak};
+use std::sync::Arc;
+use std::time::Duration;
+
+use socket2::{SockRef, TcpKeepalive};
+use tidepool_session::Keepalive;
+use tidepool_txn::{EngineError, Interrupt};
+use tokio::net::TcpStream;
+use tokio::task::{AbortHandle, spawn_local};
+
+use crate::backend::Output;
+
+/// Linux's numbers, which the C library does not have.
+const TCP_RTO_MAX_MS: libc::c_int = 44;
+const TCP_CLOSE: u8 = 7;
+
+/// Has the kernel ask a silent client whether it is there.
+#[allow(unsafe_code, reason = "no library wraps TCP_RTO_MAX_MS")]
+pub(crate) fn configure(stream: &TcpStream, keepalive: Keepalive) -> io::Result<()> {
+    // A full window is probed ever more rarely, up to two minutes apart. Linux 6.15 can cap that.
+    let longest_pause = keepalive.interval.as_millis().min(120_000) as libc::c_int;
+    // SAFETY: the pointer and the length are those of a live integer, which the call only reads.
+    unsafe {
+        let (value, length) = ((&raw const longest_pause).cast(), size_of::<libc::c_int>() as _);
+        libc::setsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MAX_MS, value, length)
+    };
+    let probes = TcpKeepalive::new()
+        .with_time(keepalive.idle)
+        .with_interval(keepalive.interval)
+        .with_retries(keepalive.count);
+    SockRef::from(stream).set_tcp_keepalive(&probes)
+}
+
+/// Watches a connection until it is dropped.
+pub(crate) struct Watch(AbortHandle);
+
+impl Watch {
+    /// `None` for a client within this process.
+    pub fn start(output: &Rc<Output>, interrupt: &Arc<Interrupt>) -> Option<Watch> {
+        let client = output.socket.tcp()?.peer_addr().ok();
+        let watching = watch(Rc::downgrade(output), interrupt.clone(), client);
+        Some(Watch(spawn_local(watching).abort_handle()))
+    }
+}
+
+impl Drop for Watch {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+async fn watch(
+    output: Weak<Output>,
+    interrupt: Arc<Interrupt>,
+    client: Option<SocketAddr>,
+) -> Option<()> {
+    loop {
+        let keepalive = output.upgrade()?.keepalive();
+        let state = tcp_info(&*output.upgrade()?.socket.tcp()?)?;
+        if has_vanished(&state, keepalive) {
+            tracing::warn!(?client, "ending the session of a client that has vanished");
+            interrupt.raise(EngineError::Terminated);
+            return None;
+        }
+        // A long interval must not hide a later, shorter one.
+        tokio::time::sleep(keepalive.interval.min(Keepalive::default().interval)).await;
+    }
+}
+
+fn has_vanished(state: &libc::tcp_info, Keepalive { idle, interval, count }: Keepalive) -> bool {
+    let silence = state.tcpi_last_ack_recv.min(state.tcpi_last_data_recv);
+    let unanswered = state.tcpi_retransmits.max(state.tcpi_probes);
+    // The last of those may have been sent just now, so one alone says nothing.
+    let was_asked = u32::from(unanswered) >= count.max(2);
+    state.tcpi_state == TCP_CLOSE
+        || was_asked && Duration::from_millis(silence.into()) >= idle + interval * count
+}
+
+#[allow(unsafe_code, reason = "no library wraps TCP_INFO")]
+fn tcp_info(stream: &TcpStream) -> Option<libc::tcp_info> {
+    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: the structure holds only integers, and the kernel writes at most `length` bytes of it.
+    unsafe {
+        let mut state: libc::tcp_info = std::mem::zeroed();
+        let (socket, space) = (stream.as_raw_fd(), (&raw mut state).cast());
+        let outcome =
+            libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, space, &raw mut length);
+        (outcome == 0).then_some(state)
+    }
+}
