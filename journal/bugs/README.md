@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 396: 352 fixed, 9 refused, 23 left, 12 no bug.
+Of 396: 353 fixed, 9 refused, 22 left, 12 no bug.
 
 ## backups
 
@@ -367,7 +367,7 @@ Of 396: 352 fixed, 9 refused, 23 left, 12 no bug.
 | wrong | [An EXCEPTION block caught a result that did not fit its type, and undid its writes](handler-catches-the-cast-of-return.md) | fixed |
 | wrong | [hstore of a row with a constant timestamptz was folded into a shared plan](hstore-of-a-row-was-folded.md) | fixed |
 | wrong | [width_bucket, DISTINCT aggregates and the order of jsonb ignored an ICU collation](icu-collation-was-ignored.md) | fixed |
-| wrong | [A DELETE leaves an index entry behind if an IMMUTABLE function has changed its answer](index-of-a-function-that-is-not-immutable.md) | left |
+| wrong | [A DELETE left an index entry behind if an IMMUTABLE function had changed its answer](index-of-a-function-that-is-not-immutable.md) | fixed |
 | wrong | [Partitions by ranges of jsonb ignored the database's ICU collation](jsonb-ranges-ignore-icu.md) | refused |
 | wrong | [In a procedure, any CALL, SET or DDL made the loops around it read all their rows](loop-is-read-at-any-call.md) | fixed |
 | wrong | [A foreign key acted before the triggers of a row that moved to another partition](moved-row-cascades-too-early.md) | fixed |

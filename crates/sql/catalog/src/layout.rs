@@ -7,6 +7,8 @@
 //!         row = integer n: the table key is the last n bytes of the key
 //!             | bytes: the table key
 //! GIN     key = a term, then the table key; the row is as above
+//! reverse key = the table key
+//!         row = bytes or null: an exclusion constraint's lock, then bytes: the key of each entry
 //! ```
 //!
 //! The parts tell a row apart if the index is unique and none is null, or if they end with the
@@ -75,6 +77,38 @@ pub struct IndexEntry {
     pub row: Row,
     /// Whether another row could have the same key, which would be a unique violation.
     pub may_collide: bool,
+}
+
+/// What an index holds for one row, as its [`Index::reverse_tree`] remembers it.
+///
+/// **Invariant:** the index has an entry for a row if and only if the row's list names it. Both are
+/// written by one commit. A row that has no entries has no list.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct EntryList {
+    /// In order.
+    pub keys: Vec<Key>,
+    /// What the rows that could clash with this one under an exclusion constraint lock.
+    pub exclusion_lock: Option<Key>,
+}
+
+impl EntryList {
+    pub fn encode(&self) -> Result<Row> {
+        let lock = self.exclusion_lock.as_deref().map_or(Field::Null, Field::Bytes);
+        let row =
+            Row::from_iter([lock].into_iter().chain(self.keys.iter().map(|it| Field::Bytes(it))));
+        if row.len() > Row::MAX_BYTES {
+            bail!(PROGRAM_LIMIT_EXCEEDED, "a row has too many index entries: {}", self.keys.len());
+        }
+        Ok(row)
+    }
+
+    pub fn decode(row: Option<&Row>) -> EntryList {
+        let mut keys = row.into_iter().flat_map(|row| row.fields()).map(|field| match field {
+            Field::Bytes(key) => Some(Key::from(key)),
+            _ => None,
+        });
+        EntryList { exclusion_lock: keys.next().flatten(), keys: keys.flatten().collect() }
+    }
 }
 
 impl IndexPart {

@@ -60,7 +60,7 @@ pub use garbage::{collect_garbage, entry as garbage_entry, listed_tree};
 pub use inventory::{
     CATALOG_TREES, RESTORE_STATE, inventory, standby_mark, table_locks_of_changes, trees_named_by,
 };
-pub use layout::IndexEntry;
+pub use layout::{EntryList, IndexEntry};
 pub use names::{MAX_NAME_BYTES, split_identifiers};
 pub use object::{
     Aggregation, Callee, Extension, Function, Language, Object, ObjectId, Parameter, ParameterMode,

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! key = the database's id, or 0 for a shared object, and the object's: 4 bytes each, big-endian
-//! row = format: integer, definition: bytes (postcard)
+//! row = format: integer, definition: bytes (postcard), and perhaps an annex: bytes (postcard)
 //! ```
 //!
 //! A new database has no rows. Its first schemas, role and databases are built in, and a stored
@@ -59,15 +59,19 @@ pub(crate) fn change(id: ObjectId, object: Option<&Object>) -> Change {
         object.map(crate::type_links::unlinked)
     };
     let definition = postcard::to_stdvec(&object).expect("definitions are plain data");
-    // A view is also a part of a materialized one, so nothing can be added at its end.
-    let triggers = match &object {
+    // A view or an index is a part of another definition, so nothing can be added at its end.
+    let annex = match &object {
+        Some(Object::Table(table)) if table.indexes.iter().any(|it| it.reverse_tree.is_some()) => {
+            let trees = Vec::from_iter(table.indexes.iter().map(|index| index.reverse_tree));
+            postcard::to_stdvec(&trees).ok()
+        }
         Some(Object::View(view)) if !view.triggers.is_empty() => {
             postcard::to_stdvec(&view.triggers).ok()
         }
         _ => None,
     };
     let fields = [Field::Integer(FORMAT), Field::Bytes(&definition)];
-    Change::Put(Row::from_iter(fields.into_iter().chain(triggers.as_deref().map(Field::Bytes))))
+    Change::Put(Row::from_iter(fields.into_iter().chain(annex.as_deref().map(Field::Bytes))))
 }
 
 pub(crate) fn decode(row: &[u8]) -> Result<Option<Object>> {
@@ -76,11 +80,17 @@ pub(crate) fn decode(row: &[u8]) -> Result<Option<Object>> {
         (Some(Field::Integer(FORMAT)), Some(Field::Bytes(definition))) => {
             let mut object = postcard::from_bytes(&[definition, &[0; LATER_FIELDS]].concat())
                 .map_err(|_| unreadable())?;
-            if let (Some(Object::View(view)), Some(Field::Bytes(triggers))) =
-                (&mut object, fields.next())
-            {
-                std::sync::Arc::make_mut(view).triggers =
-                    postcard::from_bytes(triggers).map_err(|_| unreadable())?;
+            match (&mut object, fields.next()) {
+                (Some(Object::View(view)), Some(Field::Bytes(annex))) => {
+                    std::sync::Arc::make_mut(view).triggers =
+                        postcard::from_bytes(annex).map_err(|_| unreadable())?;
+                }
+                (Some(Object::Table(table)), Some(Field::Bytes(annex))) => {
+                    let trees: Vec<_> = postcard::from_bytes(annex).map_err(|_| unreadable())?;
+                    let indexes = std::sync::Arc::make_mut(table).indexes.iter_mut();
+                    indexes.zip(trees).for_each(|(index, tree)| index.reverse_tree = tree);
+                }
+                _ => {}
             }
             if let Some(Object::Table(table)) = &mut object
                 && table.old_indexes.is_none()

@@ -216,8 +216,15 @@ impl Table {
             .map(|member| member.1)
     }
 
+    /// That of its rows, then that of each index, and then the [`Index::reverse_tree`]s.
     pub fn trees(&self) -> impl Iterator<Item = TreeId> {
-        std::iter::once(self.tree).chain(self.indexes.iter().map(|index| index.tree))
+        let of_indexes = self.indexes.iter().map(|index| index.tree);
+        let reverse = self.indexes.iter().filter_map(|index| index.reverse_tree);
+        std::iter::once(self.tree).chain(of_indexes).chain(reverse)
+    }
+
+    pub fn trees_mut(&mut self) -> impl Iterator<Item = &mut TreeId> {
+        std::iter::once(&mut self.tree).chain(self.indexes.iter_mut().flat_map(Index::trees_mut))
     }
 }
 
@@ -326,6 +333,10 @@ pub struct Index {
     /// See [`Table::options`].
     pub options: Vec<String>,
     pub comment: Option<String>,
+    /// If a row's entries can't be found by computing them again, as when a user's function says
+    /// IMMUTABLE but isn't: holds an [`crate::EntryList`] for each row. It is stored beside the rest.
+    #[serde(skip)]
+    pub reverse_tree: Option<TreeId>,
 }
 
 /// A hash, BRIN or GiST index gives no result that a B-tree would not, and is stored as one.
@@ -363,6 +374,19 @@ impl IndexMethod {
 }
 
 impl Index {
+    pub fn trees_mut(&mut self) -> impl Iterator<Item = &mut TreeId> {
+        std::iter::once(&mut self.tree).chain(&mut self.reverse_tree)
+    }
+
+    /// Its expressions and its predicate.
+    pub fn texts(&self) -> impl Iterator<Item = &StoredSql> {
+        let parts = self.parts.iter().filter_map(|part| match &part.source {
+            IndexSource::Expression(text) => Some(text),
+            IndexSource::Column(_) => None,
+        });
+        parts.chain(&self.predicate)
+    }
+
     pub fn is_inverted(&self) -> bool {
         // These values may be too long for a key, and are searched by their terms.
         let has_terms = |part: &IndexPart| {

@@ -203,9 +203,9 @@ impl CatalogSession {
             match table.on_commit {
                 OnCommit::Drop => doomed.push(table.id),
                 OnCommit::DeleteRows if may_have_rows() => {
-                    let mut emptied = Table { tree: self.new_tree()?, ..Table::clone(table) };
-                    for index in &mut emptied.indexes {
-                        index.tree = self.new_tree()?;
+                    let mut emptied = Table::clone(table);
+                    for tree in emptied.trees_mut() {
+                        *tree = self.new_tree()?;
                     }
                     self.put(emptied);
                 }

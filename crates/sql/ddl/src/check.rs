@@ -4,7 +4,7 @@
 //! batch is compared at a snapshot of its own, and none is kept for long.
 
 use tidepool_base::{Key, KeyRange, RowBatch, TreeId};
-use tidepool_catalog::{Index, ObjectId, Table};
+use tidepool_catalog::{EntryList, Index, ObjectId, Table};
 use tidepool_query::TableLayout;
 use tidepool_txn::{RowKey, View};
 use tidepool_types::{Result, Value};
@@ -35,6 +35,9 @@ impl Ddl<'_> {
             while let Some((view, batch)) = self.next_batch(tree, &mut start).await? {
                 let fault = match position.checked_sub(1) {
                     None => self.check_rows(&layout, &view, &batch).await?,
+                    Some(index) if index >= table.indexes.len() => {
+                        check_lists(&table, tree, &view, &batch).await?
+                    }
                     Some(index) => self.check_entries(&layout, index, &view, &batch).await?,
                 };
                 if fault.is_some() {
@@ -72,9 +75,14 @@ impl Ddl<'_> {
                 )));
             }
             for (position, index) in table.indexes.iter().enumerate() {
-                for entry in layout.index_entries(self.host, position, &values, key).await? {
+                let entries = layout.index_entries(self.host, position, &values, key).await?;
+                if let Some(tree) = index.reverse_tree.filter(|_| !entries.is_empty()) {
+                    keys.push(RowKey { tree, key: key.into() });
+                    expected.push((None, &index.name, key));
+                }
+                for entry in entries {
                     keys.push(RowKey { tree: index.tree, key: entry.key });
-                    expected.push((entry.row, &index.name, key));
+                    expected.push((Some(entry.row), &index.name, key));
                 }
             }
         }
@@ -82,7 +90,7 @@ impl Ddl<'_> {
         let missing = expected
             .into_iter()
             .zip(stored)
-            .find(|((row, ..), stored)| stored.as_ref() != Some(row));
+            .find(|((row, ..), stored)| stored.is_none() || row.is_some() && stored != row);
         Ok(missing.map(|((_, index, key), _)| {
             format!("index \"{index}\" lacks the row at key {:?}", Key::from(key))
         }))
@@ -126,4 +134,19 @@ impl Ddl<'_> {
         let mut values = Vec::with_capacity(table.columns.len());
         table.decode_row(row, &mut values).map(|()| values)
     }
+}
+
+/// Each entry that a reverse tree lists must be in its index.
+async fn check_lists(
+    table: &Table,
+    tree: TreeId,
+    view: &View,
+    lists: &RowBatch,
+) -> Result<Option<String>> {
+    let index = table.indexes.iter().find(|it| it.reverse_tree == Some(tree)).expect("it is one");
+    let listed = lists.iter().flat_map(|(_, list)| EntryList::decode(Some(&list.into())).keys);
+    let keys = Vec::from_iter(listed.map(|key| RowKey { tree: index.tree, key }));
+    let missing = view.get_all(&keys).await?.iter().position(Option::is_none);
+    Ok(missing
+        .map(|at| format!("index \"{}\" lacks its entry at key {:?}", index.name, keys[at].key)))
 }

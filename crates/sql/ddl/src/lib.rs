@@ -181,6 +181,17 @@ pub async fn create_table_as(
     Box::pin(ddl.fill_new_table(into, Ok(plan), inputs, statement.if_not_exists)).await.map(stored)
 }
 
+/// The tables that an earlier release has left in need of [`upgrade`].
+pub fn tables_to_upgrade(catalog: &tidepool_catalog::Catalog) -> Vec<ObjectId> {
+    let old = catalog.tables().filter(|it| bulk::lacks_reverse_tree(catalog, it).is_some());
+    old.map(|table| table.id).collect()
+}
+
+/// Needs no privilege, and does nothing if another connection has come first.
+pub async fn upgrade(host: &mut dyn Host, table: ObjectId) -> Result<()> {
+    Box::pin(Ddl::begin(host).await?.add_reverse_trees(table)).await
+}
+
 /// Whether the statement has to be all of its transaction.
 pub fn runs_alone(statement: &NodeEnum) -> bool {
     match statement {

@@ -42,6 +42,9 @@ impl Ddl<'_> {
         for (index, copy) in original.indexes.iter().zip(&mut copy.indexes) {
             if !keys_change && !index.reads.iter().any(changes) {
                 copy.tree = self.copy_of_tree(index.tree, unchanged).await?;
+                if let Some(tree) = index.reverse_tree {
+                    copy.reverse_tree = Some(self.copy_of_tree(tree, unchanged).await?);
+                }
                 continue;
             }
             refuse(

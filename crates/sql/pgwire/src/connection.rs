@@ -92,6 +92,7 @@ impl<'a> Connection<'a> {
     }
 
     async fn run(&mut self) -> Farewell {
+        Box::pin(self.session.upgrade_tables()).await;
         self.ready();
         loop {
             if let Err(farewell) = self.step().await {

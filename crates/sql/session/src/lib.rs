@@ -38,6 +38,7 @@ mod speculation;
 mod statement;
 mod statistics;
 mod subtransaction;
+mod upgrade;
 mod utility;
 mod views;
 mod vouching;

@@ -174,6 +174,28 @@ fn its_indexes_on_expressions_that_have_changed_are_not_trusted_until_rebuilt() 
 }
 
 #[test]
+fn its_indexes_on_functions_lose_the_entries_that_it_left_behind() {
+    let written = Written::named("old-functions");
+    let cluster = crate::backups::restore(&written.0.path().join("archive"), &[]);
+    let client = &mut cluster.connect(0);
+    rows(client, "DELETE FROM closings WHERE id = 2; SET timezone = 'Asia/Tokyo'");
+    let early = "SELECT total FROM closings WHERE day_of(at) > '2030-01-01' AND total IN (0, 2, 3)";
+    assert!(rows(client, &format!("EXPLAIN {early}")).concat().contains("early"));
+    assert_eq!(rows(client, early), ["3"]);
+    let close = |id, day| format!("INSERT INTO closings VALUES ({id}, '2030-01-0{day} 12:00')");
+    for day in [2, 4, 6] {
+        rows(client, &close(-day, day));
+    }
+    // The other rows keep the keys that their writers' time zone gave them.
+    assert_eq!(sqlstate(client, &close(-8, 8)), "23505");
+    rows(client, "DELETE FROM closings WHERE id = 1");
+    assert_eq!(
+        rows(client, "SELECT coalesce(tidepool_check_table('closings'), 'sound')"),
+        ["sound"]
+    );
+}
+
+#[test]
 fn its_archive_is_not_hidden_by_the_backup_of_a_younger_cluster() {
     let (written, stranger) = (Written::named("written"), start("--nodes 1"));
     let refusal = fail(&mut written.archive(stranger.tidepool(&["backup", "--to"])));

@@ -22,7 +22,7 @@ pub const COMMITS_IN_FLIGHT: usize = 12;
 /// a sorted run, the more entries go to each leaf that it visits.
 pub const UNSORTED_BYTES: usize = 32 << 20;
 
-/// Entries on their way to a table's trees: the rows, then each index's.
+/// Entries on their way to a table's trees, in the order of [`Table::trees`].
 pub struct Runs(pub Vec<Run>);
 
 impl Runs {
@@ -58,8 +58,12 @@ impl Runs {
         values: &[Value],
         key: &[u8],
     ) -> Result<()> {
-        for entry in layout.index_entries(ddl.host, index, values, key).await? {
-            self.0[index + 1].push(&entry.key, &entry.row);
+        let (entries, list) = layout.listed_entries(ddl.host, index, values, key).await?;
+        entries.iter().for_each(|entry| self.0[index + 1].push(&entry.key, &entry.row));
+        if let Some(list) = list {
+            let table = layout.table();
+            let at = table.trees().position(|it| Some(it) == table.indexes[index].reverse_tree);
+            self.0[at.expect("it has a list")].push(key, &list.encode()?);
         }
         Ok(())
     }
@@ -224,7 +228,7 @@ pub fn duplicate(
         Some(index) => (index.name.as_str(), index.part_texts(table), values_in_key(index, key)),
         None => {
             let mut all = Vec::new();
-            let values = table.decode_row(row, &mut all).ok();
+            let values = table.decode_row(row, &mut all).ok().filter(|()| tree == table.tree);
             let values = values.map(|()| {
                 table.key_columns().iter().map(|&at| all[usize::from(at)].clone()).collect()
             });

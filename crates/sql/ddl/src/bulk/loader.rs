@@ -150,12 +150,9 @@ impl Loader {
     /// Whether the entries that were made are still right for the table as it is now.
     fn fits(&self, ddl: &Ddl<'_>, now: &Table) -> bool {
         let shape = |table: &Table| {
-            let mut table =
-                Table { tree: TreeId::default(), rebuilds: 0, comment: None, ..table.clone() };
-            table
-                .indexes
-                .iter_mut()
-                .for_each(|index| (index.tree, index.ready) = Default::default());
+            let mut table = Table { rebuilds: 0, comment: None, ..table.clone() };
+            table.trees_mut().for_each(|tree| *tree = TreeId::default());
+            table.indexes.iter_mut().for_each(|index| index.ready = false);
             Table { access: now.access.clone(), ..table }
         };
         shape(now) == shape(&self.table)
@@ -308,7 +305,7 @@ fn can_go_on_filling(ddl: &Ddl<'_>, table: &Table) -> bool {
 async fn insert_run(ddl: &Ddl<'_>, table: &Table, tree: TreeId, run: &Run) -> Result<()> {
     let may_collide = match table.indexes.iter().find(|index| index.tree == tree) {
         Some(index) => index.unique,
-        None => table.primary_key.is_some(),
+        None => tree == table.tree && table.primary_key.is_some(),
     };
     let mut sorted = run.sorted();
     loop {

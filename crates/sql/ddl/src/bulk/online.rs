@@ -216,7 +216,11 @@ impl Ddl<'_> {
         // A TRUNCATE, load or rewrite has come in between, so the position means nothing.
         let start = progress.next.clone().filter(|_| progress.trees == trees);
         let (layout, mut shown) = (self.layout_of(&table)?, progress.shown);
-        let next = self.index_stretch(&layout, start.unwrap_or_default(), &mut shown).await?;
+        let start = start.unwrap_or_default();
+        let next = match table.indexes[0].reverse_tree {
+            Some(_) => self.list_stretch(&layout, start, &mut shown).await?,
+            None => self.index_stretch(&layout, start, &mut shown).await?,
+        };
         // Errands have done the writing, so no commit will notice if the table lock is gone.
         self.transaction.vouch()?;
         Ok(Progress { trees, next, shown })

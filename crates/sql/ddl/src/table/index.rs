@@ -248,7 +248,14 @@ impl Ddl<'_> {
                 return Err(duplicate_constraint(table, &index.name));
             }
         }
-        (index.id, index.tree) = (self.session.new_id().await?, self.session.new_tree()?);
+        index.id = self.session.new_id().await?;
+        self.give_trees(table, index)
+    }
+
+    fn give_trees(&self, table: &Table, index: &mut Index) -> Result<()> {
+        let is_needed = crate::bulk::needs_reverse_tree(&self.catalog(), table, index);
+        index.reverse_tree = is_needed.then(|| self.session.new_tree()).transpose()?;
+        index.tree = self.session.new_tree()?;
         Ok(())
     }
 
@@ -336,14 +343,15 @@ impl Ddl<'_> {
                 Box::pin(self.rebuild_indexes(Found { id, holder })).await?;
             }
         }
-        let mut table = Table::clone(&*self.table(found.holder)?);
-        let mut built = Vec::new();
+        let old = self.table(found.holder)?;
+        let (mut table, mut built) = (Table::clone(&old), Vec::new());
         for index in table
             .indexes
             .iter_mut()
             .filter(|index| found.id == found.holder || found.id == index.id)
         {
-            (index.tree, index.ready) = (self.session.new_tree()?, true);
+            self.give_trees(&old, index)?;
+            index.ready = true;
             built.push(index.id);
         }
         table.old_indexes.iter_mut().for_each(|old| old.retain(|id| !built.contains(id)));
@@ -374,6 +382,7 @@ pub(super) fn index_over(table: &Table, columns: &[u16]) -> Result<Index> {
         reads: columns.to_vec(),
         ready: false,
         comment: None,
+        reverse_tree: None,
     })
 }
 

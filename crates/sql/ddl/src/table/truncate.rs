@@ -86,9 +86,9 @@ impl Ddl<'_> {
     }
 
     pub fn renew_trees(&self, table: &mut Table) -> Result<()> {
-        (table.tree, table.old_indexes) = (self.session.new_tree()?, Some(Vec::new()));
-        for index in &mut table.indexes {
-            index.tree = self.session.new_tree()?;
+        table.old_indexes = Some(Vec::new());
+        for tree in table.trees_mut() {
+            *tree = self.session.new_tree()?;
         }
         Ok(())
     }

@@ -224,6 +224,11 @@ impl Binder<'_> {
                 predicate,
                 is_inverted: index.is_inverted(),
                 is_doubtful,
+                may_have_leftovers: index.reverse_tree.is_none()
+                    && index
+                        .texts()
+                        .flat_map(|it| &it.uses)
+                        .any(|&id| self.catalog.function(id).is_some()),
             });
         }
         Ok(shapes)

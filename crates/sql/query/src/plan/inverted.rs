@@ -9,7 +9,9 @@ use crate::node::{Scan, TermSearch};
 pub(super) fn searches(scan: &Scan, conditions: &[Expr]) -> Vec<TermSearch> {
     let mut found = Vec::new();
     for (position, (index, shape)) in scan.of.table.indexes.iter().zip(&*scan.indexes).enumerate() {
-        if !(index.ready && shape.is_inverted && shape.includes(conditions)) {
+        if shape.may_have_leftovers
+            || !(index.ready && shape.is_inverted && shape.includes(conditions))
+        {
             continue;
         }
         for (operator, column, value) in conditions.iter().filter_map(as_search) {

@@ -4,7 +4,7 @@
 //! commits, and then compares its row with the newest rows that have them. Writers of one room
 //! take turns, and others do not meet.
 
-use tidepool_base::KeyRange;
+use tidepool_base::{Key, KeyRange};
 use tidepool_catalog::{Index, Table, value_list};
 use tidepool_txn::{LockMode, RowKey};
 use tidepool_types::{Function, Result, Value, sql_error};
@@ -21,9 +21,13 @@ impl TableLayout {
         new: Option<&[Value]>,
     ) -> Result<()> {
         for (position, index) in self.table.indexes.iter().enumerate() {
-            let Some(operators) = self.table.exclusion(index.id) else { continue };
+            let is_unchanged = |(old, new)| self.has_same_inputs(position, old, new);
+            if self.table.exclusion(index.id).is_none() || old.zip(new).is_some_and(is_unchanged) {
+                continue;
+            }
             let mut sides = Vec::new();
-            for row in [old, new] {
+            // A reverse tree has told what to lock for the old row.
+            for row in [old.filter(|_| index.reverse_tree.is_none()), new] {
                 sides.push(match row {
                     Some(row) => self.excluding_parts(host, position, row).await?,
                     None => None,
@@ -33,11 +37,7 @@ impl TableLayout {
                 continue;
             }
             // The old values are locked too, so that a rival waits to hear whether they are gone.
-            for parts in sides.iter().flatten() {
-                let equal = parts.iter().zip(operators).filter(|it| it.1 == "=").map(|it| it.0);
-                // No entry starts with more NULLs than the index has parts, since no row's key has one.
-                let beyond_entries = std::iter::repeat_n(&Value::Null, index.parts.len() + 1);
-                let key = Table::key_from(beyond_entries.chain(equal));
+            for key in sides.iter().flatten().filter_map(|it| self.exclusion_lock(position, it)) {
                 let at = RowKey { tree: index.tree, key };
                 host.transaction().lock_newest(&at, LockMode::Update).await?;
             }
@@ -46,6 +46,15 @@ impl TableLayout {
             }
         }
         Ok(())
+    }
+
+    /// The key that stands for the `=` parts, if a row with these parts can clash with another.
+    pub(super) fn exclusion_lock(&self, position: usize, parts: &[Value]) -> Option<Key> {
+        let operators = self.table.exclusion(self.table.indexes[position].id)?;
+        let equal = parts.iter().zip(operators).filter(|it| it.1 == "=").map(|it| it.0);
+        // No entry starts with more NULLs than the index has parts, since no row's key has one.
+        let beyond_entries = std::iter::repeat_n(&Value::Null, parts.len() + 1);
+        (!parts.iter().any(Value::is_null)).then(|| Table::key_from(beyond_entries.chain(equal)))
     }
 
     /// For a row that was there before the constraint.

@@ -73,6 +73,9 @@ pub(crate) struct IndexShape {
     pub is_inverted: bool,
     /// See `bind/doubtful.rs`.
     pub is_doubtful: bool,
+    /// An earlier release has built it on a user's function, and it has yet to be upgraded, as on a
+    /// standby. It may have entries for rows that are gone, so no query reads it.
+    pub may_have_leftovers: bool,
 }
 
 impl IndexShape {

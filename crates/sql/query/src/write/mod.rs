@@ -5,6 +5,7 @@ mod confinement;
 mod exclusion;
 mod foreign_keys;
 mod layout;
+mod reverse;
 mod routing;
 mod triggers;
 mod writer;

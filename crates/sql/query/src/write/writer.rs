@@ -168,6 +168,10 @@ impl TableWriter {
             }
         };
         for index in 0..table.indexes.len() {
+            if let Some(tree) = table.indexes[index].reverse_tree {
+                Box::pin(self.replace_listed(host, (index, tree), None, Some((&key, row)))).await?;
+                continue;
+            }
             for entry in self.layout.index_entries(host, index, row, &key).await? {
                 self.add_entry(host, index, entry, row).await?;
             }
@@ -309,6 +313,13 @@ impl TableWriter {
             }
         }
         for (position, index) in table.indexes.iter().enumerate() {
+            if let Some(tree) = index.reverse_tree {
+                if moved.is_some() || !layout.has_same_inputs(position, old, new) {
+                    let new = Some((moved.as_deref().unwrap_or(key), &*new));
+                    Box::pin(self.replace_listed(host, (position, tree), Some(&at), new)).await?;
+                }
+                continue;
+            }
             // An expression may tell apart values that are equal, such as 1.0 and 1.00.
             let is_plain =
                 index.predicate.is_none() && index.parts.iter().all(|it| it.column().is_some());
@@ -344,6 +355,10 @@ impl TableWriter {
         }
         departure.write(host.transaction(), &self.layout.table, &at)?;
         for index in 0..self.layout.indexes.len() {
+            if let Some(tree) = self.layout.table.indexes[index].reverse_tree {
+                Box::pin(self.replace_listed(host, (index, tree), Some(&at), None)).await?;
+                continue;
+            }
             for entry in self.layout.index_entries(host, index, old, key).await? {
                 self.remove_entry(host, index, entry).await?;
             }
@@ -378,7 +393,7 @@ impl TableWriter {
         Ok(at.key)
     }
 
-    async fn add_entry(
+    pub(super) async fn add_entry(
         &self,
         host: &mut dyn Host,
         index: usize,
