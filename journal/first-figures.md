@@ -16,7 +16,7 @@ PostgreSQL does 60% of what it has done on a better machine.
 ## The main job
 
 Commit `0933d1a`, 30 million accounts, default settings, unless stated. A *case* is run like this, and
-`benchmarks/plot` draws the pictures from [the figures](../benchmarks/figures.toml).
+The pictures were drawn from [these figures](first-figures.toml).
 
 ```sh
 benchmarks/measure --nodes 24 --accounts 30000000 --settle 10 'driver=pgbench clients=1440 seconds=15'
@@ -68,12 +68,12 @@ first 10 s, the p99 is 19.8 ms and the p99.9 is 70. No run stalled for a second,
 The limit is CPU, of which 150,000 a second leaves little to spare: a pipelined transfer takes 102 µs in the
 nodes, 13 in the stores and 50 in `pgbench`. [The journal](where-the-cpu-goes.md) has the profile.
 
-![p99 against offered load](../docs/load.svg)
+![p99 against offered load](first-figures-load.svg)
 
 The case is `clients=1536 rate=R seconds=6 warmup-seconds=2`. The host took up to a tenth of the cores during
 our last two points; on a calm one, 120,000 has a p99 of 10 ms (the store's failure, below).
 
-![Throughput against nodes](../docs/nodes.svg)
+![Throughput against nodes](first-figures-nodes.svg)
 
 With `--nodes 1`, `4` and `12` (`driver=pgbench seconds=8`, 1,440 clients but 480 for one node; single runs, with 49,
 2 and 17 s stolen): 49,795, 120,332 and 120,183, at a p99 of 19, 31 and 21 ms. Four nodes should match 24,
@@ -95,7 +95,7 @@ Single runs of `tidepool workload`, with 1,536 clients at a rate and 1,440 witho
 
 In the last two, no lease was lost, and no node's memory rose above its earlier peak of 840 MiB.
 
-![Throughput and p99 through a node's death](../docs/death.svg)
+![Throughput and p99 through a node's death](first-figures-death.svg)
 
 ## A whole day
 

@@ -1,7 +1,7 @@
 //! The payday bank as a load generator, for any server that speaks PostgreSQL's protocol.
 //!
-//! [`load`] creates the bank, [`run`] posts transfers and [`audit`] checks the books. The schema,
-//! the statements and the random draws are those of `benchmarks/payday`, which drives pgbench. This
+//! [`load`] creates the bank, [`run`] posts transfers and [`audit`] checks the books. The schema
+//! and the statements come from `benchmarks/payday`, whose random draws for pgbench it follows. This
 //! generator adds what measuring a cluster needs: clients that fail over and retry, an exact
 //! account of transfers whose outcome is unknown, and more [`Scenario`]s.
 

@@ -1,6 +1,7 @@
 //! The application's statements, and the three protocols in which they can be sent.
 
 use std::fmt::{self, Write};
+use std::sync::LazyLock;
 
 use bytes::BytesMut;
 use postgres_protocol::IsNull;
@@ -24,25 +25,40 @@ pub enum Protocol {
 pub(crate) struct Statement {
     name: &'static str,
     /// Parameters are `$1` to `$9`.
-    sql: &'static str,
+    sql: LazyLock<String>,
 }
 
 macro_rules! statements {
-    ($($name:ident = $sql:literal;)*) => {
-        $(pub(crate) static $name: Statement = Statement { name: stringify!($name), sql: $sql };)*
+    ($($name:ident = $sql:expr;)*) => {
+        $(pub(crate) static $name: Statement =
+            Statement { name: stringify!($name), sql: LazyLock::new(|| $sql.into()) };)*
     };
+}
+
+/// The statement of payday's pgbench scripts that starts so, with parameters for its variables.
+fn payday(start: &str) -> String {
+    const SCRIPTS: &str = concat!(
+        include_str!("../../../../benchmarks/payday/statements.sql"),
+        include_str!("../../../../benchmarks/payday/call.sql"),
+    );
+    let line = SCRIPTS.lines().find(|line| line.starts_with(start)).expect("one of payday's");
+    let number = |(number, piece): (usize, &str)| match number {
+        0 => piece.to_owned(),
+        _ => format!("${number}{}", piece.trim_start_matches(|c| matches!(c, 'a'..='z' | '_'))),
+    };
+    line.trim_end_matches(';').split(':').enumerate().map(number).collect()
 }
 
 statements! {
     BEGIN = "BEGIN";
     BEGIN_REPORT = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
     COMMIT = "COMMIT";
-    DEBIT = "UPDATE accounts SET balance = balance - $1 WHERE id = $2";
-    CREDIT = "UPDATE accounts SET balance = balance + $1 WHERE id = $2";
-    RECORD = "INSERT INTO transfers (src, dst, amount, fee, branch) VALUES ($1, $2, $3, $4, $5)";
-    ADD_FEE = "UPDATE fee_accounts SET balance = balance + $1 WHERE id = $2";
-    ADD_TO_BRANCH = "UPDATE branches SET total = total + $1 WHERE id = $2";
-    CALL_TRANSFER = "SELECT transfer($1, $2, $3, $4, $5, $6)";
+    DEBIT = payday("UPDATE accounts SET balance = balance -");
+    CREDIT = payday("UPDATE accounts SET balance = balance +");
+    RECORD = payday("INSERT INTO transfers");
+    ADD_FEE = payday("UPDATE fee_accounts");
+    ADD_TO_BRANCH = payday("UPDATE branches");
+    CALL_TRANSFER = payday("SELECT transfer");
     CLAIM_KEY = "INSERT INTO transfer_requests (key) VALUES ($1)";
     LOCK_BALANCE = "SELECT balance FROM accounts WHERE id = $1 FOR UPDATE";
     SET_BALANCE = "UPDATE accounts SET balance = $1 WHERE id = $2";
@@ -98,7 +114,7 @@ impl Session {
         }
         for statement in statements {
             if !self.prepared.iter().any(|known| std::ptr::eq(*known, *statement)) {
-                frontend::parse(statement.name, statement.sql, [], &mut self.connection.output)?;
+                frontend::parse(statement.name, &statement.sql, [], &mut self.connection.output)?;
                 self.send().await?;
                 self.prepared.push(statement);
             }
@@ -110,10 +126,10 @@ impl Session {
         let output = &mut self.connection.output;
         let added = match self.protocol {
             Protocol::Prepared => execute(statement.name, arguments, output),
-            Protocol::Extended => frontend::parse("", statement.sql, [], output)
+            Protocol::Extended => frontend::parse("", &statement.sql, [], output)
                 .map_err(BindError::from)
                 .and_then(|()| execute("", arguments, output)),
-            Protocol::Simple => return interpolate(statement.sql, arguments, &mut self.text),
+            Protocol::Simple => return interpolate(&statement.sql, arguments, &mut self.text),
         };
         assert!(added.is_ok(), "{} cannot be encoded", statement.name);
     }

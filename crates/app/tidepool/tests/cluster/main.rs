@@ -5,6 +5,7 @@ mod applications;
 mod archives;
 mod audit;
 mod backups;
+mod benchmarks;
 mod big_transactions;
 mod bulk_steps;
 mod chains;

@@ -2,37 +2,31 @@
 
 use tidepool_testbed::{Background, Cluster, Ports, fail, repository, rows, succeed};
 
-use crate::{Load, start, start_with_bank, words};
+use crate::{Load, TIDEPOOL, start, start_with_bank, words};
 
-/// Runs `benchmarks/payday/payday`, which fails if a client does or the books are wrong.
-fn payday(cluster: &Cluster, arguments: &str) {
-    let mut payday = cluster.command(repository("benchmarks/payday/payday"));
-    succeed(payday.args(words(arguments)).args(["--endpoints", &cluster.endpoints()]));
-}
-
-/// By count, since pgbench's seconds include its logins. On a busy machine they can take them all.
-fn payday_in_every_style(cluster: &Cluster, loading: &str) {
-    payday(cluster, &format!("load {loading}"));
-    for style in ["interactive", "pipelined", "function"] {
-        payday(cluster, &format!("run --style {style} --clients 16 --each 100"));
-    }
-    payday(cluster, "run --protocol simple --style interactive --clients 16 --each 100");
+/// By count, so that a busy machine does the same work. The runner fails if a client or an audit does.
+fn payday_in_every_style(cluster: &Cluster, bank: &str) {
+    let mut runner = cluster.command(repository("benchmarks/run"));
+    runner.args(["payday-interactive", "payday", "payday-function"]);
+    runner.args(["payday-interactive protocol=simple", "--reuse", "--generator", TIDEPOOL]);
+    runner.args(["--with", &format!("clients=16 transactions=100 {bank}")]);
+    succeed(runner.args(["--on", &cluster.endpoints()]).env("TIDEPOOL_JOBS", "4"));
 }
 
 #[test]
 fn one_node() {
-    payday_in_every_style(&start("--nodes 1"), "--accounts 20000");
+    payday_in_every_style(&start("--nodes 1"), "accounts=20000");
 }
 
 #[test]
 fn four_nodes() {
-    payday_in_every_style(&start("--nodes 4"), "--accounts 20000");
+    payday_in_every_style(&start("--nodes 4"), "accounts=20000");
 }
 
 #[test]
 fn caches_a_tenth_the_size_of_the_data() {
     let cluster = start("--nodes 4 --cache-mib 1");
-    payday_in_every_style(&cluster, "--accounts 80000 --holder-bytes 500");
+    payday_in_every_style(&cluster, "accounts=80000 holder_bytes=500");
 }
 
 fn every_scenario(placement: &str) -> Cluster {

@@ -1,0 +1,1 @@
+ALTER SEQUENCE transfers_id_seq CACHE 1000;

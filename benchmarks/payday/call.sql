@@ -1,0 +1,1 @@
+SELECT transfer(:src, :dst, :amount, :fee, :fee_account, :branch);

@@ -1,0 +1,85 @@
+"""A longer round trip on loopback, for every process of a run.
+
+The run moves to a network namespace of its own. There, whatever is sent on loopback goes to a TUN device, from which
+these processes read it, and to which they write it back when it is due. The kernel's netem could do the same, but many
+kernels of virtual machines and containers are built without it.
+"""
+
+import fcntl
+import multiprocessing
+import os
+import select
+import socket
+import struct
+import sys
+import time
+from collections import deque
+from contextlib import suppress
+from pathlib import Path
+from statistics import median
+
+from . import processes
+
+IS_INSIDE = "TIDEPOOL_BENCHMARK_NAMESPACE"
+TUNSETIFF, IFF_TUN, IFF_MULTI_QUEUE, IFF_NO_PI = 0x400454CA, 0x1, 0x100, 0x1000
+MTU, BATCH = 60_000, 16
+
+
+def add_round_trip(microseconds: int) -> int:
+    """Starts the program again, inside the namespace. Returns the microseconds that an idle round trip has gained."""
+    # Only a process that has left its parent's namespace may touch loopback.
+    if os.environ.get(IS_INSIDE) != str(os.getpid()):
+        as_user = ["--map-current-user", "--keep-caps"] * (os.geteuid() != 0)
+        command = ["unshare", "--net", *as_user, sys.executable, *sys.argv]
+        os.execvpe(command[0], command, os.environ | {IS_INSIDE: str(os.getpid())})
+    processes.run(f"ip link set lo mtu {MTU} up".split())
+    before = time_round_trip()
+    queues = [open_queue() for _ in range(max(1, len(os.sched_getaffinity(0)) // 4))]
+    for setting in "delay/route_localnet=1", "delay/accept_local=1", "delay/rp_filter=0", "all/rp_filter=0":
+        name, value = setting.split("=")
+        Path("/proc/sys/net/ipv4/conf", name).write_text(value)
+    for line in (
+        f"ip link set delay mtu {MTU} txqueuelen 100000 up",
+        "tc qdisc add dev lo clsact",
+        "tc filter add dev lo egress protocol ip u32 match u32 0 0 action mirred egress redirect dev delay",
+    ):
+        processes.run(line.split())
+    for queue in queues:
+        multiprocessing.get_context("fork").Process(target=hold, args=(queue, microseconds / 2e6), daemon=True).start()
+    return round((time_round_trip() - before) * 1e6)
+
+
+def open_queue() -> int:
+    """The kernel keeps each connection to one queue, so its packets stay in order."""
+    queue = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
+    fcntl.ioctl(queue, TUNSETIFF, struct.pack("16sH22x", b"delay", IFF_TUN | IFF_MULTI_QUEUE | IFF_NO_PI))
+    return queue
+
+
+def hold(queue: int, seconds: float) -> None:
+    os.setpgid(0, 0)  # so that it outlives a Ctrl-C, while the servers stop
+    with suppress(OSError):  # a network's delay does not grow when the machines are busy
+        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+    packets: deque[tuple[float, bytes]] = deque()
+    parent = os.getppid()
+    while os.getppid() == parent:
+        if select.select([queue], [], [], max(0, packets[0][0] - time.monotonic()) if packets else 1)[0]:
+            with suppress(BlockingIOError):
+                for _ in range(BATCH):
+                    packets.append((time.monotonic() + seconds, os.read(queue, MTU)))
+        while packets and packets[0][0] <= time.monotonic():
+            os.write(queue, packets.popleft()[1])
+
+
+def time_round_trip() -> float:
+    with socket.socket(type=socket.SOCK_DGRAM) as mirror:
+        mirror.bind(("127.0.0.1", 0))
+        mirror.settimeout(10)
+        times = []
+        for _ in range(51):
+            began = time.monotonic()
+            for _ in "there", "back":
+                mirror.sendto(b".", mirror.getsockname())
+                mirror.recv(1)
+            times.append(time.monotonic() - began)
+    return median(times)

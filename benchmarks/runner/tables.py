@@ -1,0 +1,117 @@
+"""Results as tables of Markdown. Runs of one case on one server share a cell."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+from statistics import geometric_mean, median
+
+from .results import Result, Step
+
+Runs = dict[tuple[str, str], list[Result]]
+
+
+def group(results: Iterable[Result]) -> Runs:
+    runs: Runs = defaultdict(list)
+    for result in results:
+        runs[result.case, result.server].append(result)
+    return dict(runs)
+
+
+def table(heads: list[str], rows: list[list[str]]) -> str:
+    lines = ["| " + " | ".join(row) + " |" for row in [heads, *rows]]
+    return "\n".join([lines[0], "|" + "---|" * len(heads), *lines[1:]]) if rows else ""
+
+
+def baseline(results: list[Result]) -> str:
+    """The server that ratios are over: the first PostgreSQL, or else the first server."""
+    return next((result for result in results if result.is_postgres), results[0]).server
+
+
+def rates(results: list[Result]) -> str:
+    """Every run's best step. The ratio is a server's worst score over the baseline's best."""
+    runs, rows = group(result for result in results if not result.is_batch()), []
+    for (case, server), ours in runs.items():
+        theirs = runs.get((case, baseline(results)), ours)
+        best = max(run.score() for run in theirs)
+        ratio = f"**{min(run.score() for run in ours) / best:.2f}**" if best and theirs is not ours else ""
+        rows.append([f"`{case}`", server, "; ".join(map(describe_rate, ours)), ratio])
+    return table(["Case", "Server", "A second (p99 in ms, clients), for each run", "Ratio"], rows)
+
+
+def describe_rate(run: Result) -> str:
+    if run.failures():
+        return "FAILED"
+    step = run.best()
+    p99 = f"{step.waits_ms['p99']:.1f}" if "p99" in step.waits_ms else "?"
+    return f"{step.tps:,.0f} ({p99}, {step.clients})" + " over the limit" * (not run.is_in_time(step))
+
+
+def costs(results: list[Result]) -> str:
+    """For one transaction, as the median of the runs' best steps."""
+    columns: dict[str, Callable[[Step], float]] = {
+        "User µs": lambda step: step.cost("user_us", "nodes", "postgres"),
+        "Kernel µs": lambda step: step.cost("kernel_us", "nodes", "postgres"),
+        "Stores µs": lambda step: step.cpu_us("stores"),
+        "Client µs": lambda step: step.cpu_us("client"),
+        "Frames": Step.frames,
+        "Socket writes": lambda step: step.cost("link_writes", "nodes"),
+        "Log appends": lambda step: step.cost("log_appends", "nodes"),
+        "System calls": lambda step: step.cost("system_calls"),
+    }
+    rows = []
+    for (case, server), runs in group(it for it in results if not it.is_batch() and not it.failures()).items():
+        middles = (median(column(run.best()) for run in runs) for column in columns.values())
+        rows.append([f"`{case}`", server, *(f"{it:,.0f}" if it >= 10 else f"{it:.2g}" if it else "" for it in middles)])
+    return table(["Case", "Server", *columns], rows)
+
+
+def jobs(results: list[Result]) -> str:
+    """Seconds for each run. The ratio is the baseline's best over a server's worst, so above 1 is faster."""
+    steps: defaultdict[tuple[str, str], defaultdict[str, list[Step]]] = defaultdict(lambda: defaultdict(list))
+    batches = [result for result in results if result.is_batch()]
+    for result in batches:
+        for step in result.steps:
+            steps[result.case, step.name][result.server].append(step)
+    servers = list(dict.fromkeys(result.server for result in batches))
+    base = baseline(results)
+    others = [server for server in servers if server != base and base in servers]
+    ratios: defaultdict[tuple[str, str], list[float]] = defaultdict(list)
+    rows = []
+    for (case, name), runs in steps.items():
+        rows.append([f"`{case}`", name, *("; ".join(map(describe_job, runs[server])) for server in servers)])
+        for server in others:
+            if runs[base] and runs[server] and not any(it.errors for it in runs[base] + runs[server]):
+                ratios[case, server].append(
+                    min(it.seconds for it in runs[base]) / max(it.seconds for it in runs[server])
+                )
+                rows[-1].append(f"**{ratios[case, server][-1]:.2g}**")
+            else:
+                rows[-1].append("")
+    for case in dict.fromkeys(case for case, _ in ratios):
+        means = (
+            f"**{geometric_mean(it):.2g}** of {len(it)}" if (it := ratios[case, server]) else "" for server in others
+        )
+        rows.append([f"`{case}`", "geometric mean", *[""] * len(servers), *means])
+    return table(["Case", "Job", *(f"{server}, s" for server in servers), *(f"Ratio, {it}" for it in others)], rows)
+
+
+def describe_job(step: Step) -> str:
+    payments = f" (payments' p99 {step.waits_ms['p99']:,.0f} ms)" if step.waits_ms else ""
+    return "FAILED" if step.errors else "over " * step.is_cut_short + f"{step.seconds:.2f}{payments}"
+
+
+def failures(results: list[Result]) -> list[str]:
+    """With the jobs whose results differ between any two runs of the same settings."""
+    found = [f"{it.case} on {it.server}: {failure}" for it in results for failure in it.failures()]
+    digests: defaultdict[tuple[str, str, str], set[str]] = defaultdict(set)
+    for result in results:
+        for step in result.steps:
+            digests[result.case, step.name, str(result.settings)] |= {step.digest} - {""}
+    return found + [f"{case}: the results of {name} differ" for (case, name, _), it in digests.items() if len(it) > 1]
+
+
+def verdict(results: list[Result]) -> str:
+    return "\n".join(f"- FAILED: {it}" for it in failures(results)) or "Every audit passed."
+
+
+def summary(results: list[Result]) -> str:
+    return "\n\n".join(filter(None, [costs(results), rates(results), jobs(results), verdict(results)]))

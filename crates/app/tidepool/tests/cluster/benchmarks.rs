@@ -1,0 +1,80 @@
+//! `benchmarks/run` on tiny cases. Nothing here depends on how fast they are.
+
+use std::fs;
+use std::process::{Command, Output};
+
+use serde_json::Value;
+use tidepool_testbed::{Ports, fail, repository, succeed};
+
+use crate::TIDEPOOL;
+
+fn runner(ports: &Ports, cases: &[&str]) -> Command {
+    let mut runner = Command::new(repository("benchmarks/run"));
+    runner.args(cases).args(["--on", &format!("ours={TIDEPOOL}"), "--shape", "2x1"]);
+    runner.args(["--port", &ports.first.to_string(), "--with", "cache_mib=64"]);
+    runner
+}
+
+const TINY_ORM: &str = "orm accounts=1000 clients=4 seconds=1 warmup=1 p99_limit_ms=inf";
+
+#[test]
+fn a_case_runs_on_both_servers_and_its_results_are_kept() {
+    let (ports, folder) = (Ports::reserve(), tempfile::tempdir().unwrap());
+    let (saved, picture) = (folder.path().join("results"), folder.path().join("scores.svg"));
+    let mut run = runner(&ports, &[TINY_ORM]);
+    let report = succeed(run.args(["--on", "postgres", "--tls", "--save"]).arg(&saved));
+    let text = fs::read_to_string(&saved).unwrap();
+    let results: Vec<Value> = text.lines().map(|it| serde_json::from_str(it).unwrap()).collect();
+    for (result, cost) in [(0, "nodes user_us"), (0, "nodes log_appends"), (1, "postgres user_us")]
+    {
+        let step = &results[result]["steps"][0];
+        for figure in [&step["tps"], &step["waits_ms"]["p99"], &step["costs"][cost]] {
+            assert!(figure.as_f64() > Some(0.0), "{cost}: {step}");
+        }
+    }
+
+    let mut reader = Command::new(repository("benchmarks/run"));
+    let again = succeed(reader.arg("--read").arg(&saved).args(["--draw", "scores"]).arg(&picture));
+    assert!(again.contains("Every audit passed.") && report.ends_with(&again), "{report}{again}");
+    assert!(fs::read_to_string(picture).unwrap().contains("ours 2x1"));
+}
+
+#[test]
+fn wrong_books_fail_a_run() {
+    let (ports, folder) = (Ports::reserve(), tempfile::tempdir().unwrap());
+    let (theft, nothing) = (folder.path().join("theft.sql"), folder.path().join("nothing.sql"));
+    fs::write(&theft, "UPDATE accounts SET balance = balance - 1 WHERE id = 100").unwrap();
+    fs::write(&nothing, "SELECT 1").unwrap();
+    for (setting, file, complaint) in [
+        ("then", theft, "it is not so that money is conserved"),
+        ("script", nothing, "were acknowledged, but 0 are stored"),
+    ] {
+        let case = format!("{TINY_ORM} transactions=5 {setting}={}", file.display());
+        let Output { status, stdout, .. } = runner(&ports, &[&case]).output().unwrap();
+        let report = String::from_utf8(stdout).unwrap();
+        assert!(status.code() == Some(1) && report.contains(complaint), "{report}");
+    }
+}
+
+#[test]
+fn jobs_whose_results_differ_between_servers_fail_a_run() {
+    let ports = Ports::reserve();
+    let mut run = runner(&ports, &["month-end audit= 'jobs=SELECT current_user'"]);
+    let Output { status, stdout, .. } = run.args(["--on", "postgres"]).output().unwrap();
+    let report = String::from_utf8(stdout).unwrap();
+    let complaint = "the results of SELECT current_user differ";
+    assert!(status.code() == Some(1) && report.contains(complaint), "{report}");
+}
+
+#[test]
+fn mistakes_are_named() {
+    let ports = Ports::reserve();
+    for (case, complaint) in [
+        ("payroll", "there is no case 'payroll'"),
+        ("orm secs=3", "orm has no setting secs"),
+        ("workload at=3:smash:node1", "an event is SECOND:ACTION:TARGET"),
+    ] {
+        let errors = fail(&mut runner(&ports, &[case]));
+        assert!(errors.contains(complaint), "{errors}");
+    }
+}
