@@ -29,10 +29,8 @@ impl Target {
         &self.endpoints.0
     }
 
-    pub(crate) fn password(&self) -> Result<String, Error> {
-        std::env::var("PGPASSWORD").or_else(|_| std::env::var("TIDEPOOL_PASSWORD")).map_err(|_| {
-            Error::Unsuitable("the server wants a password; put it in PGPASSWORD".into())
-        })
+    pub(crate) fn password(&self) -> Option<String> {
+        std::env::var("PGPASSWORD").or_else(|_| std::env::var("TIDEPOOL_PASSWORD")).ok()
     }
 
     /// Fails at once if no endpoint is there at all, which is more likely a typo than an outage.

@@ -1,5 +1,7 @@
 use std::io;
 
+use tidepool_pgclient::ServerError;
+
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("{message} (SQLSTATE {code})")]
@@ -12,6 +14,12 @@ pub enum Error {
     Unexpected(String),
     #[error("{0}")]
     Unsuitable(String),
+}
+
+impl From<ServerError> for Error {
+    fn from(ServerError { code, message, .. }: ServerError) -> Error {
+        Error::Server { code, message }
+    }
 }
 
 /// What an error means for the transaction that met it.

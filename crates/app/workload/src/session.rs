@@ -3,9 +3,6 @@
 use std::fmt::{self, Write};
 use std::sync::LazyLock;
 
-use bytes::BytesMut;
-use postgres_protocol::IsNull;
-use postgres_protocol::message::frontend::{self, BindError};
 use serde::Serialize;
 
 use crate::Error;
@@ -114,7 +111,7 @@ impl Session {
         }
         for statement in statements {
             if !self.prepared.iter().any(|known| std::ptr::eq(*known, *statement)) {
-                frontend::parse(statement.name, &statement.sql, [], &mut self.connection.output)?;
+                self.connection.client.parse(statement.name, &statement.sql)?;
                 self.send().await?;
                 self.prepared.push(statement);
             }
@@ -123,12 +120,10 @@ impl Session {
     }
 
     pub fn add<A: Argument>(&mut self, statement: &Statement, arguments: &[A]) {
-        let output = &mut self.connection.output;
+        let client = &mut self.connection.client;
         let added = match self.protocol {
-            Protocol::Prepared => execute(statement.name, arguments, output),
-            Protocol::Extended => frontend::parse("", &statement.sql, [], output)
-                .map_err(BindError::from)
-                .and_then(|()| execute("", arguments, output)),
+            Protocol::Prepared => client.run_prepared(statement.name, arguments),
+            Protocol::Extended => client.run(&statement.sql, arguments),
             Protocol::Simple => return interpolate(&statement.sql, arguments, &mut self.text),
         };
         assert!(added.is_ok(), "{} cannot be encoded", statement.name);
@@ -151,7 +146,7 @@ impl Session {
     }
 
     pub async fn roll_back(&mut self) -> Result<(), Error> {
-        match self.connection.in_transaction {
+        match self.connection.client.is_in_transaction() {
             true => self.connection.execute("ROLLBACK").await,
             false => Ok(()),
         }
@@ -159,19 +154,12 @@ impl Session {
 
     fn end_batch(&mut self) -> Result<(), Error> {
         match self.protocol {
-            Protocol::Simple => frontend::query(&self.text, &mut self.connection.output)?,
-            _ => frontend::sync(&mut self.connection.output),
+            Protocol::Simple => self.connection.client.query(&self.text)?,
+            _ => self.connection.client.sync(),
         }
         self.text.clear();
         Ok(())
     }
-}
-
-fn execute<A: Argument>(name: &str, values: &[A], output: &mut BytesMut) -> Result<(), BindError> {
-    let as_text =
-        |value: &A, output: &mut BytesMut| Ok(write!(output, "{value}").map(|()| IsNull::No)?);
-    frontend::bind("", name, [], values, as_text, [], output)?;
-    Ok(frontend::execute("", 0, output)?)
 }
 
 fn interpolate<A: Argument>(sql: &str, arguments: &[A], text: &mut String) {

@@ -1,17 +1,14 @@
 //! A client that keeps all of an answer: names, types, modifiers, raw values and command tags.
 
 use std::fmt;
-use std::io::{self, Read, Write};
+use std::io;
 use std::net::TcpStream;
 use std::time::Duration;
 
-use bytes::BytesMut;
 use fallible_iterator::FallibleIterator;
 use postgres::Config;
 use postgres::config::Host;
-use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
-use postgres_protocol::message::backend::Message;
-use postgres_protocol::message::frontend;
+use tidepool_pgclient::{self as pgclient, Format, Login, Message, Methods, ServerError};
 use tidepool_types::Type;
 
 pub type Row = Vec<Option<Vec<u8>>>;
@@ -25,9 +22,7 @@ const FIRST_USER_OID: u32 = 15000;
 
 pub struct Client {
     socket: TcpStream,
-    input: BytesMut,
-    output: BytesMut,
-    is_in_block: bool,
+    protocol: pgclient::Client,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -61,26 +56,13 @@ impl Client {
         let socket = TcpStream::connect((host.as_str(), port))?;
         socket.set_nodelay(true)?;
         socket.set_read_timeout(Some(PATIENCE))?;
-        let (input, output) = Default::default();
-        let mut client = Client { socket, input, output, is_in_block: false };
         let user = config.get_user().unwrap_or("tidepool");
-        let parameters = [("user", user), ("database", config.get_dbname().unwrap_or(user))];
-        frontend::startup_message(parameters, &mut client.output)?;
-        let mut scram = ScramSha256::new(
-            config.get_password().unwrap_or_default(),
-            ChannelBinding::unsupported(),
-        );
+        let login =
+            Login::new(user, Some(config.get_password().unwrap_or_default()), Methods::Scram);
+        let database = [("database", config.get_dbname().unwrap_or(user))];
+        let mut client = Client { socket, protocol: pgclient::Client::start(login, &database)? };
         loop {
             match client.receive()? {
-                Message::AuthenticationSasl(_) => frontend::sasl_initial_response(
-                    SCRAM_SHA_256,
-                    scram.message(),
-                    &mut client.output,
-                )?,
-                Message::AuthenticationSaslContinue(challenge) => {
-                    scram.update(challenge.data())?;
-                    frontend::sasl_response(scram.message(), &mut client.output)?;
-                }
                 Message::ErrorResponse(_) => {
                     return Err(io::Error::other("the server refused the login"));
                 }
@@ -102,7 +84,7 @@ impl Client {
     }
 
     pub fn is_in_block(&self) -> bool {
-        self.is_in_block
+        self.protocol.is_in_transaction()
     }
 
     fn answer(&mut self, data: &[u8]) -> io::Result<Answer> {
@@ -120,33 +102,23 @@ impl Client {
                     table.columns = columns.collect()?;
                 }
                 Message::DataRow(row) => {
-                    let values = row
-                        .ranges()
-                        .map(|range| Ok(range.map(|range| row.buffer()[range].to_vec())));
-                    table.rows.push(values.collect()?);
+                    let values = pgclient::values(&row).map(|value| Ok(value?.map(Vec::from)));
+                    table.rows.push(values.collect::<io::Result<_>>()?);
                 }
                 Message::CopyData(line) => table.rows.push(vec![Some(line.data().to_vec())]),
                 Message::CommandComplete(completion) => {
                     table.tag = completion.tag()?.into();
                     answer.results.push(std::mem::take(&mut table));
                 }
-                Message::ErrorResponse(error) => error.fields().for_each(|field| {
-                    let text = String::from_utf8_lossy(field.value_bytes()).into_owned();
-                    match field.type_() {
-                        b'C' => answer.sqlstate = Some(text),
-                        b'M' => answer.message = text,
-                        _ => {}
-                    }
-                    Ok(())
-                })?,
+                Message::ErrorResponse(error) => {
+                    let ServerError { code, message, .. } = ServerError::from(&error);
+                    (answer.sqlstate, answer.message) = (Some(code), message);
+                }
                 Message::CopyInResponse(_) => {
-                    frontend::CopyData::new(data)?.write(&mut self.output);
-                    frontend::copy_done(&mut self.output);
+                    self.protocol.copy_data(data)?;
+                    self.protocol.copy_done();
                 }
-                Message::ReadyForQuery(ready) => {
-                    self.is_in_block = ready.status() != b'I';
-                    return Ok(answer);
-                }
+                Message::ReadyForQuery(_) => return Ok(answer),
                 _ => {}
             }
         }
@@ -166,32 +138,20 @@ impl Client {
     }
 
     fn send(&mut self, sql: &str, protocol: Protocol) -> io::Result<()> {
-        let output = &mut self.output;
+        let client = &mut self.protocol;
         if protocol == Protocol::Simple {
-            return frontend::query(sql, output);
+            return client.query(sql);
         }
-        frontend::parse("", sql, [], output)?;
-        let no_value = |(), _: &mut BytesMut| Ok(postgres_protocol::IsNull::Yes);
-        frontend::bind("", "", [], [], no_value, [1], output)
-            .map_err(|_| io::Error::other("Bind is too long"))?;
-        frontend::describe(b'P', "", output)?;
-        frontend::execute("", 0, output)?;
-        frontend::sync(output);
+        client.parse("", sql)?;
+        client.bind("", "", &[""; 0], Format::Binary)?;
+        client.describe_portal("")?;
+        client.execute("", 0)?;
+        client.sync();
         Ok(())
     }
 
     fn receive(&mut self) -> io::Result<Message> {
-        self.socket.write_all(&self.output.split())?;
-        loop {
-            if let Some(message) = Message::parse(&mut self.input)? {
-                return Ok(message);
-            }
-            let mut chunk = [0; 16 << 10];
-            match self.socket.read(&mut chunk)? {
-                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
-                length => self.input.extend_from_slice(&chunk[..length]),
-            }
-        }
+        self.protocol.receive(&mut self.socket)
     }
 }
 

@@ -4,14 +4,15 @@ use std::io::{self, Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
-use postgres_protocol::authentication::sasl::{ChannelBinding, ScramSha256};
+use tidepool_pgclient::{Client, Format, Login, Methods};
 
 /// There to end a hung test, not to measure speed.
 const PATIENCE: Duration = Duration::from_secs(120);
 
 pub struct RawClient {
     pub stream: TcpStream,
-    unsent: Vec<u8>,
+    /// It writes the messages that are well formed, and logs in.
+    client: Client,
     /// The process id, and then the secret.
     pub cancel_key: Vec<u8>,
 }
@@ -24,7 +25,7 @@ impl RawClient {
     pub fn open(port: u16) -> RawClient {
         let stream = TcpStream::connect(("127.0.0.1", port)).expect("a connection");
         stream.set_nodelay(true).and(stream.set_read_timeout(Some(PATIENCE))).expect("a socket");
-        RawClient { stream, unsent: Vec::new(), cancel_key: Vec::new() }
+        RawClient { stream, client: Client::default(), cancel_key: Vec::new() }
     }
 
     /// Logs in to the database of the user's name, or returns the line of the refusal.
@@ -48,29 +49,23 @@ impl RawClient {
         parameters: &[(&str, &str)],
     ) -> Result<RawClient, String> {
         let mut client = RawClient::open(port);
+        let user = parameters.iter().find(|it| it.0 == "user").map_or("", |it| it.1);
+        client.client.login = Some(Login::new(user, Some(password.as_bytes()), Methods::Scram));
         let parameters: String =
             parameters.iter().map(|(name, value)| format!("{name}\0{value}\0")).collect();
         client.packet(&[&[0, 3, 0, minor], parameters.as_bytes(), b"\0"].concat()).send();
-        let mut scram = ScramSha256::new(password.as_bytes(), ChannelBinding::unsupported());
         loop {
             let (kind, body) = client.receive().ok_or("closed")?;
-            match (kind, &body[..]) {
-                (b'R', [0, 0, 0, 10, ..]) => {
-                    let length = (scram.message().len() as u32).to_be_bytes();
-                    client
-                        .message(b'p', &[b"SCRAM-SHA-256\0", &length[..], scram.message()].concat())
-                        .send();
+            match kind {
+                b'R' => {
+                    let length = (body.len() as u32 + 4).to_be_bytes();
+                    client.client.input.extend([&[kind], &length[..], &body].concat());
+                    client.client.next_message().expect("a login by SCRAM");
+                    client.send();
                 }
-                (b'R', [0, 0, 0, 11, challenge @ ..]) => {
-                    scram.update(challenge).expect("a challenge");
-                    client.message(b'p', scram.message()).send();
-                }
-                (b'R', [0, 0, 0, 12, proof @ ..]) => {
-                    scram.finish(proof).expect("the server's proof")
-                }
-                (b'K', _) => client.cancel_key = body,
-                (b'E', _) => return Err(describe(&(kind, body)).unwrap_or_default()),
-                (b'Z', _) => return Ok(client),
+                b'K' => client.cancel_key = body,
+                b'E' => return Err(describe(&(kind, body)).unwrap_or_default()),
+                b'Z' => return Ok(client),
                 _ => {}
             }
         }
@@ -82,7 +77,7 @@ impl RawClient {
     }
 
     pub fn bytes(&mut self, bytes: &[u8]) -> &mut Self {
-        self.unsent.extend_from_slice(bytes);
+        self.client.output.extend_from_slice(bytes);
         self
     }
 
@@ -90,25 +85,25 @@ impl RawClient {
         self.bytes(&[kind]).packet(body)
     }
 
+    fn queue(&mut self, write: impl FnOnce(&mut Client) -> io::Result<()>) -> &mut Self {
+        write(&mut self.client).expect("a message that can be encoded");
+        self
+    }
+
     pub fn query(&mut self, sql: &str) -> &mut Self {
-        self.message(b'Q', format!("{sql}\0").as_bytes())
+        self.queue(|client| client.query(sql))
     }
 
     pub fn parse(&mut self, name: &str, sql: &str) -> &mut Self {
-        self.message(b'P', format!("{name}\0{sql}\0\0\0").as_bytes())
+        self.queue(|client| client.parse(name, sql))
     }
 
     pub fn bind(&mut self, portal: &str, statement: &str, arguments: &[&str]) -> &mut Self {
-        let mut body = format!("{portal}\0{statement}\0\0\0").into_bytes();
-        body.extend((arguments.len() as u16).to_be_bytes());
-        for argument in arguments {
-            body.extend((argument.len() as u32).to_be_bytes().into_iter().chain(argument.bytes()));
-        }
-        self.message(b'B', &[&body[..], &[0, 0]].concat())
+        self.queue(|client| client.bind(portal, statement, arguments, Format::Text))
     }
 
     pub fn execute(&mut self, portal: &str, max_rows: u32) -> &mut Self {
-        self.message(b'E', &[portal.as_bytes(), b"\0", &max_rows.to_be_bytes()].concat())
+        self.queue(|client| client.execute(portal, max_rows as i32))
     }
 
     /// Parse, Bind and Execute.
@@ -117,11 +112,12 @@ impl RawClient {
     }
 
     pub fn sync(&mut self) -> &mut Self {
-        self.message(b'S', &[])
+        self.client.sync();
+        self
     }
 
     pub fn take_unsent(&mut self) -> Vec<u8> {
-        std::mem::take(&mut self.unsent)
+        self.client.output.split().into()
     }
 
     /// Sends all that is queued, in one write. If the server has hung up, reading will tell.

@@ -3,11 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use bytes::{BufMut, BytesMut};
-use fallible_iterator::FallibleIterator;
-use postgres_protocol::IsNull;
-use postgres_protocol::message::backend::Message;
-use postgres_protocol::message::frontend;
+use tidepool_pgclient::{Client, Message, ServerError, values};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 
 use crate::tasks::Handle;
@@ -91,7 +87,7 @@ pub struct Reply {
 
 pub struct Connection {
     stream: DuplexStream,
-    input: BytesMut,
+    client: Client,
     protocol: Protocol,
     prepared: BTreeMap<String, String>,
     pub is_in_transaction: bool,
@@ -107,48 +103,46 @@ impl Connection {
         let (stream, far_end) = tokio::io::duplex(PIPE_BYTES);
         let listener = world.with(|world| world.sql.listeners.get(&process).cloned());
         listener.and_then(|listener| listener.send(far_end).ok()).ok_or(Failure::Lost)?;
-        let (input, prepared) = (BytesMut::new(), BTreeMap::new());
+        let (client, prepared) = (Client::default(), BTreeMap::new());
         let (is_in_transaction, is_broken) = (false, false);
         let mut connection =
-            Connection { stream, input, protocol, prepared, is_in_transaction, is_broken };
+            Connection { stream, client, protocol, prepared, is_in_transaction, is_broken };
         connection.receive().await.failure.map_or(Ok(connection), Err)
     }
 
     /// Sends all statements at once: as one simple query, or as a pipeline with one Sync.
     pub async fn send(&mut self, statements: &[Statement]) -> Result<(), Failure> {
-        let mut output = BytesMut::new();
         if self.protocol == Protocol::Simple {
             let texts = Vec::from_iter(statements.iter().map(Statement::to_string));
-            frontend::query(&texts.join("; "), &mut output).expect("it is short");
-            self.write(&output).await;
+            self.client.query(&texts.join("; ")).expect("it is short");
+            self.write().await;
             return Ok(());
         }
-        for Statement { text, arguments } in statements {
-            let name = match self.protocol == Protocol::Prepared && !arguments.is_empty() {
-                true => self.prepare(text).await?,
-                false => {
-                    frontend::parse("", text, [], &mut output).expect("it is short");
-                    String::new()
-                }
-            };
-            let encode = |value: &i64, output: &mut BytesMut| {
-                output.put_slice(value.to_string().as_bytes());
-                Ok(IsNull::No)
-            };
-            assert!(frontend::bind("", &name, [], arguments, encode, [], &mut output).is_ok());
-            frontend::execute("", 0, &mut output).expect("it is short");
+        let is_prepared =
+            |it: &Statement, protocol| protocol == Protocol::Prepared && !it.arguments.is_empty();
+        for statement in statements {
+            if is_prepared(statement, self.protocol) {
+                self.prepare(&statement.text).await?;
+            }
         }
-        frontend::sync(&mut output);
-        self.write(&output).await;
+        for statement @ Statement { text, arguments } in statements {
+            let queued = match is_prepared(statement, self.protocol) {
+                true => self.client.run_prepared(&self.prepared[text], arguments),
+                false => self.client.run(text, arguments),
+            };
+            queued.expect("it is short");
+        }
+        self.client.sync();
+        self.write().await;
         Ok(())
     }
 
-    async fn prepare(&mut self, text: &str) -> Result<String, Failure> {
+    async fn prepare(&mut self, text: &str) -> Result<(), Failure> {
         if !self.prepared.contains_key(text) {
-            let (name, mut output) = (format!("s{}", self.prepared.len()), BytesMut::new());
-            frontend::parse(&name, text, [], &mut output).expect("it is short");
-            frontend::sync(&mut output);
-            self.write(&output).await;
+            let name = format!("s{}", self.prepared.len());
+            self.client.parse(&name, text).expect("it is short");
+            self.client.sync();
+            self.write().await;
             if let Some(failure) = self.receive().await.failure {
                 // The name may be taken now, or not.
                 self.is_broken = true;
@@ -156,62 +150,57 @@ impl Connection {
             }
             self.prepared.insert(text.to_owned(), name);
         }
-        Ok(self.prepared[text].clone())
+        Ok(())
     }
 
     /// Returns when the server asks for the rows.
     pub async fn start_copy(&mut self, table: &str) -> Result<(), Failure> {
-        let mut output = BytesMut::new();
-        frontend::query(&format!("copy {table} from stdin"), &mut output).expect("it is short");
-        self.write(&output).await;
+        self.client.query(&format!("copy {table} from stdin")).expect("it is short");
+        self.write().await;
         self.receive().await.failure.map_or(Ok(()), Err)
     }
 
     pub async fn copy_data(&mut self, lines: &str) {
-        let mut output = BytesMut::new();
-        frontend::CopyData::new(lines.as_bytes()).expect("it is short").write(&mut output);
-        self.write(&output).await
+        self.client.copy_data(lines.as_bytes()).expect("it is short");
+        self.write().await
     }
 
     pub async fn end_copy(&mut self) {
-        let mut output = BytesMut::new();
-        frontend::copy_done(&mut output);
-        self.write(&output).await
+        self.client.copy_done();
+        self.write().await
     }
 
     /// A server that has hung up may have left last words, so a failed write says nothing yet.
-    async fn write(&mut self, bytes: &[u8]) {
-        _ = self.stream.write_all(bytes).await;
+    async fn write(&mut self) {
+        _ = self.stream.write_all(&self.client.output.split()).await;
     }
 
     /// Reads until the server waits for the client again.
     pub async fn receive(&mut self) -> Reply {
         let (mut reply, mut rows) = (Reply::default(), Rows::new());
         loop {
-            match Message::parse(&mut self.input).expect("the server speaks the protocol") {
+            match self.client.next_message().expect("the server speaks the protocol") {
                 Some(Message::DataRow(row)) => {
-                    let value = |range: Option<std::ops::Range<usize>>| {
-                        Ok(range.map_or(NULL, |range| integer(&row.buffer()[range])))
-                    };
-                    rows.push(row.ranges().map(value).collect().expect("a row is well formed"));
+                    let values = values(&row).map(|value| value.expect("a row is well formed"));
+                    rows.push(values.map(|value| value.map_or(NULL, integer)).collect());
                 }
                 Some(Message::CommandComplete(_)) => reply.results.push(std::mem::take(&mut rows)),
                 Some(Message::ErrorResponse(error)) => {
-                    let field = |kind| {
-                        let found = error.fields().find(|field| Ok(field.type_() == kind));
-                        let found = found.ok().flatten().expect("an error has these fields");
-                        String::from_utf8_lossy(found.value_bytes()).into_owned()
-                    };
-                    let failure = Failure::Error { state: field(b'C'), message: field(b'M') };
-                    reply.failure.get_or_insert(failure);
+                    let ServerError { code, message, .. } = ServerError::from(&error);
+                    assert!(!code.is_empty(), "an error has a SQLSTATE");
+                    reply.failure.get_or_insert(Failure::Error { state: code, message });
                 }
-                Some(Message::ReadyForQuery(ready)) => {
-                    self.is_in_transaction = ready.status() != b'I';
+                Some(Message::ReadyForQuery(_)) => {
+                    self.is_in_transaction = self.client.is_in_transaction();
                     return reply;
                 }
                 Some(Message::CopyInResponse(_)) => return reply,
                 Some(_) => {}
-                None if self.stream.read_buf(&mut self.input).await.is_ok_and(|it| it > 0) => {}
+                None if self
+                    .stream
+                    .read_buf(&mut self.client.input)
+                    .await
+                    .is_ok_and(|it| it > 0) => {}
                 None => {
                     self.is_broken = true;
                     reply.failure.get_or_insert(Failure::Lost);
