@@ -7,19 +7,20 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 396: 353 fixed, 9 refused, 22 left, 12 no bug.
+Of 399: 358 fixed, 9 refused, 20 left, 12 no bug.
 
 ## backups
 
 | Kind | Bug | Outcome |
 |---|---|---|
 | loss | [Two ordinary UPDATEs of one row made a backup unrestorable](archive-cannot-apply-a-set-then-an-add.md) | fixed |
+| loss | [A backup looked healthy after its place had lost files](archive-goes-away-under-the-backup.md) | fixed |
 | loss | [After a wrong clock, a restore gave an older state or the wrong moment](archive-is-ordered-by-the-wall-clock.md) | fixed |
 | loss | [A backup that was running while its cluster was restored had the tables, and none of their rows](backup-beside-a-restore.md) | fixed |
 | loss | [A backup of a standby restored tables that shared their rows](backup-of-a-standby.md) | refused |
 | loss | [A complete backup restored a table empty](backup-of-a-table-dropped-while-read.md) | fixed |
 | loss | [A backup went on in an archive that had lost its end](backup-resumes-over-a-gap.md) | fixed |
-| loss | [A clone can hide the last segment of a backup that was killed](clone-hides-the-last-segment.md) | left |
+| loss | [A clone could hide the last segment of a backup that was killed](clone-hides-the-last-segment.md) | fixed |
 | loss | [A restore gave a clone's data for the original's](clone-shares-an-archive.md) | fixed |
 | loss | [Increments whose sum passes 10^24 could not be restored](merged-increments-exceed-escrow.md) | fixed |
 | loss | [A standby was promoted from a place that lacked its archive](promote-accepts-a-place-without-the-archive.md) | fixed |
@@ -41,6 +42,7 @@ Of 396: 353 fixed, 9 refused, 22 left, 12 no bug.
 | stop | [A damaged file of an obsolete series blocked the restore of the newest](damage-to-an-old-series-blocks-a-restore.md) | fixed |
 | stop | [The handshake admitted builds with other messages, which then panicked](handshake-admits-builds-that-panic.md) | fixed |
 | stop | [After `add-stores`, a running backup and an old store's console never heard of new nodes](short-list-finds-no-new-nodes.md) | fixed |
+| stop | [One unreadable folder stopped backups, and restores of the others](unreadable-folder-stops-backup-and-restore.md) | fixed |
 | promise | [`tidepool check` compared indexes in the first database only](check-passes-over-other-databases.md) | fixed |
 | promise | [`tidepool check` could report a break in a chain of leaves that had none](check-reports-a-false-break.md) | fixed |
 | promise | [A restore to a moment ended seconds early, without a word](restore-at-a-moment-when-the-backup-was-down.md) | fixed |
@@ -421,7 +423,7 @@ Of 396: 353 fixed, 9 refused, 22 left, 12 no bug.
 
 | Kind | Bug | Outcome |
 |---|---|---|
-| loss | [In files of the last release, a client's bytes can still pass for a batch](forged-batch-in-old-files.md) | left |
+| loss | [In files of format 3, a client's bytes could pass for a batch](forged-batch-in-old-files.md) | fixed |
 | loss | [A client's bytes were replayed as a store's own records](forged-batch.md) | fixed |
 | loss | [A list that named one store of three was taken for a quorum](node-lists-one-store.md) | fixed |
 | loss | [Two bad disks lose commits silently if no survivor has heard from the old one](old-disk-that-no-one-can-tell.md) | left |
@@ -453,6 +455,7 @@ Of 396: 353 fixed, 9 refused, 22 left, 12 no bug.
 | promise | [An encrypted store refused a fresh disk for its logs](encrypted-log-disk.md) | fixed |
 | promise | [On full disks, only the first abandoned tree was freed](garbage-stays-on-full-disks.md) | fixed |
 | promise | [A store whose disk hung was shown as serving](hanging-disk-shows-as-serving.md) | fixed |
+| promise | [Spaces in a list of stores made a healthy cluster look down](list-of-stores-with-spaces.md) | fixed |
 | promise | [On full disks, LISTEN failed, though reads are promised to go on](listen-fails-on-full-disks.md) | fixed |
 | promise | [A dead node's log was not retired, if the coordinator had heard of the death from a peer](log-taken-for-retired-too-soon.md) | fixed |
 | promise | [Does a one-way cut between stores act as a full one?](one-way-cut-between-stores.md) | no bug |

@@ -27,7 +27,7 @@ pub use metrics::Histogram;
 pub use node::run_node;
 pub use operate::{accept_loss, drain, upgrade};
 pub use operator::{Mark, Operator, Piece, Turn, Witness};
-pub use options::{ClusterOptions, InitOptions, NodeOptions, Relaying, StoreOptions};
+pub use options::{ClusterOptions, InitOptions, NodeOptions, Relaying, StoreOptions, address};
 pub use process::StopSignals;
 pub use progress::progress_bar;
 pub use status::{

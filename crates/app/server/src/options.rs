@@ -63,6 +63,10 @@ pub struct StoreOptions {
     /// a new disk; lower it if commits feel it
     #[arg(long, env = "TIDEPOOL_CATCH_UP_MIB", default_value = "100")]
     pub catch_up_mib: std::num::NonZeroU32,
+    /// Open files of format 3 even where their last records could be a value that a hostile client
+    /// stored. It is needed at most once, and the store says when
+    #[arg(long, env = "TIDEPOOL_TRUST_OLD_FILES")]
+    pub trust_old_files: bool,
 }
 
 /// The password is not among them, because command lines are public: it is `TIDEPOOL_PASSWORD`.
@@ -181,9 +185,22 @@ fn machine_name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into_owned()
 }
 
-fn address(text: &str) -> Result<String, &'static str> {
+/// Parses `HOST:PORT`, alone or as an entry of a list. Space around it does not count.
+pub fn address(text: &str) -> Result<String, &'static str> {
+    let text = text.trim();
+    let is_in_host = |it: char| it.is_alphanumeric() || ".-_:[]%".contains(it);
     match text.rsplit_once(':') {
-        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(text.into()),
-        _ => Err("expected HOST:PORT"),
+        _ if text.is_empty() => {
+            Err("expected HOST:PORT, but found nothing; is there a comma too many?")
+        }
+        _ if text.contains([' ', '\t', '\n', ';']) => {
+            Err("expected one HOST:PORT; a list is separated by commas")
+        }
+        Some((host, port))
+            if !host.is_empty() && host.chars().all(is_in_host) && port.parse::<u16>().is_ok() =>
+        {
+            Ok(text.into())
+        }
+        _ => Err("expected HOST:PORT, with no quotes, scheme or path"),
     }
 }

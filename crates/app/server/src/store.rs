@@ -51,8 +51,16 @@ pub fn run_store(
 ) -> Result<(), ServerError> {
     tidepool_txn::panics::abort_unless_contained();
     process::run(async {
-        let StoreOptions { dir, listen, http, cluster, key_file, index_mib, catch_up_mib } =
-            options;
+        let StoreOptions {
+            dir,
+            listen,
+            http,
+            cluster,
+            key_file,
+            index_mib,
+            catch_up_mib,
+            trust_old_files,
+        } = options;
         let secret = cluster.admission()?;
         let mut listener = Listener::bind(&listen, secret.clone()).await?;
         let http = process::listen(&http).await?;
@@ -63,6 +71,7 @@ pub fn run_store(
         let config = tidepool_store::Config {
             index_bytes: index_mib.get().saturating_mul(1 << 20),
             copy_bytes_per_second: u64::from(catch_up_mib.get()) << 20,
+            trusts_old_files: trust_old_files,
             ..tidepool_store::Config::new(id, cluster.stores.len(), rand::random())
         };
         let store = Store::start(config, directory, cluster.stores, secret, recorder)?;

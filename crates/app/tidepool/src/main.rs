@@ -2,6 +2,7 @@
 //! below.
 
 mod backup;
+mod environment;
 mod import;
 mod local;
 mod log_writer;
@@ -11,7 +12,7 @@ mod workload;
 
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 use rustix::process::{Resource, Rlimit};
 use tidepool_server::{InitOptions, NodeOptions, StoreOptions};
 
@@ -75,6 +76,10 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    if let Err(error) = environment::check(&Arguments::command()) {
+        eprintln!("error: {error}");
+        return ExitCode::FAILURE;
+    }
     let Arguments { command } = Arguments::parse();
     allow_many_connections();
     if matches!(command, Command::Store(_) | Command::Backup(_)) {

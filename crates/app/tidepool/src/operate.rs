@@ -21,6 +21,7 @@ pub struct Whereabouts {
     dir: Option<PathBuf>,
     /// Or else every store's address, in the same order as everywhere
     #[arg(long, env = "TIDEPOOL_STORES", value_name = "HOST:PORT,...", value_delimiter = ',')]
+    #[arg(value_parser = tidepool_server::address)]
     stores: Vec<String>,
     /// With --stores, the file that holds the cluster's secret
     #[arg(long, env = "TIDEPOOL_SECRET_FILE", value_name = "FILE")]
@@ -146,6 +147,7 @@ impl AddStores {
 pub struct AcceptLoss {
     /// Stores that will never come back with their data, by their places in --stores, from 0
     #[arg(long, env = "TIDEPOOL_WITHOUT", value_name = "NUMBER,...", value_delimiter = ',')]
+    #[arg(value_parser = |text: &str| text.trim().parse::<u16>())]
     without: Vec<u16>,
     /// Confirm that acknowledged commits may be lost
     #[arg(long, env = "TIDEPOOL_COMMITS_MAY_BE_LOST")]

@@ -77,14 +77,15 @@ impl FromStr for Endpoints {
 
     fn from_str(text: &str) -> Result<Endpoints, String> {
         let expand = |part: &str| {
-            let (host, ports) = part.rsplit_once(':')?;
+            let (host, ports) =
+                part.rsplit_once(':').filter(|_| !part.contains(char::is_whitespace))?;
             let (first, last) = ports.split_once('-').unwrap_or((ports, ports));
             let ports = first.parse::<u16>().ok()?..=last.parse().ok()?;
             let addresses: Vec<_> = ports.map(|port| format!("{host}:{port}")).collect();
             (!addresses.is_empty()).then_some(addresses)
         };
         let mut endpoints = Vec::new();
-        for part in text.split(',') {
+        for part in text.split(',').map(str::trim) {
             endpoints.extend(
                 expand(part)
                     .ok_or_else(|| format!("'{part}' is not host:port or host:first-last"))?,
@@ -100,9 +101,9 @@ mod tests {
 
     #[test]
     fn ranges_expand() {
-        let Endpoints(endpoints) = "a:1-2,[::1]:5".parse().unwrap();
+        let Endpoints(endpoints) = "a:1-2, [::1]:5\r".parse().unwrap();
         assert_eq!(endpoints, ["a:1", "a:2", "[::1]:5"]);
-        for wrong in ["", "a", "a:2-1", "a:70000", "a:1,"] {
+        for wrong in ["", "a", "a:2-1", "a:70000", "a:1,", "a:1 b:2"] {
             assert!(wrong.parse::<Endpoints>().is_err(), "{wrong}");
         }
     }

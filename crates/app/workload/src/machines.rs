@@ -31,6 +31,7 @@ pub(crate) struct Machines {
     machine: u16,
     /// Where machine 0 listens for the others; it admits anyone, so choose a private address
     #[arg(long, env = "TIDEPOOL_FIRST_MACHINE", value_name = "HOST:PORT")]
+    #[arg(value_parser = |text: &str| text.trim().parse::<String>())]
     first_machine: Option<String>,
 }
 

@@ -38,6 +38,8 @@ pub struct Config {
     /// If two stores boot at once, only the nodes may know that a disk is old. They have this long
     /// to say so, which must be more than the time between their heartbeats.
     pub hearing: Duration,
+    /// Whether files of format 3 are opened even if their last batches could be a client's bytes.
+    pub trusts_old_files: bool,
 }
 
 impl Config {
@@ -61,6 +63,7 @@ impl Config {
             scrub_bytes_per_second: 8 << 20,
             silence_limit: Duration::from_secs(30),
             hearing: Duration::from_millis(800),
+            trusts_old_files: false,
         }
     }
 

@@ -12,6 +12,14 @@ pub enum StoreError {
     #[error("could not list the segments: {0}")]
     List(io::Error),
 
+    #[error(
+        "segment {0} has format 3, and ends in the midst of an older file's bytes. Its last records \
+         could be a value that a hostile client once stored, and nothing can tell. Restore a backup \
+         into a new cluster, or start this store empty if both of its peers have started. If no \
+         client has been hostile, start it once with --trust-old-files"
+    )]
+    Forgeable(u32),
+
     #[error("the store has stopped after a failure; restart it")]
     Stopped,
 

@@ -162,6 +162,50 @@ fn a_clone_is_refused_a_place_that_has_commits_which_it_lacks() {
     }
 }
 
+/// Leaves the place as if its backup had died just after it stored one payment.
+fn pay_as_the_backup_dies(production: &Cluster, backup: Background, archive: &Path) {
+    // Its size tells its segment.
+    let payment =
+        "INSERT INTO payments SELECT string_agg(md5(n::text), '') FROM generate_series(1, 5000) n";
+    rows(&mut production.connect(0), payment);
+    let log = files(archive).pop().unwrap().join("log");
+    let is_paid = |file: &PathBuf| {
+        file.extension().is_none() && file.metadata().is_ok_and(|it| it.len() > 50_000)
+    };
+    eventually("the payment is archived", || files(&log).iter().any(is_paid));
+    backup.pause();
+    drop(backup);
+    for later in files(&log).into_iter().rev().take_while(|file| !is_paid(file)) {
+        std::fs::remove_file(later).unwrap();
+    }
+}
+
+#[test]
+fn a_clone_does_not_hide_the_last_segment_of_a_backup_that_was_killed() {
+    let (production, archive) = (start("--nodes 1"), tempfile::tempdir().unwrap());
+    rows(&mut production.connect(0), "CREATE TABLE payments (memo text)");
+    let backup = followed(&production, archive.path());
+    wait_for_the_archive(archive.path());
+    let (clone, own) = (clone_of(&production), production.scratch().join("own"));
+    pay_as_the_backup_dies(&production, backup, archive.path());
+    let refusal = fail(clone.tidepool(&["backup", "--to"]).arg(archive.path()));
+    assert!(refusal.contains("commits that this cluster lacks"), "{refusal}");
+
+    // As if the clone had looked at the place before the payment came.
+    succeed(clone.tidepool(&["backup", "--to"]).arg(&own));
+    succeed(Command::new("cp").arg("-r").arg(files(archive.path()).pop().unwrap()).arg(&own));
+    let refusal = fail(clone.tidepool(&["restore", "--dry-run", "--from"]).arg(&own));
+    assert!(refusal.contains("started on copies"), "{refusal}");
+
+    production.kill_all();
+    production.up();
+    succeed(production.tidepool(&["backup", "--to"]).arg(archive.path()));
+    assert_eq!(
+        rows(&mut restore(archive.path(), &[]).connect(0), "SELECT count(*) FROM payments"),
+        ["1"]
+    );
+}
+
 #[test]
 fn a_restore_is_refused_if_the_original_went_on_after_a_clone_wrote_to_its_place() {
     let (production, archive) = (start("--nodes 1"), tempfile::tempdir().unwrap());

@@ -7,6 +7,8 @@ use std::process::{Child, Stdio};
 use tidepool_testbed::postgres::Client;
 use tidepool_testbed::{Cluster, RawClient, eventually, rows, sqlstate, succeed};
 
+use crate::archives::followed;
+use crate::backups::wait_for_the_archive;
 use crate::greedy_clients::raw;
 use crate::start;
 
@@ -121,4 +123,17 @@ fn a_temporary_table_can_be_dropped() {
         disks.fill(client);
         client.batch_execute(statement).unwrap();
     }
+}
+
+#[test]
+fn a_cluster_is_not_taken_for_a_clone_because_its_disks_were_full() {
+    let (disks, archive) = (SmallDisks::start("--nodes 1"), tempfile::tempdir().unwrap());
+    let (cluster, client) = (&disks.cluster, &mut disks.cluster.connect(0));
+    let backup = followed(cluster, archive.path());
+    backup.pause();
+    disks.fill(client);
+    backup.resume();
+    wait_for_the_archive(archive.path());
+    drop(backup);
+    succeed(cluster.tidepool(&["backup", "--to"]).arg(archive.path()));
 }

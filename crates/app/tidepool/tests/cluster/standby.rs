@@ -23,15 +23,15 @@ pub fn eventually_has(client: &mut Client, sql: &str, expected: &[String]) {
 }
 
 /// A server that speaks S3, and the key that the archive in it is encrypted with.
-struct Bucket {
-    address: String,
-    archive: PathBuf,
+pub struct Bucket {
+    pub address: String,
+    pub archive: PathBuf,
     key: PathBuf,
     _server: (Background, Ports),
 }
 
 impl Bucket {
-    fn start(site: &Cluster) -> Bucket {
+    pub fn start(site: &Cluster) -> Bucket {
         let (disk, key, ports) =
             (site.scratch().join("s3"), site.scratch().join("key"), Ports::reserve());
         std::fs::create_dir_all(disk.join("ledger")).unwrap();
@@ -47,7 +47,7 @@ impl Bucket {
     }
 
     /// Ends a command with the archive, which it reaches at `address`.
-    fn by(&self, address: &str, mut command: Command) -> Command {
+    pub fn by(&self, address: &str, mut command: Command) -> Command {
         command.arg("s3://ledger/archive").env("AWS_ENDPOINT", format!("http://{address}"));
         command.env("AWS_ACCESS_KEY_ID", "bank").env("AWS_SECRET_ACCESS_KEY", "vault");
         command.env("TIDEPOOL_BACKUP_KEY_FILE", &self.key);

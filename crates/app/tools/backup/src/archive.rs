@@ -1,5 +1,6 @@
 //! The files of a backup, in a directory or a bucket. README.md has their names.
 
+use std::collections::HashSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,12 +18,15 @@ use tidepool_net::Secret;
 use tidepool_txn::RowKey;
 
 use crate::commits::Holds;
+use crate::history::Note;
 use crate::{Error, envelope};
 
 /// A file may take this long to store, and a second more for each [`SLOWEST_BYTES_PER_SECOND`].
 const PUT_PATIENCE: Duration = Duration::from_secs(15);
 const SLOWEST_BYTES_PER_SECOND: usize = 64 << 10;
-const RETRY_PAUSE: Duration = Duration::from_secs(1);
+pub(crate) const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const MOUNT_PATIENCE: Duration = Duration::from_secs(10);
+const MOUNT_POLL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Default, clap::Args)]
 pub struct KeyOptions {
@@ -44,8 +48,17 @@ pub(crate) struct Manifest {
     pub first_restorable: u64,
 }
 
+impl Manifest {
+    /// The others that a restore to the end of the segment `last` needs.
+    pub fn files(&self, last: u64) -> impl Iterator<Item = File> + use<> {
+        let base = self.base;
+        let rows = (0..self.row_files).map(move |number| File::Rows { base, number });
+        rows.chain((base..=last).map(File::Log))
+    }
+}
+
 /// All writes committed above `after` and at or below `through`, in the order of their timestamps.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Segment {
     pub after: Timestamp,
     pub through: Timestamp,
@@ -60,6 +73,8 @@ pub(crate) struct Segment {
     /// In order, all between `after` and `through`.
     pub moments: Vec<Moment>,
     pub writes: Vec<(Timestamp, RowKey, Change)>,
+    /// The cluster that has all of the series so far has this note. Earlier releases named none.
+    pub note: Option<Note>,
 }
 
 impl Segment {
@@ -86,6 +101,7 @@ pub(crate) struct Archive {
     /// The same without a time limit for requests, since a large file on a slow link needs longer.
     for_puts: Arc<dyn ObjectStore>,
     key: Option<Secret>,
+    directory: Option<PathBuf>,
     /// Whether a write is tried again for as long as the place is out of reach or out of order.
     pub outlasts_outages: bool,
 }
@@ -95,10 +111,14 @@ impl Archive {
     pub fn open(place: &str, options: &KeyOptions, create: bool) -> Result<Archive, Error> {
         let key = options.key_file.as_deref().map(Secret::from_file).transpose()?;
         let name = Arc::from(place);
+        if place.trim() != place {
+            return Err(Error::Padded(format!("{place:?}")));
+        }
         let Some(path) = place.strip_prefix("s3://") else {
             let place = place.strip_prefix("file://").unwrap_or(place);
+            let is_address = place.contains("://") || place.to_lowercase().starts_with("s3:");
             match create {
-                _ if place.contains("://") => return Err(Error::UnknownPlace(place.into())),
+                _ if is_address => return Err(Error::UnknownPlace(place.into())),
                 true => std::fs::create_dir_all(place)?,
                 false if !std::fs::exists(place)? => return Err(Error::NoBackup(place.into())),
                 false => {}
@@ -109,9 +129,16 @@ impl Archive {
                 for_puts: store.clone(),
                 store,
                 key,
+                directory: Some(place.into()),
                 outlasts_outages: false,
             });
         };
+        for (name, value) in std::env::vars_os() {
+            let (name, value) = (name.to_string_lossy(), value.to_string_lossy());
+            if name.starts_with("AWS_") && value.trim() != value {
+                return Err(Error::Padded(name.into()));
+            }
+        }
         #[allow(deprecated, reason = "it lacks post-quantum algorithms, but builds without CMake")]
         rustls::crypto::ring::default_provider().install_default().ok();
         let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
@@ -126,6 +153,7 @@ impl Archive {
                 prefix,
             )),
             key,
+            directory: None,
             outlasts_outages: false,
         })
     }
@@ -195,6 +223,10 @@ impl Series {
         Some(Origin { cluster: ClusterId(numbers.next()??), start: Timestamp(numbers.next()??) })
     }
 
+    pub fn outlasts_outages(&self) -> bool {
+        self.archive.outlasts_outages
+    }
+
     fn path(&self, file: File) -> String {
         match file {
             File::Manifest { base } => format!("{}/manifests/{base:010}", self.name),
@@ -258,12 +290,40 @@ impl Series {
         file: File,
         digest: impl FnOnce(Contents) -> T + Send + 'static,
     ) -> Result<T, Error> {
-        let (name, Archive { store, key, .. }) = (self.path(file), self.archive.clone());
-        let bytes = match store.get(&name.as_str().into()).await {
-            Err(object_store::Error::NotFound { .. }) => return Err(Error::Missing(name)),
-            found => found?.bytes().await?,
-        };
+        let (name, key) = (self.path(file), self.archive.key.clone());
+        let bytes = self.get(&name).await?;
         aside(move || envelope::open(&name, key.as_ref(), &bytes).map(digest)).await
+    }
+
+    /// Reads a file only for its checksum, and returns its size.
+    pub async fn verify(&self, file: File) -> Result<usize, Error> {
+        let name = self.path(file);
+        let bytes = self.get(&name).await?;
+        aside(move || envelope::verify(&name, &bytes).map(|_| bytes.len())).await
+    }
+
+    async fn get(&self, name: &str) -> Result<bytes::Bytes, Error> {
+        let getting = async { self.archive.store.get(&name.into()).await?.bytes().await };
+        getting.await.map_err(|error| Error::of_reading(name, error))
+    }
+
+    /// If the place is a directory that lacks this file, gives its volume some time to come back.
+    pub async fn await_directory(&self, file: File) {
+        let Some(directory) = &self.archive.directory else { return };
+        let awaiting = async {
+            while let Ok(false) = tokio::fs::try_exists(directory.join(self.path(file))).await {
+                tokio::time::sleep(MOUNT_POLL).await;
+            }
+        };
+        tokio::time::timeout(MOUNT_PATIENCE, awaiting).await.ok();
+    }
+
+    /// Those of a base's rows, and of its segments up to `last`, that the folders don't list.
+    pub async fn unlisted(&self, manifest: &Manifest, last: u64) -> Result<Vec<File>, Error> {
+        let (rows, log) =
+            (self.list("rows", manifest.base).await?, self.list("log", manifest.base).await?);
+        let listed = HashSet::<&str>::from_iter(rows.iter().chain(&log).map(|it| it.1.as_ref()));
+        Ok(manifest.files(last).filter(|&file| !listed.contains(&*self.path(file))).collect())
     }
 
     pub async fn segment(&self, number: u64) -> Result<Segment, Error> {
@@ -313,7 +373,8 @@ impl Series {
             _ => self.archive.store.list_with_offset(Some(&folder), &before),
         };
         let numbered = |path: Path| Some((path.filename()?.get(..10)?.parse().ok()?, path));
-        let files: Vec<_> = listing.try_collect().await?;
+        let files: Vec<_> =
+            listing.try_collect().await.map_err(|it| Error::of_reading(folder.as_ref(), it))?;
         let mut files: Vec<_> = files.into_iter().filter_map(|it| numbered(it.location)).collect();
         files.sort();
         Ok(files)
@@ -331,11 +392,7 @@ mod tests {
 
     #[test]
     fn fuzz_files_whose_checksums_are_right() {
-        let (after, through, time, until, holds, newest_incarnation, moments, writes) =
-            Default::default();
-        let empty =
-            Segment { after, through, time, until, holds, newest_incarnation, moments, writes };
-        tidepool_fuzz::decoder_from(&[empty], drop);
+        tidepool_fuzz::decoder_from(&[Segment::default()], drop);
         tidepool_fuzz::decoder::<Vec<tidepool_server::Piece>>(drop);
     }
 }

@@ -11,6 +11,7 @@ use tidepool_node::{LoggedWrite, LoggedWrites};
 use tidepool_server::{Mark, Operator, ServerError, Witness};
 
 use crate::archive::{Segment, aside};
+use crate::history::Notes;
 use crate::{Error, former_log, history};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -102,7 +103,7 @@ impl<'a> Commits<'a> {
     /// last one, so the caller must have stored it, or else changed the holder. After
     /// [`Error::Cluster`] it may try again.
     /// Also says how many bytes of log it read.
-    pub async fn next_segment(&mut self) -> Result<(Segment, usize), Error> {
+    pub async fn next_segment(&mut self, notes: &Notes<'_>) -> Result<(Segment, usize), Error> {
         let (operator, after) = (self.operator, self.archived);
         let time = jiff::Timestamp::now();
         let Mark { through, view, newest_incarnation } = operator.mark().await?;
@@ -139,17 +140,33 @@ impl<'a> Commits<'a> {
             return Err(Error::Gap);
         }
 
+        // The witnesses have shown that the series is this cluster's. If that has died just now, the
+        // segment is as good as unread, and must not stand in the way of its next series.
+        if !notes.cover(&writes).await {
+            operator.mark().await?;
+            self.check_witnesses(&self.renew(&view.members).await?, &view.members)?;
+            notes.owe(&writes);
+        }
+
         // Former members committed only in earlier epochs.
         if through.epoch() >= view.epoch {
             self.finished_logs = view.former.iter().copied().collect();
         }
         (self.witnesses, self.archived) = (&before & &still, through);
         let holds = Some(Holds { holder: self.holder, witnesses: self.witnesses.clone() });
-        let moments = Vec::new();
-        Ok((
-            Segment { after, through, time, until, holds, newest_incarnation, moments, writes },
-            bytes,
-        ))
+        let (moments, note) = (Vec::new(), notes.last());
+        let segment = Segment {
+            after,
+            through,
+            time,
+            until,
+            holds,
+            newest_incarnation,
+            moments,
+            writes,
+            note,
+        };
+        Ok((segment, bytes))
     }
 
     /// Saves the cluster from waiting for the holds to lapse.

@@ -17,9 +17,8 @@ use tidepool_net::Secret;
 use crate::Error;
 
 const MAGIC: &[u8] = b"tidepool backup";
-/// The files of formats 3 and 4 have the same shape, and are read too. But their releases would misread rows
-/// that this one writes.
-const FORMAT: u8 = 5;
+/// The files of formats 3 to 5 are read too. Their segments lack the last field.
+const FORMAT: u8 = 6;
 const OLDEST_FORMAT: u8 = 3;
 const PLAIN: u8 = 0;
 const ENCRYPTED: u8 = 1;
@@ -53,14 +52,7 @@ pub(crate) fn open<Contents: DeserializeOwned>(
 ) -> Result<Contents, Error> {
     let damaged = |problem| Error::Damaged { file: name.to_owned(), problem };
     let locked = |problem| Error::Key { file: name.to_owned(), problem };
-    let intact = file.split_last_chunk().filter(|(rest, sum)| **sum == checksum(name, rest));
-    let rest = match intact.and_then(|(rest, _)| rest.strip_prefix(MAGIC)) {
-        Some([OLDEST_FORMAT..=FORMAT, rest @ ..]) => rest,
-        Some(&[found, ..]) => {
-            return Err(Error::Format { file: name.to_owned(), found, expected: FORMAT });
-        }
-        _ => return Err(damaged("fails its checksum")),
-    };
+    let (format, rest) = verify(name, file)?;
     let decrypted;
     let body = match (rest, key) {
         ([PLAIN, body @ ..], None) => body,
@@ -77,14 +69,28 @@ pub(crate) fn open<Contents: DeserializeOwned>(
         }
         _ => return Err(damaged("is cut short")),
     };
-    let encoded = decompress(body).ok_or(damaged("cannot be decompressed"))?;
+    let mut encoded = decompress(body).ok_or(damaged("cannot be decompressed"))?;
+    if format < FORMAT {
+        // Reads as `None`.
+        encoded.push(0);
+    }
     postcard::from_bytes(&encoded).map_err(|_| damaged("cannot be decoded"))
+}
+
+/// The format of a file whose checksum is right, and what follows that.
+pub(crate) fn verify<'a>(name: &str, file: &'a [u8]) -> Result<(u8, &'a [u8]), Error> {
+    let intact = file.split_last_chunk().filter(|(rest, sum)| **sum == checksum(name, rest));
+    match intact.and_then(|(rest, _)| rest.strip_prefix(MAGIC)) {
+        Some([format @ OLDEST_FORMAT..=FORMAT, rest @ ..]) => Ok((*format, rest)),
+        Some(&[found, ..]) => Err(Error::Format { file: name.to_owned(), found, expected: FORMAT }),
+        _ => Err(Error::Damaged { file: name.to_owned(), problem: "fails its checksum" }),
+    }
 }
 
 /// In one step, into a buffer of the size that it names.
 fn decompress(body: &[u8]) -> Option<Vec<u8>> {
     let (size, mut plain) = (zstd::zstd_safe::get_frame_content_size(body).ok()??, Vec::new());
-    plain.try_reserve_exact(size.try_into().ok()?).ok()?;
+    plain.try_reserve_exact(size.checked_add(1)?.try_into().ok()?).ok()?;
     zstd::bulk::Decompressor::new().ok()?.decompress_to_buffer(body, &mut plain).ok()?;
     Some(plain)
 }

@@ -1,7 +1,11 @@
+use std::io::ErrorKind;
+
 use tidepool_server::ServerError;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    #[error("{0} has a space or a line break at its start or end")]
+    Padded(String),
     #[error("{0} is neither a directory nor s3://BUCKET/PREFIX")]
     UnknownPlace(String),
     #[error(transparent)]
@@ -45,6 +49,8 @@ pub enum Error {
     NoBackup(String),
     #[error("the backup is incomplete: {0} is missing")]
     Missing(String),
+    #[error("{file} cannot be read: {source}")]
+    Unreadable { file: String, source: object_store::Error },
     #[error("the backup is damaged: {file} {problem}")]
     Damaged { file: String, problem: &'static str },
     #[error("{file} has format {found}, but this release reads format {expected}")]
@@ -108,9 +114,36 @@ pub enum Error {
 impl Error {
     /// Whether the archive answered, and its other files may well be readable.
     pub(crate) fn is_of_one_file(&self) -> bool {
-        matches!(
-            self,
-            Error::Key { .. } | Error::Format { .. } | Error::Damaged { .. } | Error::Missing(_)
-        )
+        self.is_loss()
+            || matches!(self, Error::Key { .. } | Error::Format { .. } | Error::Unreadable { .. })
+    }
+
+    pub(crate) fn is_loss(&self) -> bool {
+        matches!(self, Error::Damaged { .. } | Error::Missing(_))
+    }
+
+    /// Whether the same read may succeed later, as when the network or a credential is back.
+    pub(crate) fn may_pass(&self) -> bool {
+        matches!(self, Error::Storage(_) | Error::Unreadable { .. })
+    }
+
+    /// Tells a refusal of this file, such as cold storage gives, from a failure of the whole place.
+    pub(crate) fn of_reading(file: &str, source: object_store::Error) -> Error {
+        const EIO: i32 = 5;
+        let mut causes =
+            std::iter::successors(Some(&source as &dyn std::error::Error), |it| it.source());
+        let is_refused = causes.any(|cause| {
+            cause.downcast_ref::<std::io::Error>().is_some_and(|it| {
+                matches!(it.kind(), ErrorKind::PermissionDenied | ErrorKind::NotADirectory)
+                    || it.raw_os_error() == Some(EIO)
+            })
+        });
+        match source {
+            object_store::Error::NotFound { .. } => Error::Missing(file.into()),
+            _ if is_refused || matches!(source, object_store::Error::PermissionDenied { .. }) => {
+                Error::Unreadable { file: file.into(), source }
+            }
+            _ => Error::Storage(source),
+        }
     }
 }

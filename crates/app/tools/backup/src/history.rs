@@ -1,12 +1,14 @@
 //! Telling whether a series belongs to a cluster's past.
 //!
 //! A cluster that was started on copies of another's disks has its id, and timestamps like its own. So a
-//! backup commits *notes* to the cluster, which reach the archive through the log like any commit. A
-//! cluster that lacks the last note in a series has parted from the one that wrote it.
+//! backup commits numbered *notes* to the cluster. Invariant: each segment names a note that only a cluster
+//! with all the series' commits so far can have. So one that lacks it has parted from the series.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tidepool_base::{Change, Field, Fields, Key, KeyRange, Timestamp};
 use tidepool_catalog::RESTORE_STATE;
 use tidepool_server::{Operator, Turn};
@@ -17,8 +19,10 @@ use crate::archive::{Archive, File, Segment, Series};
 use crate::survey::Survey;
 
 const PREFIX: &str = "backup ";
-/// An idle cluster gets a note only once in so many segments.
-pub(crate) const SEGMENTS_PER_NOTE: u64 = 32;
+/// The segments of earlier releases name no note, but one of so many has one among its writes.
+const SEGMENTS_PER_OLD_NOTE: usize = 64;
+/// How long anything waits for a note.
+const PATIENCE: Duration = Duration::from_secs(3);
 /// How many series a backup looks into before it adds one. A restore looks into all.
 const RECENT_SERIES: usize = 16;
 
@@ -40,33 +44,85 @@ fn number_in(row: &[u8]) -> Option<i64> {
     if let Field::Integer(number) = Fields::of(row).next()? { Some(number) } else { None }
 }
 
-/// A backup must go on when the cluster takes no writes, as with full disks. A note that fails is in
-/// neither the cluster nor the archive, and so blames no one.
-pub(crate) async fn write_note(operator: &Operator, series: &Series, patience: Duration) {
-    let writing = async {
-        let number = operator.snapshot().await?.0;
-        let turn = Turn { lane: key_of(&series.name), number, changes: Vec::new() };
-        operator.take_turn(turn.into()).await
-    };
-    if let Ok(Err(error)) = tokio::time::timeout(patience, writing).await {
-        tracing::debug!(%error, "the cluster took no note of the backup");
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Note {
+    /// A snapshot from before it was committed.
+    number: i64,
+    /// The cluster has had it since then at the latest. [`Timestamp::MAX`] while it is only owed.
+    pub committed: Timestamp,
+}
+
+/// Commits the notes of one series.
+pub(crate) struct Notes<'a> {
+    operator: &'a Operator,
+    lane: Key,
+    last: Cell<Option<Note>>,
+    /// For how many segments a note has been owed.
+    owed_for: Cell<u64>,
+}
+
+impl<'a> Notes<'a> {
+    pub fn new(operator: &'a Operator, series: &Series, last: Option<Note>) -> Notes<'a> {
+        let (lane, last) = (key_of(&series.name), Cell::new(last));
+        Notes { operator, lane, last, owed_for: Cell::new(0) }
+    }
+
+    pub fn last(&self) -> Option<Note> {
+        self.last.get()
+    }
+
+    /// Says whether it is known to have committed. A backup must go on when the cluster takes none.
+    pub async fn write(&self) -> bool {
+        let writing = async {
+            let number = self.operator.snapshot().await?.0;
+            let turn = Turn { lane: self.lane.clone(), number, changes: Vec::new() };
+            self.operator.take_turn(turn.into()).await?;
+            let committed = self.operator.snapshot().await?;
+            self.last.update(|last| last.max(Some(Note { number: number as i64, committed })));
+            Ok::<_, Error>(())
+        };
+        let outcome = tokio::time::timeout(PATIENCE, writing).await;
+        if let Ok(Err(error)) = &outcome {
+            tracing::debug!(%error, "the cluster took no note of the backup");
+        }
+        matches!(outcome, Ok(Ok(())))
+    }
+
+    /// Commits a note after a segment's writes, if it has any. Returns false if that fails.
+    pub async fn cover(&self, writes: &[(Timestamp, RowKey, Change)]) -> bool {
+        let is_owed = self.last().is_some_and(|note| note.committed == Timestamp::MAX);
+        self.owed_for.update(|count| if is_owed { count + 1 } else { 0 });
+        // Ever more rarely, since each try may cost a full store some of its reserve.
+        let is_due = self.owed_for.get().is_power_of_two();
+        !(is_due || writes.iter().any(|(_, row, _)| !is_note(row))) || self.write().await
+    }
+
+    /// For writes that could not be covered. Until a note is committed, no cluster passes for the series'.
+    pub fn owe(&self, writes: &[(Timestamp, RowKey, Change)]) {
+        let Some((Timestamp(last_write), ..)) = writes.iter().rfind(|it| !is_note(&it.1)) else {
+            return;
+        };
+        let owed = Note { number: *last_write as i64, committed: Timestamp::MAX };
+        self.last.update(|last| last.filter(|it| it.number >= owed.number).or(Some(owed)));
     }
 }
 
-/// The last that a series has of its own notes.
+/// What a cluster must have, to have all of a series.
 pub(crate) struct LastNote {
     pub series: String,
-    pub committed: Timestamp,
-    number: i64,
+    pub note: Note,
 }
 
-/// Of those of the series that were completed. One of an earlier release has none.
+/// Of those of the series that were completed. One of the earliest releases has none.
 pub(crate) async fn last_notes(surveys: &[Survey]) -> Result<Vec<LastNote>, Error> {
     let mut notes = Vec::new();
     for Survey { series, end, .. } in surveys.iter().filter(|it| it.is_complete()) {
-        if let (Some((last, _)), Some(_)) = (end, series.origin()) {
-            notes.extend(last_note(series, *last).await?);
-        }
+        let note = match end {
+            Some((_, Segment { note: Some(note), .. })) => Some(*note),
+            Some((last, _)) if series.origin().is_some() => old_note(series, *last).await?,
+            _ => None,
+        };
+        notes.extend(note.map(|note| LastNote { series: series.name.clone(), note }));
     }
     Ok(notes)
 }
@@ -84,14 +140,17 @@ pub(crate) async fn recent(archive: &Archive) -> Result<Vec<(Survey, Option<Last
         };
         match reading.await {
             Ok(read) => recent.push(read),
-            Err(error) => tracing::warn!(%error, "cannot tell whether {name} is this cluster's"),
+            Err(error @ Error::Unreadable { .. }) => {
+                tracing::warn!(%error, "cannot tell whether {name} is this cluster's");
+            }
+            Err(error) => return Err(error),
         }
     }
     Ok(recent)
 }
 
-async fn last_note(series: &Series, last_segment: u64) -> Result<Option<LastNote>, Error> {
-    for number in (0..=last_segment).rev().take(2 * SEGMENTS_PER_NOTE as usize) {
+async fn old_note(series: &Series, last_segment: u64) -> Result<Option<Note>, Error> {
+    for number in (0..=last_segment).rev().take(SEGMENTS_PER_OLD_NOTE) {
         let name = series.name.clone();
         match series.read_with(File::Log(number), |it| last_note_in(it, name)).await {
             Err(error) if error.is_of_one_file() => break,
@@ -102,12 +161,12 @@ async fn last_note(series: &Series, last_segment: u64) -> Result<Option<LastNote
     Ok(None)
 }
 
-fn last_note_in(segment: Segment, series: String) -> Option<LastNote> {
+fn last_note_in(segment: Segment, series: String) -> Option<Note> {
     let own = RowKey { tree: RESTORE_STATE, key: key_of(&series) };
     let (committed, _, Change::Put(row)) = segment.writes.iter().rfind(|it| it.1 == own)? else {
         return None;
     };
-    Some(LastNote { series, committed: *committed, number: number_in(row)? })
+    Some(Note { committed: *committed, number: number_in(row)? })
 }
 
 /// The notes that a cluster has, or that it had at the moment which is to be restored.
@@ -119,7 +178,7 @@ impl History {
         self.0.extend(number_in(row).map(|number| (key.into(), number)));
     }
 
-    pub fn has(&self, note: &LastNote) -> bool {
-        self.0.get(&key_of(&note.series)).is_some_and(|&number| number >= note.number)
+    pub fn has(&self, LastNote { series, note }: &LastNote) -> bool {
+        self.0.get(&key_of(series)).is_some_and(|&number| number >= note.number)
     }
 }

@@ -1,6 +1,7 @@
 //! `tidepool backup`, `restore`, `standby` and `promote`. README.md says why they are correct.
 
 mod archive;
+mod audit;
 mod changes;
 mod commits;
 mod envelope;

@@ -99,7 +99,7 @@ impl Plan {
         let (Goal { series, through, .. }, history) = (&plan.goal, &plan.history);
         // A base that an earlier release took has no notes to go by.
         let has_notes = plan.snapshots.keys().any(|piece| piece.tree == RESTORE_STATE);
-        let mut earlier = notes.into_iter().filter(|it| it.committed <= *through && has_notes);
+        let mut earlier = notes.into_iter().filter(|it| it.note.committed <= *through && has_notes);
         match earlier.find(|note| !history.has(note)) {
             Some(note) => Err(Error::Forked(note.series, series.clone())),
             None => Ok(plan),

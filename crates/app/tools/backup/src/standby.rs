@@ -73,8 +73,8 @@ pub async fn standby(
         follower => follower?,
     };
     match follower.last_segment().await {
-        Ok(_) | Err(Error::Storage(_)) => {}
-        Err(error) => return Err(error),
+        Err(error) if !error.may_pass() => return Err(error),
+        _ => {}
     }
     on_serving(follower.position.time);
     let mut heard = Instant::now();
@@ -87,7 +87,7 @@ pub async fn standby(
                 follower.check_series().await?;
                 heard = Instant::now();
             }
-            Err(error @ Error::Storage(_)) => {
+            Err(error) if error.may_pass() => {
                 tracing::warn!(%error, "cannot read the archive");
                 sleep(10 * POLL).await;
             }
@@ -293,7 +293,7 @@ impl<'a> Follower<'a> {
             }
         };
         match looking.await {
-            Err(error @ (Error::Storage(_) | Error::WrongPlace { .. })) => {
+            Err(error) if error.may_pass() || matches!(error, Error::WrongPlace { .. }) => {
                 tracing::warn!(%error, "cannot read the archive");
                 Ok(())
             }

@@ -36,7 +36,8 @@ impl Survey {
         for number in last.into_iter().flat_map(|last| (0..=last).rev()).take(TAIL_SEGMENTS) {
             match series.segment_without_writes(number).await {
                 Err(error) if error.is_of_one_file() => {
-                    let is_locked = matches!(error, Error::Key { .. } | Error::Format { .. });
+                    let is_locked = matches!(error, Error::Key { .. } | Error::Format { .. })
+                        || matches!(error, Error::Unreadable { .. }) && manifests.is_empty();
                     flaw = flaw.or(needed.and(Some(error)));
                     if is_locked {
                         break;
@@ -74,7 +75,14 @@ impl Survey {
 pub(crate) async fn all(archive: &Archive) -> Result<Vec<Survey>, Error> {
     let mut surveys = Vec::new();
     for series in archive.all_series().await? {
-        surveys.push(Survey::of(series).await?);
+        match Survey::of(series.clone()).await {
+            // Such as the lost+found of a volume. A series' name starts with a year.
+            Err(Error::Unreadable { .. }) if !series.name.starts_with(char::is_numeric) => {}
+            Err(flaw @ Error::Unreadable { .. }) => {
+                surveys.push(Survey { series, manifests: Vec::new(), end: None, flaw: Some(flaw) });
+            }
+            survey => surveys.push(survey?),
+        }
     }
     Ok(surveys)
 }

@@ -1,18 +1,21 @@
-//! Taking backups: one task archives the log, and another takes a base now and then.
+//! Taking backups: one task archives the log, another takes a base now and then, and a third sees
+//! that the place keeps them.
 
 use std::cell::{Cell, RefCell};
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidepool_base::{ClusterId, Timestamp};
 use tidepool_catalog::RESTORE_STATE;
 use tidepool_server::{ClusterOptions, Milestone, Operator};
-use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::archive::{Archive, File, KeyOptions, Manifest, Moment, Origin, Series};
+use crate::audit::Audit;
 use crate::commits::Commits;
-use crate::history::{self, History};
+use crate::history::{self, History, Note, Notes};
 use crate::pace::Pace;
 use crate::survey::Survey;
 use crate::target::{Stage, Target};
@@ -25,8 +28,6 @@ const BUSY_SEGMENT_BYTES: usize = 8 << 20;
 /// How long the next segment waits for the last to be stored. A load waits with it, and so goes at
 /// the archive's pace, but the cluster can't keep its logs for much longer.
 const ARCHIVE_PATIENCE: Duration = Duration::from_secs(5);
-/// How long anything waits for a note. See [`history`].
-const NOTE_PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(Clone, clap::Args)]
 pub struct BackupOptions {
@@ -69,18 +70,28 @@ struct Archived {
     time: Option<jiff::Timestamp>,
 }
 
+/// Where a run takes up a series.
+struct Start<'a> {
+    series: Series,
+    segments: u64,
+    commits: Commits<'a>,
+    note: Option<Note>,
+}
+
 /// The work on one series.
 struct Run<'a> {
     operator: &'a Arc<Operator>,
     options: &'a BackupOptions,
     series: Series,
-    /// Of its complete bases.
+    /// Of its complete bases, but for those that have been found broken.
     manifests: RefCell<Vec<Manifest>>,
+    /// The base that a restore of the present would use, unless there is none or it is broken.
+    newest: watch::Sender<Option<Manifest>>,
     archived: watch::Sender<Archived>,
     moments: RefCell<Vec<Moment>>,
     /// How far the log must reach for the newest base to be complete.
     awaited: watch::Sender<Timestamp>,
-    note_is_due: Notify,
+    notes: Notes<'a>,
     stop: &'a Cell<bool>,
     on_restorable: &'a dyn Fn(&str, jiff::Timestamp),
 }
@@ -101,7 +112,7 @@ pub async fn backup(
     let mut earlier =
         if options.follow { find_earlier_run(operator, &archive).await? } else { None };
     loop {
-        let (series, segments, mut commits) = match earlier.take() {
+        let Start { series, segments, mut commits, note } = match earlier.take() {
             Some(earlier) => earlier,
             None => {
                 check_history(&source, &archive).await?;
@@ -112,13 +123,17 @@ pub async fn backup(
                     commits.release().await;
                     return Err(error);
                 }
-                (archive.new_series(Origin { cluster, start: commits.archived }), 0, commits)
+                let series = archive.new_series(Origin { cluster, start: commits.archived });
+                Start { series, segments: 0, commits, note: None }
             }
         };
+        let manifests = series.manifests().await?.0;
         let run = Run {
             operator,
             options,
-            manifests: RefCell::new(series.manifests().await?.0),
+            newest: watch::Sender::new(manifests.last().copied()),
+            manifests: RefCell::new(manifests),
+            notes: Notes::new(operator, &series, note),
             series,
             archived: watch::Sender::new(Archived {
                 segments,
@@ -127,7 +142,6 @@ pub async fn backup(
             }),
             moments: RefCell::default(),
             awaited: watch::Sender::default(),
-            note_is_due: Notify::new(),
             stop,
             on_restorable,
         };
@@ -135,7 +149,7 @@ pub async fn backup(
             outcome = run.archive_log(&mut commits) => outcome,
             outcome = run.take_bases() => outcome,
             () = moments::note(operator, &run.moments), if options.follow => unreachable!(),
-            () = run.write_notes() => unreachable!(),
+            () = run.report(), if options.follow => unreachable!(),
         };
         // Otherwise the holds are left for the next run to take over, until they lapse.
         if !options.follow || matches!(outcome, Err(Error::Gap)) {
@@ -194,22 +208,23 @@ async fn check_history(source: &Target, archive: &Archive) -> Result<(), Error> 
     Ok(())
 }
 
-/// The latest series that was followed, with its number of segments.
+/// The end of the latest series that was followed.
 async fn find_earlier_run<'a>(
     operator: &'a Operator,
     archive: &Archive,
-) -> Result<Option<(Series, u64, Commits<'a>)>, Error> {
+) -> Result<Option<Start<'a>>, Error> {
     let followed = survey::all(archive).await?.into_iter().filter(Survey::is_followed);
     let Some(Survey { series, end: Some((last, end)), .. }) = followed.max_by_key(Survey::reach)
     else {
         return Ok(None);
     };
-    let is_damaged = |error| matches!(error, Error::Damaged { .. });
+    let is_damaged = |error| matches!(error, Error::Damaged { .. } | Error::Unreadable { .. });
     // After a damaged segment, nothing more of the series could be restored.
     if series.origin().is_none() || series.segment(last + 1).await.is_err_and(is_damaged) {
         return Ok(None);
     }
-    Ok(end.holds.map(|holds| (series, last + 1, Commits::resume(operator, holds, end.through))))
+    let commits = end.holds.map(|holds| Commits::resume(operator, holds, end.through));
+    Ok(commits.map(|commits| Start { series, segments: last + 1, commits, note: end.note }))
 }
 
 impl Run<'_> {
@@ -222,7 +237,11 @@ impl Run<'_> {
             Ok(outcome)
         };
         tokio::try_join!(reading, self.store_segments(&backlog))?.0?;
-        if self.manifests.borrow().is_empty() { Err(Error::Stopped) } else { Ok(()) }
+        let (newest, Archived { segments, time, .. }) =
+            (*self.newest.borrow(), *self.archived.borrow());
+        Audit::new(&self.series, newest.ok_or(Error::Stopped)?).check(segments - 1).await?;
+        self.note_restorable(time.expect("a last segment has been stored")).await;
+        Ok(())
     }
 
     async fn read_segments(
@@ -235,14 +254,10 @@ impl Run<'_> {
             let (began, is_last) = (Instant::now(), self.stop.get());
             // Until a run has read a segment, the series may be a clone's, and must get no note.
             if is_last && number > first {
-                history::write_note(self.operator, &self.series, NOTE_PATIENCE).await;
+                self.notes.write().await;
             }
-            let (mut segment, bytes) = persist(async || commits.next_segment().await).await?;
-            if (number + 1).is_multiple_of(history::SEGMENTS_PER_NOTE)
-                || segment.writes.iter().any(|(_, row, _)| !history::is_note(row))
-            {
-                self.note_is_due.notify_one();
-            }
+            let (mut segment, bytes) =
+                persist(async || commits.next_segment(&self.notes).await).await?;
             let is_covered = |moment: &mut Moment| moment.snapshot <= segment.through;
             segment.moments = self.moments.borrow_mut().extract_if(.., is_covered).collect();
             segment.moments.retain(|moment| moment.snapshot >= segment.after);
@@ -273,47 +288,100 @@ impl Run<'_> {
         Ok(())
     }
 
-    /// Runs for ever, beside the segments, since a commit may have to wait for those to make room.
-    async fn write_notes(&self) {
-        loop {
-            self.note_is_due.notified().await;
-            history::write_note(self.operator, &self.series, NOTE_PATIENCE).await;
-        }
-    }
-
     async fn store_segments(&self, backlog: &Backlog) -> Result<(), Error> {
         while let Some(Unstored { file, through, time }) = backlog.first().await {
+            let segments = self.archived.borrow().segments;
+            if let Some(last) = segments.checked_sub(1) {
+                // Written beneath a mount point, it would leave a hole.
+                self.series.await_directory(File::Log(last)).await;
+            }
             self.series.write(&file).await?;
             backlog.remove_first();
-            let segments = self.archived.borrow().segments + 1;
-            let before =
-                self.archived.send_replace(Archived { segments, through, time: Some(time) });
-            if !self.manifests.borrow().is_empty() {
-                self.operator.note(Milestone::Restorable, crate::system_time(time)).await;
-                if before.time.is_none() {
-                    (self.on_restorable)(&self.series.name, time);
-                }
-            }
+            self.archived.send_replace(Archived {
+                segments: segments + 1,
+                through,
+                time: Some(time),
+            });
         }
         Ok(())
     }
 
+    async fn note_restorable(&self, time: jiff::Timestamp) {
+        self.operator.note(Milestone::Restorable, crate::system_time(time)).await;
+    }
+
+    /// Runs for ever. Tells the status how far the newest base can be restored, or has it replaced.
+    async fn report(&self) {
+        let mut newest = self.newest.subscribe();
+        let mut is_inherited = newest.borrow().is_some();
+        loop {
+            let base =
+                newest.wait_for(Option::is_some).await.expect("the sender is here").expect("it is");
+            let loss = tokio::select! {
+                biased;
+                _ = newest.changed() => None,
+                loss = self.watch(base, is_inherited) => Some(loss),
+            };
+            is_inherited = false;
+            if let Some(error) = loss {
+                tracing::error!(%error, "the archive cannot be restored, so all rows are read again");
+                self.manifests.borrow_mut().pop();
+                self.newest.send_replace(None);
+                self.operator.forget(Milestone::Restorable).await;
+            }
+        }
+    }
+
+    /// Returns what the place has lost of a base, or of the log since.
+    async fn watch(&self, base: Manifest, mut is_unannounced: bool) -> Error {
+        let (audit, mut archived) = (Audit::new(&self.series, base), self.archived.subscribe());
+        let last_segment = || self.archived.borrow().segments - 1;
+        let reporting = async {
+            audit.patiently(async || audit.check(last_segment()).await).await?;
+            loop {
+                let stored = *archived.borrow_and_update();
+                if let Some(time) = stored.time {
+                    audit.patiently(async || audit.check_manifest().await).await?;
+                    self.note_restorable(time).await;
+                    if std::mem::take(&mut is_unannounced) {
+                        (self.on_restorable)(&self.series.name, time);
+                    }
+                }
+                archived.changed().await.expect("the sender is here");
+            }
+        };
+        let Err(loss): Result<Infallible, _> = tokio::select! {
+            loss = reporting => loss,
+            loss = audit.keep_listing(last_segment) => loss,
+            loss = audit.keep_reading(last_segment) => loss,
+        };
+        loss
+    }
+
     /// With `--follow`, it never returns but for an error.
     async fn take_bases(&self) -> Result<(), Error> {
-        let mut archived = self.archived.subscribe();
+        let (mut archived, mut newest) = (self.archived.subscribe(), self.newest.subscribe());
         loop {
-            let last = self.manifests.borrow().last().copied();
+            let last = *newest.borrow();
             if let Some(Manifest { began, .. }) = last {
                 // A time in the future is from a wrong clock.
                 let age = began.duration_until(jiff::Timestamp::now());
                 let left = self.options.every - age.max(jiff::SignedDuration::ZERO);
-                sleep(left.try_into().unwrap_or_default()).await;
+                timeout(left.try_into().unwrap_or_default(), newest.wait_for(Option::is_none))
+                    .await
+                    .ok();
             }
             // An earlier run may have left the rows of a base at the segment where it stopped.
             let is_fresh = |it: &Archived| it.segments == 0 || it.time.is_some();
             let start = *archived.wait_for(is_fresh).await.expect("the sender is here");
-            let time = self.take_base(start).await?;
-            self.operator.note(Milestone::Restorable, crate::system_time(time)).await;
+            let time = match self.take_base(start).await {
+                Err(error) if error.is_loss() && self.options.follow => {
+                    tracing::error!(%error, "the place has lost a part of the new rows, so they are read again");
+                    continue;
+                }
+                time => time?,
+            };
+            self.note_restorable(time).await;
             (self.on_restorable)(&self.series.name, time);
             if !self.options.follow {
                 return Ok(());
@@ -338,7 +406,7 @@ impl Run<'_> {
         let shards = persist(async || Ok(self.operator.view().await?)).await?.members.len();
         let jobs = jobs_for(shards, *jobs);
         let (base, pace) = (start.segments, Pace::new(jobs, shards, *percent, *mib_per_second));
-        history::write_note(self.operator, &self.series, NOTE_PATIENCE).await;
+        self.notes.write().await;
         let rows = tokio::select! {
             rows = rows::copy(self.operator, &self.series, base, jobs, &pace) => rows?,
             () = pace.adapt(self.operator.options()) => unreachable!(),
@@ -354,8 +422,12 @@ impl Run<'_> {
             row_files: rows.files,
             first_restorable: end.segments - 1,
         };
+        let audit = Audit::new(&self.series, manifest);
+        audit.patiently(async || audit.check_list(manifest.first_restorable).await).await?;
         self.series.write(&self.series.seal(File::Manifest { base }, manifest).await).await?;
+        audit.patiently(async || audit.check_manifest().await).await?;
         self.manifests.borrow_mut().push(manifest);
+        self.newest.send_replace(Some(manifest));
         Ok(end.time.expect("a segment has been stored since the start"))
     }
 }

@@ -59,6 +59,7 @@ async fn write(
             newest_incarnation: Incarnation(1),
             moments: (after..end.snapshot.0).step_by(20).skip(1).filter_map(moment).collect(),
             writes: Vec::new(),
+            note: None,
         };
         series.write(&series.seal(File::Log(number), segment).await).await.unwrap();
         after = end.snapshot.0;

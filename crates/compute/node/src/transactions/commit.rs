@@ -131,12 +131,15 @@ impl Committing {
 impl Transaction {
     pub fn start_commit(&mut self, shard: &mut Services, mut commit: Commit) {
         let bytes = commit.writes.iter().map(record_bytes).sum::<usize>();
+        // Full stores take that too: a backup needs one more, to cover the last commits.
+        let is_backup_note = commit.is_history && commit.writes.len() == 1;
         if bytes > MAX_RECORD_BYTES && !commit.is_history {
             self.turn_down(shard, &commit);
             return self.reply(shard, Err(EngineError::TooLarge));
         } else if shard.log.stores_are_full
             && !commit.writes.is_empty()
             && !self.frees_space(&commit)
+            && !is_backup_note
         {
             self.turn_down(shard, &commit);
             return self.reply(shard, Err(EngineError::DiskFull));

@@ -7,6 +7,7 @@
 
 mod batch;
 mod boot;
+mod format_3;
 mod jobs;
 mod kept;
 mod scan;
@@ -122,6 +123,7 @@ impl Journal {
         segment_sizes: RangeInclusive<u64>,
         takes_inventories: bool,
         secret: u64,
+        trusts_old_files: bool,
         replay: impl FnMut(&mut Journal, Record, Location),
     ) -> Result<Journal, StoreError> {
         let mut files = disk.list().map_err(StoreError::List)?;
@@ -148,6 +150,9 @@ impl Journal {
             failure: None,
             counters: Counters::default(),
         };
+        if !trusts_old_files {
+            journal.refuse_forgeable_ends(&files, *journal.segment_sizes.start())?;
+        }
         journal.boot(&files, takes_inventories, replay)?;
         journal.file_bytes = journal.segments.values().map(|segment| segment.length).sum();
         journal.top_up_reserve();

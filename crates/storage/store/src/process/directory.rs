@@ -44,6 +44,12 @@ pub enum DirectoryError {
     )]
     Format { path: PathBuf, found: String },
 
+    #[error(
+        "the data directory {path:?} has format {found}, which only the build that wrote it reads; \
+         start that build, dump its database with pg_dump, and restore the dump into a new cluster"
+    )]
+    Ancient { path: PathBuf, found: String },
+
     #[error("the data directory {path:?} is in use by another store")]
     Locked { path: PathBuf },
 
@@ -70,6 +76,9 @@ impl DataDirectory {
         let format = names.iter().find_map(|name| name.strip_prefix(MARKER_PREFIX));
         match format {
             Some(found) if found == FORMAT || OLD_FORMATS.contains(&found) => {}
+            Some(found @ ("1" | "2")) => {
+                return Err(DirectoryError::Ancient { path, found: found.to_owned() });
+            }
             Some(found) => return Err(DirectoryError::Format { path, found: found.to_owned() }),
             None => {
                 // The logs may have a file system of their own.
@@ -248,9 +257,11 @@ mod tests {
 
     #[test]
     fn leaves_what_is_not_its_own_alone() {
-        for (entry, complaint) in
-            [("PG_VERSION", "not a tidepool"), ("tidepool-store-9", "format 9")]
-        {
+        for (entry, complaint) in [
+            ("PG_VERSION", "not a tidepool"),
+            ("tidepool-store-9", "format 9"),
+            ("tidepool-store-2", "pg_dump"),
+        ] {
             let root = tempfile::tempdir().unwrap();
             fs::write(root.path().join(entry), "").unwrap();
             let error = DataDirectory::open(root.path()).err().unwrap();

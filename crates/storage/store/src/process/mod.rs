@@ -47,10 +47,12 @@ impl DataPath {
     /// stores, in order.
     pub fn start(
         directory: DataDirectory,
-        config: Config,
+        mut config: Config,
         addresses: &[String],
         secret: &Secret,
     ) -> io::Result<DataPath> {
+        // An encrypted file shows nothing of what it held before.
+        config.trusts_old_files |= directory.key.is_some();
         assert_eq!(addresses.len(), config.layout.store_count());
         let (fail, failure) = watch::channel(None);
         let mut path = DataPath { lanes: Vec::new(), failure, directory };

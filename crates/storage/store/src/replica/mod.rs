@@ -102,6 +102,7 @@ impl Replica {
             config.segment_sizes(lane),
             lane == Lane::Page,
             config.seed,
+            config.trusts_old_files,
             |journal, record, location| match record {
                 Record::Standing(saved) => standing = saved,
                 Record::Progress(seat, saved) if seat < COPIES => progress[seat] = saved,

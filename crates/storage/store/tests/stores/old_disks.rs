@@ -126,6 +126,30 @@ fn two_bad_disks_wait_if_only_a_node_has_heard_more() {
     }
 }
 
+/// The limit of promise 6. These three disks are also what a power cut at the snapshot, and one lost disk,
+/// would have left, and from that the cluster must start. One bad disk alone loses nothing.
+#[test]
+fn two_bad_disks_pass_for_an_earlier_power_cut_if_no_survivor_has_heard_more() {
+    for (is_one_lost, is_one_old) in [(true, false), (false, true), (true, true)] {
+        let mut cluster = Cluster::new();
+        cluster.save(2, append(0, "on all three"));
+        cluster.run(2000);
+        cluster.crash(C);
+        let old = cluster.snapshot(B);
+        cluster.save(1, append(0, "on two"));
+        cluster.nodes.clear();
+        [A, B].into_iter().for_each(|store| cluster.crash(store));
+        let [first, second] = [A, B].map(|store| cluster.snapshot(store));
+        cluster.boot_from(A, if is_one_lost { Default::default() } else { first });
+        cluster.boot_from(B, if is_one_old { old } else { second });
+        cluster.boot(C);
+        cluster.await_ready();
+        assert_eq!(cluster.recover(3, 2), ["on all three"]);
+        let later = if is_one_lost && is_one_old { &[][..] } else { &["on two"] };
+        assert_eq!(cluster.recover(3, 1), later);
+    }
+}
+
 #[test]
 fn idle_stores_do_not_keep_each_other_writing() {
     let mut cluster = Cluster::new();

@@ -1,0 +1,162 @@
+//! A place can lose files, or refuse them. A backup must then not look healthy, nor be stopped by what it doesn't need.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+
+use tidepool_testbed::{Background, Cluster, eventually, fail, rows, succeed};
+
+use crate::archives::{followed, stop};
+use crate::backups::{files, restore, wait_for_the_archive};
+use crate::copies::side_by_side;
+use crate::standby::Bucket;
+use crate::{TIDEPOOL, start};
+
+const COUNT: &str = "SELECT count(*) FROM payments";
+
+fn bank() -> Cluster {
+    let cluster = start("--nodes 1");
+    rows(&mut cluster.connect(0), "CREATE TABLE payments AS SELECT 1 AS amount");
+    cluster
+}
+
+fn pay(cluster: &Cluster) {
+    rows(&mut cluster.connect(0), "INSERT INTO payments VALUES (1)");
+}
+
+/// Each is given the folder of a series.
+const LOSSES: [fn(&Path); 5] = [
+    |series| fs::rename(series, series.join("../../deleted")).unwrap(),
+    |series| fs::remove_file(series.join("log/0000000002")).unwrap(),
+    |series| fs::remove_file(&files(&series.join("rows"))[0]).unwrap(),
+    |series| fs::remove_file(&files(&series.join("manifests"))[0]).unwrap(),
+    |series| {
+        let mut bytes = fs::read(series.join("log/0000000002")).unwrap();
+        bytes[30] ^= 1;
+        fs::write(series.join("log/0000000002"), bytes).unwrap();
+    },
+];
+
+/// `at` ends a command with the place, whose files are in `archive`.
+fn is_mended(cluster: &Cluster, archive: &Path, at: impl Fn(Command) -> Command, lose: fn(&Path)) {
+    let mut backup = Background::start(&mut at(cluster.tidepool(&["backup", "--follow", "--to"])));
+    backup.output_line();
+    wait_for_the_archive(archive);
+    lose(&files(archive)[0]);
+    pay(cluster);
+    let mut check = at(cluster.tidepool(&["restore", "--dry-run", "--from"]));
+    eventually("it can be restored again", || check.output().unwrap().status.success());
+    while !backup.error_line().contains("cannot be restored") {}
+    backup.output_line();
+    stop(backup);
+    let heir = start("--nodes 1");
+    succeed(&mut at(heir.tidepool(&["restore", "--from"])));
+    assert_eq!(rows(&mut heir.connect(0), COUNT), ["2"]);
+}
+
+#[test]
+fn a_directory_that_loses_files_gets_new_rows() {
+    side_by_side(LOSSES, |lose| {
+        let cluster = bank();
+        let archive = cluster.scratch().join("archive");
+        let at = |mut command: Command| {
+            command.arg(&archive);
+            command
+        };
+        is_mended(&cluster, &archive, at, lose);
+    });
+}
+
+#[test]
+fn a_bucket_that_loses_files_gets_new_rows() {
+    side_by_side(LOSSES, |lose| {
+        let cluster = bank();
+        let bucket = Bucket::start(&cluster);
+        is_mended(&cluster, &bucket.archive, |command| bucket.by(&bucket.address, command), lose);
+    });
+}
+
+#[test]
+fn a_volume_that_is_away_for_a_moment_leaves_no_hole() {
+    let cluster = bank();
+    let [volume, away] = ["volume", "away"].map(|name| cluster.scratch().join(name));
+    let archive = volume.join("ledger");
+    let backup = followed(&cluster, &archive);
+    let move_volume = |from, to| {
+        backup.pause();
+        _ = fs::remove_dir_all(to);
+        fs::rename(from, to).unwrap();
+        backup.resume();
+    };
+    move_volume(&volume, &away);
+    pay(&cluster);
+    std::thread::sleep(Duration::from_secs(3));
+    move_volume(&away, &volume);
+    wait_for_the_archive(&archive);
+    let mut check =
+        cluster.tidepool(&["restore", "--dry-run", "--from", archive.to_str().unwrap()]);
+    eventually("it can be restored", || check.output().unwrap().status.success());
+    stop(backup);
+    assert_eq!(rows(&mut restore(&archive, &[]).connect(0), COUNT), ["2"]);
+}
+
+#[test]
+fn a_hole_that_came_while_the_backup_was_stopped_is_found_before_it_says_complete() {
+    let (cluster, archive) = (bank(), tempfile::tempdir().unwrap());
+    let backup = followed(&cluster, archive.path());
+    wait_for_the_archive(archive.path());
+    stop(backup);
+    LOSSES[1](&files(archive.path())[0]);
+    let _backup = followed(&cluster, archive.path());
+    assert_eq!(rows(&mut restore(archive.path(), &[]).connect(0), COUNT), ["1"]);
+}
+
+#[test]
+fn a_single_backup_fails_if_its_place_has_lost_a_file_meanwhile() {
+    let (cluster, archive) = (bank(), tempfile::tempdir().unwrap());
+    rows(&mut cluster.connect(0), "CREATE TABLE ledger AS SELECT repeat('x', 5000000)");
+    let mut backup = cluster.tidepool(&["backup", "--mib-per-second", "1", "--to"]);
+    let refusal = std::thread::scope(|scope| {
+        let backup = scope.spawn(|| fail(backup.arg(archive.path())));
+        let has_two = |series: &std::path::PathBuf| series.join("log/0000000001").exists();
+        eventually("it has two segments", || files(archive.path()).iter().any(has_two));
+        fs::remove_file(files(archive.path())[0].join("log/0000000000")).unwrap();
+        backup.join().unwrap()
+    });
+    assert!(refusal.contains("log/0000000000 is missing"), "{refusal}");
+}
+
+#[test]
+fn what_cannot_be_read_stops_only_what_needs_it() {
+    let (cluster, archive) = (bank(), tempfile::tempdir().unwrap());
+    // In a user namespace that maps no one, even root is bound by permissions.
+    let bound = |arguments: &[&str]| {
+        let mut command = cluster.command("unshare");
+        command.args(["--user", TIDEPOOL]).args(arguments).arg(archive.path());
+        command.arg("--dir").arg(cluster.dir());
+        command
+    };
+    for _ in 0..3 {
+        succeed(&mut bound(&["backup", "--to"]));
+    }
+    let (series, lost) = (files(archive.path()), archive.path().join("lost+found"));
+    fs::create_dir(&lost).unwrap();
+    let set_mode =
+        |path: &Path, mode| fs::set_permissions(path, Permissions::from_mode(mode)).unwrap();
+    let cold = ["manifests", "rows", "log"].map(|folder| files(&series[1].join(folder))).concat();
+    for path in cold.iter().chain([&series[0], &lost]) {
+        set_mode(path, 0);
+    }
+    let check = || bound(&["restore", "--dry-run", "--from"]);
+    let newest = series[2].file_name().unwrap().to_str().unwrap();
+    assert!(succeed(&mut check()).contains(newest));
+
+    set_mode(&series[2], 0);
+    let refusal = fail(&mut check());
+    assert!(refusal.contains(&format!("{newest}/manifests cannot be read")), "{refusal}");
+    Background::start(&mut bound(&["backup", "--follow", "--to"])).output_line();
+    succeed(&mut check());
+    series.iter().chain([&lost]).for_each(|path| set_mode(path, 0o700));
+}
