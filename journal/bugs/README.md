@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 399: 358 fixed, 9 refused, 20 left, 12 no bug.
+Of 399: 362 fixed, 9 refused, 16 left, 12 no bug.
 
 ## backups
 
@@ -117,7 +117,7 @@ Of 399: 358 fixed, 9 refused, 20 left, 12 no bug.
 | stop | [A commit whose client was told "unknown" never came to its end](commit-of-unknown-outcome-never-ends.md) | fixed |
 | stop | [Held cursors, prepared statements and settings took a node far past its memory](connections-kept-any-amount-of-memory.md) | fixed |
 | stop | [Thousands of holders and waiters on one key delayed all commits](crowd-on-one-lock-delayed-everyone.md) | fixed |
-| stop | [Cursors over set-returning functions take a node far past its memory](cursors-keep-what-functions-returned.md) | left |
+| stop | [Cursors over set-returning functions took a node far past its memory](cursors-keep-what-functions-returned.md) | fixed |
 | stop | [A role with CREATEDB could multiply the bound on definitions](definitions-are-bounded-by-database.md) | fixed |
 | stop | [Large definitions took the memory of every thread, also after a restart](large-definitions-filled-every-thread.md) | fixed |
 | stop | [Locking many wide rows needs more memory than a tight limit leaves](listed-wide-rows-are-locked-at-once.md) | left |
@@ -359,7 +359,7 @@ Of 399: 358 fixed, 9 refused, 20 left, 12 no bug.
 | wrong | [A PL/pgSQL variable that starts as 'now' kept the time of the session's first call](default-of-now-was-read-once.md) | fixed |
 | wrong | [A deferrable UNIQUE counted the rows of inheritance children](deferrable-unique-counts-childrens-rows.md) | fixed |
 | wrong | [A deferred MATCH FULL was checked at once](deferred-match-full.md) | fixed |
-| wrong | [Three details of definitions give another answer here](details-of-definitions-differ.md) | left |
+| wrong | [Three details of definitions gave another answer here](details-of-definitions-differ.md) | fixed |
 | wrong | [Each part of a statement fired its triggers by itself](each-writer-had-its-own-trigger-queue.md) | fixed |
 | wrong | [SET's expressions and unread WITH queries ran in another order than PostgreSQL's](effects-came-in-another-order.md) | fixed |
 | wrong | [EXECUTE INTO stopped at the first row, and ROW_COUNT was 0 after CREATE TABLE AS](execute-into-and-row-count.md) | fixed |
@@ -374,7 +374,7 @@ Of 399: 358 fixed, 9 refused, 20 left, 12 no bug.
 | wrong | [In a procedure, any CALL, SET or DDL made the loops around it read all their rows](loop-is-read-at-any-call.md) | fixed |
 | wrong | [A foreign key acted before the triggers of a row that moved to another partition](moved-row-cascades-too-early.md) | fixed |
 | wrong | [An ALTER TYPE that changed only the collation did not check a CHECK again](new-collation-left-a-check-unchecked.md) | fixed |
-| wrong | [Some oddities of PostgreSQL give another answer here](oddities-are-not-followed.md) | left |
+| wrong | [Some oddities of PostgreSQL give another answer here](oddities-are-not-followed.md) | fixed |
 | wrong | [An index of the last release missed rows after the fixes of collations](old-index-no-longer-matches.md) | fixed |
 | wrong | [A generated column or a partition key of the last release keeps its old answer](old-rows-keep-old-answers.md) | left |
 | wrong | [ON CONFLICT DO UPDATE moved a row to another partition](on-conflict-moved-a-row.md) | fixed |
@@ -393,7 +393,7 @@ Of 399: 358 fixed, 9 refused, 20 left, 12 no bug.
 | wrong | [A sequence gave out values again after ALTER SEQUENCE OWNED BY was rolled back](sequence-repeated-values-after-owned-by.md) | fixed |
 | wrong | [ON DELETE SET DEFAULT stored the partition's default](set-default-used-the-partitions.md) | fixed |
 | wrong | [A function in SQL that returns a set ran to its end under a LIMIT](set-function-runs-to-its-end.md) | fixed |
-| wrong | [`statement_timestamp()` advances within a query string](statement-timestamp-advances-in-a-query-string.md) | left |
+| wrong | [`statement_timestamp()` advanced within a query string](statement-timestamp-advances-in-a-query-string.md) | fixed |
 | wrong | [In ON CONFLICT and MERGE, `SET (a, b) = (SELECT ...)` ran its subquery once for each column](subquery-of-several-columns-runs-for-each.md) | fixed |
 | wrong | [A partition's own UNIQUE was silently not made](unique-of-a-partition-was-dropped.md) | fixed |
 | wrong | [An unused aggregate's volatile argument never ran](unused-aggregate-skipped-its-effects.md) | fixed |

@@ -1,13 +1,17 @@
-# Three details of definitions give another answer here
+# Three details of definitions gave another answer here
 
-Area: statements. Kind: wrong. Outcome: left.
+Area: statements. Kind: wrong. Outcome: fixed.
 
-Newly found, beside PostgreSQL. `pg_roles.rolconfig` and `pg_user.useconfig` are null, though `pg_db_role_setting` has the
-settings and they apply. The schema in an identity column's SEQUENCE NAME is ignored, and the sequence goes beside its table.
-A volatile function in CREATE TABLE AS does not see the rows stored before it.
+Found beside PostgreSQL.
 
-`tests/known-issues/statements/details_of_definitions_differ.py` shows these. Smaller ones, which it does not, and none of
-which shows a hidden value:
+- `pg_roles.rolconfig` and `pg_user.useconfig` were null. They now show the role's settings.
+- The schema in an identity column's SEQUENCE NAME was ignored. One that is not the table's now gets PostgreSQL's error.
+- A volatile function in CREATE TABLE AS did not see the rows stored before it, since the loader kept them aside. Such a query now stores
+  its rows one by one, at the speed of INSERT ... SELECT. Other queries keep the loader.
+
+**Test.** `crates/sql/pgwire/tests/scenarios/alone/details-of-definitions.txt`.
+
+Smaller differences remain. Each refuses a statement, gives another error, or allows what shows no hidden value and breaks no constraint:
 
 - `security_invoker = 'yes'` and `= t` get 42601.
 - `tableoid`, and a column in the WHERE of COPY FROM, need no SELECT on them.

@@ -1,12 +1,13 @@
-# `statement_timestamp()` advances within a query string
+# `statement_timestamp()` advanced within a query string
 
-Area: statements. Kind: wrong. Outcome: left.
+Area: statements. Kind: wrong. Outcome: fixed.
 
 PostgreSQL takes the time once for each message. So all statements of one string have one `statement_timestamp()`, which is also the
-`now()` of every transaction that begins in it. Here `Session::start_statement` takes it for each statement.
+`now()` of every transaction that begins in it. Here `Session::start_statement` took it for each statement.
 
-It was left because more hangs on that time than the function. A transaction that runs again takes a new one, and
-[the guard of the clock](clock-is-read-ahead-of-an-insert.md) notes for each statement whether its time was taken ahead of a lock.
-Both would have to change with it.
+**Fix.** Only a string's first statement takes that time, and tells [the guard of the clock](clock-is-read-ahead-of-an-insert.md). A rerun from
+the middle of a string restores it, since a later message may have replaced it. Statistics and the slow log have a time of their own for each statement.
 
-`tests/known-issues/statements/statement_timestamp_advances_in_a_query_string.py` shows it.
+**Cost.** None. A string that reads `statement_timestamp()` after an insert no longer loses the fast path.
+
+**Test.** `crates/sql/pgwire/tests/scenarios/alone/time-of-a-query-string.txt`.

@@ -34,6 +34,7 @@ pub(crate) struct Deferrals {
     firings: Vec<Queued>,
     /// Positions in `firings`, in the order in which they fired.
     fired: Vec<usize>,
+    obligation_bytes: usize,
     firing_bytes: usize,
 }
 
@@ -64,6 +65,7 @@ pub(crate) struct DeferralMark {
     choices: usize,
     firings: usize,
     fired: usize,
+    obligation_bytes: usize,
     firing_bytes: usize,
 }
 
@@ -86,7 +88,14 @@ impl Deferrals {
     pub fn mark(&self) -> DeferralMark {
         let (choices, firings, fired) = (self.choices.len(), self.firings.len(), self.fired.len());
         let obligations = self.obligations.len();
-        DeferralMark { obligations, choices, firings, fired, firing_bytes: self.firing_bytes }
+        DeferralMark {
+            obligations,
+            choices,
+            firings,
+            fired,
+            obligation_bytes: self.obligation_bytes,
+            firing_bytes: self.firing_bytes,
+        }
     }
 
     pub fn rollback_to(&mut self, mark: DeferralMark) {
@@ -96,7 +105,7 @@ impl Deferrals {
         self.obligations.truncate(mark.obligations);
         self.choices.truncate(mark.choices);
         self.firings.truncate(mark.firings);
-        self.firing_bytes = mark.firing_bytes;
+        (self.obligation_bytes, self.firing_bytes) = (mark.obligation_bytes, mark.firing_bytes);
     }
 }
 
@@ -113,8 +122,16 @@ impl CatalogSession {
         let deferrals = &mut *self.deferrals.borrow_mut();
         let count = deferrals.obligations.len();
         if deferrals.obligations.last() != Some(&obligation) || deferrals.is_checked(count - 1) {
+            deferrals.obligation_bytes += size_of::<Obligation>()
+                + obligation.reference.iter().map(Value::size_bytes).sum::<usize>();
             deferrals.obligations.push(obligation);
         }
+    }
+
+    /// About how much memory all that was put off holds.
+    pub fn deferred_bytes(&self) -> usize {
+        let Deferrals { obligation_bytes, choices, firing_bytes, .. } = &*self.deferrals.borrow();
+        obligation_bytes + size_of_val(&choices[..]) + firing_bytes
     }
 
     /// Returns how much memory all the firings hold.

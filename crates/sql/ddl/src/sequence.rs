@@ -34,7 +34,21 @@ impl Ddl<'_> {
             syntax::options(options)?.into_iter().find(|option| option.defname == "sequence_name");
         let name = match named.and_then(|option| inner(&option.arg)).map(name_parts) {
             Some(parts) => {
-                let name = Name::from_parts(&parts)?.name;
+                let given @ Name { name, .. } = Name::from_parts(&parts)?;
+                if let Some(schema) = given.schema
+                    && schema != self.catalog().name_of(table.schema)
+                    && self.home_for(given).await? != table.schema
+                {
+                    // PostgreSQL looks for the table in the sequence's schema.
+                    let table = &table.name;
+                    let error = tidepool_types::sql_error!(
+                        UNDEFINED_TABLE,
+                        "relation \"{schema}.{table}\" does not exist"
+                    );
+                    return Err(error.with_hint(
+                        "An identity column's sequence must be in its table's schema.",
+                    ));
+                }
                 self.take_name(table.schema, name, false).await?;
                 name.to_owned()
             }

@@ -253,6 +253,7 @@ impl<'a> Connection<'a> {
         } else {
             self.input.position()
         })?;
+        self.session.shed_caches();
         let is_waiting = self.is_ready && self.input.unread().is_empty();
         let is_idle = is_waiting && self.session.status() == Status::Idle;
         let limit = self.session.idle_limit().filter(|_| is_waiting);
@@ -312,6 +313,9 @@ impl<'a> Connection<'a> {
             outcome = Box::pin(self.copy_in(commits)).await?;
         }
         let is_sync_next = frontend::is_sync(self.input.unread());
+        if !(commits || is_sync_next) {
+            self.session.check_unfinished_work()?;
+        }
         self.session.end_statement(commits || is_sync_next).await?;
         self.session.vouch().inspect_err(|_| self.output.retract_statement())?;
         if commits {

@@ -283,6 +283,15 @@ impl Expr {
         })
     }
 
+    /// About how much memory it holds.
+    pub fn size_bytes(&self) -> usize {
+        let mut bytes = 0;
+        self.for_each(&mut |part| {
+            bytes += size_of_val(part) + part.as_constant().map_or(0, Value::size_bytes)
+        });
+        bytes
+    }
+
     pub fn may_wait(&self) -> bool {
         self.any(&mut |part| matches!(part, Expr::Apply(Operation::Deferred(_), _)))
     }

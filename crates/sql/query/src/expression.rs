@@ -190,6 +190,11 @@ impl Expression {
         self.expr.calls_functions()
     }
 
+    /// About how much memory it holds.
+    pub fn size_bytes(&self) -> usize {
+        self.expr.size_bytes() + self.plan().map_or(0, Plan::size_bytes)
+    }
+
     pub fn volatility(&self) -> Volatility {
         self.expr.volatility()
     }

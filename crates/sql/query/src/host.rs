@@ -105,8 +105,12 @@ pub struct TriggerCall<'a> {
 pub enum SetRows {
     /// An array of them all.
     Made(Value),
-    /// The host's own record of where the function has stopped.
-    Suspended(Box<dyn Any>),
+    Suspended(Box<dyn SuspendedCall>),
+}
+
+/// The host's own record of where a function has stopped.
+pub trait SuspendedCall: Any {
+    fn size_bytes(&self) -> usize;
 }
 
 /// How far an index build has come.

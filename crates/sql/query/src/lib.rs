@@ -40,7 +40,7 @@ pub use execute::{Budget, Execution, Extent, WorkSpace};
 pub use expression::{Expression, Purpose};
 pub use host::{
     Acting, CURRENT_OF, Environment, Host, HostFunction, INSTEAD_OF, IndexProgress, Pending,
-    Precedence, SetRows, TriggerCall, Variables, transition_variable,
+    Precedence, SetRows, SuspendedCall, TriggerCall, Variables, transition_variable,
 };
 pub use parse::{
     Statement, bounded_tokens, check_stack_depth, parse, parse_as, parse_expression,

@@ -37,6 +37,11 @@ impl Reading {
         Reading { now: Some(context.transaction_time), ..Reading::for_now(context) }
     }
 
+    /// For the same statement, by the settings and the time as they are now.
+    pub fn renewed(&self, context: &Context) -> Reading {
+        Reading { now: self.now.and(Some(context.transaction_time)), ..Reading::for_now(context) }
+    }
+
     /// Whether anything that was bound with it depends on it.
     pub fn was_used(&self) -> bool {
         self.was_used.get()

@@ -184,16 +184,20 @@ impl Plan {
         self.program.calls_functions
     }
 
+    /// Whether it may call a user's function that sees what the statement has written so far.
+    pub fn calls_volatile_function(&self) -> bool {
+        let mut found = false;
+        self.program
+            .for_each(&mut |node| node.kind.each_expr(&mut |expr| found |= expr.calls_volatile()));
+        found && self.calls_functions()
+    }
+
     /// About how much memory it holds.
     pub fn size_bytes(&self) -> usize {
         let mut bytes = self.program.labels.len() * size_of::<Text>();
         self.program.for_each(&mut |node| {
             bytes += size_of_val(node);
-            node.kind.each_expr(&mut |expr| {
-                expr.for_each(&mut |part| {
-                    bytes += size_of_val(part) + part.as_constant().map_or(0, Value::size_bytes);
-                });
-            });
+            node.kind.each_expr(&mut |expr| bytes += expr.size_bytes());
         });
         bytes
     }

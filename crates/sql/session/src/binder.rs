@@ -10,6 +10,7 @@ use tidepool_txn::{Interrupt, TableLock, Transaction};
 use tidepool_types::{Context, ObjectNames, Oid, Result, SqlError, Text, Type, Value, bail};
 
 use crate::client::Columns;
+use crate::definitions::Definitions;
 use crate::shared::ThreadSessions;
 use crate::statement::{
     Action, Basis, Parsed, Prepared, STALE_PLAN, ScopeId, Statement, column, is_query,
@@ -187,10 +188,19 @@ impl Binder {
         };
         let (parsed, basis, declared) = (parsed.clone(), self.last_basis(), types.into());
         let last_entry = Default::default();
+        let reading = environment.reading.clone().filter(|it| it.was_used());
+        let definitions = match &action {
+            Action::Query(plan) if reading.is_some() => {
+                let used = plan.dependencies().iter().copied();
+                Some(Box::new(Definitions::of(&environment.viewer.catalog, used)))
+            }
+            _ => None,
+        };
         Ok(Rc::new(Prepared {
+            definitions,
             parsed,
             basis,
-            reading: environment.reading.clone().filter(|it| it.was_used()),
+            reading,
             declared,
             parameters,
             columns,
@@ -210,7 +220,13 @@ impl Binder {
         let cached = self.thread.statements.borrow_mut().get(&stale.parsed.source).flatten();
         let cached = cached.filter(|cached| Rc::ptr_eq(&cached.parsed, &stale.parsed));
         let statement = cached.unwrap_or_else(|| Statement::new(stale.parsed.clone()));
-        let reading = stale.reading.clone().unwrap_or_else(|| Reading::for_now(context).into());
+        let catalog = self.catalog.last_seen();
+        let is_altered = stale.definitions.as_ref().is_some_and(|it| !it.are_unchanged(&catalog));
+        let reading = match &stale.reading {
+            Some(first) if is_altered => first.renewed(context),
+            Some(first) => Reading::clone(first),
+            None => Reading::for_now(context),
+        };
         let fresh = self.prepare(&statement, &types, &reading).await?;
         let shape = |prepared: &Prepared| -> Vec<_> {
             let columns = prepared.columns.iter().flat_map(|columns| columns.iter());

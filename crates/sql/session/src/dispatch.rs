@@ -152,13 +152,7 @@ impl Session {
         if !self.can_rerun() {
             self.count_samples();
         }
-        self.samples.add(
-            prepared,
-            self.binder.role(),
-            self.context.statement_time,
-            rows,
-            is_sequel,
-        );
+        self.samples.add(prepared, self.binder.role(), self.statement_began, rows, is_sequel);
     }
 
     pub(crate) fn count_samples(&mut self) {

@@ -14,6 +14,7 @@ mod clock;
 mod cluster;
 mod control;
 mod cursor;
+mod definitions;
 mod dispatch;
 mod functions;
 mod literals;

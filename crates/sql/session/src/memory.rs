@@ -89,6 +89,49 @@ impl Session {
         shortage.map_or(Ok(()), |it| it.admit(self.kept_bytes(it) + bytes()))
     }
 
+    /// Comes before a portal runs, for [`Self::check_portal_growth`].
+    #[inline]
+    pub(crate) fn weigh_portal(&self, name: &str, portal: &Portal) -> Option<usize> {
+        self.thread.node.gauge.shortage().filter(|_| !name.is_empty()).map(|_| portal.size_bytes())
+    }
+
+    /// No rollback shrinks a portal that is older than the savepoint, so the portal itself must fail.
+    /// It has left the session while it runs.
+    #[inline]
+    pub(crate) fn check_portal_growth(&self, portal: &Portal, before: Option<usize>) -> Result<()> {
+        match before.map(|before| (before, portal.size_bytes())) {
+            Some((before, after)) if after > before => self.check_room_for(|| after),
+            _ => Ok(()),
+        }
+    }
+
+    /// For a statement whose transaction no commit is known to follow. Even without BEGIN, its client
+    /// can keep that open by sending no Sync.
+    #[inline]
+    pub fn check_unfinished_work(&self) -> Result<()> {
+        match self.thread.node.gauge.shortage() {
+            Some(shortage) if shortage.is_severe && self.block.phase == Phase::Implicit => {
+                shortage.admit(self.transaction_bytes())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Call this before waiting for the client. What only saves time is not kept in a shortage.
+    #[inline]
+    pub fn shed_caches(&mut self) {
+        if self.thread.node.gauge.shortage().is_some() {
+            self.context.patterns.clear();
+            self.calls.constants.trim_to(LEAST_SHARE_BYTES);
+            self.spare_arguments = Vec::new();
+        }
+    }
+
+    fn transaction_bytes(&self) -> usize {
+        self.transaction.as_ref().map_or(0, Transaction::memory_bytes)
+            + self.catalog.deferred_bytes()
+    }
+
     #[cold]
     fn kept_bytes(&self, shortage: Shortage) -> usize {
         let purges = self.thread.node.gauge.purges.load(Relaxed);
@@ -109,9 +152,8 @@ impl Session {
         if !shortage.is_severe {
             return lasting;
         }
-        let transaction = self.transaction.as_ref().filter(|_| self.block.phase == Phase::Explicit);
         lasting
-            + transaction.map_or(0, Transaction::memory_bytes)
+            + if self.block.phase == Phase::Explicit { self.transaction_bytes() } else { 0 }
             + self.statements.unnamed.as_ref().map_or(0, |it| it.size_bytes())
             + self.portals.unnamed.as_ref().map_or(0, Portal::size_bytes)
     }

@@ -106,8 +106,7 @@ impl Session {
 
     /// One statement asks the cluster once, since it usually calls this for every session.
     pub(crate) async fn blocking_pids(&mut self, process_id: i32) -> Value {
-        let (statement, is_in_routine) =
-            (self.context.statement_time, self.calls.routine_depth > 0);
+        let (statement, is_in_routine) = (self.statement_began, self.calls.routine_depth > 0);
         if (self.lock_waits.0 != statement || is_in_routine)
             && let Some(courier) = &self.thread.courier
         {

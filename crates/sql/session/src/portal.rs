@@ -7,7 +7,7 @@ use std::rc::Rc;
 use smallvec::SmallVec;
 use tidepool_query::Host;
 use tidepool_query::Reading;
-use tidepool_types::{Oid, Result, Type, Value, bail};
+use tidepool_types::{Context, Oid, Result, Type, Value, bail};
 
 use crate::block::Phase;
 use crate::cursor::{Cursor, Movement};
@@ -32,7 +32,7 @@ impl Session {
         }
         let reading = match name.is_empty() {
             true => Reading::for_now(&self.context),
-            false => self.reading_for_later(),
+            false => Reading::for_later(self.look_at_clock()),
         };
         let prepared = self.binder.prepare(&statement, &types, &reading).await;
         let prepared = prepared.inspect_err(|_| self.show_working(text));
@@ -47,12 +47,12 @@ impl Session {
         self.statements.add(name, prepared)
     }
 
-    /// A Parse may come before its transaction has begun.
-    fn reading_for_later(&mut self) -> Reading {
+    /// A Parse or a Bind may come before its transaction has begun.
+    fn look_at_clock(&mut self) -> &Context {
         if self.block.phase == Phase::Idle {
             self.context.transaction_time = crate::clock::now();
         }
-        Reading::for_later(&self.context)
+        &self.context
     }
 
     /// A prepared statement, bound again if the catalog has changed.
@@ -62,6 +62,7 @@ impl Session {
         if !prepared.parsed.needs_binding() || prepared.basis == self.binder.basis().await? {
             return Ok(prepared);
         }
+        self.look_at_clock();
         let fresh = Box::pin(self.binder.prepare_again(&prepared, &self.context)).await;
         let fresh = fresh.map_err(|error| in_characters(error, &prepared.parsed.source, 0))?;
         match self.statements.named.get_mut(name.as_bytes()) {
@@ -183,8 +184,9 @@ impl Session {
         let before = self.tally();
         let mut portal = self.portals.take(name).ok_or_else(|| no_portal("portal", name))?;
         let only_releases = portal.prepared().parsed.only_releases();
-        let alarm = self.alarm.clone();
+        let (alarm, size) = (self.alarm.clone(), self.weigh_portal(name, &portal));
         let outcome = alarm.watch(pin!(self.run_portal(name, &mut portal, max_rows))).await;
+        let outcome = outcome.and_then(|it| self.check_portal_growth(&portal, size).map(|()| it));
         self.speculation.count_statement();
         self.block.must_commit = !self.block.is_in_block() && portal.prepared().parsed.runs_alone();
         match (&outcome, self.block.phase) {
@@ -293,7 +295,9 @@ impl Session {
         sink: &mut Sink<'_>,
     ) -> Result<u64> {
         let mut portal = self.take_cursor(name).await?;
+        let size = self.weigh_portal(name, &portal);
         let rows = self.fetch_from(name, &mut portal, movement, sink).await;
+        let rows = rows.and_then(|it| self.check_portal_growth(&portal, size).map(|()| it));
         if rows.is_err() {
             portal = self.portals.failed(&self.statements, &portal);
         }

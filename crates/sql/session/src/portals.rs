@@ -55,7 +55,10 @@ impl Portal {
             State::Open(cursor) => cursor.size_bytes(),
             State::Finished(..) | State::Failed(..) => 0,
         };
-        size_of::<Portal>() + own + prepared.size_bytes() / Rc::strong_count(prepared)
+        size_of::<Portal>()
+            + own
+            + self.formats.count().unwrap_or(0)
+            + prepared.size_bytes() / Rc::strong_count(prepared)
     }
 
     /// For `pg_cursors`.

@@ -60,6 +60,8 @@ enum Deadline {
 pub(crate) struct RerunPoint {
     pub block: Block,
     pub transaction_time: i64,
+    /// For the rest of a query string, which a later message may have overtaken.
+    pub statement_time: i64,
     pub unnamed_statement: Option<Rc<Prepared>>,
     pub midway: Option<Box<Midway>>,
 }

@@ -103,7 +103,11 @@ impl Session {
 
     /// Runs one statement of a script. Call [`Self::sync`] after the last.
     pub async fn run(&mut self, script: &Script, index: usize) -> Result<Outcome> {
-        self.start_statement();
+        if index == 0 {
+            self.start_statement()
+        } else {
+            self.start_later_statement()
+        }
         self.block.is_shared |= script.len() > 1;
         let (step, before) = (&script.steps[index], self.tally());
         let outcome = self.alarm.clone().watch(pin!(self.run_step(step, &script.text))).await;

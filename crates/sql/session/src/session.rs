@@ -58,6 +58,8 @@ pub struct Session {
     pub(crate) copy_in: Option<(Box<tidepool_ddl::CopyIn>, tidepool_txn::View)>,
 
     pub(crate) samples: Samples,
+    /// When the running statement began. What SQL sees is when its message did.
+    pub(crate) statement_began: i64,
     /// For `pg_blocking_pids`: when a statement began, and what it found.
     pub(crate) lock_waits: (i64, Vec<(i32, i32)>),
 }
@@ -123,6 +125,7 @@ impl Session {
             spare_arguments: Vec::new(),
             copy_in: None,
             samples: Samples::new(thread.statistics.clone()),
+            statement_began: 0,
             lock_waits: Default::default(),
         };
         session.check_connection_limit().await?;
@@ -193,8 +196,16 @@ impl Session {
 
     /// Begins work on a statement of the client's: binding it, or running it.
     pub(crate) fn start_statement(&mut self) {
-        self.context.statement_time = self.speculation.rehearsed_at.take().unwrap_or_else(now);
+        self.statement_began = self.speculation.rehearsed_at.take().unwrap_or_else(now);
+        self.context.statement_time = self.statement_began;
         self.transaction.iter().for_each(Transaction::note_statement_start);
+        self.restart_timeout();
+        self.open_block();
+    }
+
+    /// The same for a later statement of a query string. As in PostgreSQL, it has the time of the first.
+    pub(crate) fn start_later_statement(&mut self) {
+        self.statement_began = self.speculation.rehearsed_at.take().unwrap_or_else(now);
         self.restart_timeout();
         self.open_block();
     }

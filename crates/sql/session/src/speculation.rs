@@ -63,6 +63,7 @@ impl Session {
         self.speculation.set_rerun_point(RerunPoint {
             block: self.block,
             transaction_time: self.context.transaction_time,
+            statement_time: self.context.statement_time,
             unnamed_statement: self.statements.unnamed.clone(),
             midway,
         });
@@ -185,6 +186,7 @@ impl Session {
         let rerun_point = self.speculation.rerun_point().expect("it can run again");
         self.block = rerun_point.block;
         self.context.transaction_time = rerun_point.transaction_time;
+        self.context.statement_time = rerun_point.statement_time;
         self.statements.unnamed.clone_from(&rerun_point.unnamed_statement);
     }
 }

@@ -192,6 +192,8 @@ pub struct Prepared {
     pub(crate) basis: Basis,
     /// If it has a date or time that others might read otherwise.
     pub(crate) reading: Option<Rc<Reading>>,
+    /// If it has such a literal, what it uses. Once that is altered, the literal is read again.
+    pub(crate) definitions: Option<Box<crate::definitions::Definitions>>,
     /// The types that were asked for, some of which may be unknown or missing.
     pub(crate) declared: Box<[Type]>,
     pub(crate) parameters: Box<[Type]>,

@@ -95,6 +95,11 @@ impl Scanner {
         matches!(&self.ahead, Some(Reply::Scanned { rows, rest: Some(_) }) if rows.is_empty())
     }
 
+    /// Of the rows that it has read ahead.
+    pub fn held_bytes(&self) -> usize {
+        if let Some(Reply::Scanned { rows, .. }) = &self.ahead { rows.size_bytes() } else { 0 }
+    }
+
     pub fn is_finished(&self) -> bool {
         self.rest.is_none()
     }

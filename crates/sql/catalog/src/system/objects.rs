@@ -329,7 +329,17 @@ fn roles(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
         fill!(rows, rolcreaterole: role.can_create_roles, rolcreatedb: role.can_create_databases, rolcanlogin: role.can_login);
         fill!(rows, rolreplication: role.can_replicate, rolbypassrls: role.bypasses_row_security, rolpassword: "********");
         fill!(rows, rolconnlimit: role.connection_limit.map_or(-1, i64::from), rolvaliduntil: role.valid_until.map(Value::TimestampTz));
+        // `pg_authid` lacks it.
+        if rows.columns.iter().any(|it| it.name == "rolconfig") {
+            fill!(rows, rolconfig: own_settings(role));
+        }
     }
+}
+
+/// Those that hold in every database. Null if there are none.
+fn own_settings(role: &crate::Role) -> Option<Value> {
+    let all = role.settings.iter().map(|(name, value)| format!("{name}={value}"));
+    (!role.settings.is_empty()).then(|| array(all))
 }
 
 fn secret_roles(viewer: &Viewer, rows: &mut Rows) {
@@ -344,7 +354,7 @@ fn users(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
     for role in catalog.roles().filter(|role| role.can_login) {
         row!(rows, usename: &role.name, usesysid: role.id, usecreatedb: role.can_create_databases, usesuper: role.superuser);
         fill!(rows, userepl: role.can_replicate, usebypassrls: role.bypasses_row_security, passwd: "********");
-        fill!(rows, valuntil: role.valid_until.map(Value::TimestampTz));
+        fill!(rows, valuntil: role.valid_until.map(Value::TimestampTz), useconfig: own_settings(role));
     }
 }
 

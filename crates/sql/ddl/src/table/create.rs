@@ -6,7 +6,9 @@ use tidepool_catalog::{
     Catalog, Column, ColumnDefault, Grantable, Index, Object, ObjectId, OnCommit, Privileges, Table,
 };
 use tidepool_query::ast::ConstrType;
-use tidepool_query::{Environment, Execution, NodeEnum, Plan, ast};
+use tidepool_query::{
+    Environment, Event, Execution, NodeEnum, Plan, TableLayout, TableWriter, ast,
+};
 use tidepool_types::{Result, Type, Value, bail};
 
 use super::column::{check_column_type, constraints_of};
@@ -324,7 +326,28 @@ impl Ddl<'_> {
         if into.skip_data {
             return Ok(None);
         }
-        self.store_rows(id, plan, inputs).await.map(Some)
+        match plan.calls_volatile_function() {
+            true => self.store_rows_singly(id, plan, inputs).await.map(Some),
+            false => self.store_rows(id, plan, inputs).await.map(Some),
+        }
+    }
+
+    /// [`Self::store_rows`] for a query whose functions may look at the rows that it has made so far.
+    async fn store_rows_singly(
+        &mut self,
+        id: ObjectId,
+        plan: Rc<Plan>,
+        inputs: &[Value],
+    ) -> Result<u64> {
+        let layout = TableLayout::for_own_query(&self.environment(), &self.table(id)?)?;
+        let _in_use = self.session.start_using(&[id.table_lock()].into());
+        let (mut writer, mut rows) = (TableWriter::new(layout), 0);
+        let mut execution = Execution::new(plan, inputs.to_vec());
+        writer.begin(self.host, Event::Insert).await?;
+        while let Some(row) = execution.next(self.host).await? {
+            rows += u64::from(Box::pin(writer.insert(self.host, &mut row.to_vec())).await?);
+        }
+        writer.finish(self.host).await.map(|()| rows)
     }
 
     /// Adds a query's rows to a table, and counts them.
@@ -335,7 +358,7 @@ impl Ddl<'_> {
         inputs: &[Value],
     ) -> Result<u64> {
         let table = self.table(id)?;
-        let layout = tidepool_query::TableLayout::for_own_query(&self.environment(), &table)?;
+        let layout = TableLayout::for_own_query(&self.environment(), &table)?;
         let mut loader = Loader::new(self, layout, plan.calls_functions());
         let mut execution = Execution::new(plan, inputs.to_vec());
         let mut values = Vec::new();

@@ -5,6 +5,7 @@ mod encodings;
 mod extended;
 mod fuzz;
 mod inputs;
+mod kept_memory;
 mod limits;
 mod login;
 mod mirror;

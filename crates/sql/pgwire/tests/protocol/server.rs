@@ -94,6 +94,11 @@ impl TestServer {
         self.server.sessions().set_shortage(Some(Shortage { share_bytes, is_severe: false }));
     }
 
+    /// As when it is over that limit.
+    pub fn run_out_of_memory(&self, share_bytes: usize) {
+        self.server.sessions().set_shortage(Some(Shortage { share_bytes, is_severe: true }));
+    }
+
     pub fn start_draining(&self, grace: Duration) {
         let server = self.server.clone();
         let drain = move |_: &Rc<_>| drop(spawn_local(async move { server.drain(grace).await }));

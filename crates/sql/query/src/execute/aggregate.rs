@@ -415,6 +415,13 @@ impl<'p> HeldBack<'p> {
 }
 
 impl<'p> Operator<'p> for Grouping<'p> {
+    fn held_bytes(&self) -> usize {
+        let unread = |it: &Summaries| {
+            it.batch.size_bytes() + it.scanners.iter().map(Scanner::held_bytes).sum::<usize>()
+        };
+        self.unread.as_deref().map_or(0, unread)
+    }
+
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         let Aggregate { keys, calls, sets, groupings } = self.aggregate;
         if self.position.is_none() {

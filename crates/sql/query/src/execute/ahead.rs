@@ -71,6 +71,11 @@ impl<'p> ReadAhead<'p> {
 }
 
 impl<'p> Operator<'p> for ReadAhead<'p> {
+    fn held_bytes(&self) -> usize {
+        let started = self.started.iter().flat_map(|scans| scans.as_slice());
+        self.input.held_bytes() + started.map(TableScan::held_bytes).sum::<usize>()
+    }
+
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         for (node, ..) in &self.targets {
             run.take_started_scan(node);

@@ -19,6 +19,12 @@ pub struct CteRows<'p> {
     source: Option<Cursor<'p>>,
 }
 
+impl CteRows<'_> {
+    pub fn held_bytes(&self) -> usize {
+        self.source.as_ref().map_or(0, Cursor::held_bytes)
+    }
+}
+
 impl Run<'_> {
     /// Makes one more row of a CTE, if it has one.
     pub async fn extend_cte(&mut self, host: &mut dyn Host, id: usize) -> Result<bool> {
@@ -49,6 +55,10 @@ pub struct ReadCte<'p> {
 }
 
 impl<'p> Operator<'p> for ReadCte<'p> {
+    fn held_bytes(&self) -> usize {
+        0
+    }
+
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         loop {
             if let Some(rows) =
@@ -99,6 +109,10 @@ impl<'p> Recursive<'p> {
 }
 
 impl<'p> Operator<'p> for Recursive<'p> {
+    fn held_bytes(&self) -> usize {
+        self.input.held_bytes()
+    }
+
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         loop {
             while self.input.next(run, host).await? {

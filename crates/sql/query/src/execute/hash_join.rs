@@ -8,6 +8,7 @@ use tidepool_types::{Result, Value};
 
 use super::budget::Reservation;
 use super::operator::{Cursor, Operator};
+use super::rows::weigh;
 use super::rows::{KeyTable, Rows};
 use super::run::Run;
 use super::tape::Tape;
@@ -198,6 +199,10 @@ impl<'p> HashJoin<'p> {
 }
 
 impl<'p> Operator<'p> for HashJoin<'p> {
+    fn held_bytes(&self) -> usize {
+        self.left.cursor.held_bytes() + self.right.cursor.held_bytes() + weigh(&self.key)
+    }
+
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         let Join { kind, conditions, .. } = self.join;
         loop {

@@ -52,6 +52,10 @@ impl<'p> Nested<'p> {
 }
 
 impl<'p> Operator<'p> for Nested<'p> {
+    fn held_bytes(&self) -> usize {
+        self.left.held_bytes() + self.current.as_ref().map_or(0, Cursor::held_bytes)
+    }
+
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         let Join { kind, conditions, .. } = self.join;
         loop {
@@ -162,6 +166,10 @@ impl<'p> Lookup<'p> {
 }
 
 impl<'p> Operator<'p> for Lookup<'p> {
+    fn held_bytes(&self) -> usize {
+        self.left.held_bytes() + self.right.size_bytes()
+    }
+
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         let (Join { kind, conditions, .. }, right) = (self.join, &self.node.inputs[1]);
         loop {

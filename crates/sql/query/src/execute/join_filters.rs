@@ -26,6 +26,12 @@ pub struct JoinFilter {
     filter: Rc<BloomFilter>,
 }
 
+impl JoinFilter {
+    pub fn size_bytes(&self) -> usize {
+        self.filter.size_bytes()
+    }
+}
+
 impl Run<'_> {
     /// Has the scans under `input` drop the rows for which a part of `key` is not among `wanted`'s.
     pub async fn add_filters(

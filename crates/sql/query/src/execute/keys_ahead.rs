@@ -90,6 +90,10 @@ impl<'p> KeysAhead<'p> {
 }
 
 impl<'p> Operator<'p> for KeysAhead<'p> {
+    fn held_bytes(&self) -> usize {
+        self.input.held_bytes()
+    }
+
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         if self.position == self.saved.len() {
             Box::pin(self.refill(run, host)).await?;

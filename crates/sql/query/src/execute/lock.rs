@@ -13,6 +13,7 @@ use tidepool_types::{Result, SqlError, Value, sql_error};
 use super::lock_listed::{MAX_LISTED_KEYS, lock_listed};
 use super::operator::{Cursor, Operator};
 use super::rows::Rows;
+use super::rows::weigh;
 use super::run::Run;
 use crate::Host;
 use crate::expr::{Expr, Slot};
@@ -185,6 +186,10 @@ impl<'p> LockRows<'p> {
 }
 
 impl<'p> Operator<'p> for LockRows<'p> {
+    fn held_bytes(&self) -> usize {
+        self.input.held_bytes() + weigh(&self.newest)
+    }
+
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         loop {
             let peeks = self.may_peek && self.misses >= MISSES_BEFORE_PEEKING;

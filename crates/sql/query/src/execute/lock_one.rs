@@ -158,6 +158,10 @@ impl<'p> LockOne<'p> {
 }
 
 impl<'p> Operator<'p> for LockOne<'p> {
+    fn held_bytes(&self) -> usize {
+        0
+    }
+
     fn try_end(&mut self, _: &mut Run<'p>) -> bool {
         self.row.is_none()
     }

@@ -53,8 +53,9 @@ pub(crate) use self::deferred::evaluate_alone;
 pub(crate) use self::explain::ExplainOptions;
 pub(crate) use self::guess::Guesses;
 pub(crate) use self::lock_one::{Location, locate};
-use self::operator::Cursor;
+use self::operator::{Cursor, Operator};
 pub(crate) use self::rows::KeyTable;
+use self::rows::weigh;
 use self::run::Run;
 use crate::{Host, Pending, Plan};
 
@@ -133,16 +134,22 @@ impl Execution {
 
     /// About how much memory it holds while it waits for the next row to be asked for.
     pub fn size_bytes(&self) -> usize {
-        /// Its operators, and the rows that they have read ahead.
-        const OPERATORS_BYTES: usize = 128 << 10;
-        let weigh = |values: &Vec<Value>| values.iter().map(Value::size_bytes).sum::<usize>();
+        /// What is too small to be counted piece by piece.
+        const SUNDRY_BYTES: usize = 16 << 10;
         weigh(&self.row)
             + match &self.stage {
                 Stage::Ready { parameters, .. } => weigh(parameters),
-                Stage::Streaming(running) => running.with_dependent(|_, Operators { run, .. }| {
-                    OPERATORS_BYTES + weigh(&run.slots) + weigh(&run.parameters) + run.held_bytes()
-                }),
-                Stage::Guessed(rows) | Stage::Complete { rows, .. } => rows.iter().map(weigh).sum(),
+                Stage::Streaming(running) => {
+                    running.with_dependent(|plan, Operators { run, root }| {
+                        // A plan that was refined for its arguments has no other owner to count it.
+                        let own_plan =
+                            if Rc::strong_count(plan) == 1 { plan.size_bytes() } else { 0 };
+                        SUNDRY_BYTES + own_plan + run.held_bytes() + root.held_bytes()
+                    })
+                }
+                Stage::Guessed(rows) | Stage::Complete { rows, .. } => {
+                    rows.iter().map(|row| weigh(row)).sum()
+                }
             }
     }
 

@@ -337,6 +337,10 @@ impl<'p> Writing<'p> {
 }
 
 impl<'p> Operator<'p> for Writing<'p> {
+    fn held_bytes(&self) -> usize {
+        self.input.held_bytes()
+    }
+
     fn try_end(&mut self, run: &mut Run<'p>) -> bool {
         let has_ended = self.has_begun && self.ahead.len() == 0 && self.input.try_end(run);
         if has_ended {

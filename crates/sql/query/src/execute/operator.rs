@@ -19,6 +19,10 @@ pub trait Operator<'p> {
     /// Leaves the next row in the slots, or returns false. It is not called again after that.
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool>;
 
+    /// About how much memory it and its inputs keep between two rows, beside what they have reserved.
+    /// A cursor keeps that for as long as its client likes. It is asked only while the node is short of memory.
+    fn held_bytes(&self) -> usize;
+
     /// A hint, before the first row: this many will be asked for, and perhaps no more.
     fn expect_rows(&mut self, _count: usize) {}
 
@@ -30,6 +34,8 @@ pub trait Operator<'p> {
 }
 
 trait AnyOperator<'p> {
+    fn held(&self) -> usize;
+
     fn expect(&mut self, count: usize);
 
     fn ends(&mut self, run: &mut Run<'p>) -> bool;
@@ -38,6 +44,10 @@ trait AnyOperator<'p> {
 }
 
 impl<'p, T: Operator<'p>> AnyOperator<'p> for T {
+    fn held(&self) -> usize {
+        with_room(|| self.held_bytes())
+    }
+
     fn expect(&mut self, count: usize) {
         self.expect_rows(count);
     }
@@ -111,6 +121,10 @@ impl<'p> Cursor<'p> {
 }
 
 impl<'p> Operator<'p> for Cursor<'p> {
+    fn held_bytes(&self) -> usize {
+        self.operator.as_ref().map_or(0, |operator| size_of_val(&**operator) + operator.held())
+    }
+
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         Cursor::next(self, run, host).await
     }

@@ -8,6 +8,7 @@ use tidepool_catalog::ObjectId;
 use tidepool_types::{Result, Value};
 
 use super::operator::{Cursor, Operator};
+use super::rows::weigh;
 use super::run::Run;
 use crate::Host;
 use crate::node::{Node, PartitionScan};
@@ -93,6 +94,10 @@ impl<'p> PartitionReader<'p> {
 }
 
 impl<'p> Operator<'p> for PartitionReader<'p> {
+    fn held_bytes(&self) -> usize {
+        self.arms.iter().flatten().map(|arm| arm.rows.held_bytes() + weigh(&arm.head)).sum()
+    }
+
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         let is_first = self.arms.is_none();
         let mut arms = self.arms.take().unwrap_or_else(|| self.open(run, host));

@@ -138,6 +138,10 @@ impl<'p> QueueScan<'p> {
 }
 
 impl<'p> Operator<'p> for QueueScan<'p> {
+    fn held_bytes(&self) -> usize {
+        self.taken.iter().map(|(at, row)| at.key.len() + row.len()).sum()
+    }
+
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         loop {
             if let Some((at, row)) = self.taken.pop_front() {

@@ -133,6 +133,10 @@ async fn build<'p>(
 }
 
 impl<'p> Operator<'p> for RepeatedScan<'p> {
+    fn held_bytes(&self) -> usize {
+        if let Some(Source::Scan(scan)) = &self.source { scan.held_bytes() } else { 0 }
+    }
+
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         let source = match &mut self.source {
             Some(source) => source,

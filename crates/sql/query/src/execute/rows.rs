@@ -11,6 +11,11 @@ use tidepool_types::{Result, Value};
 
 use super::budget::Reservation;
 
+/// About how much memory some values hold.
+pub fn weigh(values: &[Value]) -> usize {
+    values.iter().map(Value::size_bytes).sum()
+}
+
 /// Rows of one width, counted against the budget.
 pub struct Rows {
     width: usize,

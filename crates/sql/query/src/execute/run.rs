@@ -14,6 +14,8 @@ use super::budget::{Budget, Reservation};
 use super::cte::CteRows;
 use super::deferred::Remembered;
 use super::explain::Profile;
+use super::operator::Operator;
+use super::rows::weigh;
 use crate::Host;
 use crate::evaluate::{Answers, Inputs, Stop};
 use crate::expr::{Expr, Slot};
@@ -146,8 +148,21 @@ impl<'p> Run<'p> {
         self.may_be_overtaken(of) && !self.written.contains(row)
     }
 
+    /// All but [`Operator::held_bytes`] of its root.
     pub fn held_bytes(&self) -> usize {
+        let remembered = self.subqueries.iter().map(|it| match it {
+            Some(Remembered::Value(value)) => value.size_bytes(),
+            Some(Remembered::Rows(_)) | None => 0,
+        });
+        let others = remembered
+            .chain(self.memoized.iter().map(|(key, value)| weigh(&key.1) + value.size_bytes()))
+            .chain(self.ctes.iter().map(CteRows::held_bytes))
+            .chain(self.started_scans.iter().map(Operator::held_bytes))
+            .chain(self.join_filters.iter().map(|it| it.size_bytes()));
         self.budget.used_bytes()
+            + weigh(&self.slots)
+            + weigh(&self.parameters)
+            + others.sum::<usize>()
     }
 
     pub fn reservation(&self) -> Reservation {

@@ -285,6 +285,19 @@ impl<'p> TableScan<'p> {
 }
 
 impl<'p> Operator<'p> for TableScan<'p> {
+    fn held_bytes(&self) -> usize {
+        let source: usize = match &self.source {
+            Some(Source::Keys(keys)) => keys.iter().map(|key| size_of::<Key>() + key.len()).sum(),
+            Some(Source::Ranges { started, rest, .. }) => {
+                started.iter().map(Scanner::held_bytes).sum::<usize>() + size_of_val(&rest[..])
+            }
+            None => 0,
+        };
+        let unfetched = self.unfetched.iter().map(|(key, row)| key.len() + row.len());
+        let aim = self.aim.iter().map(|(_, value)| value.size_bytes());
+        source + self.batch.size_bytes() + unfetched.chain(aim).sum::<usize>()
+    }
+
     fn try_end(&mut self, _: &mut Run<'p>) -> bool {
         let has_no_keys = matches!(&self.source, Some(Source::Keys(keys)) if keys.is_empty());
         has_no_keys
@@ -366,6 +379,10 @@ pub struct Fetched {
 impl Fetched {
     pub async fn of(keys: Vec<RowKey>, run: &Run<'_>) -> Result<Fetched> {
         Ok(Fetched { rows: run.view.get_some(&keys).await?, keys })
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        size_of_val(&self.keys[..]) + self.rows.iter().flatten().map(|row| row.len()).sum::<usize>()
     }
 
     fn found(self) -> impl ExactSizeIterator<Item = Found> {

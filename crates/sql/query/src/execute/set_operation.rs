@@ -8,6 +8,7 @@ use tidepool_types::{Result, Value};
 use super::budget::Reservation;
 use super::operator::{Cursor, Operator};
 use super::rows::KeyTable;
+use super::rows::weigh;
 use super::run::Run;
 use super::tape::{Split, Tape};
 use crate::Host;
@@ -123,6 +124,12 @@ impl<'p> SetOperation<'p> {
 }
 
 impl<'p> Operator<'p> for SetOperation<'p> {
+    fn held_bytes(&self) -> usize {
+        let held =
+            |side: &Side<'_>| if let Side::Operator(it) = side { it.held_bytes() } else { 0 };
+        self.sides.iter().map(held).sum::<usize>() + weigh(&self.row)
+    }
+
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         loop {
             while self.read(RIGHT, run, host).await? {

@@ -3,6 +3,7 @@
 use tidepool_types::{Result, Value, bail};
 
 use super::operator::{Cursor, Operator};
+use super::rows::weigh;
 use super::run::Run;
 use crate::Host;
 use crate::expr::{Expr, Slot};
@@ -14,6 +15,10 @@ pub struct Filter<'p> {
 }
 
 impl<'p> Operator<'p> for Filter<'p> {
+    fn held_bytes(&self) -> usize {
+        self.input.held_bytes()
+    }
+
     fn try_end(&mut self, run: &mut Run<'p>) -> bool {
         self.input.try_end(run)
     }
@@ -38,6 +43,10 @@ pub struct Project<'p> {
 }
 
 impl<'p> Operator<'p> for Project<'p> {
+    fn held_bytes(&self) -> usize {
+        self.input.held_bytes()
+    }
+
     fn try_end(&mut self, run: &mut Run<'p>) -> bool {
         self.input.try_end(run)
     }
@@ -64,6 +73,10 @@ pub struct Unique<'p> {
 }
 
 impl<'p> Operator<'p> for Unique<'p> {
+    fn held_bytes(&self) -> usize {
+        self.input.held_bytes() + self.last.as_deref().map_or(0, weigh)
+    }
+
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         let mut key = Vec::new();
         while self.input.next(run, host).await? {
@@ -135,6 +148,10 @@ impl<'p> Limit<'p> {
 }
 
 impl<'p> Operator<'p> for Limit<'p> {
+    fn held_bytes(&self) -> usize {
+        self.input.held_bytes() + weigh(&self.last)
+    }
+
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         let remaining = match self.remaining {
             Some(remaining) => remaining,
@@ -162,6 +179,10 @@ pub struct Append<'p> {
 }
 
 impl<'p> Operator<'p> for Append<'p> {
+    fn held_bytes(&self) -> usize {
+        self.current.as_ref().map_or(0, Cursor::held_bytes)
+    }
+
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         loop {
             if let Some(current) = &mut self.current

@@ -57,6 +57,10 @@ impl<'p> Sort<'p> {
 }
 
 impl<'p> Operator<'p> for Sort<'p> {
+    fn held_bytes(&self) -> usize {
+        0
+    }
+
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         let sorted = match &mut self.sorted {
             Some(sorted) => sorted,

@@ -1,7 +1,5 @@
 //! Operators with no input and no table: VALUES, virtual tables and functions.
 
-use std::any::Any;
-
 use tidepool_catalog::{Language, sequence_position};
 use tidepool_types::{
     Cast, CastContext, Context, Record, Result, SqlError, Type, Value, Volatility, bail, sql_error,
@@ -9,10 +7,11 @@ use tidepool_types::{
 
 use super::deferred::call;
 use super::operator::Operator;
+use super::rows::weigh;
 use super::run::Run;
 use crate::expr::{Deferred, Expr, Operation, Slot};
 use crate::node::{Computed, SetCall};
-use crate::{Host, SetRows};
+use crate::{Host, SetRows, SuspendedCall};
 
 pub struct Values<'p> {
     pub rows: std::slice::Iter<'p, Vec<Expr>>,
@@ -20,6 +19,10 @@ pub struct Values<'p> {
 }
 
 impl<'p> Operator<'p> for Values<'p> {
+    fn held_bytes(&self) -> usize {
+        0
+    }
+
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         let Some(row) = self.rows.next() else { return Ok(false) };
         for (slot, expr) in self.outputs.iter().zip(row) {
@@ -56,6 +59,10 @@ impl<'p> Virtual<'p> {
 }
 
 impl<'p> Operator<'p> for Virtual<'p> {
+    fn held_bytes(&self) -> usize {
+        self.rows.iter().flat_map(|rows| rows.as_slice()).map(|row| weigh(row)).sum()
+    }
+
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         if self.rows.is_none() {
             // A recovery that is under way may yet change the catalog, and a snapshot waits for it.
@@ -77,9 +84,23 @@ pub struct Functions<'p> {
 }
 
 enum Results {
-    AtHand(tidepool_types::Rows),
-    Suspended(Box<dyn Any>),
+    /// With about how much memory they hold, if the statement may be left waiting.
+    AtHand(tidepool_types::Rows, usize),
+    Suspended(Box<dyn SuspendedCall>),
     Ended,
+}
+
+impl Results {
+    /// A built-in function has either made all its rows, and so knows their number, or makes them from its
+    /// arguments as it goes. A long series knows their number too, but has more of them than its arguments have bytes.
+    fn weighed(rows: tidepool_types::Rows, argument_bytes: usize) -> Results {
+        if rows.size_hint().1.is_none_or(|most| most > argument_bytes) {
+            return Results::AtHand(rows, argument_bytes);
+        }
+        let rows: Vec<_> = rows.collect();
+        let bytes = rows.iter().flatten().map(Value::size_bytes).sum();
+        Results::AtHand(Box::new(rows.into_iter()), bytes)
+    }
 }
 
 impl<'p> Functions<'p> {
@@ -89,15 +110,18 @@ impl<'p> Functions<'p> {
 
     async fn start(set: &SetCall, run: &mut Run<'p>, host: &mut dyn Host) -> Result<Results> {
         let (Expr::Apply(operation, arguments), true) = (&set.call, set.returns_set) else {
-            return Ok(Results::AtHand(Box::new(std::iter::once(Ok(run
-                .evaluate(host, &set.call)
-                .await?)))));
+            let only = run.evaluate(host, &set.call).await?;
+            return Ok(Results::AtHand(Box::new(std::iter::once(Ok(only))), 0));
         };
         let mut values = Vec::new();
         run.evaluate_all(host, arguments, &mut values).await?;
         let rows = match operation {
             Operation::Function(function) => {
-                return function.call_set(&values, host.context()).map(Results::AtHand);
+                let rows = function.call_set(&values, host.context())?;
+                return Ok(match run.is_read_in_part {
+                    true => Results::weighed(rows, weigh(&values)),
+                    false => Results::AtHand(rows, 0),
+                });
             }
             Operation::Deferred(Deferred::Function(function))
                 if set.is_in_select_list
@@ -117,11 +141,21 @@ impl<'p> Functions<'p> {
             Value::Array(array) => std::sync::Arc::unwrap_or_clone(array).elements,
             _ => Vec::new(),
         };
-        Ok(Results::AtHand(Box::new(rows.into_iter().map(Ok))))
+        let bytes = if run.is_read_in_part { weigh(&rows) } else { 0 };
+        Ok(Results::AtHand(Box::new(rows.into_iter().map(Ok)), bytes))
     }
 }
 
 impl<'p> Operator<'p> for Functions<'p> {
+    fn held_bytes(&self) -> usize {
+        let held = |results: &Results| match results {
+            Results::AtHand(_, bytes) => *bytes,
+            Results::Suspended(call) => call.size_bytes(),
+            Results::Ended => 0,
+        };
+        self.results.iter().map(held).sum()
+    }
+
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         let mut found = false;
         for (position, set) in self.calls.iter().enumerate() {
@@ -129,7 +163,7 @@ impl<'p> Operator<'p> for Functions<'p> {
                 self.results.push(Box::pin(Self::start(set, run, host)).await?);
             }
             let result = match &mut self.results[position] {
-                Results::AtHand(rows) => rows.next().transpose()?,
+                Results::AtHand(rows, _) => rows.next().transpose()?,
                 Results::Suspended(call) => host.resume_set(&mut **call).await?,
                 Results::Ended => None,
             };

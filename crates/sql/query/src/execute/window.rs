@@ -6,6 +6,7 @@ use std::ops::Range;
 use tidepool_types::{Accumulator, Context, Function, KeyOrder, Result, SqlError, Value, bail};
 
 use super::operator::{Cursor, Operator};
+use super::rows::weigh;
 use super::run::Run;
 use super::shelf::{Shelf, partition_point};
 use crate::Host;
@@ -97,6 +98,13 @@ impl<'p> Windowing<'p> {
 }
 
 impl<'p> Operator<'p> for Windowing<'p> {
+    fn held_bytes(&self) -> usize {
+        let running = self.calls.iter().filter_map(|call| call.running.as_ref());
+        self.input.held_bytes()
+            + self.lookahead.as_deref().map_or(0, weigh)
+            + running.map(|it| it.0.size_bytes()).sum::<usize>()
+    }
+
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         if self.position == self.partition.rows.len() {
             Box::pin(self.load_partition(run, host)).await?;

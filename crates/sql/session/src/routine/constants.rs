@@ -22,6 +22,14 @@ impl Constants {
         self.0.get(&Rc::as_ptr(expression)).map(|known| known.1.clone())
     }
 
+    /// Forgets all, if the expressions that only it keeps alive may be larger than this.
+    pub fn trim_to(&mut self, bytes: usize) {
+        let own = self.0.values().filter(|known| Rc::strong_count(&known.0) == 1);
+        if own.map(|known| known.0.size_bytes()).sum::<usize>() > bytes {
+            self.0.clear();
+        }
+    }
+
     pub fn offer(&mut self, expression: &Rc<Expression>, value: &Value) {
         if expression.is_constant() && value.size_bytes() <= MAX_VALUE_BYTES {
             if self.0.len() == MAX_CONSTANTS {

@@ -13,6 +13,8 @@ use tidepool_types::{
 };
 
 use super::program::{Bound, Expr, Fragment, Namespace, Routine, Slot, Sql, Target};
+use super::readings::Dependent;
+use crate::definitions::Definitions;
 use crate::{Prepared, Session};
 
 const GROWTH_BYTES: usize = 4 << 20;
@@ -112,14 +114,14 @@ impl<'call> Frame<'call> {
 
     /// What the fragment is bound to, if that still fits the catalog last seen and the records.
     #[inline]
-    fn cached<Syntax, T>(&self, fragment: &Fragment<Syntax, T>) -> Option<Rc<T>> {
+    fn cached<Syntax, T: Dependent>(&self, fragment: &Fragment<Syntax, T>) -> Option<Rc<T>> {
         let bound = fragment.bound.borrow();
         let bound =
             bound.as_ref().filter(|bound| bound.basis == self.session.binder.last_basis())?;
         let fits = bound.shapes.iter().all(|(slot, shape)| self.type_of(*slot) == *shape)
             && bound.reading.as_ref().is_none_or(|own| own.agrees_with(&self.reading_of(fragment)));
         if fits && bound.reading.is_some() {
-            self.keep_reading(fragment);
+            self.keep_reading(fragment, &bound.value);
         }
         fits.then(|| bound.value.clone())
     }
@@ -128,22 +130,28 @@ impl<'call> Frame<'call> {
     /// PL/pgSQL once for each session.
     #[cold]
     fn reading_of<Syntax, T>(&self, fragment: &Fragment<Syntax, T>) -> Reading {
-        let Session { context, calls, .. } = &*self.session;
+        let Session { context, calls, catalog, .. } = &*self.session;
         match fragment.identity {
-            Some(id) => calls.readings.first(id).unwrap_or_else(|| Reading::for_later(context)),
+            Some(id) => calls
+                .readings
+                .first(id, &catalog.last_seen())
+                .unwrap_or_else(|| Reading::for_later(context)),
             None => Reading::for_now(context),
         }
     }
 
     #[cold]
-    fn keep_reading<Syntax, T>(&self, fragment: &Fragment<Syntax, T>) {
-        let Session { context, calls, .. } = &*self.session;
+    fn keep_reading<Syntax, T: Dependent>(&self, fragment: &Fragment<Syntax, T>, bound: &T) {
+        let Session { context, calls, catalog, .. } = &*self.session;
         if let Some(id) = fragment.identity {
-            calls.readings.offer(id, || Reading::for_later(context));
+            calls.readings.offer(id, || {
+                let used = bound.dependencies().iter().copied();
+                (Reading::for_later(context), Definitions::of(&catalog.last_seen(), used))
+            });
         }
     }
 
-    pub fn bind<Syntax, T>(
+    pub fn bind<Syntax, T: Dependent>(
         &self,
         fragment: &Fragment<Syntax, T>,
         bind: impl FnOnce(&Session, &Environment, &[Type], &dyn Variables) -> Result<Rc<T>>,
@@ -165,14 +173,14 @@ impl<'call> Frame<'call> {
         let basis = self.session.binder.last_basis();
         let reading = environment.reading.filter(|it| it.was_used());
         if reading.is_some() {
-            self.keep_reading(fragment);
+            self.keep_reading(fragment, &value);
         }
         fragment.bound.replace(Some(Bound { value: value.clone(), basis, shapes, reading }));
         Ok(value)
     }
 
     /// Binds a fragment if need be, and enters its table locks.
-    async fn enter<Syntax, T>(
+    async fn enter<Syntax, T: Dependent>(
         &self,
         fragment: &Fragment<Syntax, T>,
         table_locks_of: impl Fn(&T) -> &[TableLock],

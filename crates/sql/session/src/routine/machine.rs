@@ -34,7 +34,7 @@ pub(super) struct Machine<'call> {
 
 /// A query whose rows the routine returns.
 pub(super) struct ResultRows {
-    cursor: Cursor,
+    pub cursor: Cursor,
     shape: Arc<RecordType>,
     /// The type of its only column, if that is the result itself.
     lone: Option<Type>,

@@ -280,8 +280,7 @@ impl Session {
         let environment = self.environment();
         let mut compiler =
             Compiler::new(body, &environment, Routine::new("inline_code_block".to_owned()))?;
-        compiler.routine.identity =
-            Some(FxBuildHasher.hash_one((body, self.context.statement_time)));
+        compiler.routine.identity = Some(FxBuildHasher.hash_one((body, self.statement_began)));
         compiler.routine.found = compiler.declare("found", None, Type::Bool);
         compiler.body().map_err(without_position)?;
         self.run_routine(&compiler.routine, Vec::new(), may_commit).await.map(drop)

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use tidepool_catalog::Function;
-use tidepool_query::SetRows;
+use tidepool_query::{SetRows, SuspendedCall};
 use tidepool_types::{Result, Value};
 
 use super::machine::ResultRows;
@@ -18,6 +18,12 @@ pub(crate) struct Suspended {
     function: Arc<Function>,
     routine: Rc<Routine>,
     rows: ResultRows,
+}
+
+impl SuspendedCall for Suspended {
+    fn size_bytes(&self) -> usize {
+        self.rows.cursor.size_bytes()
+    }
 }
 
 impl Session {

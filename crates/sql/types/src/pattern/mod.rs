@@ -17,6 +17,8 @@ use crate::error::check_work;
 use crate::{Result, SqlError, check_interrupt, sql_error};
 
 const CACHED_PATTERNS: usize = 16;
+/// Of all but the newest.
+const MAX_CACHED_BYTES: usize = 8 << 20;
 const MAX_AUTOMATON_BYTES: usize = 16 << 20;
 /// Following one state of the automaton for one byte, in the units of [`check_work`].
 const WORK_PER_STATE: usize = 4;
@@ -51,6 +53,10 @@ pub(crate) fn check_syntax(source: &str, flags: &str) -> Result<()> {
 }
 
 impl PatternCache {
+    pub fn clear(&self) {
+        self.0.take();
+    }
+
     pub(crate) fn compile(&self, source: &str, flags: &str) -> Result<Rc<Pattern>> {
         let mut cache = self.0.borrow_mut();
         if let Some(known) =
@@ -82,12 +88,23 @@ impl PatternCache {
             reach_bytes: reach.unwrap_or(usize::MAX),
         });
         cache.truncate(CACHED_PATTERNS - 1);
+        trim(&mut cache, MAX_CACHED_BYTES);
         cache.insert(0, pattern.clone());
         Ok(pattern)
     }
 }
 
+/// Keeps the first patterns that fit.
+fn trim(patterns: &mut Vec<Rc<Pattern>>, mut room: usize) {
+    patterns.retain(|it| room.checked_sub(it.size_bytes()).inspect(|&rest| room = rest).is_some());
+}
+
 impl Pattern {
+    fn size_bytes(&self) -> usize {
+        let automata = self.first.memory_usage() + self.longest.memory_usage();
+        self.source.len() + self.translation.syntax.len() + automata
+    }
+
     /// One search can't be interrupted, so one that might take long is refused.
     fn check_work(&self, text: &str) -> Result<()> {
         check_work(text.len().min(self.reach_bytes), self.work_per_byte)
