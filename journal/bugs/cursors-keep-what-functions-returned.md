@@ -19,8 +19,6 @@ that to the statement's budget instead would make `work_mem` refuse calls that w
 - A connection's 16 regular expressions could take 500 MB. The older ones now share 8 MiB, and in a shortage all are dropped before the connection
   waits for its client. So are large constant expressions of PL/pgSQL.
 
-A first attempt trusted the lower bound of an iterator's size to tell a finished list from a series, and so made the whole of a series. The test's control case caught it.
-
 **Cost.** With no shortage, a few relaxed loads for each statement. A cursor weighs a function's rows once, when it calls the function.
 
 **Test.** `crates/sql/pgwire/tests/protocol/kept_memory.rs`.

@@ -57,7 +57,7 @@ fn what_a_cursor_has_yet_to_give_counts() {
     };
     let uncounted: Vec<_> = GREEDY.iter().filter(|it| !(1..10).contains(&admitted(it))).collect();
     assert!(uncounted.is_empty(), "{uncounted:#?}");
-    assert_eq!(admitted("SELECT generate_series(1, 10000000)"), 20);
+    assert_eq!(admitted("SELECT * FROM generate_series(1, 10000000)"), 20);
 }
 
 #[test]

@@ -92,7 +92,7 @@ enum Results {
 
 impl Results {
     /// A built-in function has either made all its rows, and so knows their number, or makes them from its
-    /// arguments as it goes. A long series knows their number too, but has more of them than its arguments have bytes.
+    /// arguments as it goes. The first has no more rows than its arguments have bytes.
     fn weighed(rows: tidepool_types::Rows, argument_bytes: usize) -> Results {
         if rows.size_hint().1.is_none_or(|most| most > argument_bytes) {
             return Results::AtHand(rows, argument_bytes);
