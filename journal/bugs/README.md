@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 399: 362 fixed, 9 refused, 16 left, 12 no bug.
+Of 400: 364 fixed, 9 refused, 15 left, 12 no bug.
 
 ## backups
 
@@ -126,7 +126,7 @@ Of 399: 362 fixed, 9 refused, 16 left, 12 no bug.
 | stop | [Several functions and statements ran far past their timeout](loops-ignored-the-timeout.md) | fixed |
 | stop | [One moment without a free descriptor ended the memory guard](memory-guard-ended-without-a-descriptor.md) | fixed |
 | stop | [A notice was held back while its statement waited for a lock](notice-waited-for-its-statement.md) | fixed |
-| stop | [Object ids end at 2^31, and are never used again](object-ids-come-to-an-end.md) | left |
+| stop | [Object ids ended at 2^31, and were never used again](object-ids-come-to-an-end.md) | fixed |
 | stop | [A COMMIT followed a circle of temporary views for ever](on-commit-drop-never-ended.md) | fixed |
 | stop | [One long string in many columns took gigabytes](one-string-many-times.md) | fixed |
 | stop | [A search for a long phrase ran past its timeout](phrase-search-ignored-the-timeout.md) | fixed |
@@ -395,6 +395,7 @@ Of 399: 362 fixed, 9 refused, 16 left, 12 no bug.
 | wrong | [A function in SQL that returns a set ran to its end under a LIMIT](set-function-runs-to-its-end.md) | fixed |
 | wrong | [`statement_timestamp()` advanced within a query string](statement-timestamp-advances-in-a-query-string.md) | fixed |
 | wrong | [In ON CONFLICT and MERGE, `SET (a, b) = (SELECT ...)` ran its subquery once for each column](subquery-of-several-columns-runs-for-each.md) | fixed |
+| wrong | [Another connection could drop what a temporary object needed](temporary-object-loses-its-ground.md) | fixed |
 | wrong | [A partition's own UNIQUE was silently not made](unique-of-a-partition-was-dropped.md) | fixed |
 | wrong | [An unused aggregate's volatile argument never ran](unused-aggregate-skipped-its-effects.md) | fixed |
 | wrong | [An UPDATE OF trigger did not fire through a parent, or for a generated column](update-of-trigger-was-skipped.md) | fixed |

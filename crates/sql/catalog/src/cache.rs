@@ -51,6 +51,7 @@ pub struct CatalogCache {
     /// Shared with the thread's other databases, since they share its plans.
     last_stamp: Rc<Cell<u64>>,
     pub(crate) samples: crate::statistics::Samples,
+    pub(crate) taken_ids: RefCell<crate::ids::Taken>,
 }
 
 impl CatalogCache {
@@ -101,6 +102,7 @@ impl CatalogCache {
             loading: tokio::sync::Mutex::default(),
             last_stamp,
             samples: Default::default(),
+            taken_ids: Default::default(),
         })
     }
 

@@ -69,16 +69,11 @@ pub async fn renumbered(
     roles: &[ObjectId],
     new_id: impl AsyncFn() -> Result<ObjectId>,
 ) -> Result<(Vec<Object>, NewIds)> {
-    // The generic form reaches every id, also in kinds of object that are added later.
-    // It lacks the triggers of views, which are stored beside the rest.
-    let triggers = |object: &Object| object.query().map(|view| view.triggers.clone());
-    let objects: Vec<_> = objects.iter().map(|object| (object, triggers(object))).collect();
-    let mut tree = serde_json::to_value(objects).map_err(SqlError::internal)?;
-    let mut places = Vec::new();
-    find_ids(&mut tree, &mut places);
+    let mut tree = crate::ids::to_tree(&objects)?;
+    let places = crate::ids::ids_in(&mut tree);
     let is_own = |id: &ObjectId| *id >= ObjectId::FIRST_UNRESERVED && !roles.contains(id);
     let id_at = |place: &Json| place.as_u64().map(|id| ObjectId(id as u32)).filter(is_own);
-    // In order, since the age of a type says what it can depend on.
+    // In order, since foreign keys are enforced in that of their ids.
     let mut new_ids: NewIds = places.iter().filter_map(|it| id_at(it)).map(|id| (id, id)).collect();
     for id in new_ids.values_mut() {
         *id = new_id().await?;
@@ -95,19 +90,4 @@ pub async fn renumbered(
         object
     });
     Ok((joined.collect(), new_ids))
-}
-
-fn find_ids<'a>(node: &'a mut Json, places: &mut Vec<&'a mut Json>) {
-    match node {
-        Json::Array(items) => items.iter_mut().for_each(|item| find_ids(item, places)),
-        Json::Object(fields) => {
-            for (name, field) in fields {
-                match name.as_str() {
-                    "oid" | "array_oid" => places.push(field),
-                    _ => find_ids(field, places),
-                }
-            }
-        }
-        _ => {}
-    }
 }

@@ -53,6 +53,10 @@ pub(crate) async fn free(engine: &Rc<dyn Engine>, trees: &[TreeId]) -> Result<()
 /// small reads when there is nothing to do.
 pub async fn collect_garbage(engine: &Rc<dyn Engine>) -> Result<usize, EngineError> {
     let freed = free_abandoned_trees(engine).await?;
+    if freed > 0 {
+        // Their node may have left temporary definitions too, which reading them deletes.
+        crate::temporary::register::entries(engine).await?;
+    }
     // The writers of a standby's intents hold their locks at the first site, and would seem to have failed.
     if Errand::begin(engine)?.read(standby_mark(), None).await?.is_none() {
         tidepool_txn::sweep(engine).await?;

@@ -21,6 +21,7 @@ mod errand;
 mod exports;
 mod foreign_key;
 mod garbage;
+mod ids;
 mod inventory;
 mod layout;
 mod names;
@@ -85,7 +86,7 @@ pub use table::{
     Transition, Trigger,
 };
 pub use table_locks::hashed_lock;
-
+pub use temporary::Mender;
 pub use type_links::{linked, row_type};
 pub use verifier::{Verifier, VerifierParts};
 pub use virtual_table::{PendingRows, Viewer, VirtualTable};

@@ -13,8 +13,7 @@ use crate::drawing::Attempt;
 use crate::quota::Quota;
 use crate::temporary::Temporary;
 use crate::{
-    Catalog, CatalogCache, Object, ObjectId, Sequence, Table, garbage, sequence, stored,
-    table_locks, weight,
+    Catalog, CatalogCache, Object, ObjectId, Table, garbage, sequence, stored, table_locks, weight,
 };
 
 /// End each transaction through [`Self::commit`] or [`Self::rollback`], and mirror its savepoints
@@ -28,7 +27,7 @@ pub struct CatalogSession {
     pub(crate) drawn: RefCell<Vec<(ObjectId, i64)>>,
     pub(crate) attempt: RefCell<Attempt>,
     pub(crate) deferrals: RefCell<Deferrals>,
-    temporary: RefCell<Temporary>,
+    pub(crate) temporary: RefCell<Temporary>,
     pub(crate) temporary_quota: Quota,
     /// The transaction's id, once it has been asked for.
     pub(crate) id: Cell<Option<u64>>,
@@ -75,6 +74,7 @@ impl Drop for InUse {
 struct Draft {
     steps: Vec<Step>,
     new_ids: BTreeSet<ObjectId>,
+    first_draw: Option<crate::ids::Drawn>,
     /// Every tree made, even if a savepoint has undone the step that named it.
     new_trees: Vec<TreeId>,
     /// Those of them that are listed as garbage, because they are filled in private.
@@ -263,7 +263,7 @@ impl CatalogSession {
     }
 
     fn overlay(&self, committed: Rc<Catalog>) -> Rc<Catalog> {
-        let committed = self.temporary.borrow_mut().lay_over(committed, &self.cache);
+        let committed = self.with_temporary(committed);
         let draft = &mut *self.draft.borrow_mut();
         if draft.steps.is_empty() {
             return committed;
@@ -276,6 +276,20 @@ impl CatalogSession {
         let overlaid = self.with_steps(&committed, &draft.steps);
         draft.overlaid = Some((committed.stamp(), overlaid.clone()));
         overlaid
+    }
+
+    #[inline]
+    fn with_temporary(&self, committed: Rc<Catalog>) -> Rc<Catalog> {
+        let temporary = &mut *self.temporary.borrow_mut();
+        if temporary.objects.is_empty() {
+            return committed;
+        }
+        // The transaction's own copy of a temporary object would hide the mended one.
+        let is_drafted =
+            |step: &Step| matches!(step, Step::Set(id, _) if temporary.objects.contains_key(id));
+        let may_mend = temporary.may_be_stale_in(&committed)
+            && !self.draft.borrow().steps.iter().any(is_drafted);
+        temporary.lay_over(committed, &self.cache, may_mend)
     }
 
     fn with_steps(&self, committed: &Catalog, steps: &[Step]) -> Rc<Catalog> {
@@ -297,7 +311,7 @@ impl CatalogSession {
 
     /// The objects that the transaction has given other names or columns after so many steps.
     pub fn respelled_since(&self, steps: usize) -> BTreeSet<ObjectId> {
-        let committed = self.temporary.borrow_mut().lay_over(self.cache.last_seen(), &self.cache);
+        let committed = self.with_temporary(self.cache.last_seen());
         let draft = self.draft.borrow();
         let Some((earlier, later)) = draft.steps.split_at_checked(steps) else {
             return BTreeSet::new();
@@ -312,7 +326,7 @@ impl CatalogSession {
 
     /// [`Self::last_seen`], with only the first of the transaction's own steps.
     pub fn as_of_step(&self, steps: usize) -> Rc<Catalog> {
-        let committed = self.temporary.borrow_mut().lay_over(self.cache.last_seen(), &self.cache);
+        let committed = self.with_temporary(self.cache.last_seen());
         self.with_steps(&committed, &self.draft.borrow().steps[..steps])
     }
 
@@ -372,7 +386,7 @@ impl CatalogSession {
         self.draft.borrow().is_empty()
             && self.deferrals.borrow().is_empty()
             && self.id.get().is_none()
-            && self.temporary.borrow().objects.is_empty()
+            && self.temporary.borrow().is_idle()
     }
 
     /// Commits the transaction along with its DDL, and ends it as [`Transaction::commit`] does.
@@ -393,10 +407,12 @@ impl CatalogSession {
                 },
             )?;
         }
-        if self.draft.borrow().is_empty() && self.temporary.borrow().objects.is_empty() {
+        if self.draft.borrow().is_empty() && self.temporary.borrow().is_idle() {
             return Ok(transaction.commit().await?);
         }
-        Box::pin(self.commit_draft(transaction)).await
+        Box::pin(self.commit_draft(transaction)).await?;
+        Box::pin(self.tidy_register()).await;
+        Ok(())
     }
 
     async fn commit_draft(&self, transaction: &Transaction) -> Result<()> {
@@ -413,7 +429,7 @@ impl CatalogSession {
         }
         // If this future is dropped half way, the trees are left to the garbage collector.
         let (seen, draft) = (self.last_seen(), self.draft.take());
-        let staged = self.stage(transaction, &draft).await;
+        let staged = self.stage(transaction, &draft, &seen).await;
         let outcome = match staged {
             Ok(dead) => transaction.commit().await.map(|()| dead).map_err(SqlError::from),
             Err(error) => Err(error),
@@ -441,11 +457,19 @@ impl CatalogSession {
     }
 
     /// Writes the draft into the transaction, and returns the trees that its commit makes garbage.
-    async fn stage(&self, transaction: &Transaction, draft: &Draft) -> Result<Vec<TreeId>> {
+    async fn stage(
+        &self,
+        transaction: &Transaction,
+        draft: &Draft,
+        seen: &Catalog,
+    ) -> Result<Vec<TreeId>> {
         transaction.settle().await?;
         transaction.finish_spilling().await?;
         let committed = self.cache.current().await?;
-        let committed = self.temporary.borrow_mut().lay_over(committed, &self.cache);
+        let committed = self.temporary.borrow_mut().lay_over(committed, &self.cache, false);
+        if let Some(first) = draft.first_draw {
+            self.cache.check_draw(first).await?;
+        }
         let mut temporary_trees = Vec::new();
         let changes = draft.net_changes();
         let mut growth_bytes = weight::growth(&committed, &changes)?;
@@ -475,6 +499,7 @@ impl CatalogSession {
                 sequence::write_again(transaction, sequence).await?;
             }
         }
+        self.register(transaction, &changes, &committed, seen)?;
         for step in &draft.steps {
             if let Step::Elsewhere { row, change, before, after } = step {
                 dead.extend(before);
@@ -634,15 +659,9 @@ impl CatalogSession {
     }
 
     /// Whether no other transaction knows of the object.
-    fn is_own(&self, object: ObjectId) -> bool {
+    pub fn is_own(&self, object: ObjectId) -> bool {
         self.draft.borrow().new_ids.contains(&object)
             || self.temporary.borrow().objects.contains_key(&object)
-    }
-
-    /// The catalog as it would be with `object` put, for trying out a change.
-    pub fn imagine(&self, object: impl Into<Object>) -> Rc<Catalog> {
-        let object = object.into();
-        self.with_steps(&self.last_seen(), &[Step::Set(object.id(), Some(object))])
     }
 
     /// Schemas and roles have their names in the schema `ObjectId(0)`.
@@ -713,12 +732,11 @@ impl CatalogSession {
     }
 
     pub async fn new_id(&self) -> Result<ObjectId> {
-        let ids = Sequence::counter(stored::OBJECT_IDS, i32::MAX.into());
-        let id = ObjectId(
-            crate::unless_interrupted(sequence::take_one(&self.cache.engine, &ids)).await?? as u32,
-        );
-        self.draft.borrow_mut().new_ids.insert(id);
-        Ok(id)
+        let drawn = crate::unless_interrupted(self.cache.draw_id()).await??;
+        let draft = &mut *self.draft.borrow_mut();
+        draft.first_draw.get_or_insert(drawn);
+        draft.new_ids.insert(drawn.id());
+        Ok(drawn.id())
     }
 
     /// An empty tree, which is freed unless a committed object names it.
@@ -765,10 +783,10 @@ fn write(transaction: &Transaction, row: &tidepool_txn::RowKey, change: Change) 
     }
 }
 
-/// A sequence that is built in, and lies in a reserved tree.
 impl Drop for CatalogSession {
     fn drop(&mut self) {
         self.rollback();
+        self.leave_register();
         let trees = self.temporary.take().trees();
         self.abandon(Draft { new_trees: trees.clone(), listed_trees: trees, ..Draft::default() });
     }

@@ -172,6 +172,26 @@ impl Catalog {
         }
     }
 
+    /// With some objects put or removed, for trying out a change. No plan may be kept for it.
+    pub fn with(
+        &self,
+        changes: impl IntoIterator<Item = (ObjectId, Option<Object>)>,
+    ) -> Rc<Catalog> {
+        let mut objects = self.objects.clone();
+        for (id, object) in changes {
+            match object {
+                Some(object) => objects.insert(id, object),
+                None => objects.remove(&id),
+            };
+        }
+        crate::type_links::link_again(&mut objects);
+        Rc::new(Catalog::new(self.database, 0, objects, self.virtual_tables.clone()))
+    }
+
+    pub fn emptied(&self) -> Rc<Catalog> {
+        Rc::new(Catalog::new(self.database, 0, BTreeMap::new(), Rc::new([])))
+    }
+
     /// Two catalogs of one thread with the same stamp hold the same definitions, so what was
     /// bound against one is good for the other.
     pub fn stamp(&self) -> u64 {
@@ -206,7 +226,7 @@ impl Catalog {
         &self.objects
     }
 
-    /// In order of creation.
+    /// In order of id, which is that of creation until the ids have gone round.
     pub fn objects(&self) -> impl Iterator<Item = &Object> {
         self.objects.values()
     }
@@ -246,7 +266,7 @@ impl Catalog {
         })
     }
 
-    /// In order of creation.
+    /// In order of id.
     pub fn partitions_of(&self, parent: ObjectId) -> impl Iterator<Item = &Arc<Table>> {
         let ids = self.partitions_by_parent.get(&parent).into_iter().flatten();
         ids.filter_map(|&id| self.table(id))

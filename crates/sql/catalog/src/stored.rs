@@ -23,6 +23,8 @@ pub(crate) const OBJECT_IDS: TreeId = TreeId(2);
 pub const GARBAGE: TreeId = TreeId::GARBAGE;
 /// See [`crate::transaction_ids`].
 pub(crate) const TRANSACTION_NUMBERS: TreeId = TreeId(4);
+/// See [`crate::temporary::register`].
+pub(crate) const TEMPORARY_OBJECTS: TreeId = TreeId(5);
 
 const FORMAT: i64 = 3;
 /// A field that is added at the very end of a kind of object needs no new format, if a zero byte
@@ -108,7 +110,7 @@ pub(crate) fn decode(row: &[u8]) -> Result<Option<Object>> {
     }
 }
 
-fn unreadable() -> SqlError {
+pub(crate) fn unreadable() -> SqlError {
     SqlError::new(SqlState::DATA_CORRUPTED, "a row of the catalog is unreadable")
 }
 

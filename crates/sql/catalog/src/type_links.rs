@@ -109,11 +109,12 @@ fn link_those(
     previous: &BTreeMap<ObjectId, Object>,
     is_wanted: impl Fn(&Object) -> bool,
 ) {
-    // A composite type's fields have types older than itself, and only functions take tables' rows.
-    let rank = |object: &Object| match object {
-        Object::Enum(_) | Object::Composite(_) => 0,
-        Object::Function(_) => 2,
-        _ => 1,
+    // Each comes after the types that it holds. Only functions take tables' rows.
+    let mut depths = BTreeMap::new();
+    let mut rank = |object: &Object| match object {
+        Object::Enum(_) | Object::Composite(_) => depth_of(objects, object.id(), &mut depths),
+        Object::Function(_) => u32::MAX,
+        _ => u32::MAX - 1,
     };
     let wanted = objects.values().filter(|it| is_wanted(it));
     let mut order: Vec<_> = wanted.map(|it| (rank(it), it.id())).collect();
@@ -129,6 +130,23 @@ fn link_those(
         let unchanged = previous.get(&id).filter(|old| **old == object).cloned();
         objects.insert(id, unchanged.unwrap_or(object));
     }
+}
+
+/// How many composite types are nested in one another, from this one down.
+fn depth_of(
+    objects: &BTreeMap<ObjectId, Object>,
+    id: ObjectId,
+    known: &mut BTreeMap<ObjectId, u32>,
+) -> u32 {
+    let Some(Object::Composite(composite)) = objects.get(&id) else { return 0 };
+    if !known.contains_key(&id) {
+        // Only a damaged catalog has a circle.
+        known.insert(id, 0);
+        let fields = composite.definition.fields.iter().map(|it| it.1.element().unwrap_or(&it.1));
+        let deepest = fields.map(|of| depth_of(objects, ObjectId(of.oid()), known)).max();
+        known.insert(id, 1 + deepest.unwrap_or(0));
+    }
+    known[&id]
 }
 
 fn replace_defined(object: &mut Object, replace: &impl Fn(&Type) -> Type) {
@@ -166,7 +184,8 @@ mod tests {
     #[test]
     fn nested_types_are_stored_and_loaded_once() {
         let (mut objects, mut inner) = (BTreeMap::new(), Type::Int4);
-        for oid in 20_000..20_012 {
+        // Once the ids have gone round, a type may have a lower one than its fields.
+        for oid in (20_006..20_012).chain(20_000..20_006) {
             let fields = vec![("a".into(), inner.clone()), ("b".into(), inner)];
             let composite = Composite {
                 id: ObjectId(oid),

@@ -559,7 +559,8 @@ impl<'a> Ddl<'a> {
                 "permission denied to create temporary tables in database \"{database}\""
             );
         }
-        self.session.open_temporary_schema();
+        self.rely_on(&[self.role]).await?;
+        self.session.open_temporary_schema(self.mender());
         Ok(ObjectId::TEMPORARY_SCHEMA)
     }
 

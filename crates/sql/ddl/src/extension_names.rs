@@ -52,7 +52,7 @@ impl Ddl<'_> {
             let found = within.max_by_key(|(old, _)| old.1.len());
             return Ok((viewer, found.map(|(old, new)| written.replacen(old.1, new.1, 1).into())));
         } else if spelled != *holder {
-            viewer.catalog = self.session.imagine(spelled);
+            viewer.catalog = self.catalog().with([(spelled.id(), Some(spelled))]);
         }
         Ok((viewer, None))
     }

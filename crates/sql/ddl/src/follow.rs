@@ -10,13 +10,12 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tidepool_catalog::{Catalog, Object, ObjectId, Place, Table};
+use tidepool_catalog::{Catalog, Object, ObjectId, Place};
 use tidepool_query::Environment;
-use tidepool_query::meaning::{Meaning, Origin, Star};
+use tidepool_query::meaning::{Meaning, Star};
 use tidepool_types::{Result, SqlError, quote_identifier};
 
 use crate::context::Ddl;
-use crate::drop::Part;
 use crate::respell::{Respelling, Style};
 use crate::text::{self, Edit, dotted};
 use crate::tokens::Tokens;
@@ -65,61 +64,10 @@ impl Ddl<'_> {
         environment.viewer.catalog = catalog;
         environment
     }
-
-    /// What names a column. Its own table's checks, indexes and generated columns are left out.
-    pub fn readers_of(&self, origin: Origin) -> Result<Vec<Part>> {
-        self.parts_where(origin.0, |setting, text| {
-            Ok(setting.meaning_of(text)?.is_some_and(|it| it.names_column(origin)))
-        })
-    }
-
-    /// What could no longer be bound if a table were defined like this.
-    pub fn broken_by(&self, table: Table) -> Result<Vec<Part>> {
-        let (id, environment) = (table.id, &self.environment_with(self.session.imagine(table)));
-        self.parts_where(id, |setting, text| {
-            let then = Setting { environment, ..*setting };
-            Ok(then.meaning_of(text)?.is_none() && setting.meaning_of(text)?.is_some())
-        })
-    }
-
-    fn parts_where(
-        &self,
-        table: ObjectId,
-        holds: impl Fn(&Setting<'_>, &str) -> Result<bool>,
-    ) -> Result<Vec<Part>> {
-        let (catalog, environment, mut found) =
-            (self.catalog(), &self.trusted_environment(), Vec::new());
-        for holder in
-            resting_on(&catalog, &[table].into()).into_iter().filter_map(|id| catalog.object(id))
-        {
-            for (place, text, _) in holder.texts() {
-                let (id, is_own) = (holder.id(), holder.id() == table);
-                let part = match place {
-                    Place::TriggerCondition(it)
-                    | Place::PolicyUsing(it)
-                    | Place::PolicyCheck(it) => Part::Member(id, it),
-                    _ if is_own => continue,
-                    Place::Query
-                    | Place::Body
-                    | Place::ParameterDefault(_)
-                    | Place::PartitionKey(_) => Part::Object(id),
-                    Place::Default(position) => Part::Default(id, position),
-                    Place::Generated(position) => Part::Column(id, position),
-                    Place::IndexPart(it, _) | Place::IndexPredicate(it) | Place::Check(it) => {
-                        Part::Member(id, it)
-                    }
-                };
-                if !found.contains(&part) && holds(&Setting { holder, place, environment }, text)? {
-                    found.push(part);
-                }
-            }
-        }
-        Ok(found)
-    }
 }
 
 /// The objects that keep a text whose meaning may depend on one of these.
-fn resting_on(catalog: &Catalog, changed: &BTreeSet<ObjectId>) -> Vec<ObjectId> {
+pub fn resting_on(catalog: &Catalog, changed: &BTreeSet<ObjectId>) -> Vec<ObjectId> {
     // Every function keeps its CREATE statement.
     let keeps_text = |it: &&Object| matches!(it, Object::Function(_)) || !it.texts().is_empty();
     let rests_on_them = |it: &&Object| !catalog.grounds_of_texts(it).is_disjoint(changed);

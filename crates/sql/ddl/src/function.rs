@@ -131,7 +131,7 @@ impl Ddl<'_> {
                     |it: &Function| it.inputs().any(|it| it.mode == ParameterMode::Variadic);
                 refuse(
                     is_variadic(&old) != is_variadic(&function)
-                        && !self.users_of(old.id)?.is_empty(),
+                        && !self.dependencies().users_of(old.id)?.is_empty(),
                     "adding or removing VARIADIC in a function that a definition calls",
                 )?;
                 (function.id, function.access, function.comment) =

@@ -31,6 +31,7 @@ impl Ddl<'_> {
         let owned = self.close_owned_by(&roles, |id| self.catalog().database(id).is_none()).await?;
         let parts = owned.into_iter().map(Part::Object).collect();
         self.drop_parts(parts, cascades(statement.behavior())).await?;
+        self.session.disown_others(&self.transaction, &roles).await?;
         let database = self.catalog().own_database();
         let catalog = self.catalog();
         for object in catalog.objects() {

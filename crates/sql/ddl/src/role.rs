@@ -276,6 +276,9 @@ if table.live_columns().any(|it| is_listed(&it.1.grants)) || table.policies.iter
                     bonds.push(format!("{bond} in database {}", catalog.name_of(database)));
                 }
             }
+            for object in self.session.others_owned_by(&self.transaction, role.id).await? {
+                bonds.push(format!("owner of {} {}", object.kind(), object.name()));
+            }
             for defaults in catalog.roles().flat_map(|owner| &owner.default_grants) {
                 let (access, is_live) = (
                     &defaults.access,

@@ -2,7 +2,7 @@
 //! The rest is compared with PostgreSQL, in the differential crate's `following.sql`.
 
 use tidepool_testbed::postgres::NoTls;
-use tidepool_testbed::{Client, Cluster, rows, sqlstate};
+use tidepool_testbed::{Client, Cluster, eventually, rows, sqlstate};
 
 use crate::start;
 
@@ -25,26 +25,29 @@ fn a_temporary_table_follows_a_type_that_another_connection_alters() {
 }
 
 #[test]
-fn a_temporary_object_that_has_lost_its_ground_can_only_be_dropped() {
-    let cluster = start("--nodes 2");
-    let (mut owner, mut stager) = (cluster.connect(0), cluster.connect(1));
-    for (ground, temporary, change) in [
-        ("TYPE e AS ENUM ('a')", "TABLE kept (k e)", "DROP TYPE e"),
-        ("TYPE c AS (a int)", "TABLE kept (k c)", "DROP TYPE c"),
-        ("DOMAIN d int CHECK (VALUE > 0)", "TABLE kept (k d)", "DROP DOMAIN d"),
-        (
-            "TABLE t (k int)",
-            "VIEW kept AS TABLE t",
-            "ALTER TABLE t RENAME TO u; CREATE TABLE t (k int)",
-        ),
-    ] {
-        rows(&mut owner, &format!("CREATE {ground}"));
-        rows(&mut stager, &format!("CREATE TEMP {temporary}"));
-        rows(&mut owner, change);
-        for statement in ["CREATE TABLE copied AS TABLE kept", "INSERT INTO kept VALUES (NULL)"] {
-            assert_eq!(sqlstate(&mut stager, statement), "55000", "{change}; {statement}");
+fn a_temporary_object_keeps_its_owner_and_its_type_while_its_connection_lasts() {
+    let cluster = start("--nodes 3");
+    let mut admin = cluster.connect(0);
+    let stage = |node, role: &str| {
+        let mut stager = cluster.connect(node);
+        let making = format!("CREATE ROLE {role}; CREATE TYPE {role} AS ENUM (); SET ROLE {role}");
+        rows(&mut stager, &making);
+        rows(&mut stager, &format!("CREATE TEMP TABLE kept (k {role}); RESET ROLE"));
+        for kind in ["ROLE", "TYPE"] {
+            assert_eq!(sqlstate(&mut cluster.connect(0), &format!("DROP {kind} {role}")), "2BP01");
         }
-        rows(&mut stager, &format!("DROP {} kept", temporary.split(' ').next().unwrap()));
+        stager
+    };
+    let mut disowned = stage(1, "disowned");
+    rows(&mut admin, "DROP OWNED BY disowned; DROP ROLE disowned");
+    assert_eq!(sqlstate(&mut disowned, "TABLE kept"), "42P01");
+
+    drop(stage(1, "gone"));
+    let _killed = stage(2, "killed");
+    cluster.kill("node2");
+    for role in ["gone", "killed"] {
+        let dropping = format!("DROP ROLE {role}; DROP TYPE {role}");
+        eventually(&dropping, || admin.batch_execute(&dropping).is_ok());
     }
 }
 

@@ -26,10 +26,14 @@ fn largest_block(sequence: &Sequence) -> u64 {
     (sequence.maximum.abs_diff(sequence.minimum) / sequence.increment.unsigned_abs()) >> 16
 }
 
-/// One value, at the price of a commit.
-pub(crate) async fn take_one(engine: &Rc<dyn Engine>, sequence: &Sequence) -> Result<i64> {
+/// Some values, at the price of a commit.
+pub(crate) async fn take(
+    engine: &Rc<dyn Engine>,
+    sequence: &Sequence,
+    wanted: u64,
+) -> Result<Values> {
     let errand = Errand::begin(engine)?;
-    Ok(Counter::lock(&errand, sequence).await?.draw(errand, sequence, 1).await?.next)
+    Counter::lock(&errand, sequence).await?.draw(errand, sequence, wanted).await
 }
 
 struct Counter {
@@ -123,7 +127,15 @@ pub async fn sequence_position(
     {
         return Ok(position);
     }
-    Ok(Counter::decode(sequence, errand.read(row_key(sequence), None).await?)?.position)
+    stored_position(engine, sequence).await
+}
+
+pub(crate) async fn stored_position(
+    engine: &Rc<dyn Engine>,
+    sequence: &Sequence,
+) -> Result<SequencePosition> {
+    let row = Errand::begin(engine)?.read(row_key(sequence), None).await?;
+    Ok(Counter::decode(sequence, row)?.position)
 }
 
 /// Makes a new sequence's counter part of the commit that publishes it. A backup that began after

@@ -380,7 +380,9 @@ impl Ddl<'_> {
             (AtDropIdentity, Some(ColumnDefault::Identity { sequence, .. }), _) => {
                 self.close(sequence).await?;
                 let own = Part::Default(id, position);
-                if let Some(user) = self.users_of(sequence)?.into_iter().find(|it| *it != own) {
+                if let Some(user) =
+                    self.dependencies().users_of(sequence)?.into_iter().find(|it| *it != own)
+                {
                     let catalog = self.catalog();
                     let (user, name) = (user.describe(&catalog), catalog.name_of(sequence));
                     bail!(

@@ -13,6 +13,7 @@ use tidepool_types::{
 use super::position_of;
 use crate::bulk::Conversion;
 use crate::context::Ddl;
+use crate::drop::Part;
 use crate::syntax::{constant_text, each, inner, refuse, required, strings};
 use crate::trigger::pending_triggers;
 
@@ -192,20 +193,8 @@ impl Ddl<'_> {
         Ok(ColumnDefault::Generated(text))
     }
 
-    /// Each generated column, with the columns that it reads.
-    pub fn generated_columns(&self, table: &Table) -> Result<Vec<(u16, Vec<u16>)>> {
-        let mut generated = Vec::new();
-        for (position, column) in table.live_columns() {
-            if let Some(ColumnDefault::Generated(text)) = &column.default {
-                generated
-                    .push((position, self.compile(table, text, Purpose::Transform, None)?.reads()));
-            }
-        }
-        Ok(generated)
-    }
-
     fn check_generation(&self, table: &Table) -> Result<()> {
-        let generated = self.generated_columns(table)?;
+        let generated = self.dependencies().generated_columns(table)?;
         let is_read = |position: &u16| generated.iter().any(|(_, reads)| reads.contains(position));
         match generated.iter().map(|column| column.0).find(is_read) {
             Some(position) => bail!(
@@ -321,7 +310,7 @@ impl Ddl<'_> {
                 conversions.iter().any(|(other, _)| *other == position),
                 "altering the type of a column twice",
             )?;
-            self.refuse_if_type_matters(&old, position)?;
+            self.refuse_if_type_matters(&old, position).await?;
             let using = inner(&written.raw_default);
             if let (Some(_), Some(ColumnDefault::Generated(_))) =
                 (using, &old.column(position).default)
@@ -370,11 +359,13 @@ impl Ddl<'_> {
         Ok(!keeps_rows)
     }
 
-    fn refuse_if_type_matters(&self, table: &Table, position: u16) -> Result<()> {
-        let user = if let Some(reader) = self.readers_of((table.id, position))?.first() {
+    async fn refuse_if_type_matters(&self, table: &Table, position: u16) -> Result<()> {
+        let (own, column) = (self.dependencies(), Part::Column(table.id, position));
+        let user = if let Some(reader) = own.readers_of((table.id, position))?.first() {
             reader.describe(&self.catalog())
-        } else if self.generated_columns(table)?.iter().any(|(_, reads)| reads.contains(&position))
-        {
+        } else if let Some((reader, _)) = self.needs_of_others(&[column]).await?.pop() {
+            reader
+        } else if own.generated_columns(table)?.iter().any(|(_, reads)| reads.contains(&position)) {
             "a generated column".to_owned()
         } else if table.triggers.iter().any(|it| it.update_columns.contains(&position)) {
             "a trigger".to_owned()

@@ -1,5 +1,7 @@
 //! Temporary objects. README.md says how they differ from others.
 
+pub(crate) mod register;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -14,34 +16,94 @@ use crate::{
     Returns, Schema, Table,
 };
 
+/// Given the catalog as some stale temporary objects knew it, the present one, and their ids: says what
+/// becomes of them, and of those that go with them. It takes the binder, which lies above this crate.
+pub type Mender =
+    Rc<dyn Fn(Rc<Catalog>, Rc<Catalog>, &[ObjectId]) -> Option<BTreeMap<ObjectId, Option<Object>>>>;
+
 /// A connection's temporary objects, as of its last commit.
 #[derive(Default)]
 pub(crate) struct Temporary {
     pub objects: BTreeMap<ObjectId, Object>,
-    /// For each, the lasting objects that it rests on, as they were then. Others can't see it, and
-    /// so neither follow nor refuse their DDL for its sake.
+    /// For each, the lasting objects that it rests on, as they were then. Others can't change it,
+    /// so it is mended here once their DDL has changed those.
     grounds: BTreeMap<ObjectId, Vec<Object>>,
+    mender: Option<Mender>,
+    /// Tells its rows in the register from those of other connections.
+    registrant: Option<TreeId>,
+    /// The objects whose rows in the register are out of date, or are to be deleted.
+    misregistered: BTreeSet<ObjectId>,
+    /// Those that mending has left without an object. A cursor may still read one.
+    loose_trees: Vec<TreeId>,
     /// Their trees last as long as this incarnation of the node does.
     keeper: Option<Incarnation>,
     /// The stamp of a committed catalog, and that catalog with the objects added.
     overlaid: Option<(u64, Rc<Catalog>)>,
+    has_tried_mending: bool,
 }
 
 impl Temporary {
-    #[inline]
-    pub fn lay_over(&mut self, committed: Rc<Catalog>, cache: &CatalogCache) -> Rc<Catalog> {
+    pub fn is_idle(&self) -> bool {
+        self.objects.is_empty() && self.misregistered.is_empty()
+    }
+
+    pub fn may_be_stale_in(&self, committed: &Catalog) -> bool {
+        let is_known = |it: &&(u64, Rc<Catalog>)| it.0 == committed.stamp();
+        self.overlaid
+            .as_ref()
+            .filter(is_known)
+            .is_none_or(|it| !it.1.stale.is_empty() && !self.has_tried_mending)
+    }
+
+    pub fn lay_over(
+        &mut self,
+        committed: Rc<Catalog>,
+        cache: &CatalogCache,
+        may_mend: bool,
+    ) -> Rc<Catalog> {
+        if may_mend {
+            self.mend(&committed);
+        }
         match &self.overlaid {
             _ if self.objects.is_empty() => committed,
-            Some((base, overlaid)) if *base == committed.stamp() => overlaid.clone(),
+            Some((base, overlaid)) if *base == committed.stamp() && !may_mend => overlaid.clone(),
             _ => {
                 let mut objects = committed.by_id().clone();
                 objects.extend(self.objects.clone());
                 crate::type_links::link_again(&mut objects);
                 let overlaid = cache.build(objects, self.stale_in(&committed));
                 self.overlaid = Some((committed.stamp(), overlaid.clone()));
+                self.has_tried_mending = may_mend;
                 overlaid
             }
         }
+    }
+
+    /// What can't be mended stays stale.
+    fn mend(&mut self, committed: &Catalog) {
+        let stale = Vec::from_iter(self.stale_in(committed));
+        let Some(mender) = self.mender.as_ref().filter(|_| !stale.is_empty()) else { return };
+        let put = |object: &Object| (object.id(), Some(object.clone()));
+        let grounds = stale.iter().flat_map(|id| &self.grounds[id]);
+        // Another object may have taken a ground's old name.
+        let names = BTreeSet::from_iter(grounds.clone().map(|it| (it.schema(), it.name())));
+        let usurpers = committed.objects().filter(|object| {
+            let indexes = committed.table(object.id()).into_iter().flat_map(|it| it.index_names());
+            let mut own = indexes.map(|it| it.1).chain([object.name()]);
+            !object.is_shared() && own.any(|name| names.contains(&(object.schema(), name)))
+        });
+        let kept = grounds.chain(self.objects.values()).map(put);
+        let before = committed.with(usurpers.map(|it| (it.id(), None)).chain(kept));
+        let after = committed.with(self.objects.values().map(put));
+        let (Some(changes), Some(keeper)) = (mender(before, after.clone(), &stale), self.keeper)
+        else {
+            return;
+        };
+        let (old_trees, mended) = (self.trees(), after.with(changes.clone()));
+        self.misregistered.extend(changes.keys());
+        self.apply(changes.iter().map(|(&id, it)| (id, it.as_ref())).collect(), &mended, keeper);
+        let kept = self.trees();
+        self.loose_trees.extend(old_trees.into_iter().filter(|tree| !kept.contains(tree)));
     }
 
     fn stale_in(&self, committed: &Catalog) -> BTreeSet<ObjectId> {
@@ -63,9 +125,9 @@ impl Temporary {
     ) {
         for (id, object) in changes {
             match object.filter(|object| object.is_temporary()) {
-                Some(object) => self.objects.insert(id, object.clone()),
-                None => self.objects.remove(&id),
-            };
+                Some(object) => _ = self.objects.insert(id, object.clone()),
+                None => self.misregistered.extend(self.objects.remove(&id).map(|_| id)),
+            }
         }
         // With only the schema left, the connection can share plans with the others again.
         if self.objects.len() == 1 {
@@ -90,7 +152,7 @@ impl Temporary {
     }
 
     pub fn trees(&self) -> Vec<TreeId> {
-        self.objects.values().flat_map(Object::trees).collect()
+        self.objects.values().flat_map(Object::trees).chain(self.loose_trees.clone()).collect()
     }
 }
 
@@ -133,6 +195,8 @@ fn lasting_grounds(catalog: &Catalog, id: ObjectId) -> Vec<Object> {
             waiting.extend(named_by(catalog, object));
         }
     }
+    let access = catalog.object(id).and_then(Object::access);
+    named.extend(access.iter().flat_map(|it| it.grants.iter().map(|it| it.0).chain([it.owner])));
     let grounds = catalog.grounds_of(named).into_iter().filter_map(|id| catalog.object(id));
     grounds.filter(|it| !it.is_temporary()).cloned().collect()
 }
@@ -160,12 +224,10 @@ impl CatalogSession {
     }
 
     /// Makes the temporary schema, unless there is one.
-    pub fn open_temporary_schema(&self) {
+    pub fn open_temporary_schema(&self, mender: Mender) {
+        self.temporary.borrow_mut().mender = Some(mender);
         if !self.has_temporary() {
-            let mut access = Grantable::Schema.first_access(ObjectId::FIRST_ROLE);
-            access.grant(ObjectId::EVERYONE, Privileges::USAGE | Privileges::CREATE);
-            let (id, name) = (ObjectId::TEMPORARY_SCHEMA, "pg_temp_1".to_owned());
-            self.put(Schema { id, name, access, comment: None });
+            self.put(temporary_schema());
         }
     }
 
@@ -227,6 +289,12 @@ impl CatalogSession {
     }
 }
 
+fn temporary_schema() -> Schema {
+    let mut access = Grantable::Schema.first_access(ObjectId::FIRST_ROLE);
+    access.grant(ObjectId::EVERYONE, Privileges::USAGE | Privileges::CREATE);
+    Schema { id: ObjectId::TEMPORARY_SCHEMA, name: "pg_temp_1".to_owned(), access, comment: None }
+}
+
 fn named_by(catalog: &Catalog, object: &Object) -> impl Iterator<Item = ObjectId> {
     let mut named = Vec::from_iter(object.texts().iter().flat_map(|text| text.2).copied());
     let mut copy = object.clone();
@@ -245,6 +313,8 @@ fn named_by(catalog: &Catalog, object: &Object) -> impl Iterator<Item = ObjectId
                     .flatten(),
             );
             named.extend(table.columns.iter().filter_map(|it| it.collation).map(ObjectId::from));
+            let parts = table.indexes.iter().flat_map(|index| &index.parts);
+            named.extend(parts.filter_map(|it| it.collation).map(ObjectId::from));
             named.extend(table.triggers.iter().map(|it| it.function));
         }
         Object::View(view) => {
