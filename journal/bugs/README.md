@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 400: 364 fixed, 9 refused, 15 left, 12 no bug.
+Of 402: 366 fixed, 9 refused, 15 left, 12 no bug.
 
 ## backups
 
@@ -57,6 +57,7 @@ Of 400: 364 fixed, 9 refused, 15 left, 12 no bug.
 | loss | [COPY, LIKE and CREATE INDEX went by what they had read before they waited for DDL](bulk-step-decides-before-it-waits.md) | fixed |
 | loss | [A COPY that overlapped a migration landed in a retired table, or in other columns](copy-is-overtaken-by-ddl.md) | fixed |
 | loss | [COPY into a partitioned table gave defaults only to its first row](copy-loses-defaults-in-partitions.md) | fixed |
+| loss | [Rows of CSV after a line of `\.` were dropped without a word](csv-rows-after-an-end-marker-are-dropped.md) | fixed |
 | loss | [A row that a function inserted into a table during its large load was lost](function-writes-to-a-private-load.md) | fixed |
 | loss | [What a function wrote to a table that DDL was going through was lost](function-writes-under-a-rewrite.md) | refused |
 | loss | [A trigger gave a table new trees under a COPY or a cascade](trigger-alters-a-table-under-its-writer.md) | fixed |
@@ -374,6 +375,7 @@ Of 400: 364 fixed, 9 refused, 15 left, 12 no bug.
 | wrong | [In a procedure, any CALL, SET or DDL made the loops around it read all their rows](loop-is-read-at-any-call.md) | fixed |
 | wrong | [A foreign key acted before the triggers of a row that moved to another partition](moved-row-cascades-too-early.md) | fixed |
 | wrong | [An ALTER TYPE that changed only the collation did not check a CHECK again](new-collation-left-a-check-unchecked.md) | fixed |
+| wrong | [`information_schema` called no view updatable](no-view-is-called-updatable.md) | fixed |
 | wrong | [Some oddities of PostgreSQL give another answer here](oddities-are-not-followed.md) | fixed |
 | wrong | [An index of the last release missed rows after the fixes of collations](old-index-no-longer-matches.md) | fixed |
 | wrong | [A generated column or a partition key of the last release keeps its old answer](old-rows-keep-old-answers.md) | left |

@@ -51,7 +51,7 @@ enum Destination {
 enum Stage {
     Header,
     Rows,
-    /// The end marker has come. As in PostgreSQL, more text is ignored, and more binary data refused.
+    /// The end marker has come. As in PostgreSQL, more text is ignored. More CSV or binary data is refused.
     Ended,
 }
 
@@ -187,6 +187,13 @@ impl CopyIn {
     fn expect_no_more(&self, bytes: &[u8]) -> Result<()> {
         if self.is_binary() && !bytes.is_empty() {
             bail!(BAD_COPY_FILE_FORMAT, "received copy data after EOF marker");
+        }
+        // Other writers of CSV don't quote such a value, and PostgreSQL 15 drops the rows after it.
+        if self.format.syntax == Syntax::Csv && !bytes.trim_ascii().is_empty() {
+            let error = sql_error!(BAD_COPY_FILE_FORMAT, "received copy data after EOF marker");
+            return Err(self.locate(
+                error.with_hint("A line of \\. ends the data. Quote it if it is a value."),
+            ));
         }
         Ok(())
     }

@@ -47,14 +47,17 @@ fn copy_reads_every_kind_of_line_end_or_fails() {
     });
 }
 
-/// PostgreSQL 15 reports success for both, and leaves rows out.
+/// PostgreSQL 15 reports success for these, and leaves rows out.
 #[test]
 fn copy_fails_at_an_end_marker_within_a_line_or_a_header_that_never_ends() {
     let server = TestServer::start();
     let mut client = server.connect();
     client.query("CREATE TABLE t (a text)").lines();
-    for (options, data) in [("FORMAT text", "1\n2\\.\n3\n"), ("FORMAT csv, HEADER", "\"a\n1\n2\n")]
-    {
+    for (options, data) in [
+        ("FORMAT text", "1\n2\\.\n3\n"),
+        ("FORMAT csv, HEADER", "\"a\n1\n2\n"),
+        ("FORMAT csv", "1\n\\.\n3\n"),
+    ] {
         let sql = format!("COPY t FROM STDIN ({options})");
         assert_eq!(copy(&mut client, &sql, data.as_bytes(), 100), "ERROR 22P04 (NULL)", "{sql}");
     }

@@ -80,6 +80,15 @@ impl Binder<'_> {
         Ok((of.clone(), self.scan(of)?))
     }
 
+    /// Whether each column of a view can be written without a trigger. Empty if the view can't be.
+    pub(crate) fn writable_columns(&mut self, view: &View) -> Vec<bool> {
+        let bound = self.in_level(|binder| {
+            binder.target_view(view, None, Privileges::INSERT, false)?;
+            Ok(binder.level().target_view.take())
+        });
+        bound.into_iter().flatten().flat_map(|it| it.columns).map(|it| it.1.is_some()).collect()
+    }
+
     /// `is_checked` says that a view above this one has a CHECK OPTION that cascades.
     fn target_view(
         &mut self,

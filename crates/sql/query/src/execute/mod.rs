@@ -37,6 +37,7 @@ mod sort;
 mod sorter;
 mod sources;
 mod tape;
+mod updatable;
 mod window;
 
 use std::collections::VecDeque;

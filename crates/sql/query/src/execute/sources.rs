@@ -48,7 +48,10 @@ impl<'p> Virtual<'p> {
         match self.source {
             Computed::Virtual(table) => match host.own_rows(table) {
                 Some(rows) => Ok(rows),
-                None => (table.rows)(host.environment().viewer).await,
+                None => {
+                    let mut rows = (table.rows)(host.environment().viewer).await?;
+                    super::updatable::mark_views(table, &mut rows, host).await.map(|()| rows)
+                }
             },
             Computed::Sequence(sequence) => {
                 let position = sequence_position(host.transaction().engine(), sequence).await?;
