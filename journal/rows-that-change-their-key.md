@@ -59,3 +59,26 @@ the deletion back until the waiters that it turned away have queued again, or fo
 That can only cost time. The other way was to tell the waiter which version it had waited for, and have it
 look for a mark above that. But no snapshot keeps such a mark, and a pruned one could make a statement skip
 a row that was only updated, which is worse than the defect.
+
+**Four rounds were a race, and not a rule.** With half a second of lost packets, or a second run that had to wait for another row, the deleter
+gave up and the waiter took the new row. So did a waiter whose place in the queue went with an eviction. Now the wait only spares a 40001.
+The answer is decided by a timestamp, at which the awaited row is known to have had the key (`Awaited`): a mark above it, and not above the
+statement's snapshot, gives 40001. I had rejected that above because no snapshot keeps the marks. Two things answer it. A waiting request
+pins its timestamp at each round, as a snapshot does, for no message. And "can't tell" is an error, never a skipped row.
+
+| Option | Why not |
+|---|---|
+| The deleter waits for ever | A cancelled waiter never comes back, a second run has another id, and an eviction forgets the count. |
+| The owner answers "no row" at the deleter's install | A refused commit runs again from the start, and must be told all the same. |
+| No wait at all, and UPDATE 0 from the timestamp | A second run's earlier SELECT would show the new row that its UPDATE then fails to find. |
+| A snapshot before every wait | Three round trips for each writer of a hot row, and no chains. |
+| A flag in each version that says "replaced" | A new stored form, to say what the marks say. |
+
+The timestamp is the later of the row's last write, which the owner reports when it finds the row busy, and the newest that the waiter's shard had
+heard of. After an eviction a lone waiter has only the second, so a row that was replaced in the round before its statement gives a needless 40001.
+A request that asks again after an eviction, or after a wait for an earlier row, carries the timestamp, and the owner looks at the marks beside the row: two lookups, and only if the row has changed.
+
+I first had every repeated request carry it. The simulator then turned away increments that had waited long on a page with other deletions. One that
+has only heard "busy" has been in no queue, and is no different from one that has arrived later.
+
+Marks are now looked at with one `Peek`, where it took a lock and a release.

@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 402: 366 fixed, 9 refused, 15 left, 12 no bug.
+Of 406: 370 fixed, 9 refused, 15 left, 12 no bug.
 
 ## backups
 
@@ -301,8 +301,10 @@ Of 402: 366 fixed, 9 refused, 15 left, 12 no bug.
 | wrong | [EXECUTE's statement saw what its arguments wrote](execute-sees-writes-of-its-arguments.md) | fixed |
 | wrong | [A statement whose snapshot had expired was told that its row had moved to another key](expired-snapshot-sees-a-move.md) | fixed |
 | wrong | [A new foreign key to a partitioned table could be left with orphans](foreign-key-to-a-partitioned-table.md) | fixed |
+| wrong | [FOR KEY SHARE under REPEATABLE READ returned a row that had been replaced](key-share-returned-a-replaced-row.md) | fixed |
 | wrong | [FOR KEY SHARE showed half a transfer](key-share-tears-the-snapshot.md) | fixed |
 | wrong | [A read by key that called a function saw two moments](keyed-read-is-torn.md) | fixed |
+| wrong | [A statement that had waited for a row wrote to another that had taken its key](late-waiter-took-another-row.md) | fixed |
 | wrong | [LOCK TABLE left out children, and partitions that were made meanwhile](lock-table-misses-children.md) | fixed |
 | wrong | [A cursor, SELECT INTO or an SQL function locked rows that it never returned](locks-rows-that-it-never-returns.md) | fixed |
 | wrong | [SKIP LOCKED took rows that the query around it never asked for](queue-takes-rows-that-no-one-asks-for.md) | fixed |
@@ -365,6 +367,7 @@ Of 402: 366 fixed, 9 refused, 15 left, 12 no bug.
 | wrong | [SET's expressions and unread WITH queries ran in another order than PostgreSQL's](effects-came-in-another-order.md) | fixed |
 | wrong | [EXECUTE INTO stopped at the first row, and ROW_COUNT was 0 after CREATE TABLE AS](execute-into-and-row-count.md) | fixed |
 | wrong | [A function's dates were read by the last client's settings after DISCARD ALL](first-reading-outlived-discard.md) | fixed |
+| wrong | [A foreign key's check that had waited accepted another row under its parent's key](foreign-key-accepted-another-parent.md) | fixed |
 | wrong | [Foreign keys stayed off after ENABLE TRIGGER ALL, and new ones began off](foreign-keys-stayed-disabled.md) | fixed |
 | wrong | [BEFORE UPDATE triggers saw a stale generated value, and USING could overwrite one](generated-value-in-triggers-and-using.md) | fixed |
 | wrong | [An EXCEPTION block caught a result that did not fit its type, and undid its writes](handler-catches-the-cast-of-return.md) | fixed |
@@ -389,6 +392,7 @@ Of 402: 366 fixed, 9 refused, 15 left, 12 no bug.
 | wrong | [A regular expression knew all of Unicode's letters under COLLATE "C"](regular-expression-ignored-collation-c.md) | fixed |
 | wrong | [ALTER TYPE of a partitioned table left orphans](retyped-key-left-orphans.md) | fixed |
 | wrong | [After ALTER TYPE a partial index depended on each writer's time zone](retyped-partial-index.md) | fixed |
+| wrong | [A row moved out of a partitioned table that a foreign key refers to, and left orphans](row-left-a-referenced-subtree.md) | fixed |
 | wrong | [A value of a table's row type was not checked against its columns' domains](row-type-skipped-its-domains.md) | fixed |
 | wrong | [A volatile WHERE ran for many rows before the first was written](rows-were-read-ahead-of-writes.md) | fixed |
 | wrong | [A SCROLL cursor ran its whole query when it was declared](scroll-cursor-ran-ahead.md) | fixed |

@@ -101,6 +101,11 @@ impl PageCache {
                     deferred.extract_if(.., is_awaited).for_each(|it| outbox.requeue(it));
                 }
             }
+            Action::Lock { ref key, want: Want { incumbent_at: Some(since), .. }, .. }
+                if locks.may_have_left(key, since, page) =>
+            {
+                outbox.answer(caller, Outcome::TurnedAway(since));
+            }
             Action::Lock { ref key, ref want, .. }
                 if reads_beside_writers(caller.transaction, key, want, page, locks) =>
             {

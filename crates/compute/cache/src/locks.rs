@@ -6,10 +6,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::{
-    Change, Key, KeyMap, KeyRange, PageId, RowBatch, Timestamp, TransactionId, planted,
+    Change, Key, KeyMap, KeyRange, PageId, RowBatch, Timestamp, TransactionId, is_intent, planted,
 };
 use tidepool_btree::{Leaf, Page};
-use tidepool_txn::LockMode;
+use tidepool_txn::{LockMode, RowKey};
 
 use crate::escrow::Terms;
 use crate::message::{
@@ -19,10 +19,10 @@ use crate::message::{
 use crate::outbox::{Caller, Outbox};
 use crate::overtaking::{Overtakers, predecessors};
 use crate::report::{QueuedRow, Wait};
-use crate::row_locks::{Holder, RowLocks, Turn, Waiter};
+use crate::row_locks::{Holder, RowLocks, Turn, Waiter, refusal_of};
 use crate::site::Site;
 
-/// For how many reports a deleter waits for the statements that it has sent for a snapshot.
+/// For how many reports a deleter waits for the statements that it has sent for a snapshot. That spares them a 40001.
 const DELETER_PATIENCE: u32 = 4;
 /// Up to here, every pair of a waiter and a holder is reported.
 const MAX_WAITS_OF_A_ROW: usize = 1024;
@@ -149,6 +149,23 @@ impl LockTable {
         Outcome::Granted(None)
     }
 
+    /// Whether the row that had the key at `since` may have left it. Its marks tell, unless they are yet to be
+    /// installed or swept, or have been forgotten, or lie on the next page.
+    pub fn may_have_left(&self, key: &Key, since: Timestamp, page: &Page) -> bool {
+        let leaf = page.leaf().expect("rows are on leaves");
+        let (row, changed) = leaf.newest(key);
+        let is_marked = |mark| {
+            let mut marked = key.clone();
+            marked.push(mark);
+            !page.range.contains(&marked)
+                || leaf.newest(&marked).1 > since
+                || self.has_writer(&marked)
+        };
+        changed > since
+            && (row.is_none_or(|row| is_intent(&row))
+                || [RowKey::MOVED, RowKey::DELETED].into_iter().any(is_marked))
+    }
+
     /// Gives a lock request back, unless it has overtaken its transaction's predecessors.
     pub fn admit_follower(&mut self, operation: Operation) -> Option<Operation> {
         let key = operation.key().filter(|_| !predecessors(&operation).is_empty());
@@ -207,7 +224,7 @@ impl LockTable {
         // As in PostgreSQL, a foreign key's check doesn't queue behind updates.
         let has_turn = row.waiters.is_empty() || want.mode == LockMode::KeyShare || is_upgrade();
         let absentees = match want.mode == LockMode::Delete && is_upgrade() {
-            true => row.waiters.iter().filter(|waiter| waiter.lacks_snapshot()).count(),
+            true => row.waiters.iter().filter(|waiter| waiter.want().lacks_snapshot()).count(),
             false => 0,
         };
         let has_turn = has_turn && absentees == 0;
@@ -216,7 +233,12 @@ impl LockTable {
                 (misses_row(key, want, leaf) || row.is_taken(key, want, leaf))
                     .then_some(Outcome::Refused)
             });
-        let Some(outcome) = outcome.or((!wait).then_some(Outcome::Busy)) else {
+        let busy = || match want.lacks_snapshot() {
+            true if row.is_held_by_deleter() => refusal_of(want),
+            true => Outcome::Occupied(leaf.newest(key).1),
+            false => Outcome::Busy,
+        };
+        let Some(outcome) = outcome.or_else(|| (!wait).then(busy)) else {
             let key = key.clone();
             let is_upgrade = row.is_upgrade(transaction, want);
             let upgrades = row.waiters.iter().take_while(|waiter| waiter.is_upgrade).count();
@@ -227,6 +249,9 @@ impl LockTable {
             let place = if absentees > 0 { 0 } else { place };
             row.waiters.insert(place, Waiter { operation, is_upgrade, age: 0, absentees });
             row.has_had_queue = true;
+            if row.has_had_deleter {
+                row.turn_away_behind_deleter(transaction, leaf.newest(&key).1, outbox);
+            }
             self.settle(&key, leaf, outbox);
             return true;
         };
@@ -235,6 +260,9 @@ impl LockTable {
             Outcome::Granted(_) | Outcome::GrantedInDemand | Outcome::Chained { .. }
         );
         outbox.answer(caller, outcome);
+        if want.may_take_row && !row.waiters.is_empty() {
+            row.turn_away_behind_deleter(transaction, leaf.newest(key).1, outbox);
+        }
         if !is_granted || want.may_take_row || matches!(want.condition, Condition::Peek) {
             self.settle(key, leaf, outbox);
         }
@@ -381,9 +409,6 @@ impl LockTable {
     fn settle(&mut self, key: &Key, leaf: &Leaf, outbox: &mut Outbox) {
         self.reopen(key, || leaf.newest(key).0.is_some());
         let row = self.locks.rows.get_mut(key).expect("it has just been changed");
-        if row.has_had_deleter {
-            row.refuse_increments_behind_deleter(outbox);
-        }
         row.wake(key, leaf, outbox);
         if row.is_empty() {
             self.locks.rows.remove(key);

@@ -361,6 +361,21 @@ pub struct Want {
     pub is_bulk: bool,
     /// The transaction that it writes intents for. Their locks are not in each other's way.
     pub principal: Option<TransactionId>,
+    /// For one that asks again after an eviction, or a wait for another row: only the row that had the key at this time will do.
+    pub incumbent_at: Option<Timestamp>,
+}
+
+impl Want {
+    /// Whether its statement has no snapshot, by which to tell its row from another that takes the key.
+    pub fn lacks_snapshot(&self) -> bool {
+        matches!(
+            self.condition,
+            Condition::Allows { .. }
+                | Condition::Incumbent
+                | Condition::Successor { .. }
+                | Condition::Present
+        )
+    }
 }
 
 /// What must be true of the row for a lock to be granted.
@@ -451,6 +466,10 @@ pub enum Outcome {
     TreeDropped,
     /// The row has so many bytes. Its reader asks again when it has room for them.
     Large(usize),
+    /// `Busy`, to one that lacks a snapshot. Its row was last written then, and no one means to take it from its key.
+    Occupied(Timestamp),
+    /// `Refused`, to one that has waited for a row which may leave its key after this time, or has.
+    TurnedAway(Timestamp),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

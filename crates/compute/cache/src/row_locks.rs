@@ -89,8 +89,7 @@ pub struct Waiter {
     /// How many reports have found it here.
     pub age: u32,
     /// For a holder that now deletes the row: how many waiters it has turned away that have yet to
-    /// come back. Their snapshots must be older than its commit, or a row that it puts under the
-    /// same key would pass for the one that they were waiting for.
+    /// come back. One whose snapshot is not older than its commit may fail with 40001.
     pub absentees: usize,
 }
 
@@ -98,13 +97,6 @@ impl Waiter {
     pub fn want(&self) -> &Want {
         let Action::Lock { want, .. } = &self.operation.action else { unreachable!() };
         want
-    }
-
-    pub fn lacks_snapshot(&self) -> bool {
-        matches!(
-            self.want().condition,
-            Condition::Allows { .. } | Condition::Incumbent | Condition::Successor { .. }
-        )
     }
 
     pub fn reserves(&self, exclusively: bool) -> bool {
@@ -326,15 +318,28 @@ impl RowLocks {
         }
     }
 
-    /// Refuses the increments that wait for a deleter, or behind one. Their statements then take
-    /// snapshots, by which to tell their row from another that gets its key.
-    pub fn refuse_increments_behind_deleter(&mut self, outbox: &mut Outbox) {
-        let mut is_behind = self.holders.iter().any(|holder| holder.may_take_row);
+    pub fn is_held_by_deleter(&self) -> bool {
+        self.holders.iter().any(|holder| holder.may_take_row)
+    }
+
+    /// For a request that has just been queued or granted. No one waits for a deleter, or behind one, without
+    /// a snapshot. Those that were here before it hear which version of the row they were waiting for.
+    pub fn turn_away_behind_deleter(
+        &mut self,
+        newcomer: TransactionId,
+        changed: Timestamp,
+        outbox: &mut Outbox,
+    ) {
+        let mut is_behind = self.is_held_by_deleter();
         self.waiters.retain(|waiter| {
             is_behind |= waiter.want().may_take_row;
-            let is_refused = is_behind && waiter.lacks_snapshot();
+            let is_refused = is_behind && waiter.want().lacks_snapshot();
             if is_refused {
-                outbox.answer(waiter.operation.caller(), Outcome::Refused);
+                let outcome = match waiter.operation.transaction == newcomer {
+                    true => refusal_of(waiter.want()),
+                    false => Outcome::TurnedAway(changed),
+                };
+                outbox.answer(waiter.operation.caller(), outcome);
             }
             !is_refused
         });
@@ -365,6 +370,11 @@ impl RowLocks {
     pub fn is_empty(&self) -> bool {
         self.holders.is_empty() && self.waiters.is_empty()
     }
+}
+
+/// For a request that finds a deleter in its way as it arrives.
+pub fn refusal_of(want: &Want) -> Outcome {
+    want.incumbent_at.map_or(Outcome::Refused, Outcome::TurnedAway)
 }
 
 fn committed(key: &Key, leaf: &Leaf) -> LockedRow {

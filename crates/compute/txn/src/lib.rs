@@ -20,8 +20,8 @@ pub use error::EngineError;
 #[cfg(feature = "memory")]
 pub use memory::MemoryEngine;
 pub use request::{
-    Claim, Commit, Cost, LockMode, LockedRow, Need, ReadSet, Reply, Request, RowKey, SampledLeaf,
-    Scan, TableLock, TableLockMode, WaitPolicy, Write,
+    Awaited, Claim, Commit, Cost, LockMode, LockedRow, Need, ReadSet, Reply, Request, RowKey,
+    SampledLeaf, Scan, TableLock, TableLockMode, WaitPolicy, Write,
 };
 use tidepool_base::{Incarnation, RowBatch, Timestamp, TransactionId, TreeId};
 /// The clock for all that SQL times. Unlike the standard library's, the simulator can stop it.

@@ -552,6 +552,7 @@ impl Database {
                 Ok(LockedRow { row: None, .. }) => Ok(None),
                 _ => Err(Stop::Refused),
             },
+            Need::Presence if self.is_awaiting_deleter(id, row) => Err(Stop::Refused),
             Need::Presence => match self.lock(id, row, LockMode::KeyShare)?.row {
                 Some(row) if !is_intent(&row) => Ok(None),
                 _ => Err(Stop::Refused),
@@ -584,6 +585,10 @@ impl Database {
 
     fn has_deleter(&self, row: &RowKey) -> bool {
         self.holders(row).any(|(_, hold)| matches!(hold, Hold::Lock(LockMode::Delete)))
+    }
+
+    fn is_awaiting_deleter(&self, id: TransactionId, row: &RowKey) -> bool {
+        self.has_deleter(row) && self.wait_to_lock(id, row, LockMode::KeyShare).is_err()
     }
 
     /// Whether there is a row that no one has done more than lock.
@@ -741,6 +746,9 @@ impl Database {
             self.tree(row.tree)?;
         }
         for row in &commit.required {
+            if self.is_awaiting_deleter(id, row) {
+                return Err(Stop::Refused);
+            }
             self.lock(id, row, LockMode::KeyShare)?
                 .row
                 .filter(|it| !is_intent(it))

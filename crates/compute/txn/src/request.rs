@@ -14,6 +14,10 @@ pub struct RowKey {
 }
 
 impl RowKey {
+    /// The marks of a row that has left its key: for another key, or for good.
+    pub const MOVED: u8 = 1;
+    pub const DELETED: u8 = 2;
+
     /// The key with one more byte: where [`crate::Transaction::delete_and_mark`] leaves its mark.
     pub fn marked(&self, mark: u8) -> RowKey {
         let mut marked = self.clone();
@@ -148,7 +152,7 @@ pub enum Need {
         /// is its victim.
         is_ahead: bool,
     },
-    /// `KeyShare`, without the row. It is refused if there is none.
+    /// `KeyShare`, without the row. It is refused if there is none, or as `Incumbent` is.
     Presence,
     /// `NoKeyUpdate`, as under [`WaitPolicy::UnlessTaken`].
     Insertion,
@@ -187,6 +191,17 @@ pub enum Reply {
     /// A reservation or a claim did not hold: the row is missing, present or fails a guard. An
     /// ordinary lock will tell exactly which. After `Commit`, nothing was committed.
     Refused,
+    /// `Refused`, after a wait without a snapshot, because one of these rows may leave its key or has left it.
+    TurnedAway(Vec<Awaited>),
+}
+
+/// A row that a statement has waited for. Any row that has come to its key after `since` is another.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Awaited {
+    pub row: RowKey,
+    pub since: Timestamp,
+    /// The wait was for an earlier row of the same request.
+    pub is_behind: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -245,7 +260,7 @@ pub enum LockMode {
     /// FOR UPDATE. It conflicts as `Update` does, but its holder leaves the row under its keys.
     ForUpdate,
     Update,
-    /// `Update`, for a holder that means to take the row from its key. An increment is refused
+    /// `Update`, for a holder that means to take the row from one of its unique keys. An increment is refused
     /// rather than wait for it: with no snapshot, it could not tell the row from a successor.
     Delete,
 }

@@ -10,10 +10,11 @@ use tidepool_types::Result;
 use crate::Table;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
 pub enum Departure {
     /// Its primary key was changed, or it went to another partition.
-    Moved = 1,
-    Deleted = 2,
+    Moved = RowKey::MOVED,
+    Deleted = RowKey::DELETED,
 }
 
 impl Departure {
@@ -37,8 +38,7 @@ impl Departure {
         if table.primary_key.is_none() && table.partition.is_none() {
             return Ok(false);
         }
-        let marks = [Departure::Moved, Departure::Deleted].map(|way| at.marked(way as u8));
-        let [has_moved, is_deleted] = view.were_written(marks).await?;
+        let [has_moved, is_deleted] = view.departures(at).await?;
         // If several rows have left the key, their order is unknown, and a move must not be missed.
         if has_moved {
             return Err(EngineError::RowMoved.into());

@@ -34,7 +34,7 @@ impl ForeignKey {
     /// The table that would hold the parent's row, and its index for the key. A unique key has all
     /// the columns that choose a partition. If none takes them, the row is missing from a table
     /// that has no rows.
-    pub(crate) fn holder<'c>(
+    pub fn holder<'c>(
         &self,
         catalog: &'c Catalog,
         mut table: &'c Table,

@@ -72,7 +72,7 @@ pub use partition::{
     Strategy,
 };
 pub use policy::Policy;
-pub use references::{Cause, Children, Link, Obligation};
+pub use references::{Cause, Children, Link, Obligation, lock_parent_rows};
 pub use resolver::{FoundType, SearchPath};
 pub use sequence::sequence_position;
 pub use session::{CatalogSession, InUse, Mark, Scanning};

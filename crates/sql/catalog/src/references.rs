@@ -2,7 +2,8 @@
 //!
 //! A child's writer locks the parent `KeyShare`, which lets every update through but a deletion or
 //! a change of the key. Those lock the parent `Update`, so they wait for all children being added,
-//! and then look for children among the newest rows, whatever their own snapshot.
+//! and then look for children among the newest rows, whatever their own snapshot. A child that has waited
+//! for its parent does not accept another row under the same key.
 
 use std::rc::Rc;
 use std::sync::Arc;
@@ -199,18 +200,23 @@ impl CatalogSession {
             });
             let entries: Vec<_> =
                 holders.filter(|(entry, table)| entry.tree != table.tree).collect();
-            if !entries.is_empty() {
-                Box::pin(lock_rows_of(transaction, &entries)).await?;
-            }
+            let lost = match entries.is_empty() {
+                true => Vec::new(),
+                false => Box::pin(lock_parent_rows(transaction, &entries)).await?,
+            };
+            let view = transaction.view();
             if batch.len() > 1 && !transaction.is_speculating() {
                 let wanted = linked
                     .iter()
                     .filter(|(.., obligation)| obligation.cause == Cause::ChildWritten);
                 let parents: Vec<RowKey> = wanted.map(|(parent, ..)| parent.clone()).collect();
-                transaction.lock_ahead(&parents, LockMode::KeyShare).await?;
+                Box::pin(view.require_ahead(&parents)).await?;
             }
             for (parent, link, obligation) in &linked {
-                if obligation.cause != Cause::ChildWritten || !transaction.require(parent).await? {
+                if obligation.cause != Cause::ChildWritten
+                    || lost.contains(parent)
+                    || !view.require(parent).await?
+                {
                     Box::pin(self.check_orphans(transaction, link, obligation, context)).await?;
                 }
             }
@@ -287,18 +293,40 @@ impl CatalogSession {
 
 /// For parents that are referred to by a unique index. Locking the entries keeps the references
 /// good, but a lock on the parent's row must hold up new children too. Rows go before their
-/// entries.
-async fn lock_rows_of(transaction: &Transaction, entries: &[(&RowKey, &Table)]) -> Result<()> {
-    let keys: Vec<RowKey> = entries.iter().map(|(at, _)| (*at).clone()).collect();
-    let mut rows = Vec::new();
-    for ((at, table), entry) in entries.iter().zip(transaction.latest_view().get_all(&keys).await?)
-    {
+/// entries. Returns the entries whose rows have given them up meanwhile.
+pub async fn lock_parent_rows(
+    transaction: &Transaction,
+    entries: &[(&RowKey, &Table)],
+) -> Result<Vec<RowKey>> {
+    let (view, keys) =
+        (transaction.view(), Vec::from_iter(entries.iter().map(|(at, _)| (*at).clone())));
+    let row_of = |at: &RowKey, tree, entry: &[u8]| -> Result<RowKey> {
+        Ok(RowKey { tree, key: Index::table_key_of(&at.key, entry)?.into() })
+    };
+    let (mut found, mut rows) = (Vec::new(), Vec::new());
+    for ((at, table), entry) in entries.iter().zip(view.get_all(&keys).await?) {
         if let Some(entry) = entry {
-            rows.push(RowKey {
-                tree: table.tree,
-                key: Index::table_key_of(&at.key, &entry)?.into(),
-            });
+            rows.push(row_of(at, table.tree, &entry)?);
+            found.push(*at);
         }
     }
-    Ok(transaction.lock_all(&rows, LockMode::KeyShare).await?)
+    let is_repeatable = transaction.fixed_snapshot().is_some();
+    if !view.require_ahead(&rows).await? && !is_repeatable {
+        return Ok(Vec::new());
+    }
+    transaction.lock_all(&rows, LockMode::KeyShare).await?;
+    let changed =
+        found.into_iter().cloned().zip(rows).filter(|(_, row)| view.newer_version(row).is_some());
+    let (keys, rows): (Vec<_>, Vec<_>) = changed.unzip();
+    let (newest, mut lost) = (transaction.latest_view().get_all(&keys).await?, Vec::new());
+    for ((at, row), entry) in keys.into_iter().zip(rows).zip(newest) {
+        let Some(entry) = entry else { continue };
+        if view.has_lost(&row).await? || row_of(&at, row.tree, &entry)? != row {
+            lost.push(at);
+        }
+    }
+    match is_repeatable && !lost.is_empty() {
+        true => Err(EngineError::ConcurrentUpdate.into()),
+        false => Ok(lost),
+    }
 }

@@ -44,6 +44,7 @@ impl Session {
                 Transaction::begin_with(engine, self.block.modes.isolation, interrupt)?;
             transaction.set_memory(self.settings.transaction_memory_bytes);
             transaction.set_increments(self.settings.increments);
+            transaction.set_awaited(std::mem::take(&mut self.speculation.awaited));
             if let Some(first) = first.filter(|first| self.speculation.should_start(first)) {
                 speculate(&transaction, &mut self.context);
                 transaction.share_habit(&first.drawing_habit);

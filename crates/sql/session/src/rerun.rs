@@ -42,6 +42,8 @@ pub(crate) struct Speculation {
     cascades: u8,
     /// What the transaction found out when it was rehearsed.
     script: Option<tidepool_txn::Script>,
+    /// The rows that earlier runs have waited for.
+    pub awaited: Vec<tidepool_txn::Awaited>,
     /// When the rehearsal began. So does the next run, or `now()` would spoil its forecasts.
     pub rehearsed_at: Option<i64>,
 }

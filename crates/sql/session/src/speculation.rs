@@ -172,6 +172,9 @@ impl Session {
                 _ = self.transaction().return_to_rerun_point().await;
             }
             None => {
+                self.speculation
+                    .awaited
+                    .extend(self.transaction.iter().flat_map(Transaction::take_awaited));
                 // The next run may try for a lock that this one holds.
                 self.let_go().await;
                 self.discard_work();

@@ -42,6 +42,7 @@ mod operating;
 mod payday;
 mod privileges;
 mod queues;
+mod replaced_rows;
 mod reruns;
 mod schema;
 mod sequences;

@@ -52,6 +52,7 @@ impl Relock {
                 may_take_row,
                 is_bulk: true,
                 principal: transaction.principal(),
+                incumbent_at: None,
             };
             let lock = Action::Lock { key: row.key.clone(), want, wait: false };
             let (id, ticket) = (transaction.id, transaction.take_tickets(1));

@@ -15,7 +15,7 @@ use std::ops::Range;
 use tidepool_base::{Increment, Moment, Timestamp, TransactionId, is_intent, planted};
 use tidepool_cache::{Action, Condition, Location, Locks, Outcome, Ticket, Want};
 use tidepool_txn::{
-    Commit, EngineError, LockMode, LockedRow, Need, Reply, RowKey, TableLock, WaitPolicy,
+    Awaited, Commit, EngineError, LockMode, LockedRow, Need, Reply, RowKey, TableLock, WaitPolicy,
 };
 
 use crate::services::Services;
@@ -46,6 +46,12 @@ pub struct Item {
     pub gap: Option<Range<usize>>,
     /// No one can have looked at it, so it has no bearing on an early timestamp.
     pub is_mark: bool,
+    /// See [`Awaited::since`].
+    since: Option<Timestamp>,
+    /// See [`Awaited::is_behind`].
+    is_behind: bool,
+    /// Whether its owner has answered [`Outcome::TurnedAway`].
+    is_turned_away: bool,
     state: State,
 }
 
@@ -69,7 +75,11 @@ impl Item {
                 may_take_row: mode == LockMode::Delete,
                 is_bulk: false,
                 principal: None,
+                incumbent_at: None,
             },
+            since: None,
+            is_behind: false,
+            is_turned_away: false,
             gap: None,
             is_mark: false,
             state: State::Unasked,
@@ -117,6 +127,8 @@ pub struct Acquisition {
     outstanding: usize,
     /// When this wave began, if it waits for a lock.
     waiting_since: Option<Moment>,
+    /// The newest timestamp that the shard had heard of when it first asked.
+    began: Option<Timestamp>,
     /// How the request ends, once the wave has.
     stop: Option<Result<Reply, EngineError>>,
 }
@@ -138,6 +150,7 @@ impl Acquisition {
             first: Ticket::NONE,
             outstanding: 0,
             waiting_since: None,
+            began: None,
             stop: None,
         }
     }
@@ -148,6 +161,53 @@ impl Acquisition {
 
     pub fn waiting_since(&self) -> Option<Moment> {
         self.waiting_since
+    }
+
+    /// If it stands for a statement that has no snapshot: the marks after this time must be kept.
+    pub fn keeps_marks_after(&self) -> Option<Timestamp> {
+        self.began.filter(|_| self.items.iter().any(|item| item.want.lacks_snapshot()))
+    }
+
+    /// The item has found its row, which was written at `changed`.
+    fn note_incumbent(&mut self, index: usize, changed: Timestamp) -> Timestamp {
+        *self.items[index].since.get_or_insert(self.began.expect("it has asked").max(changed))
+    }
+
+    /// For an item that will be in no queue for a while, so that no owner would turn it away.
+    fn keep_to_incumbent(&mut self, index: usize, changed: Timestamp) {
+        self.items[index].want.incumbent_at = Some(self.note_incumbent(index, changed));
+    }
+
+    /// Comes before the wait for one item. The rows after it may be the same statement's, which then means
+    /// those that are there now.
+    fn prepare_to_wait(&mut self, busy: usize) {
+        for index in busy + 1..self.items.len() {
+            let item = &mut self.items[index];
+            item.is_behind = true;
+            let changed = match item.state {
+                State::Granted { fetched: Some(LockedRow { row: Some(_), changed }), .. } => {
+                    Some(changed)
+                }
+                _ => item.since,
+            };
+            if let (Some(changed), Condition::Incumbent | Condition::Successor { .. }) =
+                (changed, &item.want.condition)
+            {
+                self.keep_to_incumbent(index, changed);
+            }
+        }
+    }
+
+    fn awaited(&self) -> Vec<Awaited> {
+        let awaited = |item: &Item| {
+            let (since, is_behind) = (item.since?, item.is_behind);
+            Some(Awaited { row: item.row.clone(), since, is_behind })
+        };
+        self.items
+            .iter()
+            .filter(|it| it.is_turned_away || it.is_behind)
+            .filter_map(awaited)
+            .collect()
     }
 
     /// Whether it waits for a key that it should have locked before others ([`Claim::Late`]).
@@ -243,6 +303,8 @@ impl Acquisition {
         let item = &mut self.items[index];
         if matches!(item.state, State::Unasked) {
             item.state = State::Asked { waits };
+            item.is_behind &= !waits;
+            self.began.get_or_insert(shard.stamps.guess());
             self.outstanding += 1;
             if waits {
                 self.waiting_since = Some(shard.now);
@@ -279,6 +341,18 @@ impl Transaction {
             Work::Acquiring(acquisition) => acquisition.waiting_since,
             _ => None,
         }
+    }
+
+    /// For each report. A wait without a snapshot holds pruning back as a snapshot would.
+    pub fn pin_marks(&mut self, now: Moment) {
+        let since = match &self.work {
+            Work::Acquiring(acquisition) | Work::Suspended(acquisition) => {
+                acquisition.keeps_marks_after()
+            }
+            _ => None,
+        };
+        let known = self.pinned_marks.filter(|&(pinned, _)| Some(pinned) == since);
+        self.pinned_marks = known.or(since.map(|since| (since, now)));
     }
 
     /// See [`Want::principal`].
@@ -347,10 +421,17 @@ impl Transaction {
     }
 
     /// For a new era, in which nothing that the request was granted or has asked for stands.
-    pub fn suspend_locking(&mut self, shard: &mut Services, undone: Acquisition) {
-        let Acquisition { purpose, items, policy, stop, .. } = undone;
+    pub fn suspend_locking(&mut self, shard: &mut Services, mut undone: Acquisition) {
+        for index in 0..undone.items.len() {
+            let item = &undone.items[index];
+            // It has lost its place in the queue, and perhaps the answer that turned it away.
+            if matches!(item.state, State::Asked { waits: true }) && item.want.lacks_snapshot() {
+                undone.keep_to_incumbent(index, Timestamp::ZERO);
+            }
+        }
+        let Acquisition { purpose, items, policy, stop, began, .. } = undone;
         let stop = stop.or(self.chains.is_doomed().then_some(Err(EngineError::Cascade)));
-        let acquisition = Acquisition { stop, ..Acquisition::new(purpose, items, policy) };
+        let acquisition = Acquisition { stop, began, ..Acquisition::new(purpose, items, policy) };
         match acquisition.is_stopping() {
             true => self.abandon_locks(shard, acquisition),
             false => self.work = Work::Suspended(acquisition),
@@ -431,6 +512,16 @@ impl Transaction {
                 State::Granted { grant: ticket, location, fetched: None }
             }
             Outcome::Busy => State::Busy,
+            Outcome::Occupied(changed) => {
+                acquisition.note_incumbent(index, changed);
+                State::Busy
+            }
+            Outcome::TurnedAway(since) => {
+                acquisition.note_incumbent(index, since);
+                acquisition.items[index].is_turned_away = true;
+                acquisition.refuse();
+                State::Unasked
+            }
             Outcome::Released => State::Unasked,
             Outcome::Refused => {
                 acquisition.stop.get_or_insert(Ok(Reply::Refused));
@@ -487,12 +578,14 @@ impl Transaction {
                 (done..end).for_each(|index| acquisition.ask(shard, self, index, waits));
             }
             (Some(busy), None) => {
+                acquisition.prepare_to_wait(busy);
                 self.give_back(shard, &mut acquisition, busy);
                 acquisition.wave_size = WAVE_AFTER_WAIT;
                 acquisition.ask(shard, self, busy, true);
             }
             (Some(busy), Some(withdrawals)) => {
                 shard.metrics.withdrawals += 1;
+                acquisition.prepare_to_wait(busy);
                 self.give_back(shard, &mut acquisition, 0);
                 acquisition.done = 0;
                 acquisition.withdrawals = Some(withdrawals + 1).filter(|&it| it <= MAX_WITHDRAWALS);
@@ -548,7 +641,13 @@ impl Transaction {
             return;
         }
         self.drop_acquisition(shard, &acquisition);
-        self.reply(shard, acquisition.stop.expect("it was told to stop"));
+        let reply = match acquisition.stop.take().expect("it was told to stop") {
+            Ok(Reply::Refused) if acquisition.items.iter().any(|item| item.is_turned_away) => {
+                Ok(Reply::TurnedAway(acquisition.awaited()))
+            }
+            reply => reply,
+        };
+        self.reply(shard, reply);
     }
 
     /// For one that has failed, and holds none of its locks.

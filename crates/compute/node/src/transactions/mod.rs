@@ -96,6 +96,8 @@ pub struct Transaction {
     pub early_draw: Option<drawing::EarlyDraw>,
     pub scan_pace: read::ScanPace,
     pub snapshots: SmallVec<[(Timestamp, Moment); 1]>,
+    /// See [`Self::pin_marks`].
+    pub pinned_marks: Option<(Timestamp, Moment)>,
     pub entered: SmallVec<[TableLock; 4]>,
     pub closed: Vec<TableLock>,
     /// Another transaction of the same client.
@@ -128,6 +130,7 @@ impl Transaction {
             early_draw: None,
             scan_pace: read::ScanPace::default(),
             snapshots: SmallVec::new(),
+            pinned_marks: None,
             entered: SmallVec::new(),
             closed: Vec::new(),
             companion: None,

@@ -168,7 +168,7 @@ impl Transactions {
         let has_lease = now.max(shard.now) < shard.standing.lease_until;
         let failure = match (&reply, transaction.failure) {
             (Ok(Reply::Committed) | Err(_), _) => return Some(reply),
-            (Ok(Reply::Refused), Some(COMMIT_IS_OVER)) | (_, None)
+            (Ok(Reply::Refused | Reply::TurnedAway(_)), Some(COMMIT_IS_OVER)) | (_, None)
                 if has_lease || planted!(no_lease_check) =>
             {
                 return Some(reply);
@@ -379,7 +379,9 @@ impl Transactions {
     /// Ages its snapshots by a round, and tells how far they let pages prune, up to `limit`.
     pub fn report_horizon(&mut self, shard: &Services, limit: Timestamp) -> Horizon {
         self.snapshot_clock.count_round(shard.now, &shard.config);
-        self.snapshot_clock.horizon(&shard.config, limit, self.iter().map(|it| &it.snapshots[..]))
+        self.open.values_mut().for_each(|it| it.pin_marks(self.snapshot_clock.now()));
+        let held = self.iter().flat_map(|it| [&it.snapshots[..], it.pinned_marks.as_slice()]);
+        self.snapshot_clock.horizon(&shard.config, limit, held)
     }
 
     /// Those that wait for a table lock to open.

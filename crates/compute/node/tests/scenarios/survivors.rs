@@ -2,10 +2,11 @@
 
 use tidepool_base::TransactionId;
 use tidepool_txn::{
-    Claim, EngineError, LockMode, Need, Reply, Request, TableLock, TableLockMode, WaitPolicy, Write,
+    Claim, EngineError, LockMode, Need, Reply, Request, RowKey, TableLock, TableLockMode,
+    WaitPolicy, Write,
 };
 
-use crate::cluster::{Cluster, commit, key, lock, put};
+use crate::cluster::{Cluster, commit, delete, key, lock, put};
 
 /// Three nodes and some rows. The first node that it names owns them, and the others will survive it.
 fn start() -> (Cluster, [u32; 3]) {
@@ -108,6 +109,32 @@ fn no_one_waits_without_a_snapshot_for_a_lock_that_will_become_an_intent() {
         let need = (key(0), Need::Incumbent(LockMode::NoKeyUpdate));
         assert_eq!(cluster.ask(waiter, Request::Acquire(vec![need])), Ok(Reply::Refused));
         cluster.replace(dead, []);
+    }
+}
+
+/// Whatever the owner had told it is lost with the era.
+#[test]
+fn a_waiter_that_asks_again_is_given_only_the_row_that_it_waited_for() {
+    for is_replaced in [true, false] {
+        let (mut cluster, [owner, own, other]) = start();
+        let (holder, waiter) = (cluster.begin(own), cluster.begin(other));
+        take(&mut cluster, holder, 0, LockMode::Update);
+        let need = (key(0), Need::Incumbent(LockMode::NoKeyUpdate));
+        cluster.submit(waiter, Request::Acquire(vec![need]));
+        // Long enough for a prune to forget this deletion, but for the waiter.
+        cluster.commit(own, [delete(1)]);
+        cluster.rest();
+        cluster.deaf.push(other);
+        let mark = Write { row: key(0).marked(RowKey::DELETED), ..delete(0) };
+        let write = Write { claim: Claim::Held, ..put(0, 11) };
+        let writes = [write].into_iter().chain(is_replaced.then_some(mark));
+        assert_eq!(cluster.ask(holder, commit(writes)), Ok(Reply::Committed));
+        cluster.start_replacing(&[owner], []);
+        cluster.deaf.clear();
+        match cluster.answer(waiter).unwrap() {
+            Reply::TurnedAway(awaited) => assert!(is_replaced && awaited[0].row == key(0)),
+            reply => assert!(!is_replaced && matches!(reply, Reply::Locked(_)), "{reply:?}"),
+        }
     }
 }
 

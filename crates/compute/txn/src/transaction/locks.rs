@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use tidepool_base::{Change, Edit, Increment, Row, TreeId, planted};
+use tidepool_base::{Change, Edit, Increment, Row, Timestamp, TreeId, planted};
 
 use super::buffer::{Assumption, Slot};
 use super::{Increments, Isolation, Result, State, Transaction};
@@ -342,7 +342,7 @@ impl Transaction {
         self.settle_earlier_requirement(row).await?;
         let position = {
             let mut state = self.usable_state()?;
-            if !state.may_escrow() {
+            if !state.may_escrow() || state.has_awaited_in(row.tree) {
                 return Ok(false);
             }
             let position = state.buffer.touch(row)?;
@@ -371,35 +371,41 @@ impl Transaction {
         }
     }
 
-    /// Whether a row exists, keeping it from being deleted if so: the check of a foreign key. It
-    /// does not block the row's updates. While speculating it assumes that the row exists.
+    /// [`super::View::require`], for a check of its own.
     pub async fn require(&self, row: &RowKey) -> Result<bool> {
-        {
-            let mut state = self.usable_state()?;
-            let position = state.buffer.touch(row)?;
-            let (may_assume, now) = (state.may_assume_rows(), state.buffer.take_step());
-            let slot = state.buffer.slot(position);
-            if let Some((_, change)) = slot.newest() {
-                return Ok(*change != Change::Delete);
-            }
-            if slot.assumption.is_some() {
-                return Ok(true);
-            }
-            if may_assume && slot.is_blank() {
-                state.assume(position, Assumption::Present(now));
-                drop(state);
-                // The row may turn out to be newer than they are.
-                self.give_back_spare_values();
-                return Ok(true);
-            }
-            if slot_is_known_present(&state, position) {
-                state.buffer.slot(position).users += 1;
-                return Ok(true);
-            }
+        self.view().require(row).await
+    }
+
+    /// The answer of [`super::View::require`], if it takes no request.
+    pub(super) fn require_at_once(
+        &self,
+        row: &RowKey,
+        snapshot: Option<Timestamp>,
+    ) -> Result<Option<bool>> {
+        let mut state = self.usable_state()?;
+        let position = state.buffer.touch(row)?;
+        let (may_assume, now) = (state.may_assume_rows(), state.buffer.take_step());
+        let has_awaited = state.has_awaited_in(row.tree);
+        let slot = state.buffer.slot(position);
+        if let Some((_, change)) = slot.newest() {
+            return Ok(Some(*change != Change::Delete));
+        } else if slot.assumption.is_some() {
+            return Ok(Some(true));
+        } else if has_awaited {
+            return Ok(None);
         }
-        let view = self.view();
-        let locked = Box::pin(view.lock(row, LockMode::KeyShare, WaitPolicy::Wait)).await?;
-        Ok(locked.is_some_and(|locked| locked.row.is_some()))
+        if may_assume && slot.is_blank() {
+            state.assume(position, Assumption::Present(now));
+            drop(state);
+            // The row may turn out to be newer than they are.
+            self.give_back_spare_values();
+            return Ok(Some(true));
+        }
+        let is_seen =
+            |it: &LockedRow| it.row.is_some() && snapshot.is_none_or(|at| it.changed <= at);
+        let is_present = slot.is_known_present || slot.committed().is_some_and(is_seen);
+        slot.users += u32::from(is_present);
+        Ok(is_present.then_some(true))
     }
 
     /// Locks one key unless it is locked already. Returns its slot, or `None` if it was skipped.
@@ -531,7 +537,7 @@ impl Transaction {
         for row in rows {
             self.settle_earlier_requirement(row).await?;
             let mut state = self.usable_state()?;
-            if state.has_spilled || !state.is_untouched(row) {
+            if state.has_spilled || !state.is_untouched(row) || state.has_awaited_in(row.tree) {
                 return Ok(false);
             }
             wanted.push(Wanted { position: state.buffer.touch(row)?, mode, forecast: None });
@@ -539,9 +545,10 @@ impl Transaction {
         let was_free = |&position: &usize| self.state().buffer.slots()[position].is_blank();
         let fresh: SmallVec<[usize; 8]> =
             wanted.iter().map(|it: &Wanted| it.position).filter(was_free).collect();
-        Ok(wanted.is_empty()
-            || self.lock_assumed(Sequel::Lock(wanted)).await?
-                && self.keep_first_locks(&fresh).await?)
+        let is_locked = wanted.is_empty() || self.lock_assumed(Sequel::Lock(wanted)).await?;
+        // They are one statement's, so it has waited for all of them.
+        self.state().awaited.iter_mut().for_each(|it| it.is_behind &= !rows.contains(&it.row));
+        Ok(is_locked && self.keep_first_locks(&fresh).await?)
     }
 
     /// Takes all that was assumed in one request. Returns false if that was refused.
@@ -580,7 +587,7 @@ impl Transaction {
             match (mode, answer) {
                 (Some(mode), Some(locked)) => all_hold &= state.record_lock(position, mode, locked),
                 (Some(mode @ LockMode::NoKeyUpdate), None) => {
-                    let absent = LockedRow { row: None, changed: tidepool_base::Timestamp::ZERO };
+                    let absent = LockedRow { row: None, changed: Timestamp::ZERO };
                     all_hold &= state.record_lock(position, mode, absent);
                 }
                 (Some(mode), None) => {
@@ -603,13 +610,6 @@ impl Transaction {
     }
 }
 
-fn slot_is_known_present(state: &State, position: usize) -> bool {
-    let is_visible = |locked: &LockedRow| state.snapshot.is_none_or(|at| locked.changed <= at);
-    let slot = &state.buffer.slots()[position];
-    slot.is_known_present
-        || slot.committed().is_some_and(|locked| locked.row.is_some() && is_visible(locked))
-}
-
 impl State {
     pub(super) fn is_untouched(&self, row: &RowKey) -> bool {
         self.buffer.find(row).is_none_or(Slot::is_at_most_required)
@@ -621,7 +621,7 @@ impl State {
     }
 
     /// The transaction's snapshot, if the slot has another's row that was written after it.
-    fn snapshot_before(&self, position: usize) -> Option<tidepool_base::Timestamp> {
+    fn snapshot_before(&self, position: usize) -> Option<Timestamp> {
         let (snapshot, slot) = (self.snapshot?, &self.buffer.slots()[position]);
         let locked = slot.committed().filter(|_| slot.newest().is_none())?;
         (locked.row.is_some() && locked.changed > snapshot).then_some(snapshot)
@@ -718,7 +718,7 @@ impl State {
                 }
                 (Some(Assumption::Absent), _) => Need::Insertion,
                 (Some(Assumption::Late), _) => Need::LateInsertion,
-                _ => Need::Lock(LockMode::NoKeyUpdate),
+                _ => Need::Incumbent(LockMode::NoKeyUpdate),
             };
             (slot.row.clone(), need)
         };
@@ -817,7 +817,7 @@ impl Slot {
     }
 
     /// For a slot that is locked, as seen from a snapshot and a view's step.
-    pub(super) fn describe(&self, snapshot: Option<tidepool_base::Timestamp>, step: u64) -> Locked {
+    pub(super) fn describe(&self, snapshot: Option<Timestamp>, step: u64) -> Locked {
         match (self.newest(), self.committed()) {
             (Some((written, change)), _) => Locked {
                 row: own_row(change).cloned(),

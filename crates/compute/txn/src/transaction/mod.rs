@@ -9,6 +9,7 @@ mod draws;
 mod following;
 mod guess;
 mod habit;
+mod identity;
 mod interrupt;
 mod locks;
 mod queue;
@@ -137,6 +138,8 @@ struct State {
     spill: Option<Box<Spill>>,
     has_spilled: bool,
     outcomes: Outcomes,
+    /// See `identity.rs`.
+    awaited: Vec<crate::Awaited>,
     /// What every call fails with from now on.
     failure: Option<EngineError>,
     ended: bool,
@@ -657,6 +660,7 @@ impl Transaction {
                 interrupt.withdraw(EngineError::LockTimeout);
             }
         }
+        let reply = reply.map(|reply| self.note_turned_away(reply));
         if reply.as_ref().is_ok_and(Reply::ends_streak) {
             self.give_back_spare_values();
         }

@@ -191,14 +191,20 @@ impl Transaction {
         }
     }
 
-    /// When each of these marks was last written. It locks them for a moment.
+    /// When each of these marks was last written. If one is being written, it locks them for a moment.
     pub(super) async fn last_written(&self, rows: Vec<RowKey>) -> Result<Vec<Timestamp>> {
-        let (mode, wait) = (LockMode::KeyShare, WaitPolicy::Wait);
-        let answers = match self.request(Request::Lock { rows: rows.clone(), mode, wait }).await? {
-            Reply::Locked(answers) => answers,
-            reply => unreachable!("{reply:?} to a lock"),
+        let ask = async |wait| {
+            let lock = Request::Lock { rows: rows.clone(), mode: LockMode::KeyShare, wait };
+            self.request(lock).await.map(|reply| match reply {
+                Reply::Locked(answers) => answers,
+                reply => unreachable!("{reply:?} to a lock"),
+            })
         };
-        self.request(Request::Unlock(rows)).await?;
+        let mut answers = ask(WaitPolicy::Peek).await?;
+        if answers.contains(&None) {
+            answers = ask(WaitPolicy::Wait).await?;
+            self.request(Request::Unlock(rows)).await?;
+        }
         Ok(answers.into_iter().map(|it| it.expect("a wait skips nothing").changed).collect())
     }
 
@@ -267,7 +273,7 @@ impl View {
         Ok(snapshot)
     }
 
-    fn known_snapshot(&self) -> Option<Timestamp> {
+    pub(super) fn known_snapshot(&self) -> Option<Timestamp> {
         let state = self.transaction.state();
         let view = &state.views[self.position];
         if view.is_repeatable { state.snapshot } else { view.snapshot }
@@ -447,9 +453,15 @@ impl View {
         if mode.writes() {
             self.approach(std::slice::from_ref(row)).await?;
         }
+        let has_awaited = self.transaction.has_awaited_in(row.tree);
+        let doubt = if has_awaited { Box::pin(self.take_doubt_of(row)).await? } else { None };
         let Some(position) = self.transaction.acquire(row, mode, wait).await? else {
+            self.transaction.state().awaited.extend(doubt);
             return Ok(None);
         };
+        if let Some(awaited) = doubt {
+            Box::pin(self.expect_same_row(awaited)).await?;
+        }
         self.note_read(row.tree, || KeyRange::only(row.key.clone()));
         let (snapshot, step) = (self.known_snapshot(), self.step());
         let locked = self.transaction.state().buffer.slots()[position].describe(snapshot, step);
@@ -458,7 +470,8 @@ impl View {
         }
         // A row that the snapshot lacks is simply not there, and KeyShare minds only deletion.
         let seen = Box::pin(self.get(row)).await?;
-        if seen.is_none() || (mode == LockMode::KeyShare && locked.row.is_some()) {
+        let may_be_same = mode == LockMode::KeyShare && locked.row.is_some();
+        if seen.is_none() || may_be_same && Box::pin(self.departures(row)).await? == [false; 2] {
             return Ok(Some(Locked { row: seen, changed: false, rewritten: false }));
         }
         Err(EngineError::ConcurrentUpdate)
@@ -488,8 +501,7 @@ impl View {
         Ok(position.map(|at| self.transaction.state().buffer.slots()[at].describe(None, step)))
     }
 
-    /// Whether others have written each of one row's marks since the snapshot. It locks them for a
-    /// moment.
+    /// Whether others have written each of one row's marks since the snapshot.
     pub async fn were_written<const N: usize>(&self, rows: [RowKey; N]) -> Result<[bool; N]> {
         let snapshot = self.snapshot().await?;
         let written = self.transaction.last_written(rows.to_vec()).await?;

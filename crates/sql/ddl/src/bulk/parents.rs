@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tidepool_base::TreeId;
 use tidepool_catalog::{ForeignKey, Table};
-use tidepool_txn::{LockMode, RowKey, View};
+use tidepool_txn::{RowKey, View};
 use tidepool_types::{Result, SqlError, Value};
 
 use super::TableRows;
@@ -110,9 +110,15 @@ impl Parents {
     /// Checks that they exist, and keeps them from being deleted.
     pub async fn lock(&mut self, ddl: &Ddl<'_>) -> Result<()> {
         let (rows, values) = self.take_needed(ddl);
-        ddl.transaction.lock_ahead(&rows, LockMode::KeyShare).await?;
+        let catalog = ddl.catalog();
+        let holders = values.iter().map(|values| self.key.holder(&catalog, &self.parent, values).0);
+        let entries = rows.iter().zip(holders).filter(|(entry, table)| entry.tree != table.tree);
+        let lost =
+            tidepool_catalog::lock_parent_rows(&ddl.transaction, &Vec::from_iter(entries)).await?;
+        let view = ddl.transaction.view();
+        view.require_ahead(&rows).await?;
         for (row, values) in rows.iter().zip(&values) {
-            if !ddl.transaction.require(row).await? {
+            if lost.contains(row) || !view.require(row).await? {
                 return Err(self.violation(ddl, values));
             }
         }

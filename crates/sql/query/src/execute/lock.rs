@@ -149,14 +149,13 @@ impl<'p> LockRows<'p> {
                 if is_gone
                     || is_settled && locked.row.is_none()
                     || !is_settled
-                        && Box::pin(Departure::check(&run.view, run.holder(&target.of), &at))
-                            .await?
+                        && Box::pin(has_left(&target.of, &at, &self.lock.recheck, run)).await?
                 {
                     locked.row = None;
                     Box::pin(host.transaction().unlock_unused(&at)).await?;
                 }
             }
-            if locked.changed && target.mode == LockMode::KeyShare {
+            if target.mode == LockMode::KeyShare {
                 Box::pin(keep_to_snapshot(&mut locked, &at, run.holder(&target.of), &run.view))
                     .await?;
             }
@@ -226,6 +225,24 @@ impl<'p> Operator<'p> for LockRows<'p> {
     }
 }
 
+/// [`Departure::check`]. If the conditions name the row by its key, a second run must not take another row there.
+pub async fn has_left(
+    of: &TableSlots,
+    at: &RowKey,
+    conditions: &[Expr],
+    run: &Run<'_>,
+) -> Result<bool> {
+    let table = run.holder(of);
+    let is_key = |slot| table.key_columns().iter().any(|&column| of.column(column) == slot);
+    Departure::check(&run.view, table, at).await.inspect_err(|error| {
+        if error.engine == Some(EngineError::RowMoved)
+            && conditions.iter().any(|it| it.reads(is_key))
+        {
+            run.view.note_moved(at);
+        }
+    })
+}
+
 /// Whether conditions still hold of rows that others have changed. A row's key serves as its `ctid`,
 /// but as in PostgreSQL a newer version has another: none that the statement can have read.
 pub async fn recheck<'p>(
@@ -246,13 +263,14 @@ pub async fn recheck<'p>(
 
 /// FOR KEY SHARE holds up no update that leaves the keys alone, so it does not show one either. If it
 /// did, it would show a transfer in the rows that it locks later, and not in the earlier ones.
-async fn keep_to_snapshot(
+pub async fn keep_to_snapshot(
     locked: &mut Locked,
     at: &RowKey,
     table: &Table,
     view: &View,
 ) -> Result<()> {
-    let Some(newest) = &locked.row else { return Ok(()) };
+    let newer = view.newer_version(at).filter(|_| locked.row.is_some());
+    let Some(newest) = &newer.and_then(|it| it.row) else { return Ok(()) };
     let Some(seen) = view.get(at).await? else { return Ok(()) };
     let (mut old, mut new) = (Vec::new(), Vec::new());
     table.decode_row(&seen, &mut old)?;
@@ -261,6 +279,8 @@ async fn keep_to_snapshot(
     let mut columns = keys.filter_map(Index::plain_columns).flatten().map(usize::from);
     if columns.all(|column| old[column] == new[column]) {
         (locked.row, locked.changed) = (Some(seen), false);
+    } else if view.transaction().fixed_snapshot().is_some() {
+        return Err(EngineError::ConcurrentUpdate.into());
     }
     Ok(())
 }

@@ -6,10 +6,10 @@
 
 use tidepool_base::{Key, Row};
 use tidepool_catalog::{Index, Table};
-use tidepool_txn::{Isolation, Locked, RowKey, Transaction, WaitPolicy};
+use tidepool_txn::{Isolation, LockMode, Locked, RowKey, Transaction, WaitPolicy};
 use tidepool_types::{KeyOrder, Result, Value};
 
-use super::lock::{LockRows, load};
+use super::lock::{LockRows, keep_to_snapshot, load};
 use super::operator::Operator;
 use super::run::Run;
 use crate::Host;
@@ -39,28 +39,35 @@ pub async fn locate(
     inputs: &Inputs<'_>,
     transaction: &Transaction,
 ) -> Result<Location> {
+    let Some(at) = named_key(table, row, inputs)? else { return Ok(Location::Nowhere) };
+    if row.index.is_none() {
+        return Ok(Location::At(at));
+    }
+    Ok(match Box::pin(transaction.glance(&at)).await? {
+        Some(entry) => Location::At(row_of(table, &at, &entry)?),
+        None => Location::Unknown,
+    })
+}
+
+/// The key that names the row, in the table or in the index.
+fn named_key(table: &Table, row: &OnlyRow, inputs: &Inputs<'_>) -> Result<Option<RowKey>> {
     if !inputs.all_hold(&row.preconditions)? {
-        return Ok(Location::Nowhere);
+        return Ok(None);
     }
     let (index, mut key) = (row.index.map(|position| &table.indexes[position]), Key::new());
     for (part, expr) in row.key.iter().enumerate() {
         let order = index.map_or(KeyOrder::ASCENDING, |index| index.parts[part].order());
         match inputs.value(expr)? {
-            Value::Null => return Ok(Location::Nowhere),
+            Value::Null => return Ok(None),
             value => value.write_key(order, &mut key),
         }
     }
-    if key.len() > Key::MAX_BYTES {
-        return Ok(Location::Nowhere);
-    }
-    if let Some(index) = index {
-        let at = RowKey { tree: index.tree, key };
-        let Some(entry) = Box::pin(transaction.glance(&at)).await? else {
-            return Ok(Location::Unknown);
-        };
-        key = Index::table_key_of(&at.key, &entry)?.into();
-    }
-    Ok(Location::At(RowKey { tree: table.tree, key }))
+    let tree = index.map_or(table.tree, |index| index.tree);
+    Ok((key.len() <= Key::MAX_BYTES).then_some(RowKey { tree, key }))
+}
+
+fn row_of(table: &Table, at: &RowKey, entry: &[u8]) -> Result<RowKey> {
+    Ok(RowKey { tree: table.tree, key: Index::table_key_of(&at.key, entry)?.into() })
 }
 
 pub struct LockOne<'p> {
@@ -85,7 +92,9 @@ impl<'p> LockOne<'p> {
         if target.wait != WaitPolicy::Wait {
             transaction.refuse_to_wait()?;
         }
-        if !row.is_alone && (run.view.has_snapshot() || run.program.needs_snapshot_to_wait) {
+        if !row.is_alone && (run.view.has_snapshot() || run.program.needs_snapshot_to_wait)
+            || transaction.has_awaited_in(target.of.table.tree)
+        {
             return Ok(None);
         }
 
@@ -101,10 +110,13 @@ impl<'p> LockOne<'p> {
         let forecast = forecast.and_then(|plan| plan.prepare(&run.parameters, host.context()));
         // A forecast's guards tell the owner not to wait for a row that doesn't match.
         let is_sure = self.lock.recheck.len() == row.key.len() || forecast.is_some();
-        let locked = match may_wait && is_sure {
+        let mut locked = match may_wait && is_sure {
             true => run.view.lock_incumbent(&at, target.mode, forecast).await?,
             false => run.view.lock(&at, target.mode, WaitPolicy::Skip).await?,
         };
+        if let Some(locked) = locked.as_mut().filter(|_| target.mode == LockMode::KeyShare) {
+            Box::pin(keep_to_snapshot(locked, &at, &target.of.table, &run.view)).await?;
+        }
         let found = match locked {
             Some(Locked { rewritten: true, .. }) if !row.is_alone => None,
             Some(locked) if self.matches(&at, locked.row.as_ref(), run, host).await? => Some(true),
@@ -117,6 +129,24 @@ impl<'p> LockOne<'p> {
         };
         // An index's entry was not locked, so by now the key may be that of another row.
         Ok(found.filter(|&is_found| is_found || row.index.is_none() && row.is_alone))
+    }
+
+    /// The ordinary way. It may follow a wait, during which another row has taken the unique key.
+    async fn lock_by_snapshot(
+        &self,
+        row: &OnlyRow,
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Result<bool> {
+        let table = &self.lock.targets[0].of.table;
+        if row.index.is_some()
+            && host.transaction().has_awaited_in(table.tree)
+            && let Some(at) = named_key(table, row, &run.inputs(host))?
+            && let Some(entry) = run.view.get(&at).await?
+        {
+            run.view.expect_same_entry(&at, &row_of(table, &at, &entry)?).await?;
+        }
+        LockRows::new(self.node, self.lock, run).next(run, host).await
     }
 
     /// Also leaves the row in the slots.
@@ -170,10 +200,7 @@ impl<'p> Operator<'p> for LockOne<'p> {
         let Some(row) = self.row.take() else { return Ok(false) };
         match self.lock(row, run, host).await? {
             Some(is_found) => Ok(is_found),
-            None => {
-                Box::pin(async { LockRows::new(self.node, self.lock, run).next(run, host).await })
-                    .await
-            }
+            None => Box::pin(self.lock_by_snapshot(row, run, host)).await,
         }
     }
 }

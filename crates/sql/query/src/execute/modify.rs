@@ -1,11 +1,10 @@
 //! INSERT, UPDATE, DELETE and MERGE. The rows of an UPDATE or DELETE arrive locked.
 
 use tidepool_base::Key;
-use tidepool_catalog::Departure;
 use tidepool_txn::{EngineError, Isolation, LockMode, Locked, RowKey, WaitPolicy};
 use tidepool_types::{Result, Value, sql_error};
 
-use super::lock::{current_key, load, recheck};
+use super::lock::{current_key, has_left, load, recheck};
 use super::operator::{Cursor, Operator};
 use super::run::Run;
 use crate::expr::{Expr, Slot};
@@ -304,7 +303,7 @@ impl<'p> Writing<'p> {
             let at = current_key(of, run)?;
             match run.view.lock(&at, mode, WaitPolicy::Wait).await? {
                 Some(Locked { changed: true, .. })
-                    if !is_newest && Departure::check(&run.view, run.holder(of), &at).await? =>
+                    if !is_newest && has_left(of, &at, &merge.on, run).await? =>
                 {
                     matched = false;
                 }

@@ -139,13 +139,35 @@ impl TableWriter {
         self.is_moving = true;
         let has_left = self.remove(host, &at.key, old, Departure::Moved).await?;
         let goes_on = has_left && self.prepare_insert(host, new, policy).await?;
+        if goes_on {
+            self.expect_same_references(host, &source)?;
+        }
         let key = if goes_on { Some(self.store_new(host, new).await?) } else { None };
         self.is_moving = false;
         if has_left {
-            // To a key that refers to a partitioned table it is an update, after both halves.
+            // To a key that refers to a partitioned table it is an update, after both halves. If a trigger
+            // has skipped the second, the row is gone.
             let is_to_ancestor = |key: &ForeignKey| key.parent != source.table.id;
-            self.note_orphans(host, &source, old, Some(new), is_to_ancestor);
+            self.note_orphans(host, &source, old, goes_on.then_some(new), is_to_ancestor);
         }
         Ok(key)
+    }
+
+    /// A row may not move out of a partitioned table that a foreign key refers to. No action of that key
+    /// would fit: ON UPDATE has no parent to follow, and ON DELETE would let an UPDATE delete children.
+    fn expect_same_references(&self, host: &dyn Host, source: &TableLayout) -> Result<()> {
+        let stays_in = |parent| self.layout.referenced_by.iter().any(|it| it.1.parent == parent);
+        let mut parents = source.referenced_by.iter().map(|(_, key)| key.parent);
+        let left = parents.find(|&parent| parent != source.table.id && !stays_in(parent));
+        let is_enforced = !source.table.ignores_foreign_keys && !host.is_replica();
+        let Some(left) = left.filter(|_| is_enforced) else { return Ok(()) };
+        let (catalog, root) = (host.catalog_session().last_seen(), &self.named.table.name);
+        let left = catalog.table(left).map_or("", |table| &table.name);
+        Err(sql_error!(
+            FEATURE_NOT_SUPPORTED,
+            "cannot move tuple across partitions when a non-root ancestor of the source partition is directly referenced in a foreign key"
+        )
+        .with_detail(format!("A foreign key points to ancestor \"{left}\" but not the root ancestor \"{root}\"."))
+        .with_hint(format!("Consider defining the foreign key on table \"{root}\".")))
     }
 }

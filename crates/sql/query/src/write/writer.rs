@@ -419,7 +419,7 @@ impl TableWriter {
         let at = RowKey { tree: self.layout.table.indexes[index].tree, key: entry.key };
         if entry.may_collide {
             // So that whoever inserts the same value waits for the outcome.
-            let stored = Box::pin(host.transaction().lock_newest(&at, LockMode::Update)).await?;
+            let stored = Box::pin(host.transaction().lock_newest(&at, LockMode::Delete)).await?;
             // While an index is being built, two old rows can still have one key.
             if stored.row.is_some_and(|stored| stored != entry.row) {
                 return Ok(());
@@ -441,8 +441,8 @@ impl TableWriter {
             return Ok(());
         }
         if self.layout.table.indexes[index].unique {
-            // A foreign key may refer to the value.
-            host.transaction().lock_newest(at, LockMode::Update).await?;
+            // A foreign key may refer to the value, and a statement may be waiting for the row that has it.
+            host.transaction().lock_newest(at, LockMode::Delete).await?;
         }
         let lacks = |all: &[IndexEntry], entry: &IndexEntry| {
             !all.binary_search_by(|other| other.key.cmp(&entry.key))

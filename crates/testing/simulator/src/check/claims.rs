@@ -72,7 +72,9 @@ pub fn check_commits(oracle: &Oracle) -> Verdict {
 /// A refusal must rest on committed rows. One that rests on a reservation or a lock whose holder
 /// then rolls back is a refusal that waiting would have avoided.
 pub fn check_refusals(history: &History, oracle: &Oracle) -> Verdict {
-    for (attempt, call) in history.calls().filter(|each| each.1.reply() == Some(&Reply::Refused)) {
+    let is_refused =
+        |call: &Call| matches!(call.reply(), Some(Reply::Refused | Reply::TurnedAway(_)));
+    for (attempt, call) in history.calls().filter(|each| is_refused(each.1)) {
         let justified = match &call.request {
             Request::Commit(commit) => commit_may_fail(oracle, commit, call),
             Request::Reserve { row, increment, .. } => {
@@ -109,6 +111,10 @@ pub fn check_refusals(history: &History, oracle: &Oracle) -> Verdict {
             }),
             _ => false,
         };
+        // A page that has forgotten a deletion can't tell whether it was of this row.
+        let justified = justified
+            || matches!(call.reply(), Some(Reply::TurnedAway(awaited))
+                if awaited.iter().any(|it| has_had_deleter(history, &it.row, call) || has_had_deletion(oracle, &it.row, call)));
         let request = Brief(&call.request);
         require!(justified, "refusal", call.answered, "{} was refused {request}", attempt.id);
     }
@@ -119,6 +125,12 @@ fn has_had_deleter(history: &History, row: &RowKey, before: &Call) -> bool {
     history.calls().filter(|(_, call)| call.asked < before.answered).any(|(_, call)| {
         matches!(&call.request, Request::Lock { rows, mode: LockMode::Delete, .. } if rows.contains(row))
     })
+}
+
+fn has_had_deletion(oracle: &Oracle, beside: &RowKey, before: &Call) -> bool {
+    let earlier = oracle.commits.iter().filter(|commit| commit.appended < before.answered);
+    let mut writes = earlier.flat_map(|commit| &commit.request.writes);
+    writes.any(|write| write.row.tree == beside.tree && write.change == Change::Delete)
 }
 
 fn commit_may_fail(oracle: &Oracle, commit: &Commit, call: &Call) -> bool {

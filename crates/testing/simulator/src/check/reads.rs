@@ -88,6 +88,10 @@ impl Read<'_, '_> {
                         | (Request::Sample { .. }, Reply::Sampled(_))
                         | (Request::Unlock(_) | Request::LeaveChains, Reply::Unlocked)
                         | (Request::Acquire(_), Reply::Refused)
+                        | (
+                            Request::Acquire(_) | Request::Reserve { .. } | Request::Commit(_),
+                            Reply::TurnedAway(_)
+                        )
                         | (Request::Reserve { .. }, Reply::Reserved | Reply::Refused)
                         | (Request::TableLock { .. }, Reply::Entered(_))
                         | (Request::Commit(_), Reply::Committed | Reply::Refused)

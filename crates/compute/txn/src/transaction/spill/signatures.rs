@@ -57,7 +57,11 @@ impl Transaction {
         Ok(())
     }
 
-    async fn intent_at(&self, row: &RowKey, snapshot: Timestamp) -> Result<Option<Intent>> {
+    pub(in crate::transaction) async fn intent_at(
+        &self,
+        row: &RowKey,
+        snapshot: Timestamp,
+    ) -> Result<Option<Intent>> {
         let read = Request::Read { rows: vec![row.clone()], snapshot, is_guess: false };
         let Reply::Rows(rows) = self.request_raw(read).await? else { unreachable!() };
         Ok(rows[0].as_deref().and_then(Intent::decode))

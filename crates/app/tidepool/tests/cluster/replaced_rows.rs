@@ -1,0 +1,76 @@
+//! A statement that has waited for a row never goes to another that has taken its key, however late it comes back.
+
+use tidepool_testbed::{Cluster, PASSWORD, RawClient, eventually};
+
+use crate::start;
+
+const TABLES: &str = "DROP TABLE IF EXISTS entry, account, turnstile;
+    CREATE TABLE account (id int PRIMARY KEY, iban text UNIQUE, balance int);
+    CREATE TABLE entry (account int REFERENCES account); CREATE TABLE turnstile (id int PRIMARY KEY);
+    INSERT INTO account VALUES (1, 'one', 0), (2, 'two', 0); INSERT INTO turnstile VALUES (1)";
+const PASS_TURNSTILE: &str = "SELECT FROM turnstile WHERE id = 1 FOR UPDATE";
+const EFFECTS: &str = "SELECT sum(balance) + (SELECT count(*) FROM entry) FROM account";
+
+fn connect(cluster: &Cluster, node: u16) -> RawClient {
+    RawClient::log_in(cluster.port(node), "tidepool", PASSWORD).unwrap()
+}
+
+fn replacing(id: u32) -> String {
+    format!("DELETE FROM account WHERE id = {id}; INSERT INTO account VALUES ({id}, 'new', 0)")
+}
+
+fn await_waiters(client: &mut RawClient, count: usize) {
+    let waiters =
+        "SELECT count(*) FROM pg_stat_activity WHERE cardinality(pg_blocking_pids(pid)) > 0";
+    eventually("they wait", || client.query(waiters).lines()[0] == format!("({count})"));
+}
+
+/// The waiter runs again when it is turned away, and a third client holds that run up until the holder has committed.
+#[test]
+fn a_waiter_that_comes_back_late_leaves_the_new_row_alone() {
+    let cluster = start("--nodes 3");
+    let renaming = "UPDATE account SET iban = 'old' WHERE id = 1; UPDATE account SET iban = 'one' WHERE id = 2";
+    for (write, change) in [
+        ("UPDATE account SET balance = balance + 1 WHERE id = 1", &replacing(1)[..]),
+        ("UPDATE account SET balance = balance + 1 WHERE iban = 'one'", renaming),
+        ("INSERT INTO entry VALUES (1)", &replacing(1)),
+    ] {
+        let [mut holder, mut waiter, mut third] = [0, 1, 2].map(|node| connect(&cluster, node));
+        let mut watcher = connect(&cluster, 0);
+        holder.query(TABLES).lines();
+        holder.query("BEGIN; SELECT FROM account WHERE id = 1 FOR UPDATE").lines();
+        waiter.query(&format!("{PASS_TURNSTILE}; {write}")).send();
+        await_waiters(&mut watcher, 1);
+        third.query(&format!("BEGIN; {PASS_TURNSTILE}")).send();
+        await_waiters(&mut watcher, 2);
+        assert_eq!(holder.query(&format!("{change}; COMMIT")).lines().pop().unwrap(), "COMMIT");
+        third.lines();
+        third.query("COMMIT").lines();
+        assert_eq!(waiter.lines().pop().unwrap(), "ERROR 40001", "{write}");
+        assert_eq!(holder.query(EFFECTS).lines()[0], "(0)");
+    }
+}
+
+#[test]
+fn a_list_of_keys_means_the_rows_that_had_them_before_its_wait() {
+    let cluster = start("--nodes 3");
+    let [mut holder, mut waiter, mut third] = [0, 1, 2].map(|node| connect(&cluster, node));
+    let update = "UPDATE account SET balance = 2 * balance + 1 WHERE id IN (1, 2)";
+    let unchanged = "UPDATE account SET balance = 0 WHERE id = 2";
+    for (held, change, answer) in [
+        ("1", &replacing(2)[..], "ERROR 40001"),
+        ("1, 2", &replacing(2), "ERROR 40001"),
+        ("1, 2", unchanged, "UPDATE 2"),
+    ] {
+        holder.query(TABLES).lines();
+        // One that was replaced just before the statement is the row that it means.
+        holder.query(&replacing(2)).lines();
+        holder
+            .query(&format!("BEGIN; SELECT FROM account WHERE id IN ({held}) FOR UPDATE"))
+            .lines();
+        waiter.query(update).send();
+        await_waiters(&mut third, 1);
+        holder.query(&format!("{change}; COMMIT")).lines();
+        assert_eq!(waiter.lines(), [answer], "{held}: {change}");
+    }
+}

@@ -1,0 +1,188 @@
+//! Telling a row from another that has taken its key.
+//!
+//! A row that leaves its key leaves a mark there ([`Transaction::delete_and_mark`]). The rule is that a statement
+//! which has found a row, or waited for one, goes on only if no mark of that key is newer than that moment.
+//!
+//! Usually the moment is its snapshot. One that waits without a snapshot is turned away when a deleter comes, and
+//! takes one then. Nothing bounds how late that is, so the reply says since when it has waited ([`Awaited`]). That
+//! stays with the transaction, and with its next run, until the key is locked. If a mark lies between then and the
+//! snapshot, or the page can no longer tell, the statement fails with 40001.
+
+use tidepool_base::{Timestamp, TreeId};
+
+use super::{Locked, Result, State, Transaction, View};
+use crate::{Awaited, EngineError, LockMode, LockedRow, Reply, Request, RowKey, WaitPolicy};
+
+fn marks_of(row: &RowKey) -> [RowKey; 2] {
+    [RowKey::MOVED, RowKey::DELETED].map(|mark| row.marked(mark))
+}
+
+impl State {
+    /// If so, it locks none of the tree's rows by a shortcut.
+    pub(super) fn has_awaited_in(&self, tree: TreeId) -> bool {
+        self.awaited.iter().any(|it| it.row.tree == tree && !it.is_behind)
+    }
+}
+
+impl Transaction {
+    pub fn has_awaited_in(&self, tree: TreeId) -> bool {
+        self.state().has_awaited_in(tree)
+    }
+
+    /// What a run that has failed must hand on to the next, by [`Self::set_awaited`].
+    pub fn take_awaited(&self) -> Vec<Awaited> {
+        std::mem::take(&mut self.state().awaited)
+    }
+
+    pub fn set_awaited(&self, awaited: Vec<Awaited>) {
+        self.state().awaited = awaited;
+    }
+
+    #[inline]
+    pub(super) fn note_turned_away(&self, reply: Reply) -> Reply {
+        let Reply::TurnedAway(awaited) = reply else { return reply };
+        let known = &mut self.state().awaited;
+        known.retain(|it| !it.is_behind);
+        known.extend(awaited);
+        Reply::Refused
+    }
+
+    async fn is_marked_after(&self, row: &RowKey, since: Timestamp) -> Result<bool> {
+        Ok(self.last_written(marks_of(row).into()).await?.into_iter().any(|at| at > since))
+    }
+}
+
+impl View {
+    /// Whether a row has moved from this key since the snapshot, and whether one was deleted there. The key must be locked.
+    pub async fn departures(&self, row: &RowKey) -> Result<[bool; 2]> {
+        self.were_written(marks_of(row)).await
+    }
+
+    /// For a row that has moved. If the transaction runs again, no other row under this key passes for it.
+    pub fn note_moved(&self, row: &RowKey) {
+        let awaited = |since| Awaited { row: row.clone(), since, is_behind: false };
+        let awaited = self.known_snapshot().map(awaited);
+        self.transaction().state().awaited.extend(awaited);
+    }
+
+    /// What the lock of this key has found, if another transaction wrote that after the snapshot.
+    pub fn newer_version(&self, row: &RowKey) -> Option<LockedRow> {
+        self.version_after(row, self.known_snapshot()?)
+    }
+
+    fn version_after(&self, row: &RowKey, since: Timestamp) -> Option<LockedRow> {
+        let state = self.transaction().state();
+        let slot = state.buffer.find(row).filter(|slot| slot.newest().is_none())?;
+        slot.committed().filter(|it| it.changed > since).cloned()
+    }
+
+    /// Comes before a lock. If the transaction has waited for this key's row, and the snapshot may be too late to
+    /// show that one, this returns what [`Self::expect_same_row`] must check. Marks are kept for a moment only,
+    /// so what can be settled before another wait is.
+    pub(super) async fn take_doubt_of(&self, row: &RowKey) -> Result<Option<Awaited>> {
+        let transaction = self.transaction();
+        if transaction.is_rehearsing() {
+            return Ok(None);
+        }
+        let is_own = |it: &mut Awaited| it.row == *row && !it.is_behind;
+        let awaited = transaction.state().awaited.extract_if(.., is_own).min_by_key(|it| it.since);
+        let (Some(Awaited { since, .. }), Some(snapshot)) = (&awaited, self.known_snapshot())
+        else {
+            return Ok(awaited);
+        };
+        // An intent's marks are written only once someone locks it.
+        let is_in_doubt = transaction.intent_at(row, snapshot).await?.is_some()
+            || transaction.is_marked_after(row, *since).await?;
+        Ok(awaited.filter(|_| is_in_doubt))
+    }
+
+    /// For a key that is now locked. What has happened since the snapshot is for the statement to find out.
+    pub(super) async fn expect_same_row(&self, Awaited { row, since, .. }: Awaited) -> Result<()> {
+        let is_another = self.version_after(&row, since).is_some_and(|it| it.row.is_some())
+            && self.transaction().is_marked_after(&row, since).await?
+            && !(self.has_snapshot() && self.departures(&row).await?.contains(&true));
+        if !is_another {
+            return Ok(());
+        }
+        // No one writes this key, so it is dated by the last deletion that its page has forgotten.
+        let forgotten = self.transaction().last_written(vec![row.marked(0)]).await?[0];
+        Err(if forgotten > since {
+            EngineError::SnapshotTooOld
+        } else {
+            EngineError::ConcurrentUpdate
+        })
+    }
+
+    /// For a statement that has found `row` by an entry of a unique index. Fails if the transaction has waited
+    /// for another row of that table, which may have had the entry then.
+    pub async fn expect_same_entry(&self, entry: &RowKey, row: &RowKey) -> Result<()> {
+        let transaction = self.transaction();
+        let since = {
+            let state = transaction.state();
+            let awaited =
+                state.awaited.iter().filter(|it| it.row.tree == row.tree && !it.is_behind);
+            let is_another = awaited.clone().all(|it| it.row != *row);
+            awaited.map(|it| it.since).min().filter(|_| is_another)
+        };
+        let Some(snapshot) = since else { return Ok(()) };
+        let read = Request::Read { rows: vec![entry.clone()], snapshot, is_guess: true };
+        match transaction.request_raw(read).await {
+            Err(EngineError::WrongGuess) => Err(EngineError::ConcurrentUpdate),
+            outcome => outcome.map(drop),
+        }
+    }
+
+    /// Whether a row exists, keeping it from being deleted if so: the check of a foreign key. It does not block
+    /// the row's updates. While speculating it assumes that the row exists. If it must wait, only the row that it
+    /// waits for will do.
+    pub async fn require(&self, row: &RowKey) -> Result<bool> {
+        match self.transaction().require_at_once(row, self.known_snapshot())? {
+            Some(is_present) => Ok(is_present),
+            None => Box::pin(self.lock_required(row)).await,
+        }
+    }
+
+    async fn lock_required(&self, row: &RowKey) -> Result<bool> {
+        let (transaction, mut locked) = (self.transaction(), None);
+        if !self.has_snapshot() && !transaction.has_awaited_in(row.tree) {
+            locked = self.lock(row, LockMode::KeyShare, WaitPolicy::Skip).await?;
+        }
+        if locked.is_none() {
+            self.snapshot().await?;
+            locked = self.lock(row, LockMode::KeyShare, WaitPolicy::Wait).await?;
+        }
+        let Some(Locked { row: Some(_), changed, .. }) = locked else { return Ok(false) };
+        if changed && self.has_lost(row).await? {
+            return Ok(false);
+        }
+        let buffer = &mut transaction.state().buffer;
+        buffer.slot(buffer.position(row).expect("it is locked")).is_known_present = true;
+        Ok(true)
+    }
+
+    /// Whether the snapshot's row at this locked key has been deleted. One that has moved may have come back, or
+    /// have kept its other keys, and nothing tells.
+    pub async fn has_lost(&self, row: &RowKey) -> Result<bool> {
+        match self.departures(row).await? {
+            [true, _] => Err(EngineError::ConcurrentUpdate),
+            [false, is_deleted] => Ok(is_deleted),
+        }
+    }
+
+    /// Takes the locks of many calls of [`Self::require`] at once. Says whether it may have waited, before which
+    /// it takes the snapshot.
+    pub async fn require_ahead(&self, rows: &[RowKey]) -> Result<bool> {
+        let transaction = self.transaction();
+        let were_free: Vec<bool> =
+            rows.iter().map(|row| !transaction.has_touched_key(row)).collect();
+        transaction.lock_free(rows, LockMode::KeyShare).await?;
+        let Some(busy) = rows.iter().position(|row| transaction.lock_held(row).is_none()) else {
+            return Ok(false);
+        };
+        // It must not hold a later lock while it waits for an earlier one.
+        let later = rows.iter().zip(were_free).skip(busy).filter(|(_, was_free)| *was_free);
+        transaction.unlock_all_unused(&Vec::from_iter(later.map(|(row, _)| row.clone()))).await?;
+        self.snapshot().await?;
+        transaction.lock_ahead(rows, LockMode::KeyShare).await.map(|()| true)
+    }
+}
