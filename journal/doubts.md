@@ -14,7 +14,6 @@
 - A long query string of nothing but SET or LISTEN may not heed a cancel.
 - Near the memory limit, very many prepared statements, portals or channels may slow each statement of their connection, as
   [savepoints did](bugs/savepoints-were-weighed-one-by-one.md).
-- A role that logs in to the target during `import --follow` could put a view in place of its table. The manual says to keep clients away.
 
 ## Seen, and judged harmless
 

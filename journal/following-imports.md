@@ -17,3 +17,18 @@ Batches have since become single transactions ([why](bugs/import-deadlocks-with-
 **What the test found.** `TRUNCATE` is not transactional for an older snapshot, which sees the table empty. The
 comparison of checksums then failed although the copy was right. Such a table is now left out of that comparison,
 with a warning.
+
+## New partitions
+
+| Question | Option | What decided |
+|---|---|---|
+| Noticing DDL | An event trigger at the source | It needs a superuser's code in every DDL there, and outlives an import that is abandoned |
+| | A dump every few seconds | It locks every table, and can deadlock with the application's TRUNCATE |
+| | **A digest of the catalogs' row versions, and a dump when that changes** | It locks nothing |
+| After other DDL | Exit | The slot would fill the source's disk overnight |
+| | **Go on applying, and say that there can be no cutover** | The DDL can still be undone |
+| Telling a new partition from other DDL | Classify the entries that two dumps differ in | The first dump would have to be stored, and entries traced to their tables |
+| | **Dump without the new partitions, and compare fingerprints** | `pg_dump` knows what belongs to a table |
+
+Only the last of each was built. **A wrong guess:** that a dump without a table is the dump from before it existed. Its entries come in another order,
+and `SET default_table_access_method` moves between them. So the fingerprint, and the record of what is omitted or built, now go by the objects' sorted SQL.

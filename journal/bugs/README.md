@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 406: 370 fixed, 9 refused, 15 left, 12 no bug.
+Of 416: 380 fixed, 9 refused, 15 left, 12 no bug.
 
 ## backups
 
@@ -185,9 +185,11 @@ Of 406: 370 fixed, 9 refused, 15 left, 12 no bug.
 | Kind | Bug | Outcome |
 |---|---|---|
 | loss | [Applications went on writing to the source after the cutover](cut-over-leaves-the-source-writable.md) | fixed |
+| loss | [An import dropped large objects, and whatever else a dump leaves out](import-drops-large-objects.md) | fixed |
 | loss | [An import copied no rows of a table with an odd name or no columns](import-passes-over-tables.md) | fixed |
 | loss | [An import lost rows with long values, or kept an old value](import-reads-long-values-too-early.md) | fixed |
 | loss | [An import went on over a gap in the source's changes](import-resumes-over-a-gap.md) | fixed |
+| security | [Roles could change the target while an import followed](import-leaves-the-target-open.md) | fixed |
 | security | [A plain import left a SECURITY DEFINER function open, if its body needed a key](import-left-a-late-function-open.md) | fixed |
 | security | [An imported database was more open than its source](import-loses-restrictions.md) | fixed |
 | security | [The members of a source's role named tidepool became members of the target's superuser](import-merges-a-role-with-the-first.md) | fixed |
@@ -196,6 +198,7 @@ Of 406: 370 fixed, 9 refused, 15 left, 12 no bug.
 | security | [A role's search path ran as SQL on the target of an import](import-splices-role-setting.md) | fixed |
 | security | [A comment in the source ran as SQL on the target of an import](import-splits-dump-inside-strings.md) | fixed |
 | security | [An import ran what a role had written into its records](import-trusted-its-records.md) | fixed |
+| security | [An import gave roles rights that they lacked at the source](import-widens-createrole.md) | fixed |
 | security | [The tools ran a role's function in place of the system's](tools-trust-search-path.md) | fixed |
 | wrong | [An index on `text || date` was accepted, though its keys depend on DateStyle](concatenation-is-not-immutable.md) | fixed |
 | wrong | [After a dump, NULLIF and its like compared `citext` as `text`](dump-compares-citext-as-text.md) | no bug |
@@ -204,16 +207,23 @@ Of 406: 370 fixed, 9 refused, 15 left, 12 no bug.
 | wrong | [A dump lost a procedure that says ON CONFLICT ON CONSTRAINT](dump-lost-a-procedure-that-names-a-constraint.md) | fixed |
 | wrong | [A dump gave a view's columns the names that its query would have](dump-lost-the-column-names-of-views.md) | fixed |
 | wrong | [A view whose tables had grown was dumped as another view](dump-of-a-view-whose-tables-had-grown.md) | fixed |
+| wrong | [An import changed generated values, and left materialized views out of date](import-changes-computed-values.md) | fixed |
 | wrong | [An import deleted a row that was only equal to the source's](import-confuses-equal-rows.md) | fixed |
 | wrong | [An import fired ALWAYS and REPLICA triggers a second time](import-fires-always-triggers-again.md) | fixed |
+| wrong | [An import forgot the settings of the source's server](import-forgets-the-servers-settings.md) | fixed |
 | wrong | [An import kept the old rows of a table that was replaced or rewritten](import-misses-a-replaced-table.md) | fixed |
 | wrong | [An import that had lost its lock could write beside its successor](import-outlives-its-lock.md) | fixed |
+| wrong | [An import changed the order of text without consent](import-reorders-text.md) | fixed |
 | wrong | [An import reset a sequence that was set but not drawn from](import-resets-uncalled-sequences.md) | fixed |
+| wrong | [A parallel restore of a dump failed, and left indexes invalid](parallel-restore-fails.md) | fixed |
 | stop | [`pg_dump` failed on a database with a range type over integers or text](dump-fails-on-a-range-of-integers.md) | fixed |
 | stop | [An import deadlocked with itself on an exclusion constraint](import-deadlocks-with-itself.md) | fixed |
 | stop | [An import failed for good on changes that its source had allowed](import-is-stuck-on-what-the-source-allowed.md) | fixed |
+| stop | [An import made PostgreSQL 18 refuse updates](import-stops-the-writers-of-18.md) | fixed |
+| promise | [A dry run passed functions that failed at their first call](dry-run-passes-broken-functions.md) | fixed |
 | promise | [Generated columns and indexes were accepted that PostgreSQL would not restore](generated-columns-break-a-dump.md) | fixed |
 | promise | [An import dropped ADMIN OPTION without a word](import-drops-admin-option.md) | fixed |
+| promise | [An import that followed looked healthy while it missed a new partition](import-misses-new-partitions.md) | fixed |
 
 ## names
 

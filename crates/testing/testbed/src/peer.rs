@@ -49,6 +49,8 @@ impl Postgres {
     fn script(&self, action: &str) -> Command {
         let mut script = Command::new(repository(SCRIPT));
         script.arg(action).arg(&self.dir).envs(self.programs().map(|it| ("PG_BIN", it)));
+        // It becomes the server's locale, which an import minds.
+        script.env("LC_ALL", "C.UTF-8");
         script
     }
 

@@ -14,14 +14,17 @@ use crate::{moving, start};
 /// Makes a table too large to be compared at the cutover, with few rows.
 const SPARSE: &str = "filler char(1000) DEFAULT '') WITH (fillfactor = 10";
 
-struct Move {
-    postgres: Postgres,
-    cluster: Cluster,
+pub struct Move {
+    pub postgres: Postgres,
+    pub cluster: Cluster,
 }
 
 impl Move {
-    fn new(setup: &str) -> Move {
-        let postgres = Postgres::start();
+    pub fn new(setup: &str) -> Move {
+        Move::from(Postgres::start(), setup)
+    }
+
+    pub fn from(postgres: Postgres, setup: &str) -> Move {
         rows(&mut postgres.connect("postgres"), "ALTER SYSTEM SET wal_level = logical");
         postgres.restart();
         let it = Move { postgres, cluster: start("--nodes 1") };
@@ -29,31 +32,31 @@ impl Move {
         it
     }
 
-    fn source(&self, sql: &str) -> Vec<String> {
+    pub fn source(&self, sql: &str) -> Vec<String> {
         rows(&mut self.postgres.connect("postgres"), sql)
     }
 
-    fn source_as(&self, role: &str) -> Option<Client> {
+    pub fn source_as(&self, role: &str) -> Option<Client> {
         let url = format!("postgres://{role}@127.0.0.1:{}/postgres", self.postgres.port());
         Client::connect(&url, NoTls).ok()
     }
 
-    fn target(&self, sql: &str) -> Vec<String> {
+    pub fn target(&self, sql: &str) -> Vec<String> {
         rows(&mut self.cluster.connect(0), sql)
     }
 
-    fn target_as(&self, role: &str) -> Option<Client> {
+    pub fn target_as(&self, role: &str) -> Option<Client> {
         self.cluster.config(0).user(role).password("secret").connect(NoTls).ok()
     }
 
-    fn import(&self, flags: &[&str]) -> Command {
+    pub fn import(&self, flags: &[&str]) -> Command {
         let mut command = moving::import(&self.cluster, &self.postgres);
         command.args(flags);
         command
     }
 
     /// What a run that must succeed says on standard error.
-    fn warnings(&self, flags: &[&str]) -> String {
+    pub fn warnings(&self, flags: &[&str]) -> String {
         let output = self.import(flags).output().unwrap();
         let said = String::from_utf8_lossy(&output.stderr).into_owned();
         assert!(output.status.success(), "{said}");
@@ -76,13 +79,13 @@ impl Move {
     }
 
     /// Returns once everything has been copied. It stops when dropped.
-    fn follow(&self) -> Background {
+    pub fn follow(&self) -> Background {
         let mut run = Background::start(&mut self.import(&["--follow"]));
         while !run.error_line().starts_with("Following") {}
         run
     }
 
-    fn cut_over(&self) -> String {
+    pub fn cut_over(&self) -> String {
         let mut run = Background::start(&mut self.import(&["--follow", "--cut-over"]));
         loop {
             let line = run.error_line();
@@ -94,7 +97,7 @@ impl Move {
     }
 
     #[track_caller]
-    fn assert_same(&self, sql: &str) {
+    pub fn assert_same(&self, sql: &str) {
         assert_eq!(self.target(sql), self.source(sql), "{sql}");
     }
 }
@@ -222,7 +225,8 @@ fn odd_tables_and_texts_and_unused_sequences_are_copied() {
              CREATE FUNCTION terms() RETURNS text LANGUAGE sql AS $$ SELECT 'one\n\\restrict two\nthree' $$;
              ALTER DATABASE postgres SET standard_conforming_strings = off",
         );
-        succeed(&mut it.import(flags));
+        // That setting is what is not supported.
+        succeed(it.import(flags).arg("--skip-unsupported"));
         it.assert_same(
             "SET standard_conforming_strings = on; TABLE \"sheet\n1\"; SELECT count(*) FROM marks;
              SELECT prosrc FROM pg_proc WHERE proname = 'terms'",
@@ -571,6 +575,7 @@ fn rights_and_settings_are_those_at_the_cutover() {
          ALTER ROLE clerk SET search_path = '$user', 'A, b', public",
     );
     drop(it.follow());
+    it.target("GRANT CONNECT ON DATABASE tidepool TO leaver");
     assert!(it.target_as("leaver").is_some());
     it.source("ALTER ROLE leaver PASSWORD NULL; DROP ROLE fired; ALTER ROLE clerk RESET TimeZone");
     let warnings = it.warnings(&["--follow", "--cut-over"]);

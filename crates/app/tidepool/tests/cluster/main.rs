@@ -26,6 +26,7 @@ mod generated_transactions;
 mod greedy_clients;
 mod greedy_reads;
 mod growth;
+mod import_differences;
 mod importing;
 mod interleavings;
 mod isolation;

@@ -17,7 +17,11 @@ fn postgres_with_bank() -> Postgres {
 
 pub fn import(cluster: &Cluster, postgres: &Postgres) -> Command {
     let target = format!("postgres://tidepool@127.0.0.1:{}/tidepool", cluster.port(0));
-    cluster.tidepool(&["import", &postgres.url("postgres"), "--to", &target])
+    let mut import = cluster.tidepool(&["import", &postgres.url("postgres"), "--to", &target]);
+    if let Some(programs) = postgres.programs() {
+        import.env("PATH", format!("{}:{}", programs.display(), std::env::var("PATH").unwrap()));
+    }
+    import
 }
 
 /// `pg_dump from | psql to`.

@@ -24,7 +24,9 @@ pub(crate) const SETTINGS: &str = "SET search_path = ''; SET lock_timeout = 0; \
     SET default_transaction_isolation = 'read committed'; SET DateStyle = ISO; SET IntervalStyle = postgres; SET TimeZone = 'UTC'; \
     SET extra_float_digits = 3; SET bytea_output = hex; SET statement_timeout = 0; \
     SET idle_in_transaction_session_timeout = 0; SET row_security = off; \
-    SET standard_conforming_strings = on; SET default_transaction_read_only = off";
+    SET standard_conforming_strings = on; SET default_transaction_read_only = off; \
+    SET lc_monetary = 'C'; SET array_nulls = on; SET xmloption = content; SET quote_all_identifiers = off; \
+    SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('idle_session_timeout', 'transaction_timeout')";
 
 /// SHOW fails on a release that lacks the setting, which SET would take for an application's own.
 const CONFINEMENT: &str = "SHOW tidepool.confine_code; SET tidepool.confine_code = on";
@@ -94,10 +96,15 @@ impl Address {
     }
 
     pub fn connect(&self) -> Result<Client, Error> {
-        let connected = self.config.connect(MakeRustlsConnect::new(self.tls.clone()));
-        let mut client = connected.map_err(|source| Error::Connect { side: self.side, source })?;
+        let mut client = self.connect_as_it_is()?;
         client.batch_execute(&format!("{SETTINGS}; {}", self.own_settings))?;
         Ok(client)
+    }
+
+    /// With the settings that an application would get, and so with a search path that is not safe.
+    pub fn connect_as_it_is(&self) -> Result<Client, Error> {
+        let connected = self.config.connect(MakeRustlsConnect::new(self.tls.clone()));
+        connected.map_err(|source| Error::Connect { side: self.side, source })
     }
 
     /// A program of PostgreSQL's that connects here, with no password on its command line.

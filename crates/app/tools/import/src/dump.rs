@@ -26,22 +26,27 @@ pub(crate) struct Statement {
     pub tokens: Vec<Token>,
 }
 
-/// The first entry has the settings under which the others must run.
+/// The first entry has the settings under which the others must run. `excluded` has the quoted names of
+/// tables to leave out.
 pub(crate) fn dump(
     source: &Address,
     snapshot: &str,
     section: &str,
     has_owners: bool,
+    excluded: &[String],
 ) -> Result<Vec<Entry>, Error> {
     let mut pg_dump = source.command("pg_dump");
-    pg_dump.args(["--no-publications", "--no-subscriptions", "--no-tablespaces", "--no-password"]);
+    // `inventory.rs` names these.
+    pg_dump.args(["--no-blobs", "--no-publications", "--no-subscriptions", "--no-tablespaces"]);
+    pg_dump.arg("--no-password").args(excluded.iter().map(|it| format!("--exclude-table={it}")));
     if !has_owners {
         pg_dump.args(["--no-owner", "--no-privileges"]);
     }
     // Only a verbose dump has the oids.
     pg_dump.args(["--verbose", "--encoding=UTF8", "--snapshot", snapshot, "--section", section]);
     // Otherwise the source would choose how strings are quoted, and the lexer knows only this way.
-    pg_dump.env("PGOPTIONS", "-c standard_conforming_strings=on").env("LC_ALL", "C");
+    let options = "-c standard_conforming_strings=on -c lc_monetary=C";
+    pg_dump.env("PGOPTIONS", options).env("LC_ALL", "C");
     let output = pg_dump.output().map_err(Error::NoPgDump)?;
     if !output.status.success() {
         let said = String::from_utf8_lossy(&output.stderr);
@@ -70,7 +75,11 @@ fn cut(script: &str) -> Option<Vec<Entry>> {
             let start = pending.first().unwrap_or(&token).start;
             let sql = script.get(start as usize..=token.start as usize)?.to_owned();
             let tokens = pending.drain(..).map(|token| token.token()).collect();
-            entry.statements.push(Statement { sql, tokens });
+            // It stands between two entries, wherever the method changes. Any but `heap` must
+            // first be created, which the target refuses.
+            if !sql.starts_with("SET default_table_access_method = ") {
+                entry.statements.push(Statement { sql, tokens });
+            }
         } else {
             pending.push(token);
         }

@@ -8,13 +8,23 @@ pub enum Error {
     NoPgDump(#[source] std::io::Error),
     #[error("{0}")]
     PgDump(String),
-    #[error("{0} objects cannot be created, so nothing was copied; --skip-unsupported omits them")]
+    #[error(
+        "{0} objects cannot be created, so the import went no further; --skip-unsupported omits them"
+    )]
     Unsupported(usize),
+    #[error(
+        "the locale would change, so the import went no further; --change-locale consents to that"
+    )]
+    Locale,
+    #[error("the source has new partitions")]
+    NewPartitions,
     #[error("cannot create {object}; drop what was imported before trying again")]
     Create { object: String, source: postgres::Error },
     #[error("cannot copy {table}; drop what was imported before trying again")]
     Copy { table: String, source: Box<Error> },
-    #[error("the copy of {table} differs from the source ({stored} rows for {sent})")]
+    #[error(
+        "the copy of {table} differs from the source ({stored} rows for {sent}); if it has generated columns, the source's may be out of date"
+    )]
     Mismatch { table: String, sent: u64, stored: u64 },
     #[error("{0}")]
     Unfit(String),
@@ -45,6 +55,7 @@ impl Error {
             }
             Error::Copy { source, .. } => source.is_transient(),
             Error::Replication { code, .. } => is_transient(code),
+            Error::NewPartitions => true,
             Error::PgDump(message) => message.contains("connect"),
             _ => false,
         }

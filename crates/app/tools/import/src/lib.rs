@@ -2,7 +2,8 @@
 //!
 //! 1. `pg_dump` describes the schema, as of a snapshot that the source exports.
 //! 2. The whole schema is rehearsed on the target, in a transaction that is rolled back. So the
-//!    target itself says what it does not support, before anything is copied.
+//!    target itself says what it does not support, before anything is copied. `inventory.rs`
+//!    looks for what no dump shows, and `differences.rs` has the rule for what stops an import.
 //! 3. Tables and their primary keys are created, and the rows are copied in parallel.
 //! 4. Every table is read back, and its count and checksum are compared with what the source sent.
 //! 5. Indexes, foreign keys and triggers are added, and sequences are set.
@@ -11,13 +12,17 @@
 
 mod access;
 mod address;
+mod differences;
 mod dump;
 mod error;
 mod follow;
+mod inventory;
+mod locale;
 mod owners;
 mod printable;
 mod rows;
 mod schema;
+mod settings;
 
 use indicatif::{ProgressBar, ProgressIterator, ProgressStyle};
 use postgres::error::DbError;
@@ -25,10 +30,11 @@ use postgres::{Client, Transaction};
 
 use access::Access;
 use address::Address;
+use differences::Differences;
+pub use differences::Unsupported;
 pub use error::Error;
 pub use follow::{CutOver, follow};
 use owners::StandIns;
-pub use schema::Unsupported;
 use schema::{Schema, Stage};
 
 #[derive(Clone, clap::Args)]
@@ -54,6 +60,10 @@ pub struct Options {
     /// Go on without what is not supported
     #[arg(long, env = "TIDEPOOL_SKIP_UNSUPPORTED")]
     skip_unsupported: bool,
+    /// Go on though the target sorts text, changes its case, or formats numbers and dates in another
+    /// locale than the source
+    #[arg(long, env = "TIDEPOOL_CHANGE_LOCALE")]
+    change_locale: bool,
     /// Make the importing role the owner of everything, so that what the source's ordinary roles wrote
     /// runs with its rights
     #[arg(long, env = "TIDEPOOL_TRUST_OWNERS", conflicts_with = "follow")]
@@ -91,10 +101,7 @@ pub fn import(options: &Options, tell: &dyn Fn(News<'_>)) -> Result<Option<Impor
     let mut anchor = source.connect()?;
     anchor.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")?;
     let snapshot: String = anchor.query_one("SELECT pg_export_snapshot()", &[])?.get(0);
-    if let Some(warning) = locale_warning(&mut anchor)? {
-        tell(News::Warning(&warning));
-    }
-    let mut schema = Schema::dump(&source, &mut anchor, &snapshot, false)?;
+    let mut schema = Schema::dump(&source, &mut anchor, &snapshot, false, None)?;
 
     let mut builder = target.connect()?;
     builder.batch_execute(&schema.preamble)?;
@@ -103,13 +110,20 @@ pub fn import(options: &Options, tell: &dyn Fn(News<'_>)) -> Result<Option<Impor
         false => StandIns::plan(&mut anchor, &mut builder)?,
     };
     let mut rehearsal = builder.transaction()?;
-    let unsupported = schema.rehearse(&mut rehearsal)?;
-    let carried = Access::without_roles(&mut anchor, &mut rehearsal)?.carry(&mut rehearsal)?;
+    let mut differences = survey(&mut anchor, &mut rehearsal)?;
+    differences.unsupported.extend(schema.rehearse(&mut rehearsal)?);
+    let access = Access::without_roles(&source, &mut anchor, &mut rehearsal)?;
+    differences.extend(access.carry(&mut rehearsal)?.differences);
     stand_ins.create(&mut rehearsal)?;
     stand_ins.endow(&mut rehearsal)?;
     rehearsal.rollback()?;
-    let warnings = [&carried.warnings[..], &stand_ins.warnings].concat();
-    report(&mut anchor, &warnings, &unsupported, options, tell)?;
+    differences.warnings.extend(stand_ins.warnings.iter().cloned());
+    let in_doubt = "SELECT format('the prepared transaction %L', gid) FROM pg_prepared_xacts
+        WHERE database = current_database()";
+    for transaction in inventory::objects(&mut anchor, in_doubt)? {
+        differences.refuse(transaction, "its writes would be lost; commit it or roll it back");
+    }
+    differences.report(options, tell)?;
     if options.dry_run {
         return Ok(None);
     }
@@ -118,7 +132,7 @@ pub fn import(options: &Options, tell: &dyn Fn(News<'_>)) -> Result<Option<Impor
     tables.retain(|table| schema.creates(table.relation));
     // It ends a transaction, so that nothing is open to everyone or the importer's even for a moment.
     let secure = |mut creation: Transaction<'_>, anchor: &mut Client| -> Result<(), Error> {
-        Access::without_roles(anchor, &mut creation)?.carry(&mut creation)?;
+        Access::without_roles(&source, anchor, &mut creation)?.carry(&mut creation)?;
         stand_ins.endow(&mut creation)?;
         Ok(creation.commit()?)
     };
@@ -128,6 +142,9 @@ pub fn import(options: &Options, tell: &dyn Fn(News<'_>)) -> Result<Option<Impor
     secure(creation, &mut anchor)?;
     let jobs = options.jobs.into();
     let sent = rows::copy(&source, &snapshot, &target, &tables, jobs, &progress("Copying"))?;
+    let sent =
+        sent.into_iter().zip(&tables).map(|(it, table)| it.with_generated(&mut anchor, table));
+    let sent = sent.collect::<Result<Vec<_>, _>>()?;
     let rewritten = rows::rewritten_tables(&mut anchor)?;
     if let Some(table) = tables.iter().find(|table| rewritten.contains(&table.relation)) {
         return Err(Error::Unfit(format!(
@@ -148,9 +165,11 @@ pub fn import(options: &Options, tell: &dyn Fn(News<'_>)) -> Result<Option<Impor
             object.create(&mut builder)?;
         }
     }
-    schema.apply(&mut builder, Stage::Last)?;
-
     copy_sequences(&mut anchor, &mut builder, &schema)?;
+    let mut finishing = builder.transaction()?;
+    schema.finish(&mut finishing)?;
+    finishing.commit()?;
+
     let tables = tables.into_iter().zip(sent).map(|(table, sent)| (table.quoted_name, sent.rows));
     Ok(Some(Imported { tables: tables.collect() }))
 }
@@ -169,29 +188,11 @@ fn attempt(target: &mut Transaction<'_>, sql: &str) -> Result<Option<DbError>, E
     }
 }
 
-/// What neither the dump nor the rehearsal shows.
-const CAVEATS: &str = "
-    SELECT format('the materialized view %s will be empty until it is refreshed', oid::regclass)
-    FROM pg_class WHERE relkind = 'm' AND relispopulated
-    UNION ALL
-    SELECT format('%s belongs to an extension, and its rows are not copied', member::regclass)
-    FROM pg_extension, unnest(extconfig) member";
-
-/// Says, before anything is copied, how the copy will differ.
-fn report(
-    source: &mut Client,
-    warnings: &[String],
-    unsupported: &[Unsupported],
-    options: &Options,
-    tell: &dyn Fn(News<'_>),
-) -> Result<(), Error> {
-    source.query(CAVEATS, &[])?.iter().for_each(|row| tell(News::Warning(row.get(0))));
-    warnings.iter().for_each(|warning| tell(News::Warning(warning)));
-    unsupported.iter().map(News::Unsupported).for_each(tell);
-    match unsupported.is_empty() || options.skip_unsupported {
-        true => Ok(()),
-        false => Err(Error::Unsupported(unsupported.len())),
-    }
+/// What neither the dump nor the roles and settings show.
+fn survey(source: &mut Client, target: &mut Transaction<'_>) -> Result<Differences, Error> {
+    let mut differences = inventory::take(source)?;
+    differences.of_locale.extend(locale::changes(source, target)?);
+    Ok(differences)
 }
 
 /// Sequences ignore snapshots. Read after the rows, they are at least as far as any of them.
@@ -208,34 +209,6 @@ fn copy_sequences(source: &mut Client, target: &mut Client, schema: &Schema) -> 
     Ok(())
 }
 
-/// A dump does not say how its database sorts text, so the rehearsal can't find that out.
-fn locale_warning(source: &mut Client) -> Result<Option<String>, Error> {
-    // Only newer versions have ICU's columns, and they have renamed them.
-    let locales = "SELECT coalesce(row->>'datlocale', row->>'daticulocale', row->>'datcollate'), \
-        coalesce(row->>'datlocale', row->>'daticulocale', row->>'datctype') \
-        FROM pg_database, to_jsonb(pg_database) AS row WHERE datname = current_database()";
-    let row = source.query_one(locales, &[])?;
-    Ok(describe_locale(row.get(0), row.get(1)))
-}
-
-fn describe_locale(collation: &str, letters: &str) -> Option<String> {
-    let is_plain = |locale| matches!(locale, "C" | "POSIX");
-    let mut changes = Vec::new();
-    if !is_plain(collation) && !collation.starts_with("C.") {
-        changes.push(format!(
-            "The source's collation is \"{collation}\", but tidepool sorts text by its bytes: ORDER BY, \
-            <, min and max will put 'Z' before 'a', and both before 'é'."
-        ));
-    }
-    if is_plain(letters) {
-        changes.push(format!(
-            "The source's character type is \"{letters}\", but tidepool's is C.UTF-8: upper, lower and \
-            ILIKE will also know letters such as 'é'."
-        ));
-    }
-    (!changes.is_empty()).then(|| changes.join(" "))
-}
-
 /// For a name that nothing else has.
 fn random_word() -> String {
     let random =
@@ -246,16 +219,4 @@ fn random_word() -> String {
 fn progress(doing: &'static str) -> ProgressBar {
     let style = ProgressStyle::with_template("{prefix:9} {wide_bar} {percent:>3}%, {eta} left");
     ProgressBar::no_length().with_style(style.expect("a valid template")).with_prefix(doing)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::describe_locale;
-
-    #[test]
-    fn another_locale_is_pointed_out() {
-        assert_eq!(describe_locale("C", "C.UTF-8"), None);
-        assert!(describe_locale("de_DE.UTF-8", "C").unwrap().contains("sorts text by its bytes"));
-        assert!(!describe_locale("C", "C").unwrap().contains("sorts"));
-    }
 }

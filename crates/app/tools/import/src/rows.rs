@@ -4,7 +4,7 @@ use std::io::{self, BufRead, Write};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use indicatif::ProgressBar;
-use postgres::Client;
+use postgres::{Client, GenericClient};
 use ring::digest;
 
 use crate::Error;
@@ -19,6 +19,8 @@ pub(crate) struct Table {
     pub quoted_name: String,
     /// Quoted, and without generated columns.
     pub columns: String,
+    /// The generated ones, which the target computes for itself. None if it has code.
+    generated: Option<String>,
     pub blocks: i64,
     /// Whether an index, a check or the like calls a function that a role wrote. To plan a query,
     /// the source runs those that have constant arguments, and does so as the reader. So such a table
@@ -42,6 +44,14 @@ impl Table {
             None if columns.is_empty() => format!("COPY {quoted_name} TO STDOUT"),
             None => format!("COPY {quoted_name} ({columns}) TO STDOUT"),
         }
+    }
+
+    /// The same, with the generated columns too.
+    fn copy_out_all(&self, start: Option<i64>) -> String {
+        let Some(generated) = &self.generated else { return self.copy_out(start) };
+        let from = start.map_or(format!("ONLY {}", self.quoted_name), |start| self.piece(start));
+        let comma = if self.columns.is_empty() { "" } else { ", " };
+        format!("COPY (SELECT {}{comma}{generated} FROM {from}) TO STDOUT", self.columns)
     }
 
     /// Takes what a SELECT of its columns gives.
@@ -83,18 +93,20 @@ pub(crate) fn list_tables(source: &mut Client) -> Result<Vec<Table>, Error> {
             WHERE ('pg_class'::regclass, partrelid) IN (TABLE callers)
         )
         SELECT c.oid, format('%I.%I', nspname, relname),
-               coalesce(string_agg(quote_ident(attname), ', ' ORDER BY attnum), ''),
+               coalesce(string_agg(quote_ident(attname), ', ' ORDER BY attnum) FILTER (WHERE attgenerated = ''), ''),
                coalesce(pg_relation_size(c.oid), 0) / current_setting('block_size')::bigint,
-               c.oid IN (SELECT * FROM with_code)
+               c.oid IN (SELECT * FROM with_code),
+               string_agg(quote_ident(attname), ', ' ORDER BY attnum) FILTER (WHERE attgenerated = 's')
         FROM pg_class c
         JOIN pg_namespace n ON n.oid = relnamespace
-        LEFT JOIN pg_attribute ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
+        LEFT JOIN pg_attribute ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped
         WHERE relkind = 'r' AND nspname !~ '^pg_' AND nspname <> 'information_schema'
         GROUP BY c.oid, nspname, relname ORDER BY nspname, relname";
     let table = |row: postgres::Row| Table {
         relation: row.get(0),
         quoted_name: row.get(1),
         columns: row.get(2),
+        generated: row.get::<_, Option<String>>(5).filter(|_| !row.get::<_, bool>(4)),
         blocks: row.get(3),
         has_code: row.get(4),
     };
@@ -121,8 +133,18 @@ impl Checksum {
     }
 
     /// Of the piece at `start`, or of all rows.
-    pub fn read(client: &mut Client, table: &Table, start: Option<i64>) -> Result<Checksum, Error> {
-        Ok(Checksum::of(client.copy_out(&table.copy_out(start))?, &mut io::sink())?)
+    pub fn read(
+        client: &mut impl GenericClient,
+        table: &Table,
+        start: Option<i64>,
+    ) -> Result<Checksum, Error> {
+        Ok(Checksum::of(client.copy_out(&table.copy_out_all(start))?, &mut io::sink())?)
+    }
+
+    /// From that of what was sent, that of what the target must have. A stored value may differ from
+    /// what its expression gives now, if a function has been replaced since.
+    pub fn with_generated(self, source: &mut Client, table: &Table) -> Result<Checksum, Error> {
+        if table.generated.is_some() { Checksum::read(source, table, None) } else { Ok(self) }
     }
 
     /// Of rows in COPY's text format, which are passed on to `sink`.
@@ -167,7 +189,7 @@ pub(crate) fn copy(
 
 pub(crate) fn copy_piece(
     from: &mut Client,
-    to: &mut Client,
+    to: &mut impl GenericClient,
     table: &Table,
     start: i64,
 ) -> Result<Checksum, Error> {

@@ -1,12 +1,15 @@
 //! The source's schema as `pg_dump` describes it, object by object.
 
+use std::collections::HashSet;
+
 use pg_query::protobuf::Token;
 use postgres::{Client, GenericClient, Transaction};
+use postgres_protocol::escape::escape_identifier;
 use ring::digest;
 
-use crate::Error;
 use crate::address::Address;
 use crate::dump::{Entry, Statement, dump};
+use crate::{Error, Unsupported};
 
 /// The oids of the source's catalogs.
 const PG_PROC: u32 = 1255;
@@ -24,20 +27,19 @@ pub(crate) enum Stage {
 
 #[derive(Debug)]
 pub(crate) struct Object {
+    /// Its place among the objects by their SQL. The order of a dump also depends on the partitions
+    /// that it leaves out.
+    pub rank: i32,
     label: String,
     /// The source's oid, if it is a table, a sequence or the like.
     relation: Option<u32>,
     /// Whether it is a function, a view or the like, and not a part of a table.
     pub has_owner: bool,
+    /// Whether it makes a table or an index a partition of another.
+    pub is_attachment: bool,
     sql: String,
     stage: Stage,
     is_omitted: bool,
-}
-
-#[derive(Debug)]
-pub struct Unsupported {
-    pub object: String,
-    pub reason: String,
 }
 
 pub(crate) struct Schema {
@@ -46,47 +48,82 @@ pub(crate) struct Schema {
     objects: Vec<Object>,
     /// Differs if any definition, owner or privilege does, or if DDL has given a table other rows.
     pub fingerprint: Vec<u8>,
+    /// The source's oids of its tables, but for the next.
+    pub tables: Vec<u32>,
+    /// Those that were left out since they are not among the known tables.
+    pub new_partitions: Vec<u32>,
 }
 
 impl Schema {
-    /// `anchor` is in the transaction that exported `snapshot`.
+    /// `anchor` is in the transaction that exported `snapshot`. With `known`, the other partitions are left out.
     pub fn dump(
         source: &Address,
         anchor: &mut Client,
         snapshot: &str,
         has_owners: bool,
+        known: Option<&[u32]>,
     ) -> Result<Schema, Error> {
+        let (mut tables, mut new_partitions, mut excluded) = (Vec::new(), Vec::new(), Vec::new());
+        let sql = "SELECT c.oid, relispartition, nspname::text, relname::text
+            FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+            WHERE relkind IN ('r', 'p') AND nspname !~ '^pg_' ORDER BY 1";
+        for row in anchor.query(sql, &[])? {
+            if row.get(1) && known.is_some_and(|it| it.binary_search(&row.get(0)).is_err()) {
+                new_partitions.push(row.get(0));
+                excluded.push([2, 3].map(|at| escape_identifier(row.get(at))).join("."));
+            } else {
+                tables.push(row.get(0));
+            }
+        }
         let (mut preamble, mut objects) = (String::new(), Vec::new());
         for (section, stage) in [("pre-data", Stage::BeforeRows), ("post-data", Stage::AfterRows)] {
-            let entries = dump(source, snapshot, section, has_owners)?;
+            let entries = dump(source, snapshot, section, has_owners, &excluded)?;
             preamble = join(&entries[0].statements);
             objects.extend(entries[1..].iter().flat_map(|entry| Object::parts_of(entry, stage)));
         }
         crate::printable::check(anchor, &mut source.connect()?)?;
         objects.sort_by_key(|object| object.stage);
         let mut digest = digest::Context::new(&digest::SHA256);
-        objects.iter().for_each(|object| digest.update(object.sql.as_bytes()));
+        let mut ranked = Vec::from_iter(&mut objects);
+        ranked.sort_by(|one, other| one.sql.cmp(&other.sql));
+        for (rank, object) in (0..).zip(ranked) {
+            object.rank = rank;
+            digest.update(object.sql.as_bytes());
+        }
         // A table that is made anew, or a column that is rewritten with USING, has the same
         // definition. Its oid, or the transaction that last wrote the column's definition, is another.
         let identities = "
             SELECT concat_ws(' ', c.oid, c.oid::regclass, attnum, a.xmin) FROM pg_class c
-            JOIN pg_namespace n ON n.oid = relnamespace
             LEFT JOIN pg_attribute a ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped
-            WHERE relkind = 'r' AND nspname !~ '^pg_' ORDER BY c.oid, attnum";
-        for row in anchor.query(identities, &[])? {
+            WHERE relkind = 'r' AND c.oid = ANY ($1) ORDER BY c.oid, attnum";
+        for row in anchor.query(identities, &[&tables])? {
             digest.update(row.get::<_, &str>(0).as_bytes());
         }
-        Ok(Schema { preamble, objects, fingerprint: digest.finish().as_ref().to_vec() })
+        let fingerprint = digest.finish().as_ref().to_vec();
+        Ok(Schema { preamble, objects, fingerprint, tables, new_partitions })
     }
 
-    /// The positions of the objects that the rehearsal found [`Unsupported`].
+    /// The ranks of the objects that the rehearsal found [`Unsupported`].
     pub fn omitted(&self) -> Vec<i32> {
-        (0..).zip(&self.objects).filter(|it| it.1.is_omitted).map(|it| it.0).collect()
+        self.objects.iter().filter(|it| it.is_omitted).map(|it| it.rank).collect()
     }
 
-    /// `positions` are from a schema with the same fingerprint.
-    pub fn omit(&mut self, positions: &[i32]) {
-        positions.iter().for_each(|&position| self.objects[position as usize].is_omitted = true);
+    /// `ranks` are from a schema with the same fingerprint.
+    pub fn omit(&mut self, ranks: &[i32]) {
+        let ranks: HashSet<_> = ranks.iter().collect();
+        self.objects.iter_mut().for_each(|it| it.is_omitted = ranks.contains(&it.rank));
+    }
+
+    /// Omits what an earlier schema does.
+    pub fn omit_like(&mut self, earlier: &Schema) {
+        let omitted = earlier.objects.iter().filter(|it| it.is_omitted);
+        let omitted: HashSet<_> = omitted.map(|it| &it.sql).collect();
+        self.objects.iter_mut().for_each(|it| it.is_omitted = omitted.contains(&it.sql));
+    }
+
+    pub fn gained_over(&self, earlier: &Schema, stage: Stage) -> Vec<&Object> {
+        let old: HashSet<_> = earlier.objects(stage).map(|it| &it.sql).collect();
+        self.objects(stage).filter(|it| !old.contains(&it.sql)).collect()
     }
 
     pub fn objects(&self, stage: Stage) -> impl Iterator<Item = &Object> {
@@ -104,13 +141,7 @@ impl Schema {
                 object.is_omitted = true;
             }
         }
-        // Creating a function does not bind its body.
-        let bodies = "SELECT oid::regproc::text, reason FROM pg_proc, \
-    unnest(tidepool_check_function(oid)) reason WHERE oid >= 16384";
-        for row in rehearsal.query(bodies, &[])? {
-            let object = format!("the body of {}", row.get::<_, &str>(0));
-            unsupported.push(Unsupported { object, reason: row.get(1) });
-        }
+        unsupported.extend(check_bodies(rehearsal)?);
         Ok(unsupported)
     }
 
@@ -122,6 +153,42 @@ impl Schema {
     pub fn apply(&self, target: &mut impl GenericClient, stage: Stage) -> Result<(), Error> {
         self.objects(stage).try_for_each(|object| object.create(target))
     }
+
+    /// Applies [`Stage::Last`], once the database has its settings.
+    pub fn finish(&self, target: &mut Transaction<'_>) -> Result<(), Error> {
+        // The dates in a materialized view are those of the applications' time zone.
+        target.batch_execute(
+            "SELECT set_config('TimeZone', substr(it, length('TimeZone=') + 1), true)
+             FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase, unnest(setconfig) it
+             WHERE datname = current_database() AND setrole = 0 AND it LIKE 'TimeZone=%'",
+        )?;
+        self.apply(target, Stage::Last)
+    }
+}
+
+/// Creating a function does not bind its body.
+fn check_bodies(rehearsal: &mut Transaction<'_>) -> Result<Vec<Unsupported>, Error> {
+    // A body finds its tables by its caller's search path, which is not known. So all schemas are tried.
+    let functions = "
+        SELECT oid, oid::regproc::text, (
+            SELECT string_agg(quote_ident(nspname), ', ' ORDER BY n.oid <> pronamespace, nspname <> 'public', nspname)
+            FROM pg_namespace n WHERE nspname !~ '^pg_' AND nspname <> 'information_schema')
+        FROM pg_proc WHERE oid >= 16384";
+    let (functions, mut unsupported) = (rehearsal.query(functions, &[])?, Vec::new());
+    // Its end puts the empty path back. Until then, every name is qualified.
+    let mut checking = rehearsal.savepoint("bodies")?;
+    for function in functions {
+        let (id, name, path): (u32, &str, &str) =
+            (function.get(0), function.get(1), function.get(2));
+        checking.execute("SELECT pg_catalog.set_config('search_path', $1, true)", &[&path])?;
+        let check = format!("SELECT pg_catalog.tidepool_check_function('{id}')");
+        let reasons: Option<Vec<String>> = checking.query_one(&check, &[])?.get(0);
+        let object = format!("the body of {name}");
+        let reasons = reasons.into_iter().flatten();
+        unsupported.extend(reasons.map(|reason| Unsupported { object: object.clone(), reason }));
+    }
+    checking.rollback()?;
+    Ok(unsupported)
 }
 
 impl Object {
@@ -137,6 +204,8 @@ impl Object {
             PG_CONSTRAINT if statements.iter().any(is_primary_key) => (0, [Stage::BeforeRows; 2]),
             // An ALTER TABLE may follow, which makes the trigger fire for the import's writes too.
             PG_TRIGGER => (leading(Token::Create), [stage, Stage::Last]),
+            // A materialized view would lack the changes that are applied after this.
+            _ if leading(Token::Refresh) > 0 => (0, [Stage::Last; 2]),
             // A REVOKE must not be omitted along with a GRANT that is not supported.
             _ => (leading(Token::Revoke), [stage; 2]),
         };
@@ -145,8 +214,14 @@ impl Object {
             |it: &Statement| it.tokens.iter().take(3).any(|token| *token == Token::Index);
         let has_owner =
             entry.class == PG_PROC || entry.class == PG_CLASS && !statements.iter().any(is_index);
+        let is_attachment = statements.iter().all(|it| {
+            it.tokens.first() == Some(&Token::Alter)
+                && it.tokens.windows(2).any(|pair| pair == [Token::Attach, Token::Partition])
+        });
         let object = |(statements, stage)| Object {
+            rank: 0,
             has_owner,
+            is_attachment,
             label: entry.label.clone(),
             relation: (entry.class == PG_CLASS).then_some(entry.oid),
             sql: join(statements),

@@ -445,8 +445,19 @@ fn dependencies(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
         }
     }
     for table in catalog.tables() {
-        for index in table.indexes.iter().filter(|index| !index.is_constraint) {
-            add((PG_CLASS, index.id.0), (PG_CLASS, table.id, 0), "a");
+        // A parallel restore waits for what a dump says an entry depends on, and for nothing else.
+        for index in all_indexes(table) {
+            let own = (PG_CLASS, index.id.0);
+            if index.is_constraint {
+                add(own, (PG_CONSTRAINT, index.id, 0), "i");
+                add((PG_CONSTRAINT, index.id.0), (PG_CLASS, table.id, 0), "a");
+            } else {
+                add(own, (PG_CLASS, table.id, 0), "a");
+            }
+            if let Some(origin) = table.origin_of(index.id) {
+                add(own, (PG_CLASS, origin, 0), "P");
+                add(own, (PG_CLASS, table.id, 0), "S");
+            }
         }
         for check in &table.checks {
             for used in check.expression.uses.iter().filter_map(|&id| catalog.object(id)) {
@@ -473,6 +484,13 @@ fn dependencies(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
         }
         for key in &table.foreign_keys {
             add((PG_CONSTRAINT, key.id.0), (PG_CLASS, key.parent_index, 0), "n");
+            for (of, columns, kind) in
+                [(table.id, &key.columns, "a"), (key.parent, &key.parent_columns, "n")]
+            {
+                for &column in columns {
+                    add((PG_CONSTRAINT, key.id.0), (PG_CLASS, of, number(column)), kind);
+                }
+            }
         }
     }
     for domain in catalog.domains() {

@@ -2,22 +2,25 @@
 //!
 //! A body's SQL is bound when it is first reached, which for a rare branch may be months after an
 //! application has moved. So this binds all of it now, and runs none. A statement that can't be
-//! bound yet, say because it reads a record that an earlier one fills, still has its calls checked.
+//! bound yet, say because it reads a table that an earlier one creates, still has its calls checked.
+//!
+//! Every error is reported, unless it may be gone when the function runs. What PostgreSQL has gained
+//! since 15 fails with all kinds of errors, and not only with 0A000.
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use tidepool_catalog::{Function, ObjectId};
+use tidepool_catalog::{Function, ObjectId, Returns};
 use tidepool_query::ast::Token;
 use tidepool_query::{Expression, Host};
-use tidepool_types::{Result, SqlError, SqlState, Value};
+use tidepool_types::{Result, SqlError, SqlState, Type, Value};
 
-use super::frame::Frame;
-use super::program::{Expr, Operation, Query, Sql};
+use super::frame::{Frame, shape_of};
+use super::program::{Expr, Operation, Query, Sql, Target};
 use crate::Session;
 
 impl Session {
-    /// The messages of the 0A000 errors that the function could meet.
+    /// The messages of the errors that the function could meet.
     pub(crate) fn survey(&mut self, id: ObjectId) -> Result<Value> {
         let catalog = self.catalog.last_seen();
         let Some(function) = catalog.function(id) else { return Ok(Value::Null) };
@@ -35,7 +38,8 @@ impl Session {
             };
         errors.extend(self.missing_calls(&function.body));
         self.undo_set_clauses(&function.settings, settings);
-        errors.retain(|error| error.state == SqlState::FEATURE_NOT_SUPPORTED);
+        let defines = defines_objects(&function.body);
+        errors.retain(|error| !may_pass(error, function, defines));
         let messages: BTreeSet<_> = errors.into_iter().map(|error| error.message.clone()).collect();
         Ok(Value::array(messages.into_iter().map(Value::from).collect()))
     }
@@ -50,22 +54,20 @@ impl Session {
             Err(error) => return vec![error],
         };
         let values = vec![Value::Null; routine.variables.len()];
-        let (frame, mut errors) = (Frame::new(&routine, self, values), Vec::new());
-        for (statement, expressions) in
-            routine.instructions.iter().map(|it| fragments(&it.operation))
-        {
-            errors.extend(statement.and_then(|sql| {
-                frame
-                    .bind(sql, |session, environment, types, variables| {
-                        session.binder.bind_statement(
-                            &sql.syntax,
-                            environment,
-                            types,
-                            Some(variables),
-                        )
-                    })
-                    .err()
-            }));
+        let (mut frame, mut errors) = (Frame::new(&routine, self, values), Vec::new());
+        let mut shape = None;
+        for operation in routine.instructions.iter().map(|it| &it.operation) {
+            let (statement, expressions) = fragments(operation);
+            let bound = statement.map(|sql| {
+                frame.bind(sql, |session, environment, types, variables| {
+                    session.binder.bind_statement(&sql.syntax, environment, types, Some(variables))
+                })
+            });
+            // A loop's variables are assigned by the instruction after its query's.
+            if !matches!(operation, Operation::Next { .. }) {
+                shape = bound.iter().flatten().find_map(|it| it.columns.as_deref()).map(shape_of);
+            }
+            errors.extend(bound.and_then(Result::err));
             errors.extend(expressions.into_iter().filter_map(|expr| {
                 frame
                     .bind(expr, |_, environment, types, variables| {
@@ -74,6 +76,18 @@ impl Session {
                     })
                     .err()
             }));
+            // A record gets the fields of its query, so that what reads it can be bound too.
+            if let Operation::Run { into, .. }
+            | Operation::Fetch { into, .. }
+            | Operation::Next { targets: into, .. } = operation
+                && let [Target { slot, field: None, .. }] = into[..]
+                && routine.variables[slot].data_type == Type::RECORD
+            {
+                frame.values[slot] = shape.take().map_or(Value::Null, |of| {
+                    let nulls = vec![Value::Null; of.fields.len()];
+                    Value::record(of, nulls)
+                });
+            }
         }
         errors
     }
@@ -92,11 +106,48 @@ impl Session {
             catalog.objects().any(|object| object.name() == name)
                 || tidepool_query::is_built_in(name, &self.thread.host_functions)
         };
-        names
-            .filter(|name| !is_known(name))
-            .filter_map(|name| tidepool_types::Function::resolve(&name, &[]).err())
-            .collect()
+        let is_newer = |name: &str| {
+            include_str!("newer_functions.txt").split_whitespace().any(|it| it == name)
+        };
+        let missing = |name: String| match is_newer(&name) {
+            true => Some(SqlError::unsupported(format_args!("function {name}"))),
+            // Any other word may be PL/pgSQL's, or a cursor's name.
+            false => (tidepool_types::Function::resolve(&name, &[]).err())
+                .filter(|error| error.state == SqlState::FEATURE_NOT_SUPPORTED),
+        };
+        names.filter(|name| !is_known(name)).filter_map(missing).collect()
     }
+}
+
+/// Whether the error may come only of binding the body now, and out of its order.
+fn may_pass(error: &SqlError, function: &Function, defines_objects: bool) -> bool {
+    let message = &error.message;
+    match error.state {
+        SqlState::FEATURE_NOT_SUPPORTED => false,
+        // Its types are not known yet.
+        _ if function.is_polymorphic() => true,
+        // A record that is not assigned yet, or the rights of whoever asks.
+        SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE | SqlState::INSUFFICIENT_PRIVILEGE => true,
+        // Its caller may create a temporary table for it, but none of the system's.
+        SqlState::UNDEFINED_TABLE => {
+            let name = message.strip_prefix("relation \"");
+            name.is_some_and(|it| !it.starts_with("pg_") || it.starts_with("pg_temp."))
+        }
+        // A record has other fields on another branch, or in a trigger on another table.
+        SqlState::UNDEFINED_COLUMN if function.returns == Returns::Trigger => true,
+        SqlState::UNDEFINED_COLUMN if message.contains("record") => true,
+        SqlState::UNDEFINED_COLUMN
+        | SqlState::UNDEFINED_FUNCTION
+        | SqlState::UNDEFINED_OBJECT
+        | SqlState::INVALID_SCHEMA_NAME => defines_objects,
+        // Such as a division by zero, on a branch that is there to fail.
+        _ => error.state.as_str().starts_with("22"),
+    }
+}
+
+fn defines_objects(body: &str) -> bool {
+    let tokens = tidepool_query::scan_tokens(body).unwrap_or_default();
+    tokens.iter().any(|it| [Token::Create, Token::Alter].contains(&it.token()))
 }
 
 fn fragments(operation: &Operation) -> (Option<&Sql>, Vec<&Expr>) {

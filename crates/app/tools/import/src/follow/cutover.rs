@@ -3,18 +3,19 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use postgres::Client;
 use postgres::types::PgLsn;
+use postgres::{Client, Transaction};
 
 use super::progress::Stage;
 use super::rows::compare;
 use super::stream::Stream;
 use super::walsender::Lsn;
 use super::{CutOver, Import, current_schema};
-use crate::access::{Access, take_back};
-use crate::address::APPLICATION;
+use crate::access::{Access, Occasion, take_back};
+use crate::address::{APPLICATION, Address};
+use crate::differences::Differences;
 use crate::rows::{Checksum, list_tables};
-use crate::{Error, News, copy_sequences, schema};
+use crate::{Error, News, copy_sequences};
 
 /// While the source stands still, its smallest tables are compared once more, for about this long.
 const VERIFYING_TIME: Duration = Duration::from_secs(3);
@@ -22,11 +23,33 @@ const VERIFYING_TIME: Duration = Duration::from_secs(3);
 const MAX_VERIFIED_BLOCKS: i64 = 8192;
 
 impl Import<'_> {
-    pub(super) fn cut_over(&mut self, mut stream: Stream<'_>) -> Result<CutOver, Error> {
-        // Both are asked first so as not to stop the source in vain, and again once nothing can change.
+    pub(super) fn cut_over(&mut self, stream: Stream<'_>) -> Result<CutOver, Error> {
+        // All is asked first so as not to stop the source in vain, and again once nothing can change.
         self.check_source()?;
+        let mut rehearsal = self.keeper.transaction()?;
+        let differences =
+            carry(self.source, &mut self.reader, &self.progress.undo, &mut rehearsal)?;
+        rehearsal.rollback()?;
+        differences.check(self.options, self.tell)?;
         let began = Instant::now();
         let end = freeze(&mut self.reader, self.tell)?;
+        self.finish(stream, end, began).inspect_err(|error| {
+            if !error.is_transient() {
+                (self.tell)(News::Warning(
+                    "the source is still closed. To open it, SET default_transaction_read_only = off there, and \
+                    ALTER DATABASE ... RESET default_transaction_read_only and CONNECTION LIMIT -1",
+                ));
+            }
+        })
+    }
+
+    /// `end` is after the source's last commit.
+    fn finish(
+        &mut self,
+        mut stream: Stream<'_>,
+        end: Lsn,
+        began: Instant,
+    ) -> Result<CutOver, Error> {
         self.check_source()?;
         stream.apply_until(end, None, &mut self.keeper, &mut self.progress)?;
         copy_sequences(&mut self.reader, &mut self.keeper, self.schema)?;
@@ -35,13 +58,14 @@ impl Import<'_> {
         tables.sort_by_key(|table| table.blocks);
         let (verifying, mut verified, mut unverified) = (Instant::now(), Vec::new(), Vec::new());
         for table in tables {
-            let Some(replica) = self.replicas.get(&table.relation) else { continue };
-            if table.blocks > MAX_VERIFIED_BLOCKS || verifying.elapsed() > VERIFYING_TIME {
+            if !self.replicas.contains_key(&table.relation) {
+                continue;
+            } else if table.blocks > MAX_VERIFIED_BLOCKS || verifying.elapsed() > VERIFYING_TIME {
                 unverified.push(table.quoted_name);
                 continue;
             }
             let sent = Checksum::read(&mut self.reader, &table, None)?;
-            let rows = compare(replica, sent, Checksum::read(&mut self.keeper, &table, None)?)?;
+            let rows = compare(&table, sent, Checksum::read(&mut self.keeper, &table, None)?)?;
             verified.push((table.quoted_name, rows));
         }
         let last = flush(&mut self.reader)?;
@@ -50,19 +74,19 @@ impl Import<'_> {
         }
 
         let mut transaction = self.keeper.transaction()?;
-        take_back(&self.progress.undo, &mut transaction)?;
-        let access = Access::with_roles(&mut self.reader, &mut transaction, true)?;
-        let warnings = access.carry(&mut transaction)?.warnings;
-        self.schema.apply(&mut transaction, schema::Stage::Last)?;
+        carry(self.source, &mut self.reader, &self.progress.undo, &mut transaction)?
+            .report(self.options, self.tell)?;
+        self.schema.finish(&mut transaction)?;
         self.progress.reach(Stage::CutOver, &mut transaction)?;
         transaction.commit()?;
-        warnings.iter().for_each(|warning| (self.tell)(News::Warning(warning)));
         Ok(CutOver { pause: began.elapsed(), verified, unverified })
     }
 
     /// The schema must be the same, and nothing may be left that can commit without a client.
     fn check_source(&mut self) -> Result<(), Error> {
-        current_schema(self.source, Some(&self.progress))?;
+        if !current_schema(self.source, Some(&self.progress))?.new_partitions.is_empty() {
+            return Err(Error::NewPartitions);
+        }
         let sql = "
             SELECT 'prepared transactions; finish them' FROM pg_prepared_xacts WHERE database = current_database()
             UNION ALL
@@ -73,6 +97,21 @@ impl Import<'_> {
             None => Ok(()),
         }
     }
+}
+
+/// Replaces the roles' rights and the settings with those of now, and looks for what else the source
+/// has gained that is not in its log.
+fn carry(
+    address: &Address,
+    source: &mut Client,
+    undo: &[String],
+    target: &mut Transaction<'_>,
+) -> Result<Differences, Error> {
+    take_back(undo, target)?;
+    let mut differences = crate::survey(source, target)?;
+    let access = Access::with_roles(address, source, target, Occasion::Cutover)?;
+    differences.extend(access.carry(target)?.differences);
+    Ok(differences)
 }
 
 /// Returns a position after the source's last commit.

@@ -2,12 +2,14 @@
 
 mod batch;
 mod cutover;
+mod partitions;
 mod pgoutput;
 mod progress;
 mod replica;
 mod rows;
 mod stream;
 mod walsender;
+mod watch;
 
 use std::time::{Duration, Instant};
 
@@ -20,7 +22,8 @@ use self::replica::Replica;
 use self::rows::Point;
 use self::stream::Stream;
 use self::walsender::{Lsn, WalSender};
-use crate::access::Access;
+use self::watch::Watch;
+use crate::access::{Access, Occasion};
 use crate::address::Address;
 use crate::schema::{self, Schema};
 use crate::{Error, News, Options};
@@ -58,32 +61,47 @@ pub fn follow(options: &Options, tell: &dyn Fn(News<'_>)) -> Result<Option<CutOv
     let source = Address::of_source(&options.source)?;
     let target = Address::of_target(&options.to)?;
     // If one does not answer now, its URL is more likely wrong than it is briefly down.
-    if let Some(warning) =
-        target.connect().and_then(|_| crate::locale_warning(&mut source.connect()?))?
-    {
-        tell(News::Warning(&warning));
-    }
-    let (mut has_begun, mut done) = (false, None);
+    target.connect().and_then(|_| source.connect())?;
+    let (mut slot, mut done) = (None, None);
     loop {
-        match attempt(&source, &target, options, tell, &mut has_begun, &mut done) {
+        match attempt(&source, &target, options, tell, &mut slot, &mut done) {
+            // The next attempt has them in its schema, or takes them in.
+            Err(Error::NewPartitions) => {}
             Err(error) if error.is_transient() => {
-                let cause = std::error::Error::source(&error)
-                    .map(|it| format!(": {it}"))
-                    .unwrap_or_default();
-                tell(News::Warning(&format!("{error}{cause}; trying again")));
+                tell(News::Warning(&format!("{}; trying again", with_cause(&error))));
                 std::thread::sleep(RETRY_PAUSE);
             }
-            outcome => return outcome.map(|()| done),
+            Err(error) => {
+                if let Some(name) = slot {
+                    tell(News::Warning(&format!(
+                        "the source keeps its log for this import, and its disk fills, until the import goes on \
+                        or you run SELECT pg_drop_replication_slot('{name}'); DROP PUBLICATION {name}"
+                    )));
+                }
+                return Err(error);
+            }
+            Ok(()) => return Ok(done),
         }
     }
 }
 
+fn with_cause(error: &Error) -> String {
+    let cause = std::error::Error::source(error);
+    let answer = cause.and_then(|it| it.downcast_ref::<postgres::Error>()?.as_db_error());
+    match (answer, cause) {
+        (Some(answer), _) => format!("{error}: {}", answer.message()),
+        (None, Some(cause)) => format!("{error}: {cause}"),
+        (None, None) => error.to_string(),
+    }
+}
+
+/// `slot` is set once the import has begun.
 fn attempt(
     source: &Address,
     target: &Address,
     options: &Options,
     tell: &dyn Fn(News<'_>),
-    has_begun: &mut bool,
+    slot: &mut Option<String>,
     done: &mut Option<CutOver>,
 ) -> Result<(), Error> {
     let (mut reader, mut keeper) = (source.connect()?, target.connect()?);
@@ -98,26 +116,28 @@ fn attempt(
     let stored = Progress::load(&mut keeper)?;
     match &stored {
         // This run or another has finished meanwhile.
-        None if *has_begun => return Ok(()),
+        None if slot.is_some() => return Ok(()),
         Some(_) if options.dry_run => return Ok(()),
         Some(Progress { stage: Stage::CutOver, name, .. }) => {
             return clean_up(name, &mut reader, &mut keeper);
         }
-        _ => {}
+        Some(progress) => *slot = Some(progress.name.clone()),
+        None => {}
     }
+    let mut watch = Watch::begin(&mut reader)?;
     let mut schema = current_schema(source, stored.as_ref())?;
     keeper.batch_execute(&schema.preamble)?;
     match &stored {
         Some(progress) => schema.omit(&progress.omitted),
-        None => rehearse(&mut schema, &mut reader, &mut keeper, options, tell)?,
+        None => rehearse(&mut schema, source, &mut reader, &mut keeper, options, tell)?,
     }
     let replicas = &describe_tables(&schema, &mut reader, &mut keeper, stored.is_some())?;
     let progress = match stored {
         Some(progress) => progress,
         None if options.dry_run => return Ok(()),
-        None => create_tables(&schema, &mut reader, &mut keeper)?,
+        None => create_tables(&schema, source, &mut reader, &mut keeper)?,
     };
-    *has_begun = true;
+    *slot = Some(progress.name.clone());
     let mut import = Import {
         source,
         target,
@@ -133,10 +153,13 @@ fn attempt(
         import.copy()?;
         // The tables without keys now have their places in the log.
         drop(import);
-        return attempt(source, target, options, tell, has_begun, done);
+        return attempt(source, target, options, tell, slot, done);
     }
     import.verify_and_index()?;
-    if let Some(stream) = import.keep_up()? {
+    if !schema.new_partitions.is_empty() {
+        watch.forget();
+    }
+    if let Some(stream) = import.keep_up(watch)? {
         *done = Some(import.cut_over(stream)?);
         clean_up(&import.progress.name, &mut import.reader, &mut import.keeper)?;
     }
@@ -148,7 +171,17 @@ fn current_schema(source: &Address, progress: Option<&Progress>) -> Result<Schem
     let mut anchor = source.connect()?;
     anchor.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")?;
     let snapshot: String = anchor.query_one("SELECT pg_export_snapshot()", &[])?.get(0);
-    let schema = Schema::dump(source, &mut anchor, &snapshot, true)?;
+    schema_at(source, &mut anchor, &snapshot, progress)
+}
+
+/// The same, as of a snapshot. Partitions that are new since then are left out.
+fn schema_at(
+    source: &Address,
+    anchor: &mut Client,
+    snapshot: &str,
+    progress: Option<&Progress>,
+) -> Result<Schema, Error> {
+    let schema = Schema::dump(source, anchor, snapshot, true, progress.map(|it| &*it.tables))?;
     match progress.is_some_and(|progress| progress.fingerprint != schema.fingerprint) {
         true => Err(schema_changed()),
         false => Ok(schema),
@@ -164,6 +197,7 @@ fn schema_changed() -> Error {
 
 fn rehearse(
     schema: &mut Schema,
+    address: &Address,
     source: &mut Client,
     target: &mut Client,
     options: &Options,
@@ -175,10 +209,12 @@ fn rehearse(
         ));
     }
     let mut rehearsal = target.transaction()?;
-    let carried = Access::with_roles(source, &mut rehearsal, false)?.carry(&mut rehearsal)?;
-    let unsupported = schema.rehearse(&mut rehearsal)?;
+    let mut differences = crate::survey(source, &mut rehearsal)?;
+    let access = Access::with_roles(address, source, &mut rehearsal, Occasion::Rehearsal)?;
+    differences.extend(access.carry(&mut rehearsal)?.differences);
+    differences.unsupported.extend(schema.rehearse(&mut rehearsal)?);
     rehearsal.rollback()?;
-    crate::report(source, &carried.warnings, &unsupported, options, tell)
+    differences.report(options, tell)
 }
 
 fn describe_tables(
@@ -205,19 +241,21 @@ fn describe_tables(
 
 fn create_tables(
     schema: &Schema,
+    address: &Address,
     source: &mut Client,
     target: &mut Client,
 ) -> Result<Progress, Error> {
     let mut transaction = target.transaction()?;
-    let carried = Access::with_roles(source, &mut transaction, false)?.carry(&mut transaction)?;
+    let access = Access::with_roles(address, source, &mut transaction, Occasion::Start)?;
+    let carried = access.carry(&mut transaction)?;
     schema.apply(&mut transaction, schema::Stage::BeforeRows)?;
     let progress = Progress {
         name: new_name(),
         fingerprint: schema.fingerprint.clone(),
         omitted: schema.omitted(),
+        tables: schema.tables.clone(),
         undo: carried.undo,
         stage: Stage::Created,
-        built: 0,
         applied: 0,
         unverified: Vec::new(),
     };
@@ -269,7 +307,11 @@ impl<'a> Import<'a> {
             } else {
                 format!("FOR TABLE {}", tables.join(", "))
             };
-            self.reader.batch_execute(&format!("CREATE PUBLICATION {name} {tables}"))?;
+            let options = match replica::publishes_generated(&mut self.reader)? {
+                true => "WITH (publish_generated_columns = stored)",
+                false => "",
+            };
+            self.reader.batch_execute(&format!("CREATE PUBLICATION {name} {tables} {options}"))?;
             self.progress.applied = WalSender::connect(self.source)?.create_slot(&name, false)?.0;
             self.progress.reach(Stage::Copying, &mut self.keeper)?;
         }
@@ -305,13 +347,12 @@ impl<'a> Import<'a> {
             self.progress.reach(Stage::Indexing, &mut self.keeper)?;
         }
         if self.progress.stage == Stage::Indexing {
-            let objects = self.schema.objects(schema::Stage::AfterRows);
-            for object in objects.skip(self.progress.built as usize) {
-                (self.tell)(News::Progress(&format!("Creating {}.", object.label())));
+            for object in self.schema.objects(schema::Stage::AfterRows) {
                 let mut transaction = self.keeper.transaction()?;
-                object.create(&mut transaction)?;
-                self.progress.built += 1;
-                self.progress.store(&mut transaction)?;
+                if Progress::note_built(object.rank, &mut transaction)? {
+                    (self.tell)(News::Progress(&format!("Creating {}.", object.label())));
+                    object.create(&mut transaction)?;
+                }
                 transaction.commit()?;
             }
             self.progress.reach(Stage::Following, &mut self.keeper)?;
@@ -320,19 +361,43 @@ impl<'a> Import<'a> {
     }
 
     /// Returns the stream once it is time to cut over, or `None` if another run wants to.
-    fn keep_up(&mut self) -> Result<Option<Stream<'a>>, Error> {
+    fn keep_up(&mut self, mut watch: Watch) -> Result<Option<Stream<'a>>, Error> {
         let (mut stream, mut reported) = (self.stream()?, None::<Instant>);
         let mut goal = (self.source_position()?, Instant::now());
+        // The changes are still applied meanwhile, since the source's disk would fill if they were not.
+        let mut trouble = None;
         loop {
             stream.step(Lsn::MAX, None, &mut self.keeper, &mut self.progress)?;
             let position = self.source_position()?;
             if reported.is_none_or(|then| then.elapsed() >= REPORT_INTERVAL) {
                 let (lag, bytes) =
                     (stream.lag.as_secs_f64(), position.saturating_sub(self.progress.applied));
-                (self.tell)(News::Progress(&format!(
-                    "Following: {lag:.1} s and {} KiB of log behind.",
-                    bytes >> 10
-                )));
+                let compare = || current_schema(self.source, Some(&self.progress));
+                if let Some(schema) = watch.look(&mut self.reader, compare)? {
+                    trouble = match schema.map(|it| it.new_partitions) {
+                        Ok(new) if new.is_empty() => None,
+                        Ok(new) => match self.adopt(&mut stream, &new) {
+                            Ok(()) => return Err(Error::NewPartitions),
+                            Err(error) => Some(error),
+                        },
+                        Err(error) => Some(error),
+                    };
+                }
+                if let Some(error) =
+                    trouble.take_if(|it| it.is_transient() || self.options.cut_over)
+                {
+                    return Err(error);
+                }
+                match &trouble {
+                    Some(error) => (self.tell)(News::Warning(&format!(
+                        "the copy is not complete, and can't be cut over to: {}",
+                        with_cause(error)
+                    ))),
+                    None => (self.tell)(News::Progress(&format!(
+                        "Following: {lag:.1} s and {} KiB of log behind.",
+                        bytes >> 10
+                    ))),
+                }
                 reported = Some(Instant::now());
             }
             if self.options.cut_over && self.progress.applied >= goal.0 {

@@ -15,7 +15,7 @@ pub(super) enum Field {
     Text(String),
 }
 
-/// A field for each column that is not generated.
+/// A field for each column that is published.
 pub(super) type Tuple = Vec<Field>;
 
 #[derive(Debug)]

@@ -8,6 +8,7 @@ use postgres::{Client, GenericClient};
 use super::pgoutput::Relation;
 use super::walsender::Lsn;
 use crate::Error;
+use crate::schema::Schema;
 
 /// The advisory locks of whoever runs the import, and of a run that waits to take over for the cutover.
 pub(super) const RUNNER: i64 = 0x7469_6465_0001;
@@ -40,13 +41,13 @@ pub(super) struct Progress {
     /// Of the slot and the publication.
     pub name: String,
     pub fingerprint: Vec<u8>,
-    /// The positions of the schema's objects to go without.
+    /// The ranks of the schema's objects to go without.
     pub omitted: Vec<i32>,
+    /// The source's oids of the tables that the fingerprint is of.
+    pub tables: Vec<Relation>,
     /// What takes back the roles' rights and the settings that the first run carried.
     pub undo: Vec<String>,
     pub stage: Stage,
-    /// How many of the indexes, foreign keys and the like exist.
-    pub built: i32,
     /// The target has every transaction that committed before this.
     pub applied: Lsn,
     /// The tables that were rewritten while they were compared.
@@ -69,14 +70,24 @@ impl Progress {
         target.batch_execute(
             "CREATE SCHEMA tidepool_import;
              CREATE TABLE tidepool_import.progress (name text PRIMARY KEY, fingerprint bytea, omitted int[], undo text[],
-                 stage int DEFAULT 0, built int DEFAULT 0, applied bigint DEFAULT 0, unverified oid[] DEFAULT '{}');
+                 stage int DEFAULT 0, applied bigint DEFAULT 0, unverified oid[] DEFAULT '{}',
+                 tables oid[]);
              CREATE TABLE tidepool_import.pieces (relation oid, file oid, start bigint, copied_at bigint);
+             CREATE TABLE tidepool_import.built (rank int PRIMARY KEY);
+             ALTER TABLE tidepool_import.built ENABLE ROW LEVEL SECURITY;
              ALTER TABLE tidepool_import.progress ENABLE ROW LEVEL SECURITY;
              ALTER TABLE tidepool_import.pieces ENABLE ROW LEVEL SECURITY",
         )?;
-        let sql = "INSERT INTO tidepool_import.progress VALUES ($1, $2, $3, $4)";
+        let sql = "INSERT INTO tidepool_import.progress (name, fingerprint, omitted, undo, tables)
+                   VALUES ($1, $2, $3, $4, $5)";
+        let Progress { name, fingerprint, omitted, undo, tables, .. } = self;
+        Ok(target.execute(sql, &[name, fingerprint, omitted, undo, tables]).map(drop)?)
+    }
+
+    pub fn store_schema(schema: &Schema, target: &mut impl GenericClient) -> Result<(), Error> {
+        let sql = "UPDATE tidepool_import.progress SET fingerprint = $1, omitted = $2, tables = $3";
         Ok(target
-            .execute(sql, &[&self.name, &self.fingerprint, &self.omitted, &self.undo])
+            .execute(sql, &[&schema.fingerprint, &schema.omitted(), &schema.tables])
             .map(drop)?)
     }
 
@@ -94,7 +105,7 @@ impl Progress {
         }
         let is_absent =
             |code| [SqlState::UNDEFINED_TABLE, SqlState::INVALID_SCHEMA_NAME].contains(code);
-        let sql = "SELECT name, fingerprint, omitted, undo, stage, built, applied, unverified
+        let sql = "SELECT name, fingerprint, omitted, undo, stage, applied, unverified, tables
                    FROM tidepool_import.progress";
         let row = match target.query_one(sql, &[]) {
             Err(error) if error.code().is_some_and(is_absent) => return Ok(None),
@@ -112,16 +123,22 @@ impl Progress {
             omitted: row.get(2),
             undo: row.get(3),
             stage: STAGES[row.get::<_, i32>(4) as usize],
-            built: row.get(5),
-            applied: row.get::<_, i64>(6) as Lsn,
-            unverified: row.get(7),
+            applied: row.get::<_, i64>(5) as Lsn,
+            unverified: row.get(6),
+            tables: row.get(7),
         }))
     }
 
     pub fn store(&self, target: &mut impl GenericClient) -> Result<(), Error> {
-        let sql = "UPDATE tidepool_import.progress SET stage = $1, built = $2, applied = $3, unverified = $4";
+        let sql = "UPDATE tidepool_import.progress SET stage = $1, applied = $2, unverified = $3";
         let (stage, applied) = (self.stage as i32, self.applied as i64);
-        Ok(target.execute(sql, &[&stage, &self.built, &applied, &self.unverified]).map(drop)?)
+        Ok(target.execute(sql, &[&stage, &applied, &self.unverified]).map(drop)?)
+    }
+
+    /// Notes that an index, a foreign key or the like exists, and returns whether that is news.
+    pub fn note_built(rank: i32, target: &mut impl GenericClient) -> Result<bool, Error> {
+        let sql = "INSERT INTO tidepool_import.built VALUES ($1) ON CONFLICT DO NOTHING";
+        Ok(target.execute(sql, &[&rank])? == 1)
     }
 
     /// Whether the target has just the rows of this table that the source had at `applied`.

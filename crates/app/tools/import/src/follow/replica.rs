@@ -34,6 +34,8 @@ pub(super) struct Replica {
     pub columns: Vec<Column>,
     /// The positions of the primary key's columns. Empty if there is none.
     pub key: Vec<usize>,
+    /// Where the log has generated columns among the others, in descending order.
+    generated: Vec<usize>,
     /// Without a key: where in the log its rows were copied.
     pub copied_at: Lsn,
 }
@@ -50,7 +52,8 @@ pub(super) struct Column {
 impl Replica {
     pub fn describe(source: &mut Client, table: Table) -> Result<Replica, Error> {
         let sql = "
-            SELECT pg_relation_filenode(c.oid), relreplident::text, relpersistence = 'p', coalesce(indnkeyatts, 0)
+            SELECT pg_relation_filenode(c.oid), relreplident::text, relpersistence = 'p', coalesce(indnkeyatts, 0),
+                   EXISTS (SELECT FROM pg_attribute WHERE attrelid = $1 AND attgenerated = 'v')
             FROM pg_class c LEFT JOIN pg_index ON indrelid = c.oid AND indisprimary AND indimmediate
             WHERE c.oid = $1";
         let (about, name) = (source.query_one(sql, &[&table.relation])?, &table.quoted_name);
@@ -78,6 +81,9 @@ impl Replica {
             return Err(Error::Unfit(format!(
                 "the primary key of {name} has a row, an array or a range of a domain, which can't be followed"
             )));
+        } else if identity == "f" && about.get(4) {
+            // It can't be published, so the source would refuse to update the table.
+            return Err(Error::Unfit(format!("{name} has a virtual column, which is not logged")));
         } else if identity != "f" && (identity != "d" || key.is_empty()) {
             // Once it is published, the source would refuse to update it.
             return Err(Error::Unfit(format!(
@@ -91,7 +97,27 @@ impl Replica {
             operator_schema: row.get(3),
         };
         let (file, columns) = (about.get(0), rows.iter().map(column).collect());
-        Ok(Replica { table, file, columns, key, copied_at: 0 })
+        let sql = "
+            SELECT position::int - 1 FROM (
+                SELECT attgenerated, rank() OVER (ORDER BY attnum) AS position FROM pg_attribute
+                WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped AND attgenerated <> 'v'
+            ) logged WHERE attgenerated = 's' ORDER BY 1 DESC";
+        let generated = match publishes_generated(source)? {
+            true => source.query(sql, &[&table.relation])?,
+            false => Vec::new(),
+        };
+        let generated = generated.iter().map(|row| row.get::<_, i32>(0) as usize).collect();
+        Ok(Replica { table, file, columns, key, generated, copied_at: 0 })
+    }
+
+    /// Of what the log has for each column, keeps what the target does not compute for itself.
+    pub fn without_generated<T>(&self, mut logged: Vec<T>) -> Vec<T> {
+        for &position in &self.generated {
+            if position < logged.len() {
+                logged.remove(position);
+            }
+        }
+        logged
     }
 
     pub fn key_of(&self, row: &Tuple) -> Tuple {
@@ -192,6 +218,12 @@ impl Replica {
         }
         Ok(sink.finish().map(drop)?)
     }
+}
+
+/// From 18 on, the source refuses to update a table whose replica identity has a generated column
+/// that is not published.
+pub(super) fn publishes_generated(source: &mut Client) -> Result<bool, Error> {
+    Ok(source.query_one("SELECT current_setting('server_version_num')::int >= 180000", &[])?.get(0))
 }
 
 impl Column {

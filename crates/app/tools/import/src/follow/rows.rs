@@ -10,7 +10,7 @@ use super::progress::{COPIERS, Piece};
 use super::replica::Replica;
 use super::walsender::{Lsn, WalSender};
 use crate::address::Address;
-use crate::rows::{self, Checksum, copy_piece, in_parallel, list_tables};
+use crate::rows::{self, Checksum, Table, copy_piece, in_parallel, list_tables};
 use crate::{Error, progress};
 
 /// A snapshot of the source that sees exactly what committed before `position`.
@@ -18,7 +18,7 @@ pub(super) struct Point {
     pub position: Lsn,
     /// In a transaction at the snapshot, which lasts as long as this does.
     pub anchor: Client,
-    snapshot: String,
+    pub snapshot: String,
 }
 
 impl Point {
@@ -131,13 +131,13 @@ pub(super) fn verify(
         sides.remove(&relation);
     }
     let compare = |(relation, [sent, stored]): (u32, [Checksum; 2])| {
-        Ok((relation, compare(&replicas[&relation], sent, stored)?))
+        Ok((relation, compare(&replicas[&relation].table, sent, stored)?))
     };
     sides.into_iter().map(compare).collect()
 }
 
-pub(super) fn compare(replica: &Replica, sent: Checksum, stored: Checksum) -> Result<u64, Error> {
-    let table = replica.table.quoted_name.clone();
+pub(super) fn compare(table: &Table, sent: Checksum, stored: Checksum) -> Result<u64, Error> {
+    let table = table.quoted_name.clone();
     (sent == stored).then_some(sent.rows).ok_or(Error::Mismatch {
         table,
         sent: sent.rows,

@@ -130,13 +130,19 @@ impl<'a> Stream<'a> {
                 }
                 Message::Relation { relation, columns } => {
                     if let Some(replica) = self.replicas.get(&relation)
-                        && !replica.columns.iter().map(|column| &column.name).eq(&columns)
+                        && !replica
+                            .columns
+                            .iter()
+                            .map(|column| &column.name)
+                            .eq(&replica.without_generated(columns))
                     {
                         return Err(super::schema_changed());
                     }
                 }
                 Message::Change { relation, old, new } => {
                     if let Some(replica) = is_news(relation) {
+                        let [old, new] =
+                            [old, new].map(|it| it.map(|it| replica.without_generated(it)));
                         batch.change(replica, old, new);
                     }
                 }

@@ -1,0 +1,498 @@
+//! Whatever a source holds is carried over or refused, and the source is not harmed.
+
+use std::process::Command;
+
+use tidepool_testbed::postgres::NoTls;
+use tidepool_testbed::{Background, Postgres, eventually, fail, rows, sqlstate, succeed};
+
+use crate::importing::Move;
+
+const CUT_OVER: &[&str] = &["--follow", "--cut-over"];
+const FOLLOW_DRY: &[&str] = &["--follow", "--dry-run"];
+
+fn from_18(setup: &str) -> Option<Move> {
+    Some(Move::from(Postgres::start_18()?, setup))
+}
+
+/// Runs the test on the system's PostgreSQL, and on 18.
+fn on_both(setup: &str, test: impl Fn(Move)) {
+    test(Move::new(setup));
+    from_18(setup).into_iter().for_each(test);
+}
+
+#[track_caller]
+fn assert_names(said: &str, all: &[&str]) {
+    for words in all {
+        assert!(said.contains(words), "it did not say \"{words}\":\n{said}");
+    }
+}
+
+fn alter_system(it: &Move, settings: &[&str]) {
+    for setting in settings {
+        // PostgreSQL 15 takes an application's own only once it has met it.
+        let session = &mut it.postgres.connect("postgres");
+        rows(session, "SET bank.branch = ''");
+        rows(session, &format!("ALTER SYSTEM SET {setting}"));
+    }
+    it.postgres.restart();
+}
+
+#[test]
+fn large_objects_stop_an_import_and_a_cutover() {
+    on_both("CREATE TABLE contracts (id int PRIMARY KEY, scan oid)", |it| {
+        drop(it.follow());
+        it.source("INSERT INTO contracts VALUES (1, lo_from_bytea(0, 'signed'))");
+        assert_names(&fail(&mut it.import(CUT_OVER)), &["1 large objects", "keeps its log"]);
+        assert_eq!(it.source("SHOW default_transaction_read_only"), ["off"]);
+        it.target("DROP SCHEMA tidepool_import CASCADE; DROP TABLE contracts");
+        assert_names(&fail(&mut it.import(&[])), &["1 large objects"]);
+        assert_names(&it.warnings(&["--skip-unsupported"]), &["1 large objects"]);
+    });
+}
+
+#[test]
+fn what_a_dump_leaves_out_or_alters_is_refused() {
+    let setup = "
+        CREATE EXTENSION pgcrypto;
+        CREATE TABLE people (id int PRIMARY KEY); INSERT INTO people VALUES (1), (2);
+        CREATE PUBLICATION warehouse FOR TABLE people;
+        CREATE TABLE adopted (id int PRIMARY KEY); ALTER EXTENSION pgcrypto ADD TABLE adopted;
+        CREATE TABLE information_schema.hidden (id int);
+        CREATE FUNCTION pg_catalog.fee() RETURNS int RETURN 1;
+        CREATE TABLE loose (id int PRIMARY KEY REFERENCES people); ALTER TABLE loose DISABLE TRIGGER ALL;
+        CREATE TABLE outbox (id int PRIMARY KEY, sender xid8);
+        CREATE TABLE old_outbox (id int PRIMARY KEY, sender bigint DEFAULT txid_current());
+        REVOKE EXECUTE ON FUNCTION digest(text, text) FROM PUBLIC; REVOKE SELECT ON pg_proc FROM PUBLIC;
+        ALTER DATABASE postgres CONNECTION LIMIT 50";
+    on_both(setup, |it| {
+        it.source("CREATE UNIQUE INDEX half_built ON people (id)");
+        it.source(
+            "UPDATE pg_index SET indisvalid = false WHERE indexrelid = 'half_built'::regclass",
+        );
+        for flags in [&["--dry-run"], FOLLOW_DRY] {
+            let said = fail(&mut it.import(flags));
+            let refused = Vec::from_iter(said.lines().filter(|it| it.starts_with("cannot create")));
+            let all = [
+                "publication warehouse",
+                "table public.adopted",
+                "information_schema.hidden",
+                "fee()",
+                "loose_id_fkey",
+                "sender of table public.outbox",
+                "sender of table public.old_outbox",
+                "half_built",
+                "digest(",
+                "pg_proc",
+                "CONNECTION LIMIT 50",
+            ];
+            assert_names(&refused.join("\n"), &all);
+        }
+    });
+}
+
+#[test]
+fn a_catalog_or_an_attribute_of_a_later_release_is_refused() {
+    let it = Move::new(
+        "UPDATE pg_class SET relname = 'pg_novelty' WHERE relname = 'pg_replication_origin';
+         UPDATE pg_attribute SET attname = 'novel' WHERE attname = 'grantor' AND attrelid = 'pg_auth_members'::regclass",
+    );
+    let said = fail(&mut it.import(&["--dry-run"]));
+    assert_names(&said, &["catalog pg_novelty", "pg_auth_members.novel"]);
+}
+
+#[test]
+fn a_prepared_transaction_stops_a_plain_import() {
+    let it = Move::new("CREATE TABLE payments (id int PRIMARY KEY)");
+    alter_system(&it, &["max_prepared_transactions = 1"]);
+    it.source("BEGIN; INSERT INTO payments VALUES (1); PREPARE TRANSACTION 'in doubt'");
+    assert_names(&fail(&mut it.import(&[])), &["transaction 'in doubt'"]);
+}
+
+#[test]
+fn the_definitions_of_18_are_refused_and_not_altered() {
+    let Some(it) = from_18(
+        "CREATE EXTENSION btree_gist; CREATE ROLE janitor; CREATE TABLE parents (id int PRIMARY KEY);
+         CREATE TABLE virtual (id int PRIMARY KEY, twice int GENERATED ALWAYS AS (id * 2));
+         CREATE TABLE lax (id int PRIMARY KEY CONSTRAINT unchecked CHECK (id > 0) NOT ENFORCED,
+                           parent int CONSTRAINT unlinked REFERENCES parents NOT ENFORCED,
+                           n int CONSTRAINT own_only NOT NULL NO INHERIT, m int);
+         ALTER TABLE lax ADD CONSTRAINT from_now_on NOT NULL m NOT VALID;
+         CREATE TABLE rates (id int, valid daterange, CONSTRAINT temporal PRIMARY KEY (id, valid WITHOUT OVERLAPS));
+         GRANT MAINTAIN ON lax TO janitor; GRANT ALL ON parents TO janitor;
+         GRANT pg_maintain TO janitor; GRANT SET ON PARAMETER log_statement TO janitor;
+         ALTER ROLE janitor SET transaction_timeout = '5s'",
+    ) else {
+        return;
+    };
+    let said = fail(&mut it.import(FOLLOW_DRY));
+    let refused = Vec::from_iter(said.lines().filter(|it| it.starts_with("cannot create")));
+    let all = "virtual unchecked unlinked own_only from_now_on temporal \"maintain\" pg_maintain \
+        log_statement transaction_timeout";
+    assert_names(&refused.join("\n"), &Vec::from_iter(all.split(' ')));
+    assert_names(&said, &["janitor loses MAINTAIN"]);
+}
+
+#[test]
+fn no_role_of_18_gains_a_right() {
+    let Some(it) = from_18(
+        "CREATE USER helpdesk CREATEROLE PASSWORD 'secret'; CREATE USER treasury PASSWORD 'secret';
+         CREATE ROLE staff; CREATE USER inherits_only; CREATE USER sets_only; CREATE USER despite NOINHERIT;
+         GRANT staff TO inherits_only WITH SET FALSE; GRANT staff TO sets_only WITH INHERIT FALSE;
+         GRANT staff TO despite WITH INHERIT TRUE; GRANT staff TO treasury;
+         SET ROLE helpdesk; CREATE ROLE hired",
+    ) else {
+        return;
+    };
+    let said = fail(&mut it.import(CUT_OVER));
+    let memberships = ["inherits_only", "sets_only", "despite"].map(|it| format!("of \"{it}\" in"));
+    assert_names(&said, &memberships.each_ref().map(String::as_str));
+    assert_names(&said, &["the CREATEROLE of helpdesk", "4 objects"]);
+
+    it.warnings(&["--follow", "--cut-over", "--skip-unsupported"]);
+    let helpdesk = &mut it.target_as("helpdesk").unwrap();
+    for sql in
+        ["ALTER ROLE treasury PASSWORD 'mine'", "GRANT treasury TO helpdesk", "SET ROLE hired"]
+    {
+        assert_eq!(sqlstate(helpdesk, sql), "42501", "{sql}");
+    }
+    let members = "SELECT member::regrole FROM pg_auth_members WHERE roleid = 'staff'::regrole";
+    assert_eq!(it.target(members), ["treasury"]);
+}
+
+#[test]
+fn roles_keep_their_attributes_and_the_owner_its_schema() {
+    let it = Move::new(
+        "CREATE USER bank REPLICATION CREATEROLE PASSWORD 'secret'; COMMENT ON ROLE bank IS 'it''s ours';
+         ALTER DATABASE postgres OWNER TO bank; COMMENT ON DATABASE postgres IS 'the books';
+         ALTER ROLE bank IN DATABASE postgres SET TimeZone = 'Asia/Tokyo'",
+    );
+    it.cut_over();
+    it.assert_same(
+        "SELECT rolreplication, rolcreaterole, shobj_description(oid, 'pg_authid') FROM pg_roles WHERE rolname = 'bank';
+         SELECT shobj_description(oid, 'pg_database') FROM pg_database WHERE datname = current_database()",
+    );
+    assert_eq!(
+        rows(&mut it.target_as("bank").unwrap(), "CREATE TABLE t (); SHOW TimeZone"),
+        ["Asia/Tokyo"]
+    );
+    let mut elsewhere = it.cluster.config(0);
+    let elsewhere = elsewhere.user("bank").password("secret").dbname("postgres").connect(NoTls);
+    assert_eq!(rows(&mut elsewhere.unwrap(), "SHOW TimeZone"), ["UTC"]);
+}
+
+#[test]
+fn a_role_that_the_source_keeps_out_gets_no_password() {
+    let roles = ["clerk", "suspended", "by_ident", "elsewhere"];
+    let it = Move::new(&roles.map(|it| format!("CREATE USER {it} PASSWORD 'secret';")).concat());
+    let rules = "host all postgres all trust
+        host all suspended all reject
+        host all by_ident all ident
+        host other elsewhere all scram-sha-256
+        host postgres clerk,suspended all scram-sha-256
+        host all all all reject";
+    std::fs::write(&it.source("SHOW hba_file")[0], rules).unwrap();
+    it.warnings(CUT_OVER);
+    assert_eq!(roles.map(|role| it.target_as(role).is_some()), [true, false, false, false]);
+}
+
+#[test]
+fn no_role_gets_into_the_target_before_the_cutover() {
+    let it = Move::new("CREATE USER bank PASSWORD 'secret'; ALTER DATABASE postgres OWNER TO bank");
+    drop(it.follow());
+    assert!(it.target_as("bank").is_none());
+    it.cut_over();
+    assert!(it.target_as("bank").is_some());
+}
+
+#[test]
+fn a_plain_import_keeps_a_type_closed() {
+    let it = Move::new("CREATE TYPE grade AS ENUM ('a'); REVOKE ALL ON TYPE grade FROM PUBLIC");
+    it.warnings(&[]);
+    assert_eq!(
+        it.target("SELECT typacl FROM pg_type WHERE typname = 'grade'"),
+        ["{tidepool=U/tidepool}"]
+    );
+}
+
+#[test]
+fn the_servers_settings_are_carried() {
+    for flags in [&[], CUT_OVER] {
+        on_both("ALTER DATABASE postgres SET lock_timeout = '7s'", |it| {
+            let settings = [
+                "default_transaction_isolation = serializable",
+                "TimeZone = 'Asia/Tokyo'",
+                "DateStyle = 'ISO, DMY'",
+                "lock_timeout = '3s'",
+                "statement_timeout = '1min'",
+                "idle_session_timeout = '1h'",
+                "search_path = '$user', 'A b', public",
+                "bank.branch = 'north'",
+                "work_mem = '1MB'",
+            ];
+            alter_system(&it, &settings);
+            let names = settings[..8].iter().map(|it| it.split(' ').next().unwrap());
+            let show = Vec::from_iter(names.map(|name| format!("SHOW {name}"))).join(";");
+            let expected = it.source(&show);
+            // The importing role's own hide the server's, and are not the applications'.
+            it.source("ALTER ROLE postgres SET TimeZone = UTC; ALTER ROLE postgres SET statement_timeout = 0");
+            it.source("CREATE USER app PASSWORD 'secret'");
+            assert_names(&it.warnings(flags), &["not carried: work_mem"]);
+            if flags.is_empty() {
+                it.target("CREATE USER app PASSWORD 'secret'");
+            }
+            let app = &mut it.target_as("app").unwrap();
+            assert_eq!(rows(app, &show), expected);
+            assert_eq!(rows(app, "SHOW work_mem"), ["64MB"]);
+        });
+    }
+}
+
+#[test]
+fn a_setting_that_the_target_lacks_is_refused() {
+    let it = Move::new("CREATE USER app; ALTER ROLE app SET transform_null_equals = on");
+    let libraries = "shared_preload_libraries = passwordcheck, pg_stat_statements";
+    alter_system(&it, &["bytea_output = escape", "xmlbinary = hex", libraries]);
+    let said = fail(&mut it.import(FOLLOW_DRY));
+    let all = ["transform_null_equals", "bytea_output", "xmlbinary", "passwordcheck", "4 objects"];
+    assert_names(&said, &all);
+}
+
+#[test]
+fn text_keeps_its_order_unless_the_operator_consents() {
+    let it = Move::new("");
+    let import = |from: &str, to: &str| {
+        let target = format!("postgres://tidepool@127.0.0.1:{}/{to}", it.cluster.port(0));
+        it.cluster.tidepool(&["import", &it.postgres.url(from), "--to", &target])
+    };
+    let icu = "CREATE DATABASE german TEMPLATE template0 LOCALE_PROVIDER icu ICU_LOCALE 'de-DE'";
+    it.source(icu);
+    let source = &mut it.postgres.connect("german");
+    rows(
+        source,
+        "CREATE TABLE names (name text PRIMARY KEY); INSERT INTO names VALUES ('Z'), ('a'), ('ä')",
+    );
+    for flags in [&[], CUT_OVER] {
+        let said = fail(import("german", "tidepool").args(flags));
+        assert_names(&said, &["ICU_LOCALE 'de-DE'", "--change-locale"]);
+    }
+    assert_names(
+        &fail(import("german", "tidepool").arg("--skip-unsupported")),
+        &["--change-locale"],
+    );
+
+    let sorted = "SELECT name FROM names ORDER BY name";
+    it.target(icu);
+    assert_names(&fail(&mut import("postgres", "german")), &["without ICU"]);
+    succeed(&mut import("german", "german"));
+    let target = &mut it.cluster.config(0).dbname("german").connect(NoTls).unwrap();
+    assert_eq!(rows(target, sorted), rows(source, sorted));
+    succeed(import("german", "tidepool").arg("--change-locale"));
+    assert_eq!(it.target(sorted), ["Z", "a", "ä"]);
+
+    it.source("CREATE DATABASE latin TEMPLATE template0 ENCODING LATIN1 LOCALE 'C'");
+    it.source("ALTER DATABASE latin SET default_text_search_config = german");
+    let said = fail(&mut import("latin", "tidepool"));
+    assert_names(&said, &["database in LATIN1", "upper, lower", "default_text_search_config"]);
+}
+
+#[test]
+fn generated_columns_are_followed_while_the_source_goes_on() {
+    let columns = "held int, free int GENERATED ALWAYS AS (balance - held) STORED, balance int";
+    let setup = format!(
+        "CREATE TABLE keyed (twice int GENERATED ALWAYS AS (id * 2) STORED, id int PRIMARY KEY, {columns});
+         CREATE TABLE keyless (id int, {columns}); CREATE TABLE ordinary (id int PRIMARY KEY, {columns});
+         ALTER TABLE keyed REPLICA IDENTITY FULL; ALTER TABLE keyless REPLICA IDENTITY FULL"
+    );
+    on_both(&setup, |it| {
+        let _run = it.follow();
+        for table in ["keyed", "keyless", "ordinary"] {
+            it.source(&format!(
+                "INSERT INTO {table} (id, held, balance) VALUES (1, 5, 100), (2, 0, 0)"
+            ));
+            eventually("the rows arrive", || it.target(&format!("TABLE {table}")).len() == 2);
+            it.source(&format!(
+                "UPDATE {table} SET balance = 90, id = -id; DELETE FROM {table} WHERE id = -2"
+            ));
+        }
+        it.cut_over();
+        it.assert_same("TABLE keyed; TABLE keyless; TABLE ordinary");
+    });
+}
+
+#[test]
+fn a_generated_value_that_would_change_stops_the_import() {
+    for flags in [&[], CUT_OVER] {
+        let it = Move::new(
+            "CREATE FUNCTION fee(int) RETURNS int IMMUTABLE RETURN 1;
+             CREATE TABLE payments (id int PRIMARY KEY, fee int GENERATED ALWAYS AS (fee(id)) STORED);
+             INSERT INTO payments VALUES (1); CREATE OR REPLACE FUNCTION fee(int) RETURNS int IMMUTABLE RETURN 2",
+        );
+        assert_names(&fail(&mut it.import(flags)), &["public.payments differs"]);
+    }
+}
+
+#[test]
+fn a_materialized_view_is_as_of_the_cutover() {
+    let it = Move::new(
+        "ALTER DATABASE postgres SET TimeZone = 'Asia/Tokyo'; CREATE TABLE payments (at timestamptz PRIMARY KEY);
+         CREATE MATERIALIZED VIEW days AS SELECT at::date FROM payments",
+    );
+    drop(it.follow());
+    it.source(
+        "INSERT INTO payments VALUES ('2027-01-01 23:00+00'); REFRESH MATERIALIZED VIEW days",
+    );
+    it.cut_over();
+    assert_eq!(it.target("TABLE days"), ["2027-01-02"]);
+}
+
+#[test]
+fn new_partitions_are_followed_while_they_are_written() {
+    let setup = r#"
+        CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts VALUES (1); CREATE USER clerk;
+        CREATE TABLE postings (id serial, month int, account int REFERENCES accounts, n int, PRIMARY KEY (id, month))
+            PARTITION BY LIST (month);
+        CREATE INDEX ON postings (account); CREATE TABLE postings_0 PARTITION OF postings FOR VALUES IN (0);
+        CREATE TABLE notes (posting int, month int, PRIMARY KEY (posting), FOREIGN KEY (posting, month) REFERENCES postings);
+        CREATE FUNCTION mark() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.n = NEW.n + 1; RETURN NEW; END';
+        CREATE TRIGGER mark BEFORE INSERT ON postings FOR EACH ROW EXECUTE FUNCTION mark()"#;
+    on_both(setup, |it| {
+        let (run, writer) = (it.follow(), &mut it.postgres.connect("postgres"));
+        let post = |month| {
+            format!(
+                "INSERT INTO postings (month, account, n) VALUES ({month}, 1, 0);
+                 UPDATE postings SET n = n + 1 WHERE id = (SELECT min(id) FROM postings WHERE month = {month});
+                 INSERT INTO notes VALUES (lastval(), {month})"
+            )
+        };
+        let partitions = [
+            r#"CREATE TABLE "Postings ""1*" PARTITION OF postings FOR VALUES IN (1); GRANT SELECT ON "Postings ""1*" TO clerk"#,
+            "CREATE TABLE postings_2 PARTITION OF postings FOR VALUES IN (2) PARTITION BY RANGE (id);
+             CREATE TABLE postings_2a PARTITION OF postings_2 DEFAULT",
+        ];
+        for (month, create) in (1..).zip(partitions) {
+            rows(writer, create);
+            eventually("the partition's rows arrive", || {
+                rows(writer, &post(month));
+                it.target(&format!("SELECT FROM postings WHERE month = {month}")).len() > 1
+            });
+        }
+        // No run has seen this one before the cutover's.
+        drop(run);
+        rows(writer, "CREATE TABLE postings_3 PARTITION OF postings FOR VALUES IN (3)");
+        rows(writer, &post(3));
+        it.warnings(CUT_OVER);
+        it.assert_same(
+            r#"SELECT * FROM postings ORDER BY id; SELECT count(*) FROM notes;
+            SELECT indexrelid::regclass::text COLLATE "C", indisvalid FROM pg_index WHERE indrelid::regclass::text ~* 'postings' ORDER BY 1;
+            SELECT has_table_privilege('clerk', '"Postings ""1*"', 'SELECT')"#,
+        );
+        let target = &mut it.cluster.connect(0);
+        assert_eq!(
+            sqlstate(target, "INSERT INTO postings_3 (month, account) VALUES (3, 2)"),
+            "23503"
+        );
+        assert_eq!(
+            rows(target, "INSERT INTO postings (month, n) VALUES (2, 0) RETURNING n"),
+            ["1"]
+        );
+    });
+}
+
+#[test]
+fn other_ddl_is_noticed_at_once_and_can_be_undone() {
+    let it = Move::new("CREATE TABLE accounts (id int PRIMARY KEY)");
+    let mut run = it.follow();
+    let await_line = |run: &mut Background, words: &str| {
+        assert!((0..60).any(|_| run.error_line().contains(words)), "it never said \"{words}\"");
+    };
+    for (change, undo) in [
+        ("CREATE TABLE cards (id int PRIMARY KEY)", "DROP TABLE cards"),
+        ("CREATE FUNCTION fee() RETURNS int RETURN 1", "DROP FUNCTION fee"),
+    ] {
+        it.source(change);
+        await_line(&mut run, "schema has changed");
+        it.source(undo);
+        await_line(&mut run, "Following");
+    }
+    it.cut_over();
+}
+
+#[test]
+fn a_dry_run_names_the_bodies_that_would_fail_and_no_others() {
+    let broken = [
+        "UPDATE accounts SET balance = 0 RETURNING old.balance INTO n",
+        "FOR r IN SELECT * FROM accounts LOOP UPDATE accounts SET balance = 0 WHERE id = r.id RETURNING new.id INTO n; END LOOP",
+        "PERFORM uuidv7()",
+        "CREATE TEMP TABLE t (a int[]); PERFORM array_sort(a) FROM t",
+        "PERFORM random(1, 6)",
+        "PERFORM FROM pg_stat_io",
+        "PERFORM nowhere FROM accounts",
+        "PERFORM id, lo_create(0) FROM ledger",
+        "PERFORM '+'::regoper FROM accounts",
+    ];
+    let sound = [
+        "CREATE TEMP TABLE t (a int); INSERT INTO t VALUES (1); SELECT a INTO n FROM t",
+        "SELECT count(*) INTO n FROM made_by_the_caller",
+        "EXECUTE 'SELECT 1 AS a' INTO r; n = r.a",
+        "IF n > 0 THEN SELECT 1 AS a INTO r; ELSE SELECT 2 AS b INTO r; END IF; IF n > 0 THEN n = r.a; END IF",
+        "IF (n > 0) THEN PERFORM 1 / 0; ELSIF (n < 0) THEN PERFORM (SELECT balance FROM accounts); END IF",
+    ];
+    let define = |kind: &str, bodies: &[&str]| -> String {
+        let function = |(number, body)| {
+            format!(
+                "CREATE FUNCTION {kind}{number}() RETURNS void LANGUAGE plpgsql AS $$ DECLARE n int; r record; BEGIN {body}; END $$;"
+            )
+        };
+        bodies.iter().enumerate().map(function).collect()
+    };
+    let it = Move::new(&format!(
+        "CREATE TABLE accounts (id int PRIMARY KEY, balance int); CREATE SCHEMA books; CREATE TABLE books.ledger (id int); {} {}
+         CREATE FUNCTION sound_for_any(a anyelement) RETURNS anyelement LANGUAGE plpgsql AS 'BEGIN RETURN a + 1; END';
+         CREATE FUNCTION sound_trigger() RETURNS trigger LANGUAGE plpgsql
+         AS 'BEGIN IF TG_TABLE_NAME = ''cards'' THEN NEW.pin = OLD.pin; END IF; RETURN NEW; END';
+         CREATE TRIGGER sound BEFORE UPDATE ON accounts FOR EACH ROW EXECUTE FUNCTION sound_trigger();
+         SET check_function_bodies = off;
+         CREATE FUNCTION broken_sql() RETURNS bool LANGUAGE sql AS $$ SELECT pg_input_is_valid('1', 'int') $$",
+        define("broken", &broken),
+        define("sound", &sound)
+    ));
+    let said = fail(&mut it.import(&["--dry-run"]));
+    (0..broken.len()).for_each(|number| assert_names(&said, &[&format!("public.broken{number}:")]));
+    assert_names(&said, &["broken_sql"]);
+    assert!(!said.contains("sound"), "{said}");
+}
+
+/// The order in which `pg_restore --jobs` works is a race, but what it may not overtake is in the dump.
+#[test]
+fn a_dump_restores_in_parallel() {
+    let it = Move::new("");
+    it.target(
+        "CREATE TABLE postings (id int, month int, account int, PRIMARY KEY (id, month), UNIQUE (account, month))
+             PARTITION BY LIST (month);
+         CREATE INDEX ON postings (account); CREATE TABLE postings_0 PARTITION OF postings FOR VALUES IN (0);
+         CREATE TABLE postings_1 PARTITION OF postings FOR VALUES IN (1) PARTITION BY RANGE (month);
+         CREATE TABLE postings_1a PARTITION OF postings_1 DEFAULT;
+         CREATE TABLE notes (posting int, month int, FOREIGN KEY (posting, month) REFERENCES postings);
+         INSERT INTO postings SELECT n, (n = 1)::int, n FROM generate_series(1, 50000) n; INSERT INTO notes VALUES (1, 1)",
+    );
+    let dump = it.cluster.scratch().join("dump");
+    succeed(it.cluster.command("pg_dump").args(["-Fc", "--file"]).arg(&dump));
+    let contents = succeed(Command::new("pg_restore").args(["--list", "--verbose"]).arg(&dump));
+    let lines = Vec::from_iter(contents.lines());
+    let attachments =
+        Vec::from_iter(lines.windows(2).filter(|it| it[0].contains(" INDEX ATTACH ")));
+    assert_eq!(attachments.len(), 9);
+    for entry in attachments {
+        // Both indexes, and both tables.
+        let needs = entry[1].strip_prefix(";\tdepends on:").unwrap_or_default();
+        assert!(needs.split_whitespace().count() >= 4, "{entry:?}");
+    }
+    for jobs in ["2", "8"] {
+        it.source("DROP TABLE IF EXISTS notes, postings");
+        let mut restore = Command::new("pg_restore");
+        restore.args(["--no-owner", "--jobs", jobs, "-d", &it.postgres.url("postgres")]);
+        succeed(restore.arg(&dump));
+        assert_eq!(it.source("SELECT count(*) FROM pg_index WHERE NOT indisvalid"), ["0"]);
+        it.assert_same("SELECT count(*) FROM postings");
+    }
+}

@@ -1,0 +1,160 @@
+//! What a source can hold that neither its dump nor the rehearsal shows.
+//!
+//! Everything that PostgreSQL knows is in its catalogs. Each catalog is listed here with the way in
+//! which its rows reach the target. One that is not listed, as a newer release may have, is refused.
+
+use postgres::Client;
+
+use crate::Error;
+use crate::differences::Differences;
+
+/// `pg_dump` prints these, so the rehearsal tries them. [`REFUSALS`] has the exceptions.
+const DUMPED: &str = "
+    pg_aggregate pg_am pg_amop pg_amproc pg_attrdef pg_attribute pg_cast pg_class pg_collation pg_constraint
+    pg_conversion pg_default_acl pg_depend pg_description pg_enum pg_event_trigger pg_extension
+    pg_foreign_data_wrapper pg_foreign_server pg_foreign_table pg_index pg_inherits pg_init_privs pg_language
+    pg_namespace pg_opclass pg_operator pg_opfamily pg_partitioned_table pg_policy pg_proc pg_range pg_rewrite
+    pg_seclabel pg_sequence pg_shdepend pg_statistic_ext pg_transform pg_trigger pg_ts_config pg_ts_config_map
+    pg_ts_dict pg_ts_parser pg_ts_template pg_type pg_user_mapping";
+/// `access.rs` and `settings.rs` carry these.
+const CARRIED: &str = "pg_auth_members pg_authid pg_database pg_db_role_setting pg_shdescription";
+/// [`REFUSALS`] and [`WARNINGS`] name what these hold.
+const NAMED: &str = "
+    pg_largeobject pg_largeobject_metadata pg_parameter_acl pg_publication pg_publication_namespace
+    pg_publication_rel pg_replication_origin pg_shseclabel pg_subscription pg_subscription_rel pg_tablespace";
+/// The target works these out anew, or has no use for them.
+const NEEDLESS: &str = "pg_pltemplate pg_statistic pg_statistic_ext_data";
+
+/// No dump covers the catalogs of roles and databases, so their columns are listed too.
+const SHARED_COLUMNS: &str = "
+    oid rolname rolsuper rolinherit rolcreaterole rolcreatedb rolcanlogin rolreplication rolbypassrls rolconnlimit
+    rolpassword rolvaliduntil roleid member grantor admin_option inherit_option set_option
+    datname datdba encoding datlocprovider datistemplate datallowconn dathasloginevt datconnlimit datlastsysoid
+    datfrozenxid datminmxid dattablespace datcollate datctype datlocale daticulocale daticurules datcollversion datacl";
+
+const UNKNOWN: &str = "
+    SELECT 'what is in the catalog ' || relname FROM pg_class
+    WHERE relkind = 'r' AND relnamespace = 'pg_catalog'::regnamespace AND oid < 16384 AND relname <> ALL ($1::text[])
+    UNION ALL
+    SELECT format('what is in %s.%s', attrelid::regclass, attname) FROM pg_attribute
+    WHERE attrelid = ANY ('{pg_authid,pg_auth_members,pg_database}'::regclass[]) AND attnum > 0
+      AND attname <> ALL ($2::text[])";
+
+/// Each is a reason, and a query for the objects that it holds of.
+const REFUSALS: &[(&str, &str)] = &[
+    (
+        "tidepool has none; move them into a bytea column",
+        "SELECT count(*) || ' large objects' FROM pg_largeobject_metadata HAVING count(*) > 0",
+    ),
+    (
+        "tidepool has only UTF8. The text would be converted, and clients would get other bytes",
+        "SELECT 'a database in ' || it FROM getdatabaseencoding() it WHERE it <> 'UTF8'",
+    ),
+    (
+        "tidepool has no logical replication, so its subscribers would get no more changes",
+        "SELECT format('publication %I', pubname) FROM pg_publication WHERE pubname !~ '^tidepool_import_'",
+    ),
+    (
+        "tidepool has no logical replication, so its changes would no longer arrive",
+        "SELECT format('subscription %I', subname) FROM pg_subscription JOIN pg_database d ON d.oid = subdbid
+         WHERE datname = current_database()",
+    ),
+    (
+        "tidepool has no security labels",
+        "SELECT 'the security label of ' || pg_describe_object(classoid, objoid, 0) FROM pg_shseclabel
+         WHERE classoid = 'pg_authid'::regclass
+            OR objoid = (SELECT oid FROM pg_database WHERE datname = current_database())",
+    ),
+    (
+        "a dump leaves out what is in the system's schemas; move it to another",
+        "SELECT pg_describe_object(classid, objid, 0) FROM (
+             SELECT tableoid, oid, relnamespace FROM pg_class UNION ALL SELECT tableoid, oid, pronamespace FROM pg_proc
+             UNION ALL SELECT tableoid, oid, oprnamespace FROM pg_operator
+             UNION ALL SELECT tableoid, oid, typnamespace FROM pg_type WHERE typtype IN ('d', 'e', 'r')
+         ) object(classid, objid, schema) JOIN pg_namespace n ON n.oid = schema
+         WHERE objid >= 16384 AND nspname IN ('pg_catalog', 'information_schema') AND NOT EXISTS (
+             SELECT FROM pg_depend d WHERE (d.classid, d.objid, deptype) = (object.classid, object.objid, 'e'))",
+    ),
+    (
+        "a dump leaves out what belongs to an extension; if it is yours, run ALTER EXTENSION ... DROP",
+        "SELECT pg_describe_object(classid, objid, 0) FROM pg_depend
+         LEFT JOIN pg_class c ON (classid, objid) = (c.tableoid, c.oid)
+         LEFT JOIN pg_proc p ON (classid, objid) = (p.tableoid, p.oid) LEFT JOIN pg_language l ON l.oid = prolang
+         WHERE deptype = 'e' AND (relkind IN ('r', 'p', 'm', 'S') OR lanname = 'plpgsql')",
+    ),
+    (
+        "it is not valid, so a dump leaves it out, though it refuses duplicates; rebuild or drop it",
+        "SELECT 'index ' || indexrelid::regclass FROM pg_index JOIN pg_class c ON c.oid = indexrelid
+         WHERE indisunique AND indisready AND NOT indisvalid AND relkind = 'i'",
+    ),
+    (
+        "its triggers are disabled or fire on replicas, which a dump does not say; enable them",
+        "SELECT DISTINCT pg_describe_object('pg_constraint'::regclass, tgconstraint, 0) FROM pg_trigger
+         WHERE tgisinternal AND tgconstraint <> 0 AND tgenabled <> 'O'",
+    ),
+    (
+        "it is half detached; run ALTER TABLE ... DETACH PARTITION ... FINALIZE",
+        "SELECT 'partition ' || inhrelid::regclass FROM pg_inherits i WHERE to_jsonb(i)->>'inhdetachpending' = 'true'",
+    ),
+    (
+        "a NOT NULL with NO INHERIT would be inherited here",
+        "SELECT pg_describe_object(tableoid, oid, 0) FROM pg_constraint WHERE contype = 'n' AND connoinherit AND conrelid >= 16384",
+    ),
+    (
+        "it holds transaction ids, which begin anew here, so new ones would come before them",
+        "SELECT pg_describe_object(c.tableoid, c.oid, attnum) FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
+         JOIN pg_type t ON t.oid = atttypid LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+         WHERE relkind = 'r' AND relpersistence <> 't' AND c.oid >= 16384
+           AND (typname = 'xid8' OR substring(adbin::text FROM ':funcid (\\d+)')::oid = 'txid_current()'::regprocedure)",
+    ),
+];
+
+const WARNINGS: &[(&str, &str)] = &[
+    (
+        "is computed anew from the copied rows",
+        "SELECT 'the materialized view ' || oid::regclass FROM pg_class WHERE relkind = 'm' AND relispopulated",
+    ),
+    (
+        "is not valid, and is left out",
+        "SELECT 'the index ' || indexrelid::regclass FROM pg_index JOIN pg_class c ON c.oid = indexrelid
+         WHERE NOT indisvalid AND NOT (indisunique AND indisready) AND relkind = 'i'",
+    ),
+    (
+        "is not carried; what it holds is stored with the rest",
+        "SELECT DISTINCT 'the tablespace ' || spcname FROM pg_tablespace t JOIN pg_class c ON t.oid = reltablespace
+         WHERE c.oid >= 16384",
+    ),
+    (
+        "will get no changes from tidepool",
+        "SELECT 'whatever reads the slot ' || slot_name FROM pg_replication_slots
+         WHERE database = current_database() AND slot_name !~ '^tidepool_import_'",
+    ),
+    (
+        "gives values only to rows that are inserted through its own table, and not straight into a partition",
+        "SELECT format('the identity of %s.%I', attrelid::regclass, attname) FROM pg_attribute
+         JOIN pg_class c ON c.oid = attrelid AND relkind = 'p' AND NOT relispartition
+         WHERE attidentity <> '' AND current_setting('server_version_num')::int >= 170000",
+    ),
+];
+
+pub(crate) fn take(source: &mut Client) -> Result<Differences, Error> {
+    let mut differences = Differences::default();
+    let words = |text: &'static str| text.split_whitespace();
+    let catalogs = Vec::from_iter([DUMPED, CARRIED, NAMED, NEEDLESS].into_iter().flat_map(words));
+    for row in source.query(UNKNOWN, &[&catalogs, &Vec::from_iter(words(SHARED_COLUMNS))])? {
+        differences.refuse(row.get::<_, &str>(0), "this release of tidepool does not know it");
+    }
+    for (reason, sql) in REFUSALS {
+        objects(source, sql)?.into_iter().for_each(|object| differences.refuse(object, *reason));
+    }
+    for (remark, sql) in WARNINGS {
+        differences
+            .warnings
+            .extend(objects(source, sql)?.iter().map(|it| format!("{it} {remark}")));
+    }
+    Ok(differences)
+}
+
+pub(crate) fn objects(source: &mut Client, sql: &str) -> Result<Vec<String>, Error> {
+    Ok(source.query(sql, &[])?.iter().map(|row| row.get(0)).collect())
+}
