@@ -12,6 +12,6 @@ check is refused with 55000. REINDEX, a rewrite or TRUNCATE ends that.
 
 The builds between the fixes of collations and this one left no mark, so their indexes of that kind are doubted too. Marking the index invalid would have been shorter, but `pg_dump` leaves such an index out.
 
-Test: `last_release::its_indexes_on_expressions_that_have_changed_are_not_trusted_until_rebuilt`, on an archive that `01ec486` wrote. Without the fix it found 0 rows of 100.
+Test: `last_release::its_indexes_on_expressions_that_have_changed_are_not_trusted_until_the_upgrade_rebuilds_them`, on an archive that `01ec486` wrote. Without the fix it found 0 rows of 100.
 
-Generated columns and partition keys with such an expression are [a known issue](old-rows-keep-old-answers.md).
+The upgrade now rebuilds them, along with [generated columns and partition keys](old-rows-keep-old-answers.md).

@@ -81,9 +81,9 @@ pub use statistics::Statistics;
 pub use stored::{GARBAGE, OBJECTS, curtain};
 pub use stored_sql::{Place, StoredSql};
 pub use table::{
-    Check, Column, ColumnDefault, Deferrable, Enabled, Exclusion, ForeignKey, Index, IndexMethod,
-    IndexPart, IndexSource, Materialized, OnCommit, PrimaryKey, ReferentialAction, Table,
-    Transition, Trigger,
+    Answers, Check, Column, ColumnDefault, Deferrable, Enabled, Exclusion, ForeignKey, Index,
+    IndexMethod, IndexPart, IndexSource, Materialized, OnCommit, PrimaryKey, ReferentialAction,
+    Table, Transition, Trigger,
 };
 pub use table_locks::hashed_lock;
 pub use temporary::Mender;

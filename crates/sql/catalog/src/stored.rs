@@ -95,10 +95,15 @@ pub(crate) fn decode(row: &[u8]) -> Result<Option<Object>> {
                 _ => {}
             }
             if let Some(Object::Table(table)) = &mut object
-                && table.old_indexes.is_none()
+                && table.answers == crate::Answers::Old
             {
-                let all = table.indexes.iter().map(|index| index.id).collect();
-                std::sync::Arc::make_mut(table).old_indexes = Some(all);
+                let table = std::sync::Arc::make_mut(table);
+                table
+                    .old_indexes
+                    .get_or_insert_with(|| table.indexes.iter().map(|it| it.id).collect());
+                if !table.has_answers() {
+                    table.answers = crate::Answers::Current;
+                }
             }
             Ok(object)
         }

@@ -61,6 +61,17 @@ pub struct Table {
     pub attachments: u32,
     /// The indexes that an earlier release has filled. Its own rows have `None`, which is read as all.
     pub old_indexes: Option<Vec<ObjectId>>,
+    pub answers: Answers,
+}
+
+/// Whose answers to a table's expressions are in its generated columns, partitions and indexes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Answers {
+    /// Perhaps an earlier release's. A definition that one of those stored reads as this.
+    Old,
+    Current,
+    /// The upgrade could not compute them again, for this reason.
+    Stuck(String),
 }
 
 /// What makes a table a materialized view.
@@ -137,7 +148,16 @@ impl Table {
             transitions: Vec::new(),
             attachments: 0,
             old_indexes: Some(Vec::new()),
+            answers: Answers::Current,
         }
+    }
+
+    /// Whether it keeps what any expression has answered.
+    pub(crate) fn has_answers(&self) -> bool {
+        let mut key = self.partitioning.iter().flat_map(|it| &it.key);
+        key.any(|part| part.column().is_none())
+            || self.columns.iter().any(|it| matches!(it.default, Some(ColumnDefault::Generated(_))))
+            || self.indexes.iter().any(|index| index.texts().next().is_some())
     }
 
     pub fn is_temporary(&self) -> bool {

@@ -37,6 +37,7 @@ impl Worker {
         let identity = Identity { database, ..first_role(random_bytes()) };
         let mut session =
             Session::start(&self.sessions, texts.clone(), identity, &settings).await?;
+        Box::pin(session.upgrade_tables()).await;
         let script = session.script(sql).await?;
         session.run(&script, 0).await?;
         Ok(texts.0.take())

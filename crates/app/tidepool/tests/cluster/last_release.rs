@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use std::process::Command;
 
 use tempfile::TempDir;
-use tidepool_testbed::postgres::NoTls;
+use tidepool_testbed::postgres::{Client, NoTls};
 use tidepool_testbed::{Cluster, fail, repository, rows, sqlstate, succeed};
 
 use crate::start;
@@ -130,11 +130,12 @@ fn promote_its_standby(fixture: &str) {
 }
 
 #[test]
-fn its_indexes_on_expressions_that_have_changed_are_not_trusted_until_rebuilt() {
-    let written = Written::named("old-indexes");
-    let cluster = crate::backups::restore(&written.0.path().join("archive"), &[]);
+fn its_indexes_on_expressions_that_have_changed_are_not_trusted_until_the_upgrade_rebuilds_them() {
+    let (written, cluster) = (Written::named("old-indexes"), start("--nodes 2"));
+    // Only a connection that is made after the restore upgrades anything.
+    let early = &mut cluster.connect(1);
+    succeed(cluster.tidepool(&["restore", "--from"]).arg(written.0.path().join("archive")));
     let connect = |database| cluster.config(1).dbname(database).connect(NoTls).unwrap();
-    rows(&mut connect("icu"), "CREATE DATABASE copied TEMPLATE tidepool");
     // Each with its index, and how many rows it finds.
     let questions = [
         ("tidepool", r"payees WHERE name !~ '^\w+$'", "by_predicate", "100"),
@@ -143,34 +144,113 @@ fn its_indexes_on_expressions_that_have_changed_are_not_trusted_until_rebuilt() 
         ("copied", r"payees WHERE name !~ '^\w+$'", "by_predicate", "100"),
         ("icu", r#"documents WHERE (body < '"B"') = true AND body = '"a"'"#, "by_order", "100"),
     ];
-    let uses = |database, from: &str, index: &str| {
-        let plan = rows(&mut connect(database), &format!("EXPLAIN SELECT count(*) FROM {from}"));
-        plan.concat().contains(index)
+    let uses = |client: &mut Client, from: &str, index: &str| {
+        rows(client, &format!("EXPLAIN SELECT count(*) FROM {from}")).concat().contains(index)
     };
-    let ask = |is_rebuilt| {
-        for (database, from, index, count) in questions {
-            let found = rows(&mut connect(database), &format!("SELECT count(*) FROM {from}"));
-            assert_eq!(found, [count], "{from}");
-            assert_eq!(uses(database, from, index), is_rebuilt, "{from}");
-        }
-    };
+    let ask =
+        |client: &mut Client, (_, from, index, count): (&str, &str, &str, &str), is_rebuilt| {
+            assert_eq!(rows(client, &format!("SELECT count(*) FROM {from}")), [count], "{from}");
+            assert_eq!(uses(client, from, index), is_rebuilt, "{from}");
+        };
     // Other DDL does not make them pass for new.
-    let admin = &mut connect("tidepool");
-    rows(admin, "ALTER TABLE payees ADD memo text; CREATE INDEX ON payees (memo)");
-    ask(false);
-    assert!(uses("tidepool", "payees WHERE lower(name) = 'mu1'", "unaffected"));
-    assert!(rows(admin, "SELECT tidepool_check_table('payees')")[0].contains("until REINDEX"));
+    rows(early, "ALTER TABLE payees ADD memo text; CREATE INDEX ON payees (memo)");
+    questions[..3].iter().for_each(|&question| ask(early, question, false));
+    assert!(uses(early, "payees WHERE lower(name) = 'mu1'", "unaffected"));
+    assert!(rows(early, "SELECT tidepool_check_table('payees')")[0].contains("until REINDEX"));
     let twin = "INSERT INTO logins VALUES ('Mller')";
-    assert_eq!(sqlstate(admin, twin), "55000");
-    rows(admin, "UPDATE logins SET note = 'kept'");
+    assert_eq!(sqlstate(early, twin), "55000");
+    rows(early, "UPDATE logins SET note = 'kept'");
+    rows(early, "CREATE DATABASE copied TEMPLATE tidepool");
 
-    for database in ["tidepool", "copied"] {
-        rows(&mut connect(database), "REINDEX TABLE payees; REINDEX INDEX one_login");
-    }
-    rows(&mut connect("icu"), "REINDEX TABLE documents");
-    ask(true);
-    assert_eq!(sqlstate(admin, twin), "23505");
+    questions.iter().for_each(|&question| ask(&mut connect(question.0), question, true));
+    assert_eq!(sqlstate(early, twin), "23505");
     succeed(&mut cluster.tidepool(&["check"]));
+}
+
+fn assert_has_new_answers(client: &mut Client) {
+    assert_eq!(rows(client, "SELECT is_word FROM payees"), ["f"]);
+    assert_eq!(rows(client, "SELECT tableoid::regclass FROM names"), ["others"]);
+}
+
+#[test]
+fn its_generated_columns_and_partitions_are_refused_until_they_get_new_answers() {
+    let (written, cluster) = (Written::named("old-rows"), start("--nodes 2"));
+    let early = &mut cluster.connect(1);
+    succeed(cluster.tidepool(&["restore", "--from"]).arg(written.0.path().join("archive")));
+    for sql in
+        ["TABLE payees", "TABLE words", "DELETE FROM names", "INSERT INTO payees VALUES ('')"]
+    {
+        assert_eq!(sqlstate(early, sql), "55000", "{sql}");
+    }
+    assert_has_new_answers(&mut cluster.connect(0));
+    assert_has_new_answers(early);
+}
+
+fn assert_kept_rows_are_mended(cluster: &Cluster) {
+    let admin = &mut cluster.connect(0);
+    assert_has_new_answers(admin);
+    let holders = "SELECT count(*) FILTER (WHERE plain = replace(name, 'ü', '')), max(unaffected) FROM holders";
+    assert_eq!(rows(admin, holders), ["8000|1"]);
+    assert_eq!(rows(admin, "SELECT id FROM holders WHERE plain = 'M2'"), ["2"]);
+    assert_eq!(rows(admin, "TABLE cards ORDER BY 1"), ["M2", "Mu1"]);
+    let streets = "SELECT tableoid::regclass::text, size FROM streets ORDER BY 1";
+    assert_eq!(rows(admin, streets), ["elsewhere|2", "lanes|3", "quay|4", "quay|4"]);
+    assert_eq!(
+        sqlstate(admin, "UPDATE holders SET id = id WHERE id = 9"),
+        "P0001",
+        "its trigger is back"
+    );
+    succeed(&mut cluster.tidepool(&["check"]));
+}
+
+#[test]
+fn rows_that_a_later_release_kept_are_mended_once_through_crashes() {
+    let cluster = Written::named("kept-rows").start("first");
+    for milliseconds in [10, 40, 80, 160] {
+        std::thread::scope(|scope| {
+            for node in [0, 1] {
+                let mut guest = cluster.config(node);
+                guest.user("guest").options("-c search_path=bait,public -c statement_timeout=1");
+                scope.spawn(move || drop(guest.connect(NoTls)));
+            }
+            std::thread::sleep(std::time::Duration::from_millis(milliseconds));
+            cluster.kill_all();
+        });
+        cluster.up();
+    }
+    assert_kept_rows_are_mended(&cluster);
+
+    let admin = &mut cluster.connect(1);
+    for (table, cause) in [("twins", "\"once\""), ("cologne", "no partition")] {
+        let refusal = admin.simple_query(&format!("TABLE {table}")).unwrap_err();
+        let detail = refusal.as_db_error().unwrap().detail().unwrap();
+        assert!(detail.contains(cause), "{detail}");
+    }
+    rows(
+        admin,
+        "ALTER TABLE twins DROP CONSTRAINT once; CREATE TABLE villages PARTITION OF towns DEFAULT",
+    );
+    ["twins", "towns"]
+        .iter()
+        .for_each(|table| drop(rows(admin, &format!("REINDEX TABLE {table}"))));
+    // What has been computed again is now kept, as any generated value is.
+    let other = "CREATE OR REPLACE FUNCTION same(text) RETURNS text IMMUTABLE RETURN lower($1)";
+    rows(admin, other);
+    let client = &mut cluster.connect(0);
+    assert_eq!(rows(client, "SELECT plain FROM twins"), ["mller", "mller"]);
+    assert_eq!(rows(client, "TABLE villages"), ["Köln"]);
+    assert_eq!(rows(client, "SELECT plain FROM holders WHERE id = 2"), ["M2"]);
+}
+
+#[test]
+fn a_standby_refuses_such_rows_until_it_is_promoted() {
+    let (written, cluster) = (Written::named("kept-rows"), start("--nodes 2"));
+    let _standby = crate::takeovers::standing_by(&cluster, &written.0.path().join("archive"));
+    assert_eq!(sqlstate(&mut cluster.connect(0), "TABLE payees"), "55000");
+    succeed(&mut cluster.tidepool(&["promote"]));
+    let mut guest = cluster.config(1);
+    guest.user("guest").options("-c search_path=bait,public").connect(NoTls).unwrap();
+    assert_kept_rows_are_mended(&cluster);
 }
 
 #[test]

@@ -1,7 +1,9 @@
 //! CREATE INDEX and REINDEX.
 
 use tidepool_base::TreeId;
-use tidepool_catalog::{Index, IndexMethod, IndexPart, IndexSource, ObjectId, Table, value_list};
+use tidepool_catalog::{
+    Answers, Index, IndexMethod, IndexPart, IndexSource, ObjectId, Table, value_list,
+};
 use tidepool_query::{Execution, NodeEnum, Plan, Purpose, ast};
 use tidepool_types::{Result, Type, bail, quote_identifier, sql_error};
 
@@ -336,7 +338,7 @@ impl Ddl<'_> {
     }
 
     /// One index of a table, or all, and the same of its partitions.
-    async fn rebuild_indexes(&mut self, found: Found) -> Result<()> {
+    pub async fn rebuild_indexes(&mut self, found: Found) -> Result<()> {
         for holder in self.close_partitions(found.holder).await? {
             let heir = self.table(holder)?.heir_of(found.id);
             if let Some(id) = if found.id == found.holder { Some(holder) } else { heir } {
@@ -353,6 +355,10 @@ impl Ddl<'_> {
             self.give_trees(&old, index)?;
             index.ready = true;
             built.push(index.id);
+        }
+        if let Answers::Stuck(_) = table.answers {
+            // The next connection tries again.
+            table.answers = Answers::Old;
         }
         table.old_indexes.iter_mut().for_each(|old| old.retain(|id| !built.contains(id)));
         self.fill_indexes(table, &built).await

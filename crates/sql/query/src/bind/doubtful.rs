@@ -1,15 +1,72 @@
-//! Indexes whose entries an earlier release may have computed otherwise.
+//! What an earlier release may have computed otherwise.
 //!
 //! Two kinds of expression have changed their answers: a regular expression under COLLATE "C", and the
-//! order of `jsonb` under ICU. An old index that has one is *doubtful*. No query reads it, and it vouches
-//! for no constraint, until it is rebuilt.
+//! order of `jsonb` under ICU. An old index, generated column or partition key that has one is *doubtful*.
+//! The upgrade computes those again (`ddl/src/old_answers.rs`). That can't be done on a standby, or where
+//! the new answers break a constraint. So until then no query reads such an index, it vouches for no
+//! constraint, and a table with such a column or key is refused.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use tidepool_catalog::{Catalog, Collation, Function, Object};
-use tidepool_types::{IN_ASCII, Type, Value};
+use tidepool_catalog::{
+    Answers, Catalog, Collation, ColumnDefault, Function, IndexSource, Object, Table,
+};
+use tidepool_types::{IN_ASCII, Result, Type, Value, sql_error};
 
+use super::Binder;
 use crate::expr::{Deferred, Expr, Operation};
+
+impl Binder<'_> {
+    /// The generated columns whose expressions have changed their answers.
+    pub(crate) fn changed_columns(&self, table: &Table) -> Result<Vec<u16>> {
+        let mut changed = Vec::new();
+        for (position, column) in table.live_columns() {
+            if let Some(ColumnDefault::Generated(text)) = &column.default
+                && has_changed(self.catalog, &self.row_expression(text, table, &column.data_type)?)
+            {
+                changed.push(position);
+            }
+        }
+        Ok(changed)
+    }
+
+    pub(crate) fn has_doubtful_rows(&self, table: &Table) -> Result<bool> {
+        if table.answers == Answers::Current {
+            return Ok(false);
+        }
+        for part in table.partitioning.iter().flat_map(|it| &it.key) {
+            if let IndexSource::Expression(text) = &part.source
+                && has_changed(self.catalog, &self.row_expression(text, table, &part.data_type)?)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(!self.changed_columns(table)?.is_empty())
+    }
+
+    pub(super) fn refuse_doubtful_rows(&self, table: &Arc<Table>) -> Result<()> {
+        let above = self.catalog.ancestors_of(table.id).chain([table]);
+        for each in above.chain(self.catalog.descendants_of(table.id)) {
+            if self.has_doubtful_rows(each)? {
+                let name = &each.name;
+                let error = sql_error!(
+                    OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "table \"{name}\" has rows from an earlier release, whose expressions gave other answers"
+                );
+                return Err(match &each.answers {
+                    Answers::Stuck(reason) => error
+                        .with_detail(format!("They could not be computed again: {reason}."))
+                        .with_hint("Remove the cause, run REINDEX TABLE on it, and connect again."),
+                    _ => {
+                        error.with_hint("Connect again. A standby must be promoted or built anew.")
+                    }
+                });
+            }
+        }
+        Ok(())
+    }
+}
 
 pub(super) fn has_changed(catalog: &Catalog, expr: &Expr) -> bool {
     expr.any(&mut |part| match part {

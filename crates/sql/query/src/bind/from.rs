@@ -256,6 +256,7 @@ impl<'a> Binder<'a> {
     /// Of the table that was added last.
     pub(super) fn scan(&mut self, of: TableSlots) -> Result<Node> {
         let alias = self.level().items.last().map(|item| item.name.clone()).unwrap_or_default();
+        self.refuse_doubtful_rows(&of.table)?;
         let mut indexes = self.index_shapes(&of.table)?;
         indexes.iter_mut().for_each(|index| index.shift(of.first));
         let (access, filter, columns) = (Access::default(), Vec::new(), Vec::new());

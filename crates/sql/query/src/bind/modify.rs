@@ -158,6 +158,7 @@ impl Binder<'_> {
     ) -> Result<Query> {
         self.needs.writes = true;
         self.needs.writes_lasting |= !of.table.is_temporary();
+        self.refuse_doubtful_rows(&of.table)?;
         let layout = Rc::new(self.layout(&of.table)?);
         let mut computed = Vec::new();
         for column in &mut columns {
