@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 416: 380 fixed, 9 refused, 15 left, 12 no bug.
+Of 416: 381 fixed, 9 refused, 14 left, 12 no bug.
 
 ## backups
 
@@ -391,7 +391,7 @@ Of 416: 380 fixed, 9 refused, 15 left, 12 no bug.
 | wrong | [`information_schema` called no view updatable](no-view-is-called-updatable.md) | fixed |
 | wrong | [Some oddities of PostgreSQL give another answer here](oddities-are-not-followed.md) | fixed |
 | wrong | [An index of the last release missed rows after the fixes of collations](old-index-no-longer-matches.md) | fixed |
-| wrong | [A generated column or a partition key of the last release keeps its old answer](old-rows-keep-old-answers.md) | left |
+| wrong | [A generated column or a partition key of an earlier release kept its old answer](old-rows-keep-old-answers.md) | fixed |
 | wrong | [ON CONFLICT DO UPDATE moved a row to another partition](on-conflict-moved-a-row.md) | fixed |
 | wrong | [A function's output parameters were not checked against their domains](output-parameter-skipped-its-domain.md) | fixed |
 | wrong | [A parameter that stood for two columns was cut to the type of the first](parameter-was-cut-to-its-first-type.md) | fixed |

@@ -5,7 +5,7 @@
 
 use tidepool_base::{Key, KeyRange, RowBatch, TreeId};
 use tidepool_catalog::{EntryList, Index, ObjectId, Table};
-use tidepool_query::TableLayout;
+use tidepool_query::{Recomputer, TableLayout};
 use tidepool_txn::{RowKey, View};
 use tidepool_types::{Result, Value};
 
@@ -24,6 +24,15 @@ impl Ddl<'_> {
     async fn find_fault(&mut self, id: ObjectId) -> Result<Option<String>> {
         let mut table = Table::clone(&*self.table(id)?);
         table.indexes.retain(|index| index.ready);
+        let (catalog, environment) = (self.catalog(), self.trusted_environment());
+        for each in catalog.ancestors_of(id).map(|it| &**it).chain([&table]) {
+            if Recomputer::is_needed(&environment, each)? {
+                let name = &each.name;
+                return Ok(Some(format!(
+                    "table \"{name}\" has rows that the upgrade could not compute again; a query of it says why"
+                )));
+            }
+        }
         let layout = self.layout_of(&table)?;
         if let Some(Index { name, .. }) = layout.doubtful_indexes().next() {
             return Ok(Some(format!(

@@ -200,7 +200,11 @@ fn assert_kept_rows_are_mended(cluster: &Cluster) {
         "P0001",
         "its trigger is back"
     );
-    succeed(&mut cluster.tidepool(&["check"]));
+    let findings =
+        String::from_utf8(cluster.tidepool(&["check"]).output().unwrap().stdout).unwrap();
+    for finding in ["table \"twins\" has rows", "table \"towns\" has rows", "Problems: 2."] {
+        assert!(findings.contains(finding), "{findings}");
+    }
 }
 
 #[test]
