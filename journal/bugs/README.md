@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 416: 381 fixed, 9 refused, 14 left, 12 no bug.
+Of 417: 382 fixed, 9 refused, 14 left, 12 no bug.
 
 ## backups
 
@@ -343,6 +343,7 @@ Of 416: 381 fixed, 9 refused, 14 left, 12 no bug.
 | promise | [An exported snapshot seemed to be released by a later statement](exported-snapshot-is-not-released-early.md) | no bug |
 | promise | [The comparison of random schedules with PostgreSQL admitted too much](interleavings-admitted-too-much.md) | fixed |
 | promise | [Nothing ran PostgreSQL's isolation specs](isolation-specs-were-not-run.md) | fixed |
+| promise | [READ COMMITTED got 40001 from FOR UPDATE beside a LEFT JOIN or a LATERAL item](lock-beside-an-outer-join-failed.md) | fixed |
 | promise | [A try-lock or NOWAIT failed after the holder's end had been acknowledged](lock-outlives-its-transaction.md) | fixed |
 | promise | [The tests' engine let waiters change places](memory-engine-reorders-waiters.md) | no bug |
 | promise | [ROLLBACK TO kept a row locked](rollback-to-keeps-a-row-locked.md) | fixed |

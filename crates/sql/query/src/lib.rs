@@ -26,6 +26,7 @@ mod partitions;
 mod plan;
 mod pushdown;
 mod reading;
+mod redo;
 mod statement;
 mod statistic;
 mod write;

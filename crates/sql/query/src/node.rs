@@ -17,6 +17,7 @@ use tidepool_types::{Comparison, Function, KeyOrder, Text, Type};
 use crate::expr::{Expr, Operation, Slot, Slots};
 use crate::parse::with_room;
 use crate::partitions::{KeyTest, Partitions};
+use crate::redo::Redo;
 use crate::write::{IndexShape, TableLayout};
 
 /// A whole statement, ready to run.
@@ -421,8 +422,8 @@ pub struct Lock {
     pub targets: Vec<LockTarget>,
     /// What must still be true if a row has changed since the snapshot.
     pub recheck: Vec<Expr>,
-    /// Columns that an outer join or a function has used. That can't be checked again.
-    pub fragile: Vec<Slot>,
+    /// What must be worked out again after that, with the conditions that read its results.
+    pub redo: Vec<Redo>,
     /// Whether all rows will be asked for, so that many may be locked at once.
     pub batched: bool,
     /// If so, no row is read from the input before the last one has been dealt with.
@@ -714,7 +715,7 @@ impl Kind {
             | Kind::Recursive { columns, .. } => slots.extend(columns),
             Kind::Lock(lock) => {
                 slots.extend(lock.targets.iter().flat_map(|target| target.of.address()));
-                slots.extend(&lock.fragile);
+                lock.redo.iter().for_each(|step| step.add_kept_to(slots));
             }
             Kind::Modify(modify) if matches!(modify.action, Action::Merge(_)) => {
                 slots.extend(modify.of.address())
@@ -838,7 +839,10 @@ macro_rules! each_expr {
                     Kind::Limit { count, offset, ties } => {
                         [count, offset].into_iter().chain(ties).for_each(visit);
                     }
-                    Kind::Lock(lock) => lock.recheck.$iter().for_each(visit),
+                    Kind::Lock(lock) => {
+                        lock.recheck.$iter().for_each(&mut *visit);
+                        Redo::$name(&$($mutable)? lock.redo, visit);
+                    }
                     Kind::Modify(modify) => {
                         modify.action.$name(visit);
                         let NewRowPolicies { inserted, updated } = &$($mutable)? modify.policies;

@@ -96,6 +96,15 @@ impl View {
         Ok(awaited.filter(|_| is_in_doubt))
     }
 
+    /// [`Self::take_doubt_of`], before rows are locked ahead.
+    pub async fn clear_doubts(&self, rows: &[RowKey]) -> Result<()> {
+        for row in rows.iter().filter(|row| self.transaction().has_awaited_in(row.tree)) {
+            let doubt = Box::pin(self.take_doubt_of(row)).await?;
+            self.transaction().state().awaited.extend(doubt);
+        }
+        Ok(())
+    }
+
     /// For a key that is now locked. What has happened since the snapshot is for the statement to find out.
     pub(super) async fn expect_same_row(&self, Awaited { row, since, .. }: Awaited) -> Result<()> {
         let is_another = self.version_after(&row, since).is_some_and(|it| it.row.is_some())
@@ -183,6 +192,7 @@ impl View {
         let later = rows.iter().zip(were_free).skip(busy).filter(|(_, was_free)| *was_free);
         transaction.unlock_all_unused(&Vec::from_iter(later.map(|(row, _)| row.clone()))).await?;
         self.snapshot().await?;
+        self.clear_doubts(rows).await?;
         transaction.lock_ahead(rows, LockMode::KeyShare).await.map(|()| true)
     }
 }

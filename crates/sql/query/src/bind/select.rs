@@ -8,8 +8,9 @@ use tidepool_types::{KeyOrder, Result, SqlError, Text, Type, Value, bail};
 use super::scope::Column;
 use super::syntax::{self, each, inner, optional, required};
 use super::{Binder, Clause, Query};
-use crate::expr::{Expr, Slot, Slots};
+use crate::expr::{Expr, Slot};
 use crate::node::{Aggregate, JoinKind, Kind, Lock, LockTarget, Node, SetCall, SortKey};
+use crate::redo::Redo;
 
 const MAX_COLUMNS: usize = 1664;
 
@@ -287,7 +288,7 @@ impl Binder<'_> {
         select: &ast::SelectStmt,
         mut node: Node,
         output: Output,
-        lock: Option<Lock>,
+        mut lock: Option<Lock>,
     ) -> Result<Query> {
         let Output { mut targets, visible, order, distinct_on: distinct, is_distinct, late_sets } =
             output;
@@ -307,6 +308,9 @@ impl Binder<'_> {
         }
         let with_ties = select.limit_option() == ast::LimitOption::WithTies;
         let ties = keys.iter().filter(|_| with_ties).map(|key| key.expr.clone()).collect();
+        if let Some(lock) = &mut lock {
+            early.iter().for_each(|(slot, expr)| lock.repeat(Redo::Compute(*slot, expr.clone())));
+        }
         node = expand_sets(node.projected(early).sorted(keys), late_sets);
         if let Some(distinct) = distinct {
             node = Kind::Distinct(distinct.into_iter().map(expr).collect()).over([node]);
@@ -406,47 +410,11 @@ impl Binder<'_> {
 
 /// A lock on rows of `input`, with all that must be checked again if one of them has changed.
 pub fn lock_over(input: &Node, targets: Vec<LockTarget>, batched: bool) -> Result<Lock> {
-    fn gather(node: &Node, locked: &Slots, lock: &mut Lock) -> Result<()> {
-        let mut used = Slots::new();
-        let (conditions, inputs) = match &node.kind {
-            Kind::Filter(conditions) => (&conditions[..], &node.inputs[..]),
-            Kind::Barrier => {
-                let later = std::mem::take(&mut lock.recheck);
-                gather(&node.inputs[0], locked, lock)?;
-                lock.recheck.extend(later);
-                return Ok(());
-            }
-            Kind::Join(join) if join.kind == JoinKind::Inner => {
-                (&join.conditions[..], &node.inputs[..])
-            }
-            Kind::Join(join) => {
-                let (kept, nullable) = node.inputs.split_at((join.kind == JoinKind::Left).into());
-                if nullable.iter().any(|side| !side.filled().is_disjoint(locked)) {
-                    bail!(
-                        FEATURE_NOT_SUPPORTED,
-                        "FOR UPDATE cannot be applied to the nullable side of an outer join"
-                    );
-                }
-                node.kind.add_read_to(&mut used);
-                used.extend(nullable.iter().flat_map(Node::outer_slots));
-                (&[][..], kept)
-            }
-            _ => {
-                used = node.outer_slots();
-                (&[][..], &[][..])
-            }
-        };
-        lock.fragile.extend(used.intersection(locked));
-        lock.recheck.extend(conditions.iter().filter(|it| it.reads_any(locked)).cloned());
-        inputs.iter().try_for_each(|input| gather(input, locked, lock))
-    }
-
-    let locked = targets.iter().flat_map(|target| target.of.all()).collect();
     let batched = batched && targets.iter().all(|target| target.wait == WaitPolicy::Wait);
     let mut lock = Lock {
         targets,
         recheck: Vec::new(),
-        fragile: Vec::new(),
+        redo: Vec::new(),
         batched,
         input_has_effects: false,
         is_for_writing: false,
@@ -454,7 +422,7 @@ pub fn lock_over(input: &Node, targets: Vec<LockTarget>, batched: bool) -> Resul
         only_row: None,
         forecast: None,
     };
-    gather(input, &locked, &mut lock)?;
+    lock.repeat_all(input)?;
     Ok(lock)
 }
 

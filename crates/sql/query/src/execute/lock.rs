@@ -18,6 +18,7 @@ use super::run::Run;
 use crate::Host;
 use crate::expr::{Expr, Slot};
 use crate::node::{Lock, LockTarget, Node, TableSlots};
+use crate::redo::Redo;
 
 const MAX_BATCH_ROWS: usize = MAX_LISTED_KEYS;
 /// A transaction that spills has many rows to go, and would spend most of its time waiting.
@@ -51,6 +52,7 @@ impl<'p> LockRows<'p> {
     pub fn new(node: &'p Node, lock: &'p Lock, run: &mut Run<'p>) -> Self {
         let carried = &node.inputs[0].carried;
         let targets = lock.targets.iter().flat_map(|target| target.of.all());
+        let derived = lock.redo.iter().flat_map(Redo::filled);
         let is_batched = lock.batched && !run.is_read_in_part;
         LockRows {
             unstarted: Some(node).filter(|_| is_batched),
@@ -60,7 +62,7 @@ impl<'p> LockRows<'p> {
             carried,
             saved: Rows::new(carried.len(), run.reservation()),
             position: 0,
-            overwritten: targets.chain(carried.iter().copied()).collect(),
+            overwritten: targets.chain(carried.iter().chain(derived).copied()).collect(),
             newest: Vec::new(),
             batch_rows: if is_batched { MAX_BATCH_ROWS } else { 1 },
             ruled_out: Vec::new(),
@@ -108,6 +110,7 @@ impl<'p> LockRows<'p> {
             self.batch_rows =
                 if transaction.has_spilled() { MAX_SPILLING_BATCH_ROWS } else { MAX_BATCH_ROWS };
             for (target, keys) in self.lock.targets.iter().zip(&keys) {
+                run.view.clear_doubts(keys).await?;
                 transaction.lock_ahead(keys, target.mode).await?;
                 // It keeps fewer if the rows are wide.
                 let kept = keys.iter().take_while(|at| transaction.lock_held(at).is_some()).count();
@@ -134,7 +137,6 @@ impl<'p> LockRows<'p> {
 
     /// Locks the rows whose keys are in the slots. Returns whether they still count.
     async fn lock_current(&self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
-        let used: Vec<_> = run.read(&self.lock.fragile).collect();
         // The key of each row that has changed.
         let mut changed = Vec::new();
         for (number, target) in self.lock.targets.iter().enumerate() {
@@ -176,11 +178,7 @@ impl<'p> LockRows<'p> {
         if changed.is_empty() {
             return Ok(true);
         }
-        let fragile = &self.lock.fragile;
-        if !run.read(fragile).eq(used) || changed.iter().any(|key| fragile.contains(key)) {
-            return Err(EngineError::ConcurrentUpdate.into());
-        }
-        recheck(&self.lock.recheck, &changed, run, host).await
+        recheck(&self.lock.recheck, &self.lock.redo, &changed, run, host).await
     }
 }
 
@@ -247,6 +245,7 @@ pub async fn has_left(
 /// but as in PostgreSQL a newer version has another: none that the statement can have read.
 pub async fn recheck<'p>(
     conditions: &[Expr],
+    steps: &[Redo],
     changed_keys: &[Slot],
     run: &mut Run<'p>,
     host: &mut dyn Host,
@@ -256,9 +255,28 @@ pub async fn recheck<'p>(
         let after_all = [&[u8::MAX; Key::MAX_BYTES][..], key.as_bytes()?].concat();
         run.slots[slot.0] = Value::Bytea(after_all[..].into());
     }
-    let holds = run.all_hold(host, conditions).await;
+    let holds =
+        async { Ok(run.all_hold(host, conditions).await? && redo(steps, run, host).await?) }.await;
     run.write(changed_keys, &keys);
     holds
+}
+
+/// Returns whether no step has failed.
+async fn redo(steps: &[Redo], run: &mut Run<'_>, host: &mut dyn Host) -> Result<bool> {
+    for step in steps {
+        match step {
+            Redo::Keep(slots) if run.read(slots).all(|value| value.is_null()) => return Ok(false),
+            Redo::Check(condition) if !run.evaluate(host, condition).await?.is_true() => {
+                return Ok(false);
+            }
+            Redo::Compute(slot, expr) => run.slots[slot.0] = run.evaluate(host, expr).await?,
+            Redo::Outer { steps, slots } if !Box::pin(redo(steps, run, host)).await? => {
+                run.clear(slots)
+            }
+            _ => {}
+        }
+    }
+    Ok(true)
 }
 
 /// FOR KEY SHARE holds up no update that leaves the keys alone, so it does not show one either. If it

@@ -320,7 +320,7 @@ impl<'p> Writing<'p> {
                     load(of, &row, run)?;
                     match chosen {
                         _ if changed && !is_newest => {
-                            let holds = recheck(&merge.on, &[of.key()], run, host).await?;
+                            let holds = recheck(&merge.on, &[], &[of.key()], run, host).await?;
                             (matched, is_newest) = (holds, true);
                         }
                         Some(Action::Update(assignments)) => {

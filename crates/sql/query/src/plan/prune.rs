@@ -3,6 +3,7 @@
 use crate::expr::{Expr, Slots};
 use crate::node::{Kind, Node};
 use crate::parse::with_room;
+use crate::redo::Redo;
 
 /// `needed` has all that is read above the node, whoever fills it.
 pub fn prune(node: &mut Node, needed: &Slots) {
@@ -20,6 +21,7 @@ pub fn prune(node: &mut Node, needed: &Slots) {
                 let mut parts = call.arguments.iter().chain(&call.filter).chain(order);
                 needed.contains(&call.output) || parts.any(Expr::is_volatile)
             }),
+            Kind::Lock(lock) => Redo::prune(&mut lock.redo, &mut needed.clone()),
             _ => {}
         }
         node.carried = needed.intersection(&node.filled()).copied().collect();
@@ -39,8 +41,7 @@ pub fn prune(node: &mut Node, needed: &Slots) {
             }
             // The lock itself brings every column of its rows.
             Kind::Lock(lock) => below.retain(|slot| {
-                lock.fragile.contains(slot)
-                    || !lock.targets.iter().any(|target| target.of.columns().contains(&slot.0))
+                !lock.targets.iter().any(|target| target.of.columns().contains(&slot.0))
             }),
             Kind::Join(_) => {
                 prune(&mut node.inputs[1], &below);

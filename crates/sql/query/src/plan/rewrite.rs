@@ -7,6 +7,7 @@ use super::{Demand, prune, simplify};
 use crate::expr::{Expr, Operation, Slot, Slots};
 use crate::node::{Aggregate, Estimate, JoinKind, Kind, Node, SortKey, Subquery, SubqueryForm};
 use crate::parse::with_room;
+use crate::redo::Redo;
 
 /// Each makes the tree deeper, which a flat list of conditions must not do without bound.
 const MAX_JOINS_FROM_A_FILTER: usize = 64;
@@ -102,10 +103,7 @@ impl Planner<'_> {
                 self.filtered(unordered(passing(Kind::Distinct(keys), input)), above)
             }
             Kind::Lock(mut lock) => {
-                let is_locked = |slot| lock.targets.iter().any(|target| target.of.contains(slot));
-                let concerned: Vec<_> =
-                    conditions.iter().filter(|it| it.reads(is_locked)).cloned().collect();
-                lock.recheck.extend(concerned);
+                conditions.iter().for_each(|it| lock.repeat(Redo::Check(it.clone())));
                 let input = self.plan(node.inputs.remove(0), conditions, &demand.unordered());
                 unordered(passing(Kind::Lock(lock), input))
             }
