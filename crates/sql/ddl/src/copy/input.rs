@@ -209,7 +209,9 @@ impl CopyIn {
                 bail!(BAD_COPY_FILE_FORMAT, "COPY file signature not recognized")
             }
             // No line at all is no header either.
-            (Stage::Header, _) if self.pending.is_empty() => self.check_header(b"")?,
+            (Stage::Header, _) if self.pending.is_empty() => {
+                self.check_header(b"").map_err(|error| error.with_hint("The file is empty."))?
+            }
             _ if self.stage == Stage::Ended || self.pending.is_empty() => {}
             (_, Syntax::Csv) => bail!(BAD_COPY_FILE_FORMAT, "unterminated CSV quoted field"),
             _ => bail!(BAD_COPY_FILE_FORMAT, "unexpected EOF in COPY data"),
@@ -346,10 +348,17 @@ impl CopyIn {
 
     fn likely_cause(&self, error: &SqlError) -> Option<&'static str> {
         let first = self.fields.iter().next().flatten().unwrap_or_default();
+        let is_unsplit = self.fields.len() == 1 && self.columns.len() > 1;
         match error.state {
             SqlState::CHARACTER_NOT_IN_REPERTOIRE | SqlState::UNTRANSLATABLE_CHARACTER => Some(
                 "Name the file's encoding, as in ENCODING 'WIN1252'. Convert UTF-16 to UTF-8 first.",
             ),
+            _ if is_unsplit && first.trim_ascii().is_empty() => {
+                Some("The line is empty. A file may have no blank lines, even at its end.")
+            }
+            _ if is_unsplit && first.iter().any(|byte| b";,|\t".contains(byte)) => {
+                Some("The line is one field. Name the file's delimiter, as in DELIMITER ';'.")
+            }
             _ if self.line_number == 1 && first.starts_with(BYTE_ORDER_MARK) => {
                 Some("The file begins with a byte order mark. Save it without one.")
             }

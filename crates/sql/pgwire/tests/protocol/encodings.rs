@@ -167,6 +167,23 @@ fn a_file_without_a_header_does_not_match() {
 }
 
 #[test]
+fn an_error_names_the_likely_fault_of_a_file() {
+    let server = TestServer::start();
+    let mut client = server.connect();
+    client.query("CREATE TABLE staging (id int, payee text)").lines();
+    for (file, hint) in [
+        (&b""[..], "file is empty"),
+        (b"id;payee\n1;a\n", "DELIMITER"),
+        (b"id,payee\n1,a\n\n", "blank lines"),
+        (b"id,payee\n1,\xe9\n", "ENCODING"),
+        (b"\xff\xfei\0d\0\n\0", "UTF-16"),
+    ] {
+        client.query("COPY staging FROM STDIN (FORMAT csv, HEADER match)").message(b'd', file);
+        assert!(contains(&bodies(client.message(b'c', &[]), b'E'), hint.as_bytes()), "{hint}");
+    }
+}
+
+#[test]
 fn a_header_may_follow_a_byte_order_mark() {
     let server = TestServer::start();
     let mut client = server.connect();
