@@ -8,6 +8,6 @@ operator only as `OPERATOR(public.=)`. The same held for the overloads that `cit
 When a definition is printed for a path that lacks an extension's schema, it is now bound, and each such use gets the schema (`ddl/src/extension_names.rs`). IN, BETWEEN and comparisons of rows are written
 out first. Doing it then, and not when it is stored, also mends the definitions that exist. Such names are now also read: `public.max(citext)` and `OPERATOR(public.%)` were not found, even in PostgreSQL's own dumps.
 
-NULLIF, IS DISTINCT FROM, `CASE x WHEN` and USING have no place for a schema. PostgreSQL's own dump leaves those as they are, and so does ours.
+NULLIF, IS DISTINCT FROM, `CASE x WHEN` and USING have no place for a schema. They are [another bug](dump-compares-citext-as-text.md).
 
 Test: `dumps::a_dump_keeps_the_order_of_definitions_the_names_of_columns_and_the_operators_of_extensions`.

@@ -77,6 +77,14 @@ impl Ddl<'_> {
         for (place, text, _) in spelled.texts_mut() {
             // Each round takes the outermost uses, and the next finds those inside.
             while let Some(meaning) = (Setting { holder, place, environment }).meaning_of(text)? {
+                // Another extension's `=` has no stand-in, so PostgreSQL refuses that by itself.
+                if meaning.joined_by.contains(&"citext") && schema_of("citext").is_some() {
+                    let what =
+                        format_args!("dumping a USING or NATURAL JOIN of citext, as in {text},");
+                    return Err(SqlError::unsupported(what).with_hint(
+                        "It would be restored to compare text. Write the join with ON.",
+                    ));
+                }
                 let uses = meaning.of_extensions.iter();
                 let uses =
                     Vec::from_iter(uses.filter_map(|&(at, name)| Some((at, schema_of(name)?))));
@@ -157,6 +165,8 @@ impl Round<'_> {
             match (kind.as_str(), used.zip(at)) {
                 ("AExpr", Some((&(_, schema), at))) => self.operation(node, at, schema)?,
                 ("SubLink", Some((&(_, schema), at))) => self.sublink(node, at, schema)?,
+                ("CaseExpr", Some(_)) => self.case(node)?,
+                ("ResTarget", _) => self.keep_name(node)?,
                 ("FuncCall", Some((&(_, schema), at))) if items(&node["funcname"]).len() == 1 => {
                     let start = self.tokens.span(at, at).start;
                     self.edits.push((start..start, format!("{schema}.")));
@@ -175,6 +185,11 @@ impl Round<'_> {
         let Some((symbol, operator)) = qualified(&node["name"], schema) else { return Some(()) };
         let kind = AExprKind::try_from(node["kind"].as_i64()? as i32).ok()?;
         let (left, right) = (&node["lexpr"], &node["rexpr"]);
+        if kind == AexprNullif {
+            let (own, other) = (self.operand(left)?, self.operand(right)?);
+            let text = format!("CASE WHEN {own} = {other} THEN NULL ELSE {own} END");
+            return self.replace(at..self.tokens.closing(at + 1)? + 1, &text);
+        }
         // A list, and the call that ESCAPE or SIMILAR TO stands for, are not written as expressions.
         let implied =
             Some(&right["node"]["FuncCall"]).filter(|it| it["location"] == node["location"]);
@@ -216,10 +231,56 @@ impl Round<'_> {
             (AexprNotBetweenSym, [low, high]) => {
                 format!("NOT ({} OR {})", within(low, high), within(high, low))
             }
-            // PostgreSQL's own dump has no way to give NULLIF or IS DISTINCT FROM a schema either.
-            _ => return Some(()),
+            (AexprDistinct | AexprNotDistinct, [other]) => {
+                let same = match (fields_of(left), fields_of(right)) {
+                    ([], _) | (_, []) => {
+                        format!("{own} = {other} OR {own} IS NULL AND {other} IS NULL")
+                    }
+                    (left, right) => {
+                        let pairs = self.operands(left)?.into_iter().zip(self.operands(right)?);
+                        let same = |(left, right)| format!("{left} IS NOT DISTINCT FROM {right}");
+                        Vec::from_iter(pairs.map(same)).join(" AND ")
+                    }
+                };
+                format!("({same}) IS {}TRUE", if kind == AexprDistinct { "NOT " } else { "" })
+            }
+            _ => return None,
         };
         self.replace(whole, &text)
+    }
+
+    /// Writes `CASE x WHEN y` as `CASE WHEN x = y`.
+    fn case(&mut self, node: &Json) -> Option<()> {
+        let (Range { start, end }, own) = (self.extent(&node["arg"])?, self.operand(&node["arg"])?);
+        // With its brackets, it is all that lies between CASE and WHEN.
+        let start = (0..start).rfind(|&it| self.tokens.is(it, Token::Case))? + 1;
+        let end = (end..self.tokens.indexes().end).find(|&it| self.tokens.is(it, Token::When))?;
+        self.edits.push((self.tokens.span(start, end - 1), String::new()));
+        for value in items(&node["args"]).iter().map(|arm| &arm["node"]["CaseWhen"]["expr"]) {
+            self.replace(self.extent(value)?, &format!("{own} = {}", self.operand(value)?))?;
+        }
+        Some(())
+    }
+
+    /// A column that is named after a NULLIF gets that name before the NULLIF is written out.
+    fn keep_name(&mut self, target: &Json) -> Option<()> {
+        let mut value = &target["val"]["node"];
+        while let Some(around) = value.get("TypeCast").or(value.get("CollateClause")) {
+            value = &around["arg"]["node"];
+        }
+        let call = &value["AExpr"];
+        if target["name"] == ""
+            && call["kind"] == AExprKind::AexprNullif as i32
+            && self.uses.iter().any(|it| call["location"] == it.0)
+        {
+            let mut end = self.extent(&target["val"])?.end;
+            // Those around all of it are no part of its extent.
+            let start = self.tokens.at(target["location"].as_i64()? as i32)?;
+            end = self.tokens.balanced(start..end)?.end;
+            let place = self.tokens.span(end - 1, end - 1).end;
+            self.edits.push((place..place, " AS \"nullif\"".to_owned()));
+        }
+        Some(())
     }
 
     fn sublink(&mut self, node: &Json, at: usize, schema: &str) -> Option<()> {

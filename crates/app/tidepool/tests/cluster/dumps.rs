@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
 use tidepool_testbed::postgres::NoTls;
-use tidepool_testbed::{Client, Cluster, Postgres, repository, rows, sqlstate, succeed};
+use tidepool_testbed::{Client, Cluster, Postgres, fail, repository, rows, sqlstate, succeed};
 
 use crate::copies::side_by_side;
 use crate::start;
@@ -147,4 +147,18 @@ fn a_dump_keeps_the_order_of_definitions_the_names_of_columns_and_the_operators_
     }
     let policy = "SELECT qual LIKE '%OPERATOR(public.~~)%' FROM pg_policies";
     assert_eq!(rows(heir, &format!("SET search_path = ''; {policy}")), ["t"]);
+}
+
+#[test]
+fn a_join_that_would_come_back_comparing_text_fails_the_dump() {
+    let cluster = start("--nodes 1");
+    rows(
+        &mut cluster.connect(0),
+        "CREATE EXTENSION citext; CREATE TABLE people (id int, email citext);
+         CREATE VIEW by_id AS SELECT 1 AS one FROM people a JOIN people b USING (id)",
+    );
+    succeed(&mut cluster.command("pg_dump"));
+    let twins = "CREATE VIEW twins AS SELECT 1 AS one FROM people a JOIN people b USING (email)";
+    rows(&mut cluster.connect(0), twins);
+    assert!(fail(&mut cluster.command("pg_dump")).contains("Write the join with ON"));
 }

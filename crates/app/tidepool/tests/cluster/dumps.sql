@@ -76,6 +76,14 @@ CREATE VIEW compared AS
         NOT country = 'KP' IS TRUE AS negated, strpos(country, 'P') AS place, replace(country, 'K', '-') AS replaced, is_listed(country),
         ARRAY[country] && ARRAY['KP']::citext[] AS overlapping, country || '!' AS exclaimed
     FROM customers;
+CREATE VIEW unqualified AS
+    SELECT nullif(country, 'KP'), (SELECT (nullif(name, 'A'))::text) AS inner_name, coalesce(nullif(nullif(country, 'NO'), 'Kp'), '-') AS nested,
+        country IS DISTINCT FROM 'KP' AS differs, nullif(name, 'A') IS NOT DISTINCT FROM nullif(country, 'Kp') AS both_null,
+        (country, 1) IS NOT DISTINCT FROM ('Kp', 1) AS same_pair, country IS DISTINCT FROM NULL AS is_there,
+        CASE country WHEN 'KP' THEN 1 WHEN (CASE name WHEN 'C' THEN 'NO' END)::citext THEN 2 END, CASE (name) WHEN 'b' THEN nullif(name, 'b') ELSE 'x' END AS bracketed
+    FROM customers;
+CREATE VIEW named_by_nullif AS SELECT it.nullif IS NULL AS is_null FROM (SELECT (nullif(country, 'KP'))::text FROM customers) it;
+CREATE UNIQUE INDEX ON customers (nullif(name, 'A')) WHERE country IS DISTINCT FROM 'kP';
 CREATE VIEW extremes AS SELECT min(name), max(name), count(*) FILTER (WHERE country = 'KP') FROM customers;
 CREATE MATERIALIZED VIEW neighbours AS SELECT a.name, b.name AS other FROM customers a JOIN customers b ON a.country = b.country AND a.name < b.name;
 

@@ -496,3 +496,14 @@ fn a_dump_restores_in_parallel() {
         it.assert_same("SELECT count(*) FROM postings");
     }
 }
+
+#[test]
+fn an_import_keeps_comparing_citext_where_a_dump_names_no_operator() {
+    let it = Move::new(
+        "CREATE EXTENSION citext; CREATE TABLE pairs (one citext, other citext); INSERT INTO pairs VALUES ('x', 'X');
+         CREATE VIEW compared AS SELECT nullif(one, other), one IS DISTINCT FROM other AS differs, CASE one WHEN other THEN 1 END,
+             (SELECT count(*) FROM pairs JOIN (SELECT other AS one FROM pairs) b USING (one)) FROM pairs",
+    );
+    it.warnings(&[]);
+    it.assert_same("TABLE compared");
+}

@@ -99,6 +99,22 @@ fn pg_dump_is_the_way_back_out() {
     assert_alike(&mut cluster.connect(1), &mut postgres.connect("postgres"));
 }
 
+#[test]
+fn the_manuals_way_out_keeps_owners_and_settings() {
+    let (postgres, cluster) = (Postgres::start(), start("--nodes 1"));
+    rows(
+        &mut cluster.connect(0),
+        "CREATE ROLE staff; CREATE USER clerk IN ROLE staff; ALTER DATABASE tidepool SET TimeZone = 'Asia/Tokyo';
+         CREATE FUNCTION who() RETURNS text SECURITY DEFINER RETURN current_user; ALTER FUNCTION who OWNER TO clerk",
+    );
+    for dump in ["pg_dumpall --roles-only", "pg_dump --create tidepool"] {
+        let line = format!("{dump} | psql -X -v ON_ERROR_STOP=1 {}", postgres.url("postgres"));
+        succeed(cluster.command("bash").args(["-o", "pipefail", "-c", &line]));
+    }
+    let kept = "SELECT who(), pg_has_role('clerk', 'staff', 'MEMBER'), current_setting('TimeZone')";
+    assert_eq!(rows(&mut postgres.connect("tidepool"), kept), ["clerk|t|Asia/Tokyo"]);
+}
+
 /// One of each kind of change that a source's log can hold.
 fn change(number: u32) -> String {
     let (account, customer) = (1 + number * 37 % 5000, 10 + number % 400);

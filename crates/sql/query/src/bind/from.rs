@@ -550,6 +550,7 @@ impl<'a> Binder<'a> {
             [&left, &right].into_iter().try_for_each(|column| self.note_read(column))?;
             [&left, &right].into_iter().for_each(|column| self.note_implied(column));
             columns.push(self.merged_column(kind, &left, &right)?);
+            self.note_using(&left.value.data_type, &right.value.data_type);
             conditions.push(self.test("=", left.value, right.value)?);
         }
         if let Some(alias) = &join.join_using_alias {

@@ -30,6 +30,8 @@ pub struct Meaning {
     pub literals: Vec<(Text, Type, Value)>,
     /// Where an extension's operator is used, or its overload of a built-in, and which extension's.
     pub of_extensions: Vec<(i32, &'static str)>,
+    /// The extensions whose `=` a USING or a NATURAL JOIN stands for.
+    pub joined_by: Vec<&'static str>,
     /// For each statement of the text.
     pub resolutions: Vec<Resolution>,
 }
@@ -336,6 +338,13 @@ impl Binder<'_> {
     ) {
         if let Some(meaning) = self.own_meaning().filter(|_| location >= 0) {
             meaning.of_extensions.extend(name().map(|name| (location, name)));
+        }
+    }
+
+    pub(super) fn note_using(&mut self, left: &Type, right: &Type) {
+        if let Some(meaning) = self.own_meaning() {
+            let equals = tidepool_types::Function::operator("=", Some(left), right);
+            meaning.joined_by.extend(equals.ok().and_then(|it| it.extension()));
         }
     }
 

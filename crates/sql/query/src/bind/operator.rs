@@ -180,6 +180,7 @@ impl Binder<'_> {
         let mut tests = Vec::new();
         for (left, right) in left.into_iter().zip(right) {
             let equals = Function::operator("=", Some(&left.data_type), &right.data_type)?;
+            self.note_operator(|| equals.extension());
             let operands = self.coerce_all(vec![left, right], &equals.arguments)?;
             tests.push(Operation::Same(Box::new(operation_of(equals))).of(operands));
         }

@@ -203,6 +203,8 @@ impl Binder<'_> {
         for arm in each!(case.args, CaseWhen) {
             let mut test = self.expression(required(&arm.expr)?)?;
             if let Some(operand) = &operand {
+                self.written =
+                    Some(super::operator::Written { location: case.location, has_schema: false });
                 test = self.operator("=", Some(operand.clone()), test)?;
             }
             conditions.push(self.expect(test, &Type::Bool, "CASE/WHEN")?);
