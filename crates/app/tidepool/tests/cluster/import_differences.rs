@@ -507,3 +507,25 @@ fn an_import_keeps_comparing_citext_where_a_dump_names_no_operator() {
     it.warnings(&[]);
     it.assert_same("TABLE compared");
 }
+
+#[test]
+fn an_ordinary_role_can_import_and_is_told_what_it_cannot_see() {
+    let setup =
+        "CREATE USER bank; CREATE TABLE rates AS SELECT 1 AS id; ALTER TABLE rates OWNER TO bank";
+    on_both(setup, |it| {
+        alter_system(&it, &["TimeZone = 'Asia/Tokyo'"]);
+        let import = it.import(&[]);
+        let arguments =
+            import.get_args().map(|it| it.to_str().unwrap().replace("//postgres@", "//bank@"));
+        let mut as_bank = Command::new(import.get_program());
+        as_bank.args(arguments).envs(import.get_envs().filter_map(|it| Some((it.0, it.1?))));
+        it.source("ALTER ROLE bank SET TimeZone = UTC");
+        assert_names(
+            &fail(&mut as_bank),
+            &["the server's setting TimeZone", "only a superuser can see"],
+        );
+        it.source("ALTER ROLE bank RESET TimeZone");
+        succeed(&mut as_bank);
+        it.assert_same("TABLE rates; SHOW TimeZone");
+    });
+}

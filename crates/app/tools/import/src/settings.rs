@@ -122,7 +122,8 @@ fn of_server(
 
     // What suits PostgreSQL's server, such as its `work_mem`, need not suit a node.
     let tuning = found.extract_if(.., |it| is_tuning(&it.0)).map(|it| it.0);
-    let tuning = Vec::from_iter(tuning.filter(|it| it != "lc_messages"));
+    // These two are set on every server, by no one's choice.
+    let tuning = Vec::from_iter(tuning.filter(|it| it != "lc_messages" && it != "max_stack_depth"));
     if !tuning.is_empty() {
         let names = tuning.join(", ");
         differences
