@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 417: 382 fixed, 9 refused, 14 left, 12 no bug.
+Of 417: 383 fixed, 9 refused, 14 left, 11 no bug.
 
 ## backups
 
@@ -201,7 +201,7 @@ Of 417: 382 fixed, 9 refused, 14 left, 12 no bug.
 | security | [An import gave roles rights that they lacked at the source](import-widens-createrole.md) | fixed |
 | security | [The tools ran a role's function in place of the system's](tools-trust-search-path.md) | fixed |
 | wrong | [An index on `text || date` was accepted, though its keys depend on DateStyle](concatenation-is-not-immutable.md) | fixed |
-| wrong | [After a dump, NULLIF and its like compared `citext` as `text`](dump-compares-citext-as-text.md) | no bug |
+| wrong | [After a dump, NULLIF and its like compared `citext` as `text`](dump-compares-citext-as-text.md) | fixed |
 | wrong | [A dump made domains, views and procedures before what they need](dump-is-out-of-order.md) | fixed |
 | wrong | [In a dump, `citext` turned case-sensitive, and what used `hstore` or `ltree` was lost](dump-loses-the-operators-of-extensions.md) | fixed |
 | wrong | [A dump lost a procedure that says ON CONFLICT ON CONSTRAINT](dump-lost-a-procedure-that-names-a-constraint.md) | fixed |
