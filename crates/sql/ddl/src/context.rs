@@ -27,6 +27,8 @@ pub struct Ddl<'a> {
     pub followed: usize,
     /// See [`Self::rearranging`].
     pub is_rearranging: bool,
+    /// The columns that the statement has added and no row has a field for, each with its table's tree.
+    pub unfilled: Vec<(tidepool_base::TreeId, u16)>,
 }
 
 /// What a name in a statement stands for.
@@ -48,6 +50,7 @@ impl<'a> Ddl<'a> {
             notices: Vec::new(),
             followed: host.catalog_session().step_count(),
             is_rearranging: false,
+            unfilled: Vec::new(),
             host,
         }
     }

@@ -72,12 +72,17 @@ impl Ddl<'_> {
                 domain.not_null = true;
             }
             ("C", Some(NodeEnum::Constraint(constraint))) => {
-                refuse(constraint.skip_validation, "a domain's check that is NOT VALID")?;
                 let check = self.add_domain_check(&mut domain, constraint).await?;
-                self.validate_domain(&domain, Some(&check)).await?;
+                if check.validated {
+                    self.validate_domain(&domain, Some(&check)).await?;
+                }
             }
             (action, _) => match domain.checks.iter().position(|it| it.name == statement.name) {
                 Some(position) if action == "X" => _ = domain.checks.remove(position),
+                Some(position) if !domain.checks[position].validated => {
+                    self.validate_domain(&domain, Some(&domain.checks[position])).await?;
+                    domain.checks[position].validated = true;
+                }
                 Some(_) => {}
                 None => {
                     let (check, name) = (&statement.name, &domain.name);
@@ -150,7 +155,8 @@ impl Ddl<'_> {
             name => name.to_owned(),
         };
         let id = self.session.new_id().await?;
-        let check = Check { id, name, expression, reads: vec![0], validated: true, comment: None };
+        let validated = !written.skip_validation;
+        let check = Check { id, name, expression, reads: vec![0], validated, comment: None };
         domain.checks.push(check.clone());
         domain.checks.sort_by(|left, right| left.name.cmp(&right.name));
         Ok(check)

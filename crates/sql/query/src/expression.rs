@@ -181,6 +181,16 @@ impl Expression {
         self.expr == other.expr && self.data_type.same_as(&other.data_type)
     }
 
+    /// If it is only a column of its table's row with some casts: those, from the column outward.
+    pub fn casts_of(&self, column: u16) -> Option<Vec<&tidepool_types::Cast>> {
+        let (mut expr, mut casts) = (&self.expr, Vec::new());
+        while let (Expr::Apply(crate::expr::Operation::Cast(cast), _), [inner]) = (expr, expr.arguments()) {
+            casts.insert(0, &**cast);
+            expr = inner;
+        }
+        (expr.as_slot()?.0 == usize::from(column)).then_some(casts)
+    }
+
     pub fn data_type(&self) -> &Type {
         &self.data_type
     }

@@ -216,6 +216,9 @@ pub trait Host {
         self.environment().viewer.role
     }
 
+    /// Tells a client whose `client_min_messages` is `debug`.
+    fn debug(&self, _message: std::fmt::Arguments<'_>) {}
+
     /// Others see it until the statement ends.
     fn show_progress(&self, _progress: IndexProgress) {}
 

@@ -370,6 +370,10 @@ impl Host for Session {
         Box::pin(self.give_up_rerun())
     }
 
+    fn debug(&self, message: std::fmt::Arguments<'_>) {
+        self.notice(Severity::Debug, &tidepool_types::sql_error!(SUCCESSFUL_COMPLETION, "{message}"));
+    }
+
     fn show_progress(&self, progress: tidepool_query::IndexProgress) {
         self.activity.lock().index_progress = Some(progress);
     }

@@ -31,6 +31,7 @@ mod regression;
 mod resolve;
 mod search;
 mod template;
+mod recast;
 mod types;
 mod value;
 
@@ -59,5 +60,6 @@ pub use numeric::Numeric;
 pub use pattern::IN_ASCII;
 pub use pattern::PatternCache;
 pub use resolve::{Family, Match, Parameter, Signature, choose, common_type};
+pub use recast::Unchanged;
 pub use types::{Category, EnumLabel, EnumType, Oid, RecordType, Type, Typmod};
 pub use value::{Interval, ObjectName, Record, Text, Value};

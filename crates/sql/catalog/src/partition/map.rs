@@ -31,15 +31,18 @@ pub struct PartitionMap {
     /// In ascending order.
     moduli: Vec<u32>,
     default: Option<ObjectId>,
+    listed: Vec<(tidepool_base::Row, ObjectId)>,
 }
 
 /// What a statement's conditions say of one part of the key.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Restriction {
     /// It is one of these, which may include NULL.
     pub among: Option<Vec<Value>>,
     /// It compares so with each of these.
     pub bounds: Vec<(Comparison, Value)>,
+    /// It is not NULL, even if the others leave that open.
+    pub is_not_null: bool,
 }
 
 impl PartitionMap {
@@ -51,6 +54,7 @@ impl PartitionMap {
             buckets: BTreeMap::new(),
             moduli: Vec::new(),
             default: None,
+            listed: Vec::new(),
         };
         for table in partitions {
             table.partition.iter().for_each(|partition| map.add(table.id, &partition.bound));
@@ -68,10 +72,18 @@ impl PartitionMap {
                 }
             }
             _ => {
+                if let PartitionBound::List(values) = bound {
+                    self.listed.extend(values.iter().map(|value| (value.clone(), id)));
+                }
                 let ranges = self.ranges_of(bound).into_iter();
                 self.ranges.extend(ranges.map(|(start, end)| (start, (end, id))));
             }
         }
+    }
+
+    /// For LIST: each value, with its partition.
+    pub fn listed_values(&self) -> impl Iterator<Item = (Value, ObjectId)> {
+        self.listed.iter().map(|(value, id)| (decode(value, &self.types[0]), *id))
     }
 
     pub fn default_partition(&self) -> Option<ObjectId> {
@@ -117,27 +129,36 @@ impl PartitionMap {
                 Some(_) if self.strategy == Strategy::Hash => {
                     return self.buckets.values().copied().collect();
                 }
-                Some(next) => self.add_candidates_within(&prefix, &next.bounds, &mut found),
+                Some(_) => {
+                    self.add_candidates_within(&prefix, &restrictions[prefix.len()..], &mut found)
+                }
             }
         }
         found
     }
 
-    /// For the keys that start with `prefix`, and whose next part meets `bounds`.
+    /// For the keys that start with `prefix`, and whose other parts meet `rest`.
     fn add_candidates_within(
         &self,
         prefix: &[Value],
-        bounds: &[(Comparison, Value)],
+        rest: &[Restriction],
         found: &mut Vec<ObjectId>,
     ) {
         let (mut start, mut end) = (encode(prefix), after(encode(prefix)));
-        for (test, value) in bounds {
-            let at = encode(prefix.iter().chain([value]));
+        // No value lies below MINVALUE.
+        start.push(VALUE);
+        for (test, value) in &rest[0].bounds {
+            let mut at = encode(prefix.iter().chain([value]));
             match test {
                 Comparison::Less => end = end.min(at),
                 Comparison::LessOrEqual => end = end.min(after(at)),
                 Comparison::Greater => start = start.max(after(at)),
-                Comparison::GreaterOrEqual => start = start.max(at),
+                Comparison::GreaterOrEqual => {
+                    if rest.len() > 1 {
+                        at.push(VALUE);
+                    }
+                    start = start.max(at)
+                }
                 Comparison::Equal | Comparison::NotEqual => {}
             }
         }
@@ -145,8 +166,7 @@ impl PartitionMap {
             return;
         }
         // A key with a NULL in any part lies in the default partition, whatever its first parts are.
-        let is_never_null = !bounds.is_empty()
-            && prefix.len() + 1 == self.types.len()
+        let is_never_null = rest.iter().all(|it| it.is_not_null || !it.bounds.is_empty())
             && !prefix.iter().any(Value::is_null);
         let mut covered = start.clone();
         for (first, (last, id)) in self.overlapping(&start, &end) {

@@ -300,7 +300,7 @@ fn constraints(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
         catalog.domains().flat_map(|it| it.checks.iter().map(move |check| (it, check)))
     {
         row!(rows, oid: check.id, conname: &check.name, connamespace: domain.schema, contype: "c", contypid: domain.id);
-        fill!(rows, convalidated: true, conislocal: true, conbin: domain_check(&check.expression, false));
+        fill!(rows, convalidated: check.validated, conislocal: true, conbin: domain_check(&check.expression, false));
         fill!(rows, confupdtype: " ", confdeltype: " ", confmatchtype: " ");
     }
     for table in catalog.tables() {

@@ -43,6 +43,7 @@ impl Ddl<'_> {
             self.session.put(table);
             return Ok(());
         }
+        self.host.debug(format_args!("rewriting table \"{}\"", table.name));
         let layout = self.layout_for_rewriting(&table, &conversion)?;
         // A column's own sequence was checked when it was bound, and gives the same to any role.
         let is_default_called = matches!(conversion, Conversion::Default(at)

@@ -85,7 +85,7 @@ impl TableRows {
             batch: RowBatch::default(),
             offset: 0,
         };
-        let scanning = Some(ddl.session.start_scanning(table.id));
+        let scanning = Some(ddl.start_scanning(table));
         TableRows { table: table.clone(), rows, values: Vec::new(), bytes: 0, scanning }
     }
 
@@ -108,7 +108,14 @@ impl Ddl<'_> {
             rows: TreeRows::new(self, table.tree),
             values: Vec::new(),
             bytes: 0,
-            scanning: Some(self.session.start_scanning(table.id)),
+            scanning: Some(self.start_scanning(table)),
         }
+    }
+
+    fn start_scanning(&self, table: &Table) -> Scanning {
+        if table.partitioning.is_none() && !self.session.is_blank_tree(&self.transaction, table.tree) {
+            self.host.debug(format_args!("reading table \"{}\"", table.name));
+        }
+        self.session.start_scanning(table.id)
     }
 }

@@ -75,11 +75,7 @@ impl Ddl<'_> {
             let old = self.table(id)?;
             let mut table = Table::clone(&old);
             table.columns.push(Column { not_null: false, grants: Vec::new(), ..column.clone() });
-            match column.missing.is_empty() && (column.default.is_some() || column.domain.is_some())
-            {
-                true => self.rewrite(&old, table, Conversion::Default(position)).await?,
-                false => self.session.put(table),
-            }
+            self.fill_new_column(&old, table).await?;
             if column.not_null {
                 self.set_not_null(id, position).await?;
             }
@@ -114,13 +110,10 @@ impl Ddl<'_> {
                 ast::ConstrType::ConstrPrimary => {
                     strings(&added.keys).into_iter().any(is_nullable_below)
                 }
-                ast::ConstrType::ConstrForeign
-                    if table.partitioning.is_some() && (is_only || added.skip_validation) =>
-                {
-                    let what = if is_only { "use ONLY for" } else { "add NOT VALID" };
+                ast::ConstrType::ConstrForeign if table.partitioning.is_some() && is_only => {
                     bail!(
                         WRONG_OBJECT_TYPE,
-                        "cannot {what} foreign key on partitioned table \"{}\"",
+                        "cannot use ONLY for foreign key on partitioned table \"{}\"",
                         table.name
                     )
                 }

@@ -59,7 +59,7 @@ impl<'t> Member<'t> {
             }
             (Member::ForeignKey(wanted), Member::ForeignKey(own)) => {
                 let (id, name, comment) = (own.id, own.name.clone(), own.comment.clone());
-                *own == ForeignKey { id, name, comment, ..wanted.clone() }
+                *own == ForeignKey { id, name, comment, validated: own.validated, ..wanted.clone() }
             }
             _ => false,
         }
@@ -146,6 +146,10 @@ impl Ddl<'_> {
             .filter(|it| old.exclusion(it.id()).is_none())
             .find(is_fit)
         {
+            // One that is NOT VALID will do, once it has been validated.
+            if let (Member::ForeignKey(_), own) = (member, own.id()) {
+                self.update_copy(member, id, own).await?;
+            }
             return Ok(own.id());
         }
         let mut table = Table::clone(&old);

@@ -126,13 +126,15 @@ impl Ddl<'_> {
         let mut counted = Table::clone(&*self.table(parent.id)?);
         counted.attachments += 1;
         self.session.put(counted);
-        if let Some(stray) = self.find_stray(id, below).await? {
+        if let Some(stray) = self.find_stray(id, below, TableLayout::proves_bounds).await? {
             return Err(violated("partition constraint of relation", &stray));
         }
         if let Some(default) = map.default_partition() {
             self.close(default).await?;
             let below = self.close_descendants(default).await?;
-            if let Some(stray) = self.find_stray(default, below).await? {
+            let newcomer = self.table(id)?;
+            let is_proved = |layout: &TableLayout| layout.proves_outside(&newcomer);
+            if let Some(stray) = self.find_stray(default, below, is_proved).await? {
                 return Err(violated("updated partition constraint for default partition", &stray));
             }
         }
@@ -179,14 +181,18 @@ impl Ddl<'_> {
         &mut self,
         top: ObjectId,
         below: Vec<ObjectId>,
+        is_proved: impl Fn(&TableLayout) -> bool,
     ) -> Result<Option<Arc<Table>>> {
         for id in below.into_iter().chain([top]) {
             let table = self.table(id)?;
-            if table.partitioning.is_some() {
+            if table.partitioning.is_some() || self.session.is_blank_tree(&self.transaction, table.tree) {
                 continue;
             }
             let all: Vec<u16> = table.live_columns().map(|column| column.0).collect();
             let layout = TableLayout::new(&self.environment(), &table, &all)?;
+            if is_proved(&layout) {
+                continue;
+            }
             let mut rows = self.rows_of(&table);
             while let Some((_, values)) = rows.next().await? {
                 if !layout.admits(self.host, values).await? {

@@ -2,12 +2,12 @@
 
 use tidepool_base::planted;
 use tidepool_catalog::{
-    Check, Collation, Column, ColumnDefault, IndexSource, ObjectId, Relation, Table,
+    Check, Collation, Column, ColumnDefault, Index, IndexSource, ObjectId, Relation, Table,
 };
 use tidepool_query::ast::ConstrType;
-use tidepool_query::{Expression, NodeEnum, Purpose, ast};
+use tidepool_query::{Expression, NodeEnum, Purpose, TableLayout, ast};
 use tidepool_types::{
-    Cast, CastContext, Category, Result, Type, Volatility, bail, quote_identifier, sql_error,
+    Cast, CastContext, Category, Result, Type, Unchanged, Value, Volatility, bail, quote_identifier, sql_error,
 };
 
 use super::position_of;
@@ -227,26 +227,13 @@ impl Ddl<'_> {
         let mut table = Table::clone(&*self.table(id)?);
         let position = position_of(&table, &written.colname)?;
         let not_null = std::mem::take(&mut table.columns[usize::from(position)].not_null);
-        let column = table.column(position);
-        let is_constant = match &column.default {
-            // Its checks, and perhaps its default, apply to each row.
-            _ if column.domain.is_some() => false,
-            Some(ColumnDefault::Expression(text)) => {
-                let default =
-                    self.compile_to_run(&table, text, Purpose::Default, &column.data_type)?;
-                let is_constant = default.volatility() != Volatility::Volatile;
-                if is_constant {
-                    let value = default.evaluate(self.host, &[]).await?;
-                    value.write_field(&mut table.columns[usize::from(position)].missing);
-                }
-                is_constant
+        if let Some(value) = self.common_value(&table, position).await? {
+            let column = &mut table.columns[usize::from(position)];
+            if column.default.is_some() || column.domain.is_some() {
+                value.write_field(&mut column.missing);
             }
-            default => default.is_none(),
-        };
-        match is_constant {
-            true => self.session.put(table.clone()),
-            false => self.rewrite(&old, table.clone(), Conversion::Default(position)).await?,
         }
+        self.fill_new_column(&old, table).await?;
         if not_null {
             self.set_not_null(id, position).await?;
         }
@@ -256,12 +243,55 @@ impl Ddl<'_> {
         Ok(())
     }
 
+    /// What a new column is in all old rows, unless each needs a value, or an error, of its own.
+    async fn common_value(&mut self, table: &Table, position: u16) -> Result<Option<Value>> {
+        let (catalog, column) = (self.catalog(), table.column(position));
+        let domain = column.domain.and_then(|id| catalog.domain(id));
+        let text = match &column.default {
+            Some(ColumnDefault::Expression(text)) => Some(text),
+            Some(_) => return Ok(None),
+            None => domain.and_then(|it| it.default.as_ref()),
+        };
+        let mut value = Value::Null;
+        if let Some(text) = text {
+            let default = self.compile_to_run(table, text, Purpose::Default, &column.data_type)?;
+            if default.volatility() == Volatility::Volatile {
+                return Ok(None);
+            }
+            value = default.evaluate(self.host, &[]).await?;
+        }
+        let Some(domain) = domain else { return Ok(Some(value)) };
+        for check in &domain.checks {
+            let test = self.compile(&domain.as_table(), &check.expression, Purpose::Check, Some(&Type::Bool))?;
+            // An empty table takes a default that its domain refuses.
+            let outcome = test.evaluate_now(std::slice::from_ref(&value), self.host.context());
+            if test.volatility() == Volatility::Volatile
+                || !matches!(outcome, Ok(Some(Value::Bool(true) | Value::Null)))
+            {
+                return Ok(None);
+            }
+        }
+        Ok((!domain.not_null || !value.is_null()).then_some(value))
+    }
+
+    /// Stores a definition that has one column more than `old`.
+    pub async fn fill_new_column(&mut self, old: &Table, table: Table) -> Result<()> {
+        let position = old.columns.len() as u16;
+        let column = table.column(position);
+        if column.missing.is_empty() && (column.default.is_some() || column.domain.is_some()) {
+            return self.rewrite(old, table, Conversion::Default(position)).await;
+        }
+        self.unfilled.push((table.tree, position));
+        self.session.put(table);
+        Ok(())
+    }
+
     pub async fn set_not_null(&mut self, id: ObjectId, position: u16) -> Result<()> {
         let mut table = Table::clone(&*self.table(id)?);
-        let column = table.column(position);
-        let is_filled = column.missing.fields().any(|field| field != tidepool_base::Field::Null);
-        let is_untouched = is_filled && self.is_new_column(id, position);
-        if !column.not_null && !is_untouched {
+        let is_known = table.column(position).not_null
+            || self.value_in_all_rows(&table, position).is_some_and(|it| !it.is_null())
+            || self.checks_rule_out_null(&table, position)?;
+        if !is_known {
             let mut rows = self.rows_of(&table);
             while let Some((_, values)) = rows.next().await? {
                 if values[usize::from(position)].is_null() {
@@ -274,20 +304,27 @@ impl Ddl<'_> {
         Ok(())
     }
 
-    /// Whether no row can have a field for the column yet.
-    fn is_new_column(&self, id: ObjectId, position: u16) -> bool {
+    fn checks_rule_out_null(&self, table: &Table, position: u16) -> Result<bool> {
+        let alone = Table { partition: None, partitioning: None, ..table.clone() };
+        let layout = TableLayout::for_own_query(&self.trusted_environment(), &alone.into())?;
+        Ok(layout.proves_not_null(position))
+    }
+
+    /// If the column is so new that no row can have a field for it yet.
+    pub(super) fn value_in_all_rows(&self, table: &Table, position: u16) -> Option<Value> {
         let committed = self.session.cache().last_seen();
-        committed.table(id).is_some_and(|old| {
-            let is_same_tree = self.table(id).is_ok_and(|now| now.tree == old.tree);
+        let is_untouched = committed.table(table.id).is_some_and(|old| {
             usize::from(position) >= old.columns.len()
-                && is_same_tree
+                && table.tree == old.tree
                 && !self.transaction.has_touched(old.tree)
-        })
+        });
+        let is_new = is_untouched || self.unfilled.contains(&(table.tree, position));
+        is_new.then(|| table.column(position).decode(None).ok())?
     }
 
     /// ALTER COLUMN TYPE, for all of a statement's columns at once. Each USING reads the row as it
     /// was in `original`, before the statement.
-    /// Returns whether the rows have new values. The caller checks the foreign keys.
+    /// Returns whether the columns' keys have changed. The caller checks the foreign keys.
     pub(super) async fn change_types(
         &mut self,
         original: &Table,
@@ -299,7 +336,7 @@ impl Ddl<'_> {
         }
         // Dropping the primary key has moved the rows, and left out the columns dropped with it.
         let source = if old.tree == original.tree { original } else { &old };
-        let (mut table, mut conversions, mut keeps_rows) = (Table::clone(&old), Vec::new(), true);
+        let (mut table, mut conversions, mut kept) = (Table::clone(&old), Vec::new(), Vec::new());
         for &(name, written) in changes {
             let position = position_of(&old, name)?;
             let (data_type, domain) = self.resolve_type(required(&written.type_name)?).await?;
@@ -320,43 +357,69 @@ impl Ddl<'_> {
                     "cannot specify USING when altering type of generated column"
                 );
             }
-            conversions.push((position, self.conversion(source, position, using, &data_type)?));
-            let cast =
-                Cast::find(&old.column(position).data_type, &data_type, CastContext::Assignment);
-            keeps_rows &=
-                using.is_none() && domain.is_none() && cast.is_some_and(|cast| cast.is_identity());
-            table.columns[usize::from(position)].data_type = data_type;
-            table.columns[usize::from(position)].domain = domain;
+            let conversion = self.conversion(source, position, using, &data_type)?;
+            let column = &mut table.columns[usize::from(position)];
+            (column.data_type, column.domain) = (data_type, domain);
+            kept.push((position, self.left_unchanged(&old, position, column, &conversion)));
+            conversions.push((position, conversion));
         }
-        let positions: Vec<u16> = conversions.iter().map(|conversion| conversion.0).collect();
-        for &position in &positions {
+        for &(position, _) in &kept {
             self.retype_default(&table, position).await?;
-            keeps_rows &= !self.retype_indexes(&mut table, position)?;
+            self.retype_indexes(&mut table, position)?;
         }
         for check in &table.checks {
             self.compile(&table, &check.expression, Purpose::Check, Some(&Type::Bool))?;
         }
+        let keeps = |wanted, columns: &[u16]| kept.iter().all(|it| it.1 >= wanted || !columns.contains(&it.0));
+        let positions = Vec::from_iter(kept.iter().map(|it| it.0));
+        let keeps_rows = keeps(Unchanged::Field, &positions) && keeps(Unchanged::Key, table.key_columns());
+        let is_kept = |index: &Index| {
+            let is_plain = index.texts().next().is_none() && !index.is_inverted();
+            keeps_rows && keeps(if is_plain { Unchanged::Key } else { Unchanged::Meaning }, &index.reads)
+        };
+        let rebuilt = Vec::from_iter(table.indexes.iter().filter(|it| !is_kept(it)).map(|it| it.id));
         if keeps_rows {
-            // The same values may mean something else, as under another collation.
-            let reads_one = |check: &&Check| check.reads.iter().any(|at| positions.contains(at));
-            for check in table.checks.iter().filter(|it| it.validated).filter(reads_one) {
+            let is_in_doubt = |it: &&Check| it.validated && !keeps(Unchanged::Meaning, &it.reads);
+            for check in table.checks.iter().filter(is_in_doubt) {
                 self.validate_check(&table, check).await?;
             }
-            self.session.put(table);
+            self.build_again(table, &rebuilt).await?;
         } else {
-            positions
-                .iter()
-                .for_each(|&position| table.columns[usize::from(position)].missing.clear());
+            positions.iter().for_each(|&at| table.columns[usize::from(at)].missing.clear());
             self.rewrite(source, table, Conversion::Expressions(conversions)).await?;
-            let table = self.table(old.id)?;
-            for index in table.indexes.iter().filter(|index| index.deferrable.is_some()) {
-                if !planted!(sql_duplicates_after_alter_type) {
-                    self.check_distinct(&table, index).await?;
-                }
+        }
+        let table = self.table(old.id)?;
+        for index in table.indexes.iter().filter(|it| rebuilt.contains(&it.id)) {
+            if index.deferrable.is_some() && !planted!(sql_duplicates_after_alter_type) {
+                self.check_distinct(&table, index).await?;
             }
+        }
+        if rebuilt.iter().any(|&index| table.exclusion(index).is_some()) {
             self.check_exclusions(old.id).await?;
         }
-        Ok(!keeps_rows)
+        Ok(!keeps(Unchanged::Key, &positions))
+    }
+
+    /// What becomes of a column's stored values when it is made `new`.
+    fn left_unchanged(
+        &self,
+        table: &Table,
+        position: u16,
+        new: &Column,
+        conversion: &Expression,
+    ) -> Unchanged {
+        let (old, catalog) = (table.column(position), self.catalog());
+        let domain = new.domain.filter(|_| new.domain != old.domain).and_then(|id| catalog.domain(id));
+        let is_unchecked = domain.is_none_or(|it| it.checks.is_empty() && (old.not_null || !it.not_null));
+        let Some(casts) = conversion.casts_of(position).filter(|_| is_unchecked) else {
+            return Unchanged::Nothing;
+        };
+        // A cast that does nothing is left out, but what an expression does may still hang on the type.
+        let is_text = |of: &Type| matches!(of, Type::Text | Type::Varchar(_));
+        let [from, to] = [old, new].map(|it| it.data_type.element().unwrap_or(&it.data_type));
+        let is_alike = (from.same_as(to) || is_text(from) && is_text(to)) && old.collation == new.collation;
+        let each = casts.iter().map(|cast| cast.leaves_unchanged(self.host.context()));
+        each.fold(if is_alike { Unchanged::Meaning } else { Unchanged::Key }, Ord::min)
     }
 
     async fn refuse_if_type_matters(&self, table: &Table, position: u16) -> Result<()> {
@@ -443,12 +506,9 @@ impl Ddl<'_> {
         Ok(())
     }
 
-    /// Returns whether an expression or predicate of some index reads the column.
-    fn retype_indexes(&self, table: &mut Table, position: u16) -> Result<bool> {
+    fn retype_indexes(&self, table: &mut Table, position: u16) -> Result<()> {
         let mut indexes = table.indexes.clone();
-        let mut has_expression = false;
         for index in indexes.iter_mut().filter(|index| index.reads.contains(&position)) {
-            has_expression |= index.predicate.is_some() || index.plain_columns().is_none();
             if let Some(predicate) = &index.predicate {
                 self.compile(table, predicate, Purpose::Index, Some(&Type::Bool))?;
             }
@@ -466,7 +526,7 @@ impl Ddl<'_> {
         if table.key_columns().contains(&position) {
             super::index::check_key_type(&table.column(position).data_type)?;
         }
-        Ok(has_expression)
+        Ok(())
     }
 }
 

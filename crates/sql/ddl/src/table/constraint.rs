@@ -374,6 +374,11 @@ impl Ddl<'_> {
 
     /// Closes the parent's table lock in place of locking every parent row.
     pub async fn validate_foreign_key(&mut self, table: &Table, key: &ForeignKey) -> Result<()> {
+        let is_empty = |&at: &u16| self.value_in_all_rows(table, at) == Some(Value::Null);
+        let mut columns = key.columns.iter();
+        if if key.match_full { columns.all(is_empty) } else { columns.any(is_empty) } {
+            return Ok(());
+        }
         let parents = Parents::new(table, key, self.close_table(key.parent).await?);
         parents.read_all(self, self.rows_of(table), None).await
     }

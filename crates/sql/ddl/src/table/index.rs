@@ -345,23 +345,29 @@ impl Ddl<'_> {
                 Box::pin(self.rebuild_indexes(Found { id, holder })).await?;
             }
         }
-        let old = self.table(found.holder)?;
-        let (mut table, mut built) = (Table::clone(&old), Vec::new());
-        for index in table
-            .indexes
-            .iter_mut()
-            .filter(|index| found.id == found.holder || found.id == index.id)
-        {
+        let table = Table::clone(&*self.table(found.holder)?);
+        let all = table.indexes.iter().map(|index| index.id);
+        let built = Vec::from_iter(all.filter(|&id| found.id == found.holder || found.id == id));
+        self.build_again(table, &built).await
+    }
+
+    /// Stores a definition, with some of its indexes filled anew.
+    pub(super) async fn build_again(&mut self, mut table: Table, built: &[ObjectId]) -> Result<()> {
+        if built.is_empty() {
+            self.session.put(table);
+            return Ok(());
+        }
+        let old = table.clone();
+        for index in table.indexes.iter_mut().filter(|index| built.contains(&index.id)) {
             self.give_trees(&old, index)?;
             index.ready = true;
-            built.push(index.id);
         }
         if let Answers::Stuck(_) = table.answers {
             // The next connection tries again.
             table.answers = Answers::Old;
         }
         table.old_indexes.iter_mut().for_each(|old| old.retain(|id| !built.contains(id)));
-        self.fill_indexes(table, &built).await
+        self.fill_indexes(table, built).await
     }
 }
 

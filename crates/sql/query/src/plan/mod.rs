@@ -24,6 +24,7 @@ mod rewrite;
 mod shortcut;
 mod simplify;
 
+pub(crate) use keys::listed_values;
 use std::collections::BTreeSet;
 
 use tidepool_types::Result;

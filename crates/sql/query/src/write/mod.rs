@@ -6,6 +6,7 @@ mod exclusion;
 mod foreign_keys;
 mod layout;
 mod recomputer;
+mod proof;
 mod reverse;
 mod routing;
 mod triggers;

@@ -108,6 +108,12 @@ impl TimeZone {
         &self.name
     }
 
+    /// Whether it has always agreed with UTC.
+    pub(crate) fn is_utc(&self) -> bool {
+        let start = jiff::Timestamp::MIN;
+        self.rules.to_offset(start).is_zero() && self.rules.following(start).next().is_none()
+    }
+
     /// What `AT TIME ZONE` takes: an abbreviation or a name.
     pub(crate) fn find(name: &str) -> Result<TimeZone> {
         match TimeZone::abbreviated(name).or_else(|| TimeZone::named(name)) {
