@@ -11,6 +11,9 @@ PostgreSQL does. After a CASCADE or a renaming, the object's own connection mend
 To store them in the catalog itself was rejected: every temporary table would make every shard reload it. So was letting the DDL edit the others'
 definitions, which would need a lock on each temporary table, for every statement that uses one.
 
+The first version mended against the cached catalog, which just after a commit lacks what that commit has made. A temporary table lost the trigger whose
+function came with it. The generated differential test found it. Mending now waits for a catalog that is as new as the connection's last DDL.
+
 Cost: one more row in the commit that creates a temporary object, and a small commit after the one that drops it. ON COMMIT DROP and DELETE ROWS pay neither.
 A DROP of a lasting object reads the register.
 

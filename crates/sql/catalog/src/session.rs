@@ -288,6 +288,10 @@ impl CatalogSession {
         let is_drafted =
             |step: &Step| matches!(step, Step::Set(id, _) if temporary.objects.contains_key(id));
         let may_mend = temporary.may_be_stale_in(&committed)
+            && self
+                .cache
+                .cached_at(temporary.version)
+                .is_some_and(|it| Rc::ptr_eq(&it, &committed))
             && !self.draft.borrow().steps.iter().any(is_drafted);
         temporary.lay_over(committed, &self.cache, may_mend)
     }
@@ -442,6 +446,7 @@ impl CatalogSession {
                     &seen,
                     transaction.id().node,
                 );
+                self.temporary.borrow_mut().version = self.cache.engine.schema_version();
                 self.forget_values(&dead);
                 // A failure leaves the trees listed, for the garbage collector.
                 _ = garbage::free(&self.cache.engine, &dead).await;

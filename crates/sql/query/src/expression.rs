@@ -184,7 +184,9 @@ impl Expression {
     /// If it is only a column of its table's row with some casts: those, from the column outward.
     pub fn casts_of(&self, column: u16) -> Option<Vec<&tidepool_types::Cast>> {
         let (mut expr, mut casts) = (&self.expr, Vec::new());
-        while let (Expr::Apply(crate::expr::Operation::Cast(cast), _), [inner]) = (expr, expr.arguments()) {
+        while let (Expr::Apply(crate::expr::Operation::Cast(cast), _), [inner]) =
+            (expr, expr.arguments())
+        {
             casts.insert(0, &**cast);
             expr = inner;
         }

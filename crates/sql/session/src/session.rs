@@ -371,7 +371,10 @@ impl Host for Session {
     }
 
     fn debug(&self, message: std::fmt::Arguments<'_>) {
-        self.notice(Severity::Debug, &tidepool_types::sql_error!(SUCCESSFUL_COMPLETION, "{message}"));
+        self.notice(
+            Severity::Debug,
+            &tidepool_types::sql_error!(SUCCESSFUL_COMPLETION, "{message}"),
+        );
     }
 
     fn show_progress(&self, progress: tidepool_query::IndexProgress) {

@@ -37,7 +37,9 @@ fn unchanged(from: &Type, to: &Type, context: &Context) -> Unchanged {
         (Time(old), Time(new))
         | (TimeTz(old), TimeTz(new))
         | (Timestamp(old), Timestamp(new))
-        | (TimestampTz(old), TimestampTz(new)) => (Unchanged::Meaning, digits(*old) <= digits(*new)),
+        | (TimestampTz(old), TimestampTz(new)) => {
+            (Unchanged::Meaning, digits(*old) <= digits(*new))
+        }
         (Timestamp(old), TimestampTz(new)) | (TimestampTz(old), Timestamp(new))
             if context.time_zone.is_utc() =>
         {

@@ -159,7 +159,9 @@ fn constraint_definition(viewer: &Viewer, arguments: &[Value]) -> Result<Value> 
     let id = id(&arguments[0])?;
     if let Some(check) = viewer.catalog.domains().flat_map(|it| &it.checks).find(|it| it.id == id) {
         let text = domain_check(&check.expression, is_pretty(arguments));
-        return Ok(format!("CHECK ({text}){}", if check.validated { "" } else { " NOT VALID" }).into());
+        return Ok(
+            format!("CHECK ({text}){}", if check.validated { "" } else { " NOT VALID" }).into()
+        );
     }
     Ok(viewer
         .catalog

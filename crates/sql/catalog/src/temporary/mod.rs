@@ -28,6 +28,8 @@ pub(crate) struct Temporary {
     /// For each, the lasting objects that it rests on, as they were then. Others can't change it,
     /// so it is mended here once their DDL has changed those.
     grounds: BTreeMap<ObjectId, Vec<Object>>,
+    /// A catalog from before this version may lack grounds that the connection itself has just made.
+    pub version: tidepool_txn::SchemaVersion,
     mender: Option<Mender>,
     /// Tells its rows in the register from those of other connections.
     registrant: Option<TreeId>,

@@ -137,6 +137,9 @@ impl CatalogSession {
     /// After a commit, so that dropping a temporary table needs no room on the disks. What fails is
     /// left for the next.
     pub(crate) async fn tidy_register(&self) {
+        if self.temporary.borrow().misregistered.is_empty() || self.current().await.is_err() {
+            return;
+        }
         let write = |id: &ObjectId| {
             let (catalog, temporary) = (self.last_seen(), self.temporary.borrow());
             let row = row_key(temporary.registrant?, *id);

@@ -113,7 +113,9 @@ impl Ddl<'_> {
     }
 
     fn start_scanning(&self, table: &Table) -> Scanning {
-        if table.partitioning.is_none() && !self.session.is_blank_tree(&self.transaction, table.tree) {
+        if table.partitioning.is_none()
+            && !self.session.is_blank_tree(&self.transaction, table.tree)
+        {
             self.host.debug(format_args!("reading table \"{}\"", table.name));
         }
         self.session.start_scanning(table.id)

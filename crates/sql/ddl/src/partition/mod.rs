@@ -185,7 +185,9 @@ impl Ddl<'_> {
     ) -> Result<Option<Arc<Table>>> {
         for id in below.into_iter().chain([top]) {
             let table = self.table(id)?;
-            if table.partitioning.is_some() || self.session.is_blank_tree(&self.transaction, table.tree) {
+            if table.partitioning.is_some()
+                || self.session.is_blank_tree(&self.transaction, table.tree)
+            {
                 continue;
             }
             let all: Vec<u16> = table.live_columns().map(|column| column.0).collect();

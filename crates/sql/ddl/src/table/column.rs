@@ -7,7 +7,8 @@ use tidepool_catalog::{
 use tidepool_query::ast::ConstrType;
 use tidepool_query::{Expression, NodeEnum, Purpose, TableLayout, ast};
 use tidepool_types::{
-    Cast, CastContext, Category, Result, Type, Unchanged, Value, Volatility, bail, quote_identifier, sql_error,
+    Cast, CastContext, Category, Result, Type, Unchanged, Value, Volatility, bail,
+    quote_identifier, sql_error,
 };
 
 use super::position_of;
@@ -262,7 +263,12 @@ impl Ddl<'_> {
         }
         let Some(domain) = domain else { return Ok(Some(value)) };
         for check in &domain.checks {
-            let test = self.compile(&domain.as_table(), &check.expression, Purpose::Check, Some(&Type::Bool))?;
+            let test = self.compile(
+                &domain.as_table(),
+                &check.expression,
+                Purpose::Check,
+                Some(&Type::Bool),
+            )?;
             // An empty table takes a default that its domain refuses.
             let outcome = test.evaluate_now(std::slice::from_ref(&value), self.host.context());
             if test.volatility() == Volatility::Volatile
@@ -370,14 +376,19 @@ impl Ddl<'_> {
         for check in &table.checks {
             self.compile(&table, &check.expression, Purpose::Check, Some(&Type::Bool))?;
         }
-        let keeps = |wanted, columns: &[u16]| kept.iter().all(|it| it.1 >= wanted || !columns.contains(&it.0));
+        let keeps = |wanted, columns: &[u16]| {
+            kept.iter().all(|it| it.1 >= wanted || !columns.contains(&it.0))
+        };
         let positions = Vec::from_iter(kept.iter().map(|it| it.0));
-        let keeps_rows = keeps(Unchanged::Field, &positions) && keeps(Unchanged::Key, table.key_columns());
+        let keeps_rows =
+            keeps(Unchanged::Field, &positions) && keeps(Unchanged::Key, table.key_columns());
         let is_kept = |index: &Index| {
             let is_plain = index.texts().next().is_none() && !index.is_inverted();
-            keeps_rows && keeps(if is_plain { Unchanged::Key } else { Unchanged::Meaning }, &index.reads)
+            keeps_rows
+                && keeps(if is_plain { Unchanged::Key } else { Unchanged::Meaning }, &index.reads)
         };
-        let rebuilt = Vec::from_iter(table.indexes.iter().filter(|it| !is_kept(it)).map(|it| it.id));
+        let rebuilt =
+            Vec::from_iter(table.indexes.iter().filter(|it| !is_kept(it)).map(|it| it.id));
         if keeps_rows {
             let is_in_doubt = |it: &&Check| it.validated && !keeps(Unchanged::Meaning, &it.reads);
             for check in table.checks.iter().filter(is_in_doubt) {
@@ -409,15 +420,18 @@ impl Ddl<'_> {
         conversion: &Expression,
     ) -> Unchanged {
         let (old, catalog) = (table.column(position), self.catalog());
-        let domain = new.domain.filter(|_| new.domain != old.domain).and_then(|id| catalog.domain(id));
-        let is_unchecked = domain.is_none_or(|it| it.checks.is_empty() && (old.not_null || !it.not_null));
+        let domain =
+            new.domain.filter(|_| new.domain != old.domain).and_then(|id| catalog.domain(id));
+        let is_unchecked =
+            domain.is_none_or(|it| it.checks.is_empty() && (old.not_null || !it.not_null));
         let Some(casts) = conversion.casts_of(position).filter(|_| is_unchecked) else {
             return Unchanged::Nothing;
         };
         // A cast that does nothing is left out, but what an expression does may still hang on the type.
         let is_text = |of: &Type| matches!(of, Type::Text | Type::Varchar(_));
         let [from, to] = [old, new].map(|it| it.data_type.element().unwrap_or(&it.data_type));
-        let is_alike = (from.same_as(to) || is_text(from) && is_text(to)) && old.collation == new.collation;
+        let is_alike =
+            (from.same_as(to) || is_text(from) && is_text(to)) && old.collation == new.collation;
         let each = casts.iter().map(|cast| cast.leaves_unchanged(self.host.context()));
         each.fold(if is_alike { Unchanged::Meaning } else { Unchanged::Key }, Ord::min)
     }

@@ -27,17 +27,22 @@ impl TableLayout {
         let routers = self.partitions.iter().flat_map(|all| all.routers.values());
         routers.into_iter().all(|router| {
             let Some(own) = self.ancestor_below(router) else { return true };
-            match (&own.partition.as_ref().expect("it is below").bound, &router.table.partitioning) {
+            match (&own.partition.as_ref().expect("it is below").bound, &router.table.partitioning)
+            {
                 (PartitionBound::Default, _) => {
                     rule_out(&self.cases(&router.key), router, |it| it != own.id)
                 }
                 (_, None) => false,
                 (bound, Some(partitioning)) => {
-                    let (mut map, elsewhere) = (PartitionMap::new(partitioning, [].iter()), router.table.id);
+                    let (mut map, elsewhere) =
+                        (PartitionMap::new(partitioning, [].iter()), router.table.id);
                     map.add(own.id, bound);
                     map.add(elsewhere, &PartitionBound::Default);
                     !matches!(bound, PartitionBound::Hash { .. })
-                        && self.cases(&router.key).iter().all(|it| !map.candidates(it).contains(&elsewhere))
+                        && self
+                            .cases(&router.key)
+                            .iter()
+                            .all(|it| !map.candidates(it).contains(&elsewhere))
                 }
             }
         })
@@ -46,8 +51,10 @@ impl TableLayout {
     /// Whether no row of this table, which is or lies in a default partition, belongs in a new sibling of that.
     pub fn proves_outside(&self, sibling: &Table) -> bool {
         let parent = sibling.partition.as_ref().map(|it| it.parent);
-        let router = self.partitions.as_ref().zip(parent).and_then(|(all, id)| all.routers.get(&id));
-        router.is_some_and(|router| rule_out(&self.cases(&router.key), router, |it| it == sibling.id))
+        let router =
+            self.partitions.as_ref().zip(parent).and_then(|(all, id)| all.routers.get(&id));
+        router
+            .is_some_and(|router| rule_out(&self.cases(&router.key), router, |it| it == sibling.id))
     }
 
     /// The router's own partition that this table is, or lies in.
@@ -60,8 +67,10 @@ impl TableLayout {
     }
 
     fn cases(&self, parts: &[Expr]) -> Vec<Case> {
-        let is_not_null = |part: &Expr| part.as_slot().is_some_and(|it| self.table.columns[it.0].not_null);
-        let declared = |part| Restriction { is_not_null: is_not_null(part), ..Restriction::default() };
+        let is_not_null =
+            |part: &Expr| part.as_slot().is_some_and(|it| self.table.columns[it.0].not_null);
+        let declared =
+            |part| Restriction { is_not_null: is_not_null(part), ..Restriction::default() };
         let valid = self.table.checks.iter().zip(&self.checks).filter(|it| it.0.validated);
         valid.fold(vec![parts.iter().map(declared).collect()], |known, (_, check)| {
             let mut check = check.clone();
@@ -83,7 +92,9 @@ fn rule_out(cases: &[Case], router: &Router, is_wanted: impl Fn(ObjectId) -> boo
 /// The cases among `known` in which a condition, or its negation, is true or NULL. A CHECK lets both pass.
 fn narrow(known: Vec<Case>, condition: &Expr, is_negated: bool, parts: &[Expr]) -> Vec<Case> {
     let narrowed: Vec<Case> = match (condition, condition.arguments()) {
-        (Expr::Apply(Operation::Not, _), [inner]) => return narrow(known, inner, !is_negated, parts),
+        (Expr::Apply(Operation::Not, _), [inner]) => {
+            return narrow(known, inner, !is_negated, parts);
+        }
         (Expr::Apply(join @ (Operation::And | Operation::Or), _), all) => {
             if (*join == Operation::And) != is_negated {
                 return all.iter().fold(known, |known, it| narrow(known, it, is_negated, parts));
@@ -99,7 +110,10 @@ fn narrow(known: Vec<Case>, condition: &Expr, is_negated: bool, parts: &[Expr]) 
             cases
         }
         _ => {
-            let mut told = parts.iter().enumerate().filter_map(|(at, part)| Some((at, choices(condition, is_negated, part)?)));
+            let mut told = parts
+                .iter()
+                .enumerate()
+                .filter_map(|(at, part)| Some((at, choices(condition, is_negated, part)?)));
             let Some((at, choices)) = told.next() else { return known };
             let pairs = known.iter().flat_map(|case| choices.iter().map(move |it| (case, it)));
             let meet = |(case, choice): (&Case, _)| {
@@ -119,7 +133,11 @@ fn choices(condition: &Expr, is_negated: bool, part: &Expr) -> Option<Vec<Restri
     let within = |bounds| Restriction { bounds, is_not_null: true, among: None };
     let (tests, is_any) = match (condition, condition.arguments()) {
         (Expr::Apply(Operation::IsNull, _), [value]) if value == part => {
-            return Some(vec![if is_negated { within(Vec::new()) } else { among(vec![Value::Null]) }]);
+            return Some(vec![if is_negated {
+                within(Vec::new())
+            } else {
+                among(vec![Value::Null])
+            }]);
         }
         _ if condition == part => (vec![(Comparison::Equal, Value::Bool(true))], true),
         (Expr::Apply(Operation::Quantified { test, all: true }, _), [value, list])
@@ -138,9 +156,12 @@ fn choices(condition: &Expr, is_negated: bool, part: &Expr) -> Option<Vec<Restri
     if tests.iter().any(|it| it.1.is_null()) {
         return None;
     }
-    let tests = tests.into_iter().map(|(test, it)| (if is_negated { test.negated() } else { test }, it));
+    let tests =
+        tests.into_iter().map(|(test, it)| (if is_negated { test.negated() } else { test }, it));
     let tests = Vec::from_iter(tests);
-    let passing = match (is_any != is_negated || tests.len() == 1) && tests.iter().all(|it| it.0 == Comparison::Equal) {
+    let passing = match (is_any != is_negated || tests.len() == 1)
+        && tests.iter().all(|it| it.0 == Comparison::Equal)
+    {
         true => among(tests.into_iter().map(|it| it.1).collect()),
         false => within(tests),
     };
@@ -158,9 +179,14 @@ fn elements(list: &Expr) -> Option<impl Iterator<Item = Value>> {
 fn both(one: &Restriction, other: &Restriction) -> Option<Restriction> {
     let Some(values) = one.among.as_ref().or(other.among.as_ref()) else {
         let bounds = [&one.bounds[..], &other.bounds].concat();
-        return Some(Restriction { bounds, is_not_null: one.is_not_null || other.is_not_null, among: None });
+        return Some(Restriction {
+            bounds,
+            is_not_null: one.is_not_null || other.is_not_null,
+            among: None,
+        });
     };
-    let left = Vec::from_iter(values.iter().filter(|it| may_be(one, it) && may_be(other, it)).cloned());
+    let left =
+        Vec::from_iter(values.iter().filter(|it| may_be(one, it) && may_be(other, it)).cloned());
     let is_not_null = !left.iter().any(Value::is_null);
     (!left.is_empty()).then(|| Restriction { among: Some(left), is_not_null, bounds: Vec::new() })
 }
