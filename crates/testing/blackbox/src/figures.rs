@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use crate::bank::payday::Payday;
 use crate::history::{Answer, Episode, History, Operation, Outcome, Request, SECOND, Style};
-use crate::journal;
+use crate::{bank, journal};
 
 pub fn figures(history: &History) -> String {
     let mut counts = BTreeMap::<String, usize>::new();
@@ -16,6 +17,10 @@ pub fn figures(history: &History) -> String {
             (Answer::Done(_), Request::Journal(journal::Request::Post(_, style))) => {
                 let name = format!("{style:?}");
                 format!("done: posting {}", name.split('(').next().unwrap_or_default())
+            }
+            (Answer::Done(_), Request::Bank(request)) => format!("done: bank {}", request.kind()),
+            (Answer::Done(_), Request::Standby(request)) => {
+                format!("done: standby {}", request.kind())
             }
             (Answer::Done(_), request) => {
                 let name = format!("{request:?}").replace("Journal(", "");
@@ -46,6 +51,13 @@ pub fn figures(history: &History) -> String {
             shown.count(),
         ));
     }
+    if !history.bank_books.is_empty() {
+        let surged: i64 = history.surges.iter().map(|it| it.acknowledged).sum();
+        lines.push(format!(
+            "{surged} transfers in surges; {} copies of the bank's books",
+            history.bank_books.len()
+        ));
+    }
     if !history.counters.is_empty() {
         lines.push(format!("the processes counted at least {:?}", history.counters));
     }
@@ -59,7 +71,28 @@ pub fn figures(history: &History) -> String {
         );
         lines.extend(history.episodes.iter().map(|episode| describe(history, episode)));
     }
+    lines.extend(
+        history.payday.iter().flat_map(|payday| describe_payday(payday, &history.episodes)),
+    );
     lines.join("\n")
+}
+
+fn describe_payday(payday: &Payday, episodes: &[Episode]) -> Vec<String> {
+    let Payday { count, unknown, retries, timeline, .. } = payday;
+    let best = timeline.iter().map(|it| it.transfers).max().unwrap_or(0);
+    let mut lines = vec![format!(
+        "payday: {count} acknowledged, {unknown} unknown, {retries} retries; its best second had {best}"
+    )];
+    for Episode { name, start, end, .. } in episodes {
+        let Some(before) = timeline.iter().rfind(|it| it.ended < *start) else { continue };
+        let during = timeline.iter().filter(|it| (*start..end + SECOND).contains(&it.ended));
+        let longest = during.map(|it| it.max_ms).fold(0.0, f64::max);
+        lines.push(format!(
+            "{name:26} struck at {:7} a second, p99 {:4.0} ms; longest wait {longest:5.0} ms",
+            before.transfers, before.p99_ms
+        ));
+    }
+    lines
 }
 
 /// Reports, schema changes, turns at a busy queue and provoked deadlocks take long by nature.
@@ -68,6 +101,14 @@ fn wait_in_milliseconds(operation: &Operation) -> u64 {
         Request::Snapshot { .. }
         | Request::ChangeSchema(_)
         | Request::Turn(_)
+        | Request::Standby(_)
+        | Request::Bank(
+            bank::Request::Listen
+            | bank::Request::Batch(_)
+            | bank::Request::Migrate { .. }
+            | bank::Request::DropShelf
+            | bank::Request::PaydayTotal,
+        )
         | Request::Journal(journal::Request::Sweep { .. })
         | Request::Journal(journal::Request::Post(_, journal::Style::Lingering(_)))
         | Request::Transfer(_, Style::Crossing, _) => 0,
@@ -79,6 +120,7 @@ fn wait_in_milliseconds(operation: &Operation) -> u64 {
 fn describe(history: &History, episode: &Episode) -> String {
     let during =
         history.operations.iter().filter(|it| (episode.start..episode.end).contains(&it.end));
+    let during = during.filter(|it| !matches!(it.request, Request::Standby(_)));
     let (victims, others): (Vec<_>, Vec<_>) =
         during.partition(|it| episode.victims.contains(&it.node));
     let longest = |operations: &[&Operation]| {
@@ -93,7 +135,9 @@ fn describe(history: &History, episode: &Episode) -> String {
         longest(&others),
         others
             .iter()
-            .filter(|it| !it.is_undisturbed() && history.is_bystander(it, episode))
+            .filter(|it| !it.is_undisturbed()
+                && it.request.of_bank().is_none()
+                && history.is_bystander(it, episode))
             .count(),
         longest(&victims),
         victims.iter().filter(|it| late.contains(&it.start)).count(),

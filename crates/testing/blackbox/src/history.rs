@@ -1,6 +1,7 @@
 //! The record: what was asked, what was answered, and what was done to the cluster meanwhile.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::ops::Range;
@@ -11,7 +12,8 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
-use crate::journal;
+use crate::bank::{self, SurgeRun, payday::Payday};
+use crate::{Violation, journal};
 
 /// Microseconds since 1970, on one clock that never steps.
 pub type Time = u64;
@@ -56,6 +58,9 @@ pub struct Operation {
     pub end: Time,
     /// Whether it ran under a statement timeout of a few milliseconds.
     pub is_hasty: bool,
+    /// What its connection had set, as NAME=VALUE.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub setting: Option<String>,
     pub request: Request,
     pub answer: Answer,
     /// The rows that came before a failure.
@@ -113,6 +118,9 @@ pub enum Request {
     /// Answers with how many turns the queue has had, and its jobs.
     ScanQueue(usize, Scan),
     Journal(journal::Request),
+    Bank(bank::Request),
+    /// A read at the standby, whose nodes have numbers of their own.
+    Standby(bank::Request),
 }
 
 impl Request {
@@ -122,6 +130,13 @@ impl Request {
             Request::Transfer(_, Style::RolledBack, _)
                 | Request::Journal(journal::Request::Sweep { commits: false })
         )
+    }
+
+    pub fn of_bank(self) -> Option<bank::Request> {
+        match self {
+            Request::Bank(request) | Request::Standby(request) => Some(request),
+            _ => None,
+        }
     }
 
     /// Whether it leaves its id among [`Books::deeds`].
@@ -205,6 +220,21 @@ pub enum Answer {
     Nonsense(String),
 }
 
+impl Answer {
+    /// Empty if it has no SQLSTATE.
+    pub fn code(&self) -> &str {
+        if let Answer::Error { code, .. } = self { code } else { "" }
+    }
+}
+
+impl fmt::Display for Answer {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{self:?}")
+    }
+}
+
+impl std::error::Error for Answer {}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Outcome {
     Committed,
@@ -213,6 +243,10 @@ pub enum Outcome {
 }
 
 impl Operation {
+    pub fn is_done(&self) -> bool {
+        matches!(self.answer, Answer::Done(_))
+    }
+
     /// What the client may conclude about its writes.
     pub fn outcome(&self) -> Outcome {
         match &self.answer {
@@ -239,8 +273,12 @@ impl Operation {
             Answer::Error { code, .. } => code.as_str(),
             _ => return false,
         };
+        let has_set =
+            |name| self.setting.as_ref().is_some_and(|it| it.split('=').next() == Some(name));
         match (self.request, code) {
-            (_, "57014") => self.is_hasty,
+            (_, "57014") => self.is_hasty || has_set("statement_timeout"),
+            (_, "55P03") => has_set("lock_timeout"),
+            (Request::Bank(request), "23514") => request.may_violate_a_check(),
             (Request::Transfer(transfer, ..), "23514") => transfer.from < POOR_ACCOUNTS,
             (Request::Journal(journal::Request::Post(posting, _)), "23514") => {
                 journal::POOR.contains(&posting[0].0)
@@ -308,6 +346,12 @@ pub struct Episode {
     pub is_graceful: bool,
     /// A quorum of stores had no space, so commits could be refused.
     pub fills_disks: bool,
+    /// No node but the victims served while it lasted.
+    #[serde(default)]
+    pub has_no_one_served: bool,
+    /// For how much of its time some process of the machine waited for a processor.
+    #[serde(default)]
+    pub starved_percent: u64,
 }
 
 /// Every row, from one snapshot, after the clients have stopped.
@@ -338,7 +382,12 @@ pub struct History {
     pub operations: Vec<Operation>,
     pub episodes: Vec<Episode>,
     pub books: Vec<Books>,
-    /// Waits for the cluster that were given up, and processes that ended by themselves.
+    pub bank_books: Vec<bank::Books>,
+    pub surges: Vec<SurgeRun>,
+    pub payday: Option<Payday>,
+    /// What the audit itself saw go wrong, such as a wait that it gave up.
+    pub events: Vec<Violation>,
+    /// Panics, and books that could not be read.
     pub breakdowns: Vec<String>,
     /// What `tidepool check` said, each time that it found a problem.
     pub damage: Vec<String>,
@@ -352,6 +401,10 @@ enum Line {
     Operation(Operation),
     Episode(Episode),
     Books(Books),
+    BankBooks(bank::Books),
+    Surge(SurgeRun),
+    Payday(Payday),
+    Event(Violation),
     Breakdown(String),
     Damage(String),
 }
@@ -379,6 +432,10 @@ impl History {
         let lines = (self.episodes.iter().cloned().map(Line::Episode))
             .chain(self.breakdowns.iter().cloned().map(Line::Breakdown))
             .chain(self.damage.iter().cloned().map(Line::Damage))
+            .chain(self.events.iter().cloned().map(Line::Event))
+            .chain(self.surges.iter().cloned().map(Line::Surge))
+            .chain(self.payday.iter().cloned().map(Line::Payday))
+            .chain(self.bank_books.iter().cloned().map(Line::BankBooks))
             .chain(self.operations.iter().cloned().map(Line::Operation))
             .chain(self.books.iter().cloned().map(Line::Books));
         for line in lines {
@@ -394,6 +451,10 @@ impl History {
                 Line::Operation(operation) => history.operations.push(operation),
                 Line::Episode(episode) => history.episodes.push(episode),
                 Line::Books(books) => history.books.push(books),
+                Line::BankBooks(books) => history.bank_books.push(books),
+                Line::Surge(run) => history.surges.push(run),
+                Line::Payday(run) => history.payday = Some(run),
+                Line::Event(event) => history.events.push(event),
                 Line::Breakdown(what) => history.breakdowns.push(what),
                 Line::Damage(what) => history.damage.push(what),
             }

@@ -85,6 +85,7 @@ pub fn perform(connection: &mut Connection, id: i64, request: Request) -> Result
         Request::Turn(queue) => races::turn(connection, id, queue),
         Request::ScanQueue(queue, scan) => races::scan(connection, queue, scan),
         Request::Journal(request) => journal::perform(connection, id, request),
+        Request::Bank(_) | Request::Standby(_) => unreachable!("the bank has its own clients"),
         Request::SwapGuard(guard) => {
             connection.query("BEGIN ISOLATION LEVEL SERIALIZABLE")?;
             let both = format!("SELECT sum(on_duty) FROM audit_guards WHERE id IN (0, {SPACING})");
@@ -247,8 +248,5 @@ pub fn read_books(connection: &mut Connection, load: &Load) -> Result<Books, Ans
 }
 
 pub fn value(connection: &mut Connection, sql: &str) -> Result<i64, Answer> {
-    match connection.query(sql)?.concat()[..] {
-        [value] => Ok(value),
-        ref other => Err(Answer::Nonsense(format!("{sql} gave {other:?}"))),
-    }
+    connection.row(sql).map(|[value]| value)
 }

@@ -85,14 +85,9 @@ impl Network {
         Arc::strong_count(&self.askers) == 1
     }
 
-    pub fn cut(&self, from: &[Member], to: &[Member]) {
-        let pairs = from.iter().flat_map(|&from| to.iter().map(move |&to| (from, to)));
-        self.cuts.write().extend(pairs.filter(|(from, to)| from != to));
-    }
-
-    pub fn cut_both_ways(&self, one: &[Member], other: &[Member]) {
-        self.cut(one, other);
-        self.cut(other, one);
+    /// From whom, to whom.
+    pub fn cut(&self, pairs: impl Iterator<Item = (Member, Member)>) {
+        self.cuts.write().extend(pairs);
     }
 
     /// Until they heal, all cuts concern only this service.

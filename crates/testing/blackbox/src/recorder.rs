@@ -8,16 +8,17 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow};
 use fastrand::Rng;
 
+use crate::cluster::wait_for;
 use crate::connection::{Connection, PATIENCE};
 use crate::history::{
-    ACCOUNTS, Answer, Books, COUNTERS, Increments, Operation, Outcome, PAIRS, POOR_ACCOUNTS, RINGS,
-    Request, SECOND, Scan, SchemaChange, Style, TOKENS, Time, Transfer, now,
+    ACCOUNTS, Answer, Books, COUNTERS, History, Increments, Operation, Outcome, PAIRS,
+    POOR_ACCOUNTS, RINGS, Request, SECOND, Scan, SchemaChange, Style, TOKENS, Time, Transfer, now,
 };
-use crate::{journal, ledger};
+use crate::{bank, journal, ledger};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Load {
-    /// Busy clients on each node
+    /// Busy clients on each node. With 0, only the bank's workloads run
     #[arg(long, default_value_t = 6)]
     pub clients: usize,
     /// Requests a second that they offer together, at most
@@ -48,6 +49,8 @@ pub struct Load {
     /// Index that ledger's balances, so that each link of a chain deletes its predecessor's entry
     #[arg(long, requires = "journal_clients")]
     pub indexed_balances: bool,
+    #[command(flatten)]
+    pub bank: bank::Load,
 }
 
 /// A busy client is already waiting when its node stops, so even an old answer would be right.
@@ -107,16 +110,7 @@ impl Recorder {
     /// Creates the tables, replacing those of an earlier audit, and starts the clients.
     pub fn start(endpoints: Vec<String>, password: &str, load: &Load) -> Result<Recorder> {
         let nodes = endpoints.len();
-        let shared = Arc::new(Shared {
-            endpoints,
-            password: password.to_owned(),
-            load: load.clone(),
-            is_stopping: AtomicBool::new(false),
-            next_id: AtomicI64::new(1),
-            last_transfer: AtomicI64::new(0),
-            last_key: AtomicI64::new(0),
-            progress: (0..nodes).map(|_| AtomicU64::new(0)).collect(),
-        });
+        let shared = Arc::new(Shared::new(endpoints, password, load));
         shared.insist("create the tables", 0, |it| ledger::create(it, load))?;
         let mut rng = Rng::with_seed(load.seed);
         let busy_pause = 2 * SECOND * (nodes * load.clients) as u64 / load.rate;
@@ -173,6 +167,56 @@ impl Recorder {
     }
 }
 
+/// Records a running cluster for a while, or until the bank's clients have had their turns.
+pub fn record(
+    endpoints: Vec<String>,
+    password: &str,
+    load: &Load,
+    seconds: u64,
+) -> Result<History> {
+    let shared = Shared::new(endpoints.clone(), password, load);
+    let clients = load.bank.is_on().then(|| {
+        let mut connection =
+            Connection::log_in(&endpoints[0], "tidepool", password, "tidepool", PATIENCE)?;
+        bank::create(&mut connection, &load.bank)?;
+        let roles = bank::roles(&load.bank)?;
+        anyhow::Ok(bank::Clients::start(
+            endpoints.clone(),
+            password,
+            "tidepool",
+            &roles,
+            &load.bank,
+            load.seed,
+        ))
+    });
+    let clients = clients.transpose()?;
+    let recorder =
+        (load.clients > 0).then(|| Recorder::start(endpoints, password, load)).transpose()?;
+    let is_over = || Ok(clients.as_ref().is_some_and(bank::Clients::have_had_their_turns));
+    wait_for(Duration::from_secs(seconds), "the clients are done", is_over).ok();
+    let mut history = History::default();
+    if let Some(clients) = clients {
+        history.operations = clients.stop()?;
+        let read = |it: &mut _| {
+            bank::read_books(it).map_err(|error| Answer::Nonsense(format!("{error:#}")))
+        };
+        match shared.insist("read the bank's books", 0, read) {
+            Ok(tables) => {
+                history.bank_books.push(bank::Books { tables: Some(tables), ..Default::default() })
+            }
+            Err(error) => history.breakdowns.push(error.to_string()),
+        }
+    }
+    if let Some(mut recorder) = recorder {
+        history.operations.extend(recorder.stop());
+        match recorder.read_books(0) {
+            Ok(books) => history.books.push(books),
+            Err(error) => history.breakdowns.push(error.to_string()),
+        }
+    }
+    Ok(history)
+}
+
 impl Drop for Recorder {
     fn drop(&mut self) {
         self.shared.is_stopping.store(true, SeqCst);
@@ -180,6 +224,20 @@ impl Drop for Recorder {
 }
 
 impl Shared {
+    fn new(endpoints: Vec<String>, password: &str, load: &Load) -> Shared {
+        let nodes = endpoints.len();
+        Shared {
+            endpoints,
+            password: password.to_owned(),
+            load: load.clone(),
+            is_stopping: AtomicBool::new(false),
+            next_id: AtomicI64::new(1),
+            last_transfer: AtomicI64::new(0),
+            last_key: AtomicI64::new(0),
+            progress: (0..nodes).map(|_| AtomicU64::new(0)).collect(),
+        }
+    }
+
     fn insist<T>(
         &self,
         what: &str,
@@ -253,6 +311,7 @@ impl Client {
                 start,
                 end,
                 is_hasty,
+                setting: None,
                 request,
                 answer,
                 shown,
@@ -264,7 +323,7 @@ impl Client {
                 self.shared.last_transfer.store(id, SeqCst);
             }
             operations.push(operation);
-            if connection.is_in_transaction && !connection.is_broken {
+            if connection.is_in_transaction() && !connection.is_broken {
                 connection.is_committing = false;
                 connection.is_broken = connection.query("ROLLBACK").is_err();
             }

@@ -72,6 +72,7 @@ fn honest() -> History {
             start,
             end: start + SECOND / 2,
             is_hasty: false,
+            setting: None,
             request,
             answer,
             shown: Vec::new(),

@@ -35,6 +35,7 @@ fn honest() -> History {
         start: id as Time * SECOND,
         end: id as Time * SECOND + SECOND / 2,
         is_hasty: false,
+        setting: None,
         request: history::Request::Journal(request),
         answer,
         shown: Vec::new(),

@@ -7,20 +7,8 @@ use tidepool_testbed::Ports;
 
 fn audit(placement: &str, cache_mib: u32, journal_clients: usize, faults: &[Fault]) {
     let (ports, mut scratch) = (Ports::reserve(), tempfile::tempdir().unwrap());
-    let shape = Shape {
-        program: crate::TIDEPOOL.into(),
-        dir: scratch.path().join("cluster"),
-        port: ports.first,
-        nodes: 3,
-        placement: placement.to_owned(),
-        cache_mib,
-        threads: 1,
-        relay: "auto".into(),
-        index_mib: 2048,
-        disk_mib: None,
-        direct: false,
-        backup: false,
-    };
+    let small = Shape::new(crate::TIDEPOOL.as_ref(), &scratch.path().join("cluster"));
+    let shape = Shape { port: ports.first, placement: placement.to_owned(), cache_mib, ..small };
     let load = Load {
         clients: 3,
         rate: 300,
@@ -32,10 +20,11 @@ fn audit(placement: &str, cache_mib: u32, journal_clients: usize, faults: &[Faul
         sweeps: journal_clients > 0,
         spellings: None,
         indexed_balances: false,
+        bank: Default::default(),
     };
     scratch.disable_cleanup(true);
     println!("if this fails, the logs and the history stay in {}", shape.dir.display());
-    let history = Campaign::run(&shape, &load, faults).unwrap();
+    let history = Campaign::run(&shape, &load, &Default::default(), faults).unwrap();
     history.save(&shape.dir.join("history.jsonl")).unwrap();
     println!("{}", figures(&history));
     let violations = check(&history);

@@ -5,6 +5,8 @@ mod races;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use serde::{Deserialize, Serialize};
+
 use crate::history::{
     ACCOUNTS, Answer, Books, COUNTERS, Episode, History, Operation, Outcome, Request, SECOND,
     TOKENS, Time, Totals, Transfer, opening_balance,
@@ -13,7 +15,9 @@ use crate::history::{
 /// The design's bound. A node counts it from when it sent a renewal, so slowness can't stretch it.
 const LONGEST_LEASE: Time = 2 * SECOND;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, clap::ValueEnum,
+)]
 pub enum Promise {
     /// An acknowledged commit survives.
     Durable,
@@ -32,6 +36,12 @@ pub enum Promise {
     /// A later `nextval` gives a later value.
     Ordered,
     Serializable,
+    /// SKIP LOCKED gives each job to one worker.
+    Queue,
+    /// No commit appears below a snapshot's xmin.
+    Outbox,
+    /// A listener hears each commit once and in order, or is disconnected.
+    Notified,
     /// A node that can't renew its lease stops serving.
     Lease,
     /// Clients get only the documented errors.
@@ -40,23 +50,33 @@ pub enum Promise {
     Graceful,
     /// No request hangs, no process crashes, and the cluster resumes by itself.
     Live,
+    /// A restore gives the state of the moment that it names.
+    Backup,
+    /// A standby shows only states that the first site had, and a promoted one has what `promote` says.
+    Standby,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Violation {
     pub promise: Promise,
     pub evidence: String,
 }
 
 pub fn check(history: &History) -> Vec<Violation> {
-    let mut checker = Checker { operations: &history.operations, violations: Vec::new() };
+    let mut checker =
+        Checker { operations: &history.operations, violations: history.events.clone() };
+    checker.violations.extend(crate::bank::check(history));
     for breakdown in &history.breakdowns {
         checker.demand(false, Promise::Live, || breakdown.clone());
     }
     for damage in &history.damage {
         checker.demand(false, Promise::Consistent, || damage.clone());
     }
-    checker.demand(!history.books.is_empty(), Promise::Live, || "the books were not read".into());
+    let is_only_bank = !history.bank_books.is_empty()
+        && history.operations.iter().all(|it| it.request.of_bank().is_some());
+    checker.demand(is_only_bank || !history.books.is_empty(), Promise::Live, || {
+        "the books were not read".into()
+    });
     for books in &history.books {
         checker.check_transfers(books);
         checker.check_sums(books);
@@ -97,11 +117,34 @@ enum Tally {
 }
 
 #[derive(Default)]
-struct Timeline<'a> {
-    acknowledged: Vec<Time>,
+pub(crate) struct Timeline<'a> {
+    pub acknowledged: Vec<Time>,
     /// When each request began that did commit, whatever its client heard.
-    begun: Vec<Time>,
-    reads: Vec<(&'a Operation, i64)>,
+    pub begun: Vec<Time>,
+    pub reads: Vec<(&'a Operation, i64)>,
+}
+
+impl Timeline<'_> {
+    pub fn check(mut self) -> Vec<Violation> {
+        let mut checker = Checker { operations: &[], violations: Vec::new() };
+        self.acknowledged.sort_unstable();
+        self.begun.sort_unstable();
+        self.reads.sort_by_key(|(read, _)| read.end);
+        let mut highest_seen = vec![0];
+        for (position, &(read, value)) in self.reads.iter().enumerate() {
+            let acknowledged = self.acknowledged.partition_point(|&at| at < read.start) as i64;
+            let begun = self.begun.partition_point(|&at| at <= read.end) as i64;
+            let seen = highest_seen[self.reads.partition_point(|it| it.0.end < read.start)];
+            checker.demand(value >= acknowledged.max(seen), Promise::Fresh, || {
+                format!("{acknowledged} were acknowledged and {seen} seen before {read:?}")
+            });
+            checker.demand(value <= begun, Promise::NoDirtyRead, || {
+                format!("only {begun} could have committed by the end of {read:?}")
+            });
+            highest_seen.push(highest_seen[position].max(value));
+        }
+        checker.violations
+    }
 }
 
 struct Checker<'a> {
@@ -268,23 +311,8 @@ impl<'a> Checker<'a> {
         timelines.into_values().for_each(|timeline| self.check_timeline(timeline));
     }
 
-    fn check_timeline(&mut self, mut timeline: Timeline) {
-        timeline.acknowledged.sort_unstable();
-        timeline.begun.sort_unstable();
-        timeline.reads.sort_by_key(|(read, _)| read.end);
-        let mut highest_seen = vec![0];
-        for (position, &(read, value)) in timeline.reads.iter().enumerate() {
-            let acknowledged = timeline.acknowledged.partition_point(|&at| at < read.start) as i64;
-            let begun = timeline.begun.partition_point(|&at| at <= read.end) as i64;
-            let seen = highest_seen[timeline.reads.partition_point(|it| it.0.end < read.start)];
-            self.demand(value >= acknowledged.max(seen), Promise::Fresh, || {
-                format!("{acknowledged} were acknowledged and {seen} seen before {read:?}")
-            });
-            self.demand(value <= begun, Promise::NoDirtyRead, || {
-                format!("only {begun} could have committed by the end of {read:?}")
-            });
-            highest_seen.push(highest_seen[position].max(value));
-        }
+    fn check_timeline(&mut self, timeline: Timeline) {
+        self.violations.extend(timeline.check());
     }
 
     fn check_snapshot(&mut self, operation: &Operation, account: i64, totals: &Totals) {
@@ -304,10 +332,17 @@ impl<'a> Checker<'a> {
             (Answer::Hung, _) => self.demand(false, Promise::Live, evidence),
             (Answer::Nonsense(_), _) => self.demand(false, Promise::Consistent, evidence),
             (Answer::Error { code, .. }, _) if code == "53100" => {
+                // The bank's episodes end at the first commits, and its clients get another second.
+                let bank = operation.request.of_bank();
+                let grace = if bank.is_some() { SECOND } else { 0 };
                 let overlaps =
-                    |it: &Episode| it.start <= operation.end && operation.start <= it.end;
+                    |it: &Episode| it.start <= operation.end && operation.start <= it.end + grace;
                 let is_full = history.episodes.iter().any(|it| it.fills_disks && overlaps(it));
-                self.demand(is_full, Promise::KnownErrors, evidence)
+                self.demand(
+                    is_full && !bank.is_some_and(|it| it.only_reads()),
+                    Promise::KnownErrors,
+                    evidence,
+                )
             }
             (Answer::Error { code, .. }, _) => {
                 let is_listed = ["40001", "40P01", "57P03", "08007"].contains(&code.as_str());
@@ -321,11 +356,18 @@ impl<'a> Checker<'a> {
     }
 
     fn check_episode(&mut self, history: &History, episode: &Episode) {
-        for operation in self.operations {
+        self.demand(!episode.has_no_one_served, Promise::Live, || {
+            format!("no node served during {episode:?}")
+        });
+        for operation in
+            self.operations.iter().filter(|it| !matches!(it.request, Request::Standby(_)))
+        {
             let evidence = || format!("during {}: {operation:?}", episode.name);
             let lies_within = |start, end| start <= operation.start && operation.end <= end;
             if !episode.victims.contains(&operation.node) {
+                // The bank changes its schema all the time.
                 if episode.is_graceful
+                    && operation.request.of_bank().is_none()
                     && lies_within(episode.start, episode.end)
                     && !operation.is_undisturbed()
                 {
