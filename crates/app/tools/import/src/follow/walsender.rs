@@ -6,21 +6,17 @@ use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use fallible_iterator::FallibleIterator;
 use postgres::config::{Host, SslMode};
 use postgres::types::PgLsn;
-use postgres_protocol::authentication::md5_hash;
-use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
-use postgres_protocol::message::backend::Message;
 use postgres_protocol::message::frontend;
 use rustls::{ClientConnection, StreamOwned};
+use tidepool_pgclient::{Client, Login, Message, Methods, ServerError, values};
 
 use crate::Error;
 use crate::address::{APPLICATION, Address, SETTINGS, SILENCE};
 
 /// How long a read waits before the caller gets a turn.
 const POLL: Duration = Duration::from_millis(50);
-const COPY_BOTH: u8 = b'W';
 
 /// A position in the source's log.
 pub(super) type Lsn = u64;
@@ -30,8 +26,10 @@ impl<T: Read + Write + Send> Stream for T {}
 
 pub(super) struct WalSender {
     stream: Box<dyn Stream>,
-    input: BytesMut,
+    client: Client,
     heard: Instant,
+    /// What came together with the start of the stream.
+    early: Option<Message>,
 }
 
 pub(super) enum Event {
@@ -45,39 +43,18 @@ impl WalSender {
     pub fn connect(address: &Address) -> Result<WalSender, Error> {
         let config = &address.config;
         let user = config.get_user().unwrap_or("postgres");
-        let mut sender =
-            WalSender { stream: open(address)?, input: BytesMut::new(), heard: Instant::now() };
         let parameters = [
-            ("user", user),
             ("database", config.get_dbname().unwrap_or(user)),
             ("replication", "database"),
             ("application_name", APPLICATION),
             ("client_encoding", "UTF8"),
         ];
-        sender.send(|out| frontend::startup_message(parameters, out))?;
-        let password = config.get_password().unwrap_or_default();
-        let mut scram = ScramSha256::new(password, ChannelBinding::unsupported());
-        loop {
-            match sender.wait_for_message()? {
-                Message::AuthenticationSasl(_) => sender.send(|out| {
-                    frontend::sasl_initial_response(SCRAM_SHA_256, scram.message(), out)
-                })?,
-                Message::AuthenticationSaslContinue(challenge) => {
-                    scram.update(challenge.data())?;
-                    sender.send(|out| frontend::sasl_response(scram.message(), out))?;
-                }
-                Message::AuthenticationSaslFinal(proof) => scram.finish(proof.data())?,
-                Message::AuthenticationMd5Password(challenge) => {
-                    let hash = md5_hash(user.as_bytes(), password, challenge.salt());
-                    sender.send(|out| frontend::password_message(hash.as_bytes(), out))?;
-                }
-                Message::AuthenticationCleartextPassword => {
-                    sender.send(|out| frontend::password_message(password, out))?;
-                }
-                Message::ReadyForQuery(_) => return sender.command(SETTINGS).map(|_| sender),
-                _ => {}
-            }
-        }
+        let login = Login::new(user, Some(config.get_password().unwrap_or_default()), Methods::Any);
+        let client = Client::start(login, &parameters)?;
+        let mut sender =
+            WalSender { stream: open(address)?, client, heard: Instant::now(), early: None };
+        while !matches!(sender.wait_for_message()?, Message::ReadyForQuery(_)) {}
+        sender.command(SETTINGS).map(|_| sender)
     }
 
     /// Makes a slot. Its snapshot sees exactly what committed before the position, and can be
@@ -95,25 +72,11 @@ impl WalSender {
     pub fn start(&mut self, name: &str, from: Lsn) -> Result<(), Error> {
         let (from, options) =
             (PgLsn::from(from), format!("proto_version '1', publication_names '{name}'"));
-        self.send(|out| {
-            frontend::query(
-                &format!("START_REPLICATION SLOT {name} LOGICAL {from} ({options})"),
-                out,
-            )
-        })?;
-        loop {
-            // The library does not know this message, which only says that the stream begins.
-            if let [COPY_BOTH, a, b, c, d, ..] = self.input[..] {
-                let length = 1 + u32::from_be_bytes([a, b, c, d]) as usize;
-                if length <= self.input.len() {
-                    self.input.advance(length);
-                    return Ok(());
-                }
-            } else if self.parse()?.is_some() {
-                continue;
-            }
-            self.receive()?;
+        self.client.query(&format!("START_REPLICATION SLOT {name} LOGICAL {from} ({options})"))?;
+        while !self.client.is_streaming() {
+            self.early = self.message()?.filter(|_| self.client.is_streaming());
         }
+        Ok(())
     }
 
     /// `None` if nothing has come for a moment.
@@ -146,32 +109,25 @@ impl WalSender {
         let mut status = vec![b'r'];
         [applied, applied, applied, 0].into_iter().for_each(|number| status.put_u64(number));
         status.push(1);
-        self.send(|out| frontend::CopyData::new(&status[..]).map(|message| message.write(out)))
+        self.client.copy_data(&status)?;
+        Ok(self.client.write_to(&mut self.stream)?)
     }
 
     /// Returns the fields of its rows.
     fn command(&mut self, sql: &str) -> Result<Vec<String>, Error> {
-        self.send(|out| frontend::query(sql, out))?;
+        self.client.query(sql)?;
         let mut fields = Vec::new();
         loop {
             match self.wait_for_message()? {
                 Message::DataRow(row) => {
-                    let text = |range: Option<_>| {
-                        Ok(String::from_utf8_lossy(&row.buffer()[range.unwrap_or(0..0)]).into())
-                    };
-                    fields.extend(row.ranges().map(text).collect::<Vec<String>>()?);
+                    for value in values(&row) {
+                        fields.push(String::from_utf8_lossy(value?.unwrap_or_default()).into());
+                    }
                 }
                 Message::ReadyForQuery(_) => return Ok(fields),
                 _ => {}
             }
         }
-    }
-
-    fn send(&mut self, encode: impl FnOnce(&mut BytesMut) -> io::Result<()>) -> Result<(), Error> {
-        let mut out = BytesMut::new();
-        encode(&mut out)?;
-        self.stream.write_all(&out)?;
-        Ok(self.stream.flush()?)
     }
 
     /// A new slot waits for every open transaction, however long that takes.
@@ -183,39 +139,26 @@ impl WalSender {
         }
     }
 
+    /// Sends the output. `None` if nothing has come for a moment.
     fn message(&mut self) -> Result<Option<Message>, Error> {
+        if let Some(message) = self.early.take() {
+            return Ok(Some(message));
+        }
         loop {
-            if let Some(message) = self.parse()? {
-                return Ok(Some(message));
-            } else if !self.receive()? {
-                return Ok(None);
+            match self.client.next_message()? {
+                Some(Message::ErrorResponse(error)) => {
+                    let ServerError { code, message, .. } = ServerError::from(&error);
+                    return Err(Error::Replication { code, message });
+                }
+                Some(message) => return Ok(Some(message)),
+                None => self.client.write_to(&mut self.stream)?,
+            }
+            match self.client.read_from(&mut self.stream) {
+                Ok(()) => self.heard = Instant::now(),
+                Err(error) if is_timeout(&error) => return Ok(None),
+                Err(error) => return Err(error.into()),
             }
         }
-    }
-
-    fn parse(&mut self) -> Result<Option<Message>, Error> {
-        let error = match Message::parse(&mut self.input)? {
-            Some(Message::ErrorResponse(error)) => error,
-            other => return Ok(other),
-        };
-        let field = |kind| {
-            let found = error.fields().find(|field| Ok(field.type_() == kind)).ok().flatten();
-            found.map(|it| String::from_utf8_lossy(it.value_bytes()).into()).unwrap_or_default()
-        };
-        Err(Error::Replication { code: field(b'C'), message: field(b'M') })
-    }
-
-    /// Returns whether anything came.
-    fn receive(&mut self) -> Result<bool, Error> {
-        let mut buffer = [0; 64 << 10];
-        match self.stream.read(&mut buffer) {
-            Ok(0) => return Err(io::Error::from(ErrorKind::UnexpectedEof).into()),
-            Ok(count) => self.input.extend_from_slice(&buffer[..count]),
-            Err(error) if is_timeout(&error) => return Ok(false),
-            Err(error) => return Err(error.into()),
-        }
-        self.heard = Instant::now();
-        Ok(true)
     }
 }
 
