@@ -38,7 +38,7 @@ fn assert_alike(one: &mut Client, other: &mut Client) {
         "SELECT * FROM ledger.customers ORDER BY id",
         "SELECT * FROM ledger.accounts ORDER BY id",
         "SELECT * FROM notes ORDER BY at",
-        "SELECT * FROM ledger.wealth ORDER BY total",
+        "SELECT * FROM ledger.wealth ORDER BY total, \"Name\" COLLATE \"C\"",
         "SELECT nextval('receipts') > 1000, ledger.balance_of(70)",
         "INSERT INTO ledger.accounts (customer, balance) VALUES (1, 0) RETURNING id > 5000, state, changes",
         "INSERT INTO ledger.customers (\"Name\") VALUES ('new') RETURNING id > 500, tags",
