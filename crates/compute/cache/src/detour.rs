@@ -12,7 +12,7 @@
 //! The operation may then use routes freely. It takes only those that start beyond the page it has
 //! reached, so it never meets the same retired page twice.
 
-use tidepool_base::{PageId, planted};
+use tidepool_base::{PageId, mark, planted};
 use tidepool_btree::Link;
 
 use crate::message::{Action, Message, Operation};
@@ -45,6 +45,7 @@ impl Pool {
             if owned.writing.as_ref().is_some_and(|writing| writing.split.is_some())
                 && !planted!(heir_absorbs_in_split)
             {
+                mark!(merge_waits_for_split);
                 return owned.deferred.push(operation);
             } else if owned.sharers.hold(Revoked::Copies) {
                 owned.deferred.push(operation);

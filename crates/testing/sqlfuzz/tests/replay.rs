@@ -1,5 +1,6 @@
 //! A few seconds of the fuzzer's work, without its guidance.
 
+use tidepool_base::switches::Planted;
 use tidepool_sqlfuzz::{Mutator, findings, play, seeds};
 
 fn play_on_a_large_stack(name: String, script: String) {
@@ -10,6 +11,13 @@ fn play_on_a_large_stack(name: String, script: String) {
 #[test]
 fn what_once_found_a_bug_no_longer_does() {
     findings().into_iter().for_each(|(name, script)| play_on_a_large_stack(name, script));
+}
+
+#[test]
+#[should_panic]
+fn but_it_does_with_the_bug_planted_again() {
+    let _bug = Planted::new("execute_takes_parameters");
+    play(include_str!("../findings/parameter-of-execute.sql"));
 }
 
 #[test]

@@ -1,0 +1,14 @@
+//! Mechanisms that must meet in the simulator, or else its seeds say nothing of the two together.
+
+use tidepool_simulator::{Shape, run};
+
+/// Stops at the first seed that reaches the mark.
+fn assert_reached(mark: &str, shape_of: impl Fn(u64) -> Shape) {
+    let reaches = |seed| run(&shape_of(seed), false).is_ok_and(|summary| summary.mark(mark) > 0);
+    assert!((0..1000).any(reaches), "no seed reached {mark}");
+}
+
+#[test]
+fn a_merge_meets_a_split() {
+    assert_reached("merge_waits_for_split", |seed| Shape::draw(seed, None));
+}
