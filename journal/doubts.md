@@ -15,6 +15,12 @@
 - Near the memory limit, very many prepared statements, portals or channels may slow each statement of their connection, as
   [savepoints did](bugs/savepoints-were-weighed-one-by-one.md).
 
+## Seen once, and not reproduced
+
+- On full disks, a client that kept inserting 20,000 rows never got 53100. For 90 s each commit waited 10 s, and then its node gave up its incarnation
+  ("the stores have no space for a commit"). The stores said "the disk has space again" and "the disk is full" in turn, ten times a second, so the
+  node seems to have admitted each new commit while they had room. It was the drill `status-and-alerts` on `0f2cabe1`, in [one of seven runs](one-auditor.md#trials).
+
 ## Seen, and judged harmless
 
 - A timeout of 1 s came after 2.0 s for a view with an IN list of 120,000 items, and after 2.7 s for a literal array of two million timestamps.

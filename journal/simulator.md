@@ -42,6 +42,8 @@ the read asked for.
 
 ## Planted bugs
 
+The bugs are now [switches in the source](one-auditor.md#planted-bugs). This is how they were found as patches.
+
 `scripts/plant-bugs` applies each patch in `crates/testing/simulator/bugs` and runs seeds until one fails, at most 3,000. It
 keeps those seeds in `bugs/seeds.txt` and tries them first the next time. A seed's course moves with any change to the system,
 but its shape stays, so it often catches the bug again. The time then goes to the compiler. A catch counts only if the same seed

@@ -1,6 +1,6 @@
 # The bank's audit of `01ec486`, before the fixes
 
-Made by someone who wrote none of the database, with [a new recorder and checker](../../tests/audit/README.md). Every node and store was a process on a host of
+Made by someone who wrote none of the database, with [a new recorder and checker](../../crates/testing/blackbox/README.md). Every node and store was a process on a host of
 its own, with a backup and a standby throughout. **Every run failed: 8 of its 16 promises were broken.** It showed bugs that were known
 already, which proves that it can see them, and found three more. No fault lost a commit that a recording client was told of, and no read was stale.
 

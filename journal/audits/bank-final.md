@@ -1,6 +1,6 @@
 # The bank's audit, after the fixes
 
-Made by someone who wrote neither the database nor its fixes, with [the recorder and checker](../../tests/audit/README.md) of
+Made by someone who wrote neither the database nor its fixes, with [the recorder and checker](../../crates/testing/blackbox/README.md) of
 [the early audit](bank-early.md). Every node and store was a process on a host of its own, with a backup and a standby throughout.
 **15 of its 16 promises were kept, where `01ec486` kept 8. One is broken: on full disks, LISTEN fails.** No acknowledged commit was lost, and no
 read was stale or torn. Comparing with PostgreSQL found two more small bugs. All three are [known issues](../../docs/known-issues.md).

@@ -1,6 +1,6 @@
 # The bank's audit, after the last fixes
 
-Made by someone who wrote neither the database nor its fixes, with [the recorder and checker](../../tests/audit/README.md) of
+Made by someone who wrote neither the database nor its fixes, with [the recorder and checker](../../crates/testing/blackbox/README.md) of
 [the audit before](bank-final.md), and now also at the peak and with drills for operators. Every node and store was a process of its own, with a backup and a standby throughout.
 **On the last build, all 16 promises were kept, and all ten drills passed, one with an allowance for a known issue.** No acknowledged commit was lost, and no read was stale or torn.
 On the way it found three bugs, one of which lost data. That and another are fixed. The last build's run at the peak reached less load than the one before it.
@@ -45,7 +45,7 @@ broke it, not that it holds: [the known issues](../../docs/known-issues.md) name
 
 ## The peak
 
-Earlier surges stayed near 13,000 transfers a second. [The reasons](../../tests/audit/README.md) were found by reading, and not measured one by one: the ledger's
+Earlier surges stayed near 13,000 transfers a second. [The reasons](../../crates/testing/blackbox/README.md) were found by reading, and not measured one by one: the ledger's
 styles on shared hot rows, pgbench's logins, encrypted links through a router, and a backup at full pace. A run at the peak has 24 nodes, 1,440 clients of payday with
 `CACHE 1000`, a million accounts, and some of every kind of recording client, all on one machine of 32 cores.
 
