@@ -27,7 +27,7 @@ impl Default for Config {
             placement: Placement::Adaptive,
             cache_bytes: 1 << 30,
             page_bytes: 8192,
-            max_page_bytes: 2 * tidepool_txn::MAX_TRANSACTION_BYTES + (1 << 20),
+            max_page_bytes: 2 * tidepool_protocol::MAX_TRANSACTION_BYTES + (1 << 20),
             checkpoint_lag: Duration::from_secs(4),
             deltas_per_image: 48,
             busy_tail_writes: 8000,

@@ -7,13 +7,12 @@
 
 use tidepool_base::{Incarnation, KeyRange, PageId, TransactionId, TreeId, planted};
 use tidepool_btree::{Inner, Link, Page, Position, ROOT};
+use tidepool_protocol::Premise;
 
 use crate::batch::{BATCH, Batch};
 use crate::detour::ON_FOOT;
 use crate::directory::Entry;
-use crate::message::{
-    Action, Answer, Condition, Location, Message, Operation, Outcome, Probe, Ticket,
-};
+use crate::message::{Action, Answer, Location, Message, Operation, Outcome, Probe, Ticket};
 use crate::outbox::Event;
 use crate::page_cache::PageCache;
 use crate::router::Router;
@@ -40,7 +39,7 @@ impl PageCache {
         let is_over_quota = self.intake.count(transaction.number);
         let comes_in_crowds = match &operation.action {
             Action::Lock { want, wait, .. } => {
-                want.is_brief || !wait && matches!(want.condition, Condition::Successor { .. })
+                want.is_brief || !wait && matches!(want.premise, Premise::Successor { .. })
             }
             replayed => matches!(replayed, Action::Install { .. }),
         };
@@ -85,7 +84,7 @@ impl PageCache {
         }
     }
 
-    /// See [`tidepool_txn::Pushdown::attach`].
+    /// See [`tidepool_protocol::Pushdown::attach`].
     pub fn attach(&mut self, attachment: &[u8]) {
         self.programs.pushdown.attach(attachment);
     }

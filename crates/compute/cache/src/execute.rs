@@ -4,14 +4,12 @@ use std::borrow::Cow;
 
 use tidepool_base::{Change, KeyRange, PageId, Row, RowBatch, Timestamp, TransactionId, planted};
 use tidepool_btree::{Leaf, Page};
-use tidepool_txn::LockMode;
+use tidepool_protocol::{LockMode, Premise};
 
 use crate::contents::Contents;
 use crate::hollow::is_blind_lock;
 use crate::locks::{LockTable, misses_row};
-use crate::message::{
-    Action, Condition, Locks, Message, OfferId, Operation, Outcome, Ticket, Want,
-};
+use crate::message::{Action, Locks, Message, OfferId, Operation, Outcome, Ticket, Want};
 use crate::outbox::Caller;
 use crate::page_cache::PageCache;
 use crate::placement::Advice;
@@ -113,7 +111,7 @@ impl PageCache {
             }
             Action::Lock {
                 key,
-                want: Want { condition: Condition::Vacant { last, since }, .. },
+                want: Want { premise: Premise::Vacant { last, since }, .. },
                 ..
             } => {
                 let gap = KeyRange { start: key, end: Some(last.successor()) };
@@ -318,12 +316,10 @@ fn reads_beside_writers(
     page: &Page,
     locks: &LockTable,
 ) -> bool {
-    match (want.mode, &want.condition) {
+    match (want.mode, &want.premise) {
         (LockMode::KeyShare, _) if planted!(key_share_ignores_writers) => false,
-        (LockMode::KeyShare, Condition::Fetch) => true,
-        (_, Condition::Fetch | Condition::FetchUnlessTaken) if locks.has_writer_for(key, asker) => {
-            true
-        }
+        (LockMode::KeyShare, Premise::Fetch) => true,
+        (_, Premise::Fetch | Premise::FetchUnlessTaken) if locks.has_writer_for(key, asker) => true,
         (LockMode::KeyShare, _) => leaf(page).newest(key).0.is_none(),
         _ => locks.has_writer(key) && misses_row(key, want, leaf(page)),
     }

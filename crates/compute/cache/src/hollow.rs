@@ -14,12 +14,13 @@ use rustc_hash::FxBuildHasher;
 use tidepool_base::storage::{PageVersion, StoredPage};
 use tidepool_base::{Change, Key, KeyRange, PageId, planted};
 use tidepool_btree::{Body, Leaf, Page};
+use tidepool_protocol::Premise;
 
 use crate::config::Config;
 use crate::contents::{Contents, Stored};
 use crate::floor::Traces;
 use crate::loads::Loads;
-use crate::message::{Action, Condition, Operation};
+use crate::message::{Action, Operation};
 use crate::pool::{Owned, Pool};
 use crate::site::Site;
 
@@ -86,7 +87,7 @@ pub struct Hollow {
 
 pub fn is_blind_lock(action: &Action) -> bool {
     let Action::Lock { want, .. } = action else { return false };
-    want.mode.writes() && matches!(want.condition, Condition::Any)
+    want.mode.writes() && matches!(want.premise, Premise::Any)
 }
 
 impl Owned {

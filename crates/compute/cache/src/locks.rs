@@ -9,12 +9,11 @@ use tidepool_base::{
     Change, Key, KeyMap, KeyRange, PageId, RowBatch, Timestamp, TransactionId, is_intent, planted,
 };
 use tidepool_btree::{Leaf, Page};
-use tidepool_txn::{LockMode, RowKey};
+use tidepool_protocol::{LockMode, Premise, RowKey};
 
 use crate::escrow::Terms;
 use crate::message::{
-    Action, Condition, Draft, Locks, Message, OfferId, Operation, Outcome, Probe, Sight, Ticket,
-    Want,
+    Action, Draft, Locks, Message, OfferId, Operation, Outcome, Probe, Sight, Ticket, Want,
 };
 use crate::outbox::{Caller, Outbox};
 use crate::overtaking::{Overtakers, predecessors};
@@ -212,10 +211,7 @@ impl LockTable {
         }
         let row = self.locks.rows.get_or_insert_with(key, RowLocks::default);
         // `Busy` would tell a client that someone has the row.
-        if !wait
-            && matches!(want.condition, Condition::Fetch | Condition::Peek)
-            && row.is_being_swept()
-        {
+        if !wait && matches!(want.premise, Premise::Fetch | Premise::Peek) && row.is_being_swept() {
             self.held_back.push(operation);
             return false;
         }
@@ -243,7 +239,7 @@ impl LockTable {
             let is_upgrade = row.is_upgrade(transaction, want);
             let upgrades = row.waiters.iter().take_while(|waiter| waiter.is_upgrade).count();
             let place = if is_upgrade { upgrades } else { row.place_in_queue(want) };
-            if let (Condition::Fetch, Some(deleter)) = (&want.condition, row.waiters.front_mut()) {
+            if let (Premise::Fetch, Some(deleter)) = (&want.premise, row.waiters.front_mut()) {
                 deleter.absentees = deleter.absentees.saturating_sub(1);
             }
             let place = if absentees > 0 { 0 } else { place };
@@ -263,7 +259,7 @@ impl LockTable {
         if want.may_take_row && !row.waiters.is_empty() {
             row.turn_away_behind_deleter(transaction, leaf.newest(key).1, outbox);
         }
-        if !is_granted || want.may_take_row || matches!(want.condition, Condition::Peek) {
+        if !is_granted || want.may_take_row || matches!(want.premise, Premise::Peek) {
             self.settle(key, leaf, outbox);
         }
         false
@@ -673,7 +669,7 @@ impl LockTable {
                 let Operation { transaction, ticket, .. } = waiter.operation;
                 // The youngest wait of a cycle is its victim.
                 let is_ahead =
-                    matches!(waiter.want().condition, Condition::Successor { is_ahead: true, .. });
+                    matches!(waiter.want().premise, Premise::Successor { is_ahead: true, .. });
                 let age = if is_ahead { 0 } else { waiter.age };
                 let wait = |blocker| Wait { waiter: transaction, ticket, blocker, age };
                 let own = row.holders.iter().take_while(|_| is_crowd && waiter.is_upgrade);
@@ -707,12 +703,12 @@ impl LockTable {
 /// Whether this has no snapshot, and the committed row would turn it down. It must not wait for a
 /// writer to mend that: its statement began too early to see the result.
 pub fn misses_row(key: &[u8], want: &Want, leaf: &Leaf) -> bool {
-    let increment = match &want.condition {
-        Condition::Allows { increment, .. } => increment,
-        Condition::Incumbent | Condition::Successor { forecast: None, .. } => {
+    let increment = match &want.premise {
+        Premise::Allows { increment, .. } => increment,
+        Premise::Incumbent | Premise::Successor { forecast: None, .. } => {
             return leaf.newest(key).0.is_none();
         }
-        Condition::Successor { forecast: Some(forecast), .. } => {
+        Premise::Successor { forecast: Some(forecast), .. } => {
             return leaf.newest(key).0.is_none_or(|row| forecast.apply(&row).is_none());
         }
         _ => return false,

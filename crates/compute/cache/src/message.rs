@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::{
-    Change, Incarnation, Increment, Key, KeyRange, PageId, Row, RowBatch, Timestamp, TransactionId,
-    TreeId, planted,
+    Change, Incarnation, Key, KeyRange, PageId, Row, RowBatch, Timestamp, TransactionId, TreeId,
+    planted,
 };
 use tidepool_btree::{Link, Page, Position};
-use tidepool_txn::{LockMode, LockedRow};
+use tidepool_protocol::{LockMode, LockedRow, Premise};
 
 use crate::contents::Contents;
 
@@ -348,7 +348,7 @@ pub struct Verdict {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Want {
     pub mode: LockMode,
-    pub condition: Condition,
+    pub premise: Premise,
     /// The transaction will commit or let go without waiting for any other. So readers may simply
     /// wait for it, where they would otherwise have to ask it.
     pub is_brief: bool,
@@ -369,62 +369,13 @@ impl Want {
     /// Whether its statement has no snapshot, by which to tell its row from another that takes the key.
     pub fn lacks_snapshot(&self) -> bool {
         matches!(
-            self.condition,
-            Condition::Allows { .. }
-                | Condition::Incumbent
-                | Condition::Successor { .. }
-                | Condition::Present
+            self.premise,
+            Premise::Allows { .. }
+                | Premise::Incumbent
+                | Premise::Successor { .. }
+                | Premise::Present
         )
     }
-}
-
-/// What must be true of the row for a lock to be granted.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Condition {
-    /// Nothing, and the answer is to carry the row.
-    Fetch,
-    /// The same, but it is refused rather than wait for an absent row, or behind a deleter.
-    Incumbent,
-    /// `Incumbent`, for a transaction that may join the row's chain.
-    Successor {
-        forecast: Option<Arc<Increment>>,
-        /// Not while it may have to give the lock back: all behind it would run again.
-        may_follow: bool,
-        /// See [`tidepool_txn::Need::Successor`].
-        is_ahead: bool,
-        /// Those whose forecasts it has taken on other rows. See `overtaking.rs`.
-        after: Box<[TransactionId]>,
-    },
-    /// Like `Fetch`, but refused rather than wait for those who have only locked a row that is
-    /// there.
-    FetchUnlessTaken,
-    /// The answer is that of `Fetch`, but nothing is locked.
-    Peek,
-    Any,
-    /// `Any`, for a commit in a chain. Such claims share a key, and their timestamps order the writes. A
-    /// follower must be able to delete the index entry that its predecessor has yet to insert.
-    Entry,
-    Absent,
-    /// And not written after this.
-    AbsentSince(Timestamp),
-    Present,
-    /// No row or lock lies between this key and `last`, and both are on one page. The lock is then
-    /// on that whole *gap*, so that a bulk load needs one message and not one for each row. If
-    /// not, the answer is `Busy`. Only for a brief lock.
-    Vacant {
-        last: Key,
-        /// Nor may the page have forgotten a deletion after this.
-        since: Timestamp,
-    },
-    /// The increment's guards hold, however other reservations end. The lock is a reservation,
-    /// and overlaps with others unless one of the two `is_exclusive` and the earlier has no
-    /// timestamp yet.
-    Allows {
-        increment: Arc<Increment>,
-        is_exclusive: bool,
-    },
-    /// `Fetch`, for a holder that no client may notice: see [`tidepool_txn::WaitPolicy::Sweep`].
-    Sweep,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -441,7 +392,7 @@ pub enum Outcome {
     },
     Changed,
     WrongGuess,
-    Sampled(Box<tidepool_txn::SampledLeaf>),
+    Sampled(Box<tidepool_protocol::SampledLeaf>),
     Granted(Option<LockedRow>),
     /// Grants a reservation on a row that is in demand, where [`Action::Stamped`] pays.
     GrantedInDemand,

@@ -10,8 +10,9 @@
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::{KeyMap, TransactionId};
+use tidepool_protocol::Premise;
 
-use crate::message::{Action, Condition, Operation, Want};
+use crate::message::{Action, Operation, Want};
 use crate::row_locks::RowLocks;
 
 /// On a row with fewer writers, a cascade costs less than the waits that would prevent it.
@@ -76,7 +77,7 @@ impl Overtakers {
     fn take_where(&mut self, is_taken: impl FnMut(&mut Overtaker) -> bool) -> Vec<Operation> {
         let without_predecessors = |Overtaker { mut operation, .. }| {
             if let Action::Lock { want, .. } = &mut operation.action
-                && let Condition::Successor { after, .. } = &mut want.condition
+                && let Premise::Successor { after, .. } = &mut want.premise
             {
                 *after = Box::default();
             }
@@ -88,9 +89,7 @@ impl Overtakers {
 
 pub fn predecessors(operation: &Operation) -> &[TransactionId] {
     match &operation.action {
-        Action::Lock {
-            want: Want { condition: Condition::Successor { after, .. }, .. }, ..
-        } => after,
+        Action::Lock { want: Want { premise: Premise::Successor { after, .. }, .. }, .. } => after,
         _ => &[],
     }
 }

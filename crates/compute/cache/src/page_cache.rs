@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tidepool_base::storage::StorageEvent;
 use tidepool_base::{Incarnation, KeyRange, Moment, PageId, Timestamp, TreeId};
-use tidepool_txn::Pushdown;
+use tidepool_protocol::Pushdown;
 
 use crate::config::Config;
 use crate::handover::Moves;

@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidepool_base::RowBatch;
-use tidepool_txn::Pushdown;
+use tidepool_protocol::Pushdown;
 
 use crate::message::{Action, Operation};
 

@@ -6,11 +6,12 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tidepool_base::{Key, Row, Timestamp, TransactionId, is_intent, planted};
 use tidepool_btree::Leaf;
-use tidepool_txn::{LockMode, LockedRow, is_surely_a_row};
+use tidepool_protocol::intent::is_surely_a_row;
+use tidepool_protocol::{LockMode, LockedRow, Premise};
 
 use crate::chain::{Chain, Tail};
 use crate::escrow::Terms;
-use crate::message::{Action, Condition, OfferId, Operation, Outcome, Ticket, Want};
+use crate::message::{Action, OfferId, Operation, Outcome, Ticket, Want};
 use crate::outbox::{Caller, Outbox};
 use crate::report::Obstacle;
 
@@ -27,11 +28,11 @@ pub struct Holder {
     pub only_takes: bool,
     /// It is in the row's chain, or was until a later writer's install.
     pub is_chained: bool,
-    /// See [`Condition::Entry`].
+    /// See [`Premise::Entry`].
     pub is_entry: bool,
     /// See [`Want::principal`].
     pub principal: Option<TransactionId>,
-    /// See [`Condition::Sweep`].
+    /// See [`Premise::Sweep`].
     pub is_sweep: bool,
     pub reservation: Option<Terms>,
     pub turn: Turn,
@@ -67,11 +68,11 @@ impl Holder {
     }
 
     pub fn blocks(&self, transaction: TransactionId, want: &Want) -> bool {
-        let overlaps = match want.condition {
-            Condition::Allows { is_exclusive: true, .. } => self.turn == Turn::Stamped,
-            Condition::Allows { is_exclusive: false, .. } => self.turn != Turn::Exclusive,
-            Condition::Successor { may_follow, .. } => may_follow && self.is_chained,
-            Condition::Entry => self.is_entry,
+        let overlaps = match want.premise {
+            Premise::Allows { is_exclusive: true, .. } => self.turn == Turn::Stamped,
+            Premise::Allows { is_exclusive: false, .. } => self.turn != Turn::Exclusive,
+            Premise::Successor { may_follow, .. } => may_follow && self.is_chained,
+            Premise::Entry => self.is_entry,
             _ => false,
         };
         let is_own = self.transaction == transaction
@@ -100,7 +101,7 @@ impl Waiter {
     }
 
     pub fn reserves(&self, exclusively: bool) -> bool {
-        let Condition::Allows { is_exclusive, .. } = self.want().condition else { return false };
+        let Premise::Allows { is_exclusive, .. } = self.want().premise else { return false };
         is_exclusive == exclusively && !self.is_upgrade
     }
 }
@@ -133,25 +134,27 @@ impl RowLocks {
         let mut outcome = Outcome::Granted(None);
         let Want { mode, is_brief, may_take_row, principal, .. } = *want;
         let mut holder = Holder { is_brief, may_take_row, principal, ..Holder::new(caller, mode) };
-        match &want.condition {
-            Condition::Any | Condition::Entry => {
+        match &want.premise {
+            // The asker's node has put these in other terms.
+            Premise::Late | Premise::Mark | Premise::Held => return Some(Outcome::Refused),
+            Premise::Any | Premise::Entry => {
                 holder.only_takes = want.is_claim && want.mode == LockMode::Update;
-                holder.is_entry = matches!(want.condition, Condition::Entry);
+                holder.is_entry = matches!(want.premise, Premise::Entry);
             }
-            Condition::Vacant { .. } => unreachable!("a gap is not a row"),
-            Condition::Fetch
-            | Condition::Incumbent
-            | Condition::FetchUnlessTaken
-            | Condition::Sweep
-            | Condition::Peek => {
-                holder.is_sweep = matches!(want.condition, Condition::Sweep);
+            Premise::Vacant { .. } => unreachable!("a gap is not a row"),
+            Premise::Fetch
+            | Premise::Incumbent
+            | Premise::FetchUnlessTaken
+            | Premise::Sweep
+            | Premise::Peek => {
+                holder.is_sweep = matches!(want.premise, Premise::Sweep);
                 let row = committed(key, leaf);
-                if matches!(want.condition, Condition::Peek) {
+                if matches!(want.premise, Premise::Peek) {
                     return Some(Outcome::Granted(Some(row)));
                 }
                 outcome = self.grant_with(row, want);
             }
-            Condition::Successor { forecast, may_follow, .. } => {
+            Premise::Successor { forecast, may_follow, .. } => {
                 let is_forecast = self.chain.ends_in_forecast();
                 let (row, predecessor) = match self.chain.tail(self.waiters.len()) {
                     Tail::Committed => (committed(key, leaf), None),
@@ -179,22 +182,22 @@ impl RowLocks {
                     None => self.grant_with(row, want),
                 };
             }
-            Condition::AbsentSince(since) => {
+            Premise::AbsentSince(since) => {
                 if !matches!(leaf.newest(key), (None, changed) if changed <= *since) {
                     return Some(Outcome::Refused);
                 }
             }
-            Condition::Absent | Condition::Present => {
+            Premise::Absent | Premise::Present => {
                 // An intent may stand for a row or for none, so it meets neither condition.
                 let is_there = leaf
                     .newest(key)
                     .0
                     .map_or(Some(false), |row| (!is_intent(&row)).then_some(true));
-                if is_there != Some(matches!(want.condition, Condition::Present)) {
+                if is_there != Some(matches!(want.premise, Premise::Present)) {
                     return Some(Outcome::Refused);
                 }
             }
-            Condition::Allows { increment, is_exclusive } => {
+            Premise::Allows { increment, is_exclusive } => {
                 let Some(row) = leaf.newest(key).0 else { return Some(Outcome::Refused) };
                 let Some(terms) = Terms::of(increment, &row) else { return Some(Outcome::Refused) };
                 if !self.admits(&terms, &row) {
@@ -252,8 +255,8 @@ impl RowLocks {
     /// Whether this is an insert of a key whose row its holders have only locked.
     pub fn is_taken(&self, key: &Key, want: &Want, leaf: &Leaf) -> bool {
         matches!(
-            want.condition,
-            Condition::Absent | Condition::AbsentSince(_) | Condition::FetchUnlessTaken
+            want.premise,
+            Premise::Absent | Premise::AbsentSince(_) | Premise::FetchUnlessTaken
         ) && self.holders.iter().all(|holder| holder.mode.only_locks())
             && leaf.newest(key).0.is_some_and(|row| is_surely_a_row(&row))
     }
@@ -292,7 +295,7 @@ impl RowLocks {
     /// in, so all get their turn.
     pub fn place_in_queue(&self, want: &Want) -> usize {
         let end = self.waiters.len();
-        let Condition::Allows { is_exclusive: kind, .. } = want.condition else { return end };
+        let Premise::Allows { is_exclusive: kind, .. } = want.premise else { return end };
         let place = end - self.waiters.iter().rev().take_while(|it| it.reserves(!kind)).count();
         let mut before = self.waiters.range(..place).rev();
         let joins = place < end
@@ -351,18 +354,18 @@ impl RowLocks {
         let (transaction, want) = (waiter.operation.transaction, waiter.want());
         let mut others = self.holders.iter().filter(|holder| holder.transaction != transaction);
         let blocker = others.find(|holder| holder.blocks(transaction, want));
-        Some(match (&want.condition, blocker) {
+        Some(match (&want.premise, blocker) {
             (_, Some(holder)) if !holder.mode.writes() => Obstacle::SharedLock,
-            (Condition::Allows { .. }, None) => Obstacle::BoundInDoubt,
-            (Condition::Allows { .. }, Some(holder)) if holder.reservation.is_some() => {
+            (Premise::Allows { .. }, None) => Obstacle::BoundInDoubt,
+            (Premise::Allows { .. }, Some(holder)) if holder.reservation.is_some() => {
                 Obstacle::OpenIncrement
             }
-            (Condition::Allows { .. }, Some(_)) => Obstacle::HolderReads,
-            (Condition::Successor { .. }, Some(holder)) if holder.reservation.is_some() => {
+            (Premise::Allows { .. }, Some(_)) => Obstacle::HolderReads,
+            (Premise::Successor { .. }, Some(holder)) if holder.reservation.is_some() => {
                 Obstacle::WaiterReads
             }
-            (Condition::Successor { .. }, _) if self.chain.has_failed() => Obstacle::ForecastsFail,
-            (Condition::Successor { .. }, _) => Obstacle::NoOffer,
+            (Premise::Successor { .. }, _) if self.chain.has_failed() => Obstacle::ForecastsFail,
+            (Premise::Successor { .. }, _) => Obstacle::NoOffer,
             _ => Obstacle::CannotFollow,
         })
     }

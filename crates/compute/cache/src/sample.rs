@@ -6,7 +6,7 @@
 
 use tidepool_base::{KeyRange, RowBatch, Timestamp};
 use tidepool_btree::{Leaf, Page};
-use tidepool_txn::SampledLeaf;
+use tidepool_protocol::SampledLeaf;
 
 use crate::message::{Action, Operation, Outcome};
 use crate::outbox::Outbox;

@@ -1,6 +1,6 @@
 //! The rows for which this shard's transactions have lately stood in line with others.
 
-use tidepool_txn::RowKey;
+use tidepool_protocol::RowKey;
 
 /// With fewer other writers, a row passes on quickly enough without forecasts.
 const CROWD: u16 = 2;

@@ -10,7 +10,7 @@ use tidepool_base::control::ControlCommand;
 use tidepool_base::storage::StorageCommand;
 use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId};
 use tidepool_cache::PageCache;
-use tidepool_txn::Pushdown;
+use tidepool_protocol::Pushdown;
 
 use crate::config::Config;
 use crate::crowds::Crowds;

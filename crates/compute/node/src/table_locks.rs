@@ -8,7 +8,7 @@
 
 use tidepool_base::{Incarnation, TransactionId, planted};
 use tidepool_cache::{Ticket, Wait};
-use tidepool_txn::{SchemaVersion, TableLock};
+use tidepool_protocol::{SchemaVersion, TableLock};
 
 struct Closure {
     table_lock: TableLock,

@@ -1,117 +1,19 @@
-//! What SQL asks of a node: transactions over ordered trees of rows.
+//! Transactions as SQL uses them.
 //!
-//! [`Engine`] is the whole boundary. It knows keys, rows, locks and timestamps, and nothing of
-//! tables. It does not see a transaction's writes until the commit, so reads through it never
-//! show them. SQL uses it through a [`Transaction`], which does.
+//! A node does not see a transaction's writes until the commit. A [`Transaction`] keeps them, and shows them to its own
+//! reads. SQL needs no other crate of this layer, so all of `tidepool-protocol` is offered here too.
 
-mod dispenser;
-mod error;
 #[cfg(feature = "memory")]
 mod memory;
 pub mod panics;
-mod request;
 mod transaction;
 
-use std::task::{Context, Poll};
-use std::time::Duration;
-
-pub use dispenser::{Dispensed, Dispenser, Generation, SequenceCall, Values};
-pub use error::EngineError;
 #[cfg(feature = "memory")]
 pub use memory::MemoryEngine;
-pub use request::{
-    Awaited, Claim, Commit, Cost, LockMode, LockedRow, Need, ReadSet, Reply, Request, RowKey,
-    SampledLeaf, Scan, TableLock, TableLockMode, WaitPolicy, Write,
-};
-use tidepool_base::{Incarnation, RowBatch, Timestamp, TransactionId, TreeId};
+pub use tidepool_protocol::*;
 /// The clock for all that SQL times. Unlike the standard library's, the simulator can stop it.
 pub use tokio::time::Instant;
 pub use transaction::{
     ClockGuard, DrawingHabit, IncrementHabit, Increments, Interrupt, Isolation, Loan, Locked,
-    RehearsalHabit, Savepoint, Scanner, Script, Transaction, View, ViewAge, is_surely_a_row, sweep,
-    unswept_tree,
+    RehearsalHabit, Savepoint, Scanner, Script, Transaction, View, ViewAge, sweep, unswept_tree,
 };
-
-/// Rises on every node before a transaction that closed a table lock is acknowledged, before that table lock
-/// opens again, and after every recovery. What was read from the catalog under one version stays
-/// true of any table whose table lock is held, for as long as the version is current.
-pub type SchemaVersion = u64;
-
-/// The most bytes of keys and rows that one commit may write.
-pub const MAX_TRANSACTION_BYTES: usize = 64 << 20;
-
-/// A compute node, as seen by one of its SQL threads.
-pub trait Engine {
-    /// Costs no message. Fails only if the node is not serving.
-    fn begin(&self) -> Result<TransactionId, EngineError>;
-
-    /// Fails unless the node has its lease at this moment, and the transaction, if one is given,
-    /// still has all its locks and snapshots. If so, whatever was answered from the node's memory
-    /// before the call was current. Costs no message.
-    fn vouch(&self, transaction: Option<TransactionId>) -> Result<(), EngineError>;
-
-    /// Starts a request. A transaction has one at a time, and must collect each reply.
-    fn submit(&self, transaction: TransactionId, request: Request);
-
-    fn poll_reply(
-        &self,
-        transaction: TransactionId,
-        context: &mut Context<'_>,
-    ) -> Poll<Result<Reply, EngineError>>;
-
-    /// Asks that the running request stop waiting. Its reply still comes, soon, and is
-    /// [`EngineError::Cancelled`] unless it finished first. A commit that is being logged goes on.
-    fn cancel(&self, transaction: TransactionId);
-
-    /// Forgets the transaction, at any moment, and rolls it back unless its commit is past its
-    /// locks. Every transaction must be ended, also after a commit or an error.
-    fn end(&self, transaction: TransactionId);
-
-    /// Enters a table lock in shared mode if no one has closed it, which costs no message. Otherwise
-    /// returns `None`, and [`Request::TableLock`] will wait.
-    fn try_enter(&self, transaction: TransactionId, table_lock: TableLock)
-    -> Option<SchemaVersion>;
-
-    /// Lets go of a snapshot before the transaction ends, so that old rows can be dropped.
-    fn release_snapshot(&self, transaction: TransactionId, snapshot: Timestamp);
-
-    /// Whether several writers were in line for the row, when this thread last locked it. Costs no message.
-    fn is_crowded(&self, row: &RowKey) -> bool;
-
-    /// For how long the running request has waited for its present row, if the engine can tell. A request
-    /// may wait for many in turn. Costs no message.
-    fn lock_wait(&self, _transaction: TransactionId) -> Option<Duration> {
-        None
-    }
-
-    /// What the transaction's requests have cost so far.
-    fn cost(&self, transaction: TransactionId) -> Cost;
-
-    fn schema_version(&self) -> SchemaVersion;
-
-    /// Whether a node is known to have been a member, and to be one no longer.
-    fn has_left(&self, node: Incarnation) -> bool;
-
-    /// An id that no one has used. Costs no message: a tree exists, empty, until it is written.
-    fn new_tree(&self) -> Result<TreeId, EngineError>;
-
-    /// Frees a tree that no committed catalog row names and no transaction will use again.
-    fn drop_tree(&self, tree: TreeId);
-}
-
-/// Runs the `program` of a [`Scan`] at a page's owner, so that filters and partial sums don't
-/// drag rows over the network. SQL supplies it; to the engine, programs are opaque.
-pub trait Pushdown: Send {
-    /// Turns the visible rows of part of one page into the rows that the scan returns, and says
-    /// how long that took. It must be brief, and must not panic.
-    fn run(
-        &mut self,
-        program: &[u8],
-        rows: &mut dyn Iterator<Item = (&[u8], &[u8])>,
-        output: &mut RowBatch,
-    ) -> Duration;
-
-    /// Takes in what is too large to come with each page's program. Programs must do without it too,
-    /// since it may come late, or never.
-    fn attach(&mut self, _attachment: &[u8]) {}
-}

@@ -16,7 +16,7 @@ use tidepool_base::{
 };
 
 use crate::{
-    Claim, Commit, Cost, Dispenser, Engine, EngineError, LockMode, LockedRow, Need, Pushdown,
+    Commit, Cost, Dispenser, Engine, EngineError, KeyLock, LockMode, LockedRow, Premise, Pushdown,
     Reply, Request, RowKey, Scan, SchemaVersion, SequenceCall, TableLock, TableLockMode,
     WaitPolicy,
 };
@@ -508,10 +508,10 @@ impl Database {
     }
 
     /// While it waits it keeps the earlier locks, and goes on from there.
-    fn acquire(&mut self, id: TransactionId, needs: &[(RowKey, Need)]) -> Result<Reply, Stop> {
-        while let Some((row, need)) = needs.get(self.open(id).acquired.len()) {
+    fn acquire(&mut self, id: TransactionId, needs: &[KeyLock]) -> Result<Reply, Stop> {
+        while let Some((row, mode, premise)) = needs.get(self.open(id).acquired.len()) {
             let before = self.holders(row).count();
-            match self.satisfy(id, row, need) {
+            match self.satisfy(id, row, *mode, premise) {
                 Ok(answer) => {
                     let added = self.holders(row).count() - before;
                     self.open(id).acquired.push((answer, added));
@@ -519,7 +519,7 @@ impl Database {
                 Err(Stop::Refused) => {
                     self.drop_last_holds(id, row, self.holders(row).count() - before);
                     let acquired = std::mem::take(&mut self.open(id).acquired);
-                    for ((row, _), (_, added)) in needs.iter().zip(acquired) {
+                    for ((row, ..), (_, added)) in needs.iter().zip(acquired) {
                         self.drop_last_holds(id, row, added);
                     }
                     return Err(Stop::Refused);
@@ -542,44 +542,43 @@ impl Database {
         &mut self,
         id: TransactionId,
         row: &RowKey,
-        need: &Need,
+        mode: LockMode,
+        premise: &Premise,
     ) -> Result<Option<LockedRow>, Stop> {
-        match *need {
-            Need::Lock(mode) => self.lock(id, row, mode).map(Some),
-            Need::Insertion if self.is_taken(row) => Err(Stop::Refused),
-            Need::Insertion => self.lock(id, row, LockMode::NoKeyUpdate).map(Some),
-            Need::LateInsertion => match self.lock(id, row, LockMode::NoKeyUpdate) {
+        match *premise {
+            Premise::Fetch => self.lock(id, row, mode).map(Some),
+            Premise::FetchUnlessTaken if self.is_taken(row) => Err(Stop::Refused),
+            Premise::FetchUnlessTaken => self.lock(id, row, mode).map(Some),
+            Premise::Late => match self.lock(id, row, mode) {
                 Ok(LockedRow { row: None, .. }) => Ok(None),
                 _ => Err(Stop::Refused),
             },
-            Need::Presence if self.is_awaiting_deleter(id, row) => Err(Stop::Refused),
-            Need::Presence => match self.lock(id, row, LockMode::KeyShare)?.row {
+            Premise::Present if self.is_awaiting_deleter(id, row) => Err(Stop::Refused),
+            Premise::Present => match self.lock(id, row, LockMode::KeyShare)?.row {
                 Some(row) if !is_intent(&row) => Ok(None),
                 _ => Err(Stop::Refused),
             },
-            Need::Successor { mode, forecast: Some(ref forecast), .. }
+            Premise::Successor { forecast: Some(ref forecast), .. }
                 if self.wait_to_lock(id, row, mode).is_err()
                     && self.check_committed(row, forecast).is_err() =>
             {
                 Err(Stop::Refused)
             }
-            Need::Successor { mode, .. } if self.has_lost_sequencer => {
+            Premise::Successor { .. } if self.has_lost_sequencer => {
                 Ok(Some(LockedRow { changed: Timestamp::MAX, ..self.lock(id, row, mode)? }))
             }
-            Need::Incumbent(mode) | Need::Successor { mode, .. } => {
-                match self.lock(id, row, mode) {
-                    Err(Stop::Blocked(_))
-                        if self.has_deleter(row)
-                            || self.read(row, Timestamp::MAX)?.row.is_none() =>
-                    {
-                        Err(Stop::Refused)
-                    }
-                    answer => answer.map(Some),
+            Premise::Incumbent | Premise::Successor { .. } => match self.lock(id, row, mode) {
+                Err(Stop::Blocked(_))
+                    if self.has_deleter(row) || self.read(row, Timestamp::MAX)?.row.is_none() =>
+                {
+                    Err(Stop::Refused)
                 }
-            }
-            Need::Reservation { ref increment, is_exclusive } => {
+                answer => answer.map(Some),
+            },
+            Premise::Allows { ref increment, is_exclusive } => {
                 self.reserve(id, row, increment, is_exclusive).map(|()| None)
             }
+            _ => unreachable!("only a commit claims {premise:?}"),
         }
     }
 
@@ -594,7 +593,7 @@ impl Database {
     /// Whether there is a row that no one has done more than lock.
     fn is_taken(&self, row: &RowKey) -> bool {
         self.read(row, Timestamp::MAX)
-            .is_ok_and(|found| found.row.is_some_and(|it| crate::is_surely_a_row(&it)))
+            .is_ok_and(|found| found.row.is_some_and(|it| crate::intent::is_surely_a_row(&it)))
             && self.holders(row).all(|(_, hold)| matches!(hold, Hold::Lock(it) if it.only_locks()))
     }
 
@@ -719,29 +718,28 @@ impl Database {
                 _ => LockMode::NoKeyUpdate,
             };
             match (&write.claim, &write.change) {
-                (Claim::Held, change) => assert!(self.holders(row).any(|(holder, hold)| {
+                (Premise::Held, change) => assert!(self.holders(row).any(|(holder, hold)| {
                     *holder == id
                         && match hold {
                             Hold::Lock(held) => *held >= mode,
                             Hold::Reservation(_) => matches!(change, Change::Edit(_)),
                         }
                 })),
-                (Claim::Any | Claim::Mark, _) => drop(self.lock(id, row, mode)?),
-                (Claim::Absent | Claim::Late, _)
+                (Premise::Any | Premise::Mark, _) => drop(self.lock(id, row, mode)?),
+                (Premise::Absent | Premise::Late, _)
                     if !self.is_taken(row) && self.lock(id, row, mode)?.row.is_none() => {}
-                (Claim::AbsentSince(snapshot), _)
+                (Premise::AbsentSince(snapshot), _)
                     if !self.is_taken(row)
                         && matches!(self.lock(id, row, mode)?, LockedRow { row: None, changed } if changed <= *snapshot) =>
                     {}
-                (Claim::Absent | Claim::Late | Claim::AbsentSince(_), _) => {
+                (Premise::Absent | Premise::Late | Premise::AbsentSince(_), _) => {
                     return Err(Stop::Refused);
                 }
-                (Claim::Escrow(guards), Change::Edit(edits)) => {
-                    let increment = Increment { edits: edits.clone(), guards: guards.clone() };
-                    self.check_committed(row, &increment)?;
-                    self.admit(id, row, &increment)?;
+                (Premise::Allows { increment, .. }, Change::Edit(_)) => {
+                    self.check_committed(row, increment)?;
+                    self.admit(id, row, increment)?;
                 }
-                (Claim::Escrow(_), change) => unreachable!("escrow of {change:?}"),
+                (premise, change) => unreachable!("{change:?} on the terms of {premise:?}"),
             }
             self.tree(row.tree)?;
         }

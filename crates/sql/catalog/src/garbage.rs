@@ -11,7 +11,7 @@
 use std::rc::Rc;
 
 use tidepool_base::{Change, Field, Fields, Incarnation, Key, KeyRange, Row, TreeId};
-use tidepool_txn::{Claim, Engine, EngineError, RowKey, Write};
+use tidepool_txn::{Engine, EngineError, Premise, RowKey, Write};
 
 use crate::{Errand, standby_mark, stored, table_locks};
 
@@ -34,7 +34,7 @@ fn is_kept(engine: &Rc<dyn Engine>, row: &[u8]) -> bool {
 
 /// Lists a tree whose table lock the caller's transaction has entered.
 pub(crate) async fn list(engine: &Rc<dyn Engine>, tree: TreeId) -> Result<(), EngineError> {
-    let write = Write { row: entry(tree), change: Change::Put(Row::new()), claim: Claim::Any };
+    let write = Write { row: entry(tree), change: Change::Put(Row::new()), claim: Premise::Any };
     Errand::begin(engine)?.commit(vec![write]).await.map(drop)
 }
 
@@ -44,7 +44,7 @@ pub(crate) async fn free(engine: &Rc<dyn Engine>, trees: &[TreeId]) -> Result<()
         return Ok(());
     }
     trees.iter().for_each(|&tree| engine.drop_tree(tree));
-    let unlist = |&tree| Write { row: entry(tree), change: Change::Delete, claim: Claim::Any };
+    let unlist = |&tree| Write { row: entry(tree), change: Change::Delete, claim: Premise::Any };
     Errand::begin(engine)?.commit(trees.iter().map(unlist).collect()).await.map(drop)
 }
 
@@ -81,7 +81,8 @@ async fn free_abandoned_trees(engine: &Rc<dyn Engine>) -> Result<usize, EngineEr
                 && errand.lock(entry(tree)).await?.is_some_and(|row| !is_kept(engine, &row))
             {
                 engine.drop_tree(tree);
-                let unlist = Write { row: entry(tree), change: Change::Delete, claim: Claim::Held };
+                let unlist =
+                    Write { row: entry(tree), change: Change::Delete, claim: Premise::Held };
                 match errand.commit(vec![unlist]).await {
                     // It stays listed. Freeing the others may be what makes room.
                     Err(EngineError::DiskFull) => {}

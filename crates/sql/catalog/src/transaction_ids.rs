@@ -14,7 +14,7 @@ use std::rc::Rc;
 
 use tidepool_base::{Change, Field, Key, KeyRange, Row, Timestamp};
 use tidepool_txn::{
-    Claim, Engine, EngineError, LockMode, RowKey, Transaction, View, WaitPolicy, Write,
+    Engine, EngineError, LockMode, Premise, RowKey, Transaction, View, WaitPolicy, Write,
 };
 use tidepool_types::{Result, Snapshot};
 
@@ -131,7 +131,7 @@ async fn claim(transaction: &Transaction, id: u64) -> Result<bool> {
 }
 
 fn held(row: RowKey, change: Change) -> Write {
-    Write { row, change, claim: Claim::Held }
+    Write { row, change, claim: Premise::Held }
 }
 
 /// The floor, and the ids above it that have marks, in order.
@@ -176,7 +176,7 @@ async fn sweep(engine: &Rc<dyn Engine>) -> Result<Vec<u64>> {
     writes.extend(passed.map(|id| Write {
         row: mark_key(*id),
         change: Change::Delete,
-        claim: Claim::Any,
+        claim: Premise::Any,
     }));
     writes.extend(
         failed

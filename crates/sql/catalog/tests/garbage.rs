@@ -7,7 +7,7 @@ use tidepool_catalog::{
     CatalogCache, CatalogSession, Errand, Grantable, ObjectId, Table, collect_garbage, standby_mark,
 };
 use tidepool_txn::{
-    Claim, Engine, EngineError, Isolation, MemoryEngine, RowKey, Transaction, Write,
+    Engine, EngineError, Isolation, MemoryEngine, Premise, RowKey, Transaction, Write,
 };
 
 struct Load {
@@ -97,7 +97,7 @@ async fn every_abandoned_tree_is_freed_while_the_disks_are_full() {
 async fn a_standby_sweeps_no_intents_until_it_is_promoted() {
     let engine: Rc<dyn Engine> = MemoryEngine::new();
     let errand = || Errand::begin(&engine).unwrap();
-    let write = |row, change| vec![Write { row, change, claim: Claim::Any }];
+    let write = |row, change| vec![Write { row, change, claim: Premise::Any }];
     let key = Key::from([7, 1 << 40, 0].map(u64::to_be_bytes).as_flattened());
     let note = RowKey { tree: TreeId::UNSWEPT, key };
     errand().commit(write(note.clone(), Change::Put(Row::new()))).await.unwrap();

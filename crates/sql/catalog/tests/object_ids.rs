@@ -6,7 +6,7 @@ use tidepool_base::{Change, Field, Key, TreeId};
 use tidepool_catalog::{
     CatalogCache, CatalogSession, Errand, Grantable, ObjectId, PrimaryKey, Role, Table,
 };
-use tidepool_txn::{Claim, Engine, MemoryEngine, RowKey, Transaction, Write};
+use tidepool_txn::{Engine, MemoryEngine, Premise, RowKey, Transaction, Write};
 use tidepool_types::{Result, SqlState};
 
 const LAST: i64 = i32::MAX as i64;
@@ -15,7 +15,7 @@ const FIRST: u32 = ObjectId::FIRST_UNRESERVED.0;
 async fn set_counter(engine: &Rc<dyn Engine>, value: i64) {
     let row = RowKey { tree: TreeId(2), key: Key::from(&[0][..]) };
     let change = Change::Put([value, 1, 0].map(Field::Integer).into_iter().collect());
-    let write = Write { row, change, claim: Claim::Any };
+    let write = Write { row, change, claim: Premise::Any };
     Errand::begin(engine).unwrap().commit(vec![write]).await.unwrap();
 }
 

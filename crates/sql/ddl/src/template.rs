@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tidepool_base::{Change, Key, Row, TreeId};
 use tidepool_catalog::{Errand, Index, IndexMethod, NewIds, ObjectId, Table};
-use tidepool_txn::{Claim, RowKey, Write};
+use tidepool_txn::{Premise, RowKey, Write};
 use tidepool_types::{Result, Type, Value};
 
 use crate::bulk::TreeRows;
@@ -76,7 +76,7 @@ impl Ddl<'_> {
                 let (key, row) = convert(key, row)?;
                 bytes += key.len() + row.len();
                 let (change, row) = (Change::Put(row), RowKey { tree, key });
-                writes.push(Write { row, change, claim: Claim::Any });
+                writes.push(Write { row, change, claim: Premise::Any });
             }
             if writes.is_empty() {
                 return Ok(tree);

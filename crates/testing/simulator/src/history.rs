@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tidepool_base::storage::{LogIndex, PageWrite, StorageCommand, StorageEvent, StoredPage};
 use tidepool_base::{Change, Incarnation, Timestamp, TransactionId, TreeId};
 use tidepool_store_client::COPIES;
-use tidepool_txn::{Commit, EngineError, LockedRow, Need, Reply, Request, RowKey, WaitPolicy};
+use tidepool_txn::{Commit, EngineError, LockedRow, Premise, Reply, Request, RowKey, WaitPolicy};
 
 use crate::time::{NEVER, Time, seconds};
 
@@ -64,26 +64,17 @@ impl Attempt {
             panic!("only a granted Acquire has parts")
         };
         assert_eq!(needs.len(), found.len());
-        for ((row, need), found) in needs.into_iter().zip(found) {
-            let (request, reply) = match need {
-                Need::Lock(mode) | Need::Incumbent(mode) => (
+        for ((row, mode, premise), found) in needs.into_iter().zip(found) {
+            let (request, reply) = match premise {
+                Premise::Fetch | Premise::Incumbent | Premise::FetchUnlessTaken => (
                     Request::Lock { rows: vec![row], mode, wait: WaitPolicy::Wait },
                     Reply::Locked(vec![found]),
                 ),
-                Need::Insertion => (
-                    Request::Lock {
-                        rows: vec![row],
-                        mode: tidepool_txn::LockMode::NoKeyUpdate,
-                        wait: WaitPolicy::Wait,
-                    },
-                    Reply::Locked(vec![found]),
-                ),
-                Need::Successor { .. } | Need::Presence | Need::LateInsertion => {
-                    (Request::Acquire(vec![(row, need)]), Reply::Locked(vec![found]))
-                }
-                Need::Reservation { increment, is_exclusive } => {
+                Premise::Allows { increment, is_exclusive } => {
+                    let increment = std::sync::Arc::unwrap_or_clone(increment);
                     (Request::Reserve { row, increment, is_exclusive }, Reply::Reserved)
                 }
+                _ => (Request::Acquire(vec![(row, mode, premise)]), Reply::Locked(vec![found])),
             };
             self.calls.push(Call { request, result: Some(Ok(reply)), ..call });
         }
@@ -93,7 +84,7 @@ impl Attempt {
     pub fn followed_rows(&self) -> impl Iterator<Item = (&RowKey, &LockedRow, &Call)> {
         self.calls.iter().filter_map(|call| match (&call.request, call.reply()?) {
             (Request::Acquire(needs), Reply::Locked(found)) => match (&needs[..], &found[..]) {
-                ([(row, Need::Successor { .. })], [Some(found)]) => Some((row, found, call)),
+                ([(row, _, Premise::Successor { .. })], [Some(found)]) => Some((row, found, call)),
                 _ => None,
             },
             _ => None,

@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use serde::Serialize;
 use tidepool_base::{
-    Change, Edit, Field, Incarnation, Key, KeyRange, Moment, Row, RowBatch, TreeId,
+    Change, Edit, Field, Incarnation, Increment, Key, KeyRange, Moment, Row, RowBatch, TreeId,
 };
 use tidepool_catalog::{Errand, RESTORE_STATE, inventory, table_locks_of_changes};
 use tidepool_net::Link;
 use tidepool_node::LiveShard;
 use tidepool_pgwire::Worker;
-use tidepool_txn::{Claim, Engine, EngineError, RowKey, Write};
+use tidepool_txn::{Engine, EngineError, Premise, RowKey, Write};
 use tokio::time::sleep;
 
 use super::Process;
@@ -191,18 +191,19 @@ impl Tasks {
             errand.close(table_lock, true).await?;
         }
         let change = Change::Put(Row::from_iter([Field::Integer(number)]));
-        let mut writes = vec![Write { row: lane, change, claim: Claim::Held }];
+        let mut writes = vec![Write { row: lane, change, claim: Premise::Held }];
         for (row, change) in turn.changes.iter().cloned() {
             writes.push(match change {
                 Change::Edit(ref edits) if has_distinct_columns(edits) => {
-                    Write { row, change, claim: Claim::Escrow(Vec::new()) }
+                    let increment = Increment { edits: edits.clone(), guards: Vec::new() };
+                    Write { row, change, claim: Premise::escrow(increment) }
                 }
                 Change::Edit(edits) => {
                     let found = errand.lock(row.clone()).await?;
                     let edited = found.and_then(|found| Edit::apply_all(&edits, &found));
-                    Write { row, change: Change::Put(edited.ok_or(NO_ROW)?), claim: Claim::Held }
+                    Write { row, change: Change::Put(edited.ok_or(NO_ROW)?), claim: Premise::Held }
                 }
-                _ => Write { row, change, claim: Claim::Any },
+                _ => Write { row, change, claim: Premise::Any },
             });
         }
         match errand.commit_history(writes).await? {

@@ -5,7 +5,7 @@
 //! stopped, or has been evicted and has no client with a lease.
 
 use tidepool_base::{Epoch, Incarnation, Timestamp};
-use tidepool_txn::{Dispenser, SequenceCall};
+use tidepool_protocol::{Dispenser, SequenceCall};
 
 use crate::services::Services;
 use crate::transport::message::{Call, Drawn, Message};

@@ -11,7 +11,7 @@ use tidepool_base::control::{ControlCommand, ControlEvent, View};
 use tidepool_base::storage::{LogIndex, StorageCommand, StorageEvent};
 use tidepool_base::{Epoch, Incarnation, Moment, TransactionId, prefetch};
 use tidepool_cache::{Event, Message as CacheMessage, REPLAY_NUMBER, WARMING_BATCH};
-use tidepool_txn::Pushdown;
+use tidepool_protocol::Pushdown;
 
 pub use self::status::Status;
 use crate::config::Config;

@@ -1,10 +1,10 @@
-//! What SQL asks of a live shard. [`tidepool_txn::Engine`] says what each call means.
+//! What SQL asks of a live shard. [`tidepool_protocol::Engine`] says what each call means.
 
 use std::time::Duration;
 
 use tidepool_base::storage::StorageCommand;
 use tidepool_base::{Moment, Timestamp, TransactionId, TreeId};
-use tidepool_txn::{Cost, EngineError, Reply, Request, SchemaVersion, TableLock};
+use tidepool_protocol::{Cost, EngineError, Reply, Request, SchemaVersion, TableLock};
 
 use super::LiveShard;
 
@@ -60,7 +60,7 @@ impl LiveShard {
         }
     }
 
-    pub fn is_crowded(&self, row: &tidepool_txn::RowKey) -> bool {
+    pub fn is_crowded(&self, row: &tidepool_protocol::RowKey) -> bool {
         self.services.crowds.has(row)
     }
 

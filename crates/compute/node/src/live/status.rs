@@ -7,7 +7,7 @@ use tidepool_base::control::View;
 use tidepool_base::storage::LogIndex;
 use tidepool_base::{Epoch, Incarnation, Moment, Timestamp};
 use tidepool_cache::{HeldPage, HotPage, QueuedRow, Wait};
-use tidepool_txn::TableLock;
+use tidepool_protocol::TableLock;
 
 use super::LiveShard;
 use crate::metrics::Metrics;

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use tidepool_base::{Incarnation, TransactionId, planted};
 use tidepool_cache::{Action, Answer, Location, Locks, Outcome, Ticket, Want};
-use tidepool_txn::{EngineError, LockMode, RowKey};
+use tidepool_protocol::{EngineError, LockMode, RowKey};
 
 use crate::services::Services;
 use crate::standing::Step;
@@ -42,11 +42,11 @@ impl Relock {
         // One page's locks then arrive together.
         grants.sort_by(|left, right| left.0.cmp(&right.0));
         shard.metrics.retaken_locks += grants.len() as u64;
-        for (row, location, (mode, condition)) in grants {
+        for (row, location, (mode, premise)) in grants {
             let may_take_row = mode == LockMode::Delete || transaction.writes_intents;
             let want = Want {
                 mode,
-                condition,
+                premise,
                 is_brief: false,
                 is_claim: false,
                 may_take_row,

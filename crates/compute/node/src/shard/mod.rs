@@ -16,8 +16,8 @@ use rustc_hash::FxHashSet;
 use tidepool_base::control::{ControlEvent, View};
 use tidepool_base::storage::{Reach, StorageCommand, StorageEvent};
 use tidepool_base::{Incarnation, Moment, StoreId, TransactionId, planted};
+use tidepool_protocol::{EngineError, Pushdown, Reply, SchemaVersion};
 use tidepool_store_client::{Lane, QuorumClient, RangeSet, Sounding};
-use tidepool_txn::{EngineError, Pushdown, Reply, SchemaVersion};
 
 use crate::config::Config;
 use crate::live::LiveShard;

@@ -1,4 +1,4 @@
-//! The methods of [`tidepool_txn::Engine`], across incarnations.
+//! The methods of [`tidepool_protocol::Engine`], across incarnations.
 //!
 //! SQL holds on to transactions whose incarnation has ended. Each gets the reply that its node
 //! gave when it was abandoned, which alone knew whether a commit may have happened. All that it
@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use tidepool_base::{Moment, Timestamp, TransactionId, TreeId};
-use tidepool_txn::{Cost, EngineError, Reply, Request, SchemaVersion, TableLock};
+use tidepool_protocol::{Cost, EngineError, Reply, Request, SchemaVersion, TableLock};
 
 use super::{Life, Shard};
 
@@ -90,7 +90,7 @@ impl Shard {
         }
     }
 
-    pub fn is_crowded(&self, row: &tidepool_txn::RowKey) -> bool {
+    pub fn is_crowded(&self, row: &tidepool_protocol::RowKey) -> bool {
         self.live().is_some_and(|live| live.is_crowded(row))
     }
 

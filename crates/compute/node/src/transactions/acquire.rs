@@ -13,14 +13,15 @@
 use std::ops::Range;
 
 use tidepool_base::{Increment, Moment, Timestamp, TransactionId, is_intent, planted};
-use tidepool_cache::{Action, Condition, Location, Locks, Outcome, Ticket, Want};
-use tidepool_txn::{
-    Awaited, Commit, EngineError, LockMode, LockedRow, Need, Reply, RowKey, TableLock, WaitPolicy,
+use tidepool_cache::{Action, Location, Locks, Outcome, Ticket, Want};
+use tidepool_protocol::{
+    Awaited, Commit, EngineError, KeyLock, LockMode, LockedRow, Premise, Reply, RowKey, TableLock,
+    WaitPolicy,
 };
 
 use crate::services::Services;
 use crate::transactions::claims::{Terms, claim};
-use crate::transactions::following::{Chains, Offer, Place};
+use crate::transactions::following::{Offer, Place};
 use crate::transactions::held::Held;
 use crate::transactions::overdue::Watch;
 use crate::transactions::read::error_of;
@@ -64,12 +65,12 @@ enum State {
 }
 
 impl Item {
-    pub fn new(row: RowKey, mode: LockMode, condition: Condition, is_brief: bool) -> Item {
+    pub fn new(row: RowKey, mode: LockMode, premise: Premise, is_brief: bool) -> Item {
         Item {
             row,
             want: Want {
                 mode,
-                condition,
+                premise,
                 is_brief,
                 is_claim: false,
                 may_take_row: mode == LockMode::Delete,
@@ -84,25 +85,6 @@ impl Item {
             is_mark: false,
             state: State::Unasked,
         }
-    }
-
-    fn for_need(row: RowKey, need: Need, began: Timestamp, chains: &Chains) -> Item {
-        let (mode, condition) = match need {
-            Need::Lock(mode) => (mode, Condition::Fetch),
-            Need::Incumbent(mode) => (mode, Condition::Incumbent),
-            Need::Successor { mode, forecast, is_ahead } => {
-                let after = chains.forecasters();
-                (mode, Condition::Successor { forecast, may_follow: false, is_ahead, after })
-            }
-            Need::Presence => (LockMode::KeyShare, Condition::Present),
-            Need::LateInsertion => (LockMode::NoKeyUpdate, Condition::AbsentSince(began)),
-            Need::Insertion => (LockMode::NoKeyUpdate, Condition::FetchUnlessTaken),
-            Need::Reservation { increment, is_exclusive } => {
-                let increment = increment.into();
-                (LockMode::NoKeyUpdate, Condition::Allows { increment, is_exclusive })
-            }
-        };
-        Item::new(row, mode, condition, false)
     }
 
     pub fn grant(&self) -> Option<(Ticket, Location)> {
@@ -210,14 +192,12 @@ impl Acquisition {
             .collect()
     }
 
-    /// Whether it waits for a key that it should have locked before others ([`Claim::Late`]).
-    ///
-    /// [`Claim::Late`]: tidepool_txn::Claim::Late
+    /// Whether it waits for a key that it should have locked before others ([`Premise::Late`]).
     pub fn waits_out_of_order(&self) -> bool {
         self.items.iter().any(|item| {
             matches!(
-                (&item.state, &item.want.condition),
-                (State::Asked { waits: true }, Condition::AbsentSince(_))
+                (&item.state, &item.want.premise),
+                (State::Asked { waits: true }, Premise::AbsentSince(_))
             )
         })
     }
@@ -261,7 +241,7 @@ impl Acquisition {
     /// there. To wait with it could keep the holder of a later row from inserting it.
     fn is_behind_absent_row(&self) -> bool {
         self.items.iter().take_while(|item| item.grant().is_some()).any(|item| {
-            matches!(item.want.condition, Condition::Incumbent | Condition::Successor { .. })
+            matches!(item.want.premise, Premise::Incumbent | Premise::Successor { .. })
                 && matches!(
                     item.state,
                     State::Granted { fetched: Some(LockedRow { row: None, .. }), .. }
@@ -281,11 +261,11 @@ impl Acquisition {
             return;
         }
         for item in std::mem::take(&mut self.items) {
-            match (item.gap.clone().filter(|_| is_broken(&item)), &item.want.condition) {
+            match (item.gap.clone().filter(|_| is_broken(&item)), &item.want.premise) {
                 // If any of its claims is late, `since` is no later than the transaction's beginning.
-                (Some(gap), &Condition::Vacant { since: began, .. }) => {
+                (Some(gap), &Premise::Vacant { since: began, .. }) => {
                     let terms = Terms { is_brief: item.want.is_brief, is_chained: false, began };
-                    let writes = commit.writes[gap].iter_mut();
+                    let writes = commit.writes[gap].iter();
                     self.items.extend(writes.filter_map(|write| claim(write, terms)));
                 }
                 _ => self.items.push(item),
@@ -311,7 +291,7 @@ impl Acquisition {
             }
             let is_claim = matches!(self.purpose, Purpose::Commit(_));
             let mut want = Want { is_claim, principal: asker.principal(), ..item.want.clone() };
-            if let Condition::Successor { may_follow, after, .. } = &mut want.condition {
+            if let Premise::Successor { may_follow, after, .. } = &mut want.premise {
                 *may_follow = waits;
                 if !waits {
                     *after = Box::default();
@@ -367,15 +347,15 @@ impl Transaction {
         mode: LockMode,
         policy: WaitPolicy,
     ) {
-        let (condition, policy) = match policy {
-            WaitPolicy::UnlessTaken => (Condition::FetchUnlessTaken, WaitPolicy::Wait),
-            WaitPolicy::Peek => (Condition::Peek, WaitPolicy::Skip),
-            WaitPolicy::Sweep => (Condition::Sweep, WaitPolicy::Skip),
-            _ => (Condition::Fetch, policy),
+        let (premise, policy) = match policy {
+            WaitPolicy::UnlessTaken => (Premise::FetchUnlessTaken, WaitPolicy::Wait),
+            WaitPolicy::Peek => (Premise::Peek, WaitPolicy::Skip),
+            WaitPolicy::Sweep => (Premise::Sweep, WaitPolicy::Skip),
+            _ => (Premise::Fetch, policy),
         };
         let writes_intents = self.writes_intents;
         let items = rows.into_iter().map(|row| {
-            let mut item = Item::new(row, mode, condition.clone(), false);
+            let mut item = Item::new(row, mode, premise.clone(), false);
             item.want.may_take_row |= writes_intents;
             item
         });
@@ -389,20 +369,21 @@ impl Transaction {
         increment: Increment,
         is_exclusive: bool,
     ) {
-        let item = Item::for_need(
-            row,
-            Need::Reservation { increment, is_exclusive },
-            self.began,
-            &self.chains,
-        );
+        let allows = Premise::Allows { increment: increment.into(), is_exclusive };
+        let item = Item::new(row, LockMode::NoKeyUpdate, allows, false);
         self.acquire(shard, Purpose::Reserve, vec![item], WaitPolicy::Wait);
     }
 
-    pub fn start_acquire(&mut self, shard: &mut Services, needs: Vec<(RowKey, Need)>) {
-        let items = needs
-            .into_iter()
-            .map(|(row, need)| Item::for_need(row, need, self.began, &self.chains))
-            .collect();
+    pub fn start_acquire(&mut self, shard: &mut Services, locks: Vec<KeyLock>) {
+        let item = |(row, mode, mut premise)| {
+            match &mut premise {
+                Premise::Successor { after, .. } => *after = self.chains.forecasters(),
+                Premise::Late => premise = Premise::AbsentSince(self.began),
+                _ => {}
+            }
+            Item::new(row, mode, premise, false)
+        };
+        let items = locks.into_iter().map(item).collect();
         self.acquire(shard, Purpose::Lock, items, WaitPolicy::Wait);
     }
 
@@ -467,8 +448,8 @@ impl Transaction {
         self.cost.contended_locks +=
             u64::from(matches!(outcome, Outcome::Chained { .. } | Outcome::GrantedInDemand));
         let Item { row, want, .. } = &acquisition.items[index];
-        let forecast = match &want.condition {
-            Condition::Successor { forecast, .. } => forecast.as_deref(),
+        let forecast = match &want.premise {
+            Premise::Successor { forecast, .. } => forecast.as_deref(),
             _ => None,
         };
         let place = |predecessor, offer, is_in_demand| Place {
@@ -665,9 +646,9 @@ impl Transaction {
         let first_grant = items.first().and_then(Item::grant);
         let keep = |item: Item| match item.state {
             State::Granted { location, fetched, .. } => {
-                if !matches!(item.want.condition, Condition::Peek) {
+                if !matches!(item.want.premise, Premise::Peek) {
                     let held = self.held.entry(item.row).or_insert(Held::at(location));
-                    held.add(item.want.mode, item.want.condition, location);
+                    held.add(item.want.mode, item.want.premise, location);
                 }
                 fetched
             }
@@ -687,7 +668,7 @@ impl Transaction {
 
 fn make_ordinary(want: &mut Want) {
     want.is_brief = false;
-    if let Condition::Allows { is_exclusive, .. } = &mut want.condition {
+    if let Premise::Allows { is_exclusive, .. } = &mut want.premise {
         *is_exclusive = true;
     }
 }

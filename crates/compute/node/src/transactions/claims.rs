@@ -1,8 +1,7 @@
 //! Which locks a commit has yet to take.
 
-use tidepool_base::{Change, Increment, RowBatch, Timestamp};
-use tidepool_cache::Condition;
-use tidepool_txn::{Claim, Commit, LockMode, Write};
+use tidepool_base::{Change, RowBatch, Timestamp};
+use tidepool_protocol::{Commit, LockMode, Premise, Write};
 
 use crate::transactions::acquire::Item;
 
@@ -29,48 +28,40 @@ pub fn claims(commit: &mut Commit, terms: Terms, least_rows_per_gap: usize) -> V
     let mut next = 0;
     while next < commit.writes.len() {
         let count = if may_have_gaps { run_length(&commit.writes[next..]).max(1) } else { 1 };
-        let run = &mut commit.writes[next..next + count];
+        let run = &commit.writes[next..next + count];
         if count >= least_rows_per_gap.max(2) {
             let since = |write: &Write| match write.claim {
-                Claim::AbsentSince(snapshot) => snapshot,
-                Claim::Late => terms.began,
+                Premise::AbsentSince(snapshot) => snapshot,
+                Premise::Late => terms.began,
                 _ => Timestamp::MAX,
             };
             let since = run.iter().map(since).fold(Timestamp::MAX, Ord::min);
-            let vacant = Condition::Vacant { last: run[count - 1].row.key.clone(), since };
+            let vacant = Premise::Vacant { last: run[count - 1].row.key.clone(), since };
             let mut item = Item::new(run[0].row.clone(), LockMode::Update, vacant, is_brief);
             item.gap = Some(next..next + count);
             items.push(item);
         } else {
-            items.extend(run.iter_mut().filter_map(|write| claim(write, terms)));
+            items.extend(run.iter().filter_map(|write| claim(write, terms)));
         }
         next += count;
     }
     let required = commit.required.drain(..);
-    items.extend(
-        required.map(|row| Item::new(row, LockMode::KeyShare, Condition::Present, is_brief)),
-    );
+    items
+        .extend(required.map(|row| Item::new(row, LockMode::KeyShare, Premise::Present, is_brief)));
     items
 }
 
-pub fn claim(Write { row, change, claim }: &mut Write, terms: Terms) -> Option<Item> {
-    let is_mark = matches!(claim, Claim::Mark);
-    let condition = match (claim, &*change) {
-        (Claim::Held, _) => return None,
-        (Claim::Any, _) if terms.is_chained => Condition::Entry,
-        (Claim::Any | Claim::Mark, _) => Condition::Any,
-        (Claim::Late, _) => Condition::AbsentSince(terms.began),
-        (Claim::AbsentSince(snapshot), _) => Condition::AbsentSince(*snapshot),
-        (Claim::Absent, _) => Condition::Absent,
-        (Claim::Escrow(guards), Change::Edit(edits)) => {
-            let increment = Increment { edits: edits.clone(), guards: std::mem::take(guards) };
-            Condition::Allows { increment: increment.into(), is_exclusive: false }
-        }
-        (Claim::Escrow(_), _) => panic!("only edits can be escrowed"),
+pub fn claim(Write { row, change, claim }: &Write, terms: Terms) -> Option<Item> {
+    let premise = match claim {
+        Premise::Held => return None,
+        Premise::Any if terms.is_chained => Premise::Entry,
+        Premise::Mark => Premise::Any,
+        Premise::Late => Premise::AbsentSince(terms.began),
+        other => other.clone(),
     };
     let mode = if *change == Change::Delete { LockMode::Update } else { LockMode::NoKeyUpdate };
-    let mut item = Item::new(row.clone(), mode, condition, terms.is_brief);
-    item.is_mark = is_mark;
+    let mut item = Item::new(row.clone(), mode, premise, terms.is_brief);
+    item.is_mark = matches!(claim, Premise::Mark);
     Some(item)
 }
 
@@ -78,8 +69,10 @@ pub fn claim(Write { row, change, claim }: &mut Write, terms: Terms) -> Option<I
 fn run_length(writes: &[Write]) -> usize {
     let mut bytes = 0;
     let continues = |&(index, write): &(usize, &Write)| {
-        let (Change::Put(row), Claim::Any | Claim::Absent | Claim::Late | Claim::AbsentSince(_)) =
-            (&write.change, &write.claim)
+        let (
+            Change::Put(row),
+            Premise::Any | Premise::Absent | Premise::Late | Premise::AbsentSince(_),
+        ) = (&write.change, &write.claim)
         else {
             return false;
         };

@@ -11,8 +11,8 @@ use tidepool_base::{
     Change, Epoch, Incarnation, KeyRange, Moment, Timestamp, TransactionId, TreeId, planted,
 };
 use tidepool_cache::{Action, Location, Locks, Outcome, Probe, Sight, Ticket};
-use tidepool_txn::{
-    Claim, Commit, EngineError, MAX_TRANSACTION_BYTES, ReadSet, Reply, RowKey, WaitPolicy, Write,
+use tidepool_protocol::{
+    Commit, EngineError, MAX_TRANSACTION_BYTES, Premise, ReadSet, Reply, RowKey, WaitPolicy, Write,
 };
 
 use crate::services::Services;
@@ -160,7 +160,7 @@ impl Transaction {
         let items = claims(&mut commit, terms, shard.config.least_rows_per_gap);
         // A deletion must follow those who required its row, and they leave no trace on the page.
         let claims_deletion = |write: &Write| {
-            write.change == Change::Delete && !matches!(write.claim, Claim::Held | Claim::Mark)
+            write.change == Change::Delete && !matches!(write.claim, Premise::Held | Premise::Mark)
         };
         let has_claims = !items.is_empty() && !commit.writes.is_empty();
         if has_claims
@@ -199,7 +199,7 @@ impl Transaction {
         let mut items = claims.iter();
         let (mut places, mut rest) = (Vec::with_capacity(items.len()), &writes[..]);
         while let Some(write) = rest.first() {
-            let item = if matches!(write.claim, Claim::Held) { None } else { items.next() };
+            let item = if matches!(write.claim, Premise::Held) { None } else { items.next() };
             let granted = item.and_then(Item::grant).map(|(_, location)| location);
             let location = granted.or_else(|| Some(self.held.get(&write.row)?.location));
             let location = location.expect("every write is locked or claimed");
@@ -386,7 +386,7 @@ impl Transaction {
                     key,
                     timestamp,
                     change,
-                    may_linger: !(is_awaited && matches!(claim, Claim::Held)),
+                    may_linger: !(is_awaited && matches!(claim, Premise::Held)),
                 },
             };
             writes.by_ref().take(rows - 1).for_each(drop);

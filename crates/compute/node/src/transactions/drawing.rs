@@ -1,4 +1,4 @@
-//! Calls on the coordinator's [`Dispenser`](tidepool_txn::Dispenser).
+//! Calls on the coordinator's [`Dispenser`](tidepool_protocol::Dispenser).
 //!
 //! It lasts for one epoch, like the counter of timestamps and by the same argument: a node calls
 //! the new coordinator only once every member has stopped listening to the old one.
@@ -17,7 +17,7 @@
 
 use tidepool_base::{Timestamp, TreeId, planted};
 use tidepool_cache::Ticket;
-use tidepool_txn::{Dispensed, Reply, SequenceCall};
+use tidepool_protocol::{Dispensed, Reply, SequenceCall};
 
 use crate::services::Services;
 use crate::transactions::{Transaction, Work};

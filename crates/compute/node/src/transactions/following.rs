@@ -9,7 +9,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use tidepool_base::{Change, Moment, Row, TransactionId, planted};
 use tidepool_cache::{Action, Draft, Location, OfferId, Ticket, Verdict};
-use tidepool_txn::{Claim, Commit, EngineError, Reply, Request, RowKey};
+use tidepool_protocol::{Commit, EngineError, Premise, Reply, Request, RowKey};
 
 use crate::services::Services;
 use crate::transactions::commit::Stage;
@@ -48,7 +48,7 @@ pub struct Chains {
     places: Vec<Place>,
     /// Those that have overtaken their grants, as they can when a page moves.
     early_verdicts: Vec<Verdict>,
-    /// It has sent a [`tidepool_txn::SequenceCall::DrawLast`] that may have been served.
+    /// It has sent a [`tidepool_protocol::SequenceCall::DrawLast`] that may have been served.
     pub has_promised: bool,
 }
 
@@ -225,7 +225,7 @@ impl Transaction {
             }
             let write = commit.writes.iter().find(|write| write.row == place.row);
             let written = write.and_then(|write| match (&write.change, &write.claim) {
-                (Change::Put(row), Claim::Held) if commit.may_pass_on => Some(row),
+                (Change::Put(row), Premise::Held) if commit.may_pass_on => Some(row),
                 _ => None,
             });
             match (written, &place.offer) {

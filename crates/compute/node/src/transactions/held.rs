@@ -1,8 +1,8 @@
 //! What a transaction's node knows of each lock that it holds: enough to take it again.
 
 use tidepool_base::planted;
-use tidepool_cache::{Condition, Location};
-use tidepool_txn::LockMode;
+use tidepool_cache::Location;
+use tidepool_protocol::{LockMode, Premise};
 
 const MODES: [LockMode; 6] = [
     LockMode::KeyShare,
@@ -19,8 +19,8 @@ pub struct Held {
     /// One bit for each mode. The weaker ones count too, since a savepoint may go back to them.
     modes: u8,
     pub is_sweep: bool,
-    /// Each is a [`Condition::Allows`].
-    reservations: Vec<Condition>,
+    /// Each is a [`Premise::Allows`].
+    reservations: Vec<Premise>,
 }
 
 impl Held {
@@ -28,11 +28,11 @@ impl Held {
         Held { location, modes: 0, is_sweep: false, reservations: Vec::new() }
     }
 
-    pub fn add(&mut self, mode: LockMode, condition: Condition, location: Location) {
+    pub fn add(&mut self, mode: LockMode, premise: Premise, location: Location) {
         self.location = location;
-        self.is_sweep |= matches!(condition, Condition::Sweep);
-        match condition {
-            reservation @ Condition::Allows { .. } => self.reservations.push(reservation),
+        self.is_sweep |= matches!(premise, Premise::Sweep);
+        match premise {
+            reservation @ Premise::Allows { .. } => self.reservations.push(reservation),
             _ => self.modes |= 1 << mode as u8,
         }
     }
@@ -49,11 +49,11 @@ impl Held {
         }
     }
 
-    pub fn grants(&self) -> impl Iterator<Item = (LockMode, Condition)> {
+    pub fn grants(&self) -> impl Iterator<Item = (LockMode, Premise)> {
         let locks = MODES.into_iter().filter(|&mode| self.modes & 1 << mode as u8 != 0);
         let reservations = self.reservations.iter().map(|it| (LockMode::NoKeyUpdate, it.clone()));
-        let condition = if self.is_sweep { Condition::Sweep } else { Condition::Any };
+        let premise = if self.is_sweep { Premise::Sweep } else { Premise::Any };
         let reservations = reservations.filter(|_| !planted!(survivor_forgets_reservations));
-        locks.map(move |mode| (mode, condition.clone())).chain(reservations)
+        locks.map(move |mode| (mode, premise.clone())).chain(reservations)
     }
 }

@@ -25,7 +25,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId, planted};
 use tidepool_cache::{Action, Answer, Location, Locks, Ticket};
-use tidepool_txn::{Cost, EngineError, Reply, Request, RowKey, TableLock, WaitPolicy};
+use tidepool_protocol::{Cost, EngineError, Reply, Request, RowKey, TableLock, WaitPolicy};
 
 use crate::services::Services;
 use crate::transactions::acquire::Acquisition;

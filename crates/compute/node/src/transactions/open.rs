@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId, planted};
 use tidepool_btree::Horizon;
 use tidepool_cache::{Probe, Ticket};
-use tidepool_txn::{Dispensed, EngineError, Reply, Request, SchemaVersion, TableLock};
+use tidepool_protocol::{Dispensed, EngineError, Reply, Request, SchemaVersion, TableLock};
 
 use crate::services::{LAST_RESERVED_NUMBER, Services};
 use crate::standing::{EVICTED, NO_LEASE};

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidepool_base::Moment;
 use tidepool_cache::{Action, Ticket};
-use tidepool_txn::{EngineError, Request, WaitPolicy};
+use tidepool_protocol::{EngineError, Request, WaitPolicy};
 
 use crate::services::Services;
 use crate::transactions::commit::Stage;

@@ -7,14 +7,14 @@
 //! A row that was written needs none of this, since a statement reads a row before it tries its lock,
 //! and a read waits for the install. The exception is the head of a queue, which is not read first.
 //!
-//! [`Request::LetGo`]: tidepool_txn::Request::LetGo
+//! [`Request::LetGo`]: tidepool_protocol::Request::LetGo
 
 use std::ops::Range;
 use std::time::Duration;
 
 use tidepool_base::Moment;
 use tidepool_cache::{Action, Location, Locks, Ticket};
-use tidepool_txn::{EngineError, Reply, RowKey};
+use tidepool_protocol::{EngineError, Reply, RowKey};
 
 use crate::services::Services;
 use crate::transactions::{Transaction, Work, ticket_at};

@@ -2,8 +2,8 @@
 //! to the head of the queue (`compute/cache/src/queue.rs`).
 
 use tidepool_base::{KeyRange, TreeId};
-use tidepool_cache::{Action, Condition, Location, Outcome, Ticket};
-use tidepool_txn::{LockMode, Reply, Request, RowKey};
+use tidepool_cache::{Action, Location, Outcome, Ticket};
+use tidepool_protocol::{LockMode, Premise, Reply, Request, RowKey};
 
 use crate::services::Services;
 use crate::transactions::held::Held;
@@ -61,7 +61,7 @@ impl Transaction {
         };
         for (key, _) in rows.iter() {
             let held = self.held.entry(RowKey { tree, key: key.into() });
-            held.or_insert(Held::at(location)).add(mode, Condition::Any, location);
+            held.or_insert(Held::at(location)).add(mode, Premise::Any, location);
         }
         match self.failure {
             Some(_) => self.release_rows(shard),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tidepool_base::{KeyRange, Moment, Row, RowBatch, Timestamp, TransactionId};
 use tidepool_cache::{Action, Outcome, Ticket};
-use tidepool_txn::{EngineError, Reply, Request, RowKey, Scan};
+use tidepool_protocol::{EngineError, Reply, Request, RowKey, Scan};
 
 use crate::services::Services;
 use crate::transactions::{Transaction, Work, index_of, ticket_at};

@@ -2,7 +2,7 @@
 
 use tidepool_base::TreeId;
 use tidepool_cache::{Outcome, Ticket};
-use tidepool_txn::{Reply, Request, SampledLeaf};
+use tidepool_protocol::{Reply, Request, SampledLeaf};
 
 use crate::services::Services;
 use crate::transactions::read::error_of;

@@ -5,7 +5,7 @@
 //! aside, its locks are taken again (`recovery/relock.rs`), and then the request starts again.
 
 use tidepool_base::planted;
-use tidepool_txn::{EngineError, Reply, Request, TableLockMode};
+use tidepool_protocol::{EngineError, Reply, Request, TableLockMode};
 
 use crate::services::Services;
 use crate::transactions::commit::Stage;

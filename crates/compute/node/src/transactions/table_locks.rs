@@ -3,9 +3,9 @@
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Epoch, Incarnation, Key, TransactionId, TreeId, planted};
-use tidepool_cache::{Action, Condition, Locks, Ticket};
-use tidepool_txn::{
-    EngineError, LockMode, Reply, Request, RowKey, TableLock, TableLockMode, WaitPolicy,
+use tidepool_cache::{Action, Locks, Ticket};
+use tidepool_protocol::{
+    EngineError, LockMode, Premise, Reply, Request, RowKey, TableLock, TableLockMode, WaitPolicy,
 };
 
 use crate::services::Services;
@@ -101,7 +101,7 @@ impl Transaction {
                 self.work = Work::Entering { table_lock, ticket: self.take_tickets(1) };
             }
             TableLockMode::Exclusive => {
-                let item = Item::new(row_of(table_lock), LockMode::Update, Condition::Any, false);
+                let item = Item::new(row_of(table_lock), LockMode::Update, Premise::Any, false);
                 let policy = if wait { WaitPolicy::Wait } else { WaitPolicy::Fail };
                 self.acquire(shard, Purpose::Close { table_lock, wait }, vec![item], policy);
             }

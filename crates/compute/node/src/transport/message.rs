@@ -6,7 +6,7 @@ use tidepool_base::control::View;
 use tidepool_base::{PageId, Timestamp, TransactionId, TreeId};
 use tidepool_btree::Horizon;
 use tidepool_cache::{Action, Custody, Message as CacheMessage, OfferId, Ticket, Urgency, Wait};
-use tidepool_txn::{Request, SequenceCall, TableLock};
+use tidepool_protocol::{Request, SequenceCall, TableLock};
 
 use crate::wal::EncodedWrites;
 
@@ -28,7 +28,7 @@ pub enum Message {
     Dispensed {
         transaction: u64,
         ticket: Ticket,
-        dispensed: tidepool_txn::Dispensed,
+        dispensed: tidepool_protocol::Dispensed,
         /// If the call was a draw.
         drawn: Option<Drawn>,
     },

@@ -16,7 +16,7 @@ use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
 use tidepool_base::storage::{LogIndex, StorageCommand};
 use tidepool_base::{Change, Incarnation, Moment, Timestamp, TransactionId};
-use tidepool_txn::{RowKey, Write};
+use tidepool_protocol::{RowKey, Write};
 
 /// What a write adds to a log record besides its key and row, at most.
 const WRITE_OVERHEAD_BYTES: usize = 20;

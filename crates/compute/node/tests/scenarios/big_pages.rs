@@ -9,7 +9,7 @@ use tidepool_base::{
     Change, Epoch, Field, Incarnation, Moment, PageId, Row, Timestamp, TransactionId, TreeId,
 };
 use tidepool_node::{Config, LiveShard};
-use tidepool_txn::{Claim, Commit, EngineError, Reply, Request, RowKey, Write};
+use tidepool_protocol::{Commit, EngineError, Premise, Reply, Request, RowKey, Write};
 
 use crate::cluster::NoPrograms;
 
@@ -108,7 +108,7 @@ impl Alone {
     }
 
     fn put(&mut self, version: u8) {
-        let write = Write { row: key(), change: Change::Put(row(version)), claim: Claim::Any };
+        let write = Write { row: key(), change: Change::Put(row(version)), claim: Premise::Any };
         let commit = Commit { writes: vec![write], ..Commit::default() };
         assert_eq!(self.ask_once(Request::Commit(commit)), Reply::Committed);
     }
@@ -171,7 +171,7 @@ fn a_page_that_a_replay_has_bloated_is_written_only_afterwards() {
 fn a_page_stops_growing_while_the_stores_may_ask_for_its_image() {
     let mut alone = Alone::start(1, Vec::new());
     let commit = |row| {
-        let write = Write { row: key(), change: Change::Put(row), claim: Claim::Any };
+        let write = Write { row: key(), change: Change::Put(row), claim: Premise::Any };
         Request::Commit(Commit { writes: vec![write], ..Commit::default() })
     };
     alone.ask_once(commit(Row::new()));

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use tidepool_base::TransactionId;
-use tidepool_txn::Reply;
+use tidepool_protocol::Reply;
 
 use crate::cluster::{Cluster, commit, put};
 

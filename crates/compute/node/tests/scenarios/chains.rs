@@ -1,8 +1,8 @@
 //! A hot row is passed on before its writer commits.
 
 use tidepool_base::{Edit, Increment, TransactionId, TreeId};
-use tidepool_txn::{
-    Claim, Commit, EngineError, LockMode, Need, Reply, Request, SequenceCall, Values, Write,
+use tidepool_protocol::{
+    Commit, EngineError, LockMode, Premise, Reply, Request, SequenceCall, Values, Write,
 };
 
 use crate::cluster::{Answer, Cluster, key, put, value_of};
@@ -32,8 +32,8 @@ impl Payment {
     fn ask(&self, cluster: &mut Cluster, account: u32) {
         let edits = [Edit::Add { column: 0, amount: 1.into() }].into();
         let forecast = Some(Increment { edits, guards: Vec::new() }.into());
-        let need = Need::Successor { mode: LockMode::NoKeyUpdate, forecast, is_ahead: false };
-        cluster.submit(self.id, Request::Acquire(vec![(key(account), need)]));
+        let need = (key(account), LockMode::NoKeyUpdate, Premise::successor(forecast, false));
+        cluster.submit(self.id, Request::Acquire(vec![need]));
     }
 
     fn hear(&mut self, cluster: &mut Cluster, account: u32) -> i64 {
@@ -54,7 +54,7 @@ impl Payment {
     }
 
     fn start_commit_with(&self, cluster: &mut Cluster, entry: Option<Write>) {
-        let add = |&(account, value)| Write { claim: Claim::Held, ..put(account, value + 1) };
+        let add = |&(account, value)| Write { claim: Premise::Held, ..put(account, value + 1) };
         let writes = self.read.iter().map(add).chain(entry).collect();
         let commit = Commit { writes, may_pass_on: true, ..Commit::default() };
         cluster.submit(self.id, Request::Commit(commit));
@@ -74,7 +74,8 @@ fn hot_accounts() -> Cluster {
     let mut cluster = Cluster::start(3, |_| {});
     cluster.commit(1, [put(CUSTOMER, -20), put(BANK, -20)]);
     let keeper = cluster.begin(1);
-    let needs = [CUSTOMER, BANK].map(|account| (key(account), Need::Presence));
+    let needs =
+        [CUSTOMER, BANK].map(|account| (key(account), LockMode::KeyShare, Premise::Present));
     cluster.ask(keeper, Request::Acquire(needs.into())).expect("they exist");
     for _ in 0..20 {
         let mut payment = Payment::begin(&mut cluster);
@@ -129,7 +130,7 @@ fn account_in_demand() -> Cluster {
 #[test]
 fn a_shared_entry_keeps_the_version_whose_install_comes_last() {
     let mut cluster = account_in_demand();
-    let entry = |value| Some(Write { claim: Claim::Any, ..put(ENTRY, value) });
+    let entry = |value| Some(Write { claim: Premise::Any, ..put(ENTRY, value) });
     let [mut first, mut second] = [2, 3].map(|node| Payment::begin_on(&mut cluster, node));
     first.take(&mut cluster, BANK);
     second.take(&mut cluster, BANK);

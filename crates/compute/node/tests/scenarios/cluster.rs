@@ -15,8 +15,9 @@ use tidepool_base::{
 };
 use tidepool_btree::{FIRST_LEAF, Page};
 use tidepool_node::{Config, Frame, LiveShard, Metrics};
-use tidepool_txn::{
-    Claim, Commit, EngineError, LockMode, Pushdown, Reply, Request, RowKey, Scan, WaitPolicy, Write,
+use tidepool_protocol::{
+    Commit, EngineError, LockMode, Premise, Pushdown, Reply, Request, RowKey, Scan, WaitPolicy,
+    Write,
 };
 
 pub const TREE: TreeId = TreeId(1);
@@ -354,11 +355,11 @@ pub fn key(number: u32) -> RowKey {
 
 pub fn put(number: u32, value: i64) -> Write {
     let change = Change::Put(Row::from_iter([Field::Integer(value)]));
-    Write { row: key(number), change, claim: Claim::Any }
+    Write { row: key(number), change, claim: Premise::Any }
 }
 
 pub fn delete(number: u32) -> Write {
-    Write { row: key(number), change: Change::Delete, claim: Claim::Any }
+    Write { row: key(number), change: Change::Delete, claim: Premise::Any }
 }
 
 pub fn commit(writes: impl IntoIterator<Item = Write>) -> Request {

@@ -4,7 +4,7 @@
 use tidepool_base::{KeyRange, TreeId};
 use tidepool_btree::ROOT;
 use tidepool_node::Placement;
-use tidepool_txn::{Commit, ReadSet, Reply, Request, RowKey, Write};
+use tidepool_protocol::{Commit, ReadSet, Reply, Request, RowKey, Write};
 
 use crate::cluster::{Cluster, TREE, delete, put};
 

@@ -2,7 +2,7 @@
 
 use tidepool_base::{Timestamp, TransactionId};
 use tidepool_btree::FIRST_LEAF;
-use tidepool_txn::{Claim, EngineError, LockMode, Reply, WaitPolicy, Write};
+use tidepool_protocol::{EngineError, LockMode, Premise, Reply, WaitPolicy, Write};
 
 use crate::cluster::{Cluster, TREE, commit, lock, put};
 
@@ -23,7 +23,7 @@ fn after_a_lost_install(cache_bytes: usize) -> (Cluster, TransactionId, Timestam
     assert_eq!(cluster.read(reader, 99, before), Ok(None));
 
     cluster.node(1).drop_tree(TREE);
-    let write = Write { claim: Claim::Held, ..put(99, 7) };
+    let write = Write { claim: Premise::Held, ..put(99, 7) };
     assert_eq!(cluster.ask(writer, commit([write])), Ok(Reply::Committed));
     cluster.end(writer);
 

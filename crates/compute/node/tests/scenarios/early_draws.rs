@@ -2,7 +2,7 @@
 //! its rows meanwhile.
 
 use tidepool_base::{TransactionId, TreeId};
-use tidepool_txn::{Dispensed, LockMode, Need, Reply, Request, SequenceCall, Values};
+use tidepool_protocol::{Dispensed, LockMode, Premise, Reply, Request, SequenceCall, Values};
 
 use crate::cluster::{Cluster, commit, key, put};
 
@@ -36,7 +36,7 @@ fn begin_with_slow_lock(cluster: &mut Cluster) -> TransactionId {
 }
 
 fn lock_and_draw(cluster: &mut Cluster, transaction: TransactionId) -> i64 {
-    let lock = Request::Acquire(vec![(key(0), Need::Lock(LockMode::NoKeyUpdate))]);
+    let lock = Request::Acquire(vec![(key(0), LockMode::NoKeyUpdate, Premise::Fetch)]);
     assert!(matches!(cluster.ask(transaction, lock), Ok(Reply::Locked(_))));
     call(cluster, transaction, SequenceCall::Draw(1)).values.next
 }

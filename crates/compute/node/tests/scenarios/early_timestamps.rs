@@ -1,6 +1,6 @@
 //! A commit asks for its timestamp beside its claims, and keeps it if no one could tell.
 
-use tidepool_txn::{LockMode, Reply, WaitPolicy};
+use tidepool_protocol::{LockMode, Reply, WaitPolicy};
 
 use crate::cluster::{Cluster, commit, lock, put};
 

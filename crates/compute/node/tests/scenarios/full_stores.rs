@@ -7,9 +7,9 @@ use tidepool_base::control::{ControlEvent, Member, View};
 use tidepool_base::storage::Urgency;
 use tidepool_base::{Change, ClusterId, Epoch, Incarnation, Moment, Row, TreeId};
 use tidepool_node::{Destination, Notice, Report, Shard, ShardConfig};
+use tidepool_protocol::{EngineError, Reply, Request, RowKey, TableLock, TableLockMode, Write};
 use tidepool_store_client::protocol::{self, Call, Outcome, PageCopy, Response};
 use tidepool_store_client::{Layout, Spread};
-use tidepool_txn::{EngineError, Reply, Request, RowKey, TableLock, TableLockMode, Write};
 
 use crate::cluster::{Cluster, LEASE, NoPrograms, commit, delete, key, put};
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidepool_node::Placement;
-use tidepool_txn::{EngineError, LockMode, Reply, WaitPolicy};
+use tidepool_protocol::{EngineError, LockMode, Reply, WaitPolicy};
 
 use crate::cluster::{Cluster, lock, put};
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidepool_base::control::ControlEvent;
-use tidepool_txn::Reply;
+use tidepool_protocol::Reply;
 
 use crate::cluster::{Cluster, LEASE, commit, put};
 

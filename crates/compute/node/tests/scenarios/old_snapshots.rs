@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidepool_base::{KeyRange, Timestamp, TransactionId};
-use tidepool_txn::{EngineError, Reply, Request, Scan};
+use tidepool_protocol::{EngineError, Reply, Request, Scan};
 
 use crate::cluster::{Cluster, put, scan};
 

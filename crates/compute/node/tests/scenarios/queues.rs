@@ -2,7 +2,7 @@
 
 use tidepool_base::{Change, KeyRange, TransactionId};
 use tidepool_cache::Placement;
-use tidepool_txn::{Claim, LockMode, Reply, Request, WaitPolicy, Write};
+use tidepool_protocol::{LockMode, Premise, Reply, Request, WaitPolicy, Write};
 
 use crate::cluster::{Cluster, TREE, commit, delete, lock, put, value_of};
 
@@ -78,7 +78,7 @@ fn an_acknowledged_update_is_not_passed_over_because_its_lock_was_taken_again() 
     assert_eq!(cluster.scan(owner), [0, 1]);
 
     // Its install is still on its way when the worker's request arrives.
-    let update = Write { claim: Claim::Held, ..put(0, 7) };
+    let update = Write { claim: Premise::Held, ..put(0, 7) };
     assert_eq!(cluster.ask(writer, commit([update])), Ok(Reply::Committed));
     assert_eq!(take_on(&mut cluster, owner).1, 7);
 }
@@ -92,7 +92,7 @@ fn a_job_that_was_deleted_and_put_back_is_free_when_its_writer_has_let_go() {
     let other_node = 3 - cluster.owner_of_first_leaf();
     let writer = cluster.begin(other_node);
     cluster.ask(writer, lock(1, LockMode::Delete, WaitPolicy::Wait)).unwrap();
-    let put_back = Write { claim: Claim::Held, ..put(1, 2) };
+    let put_back = Write { claim: Premise::Held, ..put(1, 2) };
     assert_eq!(cluster.ask(writer, commit([put_back])), Ok(Reply::Committed));
     assert_eq!(cluster.ask(writer, Request::LetGo), Ok(Reply::Released));
     assert!(!cluster.has_locks());
@@ -109,7 +109,8 @@ fn so_are_jobs_that_come_back_too_wide_for_their_page() {
         cluster.ask(writer, lock(number, LockMode::Delete, WaitPolicy::Wait)).unwrap();
     }
     let change = Change::Put(vec![0; 40_000].into());
-    let put_back = |number| Write { claim: Claim::Held, change: change.clone(), ..put(number, 2) };
+    let put_back =
+        |number| Write { claim: Premise::Held, change: change.clone(), ..put(number, 2) };
     assert_eq!(cluster.ask(writer, commit((0..10).map(put_back))), Ok(Reply::Committed));
     assert_eq!(cluster.ask(writer, Request::LetGo), Ok(Reply::Released));
     assert!(!cluster.has_locks());

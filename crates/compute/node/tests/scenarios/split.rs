@@ -2,7 +2,7 @@
 
 use tidepool_base::KeyRange;
 use tidepool_btree::FIRST_LEAF;
-use tidepool_txn::{EngineError, LockMode, Reply, Request, WaitPolicy};
+use tidepool_protocol::{EngineError, LockMode, Reply, Request, WaitPolicy};
 
 use crate::cluster::{Cluster, commit, key, lock, put, scan};
 

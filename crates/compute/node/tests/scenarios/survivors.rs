@@ -1,9 +1,9 @@
 //! What an open transaction keeps when another node dies.
 
 use tidepool_base::TransactionId;
-use tidepool_txn::{
-    Claim, EngineError, LockMode, Need, Reply, Request, RowKey, TableLock, TableLockMode,
-    WaitPolicy, Write,
+use tidepool_protocol::{
+    EngineError, LockMode, Premise, Reply, Request, RowKey, TableLock, TableLockMode, WaitPolicy,
+    Write,
 };
 
 use crate::cluster::{Cluster, commit, delete, key, lock, put};
@@ -43,7 +43,7 @@ fn it_keeps_its_locks_and_its_snapshot_though_their_page_is_lost() {
     assert!(!is_free(&mut cluster, other, 0, LockMode::Share));
     assert!(is_free(&mut cluster, other, 1, LockMode::Share));
     assert_eq!(cluster.read(survivor, 2, snapshot), Ok(Some(10)));
-    let write = Write { claim: Claim::Held, ..put(0, 11) };
+    let write = Write { claim: Premise::Held, ..put(0, 11) };
     assert_eq!(cluster.ask(survivor, commit([write])), Ok(Reply::Committed));
     assert_eq!(cluster.scan(other), [11, 10, 20, 10]);
 }
@@ -70,8 +70,8 @@ fn a_commit_goes_on_wherever_the_death_finds_it() {
         let survivor = cluster.begin(own);
         take(&mut cluster, survivor, 0, LockMode::NoKeyUpdate);
         let writes = [
-            Write { claim: Claim::Held, ..put(0, 11) },
-            Write { claim: Claim::Absent, ..put(4, 4) },
+            Write { claim: Premise::Held, ..put(0, 11) },
+            Write { claim: Premise::Absent, ..put(4, 4) },
         ];
         cluster.submit(survivor, commit(writes));
         (0..steps).for_each(|_| cluster.step());
@@ -106,7 +106,7 @@ fn no_one_waits_without_a_snapshot_for_a_lock_that_will_become_an_intent() {
     take(&mut cluster, locker, 0, LockMode::NoKeyUpdate);
     for dead in [&[owner][..], &[]] {
         let waiter = cluster.begin(other);
-        let need = (key(0), Need::Incumbent(LockMode::NoKeyUpdate));
+        let need = (key(0), LockMode::NoKeyUpdate, Premise::Incumbent);
         assert_eq!(cluster.ask(waiter, Request::Acquire(vec![need])), Ok(Reply::Refused));
         cluster.replace(dead, []);
     }
@@ -119,14 +119,14 @@ fn a_waiter_that_asks_again_is_given_only_the_row_that_it_waited_for() {
         let (mut cluster, [owner, own, other]) = start();
         let (holder, waiter) = (cluster.begin(own), cluster.begin(other));
         take(&mut cluster, holder, 0, LockMode::Update);
-        let need = (key(0), Need::Incumbent(LockMode::NoKeyUpdate));
+        let need = (key(0), LockMode::NoKeyUpdate, Premise::Incumbent);
         cluster.submit(waiter, Request::Acquire(vec![need]));
         // Long enough for a prune to forget this deletion, but for the waiter.
         cluster.commit(own, [delete(1)]);
         cluster.rest();
         cluster.deaf.push(other);
         let mark = Write { row: key(0).marked(RowKey::DELETED), ..delete(0) };
-        let write = Write { claim: Claim::Held, ..put(0, 11) };
+        let write = Write { claim: Premise::Held, ..put(0, 11) };
         let writes = [write].into_iter().chain(is_replaced.then_some(mark));
         assert_eq!(cluster.ask(holder, commit(writes)), Ok(Reply::Committed));
         cluster.start_replacing(&[owner], []);

@@ -1,7 +1,7 @@
 //! A sweep's locks keep no row from a client who won't wait.
 
 use tidepool_base::KeyRange;
-use tidepool_txn::{LockMode, Reply, Request, WaitPolicy};
+use tidepool_protocol::{LockMode, Reply, Request, WaitPolicy};
 
 use crate::cluster::{Answer, Cluster, TREE, commit, lock, put, value_of};
 

@@ -1,6 +1,6 @@
 //! A table lock opens again, however its closer ends.
 
-use tidepool_txn::{EngineError, Reply, Request, TableLock, TableLockMode};
+use tidepool_protocol::{EngineError, Reply, Request, TableLock, TableLockMode};
 
 use crate::cluster::{Cluster, commit, put};
 

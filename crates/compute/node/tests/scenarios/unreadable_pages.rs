@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidepool_base::{TransactionId, TreeId};
-use tidepool_txn::{EngineError, LockMode, Reply, Request, RowKey, WaitPolicy};
+use tidepool_protocol::{EngineError, LockMode, Reply, Request, RowKey, WaitPolicy};
 
 use crate::cluster::{Cluster, commit, key, lock, put};
 
@@ -32,7 +32,7 @@ fn holder_of_row_1(cluster: &mut Cluster) -> TransactionId {
 
 #[test]
 fn a_lock_on_a_page_that_cannot_be_read_fails_and_keeps_no_other() {
-    let write = tidepool_txn::Write { row: unreadable_row(), ..put(1, 1) };
+    let write = tidepool_protocol::Write { row: unreadable_row(), ..put(1, 1) };
     for request in [
         locks(vec![unreadable_row()], WaitPolicy::Wait),
         locks(vec![unreadable_row()], WaitPolicy::Fail),

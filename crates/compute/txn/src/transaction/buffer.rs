@@ -6,13 +6,11 @@ use std::collections::btree_map::Entry;
 use std::ops::Bound;
 
 use smallvec::SmallVec;
-use tidepool_base::{Change, Guard, KeyRange, Row, Timestamp, TreeId};
+use tidepool_base::{Change, KeyRange, Row, Timestamp, TreeId};
 
-use super::spill::{Intent, WriterId};
-use crate::{Claim, EngineError, LockMode, LockedRow, MAX_TRANSACTION_BYTES, RowKey, Write};
-
-/// Numbers a transaction's writes and locks. A view or savepoint at step `n` covers those below.
-pub(super) type Step = u64;
+pub(super) use crate::intent::Step;
+use crate::intent::{Intent, WriterId};
+use crate::{EngineError, LockMode, LockedRow, MAX_TRANSACTION_BYTES, Premise, RowKey, Write};
 
 /// Up to this many slots are searched one by one, so that a short transaction builds no index.
 const UNINDEXED_SLOTS: usize = 12;
@@ -57,7 +55,10 @@ pub(super) struct Slot {
     pub users: u32,
     /// What the lock was before it was last made stronger, and how many callers relied on that.
     pub weaker: Option<(LockMode, u32)>,
-    pub assumption: Option<Assumption>,
+    /// What a speculating transaction has taken for granted about the key.
+    pub premise: Option<Premise>,
+    /// If that is [`Premise::Present`]: since when.
+    pub required_at: Step,
     /// If its reservation has become a lock: when the row that it was added to was written.
     pub rebased_at: Timestamp,
     /// Its lock is the locker's, not the transaction's own. See `spill/README.md`.
@@ -67,17 +68,6 @@ pub(super) struct Slot {
     pub met_intent: Option<(WriterId, Timestamp)>,
     /// That of the intent which it was restored from.
     spilled_mode: Option<LockMode>,
-}
-
-/// What a speculating transaction has taken for granted about a key, and when.
-#[derive(Clone)]
-pub(super) enum Assumption {
-    Absent,
-    /// The same, and later locks or draws have gone ahead of it.
-    Late,
-    Present(Step),
-    /// It is present, and these hold after the slot's additions.
-    Admits(Vec<Guard>),
 }
 
 impl Slot {
@@ -113,8 +103,8 @@ impl Slot {
 
     /// The step of the statement that first wrote or required the row.
     pub fn first_step(&self) -> Option<Step> {
-        match self.assumption {
-            Some(Assumption::Present(step)) => Some(step),
+        match self.premise {
+            Some(Premise::Present) => Some(self.required_at),
             _ => self.versions.first().map(|(step, _)| *step),
         }
     }
@@ -225,7 +215,8 @@ impl Buffer {
             is_known_present: false,
             users: 0,
             weaker: None,
-            assumption: None,
+            premise: None,
+            required_at: 0,
             rebased_at: Timestamp::ZERO,
             is_spillable: self.residents.is_some() && row.tree >= TreeId::FIRST_UNRESERVED,
             met_intent: None,
@@ -469,24 +460,22 @@ impl Buffer {
         let mut writes = Vec::with_capacity(self.slots.len() + self.marks.len());
         let (mut marks, mut required) = (self.marks.into_keys().peekable(), Vec::new());
         for (position, mut slot) in self.slots.into_iter().enumerate() {
-            if let Some(Assumption::Present(_)) = slot.assumption {
+            if let Some(Premise::Present) = slot.premise {
                 required.push(slot.row.clone());
             }
             let Some((_, change)) = slot.versions.pop() else { continue };
-            let claim = match (slot.assumption, &change, slot.mode) {
-                (Some(Assumption::Absent), ..) => Claim::Absent,
-                (Some(Assumption::Late), ..) => Claim::Late,
-                (Some(Assumption::Admits(guards)), ..) => Claim::Escrow(guards),
+            let claim = match (slot.premise, &change, slot.mode) {
+                (Some(premise), ..) if !matches!(premise, Premise::Present) => premise,
                 (_, Change::Edit(_), _)
                 | (_, Change::Put(_), Some(LockMode::NoKeyUpdate | LockMode::ForUpdate))
-                | (_, _, Some(LockMode::Update | LockMode::Delete)) => Claim::Held,
-                _ => Claim::Any,
+                | (_, _, Some(LockMode::Update | LockMode::Delete)) => Premise::Held,
+                _ => Premise::Any,
             };
             writes.push(Write { row: slot.row, change, claim });
             let written = writes.len() - 1;
             while let Some((_, mark)) = marks.next_if(|(marked, _)| *marked == position) {
                 let row = writes[written].row.marked(mark);
-                writes.push(Write { row, change: Change::Delete, claim: Claim::Mark });
+                writes.push(Write { row, change: Change::Delete, claim: Premise::Mark });
             }
         }
         (writes, required)

@@ -237,31 +237,27 @@ impl Transaction {
     }
 }
 
-impl Request {
-    /// Whether its reply may show a commit that drew its values after this transaction's last draw.
-    /// A lock for an insert leaves that to its reply, or no INSERT could draw ahead.
-    pub(super) fn ends_streak(&self) -> bool {
-        match self {
-            Request::Sample { .. }
-            | Request::Read { .. }
-            | Request::ReadSome { .. }
-            | Request::Scan(_)
-            | Request::DrawEarly(_)
-            | Request::Sequence(..) => false,
-            Request::Lock { wait, .. } => *wait != crate::WaitPolicy::UnlessTaken,
-            _ => true,
-        }
+/// Whether its reply may show a commit that drew its values after this transaction's last draw.
+/// A lock for an insert leaves that to its reply, or no INSERT could draw ahead.
+pub(super) fn may_end_streak(request: &Request) -> bool {
+    match request {
+        Request::Sample { .. }
+        | Request::Read { .. }
+        | Request::ReadSome { .. }
+        | Request::Scan(_)
+        | Request::DrawEarly(_)
+        | Request::Sequence(..) => false,
+        Request::Lock { wait, .. } => *wait != crate::WaitPolicy::UnlessTaken,
+        _ => true,
     }
 }
 
-impl Reply {
-    /// Whether it shows a row or a deletion, where [`Request::ends_streak`] hoped for a key that no one had had.
-    pub(super) fn ends_streak(&self) -> bool {
-        match self {
-            Reply::Locked(rows) => {
-                rows.iter().flatten().any(|it| it.row.is_some() || it.changed != Timestamp::ZERO)
-            }
-            other => *other == Reply::Refused,
+/// Whether it shows a row or a deletion, where [`may_end_streak`] hoped for a key that no one had had.
+pub(super) fn ends_streak(reply: &Reply) -> bool {
+    match reply {
+        Reply::Locked(rows) => {
+            rows.iter().flatten().any(|it| it.row.is_some() || it.changed != Timestamp::ZERO)
         }
+        other => *other == Reply::Refused,
     }
 }

@@ -1,4 +1,4 @@
-//! A transaction's part in chains: see [`Need::Successor`](crate::Need::Successor).
+//! A transaction's part in chains: see [`Premise::Successor`](crate::Premise::Successor).
 //!
 //! A provisional row is one more assumption, which the commit verifies. So only a transaction that
 //! speculates may take one.

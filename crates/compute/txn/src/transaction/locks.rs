@@ -5,9 +5,11 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use tidepool_base::{Change, Edit, Increment, Row, Timestamp, TreeId, planted};
 
-use super::buffer::{Assumption, Slot};
+use super::buffer::Slot;
 use super::{Increments, Isolation, Result, State, Transaction};
-use crate::{EngineError, LockMode, LockedRow, Need, Reply, Request, RowKey, WaitPolicy};
+use crate::{
+    EngineError, KeyLock, LockMode, LockedRow, Premise, Reply, Request, RowKey, WaitPolicy,
+};
 
 const MAX_BYTES_LOCKED_AHEAD: usize = 4 << 20;
 /// Each lock brings its row. So few are asked for at once, until it is known how wide a tree's rows are.
@@ -31,7 +33,7 @@ pub(super) enum Sequel {
     Unknown,
     /// A read, which may well be of a row that was incremented.
     Read,
-    /// A [`Need::Incumbent`] on each of these, which can share the request.
+    /// A [`Premise::Incumbent`] on each of these, which can share the request.
     Lock(SmallVec<[Wanted; 1]>),
 }
 
@@ -288,7 +290,7 @@ impl Transaction {
             if state.speculating && state.buffer.slot(position).is_blank() {
                 // Values that are left over were drawn ahead of this key's lock.
                 let is_late = state.draws.has_spare_values();
-                state.assume(position, if is_late { Assumption::Late } else { Assumption::Absent });
+                state.assume(position, if is_late { Premise::Late } else { Premise::Absent });
                 return state.write(position, Change::Put(value)).map(|()| true);
             }
         }
@@ -351,8 +353,9 @@ impl Transaction {
                 return Ok(false);
             }
             if state.speculating {
-                state.assume(position, Assumption::Admits(increment.guards));
-                return state.write(position, Change::Edit(increment.edits)).map(|()| true);
+                let change = Change::Edit(increment.edits.clone());
+                state.assume(position, Premise::escrow(increment));
+                return state.write(position, change).map(|()| true);
             }
             state.note_requested(position);
             position
@@ -389,13 +392,14 @@ impl Transaction {
         let slot = state.buffer.slot(position);
         if let Some((_, change)) = slot.newest() {
             return Ok(Some(*change != Change::Delete));
-        } else if slot.assumption.is_some() {
+        } else if slot.premise.is_some() {
             return Ok(Some(true));
         } else if has_awaited {
             return Ok(None);
         }
         if may_assume && slot.is_blank() {
-            state.assume(position, Assumption::Present(now));
+            slot.required_at = now;
+            state.assume(position, Premise::Present);
             drop(state);
             // The row may turn out to be newer than they are.
             self.give_back_spare_values();
@@ -497,14 +501,15 @@ impl Transaction {
         let is_earlier = {
             let state = self.state();
             state.savepoints.last().is_some_and(|&(savepoint, _)| {
-                let assumption = state.buffer.find(row).and_then(|slot| slot.assumption.as_ref());
-                matches!(assumption, Some(&Assumption::Present(step)) if step < savepoint)
+                state.buffer.find(row).is_some_and(|slot| {
+                    matches!(slot.premise, Some(Premise::Present)) && slot.required_at < savepoint
+                })
             })
         };
         if is_earlier { self.settle().await } else { Ok(()) }
     }
 
-    /// Like [`Self::acquire`], but it waits as [`Need::Incumbent`] does, and skips if refused.
+    /// Like [`Self::acquire`], but it waits as [`Premise::Incumbent`] does, and skips if refused.
     pub(super) async fn acquire_incumbent(
         &self,
         row: &RowKey,
@@ -527,7 +532,7 @@ impl Transaction {
         Ok(Some(position))
     }
 
-    /// Locks rows in the order given, each as [`Need::Incumbent`], in one round trip if none is busy.
+    /// Locks rows in the order given, each as [`Premise::Incumbent`], in one round trip if none is busy.
     /// Says whether it could, and holds only the first if they are wide. The transaction must have done no more than require them.
     pub async fn lock_incumbents(&self, rows: &[RowKey], mode: LockMode) -> Result<bool> {
         if rows.first().is_some_and(|first| rows.len() > self.state().locking_pace(first.tree)) {
@@ -560,11 +565,8 @@ impl Transaction {
         }
         let (positions, needs) = self.state().needs(sequel);
         // A reservation has no mode.
-        let mode_of = |(_, need): &(RowKey, Need)| match *need {
-            Need::Lock(mode) | Need::Incumbent(mode) | Need::Successor { mode, .. } => Some(mode),
-            Need::Presence => Some(LockMode::KeyShare),
-            Need::Insertion | Need::LateInsertion => Some(LockMode::NoKeyUpdate),
-            Need::Reservation { .. } => None,
+        let mode_of = |(_, mode, premise): &KeyLock| {
+            (!matches!(premise, Premise::Allows { .. })).then_some(*mode)
         };
         let modes: SmallVec<[_; 8]> = needs.iter().map(mode_of).collect();
 
@@ -592,11 +594,11 @@ impl Transaction {
                 }
                 (Some(mode), None) => {
                     let slot = state.buffer.slot(position);
-                    (slot.mode, slot.assumption, slot.users) = (Some(mode), None, slot.users + 1);
+                    (slot.mode, slot.premise, slot.users) = (Some(mode), None, slot.users + 1);
                     slot.is_known_present = true;
                 }
                 (None, _) => {
-                    state.buffer.slot(position).assumption = None;
+                    state.buffer.slot(position).premise = None;
                     state.has_reserved = true;
                 }
             }
@@ -605,7 +607,7 @@ impl Transaction {
             return Err(self.fail(EngineError::Rerun));
         }
         let State { assumed, buffer, .. } = &mut *self.state();
-        assumed.retain(|position| buffer.slots()[*position].assumption.is_some());
+        assumed.retain(|position| buffer.slots()[*position].premise.is_some());
         Ok(true)
     }
 }
@@ -646,15 +648,17 @@ impl State {
             && self.isolation == Isolation::ReadCommitted
     }
 
-    fn assume(&mut self, position: usize, assumption: Assumption) {
+    fn assume(&mut self, position: usize, premise: Premise) {
         self.note_touched(position);
         self.has_assumed_increment &= !self.assumed.is_empty();
-        self.has_assumed_increment |= matches!(assumption, Assumption::Admits(_));
+        self.has_assumed_increment |= matches!(premise, Premise::Allows { .. });
         let slot = self.buffer.slot(position);
         slot.forget_vain_request();
-        match slot.assumption.replace(assumption) {
+        match slot.premise.replace(premise) {
             // The new one implies it, but a rollback of the new one must not release the row.
-            Some(Assumption::Present(step)) => slot.requested_at = slot.requested_at.or(Some(step)),
+            Some(Premise::Present) => {
+                slot.requested_at = slot.requested_at.or(Some(slot.required_at))
+            }
             _ => self.assumed.push(position),
         }
     }
@@ -663,21 +667,18 @@ impl State {
     /// Then they cost no request of their own, and the commit can keep an early timestamp.
     pub(super) fn leave_inserts_behind(&mut self) -> bool {
         let is_insert = |&position: &usize| {
-            matches!(
-                self.buffer.slots()[position].assumption,
-                Some(Assumption::Absent | Assumption::Late)
-            )
+            matches!(self.buffer.slots()[position].premise, Some(Premise::Absent | Premise::Late))
         };
         let may =
             self.may_follow() && !self.assumed.is_empty() && self.assumed.iter().all(is_insert);
         for &position in self.assumed.iter().filter(|_| may) {
-            self.buffer.slot(position).assumption = Some(Assumption::Late);
+            self.buffer.slot(position).premise = Some(Premise::Late);
         }
         may
     }
 
     /// What settles each assumption, and then what the sequel needs. With their slots.
-    fn needs(&mut self, sequel: Sequel) -> (SmallVec<[usize; 8]>, Vec<(RowKey, Need)>) {
+    fn needs(&mut self, sequel: Sequel) -> (SmallVec<[usize; 8]>, Vec<KeyLock>) {
         // A reservation is passed on sooner than a lock, but must become one before it is read. A
         // place in a chain is passed on sooner still.
         let is_exclusive = self.increments != Increments::Deferred;
@@ -693,49 +694,41 @@ impl State {
         let is_ahead = is_successor && has_locks && self.leave_inserts_behind();
         let need_of = |&position: &usize| {
             let slot = &self.buffer.slots()[position];
-            let need = match (&slot.assumption, slot.newest()) {
-                (Some(Assumption::Present(_)), _) => Need::Presence,
-                (Some(Assumption::Admits(_)), _)
-                    if reserves
-                        && is_exclusive
-                        && self.increment_habits.expects_read(slot.row.tree) =>
-                {
-                    Need::Incumbent(LockMode::NoKeyUpdate)
+            let premise = match &slot.premise {
+                Some(Premise::Present) => {
+                    return (slot.row.clone(), LockMode::KeyShare, Premise::Present);
                 }
-                (Some(Assumption::Admits(guards)), Some((_, Change::Edit(edits))))
-                    if reserves
-                        || follows && self.may_follow_on(position, LockMode::NoKeyUpdate) =>
-                {
-                    let increment = Increment { edits: edits.clone(), guards: guards.clone() };
-                    match reserves {
-                        true => Need::Reservation { increment, is_exclusive },
-                        false => Need::Successor {
-                            mode: LockMode::NoKeyUpdate,
-                            forecast: self.may_forecast().then(|| increment.into()),
-                            is_ahead: false,
-                        },
+                Some(Premise::Allows { increment, .. }) if reserves => {
+                    match is_exclusive && self.increment_habits.expects_read(slot.row.tree) {
+                        true => Premise::Incumbent,
+                        false => Premise::Allows { increment: increment.clone(), is_exclusive },
                     }
                 }
-                (Some(Assumption::Absent), _) => Need::Insertion,
-                (Some(Assumption::Late), _) => Need::LateInsertion,
-                _ => Need::Incumbent(LockMode::NoKeyUpdate),
+                Some(Premise::Allows { increment, .. })
+                    if follows && self.may_follow_on(position, LockMode::NoKeyUpdate) =>
+                {
+                    Premise::successor(self.may_forecast().then(|| increment.clone()), false)
+                }
+                Some(Premise::Absent) => Premise::FetchUnlessTaken,
+                Some(Premise::Late) => Premise::Late,
+                _ => Premise::Incumbent,
             };
-            (slot.row.clone(), need)
+            (slot.row.clone(), LockMode::NoKeyUpdate, premise)
         };
         let mut positions = if is_ahead { SmallVec::new() } else { self.assumed.clone() };
         // The lock settles a foreign key's check of the same row.
         positions.retain(|assumed| wanted.iter().all(|it| it.position != *assumed));
         let mut needs: Vec<_> = positions.iter().map(need_of).collect();
         for Wanted { position, mode, forecast } in wanted {
-            let need = match is_successor {
-                true => Need::Successor { mode, forecast, is_ahead },
-                false => Need::Incumbent(mode),
+            let premise = match is_successor {
+                true => Premise::successor(forecast, is_ahead),
+                false => Premise::Incumbent,
             };
-            needs.push((self.buffer.slot(position).row.clone(), need));
+            needs.push((self.buffer.slot(position).row.clone(), mode, premise));
             positions.push(position);
         }
         self.has_forecast |=
-            needs.iter().any(|it| matches!(it.1, Need::Successor { forecast: Some(_), .. }));
+            needs.iter().any(|it| matches!(it.2, Premise::Successor { forecast: Some(_), .. }));
         positions.iter().for_each(|&position| self.note_requested(position));
         (positions, needs)
     }
@@ -776,18 +769,19 @@ impl State {
             }
             _ => None,
         };
-        let assumption = slot.assumption.take();
-        if sum.is_some() && assumption.is_none() && !locked.is_provisional() {
+        let premise = slot.premise.take();
+        if sum.is_some() && premise.is_none() && !locked.is_provisional() {
             slot.rebased_at = locked.changed;
         }
-        slot.users += u32::from(assumption.is_some());
-        let holds = match assumption {
+        slot.users += u32::from(premise.is_some());
+        let holds = match premise {
             None => !slot.is_increment() || !mode.writes() || sum.is_some(),
-            Some(Assumption::Absent | Assumption::Late) => locked.row.is_none() && is_unchanged,
-            Some(Assumption::Present(_)) => locked.row.is_some(),
-            Some(Assumption::Admits(guards)) => {
-                sum.as_ref().is_some_and(|sum| guards.iter().all(|guard| guard.holds(sum)))
-            }
+            Some(Premise::Absent | Premise::Late) => locked.row.is_none() && is_unchanged,
+            Some(Premise::Present) => locked.row.is_some(),
+            Some(Premise::Allows { increment, .. }) => sum
+                .as_ref()
+                .is_some_and(|sum| increment.guards.iter().all(|guard| guard.holds(sum))),
+            Some(other) => unreachable!("no statement assumes {other:?}"),
         };
         if let Some(sum) = sum {
             self.buffer.resolve_increment(position, sum);
@@ -799,7 +793,7 @@ impl State {
 
 impl Slot {
     fn is_blank(&self) -> bool {
-        self.newest().is_none() && self.mode.is_none() && self.assumption.is_none()
+        self.newest().is_none() && self.mode.is_none() && self.premise.is_none()
     }
 
     /// A request that was skipped or refused must not make a later lock seem older than it is.
@@ -813,7 +807,7 @@ impl Slot {
     pub(super) fn is_at_most_required(&self) -> bool {
         self.newest().is_none()
             && self.mode <= Some(LockMode::KeyShare)
-            && matches!(self.assumption, None | Some(Assumption::Present(_)))
+            && matches!(self.premise, None | Some(Premise::Present))
     }
 
     /// For a slot that is locked, as seen from a snapshot and a view's step.

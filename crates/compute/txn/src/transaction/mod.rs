@@ -40,7 +40,7 @@ use rerun::RerunPoint;
 pub use scanner::Scanner;
 use smallvec::SmallVec;
 use spill::{Allowance, Outcomes, Reading, Spill};
-pub use spill::{is_surely_a_row, sweep, unswept_tree};
+pub use spill::{sweep, unswept_tree};
 use tidepool_base::{Change, Row, Timestamp, TransactionId, TreeId, is_intent, planted};
 pub use unverified::ClockGuard;
 pub use view::{Loan, View, ViewAge};
@@ -620,7 +620,7 @@ impl Transaction {
             interrupt.check()?;
         }
         self.state().draws.note_request(&request);
-        if request.ends_streak() {
+        if draws::may_end_streak(&request) {
             self.give_back_spare_values();
         }
         let may_wait = matches!(
@@ -661,7 +661,7 @@ impl Transaction {
             }
         }
         let reply = reply.map(|reply| self.note_turned_away(reply));
-        if reply.as_ref().is_ok_and(Reply::ends_streak) {
+        if reply.as_ref().is_ok_and(draws::ends_streak) {
             self.give_back_spare_values();
         }
         reply.map_err(|error| match error {
@@ -710,7 +710,7 @@ impl State {
     /// Whether its commit frees a key that another would not first read, and so wait for its install.
     fn leaves_locks(&self) -> bool {
         let is_only_locked = |slot: &buffer::Slot| {
-            slot.newest().is_none() && (slot.mode.is_some() || slot.assumption.is_some())
+            slot.newest().is_none() && (slot.mode.is_some() || slot.premise.is_some())
         };
         // The head of a queue takes such a row for one that is going.
         let is_put_back = |slot: &buffer::Slot| {

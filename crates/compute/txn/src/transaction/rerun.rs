@@ -53,7 +53,7 @@ impl Transaction {
             let assumed = std::mem::take(&mut state.assumed);
             state.failure.map_or(Ok(()), Err)?;
             for position in assumed {
-                state.buffer.slot(position).assumption = None;
+                state.buffer.slot(position).premise = None;
             }
             state.rerun_point.expect("one was set")
         };

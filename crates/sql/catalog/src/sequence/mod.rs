@@ -12,7 +12,7 @@ use std::rc::Rc;
 pub(crate) use blocks::{Supplies, Taken};
 use tidepool_base::{Change, Field, Key, Row};
 use tidepool_txn::{
-    Claim, Engine, LockMode, RowKey, SequenceCall, Transaction, Values, WaitPolicy, Write,
+    Engine, LockMode, Premise, RowKey, SequenceCall, Transaction, Values, WaitPolicy, Write,
 };
 use tidepool_types::{Result, SqlError, SqlState};
 
@@ -91,7 +91,7 @@ impl Counter {
     async fn store(&self, errand: Errand, sequence: &Sequence) -> Result<()> {
         let fields = [self.position.last_value, self.position.is_called.into(), self.resets];
         let change = Change::Put(fields.into_iter().map(Field::Integer).collect());
-        errand.commit(vec![Write { row: row_key(sequence), change, claim: Claim::Held }]).await?;
+        errand.commit(vec![Write { row: row_key(sequence), change, claim: Premise::Held }]).await?;
         Ok(())
     }
 }

@@ -6,7 +6,7 @@ use std::pin::Pin;
 use tidepool_base::{Change, Key, Row, RowBatch, TreeId};
 use tidepool_catalog::{Errand, Index, ObjectId, Table};
 use tidepool_query::TableLayout;
-use tidepool_txn::{Claim, EngineError, RowKey, Write};
+use tidepool_txn::{EngineError, Premise, RowKey, Write};
 use tidepool_types::{Result, SqlError, Value, sql_error};
 
 use super::rows::TreeRows;
@@ -163,7 +163,7 @@ impl Filler {
         let write = |(key, row): (&[u8], &[u8])| Write {
             row: RowKey { tree, key: Key::from(key) },
             change: Change::Put(Row::from(row)),
-            claim: Claim::Absent,
+            claim: Premise::Absent,
         };
         let errand = Errand::begin(ddl.transaction.engine())?;
         let all_absent = Box::pin(errand.commit(entries.iter().map(write).collect()));

@@ -12,7 +12,9 @@ use std::sync::Arc;
 use tidepool_base::{Change, Key, Row, TreeId};
 use tidepool_catalog::{Catalog, ForeignKey, InUse, Object, Partition, PartitionBound, Table};
 use tidepool_query::TableLayout;
-use tidepool_txn::{Claim, EngineError, Isolation, LockMode, MAX_TRANSACTION_BYTES, RowKey, Write};
+use tidepool_txn::{
+    EngineError, Isolation, LockMode, MAX_TRANSACTION_BYTES, Premise, RowKey, Write,
+};
 use tidepool_types::{Result, SqlError, Value, sql_error};
 
 use super::Parents;
@@ -233,7 +235,7 @@ impl Loader {
                 }
                 let (at, change) =
                     (RowKey { tree, key: Key::from(key) }, Change::Put(Row::from(row)));
-                writes.push(Write { row: at, change, claim: Claim::Absent });
+                writes.push(Write { row: at, change, claim: Premise::Absent });
             }
         }
         let (mut required, mut values) = (BTreeSet::new(), Vec::new());

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidepool_base::{Change, Fields, Key, KeyRange, RowBatch, Timestamp};
 use tidepool_catalog::{Errand, Index, IndexEntry};
 use tidepool_query::{IndexProgress, TableLayout};
-use tidepool_txn::{Claim, Instant, LockMode, LockedRow, RowKey, WaitPolicy, Write};
+use tidepool_txn::{Instant, LockMode, LockedRow, Premise, RowKey, WaitPolicy, Write};
 use tidepool_types::{Result, Value};
 
 use super::filler::{Activity, COMMITS_IN_FLIGHT, duplicate};
@@ -93,7 +93,7 @@ impl Ddl<'_> {
             let write = |(key, row): Entry<'_>| Write {
                 row: RowKey { tree, key: key.into() },
                 change: Change::Put(row.into()),
-                claim: Claim::AbsentSince(snapshot),
+                claim: Premise::AbsentSince(snapshot),
             };
             let errand = Errand::begin(self.transaction.engine())?;
             let is_hopeful = !has_twins && wary == 0;
@@ -134,7 +134,7 @@ impl Ddl<'_> {
             match answer {
                 Some(LockedRow { row: None, changed }) if changed <= snapshot => {
                     let change = Change::Put(entry.1.into());
-                    writes.push(Write { row: at(entry.0), change, claim: Claim::Held });
+                    writes.push(Write { row: at(entry.0), change, claim: Premise::Held });
                 }
                 Some(LockedRow { row: Some(stored), .. }) if stored[..] == *entry.1 => {}
                 _ => doubtful.push(entry),

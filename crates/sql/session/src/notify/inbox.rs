@@ -21,7 +21,7 @@ use tidepool_base::{
     Change, Field, Fields, Incarnation, Key, KeyRange, Row, Timestamp, TransactionId, TreeId,
 };
 use tidepool_catalog::{Errand, unless_interrupted};
-use tidepool_txn::{Claim, Engine, EngineError, Interrupt, RowKey, Transaction, Write};
+use tidepool_txn::{Engine, EngineError, Interrupt, Premise, RowKey, Transaction, Write};
 
 use super::listeners::{self, Channel};
 use crate::memory::Gauge;
@@ -414,6 +414,6 @@ async fn forget_departed(engine: &Rc<dyn Engine>) -> Result<()> {
 }
 
 async fn delete(errand: Errand, rows: impl IntoIterator<Item = RowKey>) -> Result<()> {
-    let write = |row| Write { row, change: Change::Delete, claim: Claim::Any };
+    let write = |row| Write { row, change: Change::Delete, claim: Premise::Any };
     errand.commit(rows.into_iter().map(write).collect()).await.map(drop)
 }

@@ -15,7 +15,7 @@ use std::time::Duration;
 use tidepool_base::{Change, Field, Fields, Incarnation, Key, KeyRange, Row, TreeId};
 use tidepool_catalog::{Errand, ObjectId, hashed_lock};
 use tidepool_txn::{
-    Claim, Engine, EngineError, LockMode, RowKey, SchemaVersion, TableLock, WaitPolicy, Write,
+    Engine, EngineError, LockMode, Premise, RowKey, SchemaVersion, TableLock, WaitPolicy, Write,
 };
 
 use super::inbox::Address;
@@ -62,7 +62,7 @@ pub(super) async fn add(
 ) -> Result<(), EngineError> {
     let write = |(channel, address): &(Channel, Address)| {
         let (row, value) = channel.entry_for(*address);
-        Write { row, change: Change::Put(value), claim: Claim::Any }
+        Write { row, change: Change::Put(value), claim: Premise::Any }
     };
     Errand::begin(engine)?.commit(entries.iter().map(write).collect()).await.map(drop)
 }
@@ -96,7 +96,7 @@ async fn is_complete(engine: &Rc<dyn Engine>) -> Result<bool, EngineError> {
         return Ok(true);
     }
     let row = RowKey { tree: LISTENERS, key: Key::from(&[1][..]) };
-    let trial = Write { row, change: Change::Delete, claim: Claim::Any };
+    let trial = Write { row, change: Change::Delete, claim: Premise::Any };
     errand.commit(vec![trial]).await.map(|_| false)
 }
 

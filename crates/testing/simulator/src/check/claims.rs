@@ -1,7 +1,7 @@
 //! A commit's claims, guards and reads held at its timestamp, and a refusal had a reason.
 
 use tidepool_base::{Amount, Change, Edit, Guard, Increment, Row};
-use tidepool_txn::{Claim, Commit, LockMode, Need, Reply, Request, RowKey};
+use tidepool_txn::{Commit, LockMode, Premise, Reply, Request, RowKey};
 
 use super::oracle::{Committed, Window};
 use super::{Oracle, Verdict, require};
@@ -16,7 +16,7 @@ pub fn check_commits(oracle: &Oracle) -> Verdict {
         for write in &request.writes {
             let row = &write.row;
             let guards = match (&write.claim, &write.change) {
-                (Claim::Absent, _) => {
+                (Premise::Absent, _) => {
                     require!(
                         before(row).is_none(),
                         "unique",
@@ -26,8 +26,8 @@ pub fn check_commits(oracle: &Oracle) -> Verdict {
                     );
                     continue;
                 }
-                (Claim::Escrow(guards), _) => guards,
-                (Claim::Held, Change::Edit(_)) => {
+                (Premise::Allows { increment, .. }, _) => &increment.guards,
+                (Premise::Held, Change::Edit(_)) => {
                     match reservations(attempt, row, commit.call).last() {
                         Some(increment) => &increment.guards,
                         None => continue,
@@ -84,12 +84,11 @@ pub fn check_refusals(history: &History, oracle: &Oracle) -> Verdict {
                 let guards: Vec<_> = own().flat_map(|each| each.guards.clone()).collect();
                 increment_may_fail(&oracle.windows(row, call), &edits, &guards)
             }
-            Request::Acquire(needs) => needs.iter().any(|(row, need)| match need {
-                Need::Lock(_) => false,
-                Need::Insertion | Need::LateInsertion => {
+            Request::Acquire(needs) => needs.iter().any(|(row, _, premise)| match premise {
+                Premise::FetchUnlessTaken | Premise::Late => {
                     oracle.windows(row, call).iter().any(|window| window.row.is_some())
                 }
-                Need::Successor { forecast: Some(forecast), .. }
+                Premise::Successor { forecast: Some(forecast), .. }
                     if increment_may_fail(
                         &oracle.windows(row, call),
                         &forecast.edits,
@@ -98,16 +97,19 @@ pub fn check_refusals(history: &History, oracle: &Oracle) -> Verdict {
                 {
                     true
                 }
-                Need::Presence => {
+                Premise::Present => {
                     oracle.windows(row, call).iter().any(|window| window.row.is_none())
                 }
-                Need::Incumbent(_) | Need::Successor { .. } => {
+                Premise::Incumbent | Premise::Successor { .. } => {
                     oracle.windows(row, call).iter().any(|window| window.row.is_none())
                         || has_had_deleter(history, row, call)
                 }
-                Need::Reservation { increment: Increment { edits, guards }, .. } => {
-                    increment_may_fail(&oracle.windows(row, call), edits, guards)
-                }
+                Premise::Allows { increment, .. } => increment_may_fail(
+                    &oracle.windows(row, call),
+                    &increment.edits,
+                    &increment.guards,
+                ),
+                _ => false,
             }),
             _ => false,
         };
@@ -138,9 +140,9 @@ fn commit_may_fail(oracle: &Oracle, commit: &Commit, call: &Call) -> bool {
         |row, present| oracle.windows(row, call).iter().any(|each| each.row.is_some() == present);
     commit.required.iter().any(|row| may_be(row, false))
         || commit.writes.iter().any(|write| match (&write.claim, &write.change) {
-            (Claim::Absent, _) => may_be(&write.row, true),
-            (Claim::Escrow(guards), Change::Edit(edits)) => {
-                increment_may_fail(&oracle.windows(&write.row, call), edits, guards)
+            (Premise::Absent, _) => may_be(&write.row, true),
+            (Premise::Allows { increment, .. }, Change::Edit(edits)) => {
+                increment_may_fail(&oracle.windows(&write.row, call), edits, &increment.guards)
             }
             _ => false,
         })

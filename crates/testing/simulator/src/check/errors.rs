@@ -1,6 +1,6 @@
 //! Every error had a cause. Without this, a cluster could pass by refusing everything.
 
-use tidepool_txn::{EngineError, Need, Reply, Request, WaitPolicy};
+use tidepool_txn::{EngineError, Premise, Reply, Request, WaitPolicy};
 
 use super::{Verdict, require};
 use crate::history::{Attempt, Brief, Call, History};
@@ -31,7 +31,7 @@ fn is_justified(
     let leaving = history.leaving.get(&attempt.id.node).is_some_and(|&time| time < call.answered);
     let is_stormy = call.answered > history.fair_until;
     let may_follow = attempt.calls.iter().any(|call| {
-        matches!(&call.request, Request::Acquire(needs) if needs.iter().any(|it| matches!(it.1, Need::Successor { .. })))
+        matches!(&call.request, Request::Acquire(needs) if needs.iter().any(|it| matches!(it.2, Premise::Successor { .. })))
     });
     match (error, &call.request) {
         (EngineError::Cancelled, _) => call.cancelled.is_some(),

@@ -1,7 +1,7 @@
 //! Every row that a client reads is exactly right, and was durable by then.
 
 use tidepool_base::{Edit, Field, KeyRange, Row, RowBatch, Timestamp, TreeId};
-use tidepool_txn::{LockMode, LockedRow, Need, Reply, Request, RowKey, Scan, WaitPolicy};
+use tidepool_txn::{LockMode, LockedRow, Premise, Reply, Request, RowKey, Scan, WaitPolicy};
 
 use super::oracle::{Version, Window};
 use super::{Oracle, Verdict, require};
@@ -67,12 +67,14 @@ impl Read<'_, '_> {
                 })
             }
             (Request::Acquire(needs), Reply::Locked(found)) => match (&needs[..], &found[..]) {
-                ([(row, Need::Successor { .. })], [Some(found)]) if !found.is_provisional() => {
+                ([(row, _, Premise::Successor { .. })], [Some(found)])
+                    if !found.is_provisional() =>
+                {
                     self.locked(row, found)
                 }
                 // `chains.rs` checks these.
-                ([(_, Need::Successor { .. })], [Some(_)]) => Ok(()),
-                ([(row, Need::Presence)], [None]) => {
+                ([(_, _, Premise::Successor { .. })], [Some(_)]) => Ok(()),
+                ([(row, _, Premise::Present)], [None]) => {
                     let is_there =
                         self.oracle.windows(row, self.call).iter().any(|it| it.row.is_some());
                     require!(is_there, "required", *answered, "{} found {row:?}", self.attempt.id);

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use tidepool_base::{Timestamp, TransactionId};
-use tidepool_txn::{Claim, Reply, Request, RowKey};
+use tidepool_txn::{Premise, Reply, Request, RowKey};
 
 use super::{Oracle, Verdict, require};
 use crate::history::{Attempt, History};
@@ -83,7 +83,7 @@ pub fn check_followers(history: &History, oracle: &Oracle) -> Verdict {
     for attempt in &history.transactions {
         let claims = attempt.commit().into_iter().flat_map(|(commit, call)| {
             let escrowed =
-                commit.writes.iter().filter(|write| matches!(write.claim, Claim::Escrow(_)));
+                commit.writes.iter().filter(|write| matches!(write.claim, Premise::Allows { .. }));
             escrowed.map(|write| (&write.row, false, call.asked))
         });
         for (row, is_exclusive, since) in reservations(attempt).chain(claims) {

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use tidepool_base::{Change, Field, Incarnation, PageId};
 use tidepool_btree::FIRST_LEAF;
-use tidepool_txn::{Claim, Commit, LockMode, Request, TableLock, TableLockMode, WaitPolicy, Write};
+use tidepool_txn::{
+    Commit, LockMode, Premise, Request, TableLock, TableLockMode, WaitPolicy, Write,
+};
 
 use super::Client;
 use super::schema::ACCOUNTS;
@@ -162,7 +164,7 @@ impl Transaction<'_> {
         let row = self.client.workload.key(tree, &[0]);
         self.lock(std::slice::from_ref(&row), LockMode::Update).await?;
         let change = Change::Put(self.client.workload.row(&mut self.client.random, &[]));
-        self.write(row, change, Claim::Held);
+        self.write(row, change, Premise::Held);
         Ok(())
     }
 
@@ -205,7 +207,7 @@ impl Transaction<'_> {
                     let row = workload.row(random, &[Field::Bytes(&filler)]);
                     let key = workload.key(tree, &[number]);
                     transaction.patient = true;
-                    transaction.write(key, Change::Put(row), Claim::Absent);
+                    transaction.write(key, Change::Put(row), Premise::Absent);
                     transaction.commit().await
                 };
                 client.transact(insert).await;
@@ -248,7 +250,7 @@ impl Transaction<'_> {
             coordinator.filter(|&it| it != self.client.process).ok_or(Stop::GaveUp)?;
         world.with(|world| world.crash_node(coordinator));
         let change = Change::Put(self.client.workload.row(&mut self.client.random, &[]));
-        let writes = vec![Write { row, change, claim: Claim::Any }];
+        let writes = vec![Write { row, change, claim: Premise::Any }];
         self.ask(Request::Commit(Commit { writes, ..Commit::default() })).await.map(drop)
     }
 

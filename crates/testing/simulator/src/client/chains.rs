@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use tidepool_base::{Change, Edit, Field, Increment, Row};
-use tidepool_txn::{Claim, LockMode, Need, Request, RowKey};
+use tidepool_txn::{LockMode, Premise, Request, RowKey};
 
 use super::schema::{ACCOUNTS, STAMP, balance_of};
 use super::transaction::{Stop, Transaction};
@@ -17,8 +17,13 @@ impl Transaction<'_> {
     ) -> Result<(), Stop> {
         let is_orderly = self.client.workload.orderly;
         if !is_orderly && self.client.random.percent(30) {
-            self.acquire(accounts.iter().map(|row| (row.clone(), Need::Presence)).collect())
-                .await?;
+            self.acquire(
+                accounts
+                    .iter()
+                    .map(|row| (row.clone(), LockMode::KeyShare, Premise::Present))
+                    .collect(),
+            )
+            .await?;
         }
         let mut steps: Vec<_> = accounts.iter().cloned().zip(amounts).collect();
         while !steps.is_empty() {
@@ -64,16 +69,13 @@ impl Transaction<'_> {
             };
             let is_strong = self.client.random.percent(10);
             let mode = if is_strong { LockMode::ForUpdate } else { LockMode::NoKeyUpdate };
-            needs.push((
-                account.clone(),
-                Need::Successor { mode, forecast: forecast.map(Arc::new), is_ahead: false },
-            ));
+            needs.push((account.clone(), mode, Premise::successor(forecast.map(Arc::new), false)));
             increments.push((account, increment));
         }
         for ((account, increment), row) in increments.into_iter().zip(self.acquire(needs).await?) {
             let after = row.and_then(|row| Edit::apply_all(&increment.edits, &row));
             let after = after.filter(|row| balance_of(row) >= 0).ok_or(Stop::GaveUp)?;
-            self.write(account, Change::Put(after), Claim::Held);
+            self.write(account, Change::Put(after), Premise::Held);
         }
         Ok(())
     }

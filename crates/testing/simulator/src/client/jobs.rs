@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use tidepool_base::{Change, Edit, Field, Increment, KeyRange, Row, TreeId};
 use tidepool_txn::{
-    Claim, EngineError, LockMode, Need, ReadSet, Reply, Request, RowKey, TableLock, TableLockMode,
+    EngineError, LockMode, Premise, ReadSet, Reply, Request, RowKey, TableLock, TableLockMode,
     WaitPolicy, Write,
 };
 
@@ -132,8 +132,9 @@ impl Transaction<'_> {
             previous = Some(method);
             match method {
                 Method::Escrow => {
-                    let Increment { edits, guards } = self.increment(amount);
-                    self.write(account.clone(), Change::Edit(edits), Claim::Escrow(guards));
+                    let increment = self.increment(amount);
+                    let change = Change::Edit(increment.edits.clone());
+                    self.write(account.clone(), change, Premise::escrow(increment));
                 }
                 Method::Follow => unreachable!("it is for whole transfers"),
                 Method::Lock => self.add_under_lock(account, amount).await?,
@@ -150,23 +151,27 @@ impl Transaction<'_> {
     /// Locks some accounts and reserves the others, in one request.
     async fn add_together(&mut self, accounts: Vec<RowKey>, amounts: Vec<i64>) -> Result<(), Stop> {
         let increments: Vec<_> = amounts.into_iter().map(|amount| self.increment(amount)).collect();
-        let mut need_for = |increment: Increment| match self.random().below(4) {
-            0 => Need::Lock(LockMode::NoKeyUpdate),
-            1 => Need::Incumbent(LockMode::Update),
-            kind => Need::Reservation { increment, is_exclusive: kind == 2 },
+        let need_for = |(account, increment): (RowKey, &Increment)| match self.random().below(4) {
+            0 => (account, LockMode::NoKeyUpdate, Premise::Fetch),
+            1 => (account, LockMode::Update, Premise::Incumbent),
+            kind => {
+                let (increment, is_exclusive) = (increment.clone().into(), kind == 2);
+                (account, LockMode::NoKeyUpdate, Premise::Allows { increment, is_exclusive })
+            }
         };
-        let needs: Vec<_> =
-            accounts.into_iter().zip(increments.iter().cloned().map(&mut need_for)).collect();
+        let needs: Vec<_> = accounts.into_iter().zip(&increments).map(need_for).collect();
         let found = self.acquire(needs.clone()).await?;
-        for (((account, need), increment), row) in needs.into_iter().zip(increments).zip(found) {
-            let change = match need {
-                Need::Reservation { .. } => Change::Edit(increment.edits),
+        for (((account, _, premise), increment), row) in
+            needs.into_iter().zip(increments).zip(found)
+        {
+            let change = match premise {
+                Premise::Allows { .. } => Change::Edit(increment.edits),
                 _ => {
                     let after = row.and_then(|row| Edit::apply_all(&increment.edits, &row));
                     Change::Put(after.filter(|row| balance_of(row) >= 0).ok_or(Stop::GaveUp)?)
                 }
             };
-            self.write(account, change, Claim::Held);
+            self.write(account, change, Premise::Held);
         }
         Ok(())
     }
@@ -180,7 +185,7 @@ impl Transaction<'_> {
         let after = after.filter(|row| balance_of(row) >= 0).ok_or(Stop::GaveUp)?;
         let change =
             if self.random().percent(80) { Change::Put(after) } else { Change::Edit(edits) };
-        self.write(account.clone(), change, Claim::Held);
+        self.write(account.clone(), change, Premise::Held);
         Ok(())
     }
 
@@ -211,7 +216,7 @@ impl Transaction<'_> {
                 self.add_under_lock(account, amount).await
             }
             _ => {
-                self.write(account.clone(), Change::Edit(edits), Claim::Held);
+                self.write(account.clone(), Change::Edit(edits), Premise::Held);
                 Ok(())
             }
         }
@@ -231,7 +236,7 @@ impl Transaction<'_> {
             let (workload, random) = self.parts();
             let kind = KINDS[usize::from(random.percent(20))];
             let row = balance.map(|balance| workload.account(random, balance, kind));
-            self.write(account, row.map_or(Change::Delete, Change::Put), Claim::Held);
+            self.write(account, row.map_or(Change::Delete, Change::Put), Premise::Held);
         }
         self.commit().await
     }
@@ -239,7 +244,7 @@ impl Transaction<'_> {
     async fn insert(&mut self) -> Result<(), Stop> {
         let count = self.random().between(1..=3);
         for item in self.distinct_rows(&[ITEMS], count) {
-            self.put_item(item, Claim::Absent);
+            self.put_item(item, Premise::Absent);
         }
         if !self.orderly() && self.random().percent(30) {
             self.pending.required = vec![self.any_row(ACCOUNTS)];
@@ -256,19 +261,21 @@ impl Transaction<'_> {
         let items = self.distinct_rows(&[ITEMS], count);
         let mode = self.random().pick(&[LockMode::NoKeyUpdate, LockMode::Update, LockMode::Delete]);
         let found = if mode != LockMode::Delete && self.random().percent(25) {
-            self.acquire(items.iter().map(|item| (item.clone(), Need::Incumbent(mode))).collect())
-                .await?
+            self.acquire(
+                items.iter().map(|item| (item.clone(), mode, Premise::Incumbent)).collect(),
+            )
+            .await?
         } else {
             self.lock(&items, mode).await?
         };
         for (item, row) in items.into_iter().zip(found) {
             if mode >= LockMode::Update && self.random().percent(60) {
-                self.write(item.clone(), Change::Delete, Claim::Held);
+                self.write(item.clone(), Change::Delete, Premise::Held);
             } else {
-                self.put_item(item.clone(), Claim::Held);
+                self.put_item(item.clone(), Premise::Held);
             }
             if let Some(row) = row {
-                self.write(index_entry(balance_of(&row), &item), Change::Delete, Claim::Any);
+                self.write(index_entry(balance_of(&row), &item), Change::Delete, Premise::Any);
             }
         }
         self.commit().await
@@ -284,7 +291,7 @@ impl Transaction<'_> {
             let (workload, random) = self.parts();
             let row = workload.key(JOURNAL, &[rising, random.below(1 << 24)]);
             let change = Change::Put(workload.row(random, &[]));
-            self.write(row, change, Claim::Absent);
+            self.write(row, change, Premise::Absent);
         }
         self.commit().await
     }
@@ -297,7 +304,7 @@ impl Transaction<'_> {
         let scan = self.any_scan(tree, KeyRange::default(), snapshot);
         let scan = tidepool_txn::Scan { wanted_rows: most, ..scan };
         for (row, _) in self.scan(scan, most).await?.into_iter().take(most) {
-            self.write(row, Change::Delete, Claim::Any);
+            self.write(row, Change::Delete, Premise::Any);
         }
         self.commit().await
     }
@@ -313,7 +320,7 @@ impl Transaction<'_> {
         let snapshot = self.snapshot().await?;
         let scan = self.any_scan(tree, range, snapshot);
         for (row, _) in self.scan(scan, most).await?.into_iter().take(most) {
-            self.write(row, Change::Delete, Claim::Any);
+            self.write(row, Change::Delete, Premise::Any);
         }
         self.commit().await
     }
@@ -322,7 +329,7 @@ impl Transaction<'_> {
         let most = self.client.workload.most_rows_written;
         let count = self.random().scaled(1..=most);
         for item in self.distinct_rows(&[ITEMS], count) {
-            self.put_item(item, Claim::Any);
+            self.put_item(item, Premise::Any);
         }
         self.append(0..=most).await
     }
@@ -451,9 +458,9 @@ impl Transaction<'_> {
         let item = self.any_row(ITEMS);
         if self.random().percent(50) {
             self.lock(std::slice::from_ref(&item), LockMode::NoKeyUpdate).await?;
-            self.put_item(item, Claim::Held);
+            self.put_item(item, Premise::Held);
         } else {
-            self.put_item(item, Claim::Any);
+            self.put_item(item, Premise::Any);
         }
         self.pending.reads = Some(ReadSet { snapshot, ranges });
         self.commit().await
@@ -495,7 +502,7 @@ impl Transaction<'_> {
         let write = |number| Write {
             row: workload.key(tree, &[number]),
             change: Change::Put(workload.row(random, &[Field::Bytes(&filler)])),
-            claim: Claim::Absent,
+            claim: Premise::Absent,
         };
         self.pending.writes = (0..count).map(write).collect();
         self.commit().await?;
@@ -503,13 +510,13 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    fn put_item(&mut self, item: RowKey, claim: Claim) {
+    fn put_item(&mut self, item: RowKey, claim: Premise) {
         let (workload, random) = self.parts();
         let colour = random.below(COLOUR_COUNT) as i64;
         let (row, entry) =
             (workload.row(random, &[Field::Integer(colour)]), index_entry(colour, &item));
         self.write(item, Change::Put(row), claim);
-        self.write(entry, Change::Put(Row::new()), Claim::Any);
+        self.write(entry, Change::Put(Row::new()), Premise::Any);
     }
 
     pub(super) fn increment(&mut self, amount: i64) -> Increment {

@@ -16,7 +16,7 @@ pub use ambush::{Ambush, await_eviction, until};
 pub use audit::audit;
 pub use jobs::Job;
 use tidepool_base::Change;
-use tidepool_txn::{Claim, RowKey};
+use tidepool_txn::{Premise, RowKey};
 use transaction::{Stop, Transaction};
 
 use crate::random::Random;
@@ -93,7 +93,7 @@ impl Client {
             let charter =
                 (workload.key(schema::CHARTER, &[0]), Change::Put(workload.row(random, &[])));
             for (row, change) in [charter].into_iter().chain(accounts) {
-                transaction.write(row, change, Claim::Absent);
+                transaction.write(row, change, Premise::Absent);
             }
             transaction.commit().await
         });

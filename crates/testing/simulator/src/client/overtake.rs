@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tidepool_base::{Change, Field, KeyRange, PageId};
 use tidepool_btree::FIRST_LEAF;
-use tidepool_txn::{Claim, Commit, LockMode, Reply, Request, RowKey, Scan, WaitPolicy, Write};
+use tidepool_txn::{Commit, LockMode, Premise, Reply, Request, RowKey, Scan, WaitPolicy, Write};
 
 use super::Client;
 use super::ambush::until;
@@ -78,7 +78,7 @@ impl Transaction<'_> {
         let writes = (0..ROWS_FOR_A_SPLIT).map(|number| Write {
             row: workload.key(tree, &[number]),
             change: Change::Put(workload.row(random, &[Field::Bytes(&filler)])),
-            claim: Claim::Any,
+            claim: Premise::Any,
         });
         let fill = Request::Commit(Commit { writes: writes.collect(), ..Commit::default() });
         world.join(&[self.client.accomplice_asks(other, fill)]).await;
@@ -92,7 +92,7 @@ impl Transaction<'_> {
         let route = Route { from: Place::Node(self.client.process), to: Place::Node(owner) };
         world.with(|world| world.network.set_extra_delay(route, DELAY));
         let change = Change::Put(self.client.workload.row(&mut self.client.random, &[]));
-        self.write(row, change, Claim::Held);
+        self.write(row, change, Premise::Held);
         let outcome = self.commit().await;
         is_committed.set(true);
         if overtaker == Overtaker::Drop && outcome.is_ok() {

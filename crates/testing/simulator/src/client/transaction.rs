@@ -4,7 +4,7 @@ use std::mem;
 
 use tidepool_base::{Change, KeyRange, Row, Timestamp, TransactionId, TreeId};
 use tidepool_txn::{
-    Claim, Commit, EngineError, LockMode, Need, Reply, Request, RowKey, Scan, TableLock,
+    Commit, EngineError, KeyLock, LockMode, Premise, Reply, Request, RowKey, Scan, TableLock,
     TableLockMode, WaitPolicy, Write,
 };
 
@@ -165,7 +165,7 @@ impl<'client> Transaction<'client> {
     }
 
     /// Takes all that is needed or stops, and returns the rows that were locked.
-    pub async fn acquire(&mut self, needs: Vec<(RowKey, Need)>) -> Result<Vec<Option<Row>>, Stop> {
+    pub async fn acquire(&mut self, needs: Vec<KeyLock>) -> Result<Vec<Option<Row>>, Stop> {
         let Reply::Locked(found) = self.ask(Request::Acquire(needs)).await? else {
             return Err(Stop::GaveUp);
         };
@@ -198,7 +198,7 @@ impl<'client> Transaction<'client> {
     }
 
     /// A second write to a key is left out, since a commit has at most one.
-    pub fn write(&mut self, row: RowKey, change: Change, claim: Claim) {
+    pub fn write(&mut self, row: RowKey, change: Change, claim: Premise) {
         if self.pending.writes.iter().all(|write| write.row != row) {
             self.pending.writes.push(Write { row, change, claim });
         }

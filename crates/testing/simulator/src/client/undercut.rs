@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tidepool_base::{Change, PageId};
 use tidepool_btree::FIRST_LEAF;
-use tidepool_txn::{Claim, Commit, LockMode, Request, RowKey, Write};
+use tidepool_txn::{Commit, LockMode, Premise, Request, RowKey, Write};
 
 use super::Client;
 use super::transaction::{Stop, Transaction};
@@ -57,7 +57,7 @@ impl Transaction<'_> {
                 self.ask(peek.clone()).await?;
             }
         } else {
-            let insert = commit_of(&row, first.clone(), Claim::Any);
+            let insert = commit_of(&row, first.clone(), Premise::Any);
             self.ask_apart(self.client.process, insert).await;
         }
         if meanwhile == Meanwhile::Commits {
@@ -75,9 +75,9 @@ impl Transaction<'_> {
         };
         world.with(|world| world.network.set_extra_delay(route, delay));
         let commit = match meanwhile {
-            Meanwhile::Deletes => commit_of(&row, second, Claim::Absent),
-            Meanwhile::Requires => commit_of(&row, Change::Delete, Claim::Any),
-            _ => commit_of(&row, second, Claim::Any),
+            Meanwhile::Deletes => commit_of(&row, second, Premise::Absent),
+            Meanwhile::Requires => commit_of(&row, Change::Delete, Premise::Any),
+            _ => commit_of(&row, second, Premise::Any),
         };
         let slow = self.client.accomplice_asks(other, commit);
         world.sleep(world.with(|world| 2 * world.shape.network.usual + world.shape.batching)).await;
@@ -103,12 +103,12 @@ impl Transaction<'_> {
                 let snapshot = self.snapshot().await?;
                 self.ask(Request::Read { rows: vec![row], snapshot, is_guess: false }).await?;
             }
-            Meanwhile::Deletes => self.write(row, Change::Delete, Claim::Any),
+            Meanwhile::Deletes => self.write(row, Change::Delete, Premise::Any),
             Meanwhile::Requires => {
                 self.pending.required = vec![row];
-                self.write(elsewhere, change, Claim::Any);
+                self.write(elsewhere, change, Premise::Any);
             }
-            Meanwhile::Commits => self.write(elsewhere, change, Claim::Any),
+            Meanwhile::Commits => self.write(elsewhere, change, Premise::Any),
             Meanwhile::Nothing => {}
         }
         self.commit().await
@@ -119,7 +119,7 @@ impl Transaction<'_> {
     }
 }
 
-fn commit_of(row: &RowKey, change: Change, claim: Claim) -> Request {
+fn commit_of(row: &RowKey, change: Change, claim: Premise) -> Request {
     let write = Write { row: row.clone(), change, claim };
     Request::Commit(Commit { writes: vec![write], ..Commit::default() })
 }

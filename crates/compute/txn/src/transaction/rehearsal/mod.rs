@@ -30,7 +30,9 @@ use tidepool_base::{Row, Timestamp, TreeId, is_intent};
 use super::buffer::Slot;
 use super::locks::{Sequel, Wanted};
 use super::{Result, State, Transaction};
-use crate::{Claim, EngineError, LockMode, LockedRow, Need, Reply, Request, RowKey, WaitPolicy};
+use crate::{
+    EngineError, KeyLock, LockMode, LockedRow, Premise, Reply, Request, RowKey, WaitPolicy,
+};
 
 #[derive(Default)]
 pub(super) enum Staging {
@@ -155,12 +157,12 @@ impl Transaction {
             Request::Lock { rows, mode, wait } => {
                 *mode > LockMode::KeyShare && *wait != WaitPolicy::Skip && rows.iter().any(is_new)
             }
-            Request::Acquire(needs) => needs.iter().any(|(row, need)| {
-                !matches!(need, Need::Presence | Need::Insertion | Need::LateInsertion)
+            Request::Acquire(locks) => locks.iter().any(|(row, _, premise)| {
+                !matches!(premise, Premise::Present | Premise::FetchUnlessTaken | Premise::Late)
                     && is_new(row)
             }),
             Request::Commit(commit) => (commit.writes.iter())
-                .any(|write| matches!(write.claim, Claim::Escrow(_)) && is_new(&write.row)),
+                .any(|write| matches!(write.claim, Premise::Allows { .. }) && is_new(&write.row)),
             _ => false,
         };
         if strays && !script.may_stray() {
@@ -270,11 +272,6 @@ impl Transaction {
 }
 
 /// The lock, if its answer carries the row. Whatever else was assumed, a rehearsal goes on assuming.
-fn fetching_lock((row, need): &(RowKey, Need)) -> Option<(RowKey, LockMode)> {
-    match *need {
-        Need::Lock(mode) | Need::Incumbent(mode) | Need::Successor { mode, .. } => {
-            Some((row.clone(), mode))
-        }
-        Need::Presence | Need::Insertion | Need::LateInsertion | Need::Reservation { .. } => None,
-    }
+fn fetching_lock((row, mode, premise): &KeyLock) -> Option<(RowKey, LockMode)> {
+    premise.is_for_reading().then(|| (row.clone(), *mode))
 }

@@ -8,13 +8,14 @@ use std::task::Context;
 
 use tidepool_base::{Change, Key, KeyRange, TransactionId, TreeId, planted};
 
-use super::intent::{Intent, Undone, WriterId};
+use super::locking::into_locked;
 use super::notes::Lane;
+use crate::intent::{Intent, Undone, WriterId};
 use crate::transaction::buffer::{Evicted, Step};
 use crate::transaction::{Isolation, Result, Transaction};
 use crate::{
-    Claim, Commit, Engine, EngineError, LockMode, LockedRow, MAX_TRANSACTION_BYTES, Reply, Request,
-    RowKey, WaitPolicy, Write,
+    Commit, Engine, EngineError, LockMode, LockedRow, MAX_TRANSACTION_BYTES, Premise, Reply,
+    Request, RowKey, WaitPolicy, Write,
 };
 
 const MAX_BLIND_LOCKS: usize = 4096;
@@ -101,7 +102,7 @@ impl Outgoing {
                 (slot.is_locked_for_spilling(), slot.mode.is_none());
             let (row, intent) = slot.into_intent(self.writer, marks);
             match is_locked {
-                true => locked.push(write_of(row, &intent, Claim::Held)?),
+                true => locked.push(write_of(row, &intent, Premise::Held)?),
                 false if was_never_locked && intent.mode < LockMode::Update => {
                     blind.inserts.push((row, intent))
                 }
@@ -130,7 +131,7 @@ impl Outgoing {
         // Most blind writes are inserts, and a run of those is claimed in one message.
         let Blind { inserts, mut others } = blind;
         let claims =
-            inserts.iter().map(|(row, intent)| write_of(row.clone(), intent, Claim::Absent));
+            inserts.iter().map(|(row, intent)| write_of(row.clone(), intent, Premise::Absent));
         let writes = claims.chain(notes.iter().cloned().map(Ok)).collect::<Result<_>>()?;
         match inserts.is_empty() || !commit(&self.errand().await?, writes).await? {
             true => others.extend(inserts),
@@ -147,7 +148,7 @@ impl Outgoing {
                 let (row, mut intent) = others.pop_front().expect("it was asked for");
                 bytes += found.row.as_ref().map_or(0, |row| row.len());
                 self.lay_over(&mut intent, found, &errand).await?;
-                writes.push(write_of(row, &intent, Claim::Held)?);
+                writes.push(write_of(row, &intent, Premise::Held)?);
                 if bytes >= MAX_FOUND_BYTES {
                     most = count;
                     break;
@@ -188,7 +189,7 @@ impl Outgoing {
             Some(other) => {
                 self.engine.vouch(Some(self.main))?;
                 let ending = errand.ending_of(other.writer, WaitPolicy::Skip).await?;
-                intent.base = other.into_locked(ending.as_ref());
+                intent.base = into_locked(other, ending.as_ref());
             }
         }
         Ok(())
@@ -202,7 +203,7 @@ impl Outgoing {
 }
 
 /// A page must be able to hold an intent and its replacement, so none is larger than a commit may be.
-pub fn write_of(row: RowKey, intent: &Intent, claim: Claim) -> Result<Write> {
+pub fn write_of(row: RowKey, intent: &Intent, claim: Premise) -> Result<Write> {
     let stored = intent.encode();
     if row.key.len() + stored.len() > MAX_TRANSACTION_BYTES {
         return Err(EngineError::TooLarge);

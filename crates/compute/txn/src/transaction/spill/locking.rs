@@ -4,12 +4,12 @@ use std::rc::Rc;
 
 use tidepool_base::{Timestamp, TreeId, is_intent};
 
-use super::intent::{Intent, Undone, WriterId};
 use super::sweep::{one_commit_of, sweep_rows};
+use crate::intent::{Intent, Undone, WriterId};
+use crate::transaction::draws::{ends_streak, may_end_streak};
 use crate::transaction::{Result, Transaction};
 use crate::{
-    EngineError, LockMode, LockedRow, Need, Reply, Request, RowKey, TableLock, TableLockMode,
-    WaitPolicy,
+    EngineError, LockMode, LockedRow, Reply, Request, RowKey, TableLock, TableLockMode, WaitPolicy,
 };
 
 /// The space of the table locks that deleters enter, one for each tree.
@@ -27,13 +27,11 @@ pub enum Ending {
     RolledBack,
 }
 
-impl Intent {
-    /// What a lock would find in its place. `ending` is `None` while its writer is at work.
-    pub(super) fn into_locked(mut self, ending: Option<&Ending>) -> LockedRow {
-        let Some(&Ending::Committed(changed, ref undone)) = ending else { return self.base };
-        self.forget(undone);
-        self.versions.pop().map_or(self.base, |(_, row)| LockedRow { row, changed })
-    }
+/// What a lock would find in an intent's place. `ending` is `None` while its writer is at work.
+pub(super) fn into_locked(mut intent: Intent, ending: Option<&Ending>) -> LockedRow {
+    let Some(&Ending::Committed(changed, ref undone)) = ending else { return intent.base };
+    intent.forget(undone);
+    intent.versions.pop().map_or(intent.base, |(_, row)| LockedRow { row, changed })
 }
 
 /// What a transaction has learnt of the writers whose intents it has met.
@@ -135,11 +133,11 @@ impl Transaction {
             let holder = if is_spillable(&run[0]) { self.locker().await? } else { self.clone() };
             let lock = Request::Lock { rows: rows.by_ref().take(run.len()).collect(), mode, wait };
             self.enter_to_delete(&lock).await?;
-            if lock.ends_streak() {
+            if may_end_streak(&lock) {
                 self.give_back_spare_values();
             }
             let reply = self.adopt(holder.request_raw(lock).await)?;
-            if reply.ends_streak() {
+            if ends_streak(&reply) {
                 self.give_back_spare_values();
             }
             let Some(answers) = answers_in(reply) else {
@@ -191,13 +189,9 @@ impl Transaction {
         match request {
             Request::Lock { rows, mode, .. } => rows.iter().for_each(|row| note(row.tree, *mode)),
             Request::LockFirst { tree, mode, .. } => note(*tree, *mode),
-            Request::Acquire(needs) => needs.iter().for_each(|(row, need)| {
-                if let Need::Lock(mode) | Need::Incumbent(mode) | Need::Successor { mode, .. } =
-                    *need
-                {
-                    note(row.tree, mode);
-                }
-            }),
+            Request::Acquire(locks) => {
+                locks.iter().for_each(|(row, mode, _)| note(row.tree, *mode))
+            }
             _ => {}
         }
         for tree in trees {
@@ -369,7 +363,7 @@ impl Transaction {
                 }
             }
         }
-        Ok(Ok(intent.into_locked(ending.as_ref())))
+        Ok(Ok(into_locked(intent, ending.as_ref())))
     }
 
     /// Whether the row is an intent that stands for another transaction's lock, in conflict with `mode`.

@@ -2,7 +2,6 @@
 //! rows' own pages, as intents. `README.md` here has the design and the argument.
 
 mod batch;
-mod intent;
 mod locking;
 mod notes;
 mod reading;
@@ -15,19 +14,15 @@ use std::future::poll_fn;
 use std::task::{Context, Poll, Waker};
 
 use batch::{Batch, Outgoing};
-pub(super) use intent::Intent;
-use intent::Undone;
-pub(super) use intent::WriterId;
-pub use intent::is_surely_a_row;
 pub(super) use locking::{Outcomes, has_intents};
 use notes::{Lane, Notes};
 pub(super) use reading::Reading;
 pub use sweep::{sweep, unswept_tree};
 use tidepool_base::{Change, KeyRange, Timestamp, TreeId};
 
-use super::buffer::Step;
 use super::{Isolation, Result, State, Transaction};
-use crate::{Claim, EngineError, LockMode, Request, RowKey, Write};
+use crate::intent::{Step, Undone, WriterId};
+use crate::{EngineError, LockMode, Premise, Request, RowKey, Write};
 
 /// What a transaction keeps in memory before it spills, unless it is told otherwise.
 const DEFAULT_MEMORY_BYTES: usize = 16 << 20;
@@ -334,7 +329,7 @@ impl Spill {
     pub fn outcome(&self) -> Write {
         assert!(self.in_flight.is_empty() && self.locker.is_none());
         let change = Change::Put(self.undone.encode());
-        Write { row: self.writer.outcome_key(), change, claim: Claim::Held }
+        Write { row: self.writer.outcome_key(), change, claim: Premise::Held }
     }
 }
 

@@ -13,8 +13,8 @@ use std::collections::BTreeMap;
 use tidepool_base::{Change, Field, Key, KeyRange, TreeId};
 
 use super::batch::widen;
-use super::intent::WriterId;
-use crate::{Claim, RowKey, Write};
+use crate::intent::WriterId;
+use crate::{Premise, RowKey, Write};
 
 /// The sweep reads all that lies between a note's keys, so a series is no longer than a usual batch.
 const ROWS_PER_SERIES: usize = 1024;
@@ -50,7 +50,7 @@ impl Notes {
             let key = Key::from([writer.0, tree.0, number].map(u64::to_be_bytes).as_flattened());
             let edges = std::iter::once(&span.start).chain(&span.end).map(|key| Field::Bytes(key));
             let change = Change::Put(edges.collect());
-            Write { row: RowKey { tree: TreeId::UNSWEPT, key }, change, claim: Claim::Any }
+            Write { row: RowKey { tree: TreeId::UNSWEPT, key }, change, claim: Premise::Any }
         };
         ranges.iter().map(note).collect()
     }

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use tidepool_base::{KeyRange, Row, RowBatch, Timestamp, TreeId, is_intent, planted};
 
-use super::intent::{Intent, Undone, WriterId};
+use crate::intent::{Intent, Undone, WriterId};
 use crate::transaction::buffer::Step;
 use crate::transaction::{Isolation, Result, Transaction, View};
 use crate::{EngineError, Reply, Request, RowKey, Scan};

@@ -6,11 +6,12 @@
 
 use super::LEAST_RESIDENT_BYTES;
 use super::batch::{MAX_FOUND_BYTES, ranges_of, write_of};
-use super::intent::{Intent, WriterId};
 use super::locking::answers_in;
+use super::locking::into_locked;
 use super::sweep::{ROWS_PER_COMMIT, commit_sweep};
+use crate::intent::{Intent, WriterId};
 use crate::transaction::{Result, State, Transaction};
-use crate::{Claim, LockMode, LockedRow, Request, RowKey, WaitPolicy, Write};
+use crate::{LockMode, LockedRow, Premise, Request, RowKey, WaitPolicy, Write};
 
 impl Transaction {
     /// Comes after a batch is sent, when only the slots that stay in memory are left.
@@ -52,7 +53,11 @@ impl Transaction {
                 Some(other) => {
                     let ending = errand.ending_unless_known(other.writer, &mut at_work).await;
                     let Some(ending) = self.adopt(ending)? else { continue };
-                    writes.push(share(key_of(position), writer, other.into_locked(Some(&ending)))?);
+                    writes.push(share(
+                        key_of(position),
+                        writer,
+                        into_locked(other, Some(&ending)),
+                    )?);
                 }
             }
             spilled.push(*position);
@@ -109,5 +114,5 @@ impl State {
 
 fn share(row: RowKey, writer: WriterId, base: LockedRow) -> Result<Write> {
     let (versions, marks) = Default::default();
-    write_of(row, &Intent { writer, mode: LockMode::Share, base, versions, marks }, Claim::Held)
+    write_of(row, &Intent { writer, mode: LockMode::Share, base, versions, marks }, Premise::Held)
 }

@@ -7,7 +7,7 @@
 
 use tidepool_base::Timestamp;
 
-use super::intent::{Intent, WriterId};
+use crate::intent::{Intent, WriterId};
 use crate::transaction::{Result, Transaction, View};
 use crate::{LockedRow, Reply, Request, RowKey};
 

@@ -5,12 +5,12 @@ use std::rc::Rc;
 use tidepool_base::{Change, Field, Fields, Key, KeyRange, Row, RowBatch, TreeId};
 
 use super::batch::MAX_FOUND_BYTES;
-use super::intent::{Intent, WriterId};
 use super::locking::{Ending, answers_in};
 use super::signatures::signature;
+use crate::intent::{Intent, WriterId};
 use crate::transaction::{Isolation, Result, Transaction};
 use crate::{
-    Claim, Commit, Engine, EngineError, LockMode, Reply, Request, RowKey, Scan, WaitPolicy, Write,
+    Commit, Engine, EngineError, LockMode, Premise, Reply, Request, RowKey, Scan, WaitPolicy, Write,
 };
 
 /// The rows of one commit. Their writers wait for it, so it is small.
@@ -59,7 +59,7 @@ async fn sweep_tree(engine: &Rc<dyn Engine>, job: Key) -> Result<bool> {
             });
             ranges.push(KeyRange { start: edges.next().unwrap_or_default(), end: edges.next() });
             let row = RowKey { tree: TreeId::UNSWEPT, key: key.into() };
-            deletions.push(Write { row, change: Change::Delete, claim: Claim::Any });
+            deletions.push(Write { row, change: Change::Delete, claim: Premise::Any });
         }
     }
     let mut is_clean = true;
@@ -136,8 +136,8 @@ pub(super) async fn sweep_rows(
             is_clean &= answer.is_some();
             if answer.is_some_and(|answer| answer.row.as_deref() == Some(stored)) {
                 let change = row.map_or(Change::Delete, Change::Put);
-                writes.push(Write { row: at, change, claim: Claim::Held });
-                let delete = |row| Write { row, change: Change::Delete, claim: Claim::Any };
+                writes.push(Write { row: at, change, claim: Premise::Held });
+                let delete = |row| Write { row, change: Change::Delete, claim: Premise::Any };
                 writes.extend(marks.into_iter().map(delete));
             }
         }

@@ -7,6 +7,8 @@ use tidepool_base::{
     Change, Increment, Key, KeyRange, Row, RowBatch, Timestamp, TransactionId, TreeId,
 };
 
+use crate::Premise;
+
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RowKey {
     pub tree: TreeId,
@@ -18,7 +20,7 @@ impl RowKey {
     pub const MOVED: u8 = 1;
     pub const DELETED: u8 = 2;
 
-    /// The key with one more byte: where [`crate::Transaction::delete_and_mark`] leaves its mark.
+    /// The key with one more byte: where `Transaction::delete_and_mark` leaves its mark.
     pub fn marked(&self, mark: u8) -> RowKey {
         let mut marked = self.clone();
         marked.key.extend_from_slice(&[mark]);
@@ -84,7 +86,7 @@ pub enum Request {
     /// Gives up the locks on each key that are stronger than one which it also holds.
     Weaken(Vec<(RowKey, LockMode)>),
     /// Reserves an increment for a transaction that stays open, waiting if need be. The commit
-    /// writes the additions with [`Claim::Held`].
+    /// writes the additions with [`Premise::Held`].
     Reserve {
         row: RowKey,
         increment: Increment,
@@ -94,8 +96,8 @@ pub enum Request {
         is_exclusive: bool,
     },
     /// Takes locks and reservations of several kinds, waiting as `Lock` does. If one is refused,
-    /// none is taken. The reply is `Locked`, with `None` for each reservation.
-    Acquire(Vec<(RowKey, Need)>),
+    /// none is taken. The reply is `Locked`, with `None` where the premise brings no row.
+    Acquire(Vec<KeyLock>),
     /// Takes the transaction out of all chains, before it shows anything to its client: it waits
     /// for its predecessors, and withdraws its forecasts. The reply is `Unlocked`.
     LeaveChains,
@@ -132,38 +134,8 @@ pub enum Request {
     LetGo,
 }
 
-#[derive(Clone, Debug)]
-pub enum Need {
-    Lock(LockMode),
-    /// A lock, `Share` or stronger, that waits only for the row which has the key now, and only
-    /// while no one means to delete it. Otherwise it is refused. So its statement needs no
-    /// snapshot.
-    Incumbent(LockMode),
-    /// `Incumbent`, for a transaction that shows no one anything before it commits. It may get the
-    /// row that an earlier writer, its *predecessor*, has yet to commit: see
-    /// [`LockedRow::is_provisional`]. Until that is durable, only `Acquire`, `Glance`, `Sequence` and
-    /// `Commit` go ahead, and all fails with [`crate::EngineError::Cascade`] if it never is.
-    Successor {
-        mode: LockMode,
-        /// What it expects to do to the row, so that the next writer need not wait to hear. A wrong
-        /// forecast costs only time. It is refused rather than wait for a row that fails its guards.
-        forecast: Option<Arc<Increment>>,
-        /// Earlier statements' keys are yet to be locked. A deadlock may be of that making, so this
-        /// is its victim.
-        is_ahead: bool,
-    },
-    /// `KeyShare`, without the row. It is refused if there is none, or as `Incumbent` is.
-    Presence,
-    /// `NoKeyUpdate`, as under [`WaitPolicy::UnlessTaken`].
-    Insertion,
-    /// `NoKeyUpdate`, on the terms of [`Claim::Late`]. The row is not fetched.
-    LateInsertion,
-    /// As for [`Request::Reserve`].
-    Reservation {
-        increment: Increment,
-        is_exclusive: bool,
-    },
-}
+/// One lock of a [`Request::Acquire`].
+pub type KeyLock = (RowKey, LockMode, Premise);
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Reply {
@@ -344,7 +316,7 @@ pub struct Commit {
     /// If its claims are refused, cancelled or deadlocked, the transaction stays open with the
     /// locks that it had before. Not with `reads`.
     pub is_tentative: bool,
-    /// Whether the rows that it holds may go to [`Need::Successor`]s before it is durable.
+    /// Whether the rows that it holds may go to [`Premise::Successor`]s before it is durable.
     pub may_pass_on: bool,
     /// It repeats a commit of another cluster, with a little added. That one kept to the limit on a
     /// record's size, so this one is not refused for it.
@@ -355,28 +327,8 @@ pub struct Commit {
 pub struct Write {
     pub row: RowKey,
     pub change: Change,
-    pub claim: Claim,
-}
-
-/// How a commit comes by the right to write a key. All claims are made in one round trip.
-#[derive(Clone, Debug)]
-pub enum Claim {
-    /// The transaction already holds a lock that writes, or reservations for the additions.
-    Held,
-    /// Lock it, whatever is there: an entry of a non-unique index.
-    Any,
-    /// Lock it, and refuse the commit if there is a row.
-    Absent,
-    /// `Absent`, for a key that later locks or draws have gone ahead of. That shows only if another
-    /// transaction has had the key meanwhile. So it is refused also if the key was written since the
-    /// transaction began, or if it would wait for long.
-    Late,
-    /// `Late`, for a key that must not have been written since this snapshot.
-    AbsentSince(Timestamp),
-    /// `Any`, for a key that no one looks at without the lock of the row written just before.
-    Mark,
-    /// Reserve the additions of [`Change::Edit`], and refuse the commit unless these guards hold.
-    Escrow(Vec<tidepool_base::Guard>),
+    /// On what terms the commit locks the key. All claims are made in one round trip.
+    pub claim: Premise,
 }
 
 /// The commit fails if another transaction wrote in these ranges after the snapshot.

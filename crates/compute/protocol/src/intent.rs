@@ -13,8 +13,10 @@ use std::ops::Range;
 
 use tidepool_base::{Field, Fields, Key, Row, Timestamp, TreeId, is_intent};
 
-use crate::transaction::buffer::Step;
 use crate::{LockMode, LockedRow, RowKey};
+
+/// Numbers a transaction's writes and locks. A view or savepoint at step `n` covers those below.
+pub type Step = u64;
 
 const MODES: [LockMode; 5] = [
     LockMode::Share,

@@ -50,7 +50,7 @@ pub struct Generation(Epoch, u64);
 
 impl Generation {
     /// That of values which no dispenser has handed out.
-    pub(crate) const NONE: Generation = Generation(Epoch(0), 0);
+    pub const NONE: Generation = Generation(Epoch(0), 0);
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -1,0 +1,21 @@
+//! What a transaction, its node and the owners of its rows say to each other.
+//!
+//! [`Engine`] is the whole boundary between SQL and a node. It knows keys, rows, locks and timestamps, and
+//! nothing of tables. It does not see a transaction's writes until the commit, so reads through it never show them.
+//! Each lock comes with a [`Premise`], which travels from the statement to the row's owner.
+
+mod dispenser;
+mod engine;
+mod error;
+pub mod intent;
+mod premise;
+mod request;
+
+pub use dispenser::{Dispensed, Dispenser, Generation, SequenceCall, Values};
+pub use engine::{Engine, MAX_TRANSACTION_BYTES, Pushdown, SchemaVersion};
+pub use error::EngineError;
+pub use premise::Premise;
+pub use request::{
+    Awaited, Commit, Cost, KeyLock, LockMode, LockedRow, ReadSet, Reply, Request, RowKey,
+    SampledLeaf, Scan, TableLock, TableLockMode, WaitPolicy, Write,
+};
