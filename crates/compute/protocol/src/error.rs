@@ -54,12 +54,20 @@ pub enum EngineError {
     /// else that it tries fails the same way, so this cannot be caught. No client sees it.
     #[error("the transaction must run again without speculation")]
     Rerun,
+    /// The same, except that it may speculate again: it has used the catalog ahead of a lock, and DDL has come in between.
+    #[error("the transaction must run again, because definitions have changed")]
+    DefinitionsChanged,
 }
 
 impl EngineError {
     /// A request has waited for as long as is promised, most likely for a page.
     pub const NO_ANSWER: EngineError =
         EngineError::NotServing("the cluster did not answer in time");
+
+    /// Whether it only says that the attempt has rested on something false.
+    pub fn is_wrong_premise(self) -> bool {
+        matches!(self, Self::Rerun | Self::Cascade | Self::DefinitionsChanged)
+    }
 
     /// Whether an EXCEPTION block may catch it: only if PostgreSQL could raise it in the same place.
     /// A handler would take any other for a fact about its data, and commit its fallback.
@@ -88,6 +96,7 @@ impl EngineError {
             | Self::RowMoved
             | Self::WrongGuess
             | Self::Rerun
+            | Self::DefinitionsChanged
             | Self::Cascade => "40001",
             Self::Terminated => "57P01",
             Self::Deadlock => "40P01",

@@ -318,6 +318,8 @@ pub struct Commit {
     pub is_tentative: bool,
     /// Whether the rows that it holds may go to [`Premise::Successor`]s before it is durable.
     pub may_pass_on: bool,
+    /// It is refused unless this is still the version when all its claims are granted.
+    pub schema: Option<crate::SchemaVersion>,
     /// It repeats a commit of another cluster, with a little added. That one kept to the limit on a
     /// record's size, so this one is not refused for it.
     pub is_history: bool,

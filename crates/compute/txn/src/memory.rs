@@ -752,6 +752,9 @@ impl Database {
                 .filter(|it| !is_intent(it))
                 .ok_or(Stop::Refused)?;
         }
+        if commit.schema.is_some_and(|version| version != self.schema_version) {
+            return Err(Stop::Refused);
+        }
         if let Some(reads) = &commit.reads {
             let is_newer =
                 |versions: &Versions| versions.iter().any(|(at, _)| *at > reads.snapshot);

@@ -143,7 +143,7 @@ fn deferred_increments_overlap_until_one_is_read() {
     for transaction in [&first, &second] {
         transaction.set_increments(Increments::Deferred);
         assert_eq!(now(transaction.increment(&key(1), add(-40))), Ok(true));
-        now(transaction.stop_speculating()).unwrap();
+        now(transaction.make_final()).unwrap();
     }
     let (view, reserved) = (second.view(), key(1));
     let mut read = pin!(view.get(&reserved));
@@ -173,7 +173,7 @@ fn an_increment_whose_row_was_read_last_time_is_locked_at_once() {
         let transaction = speculating(&engine);
         transaction.note_habit(TREE, &habit);
         assert_eq!(now(transaction.increment(&key(1), add(1))), Ok(true));
-        now(transaction.stop_speculating()).unwrap();
+        now(transaction.make_final()).unwrap();
         assert_eq!(transaction.lock_held(&key(1)), lock);
         assert_eq!(now(transaction.view().get(&key(1))), Ok(Some(row(expected))));
         now(transaction.commit()).unwrap();

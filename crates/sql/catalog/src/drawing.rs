@@ -27,7 +27,16 @@ impl Attempt {
 
     fn reuse(&mut self, tree: TreeId) -> Option<i64> {
         let position = self.unused.iter().position(|(of, _)| *of == tree)?;
-        self.unused.remove(position).map(|(_, value)| value)
+        self.unused
+            .remove(position)
+            .map(|(_, value)| value)
+            .inspect(|&value| self.keep(tree, value))
+    }
+
+    fn keep(&mut self, tree: TreeId, value: i64) {
+        if self.is_open && self.values.len() < Attempt::MAX_VALUES {
+            self.values.push((tree, value));
+        }
     }
 }
 
@@ -117,29 +126,24 @@ impl CatalogSession {
                 }
             }));
         }
-        let attempt = &mut *self.attempt.borrow_mut();
-        if attempt.is_open && attempt.values.len() < Attempt::MAX_VALUES {
-            attempt.values.push((sequence.tree, taken.value));
-        }
+        self.attempt.borrow_mut().keep(sequence.tree, taken.value);
         self.remember(sequence.id, taken.value);
         taken.value
     }
 
-    /// Keeps the values drawn from now on, unless that has begun already.
+    /// Keeps the values that are drawn from now on.
     pub fn start_attempt(&self) {
         let attempt = &mut *self.attempt.borrow_mut();
-        if !std::mem::replace(&mut attempt.is_open, true) {
-            attempt.drawn_before.clone_from(&self.drawn.borrow());
-        }
+        attempt.is_open = true;
+        attempt.values.clear();
+        attempt.drawn_before.clone_from(&self.drawn.borrow());
     }
 
     /// Hands the attempt's values out again, since no one has seen them.
     pub fn repeat_attempt(&self) {
-        let attempt = &mut *self.attempt.borrow_mut();
-        if attempt.is_open {
-            attempt.unused = attempt.values.iter().copied().collect();
-            self.drawn.borrow_mut().clone_from(&attempt.drawn_before);
-        }
+        let Attempt { is_open: _, drawn_before, values, unused } = &mut *self.attempt.borrow_mut();
+        values.drain(..).rev().for_each(|value| unused.push_front(value));
+        self.drawn.borrow_mut().clone_from(drawn_before);
     }
 
     pub fn end_attempt(&self) {
@@ -163,8 +167,7 @@ impl CatalogSession {
         sequence: &Sequence,
         position: SequencePosition,
     ) -> Result<()> {
-        transaction.stop_speculating().await?;
-        transaction.discard_draws();
+        transaction.make_final().await?;
         self.end_attempt();
         let sequence = self.hold(transaction, sequence).await?;
         transaction.wait_for(sequence::reset(&self.cache.engine, &sequence, position)).await??;

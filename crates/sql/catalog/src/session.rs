@@ -468,7 +468,6 @@ impl CatalogSession {
         draft: &Draft,
         seen: &Catalog,
     ) -> Result<Vec<TreeId>> {
-        transaction.settle().await?;
         transaction.finish_spilling().await?;
         let committed = self.cache.current().await?;
         let committed = self.temporary.borrow_mut().lay_over(committed, &self.cache, false);

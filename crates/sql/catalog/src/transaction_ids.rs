@@ -14,7 +14,7 @@ use std::rc::Rc;
 
 use tidepool_base::{Change, Field, Key, KeyRange, Row, Timestamp};
 use tidepool_txn::{
-    Engine, EngineError, LockMode, Premise, RowKey, Transaction, View, WaitPolicy, Write,
+    Engine, EngineError, LockMode, Premise, RowKey, Source, Transaction, View, WaitPolicy, Write,
 };
 use tidepool_types::{Result, Snapshot};
 
@@ -53,7 +53,7 @@ impl CatalogSession {
         if let Some(id) = self.id.get() {
             return Ok(id);
         }
-        transaction.stop_speculating().await?;
+        transaction.observe(Source::Anything).await?;
         let (ids, engine) = (Sequence::counter(TRANSACTION_NUMBERS, i64::MAX), &self.cache.engine);
         loop {
             let id = self.draw_unremembered(transaction, &ids).await? as u64;
@@ -101,6 +101,7 @@ impl CatalogSession {
 }
 
 async fn ended_at(view: &View) -> Result<Snapshot> {
+    view.transaction().observe(Source::Outside).await?;
     let (transaction, engine) = (view.transaction(), view.transaction().engine());
     let (floor, ended) = read_marks(&Errand::begin(engine)?, view.snapshot().await?).await?;
     let next = ended.last().map_or(floor, |last| last + 1);

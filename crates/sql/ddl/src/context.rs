@@ -59,7 +59,7 @@ impl<'a> Ddl<'a> {
     pub async fn begin(host: &'a mut dyn Host) -> Result<Ddl<'a>> {
         let ddl = Ddl::new(host);
         ddl.session.check_temporary(&ddl.transaction)?;
-        ddl.transaction.stop_speculating().await?;
+        ddl.transaction.make_final().await?;
         Ok(ddl)
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidepool_base::prefetch;
 use tidepool_query::{OutputColumn, Pending};
 use tidepool_session::{
-    Client, Formats, Keepalive, NodeSessions, STALE_PLAN, Severity, Status, Tag,
+    Client, Formats, Keepalive, NodeSessions, STALE_PLAN, Severity, Status, Tag, Verified,
 };
 use tidepool_txn::{EngineError, Interrupt};
 use tidepool_types::{Context, Encoding, Result, SqlError, Type, Value, sql_error};
@@ -77,17 +77,6 @@ impl Output {
         prefetch(&spare[..spare.len().min(256)]);
     }
 
-    pub fn unsent_bytes(&self) -> usize {
-        self.buffer.borrow().len()
-    }
-
-    /// Takes back all but the first `bytes` unsent bytes.
-    pub fn retract_to(&self, bytes: usize) {
-        let mut buffer = self.buffer.borrow_mut();
-        assert!(bytes <= buffer.len(), "what was sent cannot be taken back");
-        buffer.truncate(bytes);
-    }
-
     /// Takes back a message that a panic cut short. Its length was never filled in.
     pub fn retract_unfinished(&self) {
         let buffer = &mut *self.buffer.borrow_mut();
@@ -104,13 +93,13 @@ impl Output {
         self.unsent_bytes() >= FULL_BYTES
     }
 
-    /// Within a statement, which any interrupt stops.
-    pub async fn send(&self) -> Result<()> {
+    /// Before there is a session.
+    pub async fn send_challenge(&self) -> Result<()> {
         self.send_unless(|_| true).await
     }
 
     /// Between statements, where there is nothing to cancel.
-    pub async fn send_answers(&self) -> Result<()> {
+    pub async fn send_answers(&self, _: Verified) -> Result<()> {
         self.send_unless(|reason| reason == EngineError::Terminated).await
     }
 
@@ -380,8 +369,19 @@ impl Client for Output {
         self.buffer.borrow_mut().truncate(self.statement_start.get());
     }
 
-    fn flush(&self) -> Pending<'_, ()> {
-        Box::pin(self.send())
+    fn unsent_bytes(&self) -> usize {
+        self.buffer.borrow().len()
+    }
+
+    fn retract_to(&self, bytes: usize) {
+        let mut buffer = self.buffer.borrow_mut();
+        assert!(bytes <= buffer.len(), "what was sent cannot be taken back");
+        buffer.truncate(bytes);
+    }
+
+    /// Within a statement, which any interrupt stops.
+    fn flush(&self, _: Verified) -> Pending<'_, ()> {
+        Box::pin(self.send_unless(|_| true))
     }
 }
 

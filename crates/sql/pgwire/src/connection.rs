@@ -8,7 +8,6 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::task::Poll;
 
-use tidepool_base::planted;
 use tidepool_session::{Client, Failure, Formats, Outcome, Script, Session, Status};
 use tidepool_txn::panics::{Panic, contain, contain_future};
 use tidepool_txn::{EngineError, Interrupt};
@@ -44,7 +43,6 @@ pub struct Connection<'a> {
 struct RerunPoint {
     input: u64,
     statement: usize,
-    output: usize,
     owes_output: bool,
 }
 
@@ -104,10 +102,7 @@ impl<'a> Connection<'a> {
     /// Rolls back the open transaction, and leaves only output that is fit to be sent.
     fn close(self) {
         self.output.retract_unfinished();
-        // What a speculating transaction has said so far is not to be believed.
-        if self.session.can_rerun() {
-            self.output.retract_to(self.rerun_point.output);
-        }
+        self.session.retract_attempt();
     }
 
     /// Handles one message, or else waits for more.
@@ -196,22 +191,24 @@ impl<'a> Connection<'a> {
 
     fn offer_rerun_point(&mut self, input: u64, statement: usize) {
         if self.session.rerun_point() {
-            let (output, owes_output) = (self.output.unsent_bytes(), self.owes_output);
-            self.rerun_point = RerunPoint { input, statement, output, owes_output };
+            self.rerun_point = RerunPoint { input, statement, owes_output: self.owes_output };
         }
     }
 
     /// Sends the output, unless it turns out to be wrong and is to be made again. Says which.
     async fn release_output(&mut self) -> Result<bool, Farewell> {
-        if !(planted!(sql_answer_before_verifying) && self.session.is_speculating())
-            && let Err(error) = self.session.verify().await
-            && Box::pin(self.fail(error)).await?
-        {
-            return Ok(false);
-        }
+        let verified = loop {
+            let error = match self.session.verify().await {
+                Ok(verified) => break verified,
+                Err(error) => error,
+            };
+            if Box::pin(self.fail(error)).await? {
+                return Ok(false);
+            }
+        };
         self.owes_output = false;
         // A client that doesn't take its last answer is as idle as one that has.
-        let sending = self.output.send_answers();
+        let sending = self.output.send_answers(verified);
         let sent = match self.session.idle_limit().filter(|_| self.is_ready) {
             Some(limit) => Box::pin(timeout(limit, sending)).await.map_err(|_| None)?,
             None => sending.await,
@@ -223,9 +220,8 @@ impl<'a> Connection<'a> {
     async fn fail(&mut self, error: SqlError) -> Result<bool, Farewell> {
         match self.session.fail(error).await {
             Failure::Rerun => {
-                let RerunPoint { input, statement, output, owes_output } = self.rerun_point;
+                let RerunPoint { input, statement, owes_output } = self.rerun_point;
                 self.input.rewind(input);
-                self.output.retract_to(output);
                 (self.statements_to_skip, self.owes_output) = (statement, owes_output);
                 Ok(true)
             }
@@ -331,8 +327,7 @@ impl<'a> Connection<'a> {
     }
 
     async fn copy_in(&mut self, commits: bool) -> Result<Outcome> {
-        assert!(!self.session.can_rerun());
-        self.output.send().await?;
+        self.output.flush(self.session.verify().await?).await?;
         loop {
             let Some((kind, length)) = self.whole_message()? else {
                 self.input.make_room(self.input.position())?;

@@ -171,7 +171,7 @@ impl Login<'_> {
 
     async fn ask(&mut self, step: Authentication, question: &str) -> Result<Vec<u8>> {
         self.output.authentication(step, question.as_bytes());
-        self.output.send().await?;
+        self.output.send_challenge().await?;
         self.input.expect(&self.output.socket, 1).await.map_err(lost)?;
         match self.input.take(1)[0] {
             b'p' => read_packet(&self.output.socket, self.input).await,

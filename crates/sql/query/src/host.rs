@@ -191,11 +191,6 @@ pub trait Host {
         Box::pin(async { Ok(None) })
     }
 
-    /// Comes before an effect that no rollback undoes, so that the host does not repeat it unseen.
-    fn forbid_rerun(&mut self) -> Pending<'_, ()> {
-        Box::pin(async { Ok(()) })
-    }
-
     /// Until [`Host::resume_own_role`], all is bound and run as within a SECURITY DEFINER of `role`.
     fn act_as(&mut self, _role: ObjectId, _acting: Acting) {}
 

@@ -245,7 +245,7 @@ impl Plan {
     /// waited as long itself, and would then get their newest versions in PostgreSQL too.
     pub async fn await_earlier_statements(&self, transaction: &Transaction) -> Result<()> {
         if self.program.takes_snapshot_first || self.program.reads_without_locking {
-            transaction.settle().await?;
+            transaction.observe(tidepool_txn::Source::Rows).await?;
         }
         Ok(())
     }

@@ -13,10 +13,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidepool_base::{Key, TreeId, planted};
 use tidepool_catalog::ObjectId;
-use tidepool_txn::{EngineError, LockMode, RowKey, Transaction, WaitPolicy};
+use tidepool_txn::{EngineError, LockMode, RowKey, Transaction, Verified, WaitPolicy};
 use tidepool_types::{Result, SqlError, Value};
 
 use crate::activity::{Activity, AdvisoryLock};
+use crate::restore::Restore;
 use crate::vouching::Sentry;
 
 const LOCKS: TreeId = TreeId(17);
@@ -182,7 +183,7 @@ impl AdvisoryLocks {
     }
 
     /// Whether the call concerns the holder, whose work no rollback undoes.
-    pub fn needs_holder(&self, call: &Call) -> bool {
+    fn needs_holder(&self, call: &Call) -> bool {
         let is_held = |mode| self.held.contains_key(&(call.key.clone(), mode));
         !call.shown.is_for_transaction || is_held(LockMode::Share) || is_held(LockMode::Update)
     }
@@ -224,6 +225,7 @@ impl AdvisoryLocks {
             let feature = "taking an advisory lock for the session while its transaction holds it";
             return Err(SqlError::unsupported(feature));
         }
+        transaction.make_final().await?;
         let holder = match &self.holder {
             Some(holder) => holder.clone(),
             None => {
@@ -252,13 +254,17 @@ impl AdvisoryLocks {
         Ok(is_locked)
     }
 
-    pub async fn unlock_all(&mut self) -> Result<()> {
+    pub async fn unlock_all(&mut self, _: &Verified) -> Result<()> {
         self.activity.lock().advisory_locks.retain(|lock| lock.is_for_transaction);
         self.release_all().await
     }
 
     /// Returns whether the session had the lock.
-    pub async fn unlock(&mut self, Call { key, mode, shown, .. }: Call) -> Result<bool> {
+    pub async fn unlock(
+        &mut self,
+        Call { key, mode, shown, .. }: Call,
+        _: &Verified,
+    ) -> Result<bool> {
         match self.count(&(key.clone(), mode)) {
             0 => return Ok(false),
             1 => _ = self.activity.lock().advisory_locks.remove(&shown),
@@ -272,4 +278,17 @@ fn lost(cause: EngineError) -> SqlError {
     let mut error = SqlError::from(EngineError::Terminated);
     error.message = "terminating connection because its advisory locks were lost".to_owned();
     error.with_detail(format!("The cause: {cause}."))
+}
+
+/// Whatever concerns the holder has made the attempt final.
+impl Restore for AdvisoryLocks {
+    type Mark = Mark;
+
+    fn mark(&mut self) -> Mark {
+        AdvisoryLocks::mark(self)
+    }
+
+    async fn restore(&mut self, mark: &Mark) {
+        self.roll_back_to(*mark).await;
+    }
 }

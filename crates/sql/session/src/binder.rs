@@ -6,7 +6,7 @@ use std::rc::Rc;
 use tidepool_base::planted;
 use tidepool_catalog::{CatalogSession, Object, ObjectId, SearchPath, Viewer};
 use tidepool_query::{Environment, Expression, NodeEnum, Plan, Reading, Variables};
-use tidepool_txn::{Interrupt, TableLock, Transaction};
+use tidepool_txn::{Interrupt, Source, TableLock, Transaction};
 use tidepool_types::{Context, ObjectNames, Oid, Result, SqlError, Text, Type, Value, bail};
 
 use crate::client::Columns;
@@ -103,6 +103,7 @@ impl Binder {
         basis: Basis,
         table_locks: &[TableLock],
     ) -> Result<bool> {
+        transaction.observe_now(Source::Definitions);
         Ok(basis.scope == self.scope.id
             && self.catalog.enter(transaction, table_locks).await?.stamp() == basis.catalog)
     }

@@ -4,6 +4,7 @@ use tidepool_txn::{EngineError, Isolation};
 use tidepool_types::{Result, SqlError, bail, sql_error};
 
 use crate::client::Status;
+use crate::restore::Restore;
 use crate::statement::Parsed;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -102,4 +103,21 @@ impl Block {
 
 pub(crate) fn outside_block(command: &str) -> SqlError {
     sql_error!(NO_ACTIVE_SQL_TRANSACTION, "{command} can only be used in transaction blocks")
+}
+
+impl Restore for Block {
+    type Mark = Block;
+
+    /// A transaction's first query settles what it may guess.
+    fn can_mark(&self, is_midway: bool) -> bool {
+        self.phase != Phase::Failed && (self.has_queried || !is_midway)
+    }
+
+    fn mark(&mut self) -> Block {
+        *self
+    }
+
+    async fn restore(&mut self, mark: &Block) {
+        *self = *mark;
+    }
 }

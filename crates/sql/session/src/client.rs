@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tidepool_query::{OutputColumn, Pending};
+use tidepool_txn::Verified;
 use tidepool_types::{Context, Encoding, Result, SqlError, Value};
 
 pub type Columns = Rc<[OutputColumn]>;
@@ -43,7 +44,15 @@ pub trait Client {
     /// Takes back the running statement's rows and notices, as far as they are unsent.
     fn retract_statement(&self) {}
 
-    fn flush(&self) -> Pending<'_, ()> {
+    /// How much output is held back.
+    fn unsent_bytes(&self) -> usize {
+        0
+    }
+
+    /// Takes back all of that but the first `bytes`.
+    fn retract_to(&self, _bytes: usize) {}
+
+    fn flush(&self, _verified: Verified) -> Pending<'_, ()> {
         Box::pin(async { Ok(()) })
     }
 }

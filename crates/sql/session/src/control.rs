@@ -7,10 +7,10 @@ use tidepool_base::planted;
 use tidepool_query::Host;
 use tidepool_query::ast::{self, TransactionStmtKind as Kind};
 use tidepool_txn::{EngineError, Transaction};
-use tidepool_types::{Context, Result, SqlError, bail, sql_error};
+use tidepool_types::{Result, SqlError, bail, sql_error};
 
+use crate::attempt::is_fatal;
 use crate::block::{Block, Modes, Phase, outside_block};
-use crate::rerun::is_fatal;
 use crate::statement::Parsed;
 use crate::subtransaction::Subtransaction;
 use crate::{Outcome, Session, Severity};
@@ -42,16 +42,16 @@ impl Session {
             let interrupt = self.alarm.interrupt.clone();
             let transaction =
                 Transaction::begin_with(engine, self.block.modes.isolation, interrupt)?;
+            self.gate.admit(&transaction);
             transaction.set_memory(self.settings.transaction_memory_bytes);
             transaction.set_increments(self.settings.increments);
-            transaction.set_awaited(std::mem::take(&mut self.speculation.awaited));
-            if let Some(first) = first.filter(|first| self.speculation.should_start(first)) {
-                speculate(&transaction, &mut self.context);
+            transaction.set_awaited(std::mem::take(&mut self.attempt.awaited));
+            if let Some(first) =
+                first.filter(|first| self.can_rerun() && self.attempt.should_start(first))
+            {
+                transaction.speculate();
                 transaction.share_habit(&first.drawing_habit);
-                transaction.stage(&first.rehearsal_habit, self.speculation.script());
-            }
-            if self.can_rerun() {
-                self.catalog.start_attempt();
+                transaction.stage(&first.rehearsal_habit, self.attempt.script());
             }
             self.activity.lock().transaction = Some(transaction.id());
             self.transaction = Some(transaction);
@@ -69,9 +69,8 @@ impl Session {
             self.block.has_queried = true;
             self.transaction().fix_snapshot().await?;
         }
-        self.transaction().give_back_spare_values();
-        if self.speculation.should_resume(statement) {
-            speculate(self.transaction.as_ref().expect("it has begun"), &mut self.context);
+        if self.can_rerun() && self.attempt.should_resume(statement) {
+            self.transaction().speculate();
         }
         Ok(self.transaction().breathe().await?)
     }
@@ -96,7 +95,6 @@ impl Session {
             ));
         }
         self.begin(None).await?;
-        self.give_up_rerun().await?;
         let given = u64::from_str_radix(name, 16).ok().filter(|_| name.len() == 16);
         match given.map(tidepool_base::Timestamp) {
             Some(snapshot)
@@ -112,9 +110,7 @@ impl Session {
     /// Ends the block whatever the outcome, unless the transaction is to run again.
     pub(crate) async fn commit(&mut self) -> Result<()> {
         if let Err(error) = self.commit_work().await {
-            if !self.speculation.wants_rerun(self.transaction.as_ref(), &self.block, &error)
-                && !is_fatal(self.transaction.as_ref(), &error)
-            {
+            if !self.wants_rerun(&error) && !is_fatal(self.transaction.as_ref(), &error) {
                 self.roll_back().await;
             }
             return Err(error);
@@ -137,7 +133,7 @@ impl Session {
             if self.catalog.has_firings() {
                 Box::pin(tidepool_query::fire_deferred(self, None)).await?;
             }
-            if self.portals.named.is_empty()
+            if self.portals.named().is_empty()
                 || !Box::pin(self.hold_cursors()).await?
                 || planted!(sql_held_cursor_skips_trigger)
             {
@@ -167,13 +163,6 @@ impl Session {
 
     /// Undoes all that the block has done, and leaves it open.
     pub(crate) fn abort(&mut self) {
-        self.discard_work();
-        self.subtransactions.clear();
-        self.end_settings(false);
-    }
-
-    /// The part of [`Self::abort`] that a transaction which runs again needs.
-    pub(crate) fn discard_work(&mut self) {
         self.copy_in = None;
         self.portals.close_after(0);
         self.notifications.roll_back_to(0);
@@ -182,11 +171,13 @@ impl Session {
             self.catalog.clean_up_after(&transaction);
         }
         self.catalog.rollback();
+        self.subtransactions.clear();
+        self.end_settings(false);
     }
 
     pub(crate) fn close_block(&mut self) {
         self.block.phase = Phase::Idle;
-        self.end_speculation();
+        self.end_attempt();
     }
 
     /// What an error does: it undoes the work since the last savepoint at once, so that no one
@@ -297,7 +288,7 @@ impl Session {
     }
 
     async fn control_rarely(&mut self, statement: &ast::TransactionStmt) -> Result<Outcome> {
-        self.give_up_rerun().await?;
+        self.make_final().await?;
         let name = &statement.savepoint_name;
         match statement.kind() {
             Kind::TransStmtCommit => self.end_block("COMMIT", statement.chain).await,
@@ -394,12 +385,6 @@ impl Session {
         let transaction = self.transaction.as_ref();
         transaction.is_some_and(|it| it.failure().is_none())
             && error.engine.is_none_or(EngineError::may_be_caught)
-            && !(self.can_rerun() && self.speculation.hides_abort(transaction, &self.block, error))
+            && !(self.can_rerun() && self.attempt.hides_abort(transaction, &self.block, error))
     }
-}
-
-fn speculate(transaction: &Transaction, context: &mut Context) {
-    transaction.speculate();
-    let guard = transaction.clock_guard();
-    context.on_clock = Some(Rc::new(move |is_now| guard.note_reading(is_now)));
 }

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use tidepool_query::{Host, HostFunction};
-use tidepool_txn::{LockMode, WaitPolicy};
+use tidepool_txn::{LockMode, Source, WaitPolicy};
 use tidepool_types::Volatility::{self, Stable, Volatile};
 use tidepool_types::{Result, SqlState, Value, bail, sql_error};
 
@@ -79,19 +79,36 @@ pub(crate) const DECLARED: &[HostFunction] = &[
     function("version", "-> text", Stable),
 ];
 
+/// What a function learns from, if that is all it does. A VOLATILE one that is not listed may do anything, so
+/// the attempt is made final before it.
+fn source_of(function: &HostFunction) -> Option<Source> {
+    match function.name {
+        _ if function.volatility != Volatile => Some(Source::Definitions),
+        // These work through the transaction, or on what a rerun point restores.
+        "pg_notify" | "pg_is_in_recovery" => Some(Source::Definitions),
+        name if name == tidepool_query::INSTEAD_OF.name || name.contains("_advisory_xact_") => {
+            Some(Source::Definitions)
+        }
+        "pg_blocking_pids" | "pg_isolation_test_session_is_blocked" | "tidepool_check_table" => {
+            Some(Source::Outside)
+        }
+        name if name.ends_with("_size") => Some(Source::Outside),
+        _ => None,
+    }
+}
+
 impl Session {
     pub(crate) async fn call_built_in(
         &mut self,
         function: &HostFunction,
         arguments: Vec<Value>,
     ) -> Result<Value> {
-        // It may learn of other transactions, or wait for them, with no request of this one's.
-        if function.volatility == Volatile
-            && function.name != "pg_notify"
-            && let Some(transaction) = &self.transaction
-        {
-            transaction.discard_draws();
-            transaction.fix_lent_snapshot().await?;
+        match source_of(function) {
+            Some(source) => self.transaction().observe(source).await?,
+            None => _ = self.make_final().await?,
+        }
+        if function.volatility == Volatile && function.name != "pg_notify" {
+            self.transaction().fix_lent_snapshot().await?;
         }
         Ok(match (function.name, &arguments[..]) {
             (name, [cursor, table, position]) if name == tidepool_query::CURRENT_OF.name => {
@@ -147,7 +164,6 @@ impl Session {
                 bail!(NULL_VALUE_NOT_ALLOWED, "SET requires parameter name")
             }
             ("set_config", [name, value, is_local]) => {
-                self.give_up_rerun().await?;
                 self.set(name.as_str()?, value.as_str().ok(), is_local.is_true())?;
                 self.setting(name.as_str()?)?.1.into()
             }
@@ -196,7 +212,6 @@ impl Session {
             }
             ("pg_sleep", [seconds]) => self.sleep(seconds.as_float()?).await?,
             ("pg_export_snapshot", []) => {
-                self.give_up_rerun().await?;
                 format!("{:016X}", self.catalog.export_snapshot(self.transaction()).await?.0).into()
             }
             ("pg_trigger_depth", []) => self.calls.trigger_depth.into(),
@@ -225,13 +240,12 @@ impl Session {
     async fn advisory_function(&mut self, name: &str, arguments: &[Value]) -> Result<Value> {
         let call = advisory::Call::new(name, arguments, self.login.database)?;
         let (mode, wait) = (call.mode, call.wait);
-        if self.advisory.needs_holder(&call) {
-            self.give_up_rerun().await?;
-        }
-        if name.ends_with("unlock_all") {
-            return self.advisory.unlock_all().await.map(|()| Value::Void);
-        } else if name.contains("unlock") {
-            let was_held = self.advisory.unlock(call).await?;
+        if name.contains("unlock") {
+            let verified = self.make_final().await?;
+            if name.ends_with("unlock_all") {
+                return self.advisory.unlock_all(&verified).await.map(|()| Value::Void);
+            }
+            let was_held = self.advisory.unlock(call, &verified).await?;
             if !was_held {
                 let kind = if mode == LockMode::Share { "ShareLock" } else { "ExclusiveLock" };
                 self.notice(

@@ -138,8 +138,8 @@ impl Session {
         if self.thread.purges.replace(purges) != purges {
             self.thread.drop_cached_plans();
         }
-        let statements = self.statements.named.iter();
-        let portals = self.portals.named.iter();
+        let statements = self.statements.named().iter();
+        let portals = self.portals.named().iter();
         let small = self.advisory.count_held()
             + self.subtransactions.len()
             + self.notifications.channels().count();

@@ -99,7 +99,6 @@ impl Session {
                 "permission denied for function pg_stat_statements_reset"
             );
         }
-        self.give_up_rerun().await?;
         self.thread.inquire(Inquiry::ResetStatements).await;
         Ok(Value::Void)
     }
@@ -203,7 +202,6 @@ impl Session {
 
     /// `pg_cancel_backend` and `pg_terminate_backend`.
     pub(crate) async fn signal(&mut self, process_id: i32, terminates: bool) -> Result<Value> {
-        self.give_up_rerun().await?;
         let signal =
             Signal::by(&self.catalog.last_seen(), self.binder.role(), process_id, terminates);
         let delivery = self.thread.send(signal).await;

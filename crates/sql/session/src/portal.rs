@@ -42,9 +42,9 @@ impl Session {
             self.statements.unnamed = Some(prepared);
             return self.check_growth(before).inspect_err(|_| self.statements.unnamed = None);
         }
-        self.verify().await?;
+        let verified = self.verify().await?;
         self.check_room_for(|| name.len() + prepared.size_bytes())?;
-        self.statements.add(name, prepared)
+        self.statements.add(name, prepared, &verified)
     }
 
     /// A Parse or a Bind may come before its transaction has begun.
@@ -65,10 +65,7 @@ impl Session {
         self.look_at_clock();
         let fresh = Box::pin(self.binder.prepare_again(&prepared, &self.context)).await;
         let fresh = fresh.map_err(|error| in_characters(error, &prepared.parsed.source, 0))?;
-        match self.statements.named.get_mut(name.as_bytes()) {
-            Some(named) => *named = fresh.clone(),
-            None => self.statements.unnamed = Some(fresh.clone()),
-        }
+        self.statements.renew(name, fresh.clone());
         Ok(fresh)
     }
 
@@ -109,7 +106,7 @@ impl Session {
     /// Does what PostgreSQL does at a Bind: takes the table locks, and a query's snapshot. A portal
     /// that is executed at once leaves that to its Execute, which can often do with less.
     pub async fn begin_portal(&mut self, name: &str) -> Result<()> {
-        let mut portal = self.portals.take(name).ok_or_else(|| no_portal("portal", name))?;
+        let mut portal = self.take_portal(name).await?.ok_or_else(|| no_portal("portal", name))?;
         if portal.prepared().parsed.needs_binding() {
             self.start_statement();
             let alarm = self.alarm.clone();
@@ -178,16 +175,13 @@ impl Session {
 
     pub async fn execute(&mut self, name: &str, max_rows: Option<u64>) -> Result<Outcome> {
         self.start_statement();
-        if self.portals.is_lasting(name) {
-            self.verify().await?;
-        }
         let before = self.tally();
-        let mut portal = self.portals.take(name).ok_or_else(|| no_portal("portal", name))?;
+        let mut portal = self.take_portal(name).await?.ok_or_else(|| no_portal("portal", name))?;
         let only_releases = portal.prepared().parsed.only_releases();
         let (alarm, size) = (self.alarm.clone(), self.weigh_portal(name, &portal));
         let outcome = alarm.watch(pin!(self.run_portal(name, &mut portal, max_rows))).await;
         let outcome = outcome.and_then(|it| self.check_portal_growth(&portal, size).map(|()| it));
-        self.speculation.count_statement();
+        self.attempt.count_statement();
         self.block.must_commit = !self.block.is_in_block() && portal.prepared().parsed.runs_alone();
         match (&outcome, self.block.phase) {
             (_, Phase::Idle) | (Err(_), Phase::Implicit) => {}
@@ -331,18 +325,23 @@ impl Session {
         if name.is_empty() {
             self.statements.unnamed = None;
         } else {
-            self.verify().await?;
-            self.statements.named.remove(name.as_bytes());
+            let verified = self.verify().await?;
+            self.statements.remove(name, &verified);
         }
         Ok(())
     }
 
     pub async fn close_portal(&mut self, name: &str) -> Result<()> {
-        if self.portals.is_lasting(name) {
-            self.verify().await?;
+        self.take_portal(name).await.map(drop)
+    }
+
+    #[inline]
+    async fn take_portal(&mut self, name: &str) -> Result<Option<Portal>> {
+        if let Ok(portal) = self.portals.take(name) {
+            return Ok(portal);
         }
-        self.portals.take(name);
-        Ok(())
+        let verified = Box::pin(self.verify()).await?;
+        Ok(self.portals.take_lasting(name, &verified))
     }
 
     pub(crate) async fn close_cursor(&mut self, name: &str) -> Result<()> {
@@ -358,28 +357,21 @@ impl Session {
     }
 
     async fn take_cursor(&mut self, name: &str) -> Result<Portal> {
-        // No rollback moves a cursor back that an earlier transaction left.
-        if self.portals.is_lasting(name) {
-            self.give_up_rerun().await?;
-        }
-        self.portals.named.remove(name).ok_or_else(|| no_portal("cursor", name))
+        let portal = if name.is_empty() { None } else { self.take_portal(name).await? };
+        portal.ok_or_else(|| no_portal("cursor", name))
     }
 
     /// Before a commit: stores the rows of cursors WITH HOLD, and closes all other portals. Returns
     /// whether that ran any query, whose functions may have left more to do.
     pub(crate) async fn hold_cursors(&mut self) -> Result<bool> {
-        self.portals.named.retain(|_, portal| portal.is_held);
-        let is_running =
-            |portal: &Portal| matches!(&portal.state, State::Open(it) if it.is_running());
-        let running = self.portals.named.iter().filter(|(_, portal)| is_running(portal));
-        let names: Vec<_> = running.map(|(name, _)| name.clone()).collect();
+        let names = self.portals.close_for_commit();
         for name in &names {
-            if let Some(mut portal) = self.portals.named.remove(name) {
+            if let Some(mut portal) = self.take_portal(name).await? {
                 if let State::Open(cursor) = &mut portal.state {
                     cursor.store(self).await?;
                 }
                 self.check_room_for(|| portal.size_bytes())?;
-                self.portals.named.insert(name.clone(), portal);
+                self.portals.put(name, portal);
             }
         }
         Ok(!names.is_empty())

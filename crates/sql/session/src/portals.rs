@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use tidepool_query::NodeEnum;
+use tidepool_txn::Verified;
 use tidepool_types::{Result, SqlError, Value, bail, sql_error};
 
 use crate::client::{Columns, Formats, Tag};
 use crate::cursor::Cursor;
 use crate::prepared::PreparedStatements;
+use crate::restore::Restore;
 use crate::rows::Scroll;
 use crate::statement::Prepared;
 
@@ -36,7 +38,7 @@ pub(crate) enum State {
 
 impl Portal {
     /// Whether a transaction that ran again would miss it, or find it changed.
-    pub fn is_live(&self) -> bool {
+    fn is_live(&self) -> bool {
         self.number > 0 && !matches!(self.state, State::Finished(..) | State::Failed(..))
     }
 
@@ -75,7 +77,7 @@ impl Portal {
         ]
     }
 
-    pub fn copy_if_finished(&self) -> Option<Portal> {
+    fn copy_if_finished(&self) -> Option<Portal> {
         let state = match &self.state {
             State::Finished(prepared, tag) => State::Finished(prepared.clone(), tag.clone()),
             State::Failed(prepared, columns) => State::Failed(prepared.clone(), columns.clone()),
@@ -88,10 +90,14 @@ impl Portal {
 #[derive(Default)]
 pub(crate) struct Portals {
     pub unnamed: Option<Portal>,
-    pub named: BTreeMap<String, Portal>,
+    /// No rollback moves one back that an earlier transaction has left, so only what is final may take those.
+    named: BTreeMap<String, Portal>,
     /// How many have been made.
     pub count: u64,
 }
+
+/// An earlier transaction has left the portal.
+pub(crate) struct Lasting;
 
 impl Portals {
     pub fn add(
@@ -121,8 +127,33 @@ impl Portals {
     }
 
     /// A portal leaves the session while it runs. If it fails, only its name may come back.
-    pub fn take(&mut self, name: &str) -> Option<Portal> {
-        if name.is_empty() { self.unnamed.take() } else { self.named.remove(name) }
+    pub fn take(&mut self, name: &str) -> Result<Option<Portal>, Lasting> {
+        match self.named.get(name) {
+            _ if name.is_empty() => Ok(self.unnamed.take()),
+            Some(portal) if portal.number == 0 => Err(Lasting),
+            _ => Ok(self.named.remove(name)),
+        }
+    }
+
+    pub fn take_lasting(&mut self, name: &str, _: &Verified) -> Option<Portal> {
+        self.named.remove(name)
+    }
+
+    pub fn close_named(&mut self, _: &Verified) {
+        self.named.clear();
+    }
+
+    /// Closes all but the cursors WITH HOLD, and names those of them whose rows are yet to be stored.
+    pub fn close_for_commit(&mut self) -> Vec<String> {
+        self.named.retain(|_, portal| portal.is_held);
+        let is_running =
+            |portal: &Portal| matches!(&portal.state, State::Open(it) if it.is_running());
+        let running = self.named.iter().filter(|(_, portal)| is_running(portal));
+        running.map(|(name, _)| name.clone()).collect()
+    }
+
+    pub fn named(&self) -> &BTreeMap<String, Portal> {
+        &self.named
     }
 
     pub fn get(&self, name: &str) -> Option<&Portal> {
@@ -135,15 +166,6 @@ impl Portals {
             Some(_) => bail!(INVALID_CURSOR_STATE, "cursor \"{name}\" is not positioned on a row"),
             None => Err(no_portal("cursor", name)),
         }
-    }
-
-    /// Whether an earlier transaction has left it, so that no rollback would undo what is done to it.
-    pub fn is_lasting(&self, name: &str) -> bool {
-        self.named.get(name).is_some_and(|portal| portal.number == 0)
-    }
-
-    pub fn has_live(&self) -> bool {
-        self.unnamed.iter().chain(self.named.values()).any(Portal::is_live)
     }
 
     /// Those that are left when a transaction commits.
@@ -166,7 +188,7 @@ impl Portals {
         match &prepared.parsed.node {
             Some(NodeEnum::VariableShowStmt(show)) => Some(crate::settings::columns_of(&show.name)),
             Some(NodeEnum::ExecuteStmt(execute)) => {
-                statements.named.get(execute.name.as_bytes())?.columns.clone()
+                statements.named().get(execute.name.as_bytes())?.columns.clone()
             }
             Some(NodeEnum::FetchStmt(fetch)) if !fetch.ismove => {
                 match &self.named.get(&fetch.portalname)?.state {
@@ -212,6 +234,36 @@ impl Portals {
         all.filter(|(_, portal)| portal.number > count)
             .map(|(name, portal)| (name.to_owned(), self.failed(statements, portal)))
             .collect()
+    }
+}
+
+pub(crate) struct Mark {
+    unnamed: Option<Portal>,
+    /// Those of the open transaction, none of which has more to give.
+    named: Vec<(String, Portal)>,
+    count: u64,
+}
+
+impl Restore for Portals {
+    type Mark = Mark;
+
+    fn can_mark(&self, _is_midway: bool) -> bool {
+        !self.unnamed.iter().chain(self.named.values()).any(Portal::is_live)
+    }
+
+    fn mark(&mut self) -> Mark {
+        let Portals { unnamed, named, count } = self;
+        let own = named.iter().filter(|(_, portal)| portal.number > 0);
+        let named = own.filter_map(|(name, it)| Some((name.clone(), it.copy_if_finished()?)));
+        let unnamed = unnamed.as_ref().and_then(Portal::copy_if_finished);
+        Mark { unnamed, named: named.collect(), count: *count }
+    }
+
+    async fn restore(&mut self, Mark { unnamed, named, count }: &Mark) {
+        self.close_after(0);
+        (self.unnamed, self.count) = (unnamed.as_ref().and_then(Portal::copy_if_finished), *count);
+        let copy = |(name, it): &(String, Portal)| Some((name.clone(), it.copy_if_finished()?));
+        self.named.extend(named.iter().filter_map(copy));
     }
 }
 

@@ -3,23 +3,46 @@
 use std::rc::Rc;
 
 use tidepool_base::KeyMap;
+use tidepool_txn::Verified;
 use tidepool_types::{Result, bail, sql_error};
 
+use crate::restore::Restore;
 use crate::statement::Prepared;
 
 #[derive(Default)]
 pub(crate) struct PreparedStatements {
     pub unnamed: Option<Rc<Prepared>>,
-    pub named: KeyMap<Rc<Prepared>>,
+    /// No rollback brings one back or takes one away, so only what is final may.
+    named: KeyMap<Rc<Prepared>>,
 }
 
 impl PreparedStatements {
-    pub fn add(&mut self, name: &str, prepared: Rc<Prepared>) -> Result<()> {
+    pub fn named(&self) -> &KeyMap<Rc<Prepared>> {
+        &self.named
+    }
+
+    pub fn add(&mut self, name: &str, prepared: Rc<Prepared>, _: &Verified) -> Result<()> {
         if self.named.get(name.as_bytes()).is_some() {
             bail!(DUPLICATE_PREPARED_STATEMENT, "prepared statement \"{name}\" already exists");
         }
         self.named.get_or_insert_with(&name.as_bytes().into(), || prepared);
         Ok(())
+    }
+
+    pub fn remove(&mut self, name: &str, _: &Verified) {
+        self.named.remove(name.as_bytes());
+    }
+
+    pub fn remove_named(&mut self, _: &Verified) {
+        self.named = KeyMap::default();
+    }
+
+    /// For the same statement, bound again.
+    pub fn renew(&mut self, name: &str, fresh: Rc<Prepared>) {
+        match self.named.get_mut(name.as_bytes()) {
+            Some(named) => *named = fresh,
+            None => self.unnamed = Some(fresh),
+        }
     }
 
     pub fn get(&self, name: &str) -> Result<&Rc<Prepared>> {
@@ -36,5 +59,18 @@ impl PreparedStatements {
                 "prepared statement \"{name}\" does not exist"
             ),
         })
+    }
+}
+
+impl Restore for PreparedStatements {
+    type Mark = Option<Rc<Prepared>>;
+
+    fn mark(&mut self) -> Self::Mark {
+        self.unnamed.clone()
+    }
+
+    async fn restore(&mut self, mark: &Self::Mark) {
+        let PreparedStatements { unnamed, named: _ } = self;
+        unnamed.clone_from(mark);
     }
 }

@@ -12,6 +12,7 @@ use tidepool_catalog::ObjectId;
 
 use crate::clock::now;
 use crate::login::Login;
+use crate::restore::Restore;
 use crate::statement::Prepared;
 use crate::statistics::{Table, Usage};
 
@@ -64,11 +65,6 @@ impl Samples {
         }
     }
 
-    /// For statements that are to run again.
-    pub fn discard(&mut self) {
-        self.held.clear();
-    }
-
     /// Makes the samples final, and logs those that took `slow_micros` or longer.
     #[inline]
     pub fn count(&mut self, login: &Login, slow_micros: Option<u64>) {
@@ -95,5 +91,17 @@ impl Samples {
                 );
             }
         }
+    }
+}
+
+impl Restore for Samples {
+    type Mark = usize;
+
+    fn mark(&mut self) -> usize {
+        self.held.len()
+    }
+
+    async fn restore(&mut self, mark: &usize) {
+        self.held.truncate(*mark);
     }
 }

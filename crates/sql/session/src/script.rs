@@ -111,7 +111,7 @@ impl Session {
         self.block.is_shared |= script.len() > 1;
         let (step, before) = (&script.steps[index], self.tally());
         let outcome = self.alarm.clone().watch(pin!(self.run_step(step, &script.text))).await;
-        self.speculation.count_statement();
+        self.attempt.count_statement();
         if outcome.is_ok() && !step.statement.parsed.only_releases() {
             self.check_growth(before)?;
         }

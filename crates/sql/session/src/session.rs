@@ -9,12 +9,13 @@ use tidepool_base::prefetch;
 use tidepool_catalog::{CatalogSession, Function, ObjectId, Role, VirtualTable};
 use tidepool_query::Acting;
 use tidepool_query::{Environment, Host, HostFunction, Pending, TriggerCall};
-use tidepool_txn::{Interrupt, Transaction};
+use tidepool_txn::{Gate, Interrupt, Source, Transaction};
 use tidepool_types::{Context, Result, SqlError, Value};
 
 use crate::activity::Activity;
 use crate::advisory::AdvisoryLocks;
 use crate::alarm::Alarm;
+use crate::attempt::Attempt;
 use crate::binder::Binder;
 use crate::block::{Block, Phase};
 use crate::client::{Client, Severity, Status};
@@ -23,45 +24,66 @@ use crate::login::{Identity, Login};
 use crate::notify::{Notification, Notifications};
 use crate::portals::Portals;
 use crate::prepared::PreparedStatements;
-use crate::rerun::Speculation;
+use crate::restore::{Restore, restorable};
 use crate::samples::Samples;
 use crate::settings::{Layers, Settings};
 use crate::shared::{Registered, ThreadSessions};
 use crate::subtransaction::Subtransaction;
 
-/// After any of its methods fails, call [`Session::fail`] before anything else.
-pub struct Session {
-    pub(crate) thread: Rc<ThreadSessions>,
-    pub(crate) client: Rc<dyn Client>,
-    pub(crate) login: Login,
-    pub(crate) alarm: Rc<Alarm>,
-    pub(crate) activity: Arc<Mutex<Activity>>,
-    pub(crate) context: Context,
-    pub(crate) settings: Settings,
-    pub(crate) binder: Binder,
-    pub(crate) calls: Calls,
+restorable! {
+    /// After any of its methods fails, call [`Session::fail`] before anything else.
+    pub struct Session, marked by RerunPoint {
+        restored {
+            block: Block,
+            /// With the view of its statement.
+            copy_in: Option<(Box<tidepool_ddl::CopyIn>, tidepool_txn::View)>,
+            portals: Portals,
+            statements: PreparedStatements,
+            subtransactions: Vec<Subtransaction>,
+            /// Begun by the block's first statement that needs it.
+            transaction: Option<Transaction>,
+            catalog: Rc<CatalogSession>,
+            advisory: AdvisoryLocks,
+            notifications: Notifications,
+            settings: Settings,
+            context: Context,
+            samples: Samples,
+            client: Rc<dyn Client>,
+        }
+        kept {
+            thread: Rc<ThreadSessions>,
+            login: Login,
+            gate: Rc<Gate>,
+            attempt: Attempt,
+            alarm: Rc<Alarm>,
+            /// What other threads may see it doing, which a second run shows anew.
+            activity: Arc<Mutex<Activity>>,
+            /// It follows the settings.
+            binder: Binder,
+            /// An error has unwound them by the time of a rerun.
+            calls: Calls,
+            /// An empty vector whose allocation the next Bind can use.
+            spare_arguments: Vec<Value>,
+            /// When the running statement began. What SQL sees is when its message did.
+            statement_began: i64,
+            /// For `pg_blocking_pids`: when a statement began, and what it found.
+            lock_waits: (i64, Vec<(i32, i32)>),
+        }
+    }
+}
 
-    pub(crate) block: Block,
-    /// Begun by the block's first statement that needs it.
-    pub(crate) transaction: Option<Transaction>,
-    pub(crate) catalog: Rc<CatalogSession>,
-    pub(crate) subtransactions: Vec<Subtransaction>,
-    pub(crate) speculation: Speculation,
-    pub(crate) advisory: AdvisoryLocks,
-    pub(crate) notifications: Notifications,
+impl Restore for Option<(Box<tidepool_ddl::CopyIn>, tidepool_txn::View)> {
+    type Mark = ();
 
-    pub(crate) statements: PreparedStatements,
-    pub(crate) portals: Portals,
-    /// An empty vector whose allocation the next Bind can use.
-    pub(crate) spare_arguments: Vec<Value>,
-    /// With the view of its statement.
-    pub(crate) copy_in: Option<(Box<tidepool_ddl::CopyIn>, tidepool_txn::View)>,
+    fn can_mark(&self, _is_midway: bool) -> bool {
+        self.is_none()
+    }
 
-    pub(crate) samples: Samples,
-    /// When the running statement began. What SQL sees is when its message did.
-    pub(crate) statement_began: i64,
-    /// For `pg_blocking_pids`: when a statement began, and what it found.
-    pub(crate) lock_waits: (i64, Vec<(i32, i32)>),
+    fn mark(&mut self) {}
+
+    async fn restore(&mut self, (): &()) {
+        *self = None;
+    }
 }
 
 /// The routines that are running, as far as that changes what a statement may do.
@@ -92,7 +114,9 @@ impl Session {
         settings: &[(String, String)],
     ) -> Result<Session> {
         let alarm = Rc::<Alarm>::default();
-        let context = Context { random_seed: seed, clock: Some(now), ..Context::default() };
+        let gate = Rc::<Gate>::default();
+        let (clock, on_clock) = (Some(now as fn() -> i64), Some(crate::gate::clock_hook(&gate)));
+        let context = Context { random_seed: seed, clock, on_clock, ..Context::default() };
         let activity = Arc::new(Mutex::new(Activity::new(role.id, database, address, now())));
         let registered = Registered {
             role: role.id,
@@ -118,7 +142,8 @@ impl Session {
             transaction: None,
             catalog,
             subtransactions: Vec::new(),
-            speculation: Speculation::default(),
+            gate,
+            attempt: Attempt::default(),
             notifications: Notifications::default(),
             statements: PreparedStatements::default(),
             portals: Portals::default(),
@@ -178,7 +203,7 @@ impl Session {
         prefetch(&*self.alarm);
         prefetch(&*self.activity);
         prefetch(&*self.catalog);
-        self.statements.named.prefetch();
+        self.statements.named().prefetch();
     }
 
     /// Call this when input arrives after a wait. A cancel request that came meanwhile found
@@ -191,28 +216,28 @@ impl Session {
 
     /// Call this whenever more is read from the client, which may have seen others commit meanwhile.
     pub fn note_input(&self) {
-        self.transaction.iter().for_each(Transaction::discard_draws);
+        self.transaction.iter().for_each(|it| it.observe_now(Source::Client));
     }
 
     /// Begins work on a statement of the client's: binding it, or running it.
     pub(crate) fn start_statement(&mut self) {
-        self.statement_began = self.speculation.rehearsed_at.take().unwrap_or_else(now);
+        self.statement_began = self.attempt.rehearsed_at.take().unwrap_or_else(now);
         self.context.statement_time = self.statement_began;
-        self.transaction.iter().for_each(Transaction::note_statement_start);
+        self.transaction.iter().for_each(Transaction::start_statement);
         self.restart_timeout();
         self.open_block();
     }
 
     /// The same for a later statement of a query string. As in PostgreSQL, it has the time of the first.
     pub(crate) fn start_later_statement(&mut self) {
-        self.statement_began = self.speculation.rehearsed_at.take().unwrap_or_else(now);
+        self.statement_began = self.attempt.rehearsed_at.take().unwrap_or_else(now);
         self.restart_timeout();
         self.open_block();
     }
 
     /// A statement that runs again on its own keeps the deadline of its first run.
     pub fn restart_timeout(&self) {
-        if !self.speculation.keeps_deadline() {
+        if !self.attempt.keeps_deadline() {
             self.alarm.restart(self.settings.statement_timeout);
         }
     }
@@ -225,12 +250,12 @@ impl Session {
 
     /// Sends the output so far, and waits for the client to take it.
     pub(crate) async fn flush(&mut self) -> Result<()> {
-        self.give_up_rerun().await?;
+        let verified = self.make_final().await?;
         if let Err(error) = self.vouch() {
             self.client.retract_statement();
             return Err(error);
         }
-        self.client.flush().await
+        self.client.flush(verified).await
     }
 
     pub(crate) fn show_working(&self, query: &str) {
@@ -251,7 +276,7 @@ impl Session {
     /// Call this before ReadyForQuery. Between transactions there is nothing to run again.
     pub fn come_to_rest(&mut self) {
         if self.block.phase == Phase::Idle && self.notifications.is_listening() {
-            self.end_speculation();
+            self.end_attempt();
         }
     }
 
@@ -366,10 +391,6 @@ impl Host for Session {
         Box::pin(self.next_of_set(call))
     }
 
-    fn forbid_rerun(&mut self) -> Pending<'_, ()> {
-        Box::pin(self.give_up_rerun())
-    }
-
     fn debug(&self, message: std::fmt::Arguments<'_>) {
         self.notice(
             Severity::Debug,
@@ -384,7 +405,7 @@ impl Host for Session {
     fn awaits_no_commit(&self) -> bool {
         self.catalog.is_blank()
             && !self.catalog.has_temporary()
-            && self.portals.named.is_empty()
+            && self.portals.named().is_empty()
             && self.notifications.mark() == 0
             && !self.advisory.holds_any()
     }

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use tidepool_ddl::{CopyIn, CopyOut};
 use tidepool_query::ast::{self, DiscardMode};
 use tidepool_query::{Expression, Host, NodeEnum};
-use tidepool_txn::View;
+use tidepool_txn::{Verified, View};
 use tidepool_types::{CastContext, Result, SqlError, Value, bail, sql_error};
 
 use crate::cursor::Movement;
@@ -66,8 +66,9 @@ impl Session {
                     .notify(&notify.conditionname, &notify.payload)
                     .map(|()| Outcome::done("NOTIFY"));
             }
-            _ => self.give_up_rerun().await?,
+            _ => {}
         }
+        let verified = self.make_final().await?;
         // Confined code must not redefine what the session's next statements mean.
         if changes_connection(node) || self.settings.confines_code && !leaves_no_trace(node) {
             self.require_unrestricted(&format!("execute {}", first_words(prepared.parsed.text())))?;
@@ -86,14 +87,14 @@ impl Session {
                 self.audit_definition(prepared, node, outcome.as_ref().err());
                 outcome
             }
-            NodeEnum::PrepareStmt(prepare) => self.run_prepare(prepared, prepare).await,
+            NodeEnum::PrepareStmt(prepare) => self.run_prepare(prepared, prepare, &verified).await,
             NodeEnum::DeallocateStmt(ast::DeallocateStmt { isall: true, .. }) => {
-                self.statements.named = Default::default();
+                self.statements.remove_named(&verified);
                 Ok(Outcome::done("DEALLOCATE ALL"))
             }
             NodeEnum::DeallocateStmt(ast::DeallocateStmt { name, .. }) => {
                 self.statements.get(name)?;
-                self.statements.named.remove(name.as_bytes());
+                self.statements.remove(name, &verified);
                 Ok(Outcome::done("DEALLOCATE"))
             }
             NodeEnum::DeclareCursorStmt(declare) => {
@@ -111,13 +112,15 @@ impl Session {
                 })
             }
             NodeEnum::ClosePortalStmt(close) if close.portalname.is_empty() => {
-                self.portals.named.clear();
+                self.portals.close_named(&verified);
                 Ok(Outcome::done("CLOSE CURSOR ALL"))
             }
             NodeEnum::ClosePortalStmt(close) => {
                 self.close_cursor(&close.portalname).await.map(|()| Outcome::done("CLOSE CURSOR"))
             }
-            NodeEnum::DiscardStmt(discard) => self.discard(discard.target(), caller).await,
+            NodeEnum::DiscardStmt(discard) => {
+                self.discard(discard.target(), caller, &verified).await
+            }
             NodeEnum::ListenStmt(listen) => {
                 self.notifications.request(notify::Action::Listen(listen.conditionname.clone()))?;
                 Ok(Outcome::done("LISTEN"))
@@ -246,6 +249,7 @@ impl Session {
         &mut self,
         outer: &Prepared,
         prepare: &ast::PrepareStmt,
+        verified: &Verified,
     ) -> Result<Outcome> {
         self.catalog.current().await?;
         let environment = self.environment();
@@ -264,7 +268,7 @@ impl Session {
         let reading = tidepool_query::Reading::for_later(&self.context);
         let prepared = self.binder.prepare(&statement, &types, &reading).await?;
         self.check_room_for(|| prepared.size_bytes())?;
-        self.statements.add(&prepare.name, prepared).map(|()| Outcome::done("PREPARE"))
+        self.statements.add(&prepare.name, prepared, verified).map(|()| Outcome::done("PREPARE"))
     }
 
     /// EXECUTE, or EXPLAIN of one.
@@ -357,7 +361,12 @@ impl Session {
         Ok(Outcome::done("DECLARE CURSOR"))
     }
 
-    async fn discard(&mut self, what: DiscardMode, caller: Caller) -> Result<Outcome> {
+    async fn discard(
+        &mut self,
+        what: DiscardMode,
+        caller: Caller,
+        verified: &Verified,
+    ) -> Result<Outcome> {
         Ok(Outcome::done(match what {
             DiscardMode::DiscardAll => {
                 if caller != Caller::Client || self.block.is_in_block() {
@@ -366,13 +375,13 @@ impl Session {
                         "DISCARD ALL cannot run inside a transaction block"
                     );
                 }
-                self.portals.named.clear();
-                (self.statements.named, self.calls.constants, self.calls.readings) =
-                    Default::default();
+                self.portals.close_named(verified);
+                self.statements.remove_named(verified);
+                (self.calls.constants, self.calls.readings) = Default::default();
                 self.set("session_authorization", None, false)?;
                 self.reset_settings();
                 self.notifications.unlisten(None)?;
-                self.advisory.unlock_all().await?;
+                self.advisory.unlock_all(verified).await?;
                 self.discard_temporary().await?;
                 self.catalog.discard_values();
                 "DISCARD ALL"

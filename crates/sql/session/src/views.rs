@@ -51,7 +51,7 @@ impl Session {
             SETTINGS => self.settings.rows(self.block.modes),
             PREPARED_STATEMENTS => {
                 let name_of = |of: &Type| Value::object(of.oid(), of.to_string());
-                let rows = self.statements.named.iter().map(|(name, prepared)| {
+                let rows = self.statements.named().iter().map(|(name, prepared)| {
                     let types = prepared.parameters().iter().map(name_of).collect();
                     let name = &*String::from_utf8_lossy(name);
                     vec![
@@ -64,7 +64,7 @@ impl Session {
                 });
                 rows.collect()
             }
-            CURSORS => self.portals.named.iter().map(|(name, it)| it.row_of_view(name)).collect(),
+            CURSORS => self.portals.named().iter().map(|(name, it)| it.row_of_view(name)).collect(),
             _ => return None,
         })
     }

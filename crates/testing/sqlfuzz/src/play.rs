@@ -100,7 +100,7 @@ async fn play_line(session: &mut Session, line: &str) -> Result<()> {
         Some((sql, arguments)) => extended_query(session, sql, arguments).await?,
         None => simple_query(session, line.split(" \\").next().unwrap_or(line)).await?,
     }
-    session.verify().await
+    session.verify().await.map(drop)
 }
 
 async fn simple_query(session: &mut Session, sql: &str) -> Result<()> {

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use tidepool_base::{Moment, Timestamp, TransactionId, TreeId};
-use tidepool_protocol::{Cost, EngineError, Reply, Request, SchemaVersion, TableLock};
+use tidepool_protocol::{Commit, Cost, EngineError, Reply, Request, SchemaVersion, TableLock};
 
 use super::{Life, Shard};
 
@@ -27,7 +27,10 @@ impl Shard {
         }
     }
 
-    pub fn submit(&mut self, now: Moment, transaction: TransactionId, request: Request) {
+    pub fn submit(&mut self, now: Moment, transaction: TransactionId, mut request: Request) {
+        if let Request::Commit(Commit { schema: Some(version), .. }) = &mut request {
+            *version = version.wrapping_sub(self.earlier_schema_versions);
+        }
         match self.life_of(transaction) {
             Some(life) => {
                 life.asking.insert(transaction);

@@ -172,8 +172,8 @@ impl Acquisition {
                 }
                 _ => item.since,
             };
-            if let (Some(changed), Condition::Incumbent | Condition::Successor { .. }) =
-                (changed, &item.want.condition)
+            if let (Some(changed), Premise::Incumbent | Premise::Successor { .. }) =
+                (changed, &item.want.premise)
             {
                 self.keep_to_incumbent(index, changed);
             }
@@ -531,6 +531,12 @@ impl Transaction {
         let (done, count) = (*done, items.len());
         let busy = items[done..].iter().position(|item| matches!(item.state, State::Busy));
         if done < count && acquisition.is_behind_absent_row() {
+            acquisition.refuse();
+        }
+        if let Purpose::Commit(Commit { schema: Some(version), .. }) = acquisition.purpose
+            && done == count
+            && version != shard.table_locks.schema_version
+        {
             acquisition.refuse();
         }
         match (busy, acquisition.policy) {

@@ -17,7 +17,7 @@ use std::rc::Rc;
 use smallvec::SmallVec;
 use tidepool_base::{Timestamp, TreeId};
 
-use super::{Result, Transaction};
+use super::{Result, Source, Transaction};
 use crate::{Dispensed, Generation, Reply, Request, SequenceCall, Values};
 
 /// A statement asks for as many values as it has drawn in a row, once those are this many.
@@ -151,46 +151,46 @@ impl Transaction {
         if habit.runs_since_most.get() == 0 {
             habit.most_draws.update(|most| most / 2);
         }
-        self.state().draws.habit = Some(habit.clone());
+        self.state().attempt.draws.habit = Some(habit.clone());
     }
 
     /// The next value of an ordered sequence, if it is left over from the last draw.
     pub fn take_drawn(&self, sequence: TreeId) -> Option<i64> {
-        self.state().draws.take(sequence)
+        self.state().attempt.draws.take(sequence)
     }
 
     /// Draws values for [`Self::take_drawn`]. There are none if the dispenser must be stocked first.
     pub async fn draw(&self, sequence: TreeId) -> Result<Dispensed> {
         if self.is_rehearsing() {
             let values = Values { next: self.pretend_to_draw(), step: 1, count: 1 };
-            let (generation, spare) = (Generation::NONE, &mut self.state().draws.spare);
+            let (generation, spare) = (Generation::NONE, &mut self.state().attempt.draws.spare);
             spare.retain(|(run, _)| run.sequence != sequence);
             spare.push((Run { sequence, generation, values }, 0));
             return Ok(Dispensed { generation, values, wanted: 0 });
         }
-        if std::mem::take(&mut self.state().draws.is_early_value_stale) {
+        if std::mem::take(&mut self.state().attempt.draws.is_early_value_stale) {
             self.request_raw(Request::DiscardDraw).await?;
         }
         let streak = {
-            let spare = &mut self.state().draws.spare;
+            let spare = &mut self.state().attempt.draws.spare;
             let last = spare.iter().position(|(run, _)| run.sequence == sequence);
             last.map_or(0, |index| spare.swap_remove(index).1)
         };
-        if self.state().leave_inserts_behind() || self.state().assumed.is_empty() {
-            self.state().draws.note_draw_after_locks(sequence);
+        if self.state().leave_inserts_behind() || self.state().attempt.premises.slots.is_empty() {
+            self.state().attempt.draws.note_draw_after_locks(sequence);
         } else {
             if streak < LEAST_STREAK {
                 self.request_raw(Request::DrawEarly(sequence)).await?;
             }
-            self.settle().await?;
+            self.observe(Source::Rows).await?;
         }
         let most = if streak < LEAST_STREAK { 1 } else { streak.min(MOST_VALUES_PER_DRAW) };
-        let is_last = self.state().draws.begin_draw() && self.may_forecast();
-        self.state().has_promised |= is_last;
+        let is_last = self.state().attempt.draws.begin_draw() && self.may_forecast();
+        self.state().attempt.premises.has_promised |= is_last;
         let call = if is_last { SequenceCall::DrawLast(most) } else { SequenceCall::Draw(most) };
         match self.request(Request::Sequence(sequence, call)).await? {
             Reply::Dispensed(dispensed @ Dispensed { generation, values, .. }) => {
-                let draws = &mut self.state().draws;
+                let draws = &mut self.state().attempt.draws;
                 draws.count -= u32::from(values.count == 0);
                 draws.spare.push((Run { sequence, generation, values }, streak));
                 Ok(dispensed)
@@ -200,9 +200,9 @@ impl Transaction {
     }
 
     /// Call this when the transaction hears or is heard by any other way than its own requests.
-    pub fn discard_draws(&self) {
+    pub(super) fn discard_draws(&self) {
         self.give_back_spare_values();
-        let draws = &mut self.state().draws;
+        let draws = &mut self.state().attempt.draws;
         draws.is_early_value_stale |= std::mem::take(&mut draws.has_asked_early);
         draws.has_just_locked = false;
         if std::mem::take(&mut draws.is_ahead) {
@@ -210,22 +210,21 @@ impl Transaction {
         }
     }
 
-    /// Call this between statements.
-    pub fn give_back_spare_values(&self) {
-        let spare = std::mem::take(&mut self.state().draws.spare);
+    pub(super) fn give_back_spare_values(&self) {
+        let spare = std::mem::take(&mut self.state().attempt.draws.spare);
         spare.into_iter().for_each(|(run, _)| self.give_back(run));
     }
 
     /// For a transaction that runs again. It draws afresh, but on a quiet cluster leaves no gap.
     pub fn give_back_all_values(&self) {
         self.give_back_spare_values();
-        let used = std::mem::take(&mut self.state().draws.used);
+        let used = std::mem::take(&mut self.state().attempt.draws.used);
         used.into_iter().rev().for_each(|run| self.give_back(run));
     }
 
     /// This transaction may be over by now, so another carries the call.
     fn give_back(&self, Run { sequence, generation, values }: Run) {
-        let engine = self.engine();
+        let engine = &self.0.engine;
         if values.count > 0
             && generation != Generation::NONE
             && let Ok(carrier) = engine.begin()

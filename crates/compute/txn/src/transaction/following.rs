@@ -19,24 +19,7 @@ impl Transaction {
 
     /// Whether it has seen a row whose writer isn't known to have committed.
     pub fn is_following(&self) -> bool {
-        self.state().is_following
-    }
-
-    pub(super) async fn leave_chains(&self) -> Result<()> {
-        if self.state().is_in_chain() {
-            Box::pin(self.request(Request::LeaveChains)).await?;
-            let state = &mut *self.state();
-            (state.is_following, state.has_forecast, state.has_promised) = Default::default();
-        }
-        Ok(())
-    }
-
-    /// Comes before the rows since the rerun point are unlocked.
-    pub(super) async fn unfollow(&self) -> Result<()> {
-        Box::pin(self.request(Request::Unfollow)).await?;
-        let state = &mut *self.state();
-        (state.is_following, state.has_forecast, state.has_promised) = Default::default();
-        Ok(())
+        self.state().attempt.premises.is_following
     }
 
     /// The newest committed row at a key that the transaction hasn't touched. It settles nothing
@@ -53,29 +36,25 @@ impl Transaction {
 }
 
 impl State {
-    fn is_in_chain(&self) -> bool {
-        self.is_following || self.has_forecast || self.has_promised
-    }
-
     fn may_have_touched(&self, row: &RowKey) -> bool {
         self.buffer.find(row).is_some()
             || self.spill.as_ref().is_some_and(|spill| spill.has_touched(row.tree))
     }
 
     pub(super) fn may_follow(&self) -> bool {
-        self.speculating && self.may_escrow() && self.buffer.slots().len() <= MAX_SLOTS
+        self.attempt.is_speculating && self.may_escrow() && self.buffer.slots().len() <= MAX_SLOTS
     }
 
     /// One that is open to its client would most likely have to withdraw it.
     pub(super) fn may_forecast(&self) -> bool {
-        self.may_follow() && self.rerun_point.is_none()
+        self.may_follow() && self.attempt.midway.is_none()
     }
 
     /// A return to a rerun point in midway must be able to let go of the row altogether.
     pub(super) fn may_follow_on(&self, position: usize, mode: LockMode) -> bool {
         let requested_at = self.buffer.slots()[position].requested_at;
         let is_older =
-            self.rerun_point.zip(requested_at).is_some_and(|(point, at)| at < point.step);
+            self.attempt.midway.zip(requested_at).is_some_and(|(point, at)| at < point.step);
         mode.writes() && mode != LockMode::Delete && !is_older
     }
 }

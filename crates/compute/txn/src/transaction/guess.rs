@@ -38,7 +38,6 @@ impl View {
         } else if let Some(guess) = self.own_state().guess {
             return Ok((guess, true));
         }
-        self.transaction().settle().await?;
         match self.transaction().request(Request::Guess).await? {
             Reply::Guess(guess) => Ok((*self.own_state().guess.insert(guess), true)),
             reply => unreachable!("{reply:?} to a guess"),

@@ -45,7 +45,7 @@ impl Transaction {
     /// For a statement that has incremented a row by its key alone. Others must not wait for a row
     /// that fails their conditions, which only a reservation can tell.
     pub fn note_habit(&self, tree: TreeId, habit: &Rc<IncrementHabit>) {
-        let habits = &mut self.state().increment_habits.0;
+        let habits = &mut self.state().attempt.increment_habits.0;
         if !habits.iter().any(|known| Rc::ptr_eq(&known.1, habit)) && habits.len() < 16 {
             habits.push((tree, habit.clone()));
         }

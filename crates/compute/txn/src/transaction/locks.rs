@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use tidepool_base::{Change, Edit, Increment, Row, Timestamp, TreeId, planted};
 
 use super::buffer::Slot;
-use super::{Increments, Isolation, Result, State, Transaction};
+use super::{Increments, Isolation, Result, Source, State, Transaction};
 use crate::{
     EngineError, KeyLock, LockMode, LockedRow, Premise, Reply, Request, RowKey, WaitPolicy,
 };
@@ -88,7 +88,7 @@ impl Transaction {
     /// The same for keys to be inserted, except that it may give up if one is taken.
     pub async fn lock_all_to_insert(&self, rows: &[RowKey]) -> Result<()> {
         // A rehearsal's keys may come of stale rows, and so be taken, and be others than its performance's.
-        if self.state().staging.is_staged() {
+        if self.state().attempt.staging.is_staged() {
             return Ok(());
         }
         self.lock_while_narrow(rows, LockMode::NoKeyUpdate, WaitPolicy::UnlessTaken).await
@@ -132,7 +132,7 @@ impl Transaction {
         if rows.iter().all(is_held) {
             return self.usable_state().map(|_| false);
         }
-        self.settle().await?;
+        self.observe(Source::Rows).await?;
         if self.is_spill_due() {
             Box::pin(self.relieve()).await?;
         }
@@ -259,7 +259,7 @@ impl Transaction {
     pub async fn forget_unless_locked(&self, row: &RowKey) -> Result<()> {
         let was_requested = {
             let mut state = self.usable_state()?;
-            assert!(state.savepoints.is_empty() && state.assumed.is_empty());
+            assert!(state.savepoints.is_empty() && state.attempt.premises.slots.is_empty());
             let Some(position) = state.buffer.position(row) else { return Ok(()) };
             let slot = state.buffer.slot(position);
             if !slot.is_blank() {
@@ -287,9 +287,9 @@ impl Transaction {
         {
             let mut state = self.usable_state()?;
             let position = state.buffer.touch(row)?;
-            if state.speculating && state.buffer.slot(position).is_blank() {
+            if state.attempt.is_speculating && state.buffer.slot(position).is_blank() {
                 // Values that are left over were drawn ahead of this key's lock.
-                let is_late = state.draws.has_spare_values();
+                let is_late = state.attempt.draws.has_spare_values();
                 state.assume(position, if is_late { Premise::Late } else { Premise::Absent });
                 return state.write(position, Change::Put(value)).map(|()| true);
             }
@@ -312,7 +312,7 @@ impl Transaction {
     /// Whether [`Self::insert`] would assume that this key is free.
     pub fn will_assume_free(&self, row: &RowKey) -> bool {
         let state = self.state();
-        state.speculating && state.buffer.find(row).is_none_or(Slot::is_blank)
+        state.attempt.is_speculating && state.buffer.find(row).is_none_or(Slot::is_blank)
     }
 
     /// For a key that [`Self::insert`] has found taken. If a SERIALIZABLE transaction had looked in
@@ -352,7 +352,7 @@ impl Transaction {
             if slot.newest().is_some() || slot.mode > Some(LockMode::KeyShare) {
                 return Ok(false);
             }
-            if state.speculating {
+            if state.attempt.is_speculating {
                 let change = Change::Edit(increment.edits.clone());
                 state.assume(position, Premise::escrow(increment));
                 return state.write(position, change).map(|()| true);
@@ -420,7 +420,7 @@ impl Transaction {
         wait: WaitPolicy,
     ) -> Result<Option<usize>> {
         if !self.state().holds(row, mode) {
-            self.settle().await?;
+            self.observe(Source::Rows).await?;
         }
         let (position, needed) = {
             let mut state = self.usable_state()?;
@@ -479,34 +479,19 @@ impl Transaction {
         Ok(all_locked)
     }
 
-    /// Turns all assumptions into ordinary locks or reservations, in the order of their statements.
-    /// Every read and lock starts here, since a program may lock one row to read others safely.
-    #[inline]
-    pub async fn settle(&self) -> Result<()> {
-        self.settle_for(Sequel::Read).await
-    }
-
-    #[inline]
-    pub(super) async fn settle_for(&self, sequel: Sequel) -> Result<()> {
-        if self.usable_state()?.assumed.is_empty() || Box::pin(self.lock_assumed(sequel)).await? {
-            return Ok(());
-        }
-        Err(self.fail(EngineError::Rerun))
-    }
-
     /// A stronger lock usually stands in for a foreign key's check that was only assumed. But if a
     /// savepoint lies between them, a rollback needs the weaker lock to go back to.
     #[inline]
     async fn settle_earlier_requirement(&self, row: &RowKey) -> Result<()> {
         let is_earlier = {
             let state = self.state();
-            state.savepoints.last().is_some_and(|&(savepoint, _)| {
+            state.savepoints.steps().next_back().is_some_and(|savepoint| {
                 state.buffer.find(row).is_some_and(|slot| {
                     matches!(slot.premise, Some(Premise::Present)) && slot.required_at < savepoint
                 })
             })
         };
-        if is_earlier { self.settle().await } else { Ok(()) }
+        if is_earlier { self.observe(Source::Rows).await } else { Ok(()) }
     }
 
     /// Like [`Self::acquire`], but it waits as [`Premise::Incumbent`] does, and skips if refused.
@@ -558,8 +543,10 @@ impl Transaction {
 
     /// Takes all that was assumed in one request. Returns false if that was refused.
     pub(super) async fn lock_assumed(&self, sequel: Sequel) -> Result<bool> {
-        let is_plain = matches!(sequel, Sequel::Lock(_)) && !self.state().staging.is_staged();
-        let expected = if is_plain { self.state().draws.expect_after_locks() } else { None };
+        let is_plain =
+            matches!(sequel, Sequel::Lock(_)) && !self.state().attempt.staging.is_staged();
+        let expected =
+            if is_plain { self.state().attempt.draws.expect_after_locks() } else { None };
         if let Some(sequence) = expected {
             Box::pin(self.request_raw(Request::DrawEarly(sequence))).await?;
         }
@@ -574,7 +561,7 @@ impl Transaction {
             Ok(Reply::Locked(answers)) => answers,
             Ok(Reply::Refused) => return Ok(false),
             Ok(reply) => unreachable!("{reply:?} to locks"),
-            Err(error) if self.state().assumed.is_empty() => return Err(error),
+            Err(error) if self.state().attempt.premises.slots.is_empty() => return Err(error),
             // Even a deadlock or a timeout belongs to the statement that should have taken the
             // lock.
             Err(_) => return Err(self.fail(EngineError::Rerun)),
@@ -606,9 +593,11 @@ impl Transaction {
         if !all_hold {
             return Err(self.fail(EngineError::Rerun));
         }
-        let State { assumed, buffer, .. } = &mut *self.state();
-        assumed.retain(|position| buffer.slots()[*position].premise.is_some());
-        Ok(true)
+        {
+            let State { attempt, buffer, .. } = &mut *self.state();
+            attempt.premises.slots.retain(|position| buffer.slots()[*position].premise.is_some());
+        }
+        self.check_schema().map(|()| true)
     }
 }
 
@@ -639,7 +628,7 @@ impl State {
 
     /// Under a fixed snapshot, whether a row "exists" depends on more than its newest version.
     fn may_assume_rows(&self) -> bool {
-        self.speculating && self.isolation == Isolation::ReadCommitted
+        self.attempt.is_speculating && self.isolation == Isolation::ReadCommitted
     }
 
     pub(super) fn may_escrow(&self) -> bool {
@@ -649,9 +638,9 @@ impl State {
     }
 
     fn assume(&mut self, position: usize, premise: Premise) {
-        self.note_touched(position);
-        self.has_assumed_increment &= !self.assumed.is_empty();
-        self.has_assumed_increment |= matches!(premise, Premise::Allows { .. });
+        self.savepoints.note_touched(position);
+        self.attempt.premises.has_increment &= !self.attempt.premises.slots.is_empty();
+        self.attempt.premises.has_increment |= matches!(premise, Premise::Allows { .. });
         let slot = self.buffer.slot(position);
         slot.forget_vain_request();
         match slot.premise.replace(premise) {
@@ -659,7 +648,7 @@ impl State {
             Some(Premise::Present) => {
                 slot.requested_at = slot.requested_at.or(Some(slot.required_at))
             }
-            _ => self.assumed.push(position),
+            _ => self.attempt.premises.slots.push(position),
         }
     }
 
@@ -669,9 +658,10 @@ impl State {
         let is_insert = |&position: &usize| {
             matches!(self.buffer.slots()[position].premise, Some(Premise::Absent | Premise::Late))
         };
-        let may =
-            self.may_follow() && !self.assumed.is_empty() && self.assumed.iter().all(is_insert);
-        for &position in self.assumed.iter().filter(|_| may) {
+        let may = self.may_follow()
+            && !self.attempt.premises.slots.is_empty()
+            && self.attempt.premises.slots.iter().all(is_insert);
+        for &position in self.attempt.premises.slots.iter().filter(|_| may) {
             self.buffer.slot(position).premise = Some(Premise::Late);
         }
         may
@@ -699,7 +689,8 @@ impl State {
                     return (slot.row.clone(), LockMode::KeyShare, Premise::Present);
                 }
                 Some(Premise::Allows { increment, .. }) if reserves => {
-                    match is_exclusive && self.increment_habits.expects_read(slot.row.tree) {
+                    match is_exclusive && self.attempt.increment_habits.expects_read(slot.row.tree)
+                    {
                         true => Premise::Incumbent,
                         false => Premise::Allows { increment: increment.clone(), is_exclusive },
                     }
@@ -715,7 +706,8 @@ impl State {
             };
             (slot.row.clone(), LockMode::NoKeyUpdate, premise)
         };
-        let mut positions = if is_ahead { SmallVec::new() } else { self.assumed.clone() };
+        let mut positions =
+            if is_ahead { SmallVec::new() } else { self.attempt.premises.slots.clone() };
         // The lock settles a foreign key's check of the same row.
         positions.retain(|assumed| wanted.iter().all(|it| it.position != *assumed));
         let mut needs: Vec<_> = positions.iter().map(need_of).collect();
@@ -727,7 +719,7 @@ impl State {
             needs.push((self.buffer.slot(position).row.clone(), mode, premise));
             positions.push(position);
         }
-        self.has_forecast |=
+        self.attempt.premises.has_forecast |=
             needs.iter().any(|it| matches!(it.2, Premise::Successor { forecast: Some(_), .. }));
         positions.iter().for_each(|&position| self.note_requested(position));
         (positions, needs)
@@ -735,7 +727,7 @@ impl State {
 
     /// A lock dates from the first statement that needed it, however late it is asked for.
     pub(super) fn note_requested(&mut self, position: usize) {
-        self.note_touched(position);
+        self.savepoints.note_touched(position);
         let now = self.buffer.take_step();
         let slot = self.buffer.slot(position);
         slot.forget_vain_request();
@@ -744,7 +736,7 @@ impl State {
         if let Some(before) = slot.mode
             && self.may_go_back()
         {
-            self.upgrades.push((now, position, before));
+            self.savepoints.note_upgrade(now, position, before);
         }
     }
 
@@ -755,7 +747,7 @@ impl State {
         mode: LockMode,
         locked: LockedRow,
     ) -> bool {
-        self.is_following |= locked.is_provisional();
+        self.attempt.premises.is_following |= locked.is_provisional();
 
         let is_unchanged = self.snapshot.is_none_or(|snapshot| locked.changed <= snapshot);
         let slot = self.buffer.slot(position);

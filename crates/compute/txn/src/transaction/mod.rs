@@ -4,9 +4,12 @@
 //! Both are cheap handles to shared state, for use by one task: one call at a time, and every
 //! future runs to its end unless the whole transaction is dropped. See `README.md` here.
 
+mod attempt;
 mod buffer;
 mod draws;
+mod ending;
 mod following;
+mod gate;
 mod guess;
 mod habit;
 mod identity;
@@ -14,10 +17,11 @@ mod interrupt;
 mod locks;
 mod queue;
 mod rehearsal;
-mod rerun;
+mod requests;
+mod savepoints;
 mod scanner;
 mod spill;
-mod unverified;
+mod table_locks;
 mod view;
 
 use std::cell::{RefCell, RefMut};
@@ -27,29 +31,27 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::task::Poll;
 
-use buffer::{Buffer, Step};
+use attempt::Attempt;
+use buffer::Buffer;
 pub use draws::DrawingHabit;
-use draws::Draws;
+pub use gate::{Gate, Source, Verified};
 pub use habit::IncrementHabit;
 pub use interrupt::Interrupt;
 use interrupt::TimeSlice;
 pub use locks::Locked;
-use rehearsal::Staging;
 pub use rehearsal::{RehearsalHabit, Script};
-use rerun::RerunPoint;
+pub use savepoints::Savepoint;
+use savepoints::Savepoints;
 pub use scanner::Scanner;
 use smallvec::SmallVec;
-use spill::{Allowance, Outcomes, Reading, Spill};
+use spill::{Allowance, Outcomes, Spill};
 pub use spill::{sweep, unswept_tree};
-use tidepool_base::{Change, Row, Timestamp, TransactionId, TreeId, is_intent, planted};
-pub use unverified::ClockGuard;
+use table_locks::TableLocks;
+use tidepool_base::{Change, Row, Timestamp, TransactionId, TreeId};
 pub use view::{Loan, View, ViewAge};
 use view::{Reads, ViewState};
 
-use crate::{
-    Commit, Cost, Engine, EngineError, LockMode, ReadSet, Reply, Request, RowKey, SchemaVersion,
-    TableLock, TableLockMode, Write,
-};
+use crate::{Cost, Engine, EngineError, Request, RowKey};
 
 type Result<T> = std::result::Result<T, EngineError>;
 
@@ -73,12 +75,6 @@ pub enum Increments {
     Deferred,
 }
 
-/// A point to roll back to. Savepoints nest: releasing or rolling back to one ends all later ones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Savepoint {
-    depth: usize,
-}
-
 /// Ends, rolling back, at [`Self::rollback`] or when its last handle or view is dropped.
 #[derive(Clone)]
 pub struct Transaction(Rc<Shared>);
@@ -95,27 +91,15 @@ struct Shared {
 struct State {
     isolation: Isolation,
     increments: Increments,
-    speculating: bool,
-    /// It has a row that is provisional, for all it knows.
-    is_following: bool,
-    has_forecast: bool,
-    /// It has told its followers that it will draw no more before its commit.
-    has_promised: bool,
-    /// Whether there is an increment among the assumptions, if there are any.
-    has_assumed_increment: bool,
-    unverified: unverified::Watch,
-    staging: Staging,
-    rerun_point: Option<RerunPoint>,
+    attempt: Attempt,
     buffer: Buffer,
-    /// Slots with an assumption, in the order of statements.
-    assumed: SmallVec<[usize; 8]>,
+    savepoints: Savepoints,
     /// Whether any slot may hold a reservation.
     has_reserved: bool,
     /// Whether it has taken rows from the head of a queue.
     has_taken: bool,
     /// Of the requests that other transactions have carried for it.
     carried_cost: Cost,
-    increment_habits: habit::IncrementHabits,
     views: SmallVec<[ViewState; 2]>,
     offered: view::Offered,
     /// Of the whole transaction, above READ COMMITTED.
@@ -123,17 +107,9 @@ struct State {
     /// See [`View::memo`].
     memo: Option<Rc<dyn std::any::Any>>,
     reads: Reads,
-    draws: Draws,
-    /// The step of each savepoint, and how long `touched` was then.
-    savepoints: Vec<(Step, usize)>,
-    /// The slots written or locked since the first savepoint.
-    touched: Vec<usize>,
-    /// When more was asked for on a locked slot, and what its lock was before. Since the first savepoint
-    /// or the rerun point.
-    upgrades: Vec<(Step, usize, LockMode)>,
     /// See [`State::locking_pace`].
     locking_paces: BTreeMap<TreeId, usize>,
-    table_locks: SmallVec<[(TableLock, TableLockMode); 4]>,
+    table_locks: TableLocks,
     allowance: Allowance,
     spill: Option<Box<Spill>>,
     has_spilled: bool,
@@ -164,8 +140,14 @@ impl Transaction {
 
     /// A separate READ COMMITTED transaction that is interrupted along with this one: for work
     /// that commits on its own. The engine cannot see that this one waits for it, so it must
-    /// never need a lock or a table lock that this one holds.
+    /// never need a lock or a table lock that this one holds. No rollback undoes its work, so this one is made final.
     pub fn begin_separate(&self) -> Result<Transaction> {
+        self.make_final_now()?;
+        self.begin_helper()
+    }
+
+    /// The same, for work that shares this one's fate.
+    fn begin_helper(&self) -> Result<Transaction> {
         let Shared { engine, interrupt, .. } = &*self.0;
         Transaction::begin_with(engine.clone(), Isolation::ReadCommitted, interrupt.clone())
     }
@@ -174,8 +156,15 @@ impl Transaction {
         self.0.id
     }
 
+    /// For work beside the transaction, and so a way to [`Source::Outside`].
     pub fn engine(&self) -> &Rc<dyn Engine> {
+        self.observe_now(Source::Outside);
         &self.0.engine
+    }
+
+    /// See [`Engine::new_tree`].
+    pub fn new_tree(&self) -> Result<TreeId> {
+        self.0.engine.new_tree()
     }
 
     pub fn interrupt(&self) -> &Arc<Interrupt> {
@@ -199,36 +188,6 @@ impl Transaction {
 
     pub fn set_increments(&self, increments: Increments) {
         self.state().increments = increments;
-    }
-
-    /// Lets inserts, increments and foreign keys assume success until the commit. Only for a
-    /// caller that shows no one any result before then, and can start over.
-    pub fn speculate(&self) {
-        let state = &mut *self.state();
-        state.speculating = state.spill.is_none();
-    }
-
-    pub fn is_speculating(&self) -> bool {
-        self.state().speculating
-    }
-
-    /// Whether a result or an error that arose so far may rest on a wrong assumption.
-    pub fn is_unverified(&self) -> bool {
-        let state = self.state();
-        !state.assumed.is_empty()
-            || state.is_following
-            || state.staging.is_staged()
-            || matches!(state.failure, Some(EngineError::Rerun | EngineError::Cascade))
-    }
-
-    /// Verifies all assumptions and makes no more. Call it before any effect that a second run
-    /// must not repeat.
-    pub async fn stop_speculating(&self) -> Result<()> {
-        if !(planted!(sql_rehearsal_answers) && self.is_rehearsing()) {
-            self.verify().await?;
-        }
-        self.state().speculating = false;
-        Ok(())
     }
 
     /// The error that ended the transaction's use for good, if one has.
@@ -268,7 +227,7 @@ impl Transaction {
             self.nudge_batches()?;
             self.limit_rehearsal()?;
         }
-        if self.is_verification_due(is_slice_over) {
+        if self.state().attempt.is_overdue(is_slice_over) {
             Box::pin(self.verify()).await?;
         }
         if self.is_spill_urgent() {
@@ -344,60 +303,8 @@ impl Transaction {
     /// so call it just before the commit.
     pub fn discard_tree(&self, tree: TreeId) {
         let mut state = self.state();
-        assert!(state.assumed.is_empty());
+        assert!(state.attempt.premises.slots.is_empty());
         state.buffer.discard_tree(tree);
-    }
-
-    /// Holds a table lock in shared mode until the transaction ends. Costs no message unless the table lock
-    /// is closed.
-    pub async fn enter(&self, table_lock: TableLock) -> Result<SchemaVersion> {
-        match self.try_enter(table_lock)? {
-            Some(version) => Ok(version),
-            None => Box::pin(self.hold_table_lock(table_lock, TableLockMode::Shared, true)).await,
-        }
-    }
-
-    /// [`Self::enter`], if that needs no request.
-    pub fn try_enter(&self, table_lock: TableLock) -> Result<Option<SchemaVersion>> {
-        let mut state = self.usable_state()?;
-        if state.table_locks.iter().any(|(held, _)| *held == table_lock) {
-            return Ok(Some(self.0.engine.schema_version()));
-        }
-        let version = self.0.engine.try_enter(self.0.id, table_lock);
-        if version.is_some() {
-            state.table_locks.push((table_lock, TableLockMode::Shared));
-        }
-        Ok(version)
-    }
-
-    /// Holds a table lock until the transaction ends, also past a rollback to a savepoint.
-    pub async fn hold_table_lock(
-        &self,
-        table_lock: TableLock,
-        mode: TableLockMode,
-        wait: bool,
-    ) -> Result<SchemaVersion> {
-        if mode == TableLockMode::Exclusive {
-            self.stop_speculating().await?;
-        }
-        let suffices = |held: &(TableLock, TableLockMode)| {
-            held.0 == table_lock && (held.1 == mode || held.1 == TableLockMode::Exclusive)
-        };
-        if self.usable_state()?.table_locks.iter().any(suffices) {
-            return Ok(self.0.engine.schema_version());
-        }
-        match self.request(Request::TableLock { table_lock, mode, wait }).await? {
-            Reply::Entered(version) => {
-                self.state().table_locks.push((table_lock, mode));
-                Ok(version)
-            }
-            reply => unreachable!("{reply:?} to a table_lock"),
-        }
-    }
-
-    /// Whether this transaction has closed any table lock, and so may have changed the schema.
-    pub fn has_closed_table_lock(&self) -> bool {
-        self.state().table_locks.iter().any(|(_, mode)| *mode == TableLockMode::Exclusive)
     }
 
     /// Fails unless all that the transaction has answered so far was current: see
@@ -407,270 +314,6 @@ impl Transaction {
             return Ok(());
         }
         self.0.engine.vouch(Some(self.0.id)).map_err(|error| self.fail(error))
-    }
-
-    pub fn savepoint(&self) -> Savepoint {
-        let state = &mut *self.state();
-        state.savepoints.push((state.buffer.now(), state.touched.len()));
-        Savepoint { depth: state.savepoints.len() - 1 }
-    }
-
-    /// Ends the savepoint and keeps what was done since.
-    pub fn release(&self, savepoint: Savepoint) {
-        let mut state = self.state();
-        state.savepoints.truncate(savepoint.depth);
-        if state.savepoints.is_empty() {
-            state.touched.clear();
-        }
-        state.forget_needless_upgrades();
-    }
-
-    /// Undoes later writes, and gives up later locks. The savepoint stays. No interrupt stops this.
-    pub async fn rollback_to(&self, savepoint: Savepoint) -> Result<()> {
-        // Whatever led here may itself be the result of a wrong assumption.
-        self.settle().await?;
-        let (step, _) = self.usable_state()?.savepoints[savepoint.depth];
-        self.undo(step, |state| {
-            state.savepoints.truncate(savepoint.depth + 1);
-            state.touched.split_off(state.savepoints[savepoint.depth].1)
-        })
-        .await
-    }
-
-    /// Undoes all that was done from `step` on, spilled or not. `touched` lists the slots that may
-    /// have changed since, and is asked once slots have stopped moving.
-    async fn undo(&self, step: Step, touched: impl FnOnce(&mut State) -> Vec<usize>) -> Result<()> {
-        if self.has_spilled() {
-            Box::pin(self.land_batches()).await?;
-        }
-        let (mut unlocked, mut weakened) = (Vec::new(), BTreeMap::new());
-        {
-            let state = &mut *self.usable_state()?;
-            let mut positions = touched(state);
-            // A spilled write may have come back into any slot: see `spill/README.md`.
-            if state.spill.as_mut().is_some_and(|spill| spill.undo(step))
-                && !planted!(spill_rollback_misses_restored_write)
-            {
-                positions = (0..state.buffer.slots().len()).collect();
-            }
-            unlocked.extend(positions.into_iter().filter_map(|it| state.buffer.undo(it, step)));
-            while let Some((_, position, mode)) = state.upgrades.pop_if(|it| it.0 >= step) {
-                let slot = state.buffer.slot(position);
-                // A write from before the savepoint may have had its lock only after it.
-                if slot.mode >= Some(mode) && (mode.writes() || slot.newest().is_none()) {
-                    slot.mode = Some(mode);
-                    weakened.insert(slot.row.clone(), mode);
-                }
-            }
-        }
-        if !weakened.is_empty() {
-            self.request(Request::Weaken(weakened.into_iter().collect())).await?;
-        }
-        if !unlocked.is_empty() {
-            self.request(Request::Unlock(unlocked)).await?;
-        }
-        Ok(())
-    }
-
-    /// Commits, and ends the transaction whatever the outcome, unless it fails and
-    /// [`Self::may_resume`]. After an error, [`Self::is_unverified`] still tells whether there
-    /// were assumptions.
-    pub async fn commit(&self) -> Result<()> {
-        if self.has_spilled()
-            && let Err(error) = Box::pin(self.finish_spilling()).await
-        {
-            Box::pin(self.let_go()).await;
-            return Err(error);
-        }
-        // A commit that fails with its predecessor ends the transaction, rerun point and all.
-        if self.state().rerun_point.is_some() && self.state().is_following {
-            self.leave_chains().await?;
-        }
-        let leaves_locks = self.state().leaves_locks();
-        self.send_commit(self.take_commit(), leaves_locks).await
-    }
-
-    /// Like [`Self::commit`], for a load that has made its own writes and claims, which spares
-    /// them the buffer. The transaction must have written nothing else.
-    pub async fn commit_load(&self, writes: Vec<Write>, required: Vec<RowKey>) -> Result<()> {
-        assert_eq!(self.written_bytes(), 0);
-        let leaves_locks = !required.is_empty() || self.state().leaves_locks();
-        let commit = Commit { writes, required, ..Commit::default() };
-        self.send_commit(Ok(Some(commit)), leaves_locks).await
-    }
-
-    async fn send_commit(&self, commit: Result<Option<Commit>>, leaves_locks: bool) -> Result<()> {
-        let outcome = match commit {
-            Ok(Some(commit)) => self.request(Request::Commit(commit)).await,
-            Ok(None) => Ok(Reply::Committed),
-            Err(error) => Err(error),
-        };
-        if outcome == Ok(Reply::Committed) {
-            self.state().staging = Staging::None;
-        }
-        if outcome == Ok(Reply::Committed) || !self.may_resume() {
-            if leaves_locks || outcome != Ok(Reply::Committed) {
-                Box::pin(self.await_releases()).await;
-            }
-            self.rollback();
-        }
-        match outcome? {
-            Reply::Committed => Ok(()),
-            Reply::Refused => Err(EngineError::Rerun),
-            reply => unreachable!("{reply:?} to a commit"),
-        }
-    }
-
-    /// `None` if the transaction only read. That is serializable at its snapshot, since every
-    /// writer is serializable at its commit.
-    fn take_commit(&self) -> Result<Option<Commit>> {
-        let mut state = self.usable_state()?;
-        self.end_staging(&mut state)?;
-        state.buffer.check_size()?;
-        // Only the engine can tell whether locks have lasted through to the end.
-        let holds_locks = state.buffer.slots().iter().any(|slot| slot.mode.is_some());
-        let is_tentative = state.rerun_point.is_some() && !state.assumed.is_empty();
-        let (mut writes, required) = match is_tentative {
-            true => state.buffer.clone().into_commit(),
-            false => std::mem::take(&mut state.buffer).into_commit(),
-        };
-        writes.extend(state.spill.as_ref().map(|spill| spill.outcome()));
-        let closed_table_lock =
-            state.table_locks.iter().any(|(_, mode)| *mode == TableLockMode::Exclusive);
-        if writes.is_empty() && required.is_empty() && !holds_locks && !closed_table_lock {
-            return Ok(None);
-        }
-        let ranges = std::mem::take(&mut state.reads).into_ranges();
-        let snapshot = state.snapshot.filter(|_| !ranges.is_empty() && !writes.is_empty());
-        let reads = snapshot.map(|snapshot| ReadSet { snapshot, ranges });
-        let may_pass_on = state.increments != Increments::Locked;
-        Ok(Some(Commit { writes, required, reads, is_tentative, may_pass_on, is_history: false }))
-    }
-
-    /// [`Self::rollback`], for a client that will be told. When this returns, no one finds any of the
-    /// transaction's locks taken.
-    pub async fn let_go(&self) {
-        if self.has_spilled() {
-            Box::pin(self.dismiss_locker()).await;
-        }
-        let may_hold_locks = self.has_closed_table_lock()
-            || self.has_spilled()
-            || self.state().buffer.slots().iter().any(|slot| slot.may_be_held());
-        if may_hold_locks && !self.is_rehearsing() {
-            Box::pin(self.await_releases()).await;
-        }
-        self.rollback();
-    }
-
-    /// Nothing can go wrong any more, and no interrupt stops this.
-    async fn await_releases(&self) {
-        if !self.state().ended {
-            let Shared { engine, id, .. } = &*self.0;
-            engine.submit(*id, Request::LetGo);
-            _ = poll_fn(|context| engine.poll_reply(*id, context)).await;
-        }
-    }
-
-    /// Ends the transaction now, whatever handles are left. Their calls fail from here on.
-    pub fn rollback(&self) {
-        self.give_back_spare_values();
-        let mut state = self.state();
-        if !std::mem::replace(&mut state.ended, true) {
-            state.failure.get_or_insert(EngineError::Cancelled);
-            (state.buffer, state.rerun_point, state.spill) = Default::default();
-            self.0.engine.end(self.0.id);
-        }
-    }
-
-    /// Rows that are read come back as they are committed. Intents among locked or scanned rows are
-    /// left to the caller.
-    async fn request(&self, mut request: Request) -> Result<Reply> {
-        self.enter_to_delete(&request).await?;
-        if self.has_spilled() {
-            request = Box::pin(self.share_release(request)).await?;
-        }
-        let asked = Reading::of(&request);
-        let mut reply = self.request_raw(request).await?;
-        if let (Reply::Rows(rows), Some(asked)) = (&mut reply, asked)
-            && rows.iter().flatten().any(|row| is_intent(row))
-        {
-            Box::pin(self.resolve_rows(rows, asked)).await?;
-        }
-        Ok(reply)
-    }
-
-    async fn request_raw(&self, request: Request) -> Result<Reply> {
-        let Shared { engine, id, interrupt, slice, .. } = &*self.0;
-        drop(self.usable_state()?);
-        if self.is_rehearsing()
-            && let Some(reply) = Box::pin(self.rehearse(&request)).await?
-        {
-            return Ok(reply);
-        }
-        self.keep_to_script(&request)?;
-        let mut interruptible = !matches!(
-            request,
-            Request::Unlock(_)
-                | Request::Weaken(_)
-                | Request::Unfollow
-                | Request::Accompany(_)
-                | Request::LockFor(_)
-        );
-        if interruptible {
-            interrupt.check()?;
-        }
-        self.state().draws.note_request(&request);
-        if draws::may_end_streak(&request) {
-            self.give_back_spare_values();
-        }
-        let may_wait = matches!(
-            request,
-            Request::Lock { .. }
-                | Request::Reserve { .. }
-                | Request::Acquire(_)
-                | Request::LeaveChains
-                | Request::TableLock { .. }
-                | Request::Commit(_)
-        );
-        if may_wait {
-            interrupt.toggle_lock_wait();
-        }
-        engine.submit(*id, request);
-        let mut has_slept = false;
-        let reply = poll_fn(|context| {
-            let mut reply = engine.poll_reply(*id, context);
-            if reply.is_pending() {
-                slice.restart();
-                // What woke it may be the timer of a lock timeout.
-                if std::mem::replace(&mut has_slept, true) && may_wait {
-                    engine.lock_wait(*id).into_iter().for_each(|it| interrupt.note_row_wait(it));
-                }
-                if interruptible && interrupt.watch(context.waker()).is_err() {
-                    interruptible = false;
-                    engine.cancel(*id);
-                    reply = engine.poll_reply(*id, context);
-                }
-            }
-            reply
-        })
-        .await;
-        if may_wait {
-            interrupt.toggle_lock_wait();
-            if !matches!(reply, Err(EngineError::Cancelled)) {
-                interrupt.withdraw(EngineError::LockTimeout);
-            }
-        }
-        let reply = reply.map(|reply| self.note_turned_away(reply));
-        if reply.as_ref().is_ok_and(draws::ends_streak) {
-            self.give_back_spare_values();
-        }
-        reply.map_err(|error| match error {
-            EngineError::Cancelled => interrupt.check().err().unwrap_or(error),
-            EngineError::Recovery | EngineError::NotServing(_) | EngineError::Cascade => {
-                self.fail(error)
-            }
-            _ => error,
-        })
     }
 
     fn fail(&self, error: EngineError) -> EngineError {
@@ -689,9 +332,9 @@ impl Transaction {
 
 impl State {
     fn write(&mut self, position: usize, change: Change) -> Result<()> {
-        self.note_touched(position);
+        self.savepoints.note_touched(position);
         // A lock that outlives a rollback of this write needs its row again.
-        let rerun_point = self.rerun_point.map(|rerun_point| rerun_point.step);
+        let rerun_point = self.attempt.midway.map(|rerun_point| rerun_point.step);
         let is_older =
             |step| self.buffer.slots()[position].requested_at.is_some_and(|it| it < step);
         let is_needed = self.buffer.slots()[position].is_spillable || !self.savepoints.is_empty();
@@ -700,42 +343,10 @@ impl State {
         }
         let (views, savepoints) = (&self.views, &self.savepoints);
         self.buffer.write(position, change, |above, through| {
-            let next_savepoint = savepoints.partition_point(|(step, _)| *step <= above);
-            savepoints.get(next_savepoint).is_some_and(|(step, _)| *step <= through)
+            savepoints.any_within(above, through)
                 || rerun_point.is_some_and(|step| above < step && step <= through)
                 || views.iter().any(|view| view.lies_within(above, through))
         })
-    }
-
-    /// Whether its commit frees a key that another would not first read, and so wait for its install.
-    fn leaves_locks(&self) -> bool {
-        let is_only_locked = |slot: &buffer::Slot| {
-            slot.newest().is_none() && (slot.mode.is_some() || slot.premise.is_some())
-        };
-        // The head of a queue takes such a row for one that is going.
-        let is_put_back = |slot: &buffer::Slot| {
-            slot.mode == Some(LockMode::Delete)
-                && matches!(slot.newest(), Some((_, Change::Put(_))))
-        };
-        self.has_taken || self.buffer.slots().iter().any(|it| is_only_locked(it) || is_put_back(it))
-    }
-
-    fn may_go_back(&self) -> bool {
-        !self.savepoints.is_empty() || self.rerun_point.is_some()
-    }
-
-    fn forget_needless_upgrades(&mut self) {
-        if !self.may_go_back() {
-            self.upgrades.clear();
-        }
-    }
-
-    fn note_touched(&mut self, position: usize) {
-        if let Some(&(_, start)) = self.savepoints.last()
-            && self.touched[start..].last() != Some(&position)
-        {
-            self.touched.push(position);
-        }
     }
 }
 

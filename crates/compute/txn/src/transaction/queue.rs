@@ -25,7 +25,6 @@ impl View {
         count: u32,
     ) -> Result<(RowBatch, Option<KeyRange>)> {
         let transaction = self.transaction();
-        transaction.settle().await?;
         // The statement may have made it spill. It must not take a key that a batch is about to write.
         transaction.wait_for_batches(0).await?;
         let reply = transaction.request(Request::LockFirst { tree, range, mode, count }).await?;

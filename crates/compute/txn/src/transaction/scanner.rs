@@ -66,7 +66,7 @@ impl Scanner {
         let [first, _, ..] = scanners else { return Ok(()) };
         let (snapshot, transaction) =
             (first.view.read_time().await?, first.view.transaction().clone());
-        let (engine, mut pending) = (transaction.engine(), Vec::new());
+        let (engine, mut pending) = (&transaction.0.engine, Vec::new());
         for scanner in scanners {
             let Some(range) = scanner.rest.clone() else { continue };
             let carrier = Carrier(engine.clone(), engine.begin()?);

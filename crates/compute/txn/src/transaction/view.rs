@@ -8,7 +8,7 @@ use tidepool_base::{KeyRange, Row, Timestamp, TreeId};
 
 use super::buffer::Step;
 use super::locks::own_row;
-use super::{Increments, Isolation, Locked, Result, Scanner, Transaction};
+use super::{Increments, Isolation, Locked, Result, Scanner, Source, Transaction};
 use crate::{EngineError, LockMode, Reply, Request, RowKey, WaitPolicy};
 
 /// Its snapshot is taken at the first read that needs one. Clones share it.
@@ -257,7 +257,7 @@ impl View {
 
     /// Takes the snapshot now if there is none yet, as a cursor must when it opens.
     pub async fn snapshot(&self) -> Result<Timestamp> {
-        self.transaction.settle().await?;
+        self.transaction.observe(Source::Rows).await?;
         if let Some(snapshot) = self.known_snapshot() {
             return Ok(snapshot);
         }
@@ -317,7 +317,7 @@ impl View {
         if let Some(own) = self.at_hand(row) {
             return self.transaction.usable_state().map(|_| own);
         }
-        self.transaction.settle().await?;
+        self.transaction.observe(Source::Rows).await?;
         if self.transaction.state().has_reserved {
             Box::pin(self.lock_reserved(row.tree, &KeyRange::only(row.key.clone()))).await?;
         }
@@ -345,7 +345,7 @@ impl View {
         if let Some(own) = rows.iter().map(|row| self.at_hand(row)).collect() {
             return self.transaction.usable_state().map(|_| own);
         }
-        self.transaction.settle().await?;
+        self.transaction.observe(Source::Rows).await?;
         if self.is_repeatable() {
             self.transaction.fix_snapshot().await?;
         }
@@ -548,7 +548,7 @@ impl View {
             return Ok(());
         }
         for &tree in trees.iter().filter(|&&tree| self.transaction.has_touched(tree)) {
-            self.transaction.settle().await?;
+            self.transaction.observe(Source::Rows).await?;
             Box::pin(self.lock_reserved(tree, &KeyRange::default())).await?;
         }
         Ok(())
@@ -563,7 +563,7 @@ impl View {
             .map(|(position, _)| position)
             .collect();
         if !reserved.is_empty() {
-            self.transaction.state().increment_habits.note_read(tree);
+            self.transaction.state().attempt.increment_habits.note_read(tree);
         }
         self.transaction.lock_slots(&reserved, LockMode::NoKeyUpdate, WaitPolicy::Wait).await?;
         let moment = self.moment();
@@ -596,7 +596,7 @@ impl Drop for View {
             // Two snapshots may be one timestamp, which the engine would let go of for both.
             let mut others = state.views.iter().map(|view| view.snapshot).chain([state.snapshot]);
             if !others.any(|other| other == Some(snapshot)) {
-                self.transaction.engine().release_snapshot(self.transaction.id(), snapshot);
+                self.transaction.0.engine.release_snapshot(self.transaction.id(), snapshot);
             }
         }
     }

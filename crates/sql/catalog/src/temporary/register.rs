@@ -16,7 +16,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tidepool_base::{Change, Field, Incarnation, Key, KeyRange, Row, TreeId};
-use tidepool_txn::{Claim, Engine, EngineError, RowKey, Transaction, Write};
+use tidepool_txn::{Engine, EngineError, Premise, RowKey, Transaction, Write};
 use tidepool_types::Result;
 
 use super::lasting_grounds;
@@ -97,7 +97,7 @@ pub(crate) async fn entries(engine: &Rc<dyn Engine>) -> Result<Vec<Entry>, Engin
 }
 
 fn deletion(row: RowKey) -> Write {
-    Write { row, change: Change::Delete, claim: Claim::Any }
+    Write { row, change: Change::Delete, claim: Premise::Any }
 }
 
 /// Emptying a table gives it other trees, which are nothing to others.
@@ -146,7 +146,7 @@ impl CatalogSession {
             Some(match catalog.object(*id).zip(temporary.keeper) {
                 Some((object, keeper)) => {
                     let change = Change::Put(encode(&catalog, object, keeper));
-                    Write { row, change, claim: Claim::Any }
+                    Write { row, change, claim: Premise::Any }
                 }
                 None => deletion(row),
             })

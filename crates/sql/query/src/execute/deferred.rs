@@ -124,7 +124,6 @@ async fn sequence_function(host: &mut dyn Host, name: &str, arguments: &[Value])
         ("setval", [_, value, called @ ..]) => {
             let (last_value, is_called) = (value.as_int()?, called.iter().all(Value::is_true));
             let position = SequencePosition { last_value, is_called };
-            host.forbid_rerun().await?;
             host.catalog_session().set_value(host.transaction(), sequence, position).await?;
             Ok(last_value)
         }

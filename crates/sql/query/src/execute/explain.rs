@@ -128,7 +128,7 @@ pub async fn explain(
     let (mut profile, mut summary) = (None, Vec::new());
     if options.analyze {
         // A write that is only assumed would cost nothing until the commit.
-        host.transaction().stop_speculating().await?;
+        host.transaction().observe(tidepool_txn::Source::Anything).await?;
         let now = |host: &dyn Host| host.context().clock.map_or(0, |clock| clock());
         let (started, before) = (now(host), host.transaction().cost());
         let mut run = Run::start(program, parameters, view, host).await?;

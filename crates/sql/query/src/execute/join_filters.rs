@@ -47,7 +47,7 @@ impl Run<'_> {
             };
             let transaction = self.view.transaction();
             let values = (0..wanted.len()).map(|number| &wanted.key(number)[part]);
-            let Some(filter) = BloomFilter::of(transaction.engine().new_tree()?.0, values) else {
+            let Some(filter) = BloomFilter::of(transaction.new_tree()?.0, values) else {
                 continue;
             };
             if scan.estimate.cost >= LEAST_COST_TO_SEND {

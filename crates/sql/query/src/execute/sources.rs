@@ -44,7 +44,7 @@ impl<'p> Virtual<'p> {
     }
 
     async fn compute(&self, host: &mut dyn Host) -> Result<Vec<Vec<Value>>> {
-        host.transaction().prepare_to_look_aside().await?;
+        host.transaction().observe(tidepool_txn::Source::Outside).await?;
         match self.source {
             Computed::Virtual(table) => match host.own_rows(table) {
                 Some(rows) => Ok(rows),

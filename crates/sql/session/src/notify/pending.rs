@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use tidepool_base::Timestamp;
 use tidepool_catalog::{Errand, MAX_NAME_BYTES};
-use tidepool_txn::{Interrupt, TableLockMode, Transaction};
+use tidepool_txn::{Interrupt, Source, TableLockMode, Transaction};
 use tidepool_types::{Result, bail};
 
 use super::inbox::{self, Address, Mailbox, Notification, Subscription};
 use super::listeners::Channel;
 use crate::login::Login;
+use crate::restore::Restore;
 use crate::shared::ThreadSessions;
 
 const MAX_PAYLOAD_BYTES: usize = 7999;
@@ -125,7 +126,7 @@ impl Notifications {
             let channel = Channel::new(login.database, name);
             transaction.breathe().await?;
             let version = transaction.enter(channel.table_lock()).await?;
-            let listing = thread.listeners.of(&channel, transaction.engine(), version);
+            let listing = thread.listeners.of(&channel, thread.catalog.engine(), version);
             let mut addresses: BTreeSet<Address> = transaction.wait_for(listing).await??;
             addresses.extend(joining.get(name).map(Subscription::address));
             for address in addresses {
@@ -153,6 +154,7 @@ impl Notifications {
         if names.is_empty() {
             return Ok(joining);
         }
+        transaction.observe(Source::Anything).await?;
         let inbox = &thread.node.inbox;
         let mailbox = self
             .mailbox
@@ -202,9 +204,22 @@ impl Notifications {
     }
 }
 
+/// Its channels change only at a commit.
+impl Restore for Notifications {
+    type Mark = usize;
+
+    fn mark(&mut self) -> usize {
+        self.pending.len()
+    }
+
+    async fn restore(&mut self, mark: &usize) {
+        self.roll_back_to(*mark);
+    }
+}
+
 /// A timestamp above the commits of all who had the transaction's rows before it.
 async fn place_in_order(transaction: &Transaction) -> Result<Timestamp> {
-    transaction.stop_speculating().await?;
+    transaction.observe(Source::Outside).await?;
     Ok(Errand::begin(transaction.engine())?.snapshot().await?)
 }
 

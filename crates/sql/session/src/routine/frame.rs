@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tidepool_query::{
     Environment, Expression, Host, OutputColumn, Plan, Precedence, Reading, Variables,
 };
-use tidepool_txn::TableLock;
+use tidepool_txn::{Source, TableLock};
 use tidepool_types::{
     Array, Cast, CastContext, Context, RecordType, Result, SqlError, Type, Value, bail, sql_error,
 };
@@ -237,6 +237,7 @@ impl<'call> Frame<'call> {
     }
 
     pub async fn evaluate(&mut self, expr: &Expr) -> Result<Value> {
+        self.session.transaction().observe_now(Source::Definitions);
         if let Some(expression) = self.cached(expr)
             && let Some(value) = expression.evaluate_now(&self.values, &self.session.context)?
         {

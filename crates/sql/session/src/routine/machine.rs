@@ -399,7 +399,7 @@ impl<'call> Machine<'call> {
             match self.controls.pop() {
                 Some(Control::Loop { has_run, source }) => {
                     if let Source::Portal(name) = source {
-                        self.frame.session.portals.named.remove(&name);
+                        _ = self.frame.session.portals.take(&name);
                     }
                     self.set_found(has_run)
                 }
@@ -837,7 +837,7 @@ impl<'call> Machine<'call> {
         let session = &mut *self.frame.session;
         assert_eq!(session.block.phase, Phase::Implicit);
         let modes = session.block.modes;
-        session.give_up_rerun().await?;
+        session.make_final().await?;
         let has_effect = session.transaction().written_bytes() > 0
             || session.catalog.has_changes()
             || session.notifications.mark() > 0;

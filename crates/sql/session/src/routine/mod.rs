@@ -35,6 +35,7 @@ pub(crate) use suspended::Suspended;
 use tidepool_base::planted;
 use tidepool_catalog::{Catalog, Function, Language, ObjectId, Returns};
 use tidepool_query::{Acting, Environment, Event, Host, NodeEnum, Precedence, TriggerCall, ast};
+use tidepool_txn::Source;
 use tidepool_types::{Array, RecordType, Result, SqlError, Type, Value, Volatility, bail};
 
 use crate::Session;
@@ -116,6 +117,10 @@ impl Session {
     ) -> Result<T> {
         let (definer, settings) = (self.calls.definer, self.settings.layers.clone());
         let result = async {
+            // A lock that is put off would wait under another limit than its statement's.
+            if function.settings.iter().any(|(name, _)| name.eq_ignore_ascii_case("lock_timeout")) {
+                self.transaction().observe(Source::Anything).await?;
+            }
             if function.security_definer {
                 self.calls.definer = Some(function.access.owner);
                 self.apply_role();
@@ -154,6 +159,7 @@ impl Session {
         tidepool_query::check_stack_depth()?;
         // A function that calls itself twice runs for ever, with neither a loop nor a statement.
         self.transaction().breathe().await?;
+        self.transaction().observe_now(Source::Definitions);
         if self.calls.routine_depth == MAX_CALL_DEPTH && !planted!(calls_nest_without_limit) {
             bail!(STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
         }

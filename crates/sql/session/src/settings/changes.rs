@@ -142,7 +142,7 @@ impl Session {
         }
     }
 
-    pub(super) fn apply_settings(&mut self) {
+    pub(crate) fn apply_settings(&mut self) {
         self.settings.derive();
         let settings = &self.settings;
         let limit = definitions::kilobytes(settings.get("tidepool.temporary_table_limit"));

@@ -17,6 +17,7 @@ use tidepool_types::{Result, Styles, Type, Value, bail};
 
 use crate::block::Modes;
 use crate::client::{Columns, Keepalive, Severity};
+use crate::restore::Restore;
 use crate::statement::column;
 
 /// By name in lower case. Roles are kept as their ids, since a name can pass to another role.
@@ -150,18 +151,6 @@ impl Settings {
         let all = earlier.chain(&self.before).chain([&self.layers]);
         let all = all.flat_map(|it| [&it.session, &it.local]).map(|it| (Rc::as_ptr(it), &**it));
         BTreeMap::from_iter(all).into_values().chain([&self.initial]).map(weigh).sum()
-    }
-
-    /// The reports so far will reach the client.
-    pub fn keep_reports(&mut self) {
-        self.recent_reports.clear();
-    }
-
-    /// Any later ones were taken back along with other output, and must be made again.
-    pub fn retract_reports(&mut self) {
-        while let Some((position, earlier)) = self.recent_reports.pop() {
-            (self.reported[position], self.may_have_changed) = (earlier, true);
-        }
     }
 
     fn edit(&mut self) -> &mut Layers {
@@ -336,6 +325,24 @@ impl Settings {
                     self.recent_reports.push((position, earlier));
                 }
             }
+        }
+    }
+}
+
+impl Restore for Settings {
+    /// The layers, and those that the transaction had found.
+    type Mark = (Layers, Option<Layers>);
+
+    fn mark(&mut self) -> Self::Mark {
+        self.recent_reports.clear();
+        (self.layers.clone(), self.before.clone())
+    }
+
+    /// Later reports were taken back along with the other output, and must be made again.
+    async fn restore(&mut self, mark: &Self::Mark) {
+        (self.layers, self.before) = mark.clone();
+        while let Some((position, earlier)) = self.recent_reports.pop() {
+            (self.reported[position], self.may_have_changed) = (earlier, true);
         }
     }
 }

@@ -27,6 +27,7 @@ use script::{Cue, Notes};
 pub use script::{RehearsalHabit, Script};
 use tidepool_base::{Row, Timestamp, TreeId, is_intent};
 
+use super::attempt::Attempt;
 use super::buffer::Slot;
 use super::locks::{Sequel, Wanted};
 use super::{Result, State, Transaction};
@@ -52,13 +53,17 @@ impl Staging {
     pub fn is_staged(&self) -> bool {
         !matches!(self, Staging::None | Staging::Possible(_))
     }
+
+    pub fn is_rehearsal(&self) -> bool {
+        matches!(self, Staging::Rehearsal(..))
+    }
 }
 
 impl Transaction {
     /// For a transaction that has just begun to speculate. `script` is that of an earlier run.
     pub fn stage(&self, habit: &Rc<RehearsalHabit>, script: Option<Script>) {
         let state = &mut *self.state();
-        state.staging = match script {
+        state.attempt.staging = match script {
             _ if !state.may_forecast() => Staging::None,
             Some(script) if script.is_empty() => Staging::None,
             Some(script) => Staging::Performance(habit.clone(), Box::new(script)),
@@ -70,7 +75,7 @@ impl Transaction {
 
     /// If this was a rehearsal, however it ended: the script for the next run.
     pub fn take_script(&self) -> Option<Script> {
-        match &mut self.state().staging {
+        match &mut self.state().attempt.staging {
             Staging::Rehearsal(habit, _) => {
                 habit.note_failure();
                 Some(Script::default())
@@ -83,8 +88,8 @@ impl Transaction {
     /// For a statement with NOWAIT or SKIP LOCKED, whose rows a script must not wait for.
     pub fn refuse_to_wait(&self) -> Result<()> {
         let state = &mut *self.state();
-        match state.staging {
-            Staging::Possible(_) => state.staging = Staging::None,
+        match state.attempt.staging {
+            Staging::Possible(_) => state.attempt.staging = Staging::None,
             Staging::None => {}
             _ => return Err(*state.failure.get_or_insert(EngineError::Rerun)),
         }
@@ -92,7 +97,7 @@ impl Transaction {
     }
 
     pub(super) fn is_rehearsing(&self) -> bool {
-        matches!(self.state().staging, Staging::Rehearsal(..))
+        self.state().attempt.staging.is_rehearsal()
     }
 
     /// Comes before rows are read or locked, by a statement that has no snapshot yet.
@@ -100,18 +105,18 @@ impl Transaction {
     pub(super) async fn approach(&self, rows: &[RowKey], has_forecast: bool) -> Result<()> {
         let is_performing = {
             let state = &mut *self.state();
-            if let Staging::Possible(habit) = &state.staging
+            if let Staging::Possible(habit) = &state.attempt.staging
                 && !has_forecast
                 && state.may_forecast()
                 && rows.iter().any(|row| {
                     row.tree >= TreeId::FIRST_UNRESERVED
                         && state.is_untouched(row)
-                        && self.engine().is_crowded(row)
+                        && self.0.engine.is_crowded(row)
                 })
             {
-                state.staging = Staging::Rehearsal(habit.clone(), Box::default());
+                state.attempt.staging = Staging::Rehearsal(habit.clone(), Box::default());
             }
-            matches!(state.staging, Staging::Performance(..))
+            matches!(state.attempt.staging, Staging::Performance(..))
         };
         if is_performing {
             Box::pin(self.take_cues(rows)).await?;
@@ -123,7 +128,8 @@ impl Transaction {
     async fn take_cues(&self, rows: &[RowKey]) -> Result<()> {
         loop {
             let wanted = {
-                let State { staging, buffer, .. } = &mut *self.usable_state()?;
+                let State { attempt: Attempt { staging, .. }, buffer, .. } =
+                    &mut *self.usable_state()?;
                 let Staging::Performance(_, script) = staging else { unreachable!() };
                 let Some(cues) = script.next_cues(rows) else { return Ok(()) };
                 let mut wanted = smallvec::SmallVec::new();
@@ -142,7 +148,7 @@ impl Transaction {
             if self.lock_assumed(Sequel::Lock(wanted)).await != Ok(true) {
                 return Err(self.fail(EngineError::Rerun));
             }
-            let State { staging, buffer, .. } = &mut *self.state();
+            let State { attempt: Attempt { staging, .. }, buffer, .. } = &mut *self.state();
             let Staging::Performance(_, script) = staging else { unreachable!() };
             script.note_found(|row| buffer.find(row)?.committed()?.row.clone());
         }
@@ -151,7 +157,7 @@ impl Transaction {
     /// Comes before each request of a performance.
     pub(super) fn keep_to_script(&self, request: &Request) -> Result<()> {
         let state = &mut *self.state();
-        let Staging::Performance(habit, script) = &mut state.staging else { return Ok(()) };
+        let Staging::Performance(habit, script) = &mut state.attempt.staging else { return Ok(()) };
         let is_new = |row: &RowKey| !script.expects(row);
         let strays = match request {
             Request::Lock { rows, mode, wait } => {
@@ -167,7 +173,7 @@ impl Transaction {
         };
         if strays && !script.may_stray() {
             habit.note_failure();
-            state.staging = Staging::Rehearsed(Script::default());
+            state.attempt.staging = Staging::Rehearsed(Script::default());
             return Err(*state.failure.get_or_insert(EngineError::Rerun));
         }
         Ok(())
@@ -183,13 +189,13 @@ impl Transaction {
 
     /// Comes before the commit, and fails if this is a rehearsal.
     pub(super) fn end_staging(&self, state: &mut State) -> Result<()> {
-        let State { staging, buffer, .. } = state;
+        let State { attempt: Attempt { staging, .. }, buffer, .. } = state;
         let written = |row: &RowKey| Some(&buffer.find(row)?.newest()?.1);
         match staging {
             Staging::Possible(habit) => habit.note_needless(),
             Staging::Performance(habit, script) => script.teach(habit, written),
             Staging::Rehearsal(habit, notes) => {
-                let script = notes.to_script(habit, written, |row| self.engine().is_crowded(row));
+                let script = notes.to_script(habit, written, |row| self.0.engine.is_crowded(row));
                 let is_locked = |slot: &&Slot| slot.mode.is_some() || slot.is_increment();
                 let locked = buffer.slots().iter().filter(is_locked).map(|slot| slot.row.clone());
                 let script = script.expecting(locked);
@@ -264,7 +270,7 @@ impl Transaction {
     }
 
     fn with_notes<T>(&self, action: impl FnOnce(&mut Notes) -> T) -> T {
-        let Staging::Rehearsal(_, notes) = &mut self.state().staging else {
+        let Staging::Rehearsal(_, notes) = &mut self.state().attempt.staging else {
             unreachable!("it is rehearsing")
         };
         action(notes)

@@ -206,7 +206,7 @@ impl Transaction {
         if let Some(locker) = self.state().spill.as_ref().and_then(|spill| spill.locker.clone()) {
             return Ok(locker);
         }
-        let locker = self.begin_separate()?;
+        let locker = self.begin_helper()?;
         self.adopt(locker.request_raw(Request::LockFor(self.id())).await)?;
         self.state().spill.as_mut().expect("it is spilling").locker = Some(locker.clone());
         Ok(locker)
@@ -318,7 +318,7 @@ impl Transaction {
         let has_marks = |stored| Intent::decode(stored).is_some_and(|it| !it.marks.is_empty());
         let marked = one_commit_of(found.filter(|(_, stored)| has_marks(stored)));
         for (rows, wait) in [(&marked[..], WaitPolicy::Sweep), (&marked[..1], WaitPolicy::Wait)] {
-            let errand = self.begin_separate()?;
+            let errand = self.begin_helper()?;
             errand.accompany(self).await?;
             let swept = sweep_rows(&errand, writer, ending, rows, wait).await;
             if self.adopt(swept)? || !may_wait {

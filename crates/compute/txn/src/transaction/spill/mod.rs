@@ -20,7 +20,7 @@ pub(super) use reading::Reading;
 pub use sweep::{sweep, unswept_tree};
 use tidepool_base::{Change, KeyRange, Timestamp, TreeId};
 
-use super::{Isolation, Result, State, Transaction};
+use super::{Isolation, Result, Source, State, Transaction};
 use crate::intent::{Step, Undone, WriterId};
 use crate::{EngineError, LockMode, Premise, Request, RowKey, Write};
 
@@ -163,8 +163,8 @@ impl Transaction {
 
     /// The slots so far stay in memory, since this transaction holds their locks itself.
     async fn begin_spilling(&self) -> Result<()> {
-        self.stop_speculating().await?;
-        let writer = WriterId(self.engine().new_tree()?.0);
+        self.observe(Source::Anything).await?;
+        let writer = WriterId(self.0.engine.new_tree()?.0);
         let (rows, wait) = (vec![writer.outcome_key()], crate::WaitPolicy::Wait);
         self.request_raw(Request::Lock { rows, mode: LockMode::Update, wait }).await?;
         let state = &mut *self.state();
@@ -208,7 +208,7 @@ impl Transaction {
             lane,
             writer: spill.writer,
             main: self.id(),
-            engine: self.engine().clone(),
+            engine: self.0.engine.clone(),
             locker: spill.locker.take(),
             undone: spill.undone.clone(),
             cuts,
@@ -270,6 +270,7 @@ impl Transaction {
     /// From here on all writes stay in memory, and are plain rows once committed. It is for those
     /// that come just before the commit, and whose readers know nothing of intents.
     pub async fn finish_spilling(&self) -> Result<()> {
+        self.observe(Source::Rows).await?;
         if self.state().spill.is_none() {
             self.state().allowance = Allowance::of(usize::MAX);
             return Ok(());
@@ -337,29 +338,15 @@ impl State {
     /// Takes the spillable slots out of the buffer, and mends the lists that name positions.
     fn evict(&mut self, with_blind_writes: bool) -> Vec<super::buffer::Evicted> {
         let (slots, moved) = self.buffer.evict(with_blind_writes);
-        let mut kept = 0;
-        let mut savepoints = self.savepoints.iter_mut().map(|(_, start)| start).peekable();
-        for index in 0..self.touched.len() {
-            while let Some(start) = savepoints.next_if(|start| **start <= index) {
-                *start = kept;
-            }
-            if let Some(position) = moved(self.touched[index]) {
-                self.touched[kept] = position;
-                kept += 1;
-            }
-        }
-        savepoints.for_each(|start| *start = kept);
-        self.touched.truncate(kept);
-        self.upgrades
-            .retain_mut(|(_, position, _)| moved(*position).map(|to| *position = to).is_some());
+        self.savepoints.follow_slots(moved);
         slots
     }
 
     /// The steps of all views and savepoints, in order.
     fn steps_in_use(&self) -> Vec<Step> {
         let mut steps: Vec<Step> = self.views.iter().filter_map(|view| view.live_step()).collect();
-        steps.extend(self.savepoints.iter().map(|(step, _)| *step));
-        steps.extend(self.rerun_point.map(|point| point.step));
+        steps.extend(self.savepoints.steps());
+        steps.extend(self.attempt.midway.map(|point| point.step));
         steps.sort_unstable();
         steps
     }

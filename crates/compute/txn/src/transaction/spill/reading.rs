@@ -150,7 +150,7 @@ impl Transaction {
         if let Some(reader) = self.state().spill.as_ref().and_then(|spill| spill.reader.clone()) {
             return Ok(reader);
         }
-        let errand = self.begin_separate()?;
+        let errand = self.begin_helper()?;
         let Reply::Snapshot(snapshot) = errand.request_raw(Request::Snapshot).await? else {
             unreachable!()
         };

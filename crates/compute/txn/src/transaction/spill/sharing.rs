@@ -38,7 +38,7 @@ impl Transaction {
         let writer = self.state().spill.as_ref().expect("it is spilling").writer;
         let key_of = |&position: &usize| self.state().buffer.slots()[position].row.clone();
         let rows = positions.iter().map(key_of).collect();
-        let errand = self.begin_separate()?;
+        let errand = self.begin_helper()?;
         self.adopt(errand.request_raw(Request::LockFor(self.id())).await)?;
         // No row changes its meaning, so to other sharers this is a sweep.
         let lock = Request::Lock { rows, mode: LockMode::NoKeyUpdate, wait: WaitPolicy::Sweep };

@@ -1,4 +1,4 @@
-//! Where a transaction would run again from, and whether it may. `speculation.rs` acts on it.
+//! Where a session would run again from, and whether it may. `gate.rs` acts on it.
 
 use std::rc::Rc;
 
@@ -7,15 +7,15 @@ use tidepool_txn::{EngineError, Transaction};
 use tidepool_types::SqlError;
 
 use crate::block::Block;
-use crate::portals::Portal;
-use crate::statement::{Parsed, Prepared};
+use crate::session::RerunPoint;
+use crate::statement::Parsed;
 
 /// How often a transaction is run again, unseen, because a recovery aborted it.
 const MAX_RECOVERIES: u8 = 3;
 /// The same, because a row got another primary key or a table new trees. A fresh snapshot finds it.
 const MAX_CHASES: u8 = 32;
 
-/// The same, because a predecessor in a chain didn't commit. After that it follows no one.
+/// The same, because a predecessor in a chain didn't commit, or DDL came. After that it guesses no more.
 const MAX_CASCADES: u8 = 8;
 
 /// A wrong guess adds this much doubt to the transaction's first statement, and each run takes one
@@ -24,8 +24,9 @@ const DOUBT_PER_MISS: u8 = 16;
 const MAX_DOUBT_TO_SPECULATE: u8 = 3 * DOUBT_PER_MISS;
 
 #[derive(Default)]
-pub(crate) struct Speculation {
-    rerun_point: Option<RerunPoint>,
+pub(crate) struct Attempt {
+    /// It stands only while the gate says so.
+    pub rerun_point: Option<RerunPoint>,
     /// The first statement after the rerun point, if the transaction speculates.
     guesser: Option<Rc<Parsed>>,
     /// The transaction is open, and its next statement is the first after the rerun point.
@@ -59,23 +60,7 @@ enum Deadline {
     Passed,
 }
 
-pub(crate) struct RerunPoint {
-    pub block: Block,
-    pub transaction_time: i64,
-    /// For the rest of a query string, which a later message may have overtaken.
-    pub statement_time: i64,
-    pub unnamed_statement: Option<Rc<Prepared>>,
-    pub midway: Option<Box<Midway>>,
-}
-
-/// What else there is to return to in a transaction that was open at the rerun point.
-pub(crate) struct Midway {
-    pub subtransactions: usize,
-    pub portal_count: u64,
-    pub unnamed_portal: Option<Portal>,
-}
-
-impl Speculation {
+impl Attempt {
     pub fn keeps_deadline(&self) -> bool {
         self.deadline != Deadline::Fresh
     }
@@ -98,7 +83,7 @@ impl Speculation {
     }
 
     pub fn should_start(&mut self, first: &Rc<Parsed>) -> bool {
-        if self.rerun_point.is_none() || self.has_missed {
+        if self.has_missed {
             return false;
         }
         let doubt = first.doubt.replace(first.doubt.get().saturating_sub(1));
@@ -111,17 +96,13 @@ impl Speculation {
         std::mem::take(&mut self.is_resuming) && self.should_start(statement)
     }
 
-    pub fn midway(&self) -> Option<&Midway> {
-        self.rerun_point.as_ref()?.midway.as_deref()
-    }
-
-    pub fn rerun_point(&self) -> Option<&RerunPoint> {
-        self.rerun_point.as_ref()
+    pub fn is_midway(&self) -> bool {
+        self.rerun_point.as_ref().is_some_and(|point| point.transaction)
     }
 
     pub fn set_rerun_point(&mut self, rerun_point: RerunPoint) {
-        self.is_resuming = rerun_point.midway.is_some();
-        (self.rerun_point, self.statements) = (Some(rerun_point), 0);
+        (self.is_resuming, self.statements) = (rerun_point.transaction, 0);
+        self.rerun_point = Some(rerun_point);
     }
 
     pub fn script(&self) -> Option<tidepool_txn::Script> {
@@ -137,8 +118,7 @@ impl Speculation {
         let may_have_committed = matches!(error.engine, Some(EngineError::OutcomeUnknown(_)));
         let is_unverified =
             self.has_failed_late || transaction.is_some_and(Transaction::is_unverified);
-        self.rerun_point.is_some()
-            && (!may_have_committed || planted!(sql_rerun_after_unknown))
+        (!may_have_committed || planted!(sql_rerun_after_unknown))
             // A second run would wait as long again.
             && error.engine != Some(EngineError::NO_ANSWER)
             && !is_fatal(transaction, error)
@@ -152,25 +132,21 @@ impl Speculation {
         error: &SqlError,
     ) -> bool {
         let failure = transaction.and_then(Transaction::failure);
-        let is_over = failure.is_some_and(|failure| failure != EngineError::Cascade);
+        let is_over = failure.is_some_and(|failure| !may_guess_again(failure));
         match error.engine {
             // What it did before the rerun point has gone too.
-            _ if is_over && self.midway().is_some() => false,
-            Some(EngineError::Recovery) => {
-                self.midway().is_none() && self.hidden_aborts < MAX_RECOVERIES
-            }
+            _ if is_over && self.is_midway() => false,
+            Some(EngineError::Recovery) => !self.is_midway() && self.hidden_aborts < MAX_RECOVERIES,
             Some(EngineError::OutcomeUnknown(_)) if planted!(sql_rerun_after_unknown) => {
-                self.midway().is_none() && self.hidden_aborts < MAX_RECOVERIES
+                !self.is_midway() && self.hidden_aborts < MAX_RECOVERIES
             }
-            Some(EngineError::Cascade) => self.cascades < MAX_CASCADES,
-            Some(EngineError::RowMoved) => {
-                self.midway().is_none() && self.hidden_aborts < MAX_CHASES
-            }
+            Some(cause) if may_guess_again(cause) => self.cascades < MAX_CASCADES,
+            Some(EngineError::RowMoved) => !self.is_midway() && self.hidden_aborts < MAX_CHASES,
 
             // DDL keeps out readers that PostgreSQL would let in. If such a reader is caught between two of
             // its tables, it steps back, and no one fails.
             Some(EngineError::Deadlock) => {
-                self.midway().is_none() && self.hidden_aborts < MAX_RECOVERIES && !block.has_writer
+                !self.is_midway() && self.hidden_aborts < MAX_RECOVERIES && !block.has_writer
             }
             Some(EngineError::TreeDropped) => self.hidden_aborts < MAX_CHASES,
             _ => false,
@@ -189,7 +165,7 @@ impl Speculation {
             self.script = Some(script);
         } else if self.hides_abort(transaction, block, cause) {
             match cause.engine {
-                Some(EngineError::Cascade) => self.cascades += 1,
+                Some(cause) if may_guess_again(cause) => self.cascades += 1,
                 _ => self.hidden_aborts += 1,
             }
         } else {
@@ -199,6 +175,11 @@ impl Speculation {
             }
         }
     }
+}
+
+/// Whether a premise has failed through no fault of the statements that relied on it.
+fn may_guess_again(cause: EngineError) -> bool {
+    matches!(cause, EngineError::Cascade | EngineError::DefinitionsChanged)
 }
 
 /// A follower whose outcome is unknown can't run again, and its output may show a row that was

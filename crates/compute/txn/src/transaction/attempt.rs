@@ -1,0 +1,157 @@
+//! All that a transaction has only because it may run again.
+//!
+//! An *attempt* lasts from a rerun point until its premises are verified and its results are final. Usually the
+//! rerun point lies before the transaction, and a second run is another transaction. One that has already told its
+//! client something can't start over, so it gets a rerun point in *midway*. That is like a savepoint, except that
+//! returning to it drops the premises, where a savepoint would verify them.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use tokio::time::Instant;
+
+use super::buffer::Step;
+use super::draws::Draws;
+use super::habit::IncrementHabits;
+use super::rehearsal::Staging;
+use super::{Gate, Isolation, Result, Savepoint, State, Transaction};
+use crate::{EngineError, Request, SchemaVersion};
+
+/// How long it may go on working before its premises are verified. A wrong one may lead it into a loop that never ends.
+const PATIENCE: Duration = Duration::from_millis(250);
+/// A loop that makes requests never uses up a time slice, so its steps are counted too.
+const STEPS_PER_LOOK: u32 = 256;
+
+#[derive(Default)]
+pub(super) struct Attempt {
+    /// That of its connection.
+    pub gate: Option<Rc<Gate>>,
+    /// Whether it may add premises about rows.
+    pub is_speculating: bool,
+    pub premises: Premises,
+    pub staging: Staging,
+    pub midway: Option<Midway>,
+    pub draws: Draws,
+    pub increment_habits: IncrementHabits,
+    steps: u32,
+}
+
+/// What it has taken for granted. A return to the rerun point drops the whole value.
+#[derive(Default)]
+pub(super) struct Premises {
+    /// The slots that have one, in the order of their statements.
+    pub slots: SmallVec<[usize; 8]>,
+    /// Whether an increment is among those, if there are any.
+    pub has_increment: bool,
+    /// It has a row that is provisional, for all it knows.
+    pub is_following: bool,
+    pub has_forecast: bool,
+    /// It has told its followers that it will draw no more before its commit.
+    pub has_promised: bool,
+    /// It has used definitions of this version ahead of a lock. They must be the same when it has that lock.
+    pub schema: Option<SchemaVersion>,
+    /// The running statement has started ahead of the locks of earlier ones.
+    pub is_statement_early: bool,
+    /// The first of the looks in a row that have found it unverified.
+    pub since: Option<Instant>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Midway {
+    pub step: Step,
+    /// The first that is made after it.
+    next_savepoint: Savepoint,
+}
+
+impl Premises {
+    pub fn is_in_chain(&self) -> bool {
+        self.is_following || self.has_forecast || self.has_promised
+    }
+}
+
+impl Attempt {
+    pub fn is_unverified(&self) -> bool {
+        !self.premises.slots.is_empty() || self.premises.is_following || self.staging.is_staged()
+    }
+
+    /// Whether it has gone ahead of a lock that can't be checked afterwards, as an insert's can.
+    pub fn is_ahead_of_locks(&self) -> bool {
+        let Premises { slots, has_increment, is_following, .. } = &self.premises;
+        *has_increment && !slots.is_empty() || *is_following || self.staging.is_staged()
+    }
+
+    /// Counts one step of work, and says whether it has gone on unverified for too long.
+    #[inline]
+    pub fn is_overdue(&mut self, is_slice_over: bool) -> bool {
+        self.steps = self.steps.wrapping_add(1);
+        if !is_slice_over && !self.steps.is_multiple_of(STEPS_PER_LOOK) {
+            return false;
+        }
+        let (is_unverified, since) = (self.is_unverified(), &mut self.premises.since);
+        *since = is_unverified.then(|| since.unwrap_or_else(Instant::now));
+        since.is_some_and(|since| since.elapsed() >= PATIENCE)
+    }
+}
+
+impl Transaction {
+    /// Lets inserts, increments and foreign keys assume success until the commit. Only for a caller that can start
+    /// over, and shows no one any result before [`Self::make_final`].
+    pub fn speculate(&self) {
+        let state = &mut *self.state();
+        state.attempt.is_speculating = state.spill.is_none();
+    }
+
+    pub fn is_speculating(&self) -> bool {
+        self.state().attempt.is_speculating
+    }
+
+    /// Whether a result or an error that arose so far may rest on a wrong premise.
+    pub fn is_unverified(&self) -> bool {
+        let state = self.state();
+        state.attempt.is_unverified() || state.failure.is_some_and(EngineError::is_wrong_premise)
+    }
+
+    pub fn can_set_rerun_point(&self) -> bool {
+        let state = self.state();
+        state.failure.is_none() && !state.has_spilled && state.isolation == Isolation::ReadCommitted
+    }
+
+    /// Makes this the point to which [`Self::return_to_rerun_point`] goes.
+    pub fn set_rerun_point(&self) {
+        let State { attempt, buffer, savepoints, .. } = &mut *self.state();
+        assert!(!attempt.is_unverified());
+        attempt.draws.forget_used();
+        attempt.midway = Some(Midway { step: buffer.now(), next_savepoint: savepoints.next() });
+    }
+
+    /// With nowhere to return to, it may assume nothing more.
+    pub fn end_attempt(&self) {
+        let state = &mut *self.state();
+        (state.attempt.midway, state.attempt.is_speculating) = (None, false);
+        state.attempt.premises.is_statement_early = false;
+        state.forget_needless_upgrades();
+    }
+
+    /// Whether an error may be the result of a wrong premise that a rerun point in midway can undo.
+    pub fn may_resume(&self) -> bool {
+        let is_midway = self.state().attempt.midway.is_some();
+        is_midway && self.is_unverified()
+    }
+
+    /// Undoes the writes, locks and premises since the rerun point, and stops speculating.
+    pub async fn return_to_rerun_point(&self) -> Result<()> {
+        let Midway { step, next_savepoint } = {
+            let State { attempt, buffer, failure, .. } = &mut *self.state();
+            attempt.is_speculating = false;
+            let premises = std::mem::take(&mut attempt.premises);
+            failure.take_if(|failure| failure.is_wrong_premise());
+            failure.map_or(Ok(()), Err)?;
+            premises.slots.into_iter().for_each(|position| buffer.slot(position).premise = None);
+            attempt.midway.expect("one was set")
+        };
+        Box::pin(self.request(Request::Unfollow)).await?;
+        self.release(next_savepoint);
+        self.undo(step, |state| (0..state.buffer.slots().len()).collect()).await
+    }
+}

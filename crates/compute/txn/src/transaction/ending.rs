@@ -1,0 +1,152 @@
+//! Committing and rolling back.
+
+use std::future::poll_fn;
+
+use tidepool_base::{Change, planted};
+
+use super::buffer::Slot;
+use super::rehearsal::Staging;
+use super::{Increments, Result, Shared, State, Transaction};
+use crate::{Commit, EngineError, LockMode, ReadSet, Reply, Request, RowKey, Write};
+
+impl Transaction {
+    /// Commits, and ends the transaction whatever the outcome, unless it fails and
+    /// [`Self::may_resume`]. After an error, [`Self::is_unverified`] still tells whether there
+    /// were premises.
+    pub async fn commit(&self) -> Result<()> {
+        if self.has_spilled()
+            && let Err(error) = Box::pin(self.finish_spilling()).await
+        {
+            Box::pin(self.let_go()).await;
+            return Err(error);
+        }
+        // A commit that fails with its predecessor ends the transaction, rerun point and all.
+        if self.state().attempt.midway.is_some() && self.state().attempt.premises.is_following {
+            self.leave_chains().await?;
+        }
+        let leaves_locks = self.state().leaves_locks();
+        self.send_commit(self.take_commit(), leaves_locks).await
+    }
+
+    /// Like [`Self::commit`], for a load that has made its own writes and claims, which spares
+    /// them the buffer. The transaction must have written nothing else.
+    pub async fn commit_load(&self, writes: Vec<Write>, required: Vec<RowKey>) -> Result<()> {
+        assert_eq!(self.written_bytes(), 0);
+        let leaves_locks = !required.is_empty() || self.state().leaves_locks();
+        let commit = Commit { writes, required, ..Commit::default() };
+        self.send_commit(Ok(Some(commit)), leaves_locks).await
+    }
+
+    async fn send_commit(&self, commit: Result<Option<Commit>>, leaves_locks: bool) -> Result<()> {
+        let outcome = match commit {
+            Ok(Some(commit)) => match self.request(Request::Commit(commit)).await {
+                Ok(Reply::Refused) => self.check_schema().and(Err(EngineError::Rerun)),
+                outcome => outcome,
+            },
+            Ok(None) => Ok(Reply::Committed),
+            Err(error) => Err(error),
+        };
+        if outcome == Ok(Reply::Committed) {
+            self.state().attempt.staging = Staging::None;
+        }
+        if outcome == Ok(Reply::Committed) || !self.may_resume() {
+            if leaves_locks || outcome != Ok(Reply::Committed) {
+                Box::pin(self.await_releases()).await;
+            }
+            self.rollback();
+        }
+        match outcome? {
+            Reply::Committed => Ok(()),
+            reply => unreachable!("{reply:?} to a commit"),
+        }
+    }
+
+    /// `None` if the transaction only read. That is serializable at its snapshot, since every
+    /// writer is serializable at its commit.
+    fn take_commit(&self) -> Result<Option<Commit>> {
+        let mut state = self.usable_state()?;
+        self.end_staging(&mut state)?;
+        state.buffer.check_size()?;
+        // Only the engine can tell whether locks have lasted through to the end.
+        let holds_locks = state.buffer.slots().iter().any(|slot| slot.mode.is_some());
+        let is_tentative =
+            state.attempt.midway.is_some() && !state.attempt.premises.slots.is_empty();
+        let (mut writes, required) = match is_tentative {
+            true => state.buffer.clone().into_commit(),
+            false => std::mem::take(&mut state.buffer).into_commit(),
+        };
+        writes.extend(state.spill.as_ref().map(|spill| spill.outcome()));
+        if writes.is_empty()
+            && required.is_empty()
+            && !holds_locks
+            && !state.table_locks.has_closed()
+        {
+            return Ok(None);
+        }
+        let ranges = std::mem::take(&mut state.reads).into_ranges();
+        let snapshot = state.snapshot.filter(|_| !ranges.is_empty() && !writes.is_empty());
+        let reads = snapshot.map(|snapshot| ReadSet { snapshot, ranges });
+        let schema =
+            state.attempt.premises.schema.filter(|_| !planted!(sql_definitions_not_checked));
+        let may_pass_on = state.increments != Increments::Locked;
+        Ok(Some(Commit {
+            writes,
+            required,
+            reads,
+            is_tentative,
+            may_pass_on,
+            schema,
+            is_history: false,
+        }))
+    }
+
+    /// [`Self::rollback`], for a client that will be told. When this returns, no one finds any of the
+    /// transaction's locks taken.
+    pub async fn let_go(&self) {
+        if self.has_spilled() {
+            Box::pin(self.dismiss_locker()).await;
+        }
+        let may_hold_locks = self.has_closed_table_lock()
+            || self.has_spilled()
+            || self.state().buffer.slots().iter().any(|slot| slot.may_be_held());
+        if may_hold_locks && !self.is_rehearsing() {
+            Box::pin(self.await_releases()).await;
+        }
+        self.rollback();
+    }
+
+    /// Nothing can go wrong any more, and no interrupt stops this.
+    pub(super) async fn await_releases(&self) {
+        if !self.state().ended {
+            let Shared { engine, id, .. } = &*self.0;
+            engine.submit(*id, Request::LetGo);
+            _ = poll_fn(|context| engine.poll_reply(*id, context)).await;
+        }
+    }
+
+    /// Ends the transaction now, whatever handles are left. Their calls fail from here on.
+    pub fn rollback(&self) {
+        self.give_back_spare_values();
+        let mut state = self.state();
+        if !std::mem::replace(&mut state.ended, true) {
+            state.failure.get_or_insert(EngineError::Cancelled);
+            (state.buffer, state.attempt.midway, state.spill) = Default::default();
+            self.0.engine.end(self.0.id);
+        }
+    }
+}
+
+impl State {
+    /// Whether its commit frees a key that another would not first read, and so wait for its install.
+    fn leaves_locks(&self) -> bool {
+        let is_only_locked = |slot: &Slot| {
+            slot.newest().is_none() && (slot.mode.is_some() || slot.premise.is_some())
+        };
+        // The head of a queue takes such a row for one that is going.
+        let is_put_back = |slot: &Slot| {
+            slot.mode == Some(LockMode::Delete)
+                && matches!(slot.newest(), Some((_, Change::Put(_))))
+        };
+        self.has_taken || self.buffer.slots().iter().any(|it| is_only_locked(it) || is_put_back(it))
+    }
+}

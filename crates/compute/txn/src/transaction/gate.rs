@@ -1,0 +1,245 @@
+//! The one way in and the one way out of an attempt.
+//!
+//! An attempt's writes and output can be taken back, so those are free. What it *learns* must be what it would
+//! have learnt with all its locks in hand, and what it does beyond that it must do only once.
+//!
+//! **Invariant.** Whatever SQL learns has passed [`Transaction::observe`], which adds a premise or first verifies
+//! those that it could outrun. Whatever can't be undone has passed [`Transaction::make_final`], which verifies them
+//! all and ends the attempt.
+//!
+//! Few callers need think of either. Each request observes unless it is listed in `requests.rs`, and so does
+//! whoever asks for the engine. A separate transaction makes the attempt final. Where such a call can't wait, the
+//! attempt fails and runs again without premises. So a case that no one has thought of is slow, and not wrong.
+
+use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
+
+use tidepool_base::{mark, planted};
+
+use super::locks::Sequel;
+use super::{Result, Shared, Transaction};
+use crate::{EngineError, Request};
+
+/// What SQL is about to learn from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    /// The client, which may have seen others commit.
+    Client,
+    /// The catalog: names, privileges and the bodies of functions.
+    Definitions,
+    /// Rows that others may write. A program may lock one row in order to read others safely.
+    Rows,
+    /// The time of day. Under a row's lock it must be later than what the row's earlier holders saw.
+    Clock,
+    /// The time at which the running statement started.
+    StatementTime,
+    /// Anything that is read with no request of this transaction's, such as a system view.
+    Outside,
+    /// Anything from here on, the waits themselves included. So no premise is added after this.
+    Anything,
+}
+
+/// What must come before a source is observed.
+enum Prerequisite {
+    None,
+    /// The premises about rows become locks.
+    Locks,
+    /// And its predecessors have committed.
+    Verification,
+    /// It is too late for either.
+    Rerun,
+}
+
+/// Shows that no attempt is open: all that the connection has done so far is right, and will not be done again.
+/// It is good until the next rerun point, so don't keep it past the statement.
+pub struct Verified(());
+
+/// A connection's, which its transactions share. So whoever makes one of those final need not tell the connection.
+#[derive(Default)]
+pub struct Gate {
+    can_rerun: Cell<bool>,
+    /// The last that it has admitted.
+    transaction: RefCell<Weak<Shared>>,
+}
+
+impl Gate {
+    pub fn admit(self: &Rc<Gate>, transaction: &Transaction) {
+        transaction.state().attempt.gate = Some(self.clone());
+        self.transaction.replace(Rc::downgrade(&transaction.0));
+    }
+
+    /// For the connection, when it sets a rerun point and when its transaction ends.
+    pub fn set_can_rerun(&self, can_rerun: bool) {
+        self.can_rerun.set(can_rerun);
+    }
+
+    pub fn can_rerun(&self) -> bool {
+        self.can_rerun.get()
+    }
+
+    /// [`Transaction::observe_now`], for code that has no transaction at hand.
+    pub fn observe_now(&self, source: Source) {
+        if let Some(shared) = self.transaction.borrow().upgrade() {
+            Transaction(shared).observe_now(source);
+        }
+    }
+
+    /// [`Transaction::make_final`], for a connection that may have none.
+    pub async fn make_final(&self, transaction: Option<&Transaction>) -> Result<Verified> {
+        if let Some(transaction) = transaction {
+            transaction.make_final().await?;
+        }
+        self.can_rerun.set(false);
+        Ok(Verified(()))
+    }
+}
+
+impl Transaction {
+    /// The way in.
+    #[inline]
+    pub async fn observe(&self, source: Source) -> Result<()> {
+        match self.prerequisite(source) {
+            Prerequisite::None => drop(self.usable_state()?),
+            Prerequisite::Locks => Box::pin(self.lock_premises(Sequel::Read)).await?,
+            Prerequisite::Verification => Box::pin(self.verify()).await?,
+            Prerequisite::Rerun => return Err(self.fail(EngineError::Rerun)),
+        }
+        if source == Source::Anything {
+            self.state().attempt.is_speculating = false;
+        }
+        Ok(())
+    }
+
+    /// The way in for code that can't wait. If it would have to, every later call fails, and the caller's results
+    /// go with the attempt.
+    #[inline]
+    pub fn observe_now(&self, source: Source) {
+        if !matches!(self.prerequisite(source), Prerequisite::None) {
+            mark!(observation_cannot_wait);
+            self.fail(EngineError::Rerun);
+        }
+    }
+
+    /// The way out: it comes before anything that a rollback would not undo, and before any output is sent.
+    pub async fn make_final(&self) -> Result<Verified> {
+        self.discard_draws();
+        if self.is_in_attempt() {
+            self.observe(Source::Anything).await?;
+            self.close_gate();
+        }
+        Ok(Verified(()))
+    }
+
+    /// The way out for code that can't wait.
+    pub fn make_final_now(&self) -> Result<Verified> {
+        self.discard_draws();
+        if self.is_in_attempt() {
+            self.observe_now(Source::Anything);
+            drop(self.usable_state()?);
+            self.close_gate();
+        }
+        Ok(Verified(()))
+    }
+
+    /// Call this when the time of one of the client's statements is taken.
+    pub fn start_statement(&self) {
+        self.give_back_spare_values();
+        let attempt = &mut self.state().attempt;
+        attempt.premises.is_statement_early = attempt.is_unverified();
+    }
+
+    fn is_in_attempt(&self) -> bool {
+        let attempt = &self.state().attempt;
+        attempt.is_speculating || attempt.gate.as_ref().is_some_and(|gate| gate.can_rerun())
+    }
+
+    fn close_gate(&self) {
+        self.end_attempt();
+        self.state().attempt.gate.iter().for_each(|gate| gate.set_can_rerun(false));
+    }
+
+    /// The whole rule of the way in. It also adds whatever premise lets the source go ahead.
+    #[inline]
+    fn prerequisite(&self, source: Source) -> Prerequisite {
+        if matches!(source, Source::Client | Source::Outside) {
+            self.discard_draws();
+        }
+        let state = &mut *self.state();
+        let (attempt, has_slots) = (&state.attempt, !state.attempt.premises.slots.is_empty());
+        match source {
+            Source::Client => Prerequisite::None,
+            Source::Definitions => {
+                if attempt.premises.schema.is_none() && attempt.is_unverified() {
+                    state.attempt.premises.schema = Some(self.0.engine.schema_version());
+                }
+                Prerequisite::None
+            }
+            Source::Rows if has_slots => Prerequisite::Locks,
+            Source::Clock | Source::Outside => {
+                match attempt.is_ahead_of_locks() || has_slots && !state.leave_inserts_behind() {
+                    true => Prerequisite::Verification,
+                    false => Prerequisite::None,
+                }
+            }
+            Source::StatementTime if attempt.premises.is_statement_early => Prerequisite::Rerun,
+            Source::Anything if attempt.is_unverified() || attempt.premises.is_in_chain() => {
+                match planted!(sql_rehearsal_answers) && attempt.staging.is_rehearsal() {
+                    true => Prerequisite::None,
+                    false => Prerequisite::Verification,
+                }
+            }
+            Source::Rows | Source::StatementTime | Source::Anything => Prerequisite::None,
+        }
+    }
+
+    /// Turns all premises into locks, and waits for all predecessors.
+    pub(super) async fn verify(&self) -> Result<()> {
+        if self.state().attempt.staging.is_staged() {
+            return Err(self.fail(EngineError::Rerun));
+        }
+        self.lock_premises(Sequel::Unknown).await?;
+        self.leave_chains().await?;
+        self.state().attempt.premises.since = None;
+        Ok(())
+    }
+
+    /// Takes the locks that the premises about rows stand for, in the order of their statements, with one request.
+    async fn lock_premises(&self, sequel: Sequel) -> Result<()> {
+        if self.usable_state()?.attempt.premises.slots.is_empty()
+            || self.lock_assumed(sequel).await?
+        {
+            return Ok(());
+        }
+        Err(self.fail(EngineError::Rerun))
+    }
+
+    pub(super) async fn leave_chains(&self) -> Result<()> {
+        if self.state().attempt.premises.is_in_chain() {
+            Box::pin(self.request(Request::LeaveChains)).await?;
+            {
+                let premises = &mut self.state().attempt.premises;
+                (premises.is_following, premises.has_forecast, premises.has_promised) =
+                    Default::default();
+            }
+            self.check_schema()?;
+        }
+        Ok(())
+    }
+
+    /// Comes after each wait for what was taken for granted. PostgreSQL would have read the definitions only now.
+    pub(super) fn check_schema(&self) -> Result<()> {
+        let state = &mut *self.state();
+        let (attempt, version) = (&mut state.attempt, || self.0.engine.schema_version());
+        let known = attempt.premises.schema;
+        if known.is_some_and(|known| known != version()) && !planted!(sql_definitions_not_checked) {
+            mark!(definitions_change_before_a_lock);
+            return Err(*state.failure.get_or_insert(EngineError::DefinitionsChanged));
+        }
+        // Its followers go ahead of its own later waits, and fail with it.
+        attempt.premises.schema = match attempt.premises.has_forecast {
+            true => known.or_else(|| Some(version())),
+            false => known.filter(|_| attempt.is_unverified()),
+        };
+        Ok(())
+    }
+}

@@ -1,0 +1,69 @@
+//! The table locks that a transaction holds. No rollback gives one back, which only makes others wait longer.
+
+use smallvec::SmallVec;
+
+use super::{Result, Source, Transaction};
+use crate::{Reply, Request, SchemaVersion, TableLock, TableLockMode};
+
+#[derive(Default)]
+pub(super) struct TableLocks(SmallVec<[(TableLock, TableLockMode); 4]>);
+
+impl TableLocks {
+    pub fn has_closed(&self) -> bool {
+        self.0.iter().any(|(_, mode)| *mode == TableLockMode::Exclusive)
+    }
+}
+
+impl Transaction {
+    /// Holds a table lock in shared mode until the transaction ends. Costs no message unless the table lock
+    /// is closed.
+    pub async fn enter(&self, table_lock: TableLock) -> Result<SchemaVersion> {
+        match self.try_enter(table_lock)? {
+            Some(version) => Ok(version),
+            None => Box::pin(self.hold_table_lock(table_lock, TableLockMode::Shared, true)).await,
+        }
+    }
+
+    /// [`Self::enter`], if that needs no request.
+    pub fn try_enter(&self, table_lock: TableLock) -> Result<Option<SchemaVersion>> {
+        let mut state = self.usable_state()?;
+        if state.table_locks.0.iter().any(|(held, _)| *held == table_lock) {
+            return Ok(Some(self.0.engine.schema_version()));
+        }
+        let version = self.0.engine.try_enter(self.0.id, table_lock);
+        if version.is_some() {
+            state.table_locks.0.push((table_lock, TableLockMode::Shared));
+        }
+        Ok(version)
+    }
+
+    /// Holds a table lock until the transaction ends, also past a rollback to a savepoint.
+    pub async fn hold_table_lock(
+        &self,
+        table_lock: TableLock,
+        mode: TableLockMode,
+        wait: bool,
+    ) -> Result<SchemaVersion> {
+        if mode == TableLockMode::Exclusive {
+            self.observe(Source::Anything).await?;
+        }
+        let suffices = |held: &(TableLock, TableLockMode)| {
+            held.0 == table_lock && (held.1 == mode || held.1 == TableLockMode::Exclusive)
+        };
+        if self.usable_state()?.table_locks.0.iter().any(suffices) {
+            return Ok(self.0.engine.schema_version());
+        }
+        match self.request(Request::TableLock { table_lock, mode, wait }).await? {
+            Reply::Entered(version) => {
+                self.state().table_locks.0.push((table_lock, mode));
+                Ok(version)
+            }
+            reply => unreachable!("{reply:?} to a table_lock"),
+        }
+    }
+
+    /// Whether this transaction has closed any table lock, and so may have changed the schema.
+    pub fn has_closed_table_lock(&self) -> bool {
+        self.state().table_locks.has_closed()
+    }
+}

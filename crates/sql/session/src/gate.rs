@@ -1,0 +1,170 @@
+//! A session's attempts: where one begins, how it is made final, and what happens if a premise was wrong.
+//!
+//! A *rerun point* is a moment to which all of the session can be brought back (`restore.rs`). It stands until
+//! anything is made final or a transaction ends. Meanwhile the transaction may speculate.
+
+use std::pin::pin;
+use std::rc::Rc;
+
+use tidepool_base::{mark, planted};
+use tidepool_txn::{EngineError, Gate, Source, Transaction, Verified};
+use tidepool_types::{Result, SqlError};
+
+use crate::Session;
+use crate::attempt::{Attempt, is_fatal};
+use crate::block::Phase;
+use crate::restore::Restore;
+
+/// What the connection must do about an error.
+#[derive(Debug)]
+pub enum Failure {
+    /// The output since the rerun point has been taken back. Feed the input since then again.
+    Rerun,
+    /// Report it and go on.
+    Error(SqlError),
+    /// Report it and hang up.
+    Fatal(SqlError),
+}
+
+/// For [`tidepool_types::Context::on_clock`].
+pub(crate) fn clock_hook(gate: &Rc<Gate>) -> Rc<dyn Fn(bool)> {
+    let gate = gate.clone();
+    Rc::new(move |is_now| {
+        gate.observe_now(if is_now { Source::Clock } else { Source::StatementTime })
+    })
+}
+
+impl Session {
+    /// Moves the rerun point to this moment, if the session could start over from here. Says so.
+    pub fn rerun_point(&mut self) -> bool {
+        let is_midway = self.transaction.is_some();
+        if !self.can_rerun() {
+            self.end_attempt();
+        } else if is_midway {
+            return false;
+        }
+        if !self.can_mark(is_midway) {
+            return false;
+        }
+        self.count_samples();
+        let rerun_point = self.mark();
+        self.attempt.set_rerun_point(rerun_point);
+        self.gate.set_can_rerun(true);
+        true
+    }
+
+    /// Whether the rerun point stands, so that the input since then must be kept.
+    pub fn can_rerun(&self) -> bool {
+        self.gate.can_rerun()
+    }
+
+    /// Whether it pays to hold output back while there is more input.
+    pub fn is_speculating(&self) -> bool {
+        self.transaction.as_ref().is_some_and(match self.attempt.is_midway() {
+            true => Transaction::is_unverified,
+            false => Transaction::is_speculating,
+        })
+    }
+
+    /// Makes sure that the output so far is right. Only that allows any to be sent.
+    pub async fn verify(&mut self) -> Result<Verified> {
+        if planted!(sql_answer_before_verifying) && self.is_speculating() {
+            return Ok(Gate::default().make_final(None).await?);
+        }
+        let is_unverified = self.transaction.as_ref().is_some_and(Transaction::is_unverified);
+        let began = is_unverified.then(crate::clock::now);
+        let outcome = self.alarm.clone().watch(pin!(self.make_final())).await;
+        let verified = outcome.inspect_err(|_| self.attempt.has_failed_late = true)?;
+        began.into_iter().for_each(|began| self.samples.extend(began, 0));
+        self.count_final_samples();
+        Ok(verified)
+    }
+
+    /// Call this after each statement. `commits` says that [`Self::sync`] comes next.
+    ///
+    /// The wait for a lock that was assumed must count against its own statement's timeout. So under a
+    /// timeout only the first statement after the rerun point speculates. Its premises are verified here,
+    /// unless its time also covers the commit.
+    pub async fn end_statement(&mut self, commits: bool) -> Result<()> {
+        if self.settings.statement_timeout.is_some()
+            && !(commits && self.block.phase == Phase::Implicit)
+            && let Some(transaction) = &self.transaction
+            && (transaction.is_speculating() || transaction.is_unverified())
+        {
+            self.alarm.watch(Box::pin(transaction.observe(Source::Anything)).as_mut()).await?;
+        }
+        Ok(())
+    }
+
+    /// The way out, within a statement: see [`Transaction::make_final`].
+    pub(crate) async fn make_final(&mut self) -> Result<Verified> {
+        let verified = self.gate.make_final(self.transaction.as_ref()).await?;
+        self.end_attempt();
+        Ok(verified)
+    }
+
+    pub(crate) fn end_attempt(&mut self) {
+        if self.attempt.rerun_point.is_some() {
+            self.gate.set_can_rerun(false);
+            self.unmark();
+            self.attempt = Attempt::default();
+            self.alarm.has_waited.set(false);
+        }
+    }
+
+    /// For a connection that ends. What an open attempt has said is not to be believed.
+    pub fn retract_attempt(&self) {
+        if let Some(rerun_point) = self.attempt.rerun_point.as_ref().filter(|_| self.can_rerun()) {
+            self.client.retract_to(rerun_point.client);
+        }
+    }
+
+    /// Deals with the error of any other method.
+    pub async fn fail(&mut self, error: SqlError) -> Failure {
+        let error = self.vouch_for_error(error);
+        if is_fatal(self.transaction.as_ref(), &error) {
+            self.abort();
+            return Failure::Fatal(error);
+        }
+        if self.wants_rerun(&error) {
+            self.return_to_rerun_point(&error).await;
+            return Failure::Rerun;
+        }
+        self.audit_denial(&error);
+        let error = self.block.qualify(error);
+        self.end_attempt();
+        self.enter_failure().await;
+        self.alarm.interrupt.clear();
+        Failure::Error(error)
+    }
+
+    pub(crate) fn wants_rerun(&self, error: &SqlError) -> bool {
+        self.can_rerun() && self.attempt.wants_rerun(self.transaction.as_ref(), &self.block, error)
+    }
+
+    async fn return_to_rerun_point(&mut self, cause: &SqlError) {
+        let (transaction, layers) = (self.transaction.clone(), self.settings.layers.clone());
+        mark!(rerun_in_midway, self.attempt.is_midway());
+        self.attempt.count_failure(transaction.as_ref(), &self.block, cause);
+        let interruption = self.alarm.interrupt.check().err();
+        self.attempt.choose_deadline(interruption == Some(EngineError::StatementTimeout));
+        // Only waiting again tells which statement, or which EXCEPTION block, the timeout is for.
+        if interruption == Some(EngineError::LockTimeout) {
+            self.alarm.interrupt.clear();
+            self.alarm.has_waited.set(true);
+        }
+        self.attempt.rehearsed_at = self.attempt.script().map(|_| self.context.transaction_time);
+
+        let rerun_point = self.attempt.rerun_point.take().expect("it can run again");
+        self.restore(&rerun_point).await;
+        self.attempt.rerun_point = Some(rerun_point);
+
+        if !self.settings.layers.is_copy_of(&layers) {
+            self.apply_settings();
+        }
+        if let Some(ended) = transaction.filter(|_| self.transaction.is_none()) {
+            self.attempt.awaited.extend(ended.take_awaited());
+            self.catalog.clean_up_after(&ended);
+        }
+    }
+}
