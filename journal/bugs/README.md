@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 417: 383 fixed, 9 refused, 14 left, 11 no bug.
+Of 418: 384 fixed, 9 refused, 14 left, 11 no bug.
 
 ## backups
 
@@ -100,6 +100,7 @@ Of 417: 383 fixed, 9 refused, 14 left, 11 no bug.
 | promise | [A transaction that had committed was answered with 57P01, if its session then lost an advisory lock](commit-reported-as-lost-advisory-locks.md) | fixed |
 | promise | [An INSERT draws for its later rows before it waits for an earlier one](insert-draws-for-rows-ahead.md) | left |
 | promise | [A listener on a node that was cut off stayed connected](listener-outlives-its-node.md) | fixed |
+| promise | [A function's own `lock_timeout` did not hold for its waits](lock-timeout-of-a-function-is-outrun.md) | fixed |
 | promise | [The wait for an assumed lock counted against a later statement's timeout](lock-wait-counts-against-a-later-statement.md) | fixed |
 | promise | [Notifications about a hot row came out of commit order](notifications-out-of-order.md) | fixed |
 | promise | [A READ COMMITTED transaction got 40001 for a promise that it could not keep](promise-outlives-speculation.md) | fixed |

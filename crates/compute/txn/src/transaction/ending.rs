@@ -2,7 +2,7 @@
 
 use std::future::poll_fn;
 
-use tidepool_base::{Change, planted};
+use tidepool_base::Change;
 
 use super::buffer::Slot;
 use super::rehearsal::Staging;
@@ -86,8 +86,7 @@ impl Transaction {
         let ranges = std::mem::take(&mut state.reads).into_ranges();
         let snapshot = state.snapshot.filter(|_| !ranges.is_empty() && !writes.is_empty());
         let reads = snapshot.map(|snapshot| ReadSet { snapshot, ranges });
-        let schema =
-            state.attempt.premises.schema.filter(|_| !planted!(sql_definitions_not_checked));
+        let schema = state.attempt.premises.schema;
         let may_pass_on = state.increments != Increments::Locked;
         Ok(Some(Commit {
             writes,

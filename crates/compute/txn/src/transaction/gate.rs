@@ -168,12 +168,7 @@ impl Transaction {
         let (attempt, has_slots) = (&state.attempt, !state.attempt.premises.slots.is_empty());
         match source {
             Source::Client => Prerequisite::None,
-            Source::Definitions => {
-                if attempt.premises.schema.is_none() && attempt.is_unverified() {
-                    state.attempt.premises.schema = Some(self.0.engine.schema_version());
-                }
-                Prerequisite::None
-            }
+            Source::Definitions => Prerequisite::None,
             Source::Rows if has_slots => Prerequisite::Locks,
             Source::Clock | Source::Outside => {
                 match attempt.is_ahead_of_locks() || has_slots && !state.leave_inserts_behind() {
@@ -231,15 +226,10 @@ impl Transaction {
         let state = &mut *self.state();
         let (attempt, version) = (&mut state.attempt, || self.0.engine.schema_version());
         let known = attempt.premises.schema;
-        if known.is_some_and(|known| known != version()) && !planted!(sql_definitions_not_checked) {
+        if known.is_some_and(|known| known != version()) {
             mark!(definitions_change_before_a_lock);
             return Err(*state.failure.get_or_insert(EngineError::DefinitionsChanged));
         }
-        // Its followers go ahead of its own later waits, and fail with it.
-        attempt.premises.schema = match attempt.premises.has_forecast {
-            true => known.or_else(|| Some(version())),
-            false => known.filter(|_| attempt.is_unverified()),
-        };
         Ok(())
     }
 }
