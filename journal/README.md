@@ -75,6 +75,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 
 - [Where the CPU goes, and what did not save any](where-the-cpu-goes.md)
 - [Building with a recorded profile](profile-guided-builds.md)
+- [One benchmark runner](one-benchmark-runner.md), and [the figures of the first release](figures-of-the-first-release.md)
 - [What the protocol and the session cost](protocol-cost.md)
 - [Links between processes](links.md)
 - [A relay for small frames](relay.md)

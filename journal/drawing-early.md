@@ -28,7 +28,7 @@ build, one run of 6 s each).
 **What it costs.** A value that is not kept is given back, but leaves a gap if another has been drawn since. PostgreSQL leaves gaps only for
 transactions that fail. So a shard draws early only while it has three transactions open, and wastes at most one draw in 16.
 
-**Result.** 79 to 81% of the throughput with `CACHE 1000`, and 66% in a run that the host disturbed ([the figures](../docs/benchmarks.md#payday)).
+**Result.** 79 to 81% of the throughput with `CACHE 1000`, and 66% in a run that the host disturbed ([the figures](figures-of-the-first-release.md#payday)).
 
 **The simulator does not guard this.** It missed the planted bug `sql-early-draw-always-kept` in 600 seeds. Only the scripted scenarios
 (`compute/node/tests/scenarios/early_draws.rs`) and a cluster test check the rule.

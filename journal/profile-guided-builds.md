@@ -11,7 +11,7 @@ one change can do much about that, but a compiler that knows which paths are tak
 | Without | 135,400; 141,000 | 83 + 38; 80 + 38 |
 | With | 159,900; 129,100 (while the host took cores away) | 63 + 37; 70 + 47 |
 
-**How it ships.** `cargo build --release` must make the fast binary, with no second step.
+**How it first shipped** ([since replaced](#a-fresh-profile-for-each-package)). `cargo build --release` must make the fast binary, with no second step.
 
 | Option | Verdict |
 |---|---|
@@ -26,6 +26,36 @@ that hash with the package's name and version.
 **What it costs.** 4.5 MB in the repository for each recording, and a longer release build, since each crate is one
 unit. Code that the training never ran is left out of the profile, and so is compiled as before, not as cold. The
 training (`scripts/record-profile`) has every style of transfer, reads, loads and reports.
+
+## A fresh profile for each package
+
+**The choice above was wrong.** The profile was 197 commits old before anyone noticed, the wrapper hid the warnings, and its one unit for
+each crate made a first build take 7.5 minutes. So the script that was rejected is now `scripts/package`. It took 457 s on 32 cores, with a plain
+build beside its first part: 158 to build, 168 to run 21 cases, and 131 to build again. Debian's `llvm-22` has the `llvm-profdata` for Rust 1.95.
+
+24 nodes, 200,000 accounts, 3 s, in turn. A cell has transfers a second, and the nodes' µs in user + kernel mode. `parts` is not in the training.
+
+| | `orm`, 96 clients | `parts`, 192 clients |
+|---|---|---|
+| Plain | 14,484 (685 + 668); 9,028 (798 + 939) while the host kept 15% | 34,290 (329 + 267); 32,698 (345 + 277) |
+| Packaged | 17,510 (399 + 650); 18,455 (387 + 627); 5,678 (518 + 1,391) while the host kept 31% | 36,119 (230 + 295); 39,318 (223 + 281) |
+| Plain, `incremental = true` | 14,604 (705 + 646); 14,088 (737 + 668) | |
+
+So it saves about 42% of user time on what it was trained on, and 33% on another spelling of a transfer. That is more than the 10 to 23% of earlier runs
+with fewer nodes. Our guess is that 24 processes on shared cores miss the instruction cache more.
+
+**Build times,** on 32 cores, one run each:
+
+| | From nothing | After a change to `query`; to `session` | Size |
+|---|---|---|---|
+| Without the profile and the wrapper | 154 s | | 345 MiB |
+| **And without line tables** (chosen) | 136 s | 102 s; 75 s | 83 MiB |
+| And `incremental = true` | | 69 s | |
+
+**A rebuild in one minute is missed.** The critical path is `query` (11 s until the next crate can start), `ddl` (8), `session` (6), `server` (30) and the
+program (45), whose last 30 s are ThinLTO on all cores. Incremental builds shorten the crates, but cost 3 and 8% of user time, so they are not the default;
+`CARGO_PROFILE_RELEASE_INCREMENTAL=true` is there for whoever iterates. We had guessed that duplicate libraries mattered. They don't: only `pg_query` is on the
+path, so they were left alone. Not tried: more units for `server`, and fewer instances of generic code, which is what would shorten ThinLTO.
 
 ## Fewer futures for a statement
 

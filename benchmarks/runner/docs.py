@@ -19,7 +19,7 @@ def conditions(results: list[Result]) -> str:
     ours, theirs = ([it for it in results if it.is_postgres == side] for side in (False, True))
     builds = (BUILDS.get(build, f"a build named `{build}`") for build in all_of("build", ours))
     seconds = sorted({it.settings["seconds"] for it in results if not it.is_batch() and "seconds" in it.settings})
-    stolen = max((step.stolen for it in results for step in it.steps), default=0)
+    stolen = max(it.best().stolen for it in results)
     facts = {
         "Measured": " and ".join(all_of("date")),
         "Machine": f"{' or '.join(all_of('cores'))} cores of {' or '.join(all_of('processor'))}",
@@ -28,7 +28,7 @@ def conditions(results: list[Result]) -> str:
         "Each count of clients ran for": " or ".join(seconds) + " s" * bool(seconds),
         "TLS": " or ".join("on" if it == "True" else "off" for it in all_of("tls")),
         "Added round trip": " or ".join(f"{it} µs" for it in all_of("round_trip_us") if it != "0"),
-        "Time kept by the machine's host": f"at most {stolen:.1%} of a run",
+        "Time kept by the machine's host": f"at most {stolen:.1%} of a run that is shown",
     }
     return "\n".join(f"- {name}: {fact}." for name, fact in facts.items() if fact)
 

@@ -84,16 +84,16 @@ def new_series() -> Series:
 def scores(results: list[Result]) -> Picture:
     picture = Picture("Transactions a second: tidepool's worst run, and PostgreSQL's best")
     runs = tables.group(result for result in results if not result.is_batch())
-    bars = {key: (max if its[0].is_postgres else min)(it.score() for it in its) for key, its in runs.items()}
-    servers, longest = list(dict.fromkeys(server for _, server in bars)), max([1, *bars.values()])
+    sound = {key: its for key, its in runs.items() if not any(it.failures() for it in its)}
+    bars = {key: (max if its[0].is_postgres else min)(its, key=Result.score) for key, its in sound.items()}
+    servers = list(dict.fromkeys(server for _, server in bars))
+    longest = max([1, *(run.best().tps for run in bars.values())])
     for case in dict.fromkeys(case for case, _ in bars):
         picture.height += 8
         for number, server in enumerate(it for it in servers if (case, it) in bars):
-            length, colour = (
-                (WIDTH - 150 - 180) * bars[case, server] / longest,
-                COLOURS[servers.index(server) % len(COLOURS)],
-            )
-            picture.bar("" if number else case, length, f"{bars[case, server]:,.0f} {server}", colour)
+            run, colour = bars[case, server], COLOURS[servers.index(server) % len(COLOURS)]
+            words = f"{run.best().tps:,.0f} {server}" + ", p99 over the limit" * (not run.is_in_time(run.best()))
+            picture.bar("" if number else case, (WIDTH - 450) * run.best().tps / longest, words, colour)
     return picture
 
 

@@ -36,10 +36,11 @@ class Step:
         return sum(value for (role, key), value in parts if key == name and (not roles or role in roles))
 
     def cpu_us(self, *roles: str) -> float:
-        return self.cost("user_us", *roles) + self.cost("kernel_us", *roles)
+        """An abridged result has only the sum. So it is with frames."""
+        return sum(self.cost(name, *roles) for name in ("user_us", "kernel_us", "cpu_us"))
 
     def frames(self) -> float:
-        return self.cost("peer_sent_frames", "nodes") + self.cost("sibling_frames", "nodes")
+        return sum(self.cost(name, "nodes") for name in ("peer_sent_frames", "sibling_frames", "frames"))
 
 
 @dataclass

@@ -33,7 +33,7 @@ def rates(results: list[Result]) -> str:
         theirs = runs.get((case, baseline(results)), ours)
         best = max(run.score() for run in theirs)
         ratio = f"**{min(run.score() for run in ours) / best:.2f}**" if best and theirs is not ours else ""
-        rows.append([f"`{case}`", server, "; ".join(map(describe_rate, ours)), ratio])
+        rows.append([f"`{case}`", server, "; ".join(map(describe_rate, ours)), ratio.replace("**0.00**", "no score")])
     return table(["Case", "Server", "A second (p99 in ms, clients), for each run", "Ratio"], rows)
 
 
@@ -42,7 +42,8 @@ def describe_rate(run: Result) -> str:
         return "FAILED"
     step = run.best()
     p99 = f"{step.waits_ms['p99']:.1f}" if "p99" in step.waits_ms else "?"
-    return f"{step.tps:,.0f} ({p99}, {step.clients})" + " over the limit" * (not run.is_in_time(step))
+    remarks = ", over the limit" * (not run.is_in_time(step)) + f", host kept {step.stolen:.0%}" * (step.stolen > 0.03)
+    return f"{step.tps:,.0f} ({p99}, {step.clients}){remarks}"
 
 
 def costs(results: list[Result]) -> str:

@@ -32,7 +32,7 @@ broke it, not that it holds: [the known issues](../../docs/known-issues.md) name
 | `status-and-alerts`, `certificates`, `roles-across-nodes` | What the status and the metrics say; who may log in and do what. | Kept. |
 | `upgrade-from-a-crash` | The files of `01ec486` and of `26ad91b` go on, though they lost power under load. | Kept. |
 | the design's target | No wait over 3 s when a node dies at the peak. | Kept for one node: 1.5 s. With four killed in turn it was up to 4.0 s. |
-| the design's target | 150,000 transfers a second at a p99 of 20 ms. | **Not reached** here, as in [the benchmarks](../../docs/benchmarks.md). |
+| the design's target | 150,000 transfers a second at a p99 of 20 ms. | **Not reached** here, as in [the benchmarks](../figures-of-the-first-release.md). |
 | none | SQL gets PostgreSQL's answer or 0A000. | **Broken** by several known issues. This audit found no new one. |
 
 ## Findings

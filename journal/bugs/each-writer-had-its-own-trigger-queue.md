@@ -13,7 +13,7 @@ is done with, and one that fails is made again in its turn.
 Test: `crates/sql/pgwire/tests/scenarios/alone/trigger-queue.txt`. It was played against `01ec486`, and failed
 there. Cost: one more allocation for each statement that writes.
 
-**Measured.** With [the fixes up to `e61b2ee`](../../docs/benchmarks.md#what-the-fixes-for-correctness-cost), payday's medians fell by 8 and 10%,
+**Measured.** With [the fixes up to `e61b2ee`](../figures-of-the-first-release.md#what-the-fixes-for-correctness-cost), payday's medians fell by 8 and 10%,
 `touched` by 17%, `journal` and `journal-hot` by 9%, and `browse` by 14%. This fix is a likely part of that: it rewrote the path of every write and
 every check of a foreign key, so the compiler's recorded profile no longer fits them. The attribution is by reading, not by bisection, and
 other fixes changed hot functions too.

@@ -19,7 +19,7 @@ does not guess about conflicts. A STABLE function takes its caller's snapshot be
 
 **Test.** `together/reads-after-waits.txt`.
 
-**Measured.** With [all the fixes together](../../docs/benchmarks.md#what-the-fixes-for-correctness-cost), the medians of the ledger's `journal`, `journal-hot`
+**Measured.** With [all the fixes together](../figures-of-the-first-release.md#what-the-fixes-for-correctness-cost), the medians of the ledger's `journal`, `journal-hot`
 and `outbox` fell by 26, 20 and 26%, where before this round of fixes they had fallen by 9, 9 and 15%. The runs were noisy, and that may be all of the difference.
 If not, this fix is a likely part: it added a check to each call of a volatile function and before locks and writes, so the compiler's recorded profile no
 longer fits them. We found no new round trip in those styles. The attribution is by reading, not by bisection.

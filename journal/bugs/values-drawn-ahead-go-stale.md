@@ -17,7 +17,7 @@ function of the connection, for a system view, and for `setval`. A guess and a t
 **Cost.** A client that waits for each answer no longer has its id drawn beside its lock. A COPY with a serial column makes about ten
 more round trips for each read from its socket.
 
-**Measured.** With [the fixes up to `e61b2ee`](../../docs/benchmarks.md#what-the-fixes-for-correctness-cost), the median of the ledger's `orm` style
+**Measured.** With [the fixes up to `e61b2ee`](../figures-of-the-first-release.md#what-the-fixes-for-correctness-cost), the median of the ledger's `orm` style
 fell by 15%, from 16,273 to 13,824 transfers a second. Its client locks two rows, waits for each answer, and then draws an id, so this fix is a
 likely part of that. The attribution is by reading, not by bisection, and the compiler's profile was stale too.
 In noisier runs of `5d8ee447`, it fell by 5%.

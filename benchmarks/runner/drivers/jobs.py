@@ -26,7 +26,11 @@ class Jobs(Driver):
     def run(self, job: str) -> Step:
         path = Path(job) if job.endswith(".sql") else None
         work, _, query = source(job).partition("\n-- Result\n")
-        step, window, printed = Step(name=path.stem if path else self.trial.fill(job)), Window(self.trial), []
+        step, window, printed = (
+            Step(name=path.stem if path else self.trial.fill(job).removeprefix("$ ")),
+            Window(self.trial),
+            [],
+        )
         stream = Stream(self.trial, int(self.case.number("clients"))) if self.case.steps("script") else None
         with stream.flowing() if stream else nullcontext():
             with window.open([]) as meter:
