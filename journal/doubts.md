@@ -6,7 +6,6 @@
 
 - A commit waits a second at most for its installs. A split that takes longer could still let SKIP LOCKED
   [pass a free row](bugs/taker-passes-a-row-that-was-put-back.md).
-- A large transaction whose [own lock looks taken](bugs/own-spilled-lock-looks-taken.md) might also queue for it, into a false deadlock.
 - If a failed writer's last batch commits after its note was swept, some rolled-back intents stay. That would waste space, and change no answer.
 - A store that is upgraded on a full disk has no witness file, so a bad sector would end it at each start.
 - A fatal error's last message may keep a process from exiting, if its standard error has stalled.

@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 418: 384 fixed, 9 refused, 14 left, 11 no bug.
+Of 418: 387 fixed, 9 refused, 11 left, 11 no bug.
 
 ## backups
 
@@ -162,7 +162,7 @@ Of 418: 384 fixed, 9 refused, 14 left, 11 no bug.
 | wrong | [A slow batch overwrote later entries of an index](late-batch-corrupts-index.md) | fixed |
 | wrong | [An UPDATE passed over rows that a large transaction had just reloaded](late-marks-hide-reloaded-rows.md) | fixed |
 | wrong | [Locks on wide rows were given back to callers that relied on them](locks-on-wide-rows-were-given-back.md) | fixed |
-| wrong | [A large transaction's NOWAIT fails on a row that it has locked itself](own-spilled-lock-looks-taken.md) | left |
+| wrong | [A large transaction's NOWAIT fails on a row that it has locked itself](own-spilled-lock-looks-taken.md) | fixed |
 | wrong | [SKIP LOCKED passed over the transaction's own rows](own-spilled-row-is-skipped.md) | fixed |
 | wrong | [SKIP LOCKED gave one job to several workers](queue-job-taken-twice.md) | fixed |
 | wrong | [REPEATABLE READ took a write of the same bytes for a sweep](same-bytes-pass-for-a-sweep.md) | fixed |
@@ -173,7 +173,7 @@ Of 418: 384 fixed, 9 refused, 14 left, 11 no bug.
 | stop | [One huge intent made its page unwritable, and stopped all commits](huge-intent-stops-all-commits.md) | fixed |
 | stop | [After a mass delete, counting ten rows took minutes](mass-delete-makes-quadratic-detours.md) | fixed |
 | stop | [A queue of spilling transactions took longer to drain than the simulator allows](queue-of-spilling-transactions-drains-slowly.md) | left |
-| promise | [An INSERT waits for a mere lock on a row that a large transaction has just inserted](insert-waits-for-a-locked-new-row.md) | left |
+| promise | [An INSERT waits for a mere lock on a row that a large transaction has just inserted](insert-waits-for-a-locked-new-row.md) | fixed |
 | promise | [NOWAIT could fail just after a large transaction had rolled back](large-rollback-outlives-its-answer.md) | fixed |
 | promise | [NOWAIT and SKIP LOCKED waited behind a sweep that had no room in its log](nowait-waits-for-a-sweep-without-log-room.md) | fixed |
 | promise | [A transaction got 54000 if it widened rows that it had locked before it spilled](resident-rows-never-spill.md) | fixed |
@@ -329,7 +329,7 @@ Of 418: 384 fixed, 9 refused, 14 left, 11 no bug.
 | wrong | [A STABLE function often took a snapshot of its own, and saw half a transfer](stable-function-takes-its-own-snapshot.md) | fixed |
 | wrong | [An UPDATE or DELETE by key saw the writes of its BEFORE STATEMENT trigger](statement-sees-its-before-trigger.md) | fixed |
 | wrong | [SKIP LOCKED with a LIMIT held the index entries of rows that it skipped, and could deadlock](taker-holds-what-it-skips.md) | fixed |
-| wrong | [SERIALIZABLE forgets what the constraints of an undone write have found](undone-write-is-not-a-read.md) | left |
+| wrong | [SERIALIZABLE forgets what the constraints of an undone write have found](undone-write-is-not-a-read.md) | fixed |
 | wrong | [A statement that named a row by a unique key missed it while its primary key changed](unique-key-loses-a-renumbered-row.md) | fixed |
 | wrong | [An INSERT's subquery saw what was committed while the INSERT waited](upsert-reads-after-its-wait.md) | fixed |
 | stop | [An exclusive advisory lock outlived its release](advisory-lock-is-not-given-back.md) | fixed |

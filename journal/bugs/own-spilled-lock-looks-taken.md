@@ -1,6 +1,6 @@
 # A large transaction's NOWAIT fails on a row that it has locked itself
 
-Area: large-transactions. Kind: wrong. Outcome: left.
+Area: large-transactions. Kind: wrong. Outcome: fixed.
 
 Newly found, by random sharers and writers: 11 of about 600 transactions got 55P03 for rows that they already shared. `26ad91b` has it too.
 
@@ -8,7 +8,7 @@ Newly found, by random sharers and writers: 11 of about 600 transactions got 55P
 intent, or queues there behind a third sharer. The owner then takes the key for busy. By the code, SKIP LOCKED passes over the row in the same
 way, and a plain lock waits its turn in that queue. No lock is lost.
 
-**Why it is left.** The transaction would have to read its own intent first, and take the row from that. It was found after the last change to
-locking that the simulator's long runs could cover.
+**Fix.** A large transaction's lock request names its writer. If the row is that writer's intent, the owner treats the request as a holder's: it goes
+ahead of the queue, and waits for those who will give the key back when they see the intent. A plain lock had queued too, behind writers that were waiting for others.
 
-`tests/known-issues/large-transactions/own_spilled_lock_looks_taken.py` shows it.
+Test: `racing/spilled-lock-again.txt`. Cost: a byte in each lock request, and a look at the row if a large transaction finds a key busy.

@@ -217,8 +217,14 @@ impl LockTable {
         }
         row.has_had_deleter |= want.may_take_row;
         let is_upgrade = || row.is_upgrade(transaction, want);
+        let spilled = if row.is_empty() { None } else { spilled_lock(key, want, leaf) };
+        // Whoever conflicts with that lock has the key only until it has seen the intent.
+        let wait = *wait || spilled.is_some_and(|held| row.blocks_only_by(held, transaction, want));
         // As in PostgreSQL, a foreign key's check doesn't queue behind updates.
-        let has_turn = row.waiters.is_empty() || want.mode == LockMode::KeyShare || is_upgrade();
+        let has_turn = row.waiters.is_empty()
+            || want.mode == LockMode::KeyShare
+            || is_upgrade()
+            || spilled.is_some();
         let absentees = match want.mode == LockMode::Delete && is_upgrade() {
             true => row.waiters.iter().filter(|waiter| waiter.want().lacks_snapshot()).count(),
             false => 0,
@@ -236,7 +242,7 @@ impl LockTable {
         };
         let Some(outcome) = outcome.or_else(|| (!wait).then(busy)) else {
             let key = key.clone();
-            let is_upgrade = row.is_upgrade(transaction, want);
+            let is_upgrade = row.is_upgrade(transaction, want) || spilled.is_some();
             let upgrades = row.waiters.iter().take_while(|waiter| waiter.is_upgrade).count();
             let place = if is_upgrade { upgrades } else { row.place_in_queue(want) };
             if let (Premise::Fetch, Some(deleter)) = (&want.premise, row.waiters.front_mut()) {
@@ -715,6 +721,13 @@ pub fn misses_row(key: &[u8], want: &Want, leaf: &Leaf) -> bool {
     };
     let Some(row) = leaf.newest(key).0 else { return true };
     Terms::of(increment, &row).is_none_or(|terms| !Terms::default().admits(&terms, &row))
+}
+
+/// The lock that the asker's transaction holds on this key by an intent.
+fn spilled_lock(key: &[u8], want: &Want, leaf: &Leaf) -> Option<LockMode> {
+    let writer = want.writer.filter(|_| !matches!(want.premise, Premise::Sweep))?;
+    let intent = tidepool_protocol::intent::Intent::decode(&leaf.newest(key).0?)?;
+    (intent.writer == writer).then_some(intent.mode)
 }
 
 /// Strikes `writer` off the lists of the readers that are `rid_of_it`, and takes out those readers

@@ -361,6 +361,8 @@ pub struct Want {
     pub is_bulk: bool,
     /// The transaction that it writes intents for. Their locks are not in each other's way.
     pub principal: Option<TransactionId>,
+    /// If its transaction spills: whose intents are locks that it holds already.
+    pub writer: Option<tidepool_protocol::intent::WriterId>,
     /// For one that asks again after an eviction, or a wait for another row: only the row that had the key at this time will do.
     pub incumbent_at: Option<Timestamp>,
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tidepool_base::{Key, Row, Timestamp, TransactionId, is_intent, planted};
 use tidepool_btree::Leaf;
-use tidepool_protocol::intent::is_surely_a_row;
+use tidepool_protocol::intent::{is_new_row, is_surely_a_row};
 use tidepool_protocol::{LockMode, LockedRow, Premise};
 
 use crate::chain::{Chain, Tail};
@@ -244,6 +244,12 @@ impl RowLocks {
         })
     }
 
+    /// Whether all who are in a request's way conflict with `held` too.
+    pub fn blocks_only_by(&self, held: LockMode, transaction: TransactionId, want: &Want) -> bool {
+        let mut blockers = self.holders.iter().filter(|holder| holder.blocks(transaction, want));
+        blockers.all(|holder| holder.mode.conflicts_with(held))
+    }
+
     pub fn drop_followers(&mut self, followers: Vec<TransactionId>) {
         if !followers.is_empty() {
             self.remove_holders(|holder| {
@@ -252,13 +258,14 @@ impl RowLocks {
         }
     }
 
-    /// Whether this is an insert of a key whose row its holders have only locked.
+    /// Whether this is an insert of a key whose row its holders have only locked. Of a row that a large
+    /// transaction has inserted, the asker must find out whether that has committed.
     pub fn is_taken(&self, key: &Key, want: &Want, leaf: &Leaf) -> bool {
         matches!(
             want.premise,
             Premise::Absent | Premise::AbsentSince(_) | Premise::FetchUnlessTaken
         ) && self.holders.iter().all(|holder| holder.mode.only_locks())
-            && leaf.newest(key).0.is_some_and(|row| is_surely_a_row(&row))
+            && leaf.newest(key).0.is_some_and(|row| is_surely_a_row(&row) || is_new_row(&row))
     }
 
     pub fn admits(&mut self, terms: &Terms, row: &[u8]) -> bool {

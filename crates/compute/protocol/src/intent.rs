@@ -27,10 +27,18 @@ const MODES: [LockMode; 5] = [
 ];
 
 /// Names a big transaction for ever. It is a tree id that is never used as one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
 pub struct WriterId(pub u64);
 
 impl WriterId {
+    /// The inverse of [`Self::outcome_key`].
+    pub fn of_outcome_key(row: &RowKey) -> Option<WriterId> {
+        let bytes = row.key[..].try_into().ok().filter(|_| row.tree == TreeId::OUTCOMES)?;
+        Some(WriterId(u64::from_be_bytes(bytes)))
+    }
+
     /// The transaction holds this key locked while it lives, and its commit puts a row there.
     pub fn outcome_key(self) -> RowKey {
         RowKey { tree: TreeId::OUTCOMES, key: Key::from(&self.0.to_be_bytes()[..]) }
@@ -160,6 +168,11 @@ pub fn is_surely_a_row(stored: &[u8]) -> bool {
     Intent::decode(stored).is_none_or(|Intent { base, versions, marks, .. }| {
         base.row.is_some() && versions.iter().all(|(_, row)| row.is_some()) && marks.is_empty()
     })
+}
+
+/// Whether what is stored at a key is an intent to insert a row, which is there if its writer has committed.
+pub fn is_new_row(stored: &[u8]) -> bool {
+    Intent::decode(stored).is_some_and(|it| it.base.row.is_none() && !it.versions.is_empty())
 }
 
 fn number(value: u64) -> Field<'static> {

@@ -52,6 +52,7 @@ impl Relock {
                 may_take_row,
                 is_bulk: true,
                 principal: transaction.principal(),
+                writer: None,
                 incumbent_at: None,
             };
             let lock = Action::Lock { key: row.key.clone(), want, wait: false };

@@ -14,6 +14,7 @@ use std::ops::Range;
 
 use tidepool_base::{Increment, Moment, Timestamp, TransactionId, is_intent, planted};
 use tidepool_cache::{Action, Location, Locks, Outcome, Ticket, Want};
+use tidepool_protocol::intent::WriterId;
 use tidepool_protocol::{
     Awaited, Commit, EngineError, KeyLock, LockMode, LockedRow, Premise, Reply, RowKey, TableLock,
     WaitPolicy,
@@ -76,6 +77,7 @@ impl Item {
                 may_take_row: mode == LockMode::Delete,
                 is_bulk: false,
                 principal: None,
+                writer: None,
                 incumbent_at: None,
             },
             since: None,
@@ -353,10 +355,14 @@ impl Transaction {
             WaitPolicy::Sweep => (Premise::Sweep, WaitPolicy::Skip),
             _ => (Premise::Fetch, policy),
         };
-        let writes_intents = self.writes_intents;
+        let (writes_intents, writer) = (self.writes_intents, self.writer);
+        if let ([row], true) = (&rows[..], mode.writes()) {
+            self.writer = writer.or(WriterId::of_outcome_key(row));
+        }
         let items = rows.into_iter().map(|row| {
             let mut item = Item::new(row, mode, premise.clone(), false);
             item.want.may_take_row |= writes_intents;
+            item.want.writer = writer;
             item
         });
         self.acquire(shard, Purpose::Lock, items.collect(), policy);

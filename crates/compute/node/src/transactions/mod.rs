@@ -104,6 +104,8 @@ pub struct Transaction {
     pub companion: Option<TransactionId>,
     /// See [`Request::LockFor`].
     pub writes_intents: bool,
+    /// Whose outcome key it holds, or else the transaction that it locks for does.
+    pub writer: Option<tidepool_protocol::intent::WriterId>,
     /// How many scans have borrowed its snapshots. For a borrower, [`Self::extent`] of its lender.
     pub lent_operations: u64,
     pub cost: Cost,
@@ -135,6 +137,7 @@ impl Transaction {
             closed: Vec::new(),
             companion: None,
             writes_intents: false,
+            writer: None,
             lent_operations: 0,
             cost: Cost::default(),
         }

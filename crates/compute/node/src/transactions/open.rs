@@ -109,8 +109,11 @@ impl Transactions {
             lender.lent_operations += 1;
             lender.extent()
         });
+        let principal = if let Request::LockFor(id) = request { self.get(id.number) } else { None };
+        let writer = principal.and_then(|principal| principal.writer);
         self.with(number, |transaction| {
             transaction.lent_operations += inherited;
+            transaction.writer = transaction.writer.or(writer);
             assert!(transaction.asked_at.is_none() && transaction.reply.is_none());
             transaction.asked_at = Some(now);
             match transaction.failure {

@@ -51,6 +51,8 @@ pub(super) struct Slot {
     committed: Option<LockedRow>,
     /// It was locked without being fetched, on the condition that there is a row.
     pub is_known_present: bool,
+    /// Its lock has been counted as a read of a SERIALIZABLE transaction.
+    pub is_read: bool,
     /// How many callers rely on the lock.
     pub users: u32,
     /// What the lock was before it was last made stronger, and how many callers relied on that.
@@ -213,6 +215,7 @@ impl Buffer {
             mode: None,
             committed: None,
             is_known_present: false,
+            is_read: false,
             users: 0,
             weaker: None,
             premise: None,
@@ -300,7 +303,7 @@ impl Buffer {
     pub fn forget_lock(&mut self, position: usize) {
         self.edit(position, |slot| {
             (slot.requested_at, slot.mode, slot.committed, slot.users) = (None, None, None, 0);
-            (slot.is_known_present, slot.weaker) = (false, None);
+            (slot.is_known_present, slot.is_read, slot.weaker) = (false, false, None);
         });
     }
 

@@ -20,6 +20,12 @@ impl Transaction {
             Box::pin(self.let_go()).await;
             return Err(error);
         }
+        if self.needs_checks_confirmed()
+            && let Err(error) = Box::pin(self.confirm_checks()).await
+        {
+            Box::pin(self.let_go()).await;
+            return Err(error);
+        }
         // A commit that fails with its predecessor ends the transaction, rerun point and all.
         if self.state().attempt.midway.is_some() && self.state().attempt.premises.is_following {
             self.leave_chains().await?;

@@ -57,8 +57,16 @@ impl Transaction {
     /// locked a row there but not written it.
     pub async fn lock_to_insert(&self, row: &RowKey) -> Result<Option<Locked>> {
         self.approach(std::slice::from_ref(row), false).await?;
-        let position = self.acquire(row, LockMode::NoKeyUpdate, WaitPolicy::UnlessTaken).await?;
-        Ok(position.map(|position| self.describe_newest(position)))
+        match self.acquire(row, LockMode::NoKeyUpdate, WaitPolicy::UnlessTaken).await? {
+            Some(position) => Ok(Some(self.describe_newest(position))),
+            // The owner can't tell whether an intent's row is there.
+            None if Box::pin(self.latest_view().get_alone(row)).await?.is_some() => {
+                self.state()
+                    .note_check(row.tree, || tidepool_base::KeyRange::only(row.key.clone()));
+                Ok(None)
+            }
+            None => Box::pin(self.lock_newest(row, LockMode::NoKeyUpdate)).await.map(Some),
+        }
     }
 
     fn describe_newest(&self, position: usize) -> Locked {

@@ -6,6 +6,7 @@
 
 mod attempt;
 mod buffer;
+mod checks;
 mod draws;
 mod ending;
 mod following;
@@ -107,6 +108,7 @@ struct State {
     /// See [`View::memo`].
     memo: Option<Rc<dyn std::any::Any>>,
     reads: Reads,
+    checks: checks::Checks,
     /// See [`State::locking_pace`].
     locking_paces: BTreeMap<TreeId, usize>,
     table_locks: TableLocks,

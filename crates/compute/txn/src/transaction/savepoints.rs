@@ -91,6 +91,7 @@ impl Transaction {
         state.savepoints.stack.truncate(savepoint.depth);
         if state.savepoints.is_empty() {
             state.savepoints.touched.clear();
+            state.checks.forget_standing();
         }
         state.forget_needless_upgrades();
     }
@@ -121,6 +122,8 @@ impl Transaction {
         {
             let state = &mut *self.usable_state()?;
             let mut positions = touched(state);
+            state.note_locks_given_up(&positions, step);
+            state.count_checks_as_reads(step);
             // There is no `..`, so that a new field must be given its place here.
             let State {
                 buffer,
@@ -138,6 +141,7 @@ impl Transaction {
                 snapshot: _,
                 memo: _,
                 reads: _,
+                checks: _,
                 outcomes: _,
                 awaited: _,
                 locking_paces: _,

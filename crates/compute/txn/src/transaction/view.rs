@@ -463,6 +463,7 @@ impl View {
             Box::pin(self.expect_same_row(awaited)).await?;
         }
         self.note_read(row.tree, || KeyRange::only(row.key.clone()));
+        self.transaction.state().buffer.slot(position).is_read |= is_repeatable;
         let (snapshot, step) = (self.known_snapshot(), self.step());
         let locked = self.transaction.state().buffer.slots()[position].describe(snapshot, step);
         if !(is_repeatable && locked.changed) {
@@ -576,6 +577,8 @@ impl View {
         let mut state = self.transaction.state();
         if state.isolation == Isolation::Serializable && state.views[self.position].is_repeatable {
             state.reads.add(tree, range());
+        } else {
+            state.note_check(tree, range);
         }
     }
 }
@@ -623,6 +626,10 @@ impl Reads {
                 self.merge(true);
             }
         }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     pub fn include(&self, tree: TreeId) -> bool {
