@@ -58,6 +58,7 @@ class Trial:
         return {
             **os.environ,
             **self.server.login,
+            **({"PGDATABASE": name} if (name := self.case.text("database")) else {}),
             "PGHOST": host,
             "PGPORT": str(port),
             "PGSSLMODE": "require" if self.uses_tls else "disable",

@@ -152,6 +152,8 @@ class Pgledger(Foreign):
 
     def load(self) -> None:
         checkout = self.checkout("pgr0ss/pgledger")
+        self.trial.do("$ dropdb --if-exists --force --maintenance-db=postgres {database}")
+        self.trial.do("$ createdb --maintenance-db=postgres {database}")
         for path in [*sorted(checkout.glob("vendor/*/u*-to-u*.sql")), checkout / "pgledger.sql"]:
             self.trial.do(str(path))
         source = (checkout / "go/performance_check.go").read_text()
