@@ -7,7 +7,7 @@ never noticed at all. The `tcp_keepalives_*` settings did nothing.
 
 **Cause.** Linux sends no keepalive while data is unacknowledged, and only a read or a write found out that a socket was dead.
 
-**Fix.** A task for each connection reads `TCP_INFO` every ten seconds (`pgwire/src/keepalive.rs`). It ends the session if the socket is closed, or
+**Fix.** A task for each connection reads `TCP_INFO` every ten seconds (`pgwire/src/keepalive.rs`). It ends the session
 if the peer has left three probes or retransmissions unanswered and has been silent for a minute. The settings now choose those figures.
 
 `TCP_USER_TIMEOUT` was the obvious fix, but since Linux 5.11 it also ends a connection whose window stays full, though the peer answers

@@ -2,6 +2,7 @@
 //!
 //! A client counts as gone when its kernel has answered nothing for a while, though it was asked
 //! several times. The kernel of a live client answers even if the program reads nothing.
+//! One whose program has exited has not vanished: as in PostgreSQL, what it has asked for runs to its end.
 //!
 //! TCP's keepalive alone is not enough. It sends no probe while an answer is on its way, and a
 //! session that waits for a lock does not look at its socket. `TCP_USER_TIMEOUT` would also cut off
@@ -81,11 +82,10 @@ async fn watch(
 
 fn has_vanished(state: &libc::tcp_info, Keepalive { idle, interval, count }: Keepalive) -> bool {
     let silence = state.tcpi_last_ack_recv.min(state.tcpi_last_data_recv);
-    let unanswered = state.tcpi_retransmits.max(state.tcpi_probes);
-    // The last of those may have been sent just now, so one alone says nothing.
-    let was_asked = u32::from(unanswered) >= count.max(2);
-    state.tcpi_state == TCP_CLOSE
-        || was_asked && Duration::from_millis(silence.into()) >= idle + interval * count
+    let unanswered = u32::from(state.tcpi_retransmits.max(state.tcpi_probes));
+    // The last of those may have been sent just now, so one alone says nothing, until the kernel gives up.
+    let was_asked = unanswered >= if state.tcpi_state == TCP_CLOSE { count } else { count.max(2) };
+    was_asked && Duration::from_millis(silence.into()) >= idle + interval * count
 }
 
 #[allow(unsafe_code, reason = "no library wraps TCP_INFO")]

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use socket2::{SockFilter, SockRef};
-use tidepool_testbed::RawClient;
+use tidepool_testbed::{RawClient, eventually};
 
 use crate::server::{PASSWORD, TestServer};
 
@@ -62,15 +62,9 @@ fn a_vanished_client_loses_its_locks_whatever_it_was_doing() {
     std::thread::sleep(Duration::from_millis(700));
     assert!((0..deeds.len()).all(|row| is_locked(row, &mut watcher)));
     clients.iter().for_each(vanish);
-    // One whose program is killed resets its connection.
-    let mut killed = holder_of(deeds.len(), &server);
-    killed.query(waits).send();
-    std::thread::sleep(Duration::from_millis(200));
-    SockRef::from(&killed.stream).set_linger(Some(Duration::ZERO)).unwrap();
-    drop(killed);
 
     let start = Instant::now();
-    for (row, deed) in deeds.into_iter().chain(["killed"]).enumerate() {
+    for (row, deed) in deeds.into_iter().enumerate() {
         while is_locked(row, &mut watcher) {
             assert!(start.elapsed() < PATIENCE, "the row is still locked: {deed:?}");
             std::thread::sleep(Duration::from_millis(100));
@@ -91,4 +85,26 @@ fn a_live_client_may_read_nothing_for_long() {
     assert!(is_locked(0, &mut watcher));
     assert_eq!(slow.lines().pop().unwrap(), "SELECT 5000");
     assert_eq!(half_closed.lines().pop().unwrap(), "COMMIT");
+}
+
+/// A program that exits with unread input resets its connection. Any other does so at a later probe.
+#[test]
+fn what_a_client_has_asked_for_before_it_exits_runs_to_its_end() {
+    let (server, mut watcher) = with_accounts();
+    let mut blocker = holder_of(9, &server);
+    let note = "INSERT INTO notes SELECT 'paid' FROM accounts WHERE id = 9 FOR UPDATE";
+    let deeds = [format!("{note}; COMMIT"), format!("COMMIT; {note}"), note.to_owned()];
+    for (row, deed) in deeds.iter().enumerate() {
+        let mut client = holder_of(row, &server);
+        client.query(deed).send();
+        std::thread::sleep(Duration::from_millis(300));
+        SockRef::from(&client.stream).set_linger(Some(Duration::ZERO)).unwrap();
+    }
+    // Long enough to be taken for vanished, and to be looked at after that.
+    std::thread::sleep(Duration::from_secs(12));
+    blocker.query("COMMIT").lines();
+    // The last has not committed, and loses its locks once its statement is over.
+    eventually("their sessions end", || [0, 2, 9].iter().all(|&row| !is_locked(row, &mut watcher)));
+    let mut count = || watcher.query("SELECT count(*) FROM notes").lines().remove(0);
+    eventually("two have committed", || count() == "(2)");
 }
