@@ -6,7 +6,7 @@ use std::rc::Rc;
 use tidepool_base::planted;
 use tidepool_query::Host;
 use tidepool_query::ast::{self, TransactionStmtKind as Kind};
-use tidepool_txn::{EngineError, Transaction};
+use tidepool_txn::{EngineError, Isolation, Transaction};
 use tidepool_types::{Result, SqlError, bail, sql_error};
 
 use crate::attempt::is_fatal;
@@ -383,7 +383,10 @@ impl Session {
     /// error is one that its client could have heard of.
     pub(crate) fn can_outlive(&self, error: &SqlError) -> bool {
         let transaction = self.transaction.as_ref();
-        transaction.is_some_and(|it| it.failure().is_none())
+        // Under READ COMMITTED, PostgreSQL would have followed the row.
+        let is_conflict = error.engine == Some(EngineError::ConcurrentUpdate);
+        let is_only_ours = |it: &Transaction| is_conflict && it.isolation() == Isolation::ReadCommitted;
+        transaction.is_some_and(|it| it.failure().is_none() && !is_only_ours(it))
             && error.engine.is_none_or(EngineError::may_be_caught)
             && !(self.can_rerun() && self.attempt.hides_abort(transaction, &self.block, error))
     }

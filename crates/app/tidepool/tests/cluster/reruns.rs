@@ -131,3 +131,26 @@ fn no_handler_catches_a_row_that_got_another_key() {
     assert_eq!(answer_after_waiting(&mut teller, "SELECT pay()", &mut other), ["(t)", "SELECT 1"]);
     assert_eq!(value(&mut teller, "SELECT balance FROM accounts"), "105");
 }
+
+/// PostgreSQL raises 40001 here only under REPEATABLE READ.
+#[test]
+fn no_handler_catches_a_doubt_about_which_row_has_a_key() {
+    let cluster = start("--nodes 3");
+    let [mut teller, mut other, _] = clients(&cluster);
+    run(
+        &mut teller,
+        "CREATE TABLE accounts (id int PRIMARY KEY, balance int); INSERT INTO accounts VALUES (1, 100);
+         CREATE TABLE entries (account int REFERENCES accounts);
+         CREATE FUNCTION try(deed text) RETURNS bool LANGUAGE plpgsql AS $$BEGIN
+           EXECUTE deed; RETURN true; EXCEPTION WHEN others THEN RETURN false; END$$",
+    );
+    let there_and_back = "BEGIN; UPDATE accounts SET id = 2; UPDATE accounts SET id = 1";
+    let pay = "SELECT try('UPDATE accounts SET balance = balance + 5 WHERE id = 1')";
+    for sql in [pay, "SELECT try('INSERT INTO entries VALUES (1)')"] {
+        run(&mut other, there_and_back);
+        assert_eq!(answer_after_waiting(&mut teller, sql, &mut other), ["ERROR 40001"], "{sql}");
+    }
+    run(&mut other, "BEGIN; UPDATE accounts SET balance = 0");
+    run(&mut teller, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+    assert_eq!(answer_after_waiting(&mut teller, pay, &mut other), ["(f)", "SELECT 1"]);
+}
