@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 418: 387 fixed, 9 refused, 11 left, 11 no bug.
+Of 421: 390 fixed, 9 refused, 11 left, 11 no bug.
 
 ## backups
 
@@ -78,6 +78,7 @@ Of 418: 387 fixed, 9 refused, 11 left, 11 no bug.
 | wrong | [A plain CREATE INDEX outlived its rollback, and could not be stopped](create-index-outlives-its-transaction.md) | fixed |
 | wrong | [A new era forgot which dropped trees had been given up](dropped-tree-is-forgotten-in-a-new-era.md) | fixed |
 | wrong | [When the epoch changed, a later entry of an account got a lower id](follower-draws-before-its-predecessor.md) | fixed |
+| wrong | [Under READ COMMITTED, WHEN OTHERS caught a 40001 that PostgreSQL never raises](handler-catches-a-doubt-about-a-row.md) | fixed |
 | wrong | [WHEN OTHERS caught an abort that was only meant to run the statement again](handler-swallows-a-hidden-abort.md) | fixed |
 | wrong | [An increment dropped the cast that was written around it](increment-drops-its-cast.md) | fixed |
 | wrong | [A snapshot found a hot row by its key but not by an index](index-forgets-a-chained-entry.md) | fixed |
@@ -402,6 +403,7 @@ Of 418: 387 fixed, 9 refused, 11 left, 11 no bug.
 | wrong | [A portal took its snapshot and its locks at Execute, and not at Bind](portal-began-at-execute.md) | fixed |
 | wrong | [The pretty form of a constraint dropped TRIM's brackets](pretty-constraint-dropped-trims-brackets.md) | fixed |
 | wrong | [A regular expression knew all of Unicode's letters under COLLATE "C"](regular-expression-ignored-collation-c.md) | fixed |
+| wrong | [After a rename, DDL missed another connection's temporary view](rename-hides-a-temporary-view.md) | fixed |
 | wrong | [ALTER TYPE of a partitioned table left orphans](retyped-key-left-orphans.md) | fixed |
 | wrong | [After ALTER TYPE a partial index depended on each writer's time zone](retyped-partial-index.md) | fixed |
 | wrong | [A row moved out of a partitioned table that a foreign key refers to, and left orphans](row-left-a-referenced-subtree.md) | fixed |
@@ -424,6 +426,7 @@ Of 418: 387 fixed, 9 refused, 11 left, 11 no bug.
 | stop | [A refusal made a table of the last release unreadable](refused-pattern-closed-an-old-table.md) | fixed |
 | promise | [One ALTER TABLE could not add a foreign key before the key that it refers to](alter-table-in-the-order-written.md) | fixed |
 | promise | [The examples destroyed money on a transfer to oneself, and made a cent from 0.005](examples-did-not-conserve-money.md) | fixed |
+| promise | [A statement was rolled back because its client had exited](exited-client-loses-its-statement.md) | fixed |
 | promise | [A cursor that can't scroll failed at MOVE 0, and allowed FETCH PRIOR at its start](forward-cursor-could-not-stay.md) | fixed |
 | promise | [The regression replay's rules let whole kinds of statement give any answer](loose-rules-hid-differences.md) | fixed |
 | promise | [CREATE TABLE AS refused the NULLs of its own query, in a domain that is NOT NULL](new-table-refused-its-own-nulls.md) | fixed |

@@ -21,12 +21,13 @@ impl Ddl<'_> {
         };
         let (parts, mut needs) = (Vec::from_iter(parts.iter().filter(is_shared)), Vec::new());
         let holders = Vec::from_iter(parts.iter().map(|part| part.holder()));
-        for theirs in self.session.catalogs_resting_on(&self.transaction, &holders).await? {
+        for (id, theirs) in self.session.catalogs_resting_on(&self.transaction, &holders).await? {
             let dependencies = self.dependencies().within(theirs.clone());
-            for &&part in &parts {
-                for dependent in temporary_dependents(&dependencies, part)? {
-                    needs.push((dependent.describe(&theirs), part));
-                }
+            // One that has taken a ground's old name is not there.
+            for &&part in parts.iter().filter(|part| theirs.object(part.holder()).is_some()) {
+                let dependents = temporary_dependents(&dependencies, part)?;
+                let own = dependents.into_iter().filter(|it| it.holder() == id);
+                needs.extend(own.map(|dependent| (dependent.describe(&theirs), part)));
             }
         }
         Ok(needs)

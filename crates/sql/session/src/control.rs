@@ -385,7 +385,8 @@ impl Session {
         let transaction = self.transaction.as_ref();
         // Under READ COMMITTED, PostgreSQL would have followed the row.
         let is_conflict = error.engine == Some(EngineError::ConcurrentUpdate);
-        let is_only_ours = |it: &Transaction| is_conflict && it.isolation() == Isolation::ReadCommitted;
+        let is_only_ours =
+            |it: &Transaction| is_conflict && it.isolation() == Isolation::ReadCommitted;
         transaction.is_some_and(|it| it.failure().is_none() && !is_only_ours(it))
             && error.engine.is_none_or(EngineError::may_be_caught)
             && !(self.can_rerun() && self.attempt.hides_abort(transaction, &self.block, error))

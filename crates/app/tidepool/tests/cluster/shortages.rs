@@ -66,11 +66,13 @@ fn a_connection_that_keeps_too_much_is_refused_more() {
 fn cursors_that_savepoints_keep_do_not_exhaust_the_node() {
     let cluster = start_within_limit("--nodes 1 --threads 1 --cache-mib 128");
     let client = &mut raw(&cluster, 0);
-    let query = "SELECT length(it) FROM unnest(ARRAY['a', repeat('x', 16000000 + random()::int)]) it";
+    let query =
+        "SELECT length(it) FROM unnest(ARRAY['a', repeat('x', 16000000 + random()::int)]) it";
     client.query("BEGIN").lines();
     let mut opened = 0;
     for n in 0..1000 {
-        let open = format!("SAVEPOINT s; DECLARE c{n} NO SCROLL CURSOR FOR {query}; MOVE 1 IN c{n}");
+        let open =
+            format!("SAVEPOINT s; DECLARE c{n} NO SCROLL CURSOR FOR {query}; MOVE 1 IN c{n}");
         let answer = client.query(&open).lines().pop().unwrap();
         if answer == "MOVE 1" {
             opened += 1;

@@ -87,15 +87,7 @@ impl Temporary {
         let Some(mender) = self.mender.as_ref().filter(|_| !stale.is_empty()) else { return };
         let put = |object: &Object| (object.id(), Some(object.clone()));
         let grounds = stale.iter().flat_map(|id| &self.grounds[id]);
-        // Another object may have taken a ground's old name.
-        let names = BTreeSet::from_iter(grounds.clone().map(|it| (it.schema(), it.name())));
-        let usurpers = committed.objects().filter(|object| {
-            let indexes = committed.table(object.id()).into_iter().flat_map(|it| it.index_names());
-            let mut own = indexes.map(|it| it.1).chain([object.name()]);
-            !object.is_shared() && own.any(|name| names.contains(&(object.schema(), name)))
-        });
-        let kept = grounds.chain(self.objects.values()).map(put);
-        let before = committed.with(usurpers.map(|it| (it.id(), None)).chain(kept));
+        let before = with_old_grounds(committed, grounds, self.objects.values());
         let after = committed.with(self.objects.values().map(put));
         let (Some(changes), Some(keeper)) = (mender(before, after.clone(), &stale), self.keeper)
         else {
@@ -156,6 +148,23 @@ impl Temporary {
     pub fn trees(&self) -> Vec<TreeId> {
         self.objects.values().flat_map(Object::trees).chain(self.loose_trees.clone()).collect()
     }
+}
+
+/// The catalog with some temporary objects, and with their grounds as they knew them.
+fn with_old_grounds<'a>(
+    present: &Catalog,
+    grounds: impl Iterator<Item = &'a Object> + Clone,
+    temporary: impl IntoIterator<Item = &'a Object>,
+) -> Rc<Catalog> {
+    // Another object may have taken a ground's old name.
+    let names = BTreeSet::from_iter(grounds.clone().map(|it| (it.schema(), it.name())));
+    let usurpers = present.objects().filter(|object| {
+        let indexes = present.table(object.id()).into_iter().flat_map(|it| it.index_names());
+        let mut own = indexes.map(|it| it.1).chain([object.name()]);
+        !object.is_shared() && own.any(|name| names.contains(&(object.schema(), name)))
+    });
+    let kept = grounds.chain(temporary).map(|object| (object.id(), Some(object.clone())));
+    present.with(usurpers.map(|it| (it.id(), None)).chain(kept))
 }
 
 /// Whether a temporary object is as good as it was, now that `old` has become `new`.

@@ -4,7 +4,8 @@
 //!
 //! ```text
 //! key = the connection's number: 8 bytes, then the object's id: 4 bytes
-//! row = keeper: integer, database: integer, the ids of its grounds: bytes, definition: bytes
+//! row = keeper: integer, database: integer, the ids of its grounds: bytes, definition: bytes,
+//!       and if its texts may name columns: the definition of each ground, as it was then
 //! ```
 //!
 //! **Invariant:** the commit that makes a temporary object rest on something writes its row, and is inside
@@ -19,7 +20,7 @@ use tidepool_base::{Change, Field, Incarnation, Key, KeyRange, Row, TreeId};
 use tidepool_txn::{Engine, EngineError, Premise, RowKey, Transaction, Write};
 use tidepool_types::Result;
 
-use super::lasting_grounds;
+use super::{lasting_grounds, with_old_grounds};
 use crate::stored::{self, TEMPORARY_OBJECTS};
 use crate::{Catalog, CatalogSession, Errand, Object, ObjectId};
 
@@ -32,11 +33,17 @@ pub(crate) struct Entry {
     database: ObjectId,
     grounds: Vec<ObjectId>,
     definition: Row,
+    /// The grounds as its texts spell them. Its connection respells those only when it next works.
+    spellings: Vec<Row>,
+}
+
+fn decode(definition: &[u8]) -> Result<Object> {
+    stored::decode(definition)?.ok_or_else(stored::unreadable)
 }
 
 impl Entry {
     pub fn object(&self) -> Result<Object> {
-        stored::decode(&self.definition)?.ok_or_else(stored::unreadable)
+        decode(&self.definition)
     }
 
     fn registrant(&self) -> TreeId {
@@ -56,12 +63,19 @@ fn row_key(registrant: TreeId, id: ObjectId) -> RowKey {
 
 fn encode(catalog: &Catalog, object: &Object, keeper: Incarnation) -> Row {
     let grounds = lasting_grounds(catalog, object.id());
-    let grounds = Vec::from_iter(grounds.iter().flat_map(|it| it.id().0.to_be_bytes()));
-    let Change::Put(definition) = stored::change(object.id(), Some(object)) else {
-        unreachable!("it is not dropped")
-    };
+    let ids = Vec::from_iter(grounds.iter().flat_map(|it| it.id().0.to_be_bytes()));
+    let may_name_columns =
+        !object.texts().is_empty() && grounds.iter().any(|it| !it.columns().is_empty());
+    let spelled = grounds.iter().filter(|it| may_name_columns && !it.is_shared());
+    let definitions = Vec::from_iter([object].into_iter().chain(spelled).map(|object| {
+        let Change::Put(definition) = stored::change(object.id(), Some(object)) else {
+            unreachable!("it is not dropped")
+        };
+        definition
+    }));
     let place = [keeper.0, catalog.own_database().0].map(|it| Field::Integer(it.into()));
-    place.into_iter().chain([Field::Bytes(&grounds), Field::Bytes(&definition)]).collect()
+    let definitions = definitions.iter().map(|it| Field::Bytes(it));
+    place.into_iter().chain([Field::Bytes(&ids)]).chain(definitions).collect()
 }
 
 /// Every row that counts. It deletes the others.
@@ -76,14 +90,20 @@ pub(crate) async fn entries(engine: &Rc<dyn Engine>) -> Result<Vec<Entry>, Engin
                     Field::Integer(database),
                     Field::Bytes(grounds),
                     Field::Bytes(definition),
+                    ref spellings @ ..,
                 ] if !engine.has_left(Incarnation(keeper as u32)) => {
                     let grounds =
                         grounds.as_chunks().0.iter().map(|&it| ObjectId(u32::from_be_bytes(it)));
+                    let spellings = spellings.iter().filter_map(|field| match *field {
+                        Field::Bytes(ground) => Some(ground.into()),
+                        _ => None,
+                    });
                     entries.push(Entry {
                         key: key.into(),
                         database: ObjectId(database as u32),
                         grounds: grounds.collect(),
                         definition: definition.into(),
+                        spellings: spellings.collect(),
                     })
                 }
                 _ => dead.push(deletion(RowKey { tree: TEMPORARY_OBJECTS, key: key.into() })),
@@ -199,13 +219,13 @@ impl CatalogSession {
         read().await
     }
 
-    /// For each other connection that has an object which rests on one of these: the catalog with its
-    /// temporary objects in place of this one's.
+    /// Each object of another connection that rests on one of these, with a catalog in which its texts mean
+    /// what they did. That has its connection's temporary objects in place of this one's.
     pub async fn catalogs_resting_on(
         &self,
         transaction: &Transaction,
         ids: &[ObjectId],
-    ) -> Result<Vec<Rc<Catalog>>> {
+    ) -> Result<Vec<(ObjectId, Rc<Catalog>)>> {
         if ids.is_empty() {
             return Ok(Vec::new());
         }
@@ -225,7 +245,17 @@ impl CatalogSession {
                 let objects =
                     theirs.iter().filter(is_live).map(Entry::object).collect::<Result<Vec<_>>>()?;
                 let objects = objects.into_iter().chain([super::temporary_schema().into()]);
-                catalogs.push(catalog.with(own.chain(objects.map(|it| (it.id(), Some(it))))));
+                let present = catalog.with(own.chain(objects.map(|it| (it.id(), Some(it)))));
+                for entry in theirs.iter().filter(|it| is_wanted(it)) {
+                    transaction.breathe().await?;
+                    let old =
+                        entry.spellings.iter().map(|it| decode(it)).collect::<Result<Vec<_>>>()?;
+                    let then = match old.is_empty() {
+                        true => present.clone(),
+                        false => with_old_grounds(&present, old.iter(), []),
+                    };
+                    catalogs.push((entry.object()?.id(), then));
+                }
             }
         }
         Ok(catalogs)
