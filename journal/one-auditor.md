@@ -22,6 +22,7 @@ so the switches do what the patches did. The hunt, with a second run of each see
 ## The client
 
 `pgclient` queues requests and parses answers, and owns no socket. The load generator keeps its one write and one read for each exchange.
+Against one cluster of two nodes, in five alternate runs of 5 s, it took a median of 18.7 µs of CPU for a transfer, and that of `0f2cabe1` 20.4. That is within the noise.
 The testbed still reads its own frames, since it must show messages that no parser would accept. `tests/known-issues/pgwire.py` is the one client in Python.
 
 The shared login is stricter than three of the old ones: a server that begins SCRAM must prove that it knows the password.
@@ -100,6 +101,7 @@ On a release build of `0f2cabe1`, on four busy cores:
 |---|---|
 | `small`; `medium`, with all 21 of the bank's faults | Every promise kept, in 67,000 and 127,000 operations |
 | `peak`, cut down to 4 nodes and 48 clients, with its 12 faults | Kept, with 411,000 transfers of payday |
+| `peak` with 24 nodes, but 48 clients and three faults | Kept |
 | Both sets of clients, with timeouts, on hosts, through faults of both | Kept |
 | The ledger with added stores and a restore; with small disks and relays; CI's four campaigns | Kept |
 | The ten drills, the upgrade from that same build | Kept, but for one run of `status-and-alerts` |
