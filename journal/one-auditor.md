@@ -22,7 +22,7 @@ so the switches do what the patches did. The hunt, with a second run of each see
 ## The client
 
 `pgclient` queues requests and parses answers, and owns no socket. The load generator keeps its one write and one read for each exchange.
-Against one cluster of two nodes, in five alternate runs of 5 s, it took a median of 18.7 µs of CPU for a transfer, and that of `0f2cabe1` 20.4. That is within the noise.
+Against one cluster of two nodes, in five alternate runs of 5 s, it took a median of 19.2 µs of CPU for a transfer, and that of `0f2cabe1` 20.4. That is within the noise.
 The testbed still reads its own frames, since it must show messages that no parser would accept. `tests/known-issues/pgwire.py` is the one client in Python.
 
 The shared login is stricter than three of the old ones: a server that begins SCRAM must prove that it knows the password.
