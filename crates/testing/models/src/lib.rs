@@ -3,6 +3,7 @@
 
 pub mod chains;
 pub mod ghosts;
+pub mod guesses;
 pub mod handover;
 pub mod healing;
 pub mod leases;

@@ -3,8 +3,8 @@
 use std::fmt::Debug;
 
 use tidepool_models::{
-    chains, ghosts, handover, healing, leases, refute, retiring, sealing, standing_in, verify,
-    voters, witnesses,
+    chains, ghosts, guesses, handover, healing, leases, refute, retiring, sealing, standing_in,
+    verify, voters, witnesses,
 };
 
 fn expect_violation(without: impl Debug, found: Option<(&str, Vec<impl Debug>)>) {
@@ -182,4 +182,19 @@ fn voters_recover_from_all_others_or_with_boot_numbers() {
     println!("voters, three heard: {} states", verify(voters(3, true)));
     expect_violation("boot numbers", refute(voters(3, false)));
     expect_violation("a third voter", refute(voters(2, true)));
+}
+
+#[test]
+fn a_guess_shows_one_moment_of_its_statement() {
+    println!("guesses: {} states", verify(guesses::Guesses { without: None }));
+}
+
+#[test]
+fn a_guess_needs_each_safeguard() {
+    use guesses::Safeguard::*;
+    let of_reads = [AwaitStamped, RefuseNewer, RefuseForgotten, RefuseIntent, RevokeCopies, Floor];
+    let of_settling = [Rewind, FirstChange, AwaitInstalls, HoldVersions, SettleFirst];
+    for safeguard in of_reads.into_iter().chain(of_settling) {
+        expect_violation(safeguard, refute(guesses::Guesses { without: Some(safeguard) }));
+    }
 }
