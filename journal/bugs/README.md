@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 421: 390 fixed, 9 refused, 11 left, 11 no bug.
+Of 421: 391 fixed, 9 refused, 10 left, 11 no bug.
 
 ## backups
 
@@ -93,7 +93,7 @@ Of 421: 390 fixed, 9 refused, 11 left, 11 no bug.
 | wrong | [A sequence's row, a system view and a statement's time were taken ahead of an earlier lock](system-view-is-read-ahead-of-a-lock.md) | fixed |
 | wrong | [A notification that was acknowledged before UNLISTEN never came](unlisten-drops-earlier-notifications.md) | fixed |
 | wrong | [`nextval` gave a value that was drawn before a later one was seen](values-drawn-ahead-go-stale.md) | fixed |
-| wrong | [A write that is sent behind a waiting one misses a REVOKE or a replaced function](write-goes-ahead-of-a-change-of-definition.md) | left |
+| wrong | [A write that was sent behind a waiting one missed a REVOKE or a replaced function](write-goes-ahead-of-a-change-of-definition.md) | fixed |
 | stop | [A wrong guess led a routine into a loop that never ended](wrong-guess-never-ends.md) | fixed |
 | promise | [Nothing asserted that a follower which the replay found had had a true row](assertion-of-a-replayed-follower.md) | no bug |
 | promise | [The clock was read ahead of an earlier insert's locks](clock-is-read-ahead-of-an-insert.md) | fixed |

@@ -1,11 +1,16 @@
-# A write that is sent behind a waiting one misses a REVOKE or a replaced function
+# A write that was sent behind a waiting one missed a REVOKE or a replaced function
 
-Area: fast-paths. Kind: wrong. Outcome: left.
+Area: fast-paths. Kind: wrong. Outcome: fixed.
 
-Newly found, as a sibling of `locking-statement-reads-after-a-revoke.md`. `tests/known-issues/fast-paths/write_goes_ahead_of_a_change_of_definition.py` shows it, and passes
-on PostgreSQL. The outcome is as if the second write had been sent first. DDL that closes a table which it uses waits for it.
+Found as a sibling of `locking-statement-reads-after-a-revoke.md`, and shown by `write_goes_ahead_of_a_change_of_definition.py`. The outcome was as if the second
+write had been sent first.
 
-**Cause.** Both statements run before the commit waits for the first one's lock, and the commit does not check the catalog again.
+**Cause.** Both statements ran before the commit waited for the first one's lock, and nothing checked the catalog again.
 
-**Why it is left.** The commit would have to be refused if the schema's version has changed while it waited. That version rises with any DDL, so each would cost all
-waiters their places. It needs a check of just the definitions that the transaction has used.
+**Fix.** Whatever uses the catalog ahead of a lock adds a premise: the schema has this version. It is checked when the locks have been granted, by the
+transaction or, for a commit, by its node. If it is false the transaction runs again, and may still speculate. [one-gate.md](../one-gate.md) says why the check is not finer.
+
+**Test.** `together/definitions-after-waits.txt`, seen to fail, and the simulator's rule `definitions` with the planted bug `sql_definitions_not_checked`.
+
+**Cost.** No request or frame. Each DDL statement makes the transactions of several statements that are then waiting or in flight run once more. Those
+that have waited for 20 ms keep their locks, and so their places in the queue (`queueing/ddl-costs-no-place.txt`).

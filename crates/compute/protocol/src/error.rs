@@ -36,6 +36,9 @@ pub enum EngineError {
     /// [`crate::Request::Unfollow`], and may then run again at once. No client sees it.
     #[error("the transaction must run again, because one that it followed did not commit")]
     Cascade,
+    /// It has used the catalog ahead of a lock, and DDL has come in between. It may run again at once. No client sees it.
+    #[error("the transaction must run again, because definitions have changed")]
+    DefinitionsChanged,
 
     // The rest come from `Transaction`, never from an `Engine`.
     #[error("could not serialize access due to concurrent update")]
@@ -54,9 +57,6 @@ pub enum EngineError {
     /// else that it tries fails the same way, so this cannot be caught. No client sees it.
     #[error("the transaction must run again without speculation")]
     Rerun,
-    /// The same, except that it may speculate again: it has used the catalog ahead of a lock, and DDL has come in between.
-    #[error("the transaction must run again, because definitions have changed")]
-    DefinitionsChanged,
 }
 
 impl EngineError {

@@ -16,6 +16,6 @@ pub use engine::{Engine, MAX_TRANSACTION_BYTES, Pushdown, SchemaVersion};
 pub use error::EngineError;
 pub use premise::Premise;
 pub use request::{
-    Awaited, Commit, Cost, KeyLock, LockMode, LockedRow, ReadSet, Reply, Request, RowKey,
-    SampledLeaf, Scan, TableLock, TableLockMode, WaitPolicy, Write,
+    Awaited, Commit, Cost, KeyLock, LONG_WAIT, LockMode, LockedRow, ReadSet, Reply, Request,
+    RowKey, SampledLeaf, Scan, TableLock, TableLockMode, WaitPolicy, Write,
 };

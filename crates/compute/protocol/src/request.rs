@@ -305,6 +305,9 @@ pub enum TableLockMode {
     Exclusive,
 }
 
+/// Who has waited so long for a lock would notice the loss of their place in the queue.
+pub const LONG_WAIT: std::time::Duration = std::time::Duration::from_millis(20);
+
 #[derive(Clone, Debug, Default)]
 pub struct Commit {
     /// At most one for each key, in the order of the statements that made them.
@@ -318,7 +321,8 @@ pub struct Commit {
     pub is_tentative: bool,
     /// Whether the rows that it holds may go to [`Premise::Successor`]s before it is durable.
     pub may_pass_on: bool,
-    /// It is refused unless this is still the version when all its claims are granted.
+    /// It is refused unless this is still the version when all its claims are granted. After a [`LONG_WAIT`] it fails
+    /// with [`crate::EngineError::DefinitionsChanged`] instead, and the transaction stays open with locks on their keys.
     pub schema: Option<crate::SchemaVersion>,
     /// It repeats a commit of another cluster, with a little added. That one kept to the limit on a
     /// record's size, so this one is not refused for it.

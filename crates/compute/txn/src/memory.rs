@@ -687,7 +687,10 @@ impl Database {
     fn try_commit(&mut self, id: TransactionId, commit: &Commit) -> Result<Reply, Stop> {
         let rows = || commit.writes.iter().map(|write| &write.row).chain(&commit.required);
         let before: Vec<usize> = rows().map(|row| self.holders(row).count()).collect();
-        self.commit(id, commit).inspect_err(|_| {
+        self.commit(id, commit).inspect_err(|stop| {
+            if matches!(stop, Stop::Failed(EngineError::DefinitionsChanged)) {
+                return;
+            }
             for (row, count) in rows().zip(before) {
                 self.locks.entry(row.clone()).and_modify(|holders| holders.truncate(count));
             }
@@ -753,7 +756,11 @@ impl Database {
                 .ok_or(Stop::Refused)?;
         }
         if commit.schema.is_some_and(|version| version != self.schema_version) {
-            return Err(Stop::Refused);
+            _ = commit
+                .writes
+                .iter()
+                .all(|it| self.lock(id, &it.row, LockMode::NoKeyUpdate).is_ok());
+            return Err(Stop::Failed(EngineError::DefinitionsChanged));
         }
         if let Some(reads) = &commit.reads {
             let is_newer =

@@ -130,7 +130,7 @@ impl Restore for Option<Transaction> {
         if is_midway {
             // If this fails the transaction is lost, as its next statement will find.
             _ = transaction.return_to_rerun_point().await;
-        } else {
+        } else if !transaction.start_over().await {
             // The next run may try for a lock that this one holds.
             transaction.let_go().await;
             *self = None;

@@ -16,8 +16,8 @@ use tidepool_base::{Increment, Moment, Timestamp, TransactionId, is_intent, plan
 use tidepool_cache::{Action, Location, Locks, Outcome, Ticket, Want};
 use tidepool_protocol::intent::WriterId;
 use tidepool_protocol::{
-    Awaited, Commit, EngineError, KeyLock, LockMode, LockedRow, Premise, Reply, RowKey, TableLock,
-    WaitPolicy,
+    Awaited, Commit, EngineError, KeyLock, LONG_WAIT, LockMode, LockedRow, Premise, Reply, RowKey,
+    TableLock, WaitPolicy,
 };
 
 use crate::services::Services;
@@ -38,7 +38,14 @@ pub enum Purpose {
     Lock,
     Reserve,
     Commit(Commit),
-    Close { table_lock: TableLock, wait: bool },
+    Close {
+        table_lock: TableLock,
+        wait: bool,
+    },
+    /// A commit has come to nothing, and takes ordinary locks in place of its so many claims: see [`Commit::schema`].
+    Keep {
+        claims: usize,
+    },
 }
 
 pub struct Item {
@@ -543,6 +550,11 @@ impl Transaction {
             && done == count
             && version != shard.table_locks.schema_version
         {
+            if acquisition.stop.is_none()
+                && self.asked_at.is_some_and(|it| shard.now - it >= LONG_WAIT)
+            {
+                return self.keep_place(shard, acquisition);
+            }
             acquisition.refuse();
         }
         match (busy, acquisition.policy) {
@@ -593,6 +605,20 @@ impl Transaction {
             return self.next_wave(shard, acquisition);
         }
         self.work = Work::Acquiring(acquisition);
+    }
+
+    /// A claim is brief, so it can't be held while its transaction runs again. A lock beside it passes the queue.
+    fn keep_place(&mut self, shard: &mut Services, mut claimed: Acquisition) {
+        self.early = None;
+        self.withdraw_offers(shard, |_| true);
+        let rows = claimed.items.iter().take_while(|item| item.gap.is_none());
+        let lock = |it: &Item| Item::new(it.row.clone(), it.want.mode, Premise::Any, false);
+        let locks: Vec<_> = rows.map(lock).collect();
+        claimed.purpose = Purpose::Keep { claims: claimed.items.len() };
+        claimed.items.extend(locks);
+        (claimed.policy, claimed.withdrawals) = (WaitPolicy::Skip, None);
+        claimed.wave_size = claimed.items.len();
+        self.next_wave(shard, claimed);
     }
 
     /// Gives back the locks from `start` on, as part of the wave: asking for one again must not
@@ -650,7 +676,13 @@ impl Transaction {
         }
     }
 
-    fn finish_acquiring(&mut self, shard: &mut Services, acquisition: Acquisition) {
+    fn finish_acquiring(&mut self, shard: &mut Services, mut acquisition: Acquisition) {
+        if let Purpose::Keep { claims } = acquisition.purpose {
+            // To keep a later lock without an earlier one could make a deadlock.
+            let kept = acquisition.items.drain(claims..acquisition.done.max(claims)).collect();
+            acquisition.give_back_grants(shard, self.id);
+            acquisition.items = kept;
+        }
         let Acquisition { purpose, items, .. } = acquisition;
         if let Purpose::Commit(commit) = purpose {
             return self.handle_claimed(shard, commit, items);
@@ -672,6 +704,7 @@ impl Transaction {
                 let (grant, _) = first_grant.expect("it has locked the key");
                 self.close_table_lock(shard, table_lock, grant, wait)
             }
+            Purpose::Keep { .. } => self.reply(shard, Err(EngineError::DefinitionsChanged)),
             Purpose::Reserve => self.reply(shard, Ok(Reply::Reserved)),
             _ => self.reply(shard, Ok(Reply::Locked(rows))),
         }

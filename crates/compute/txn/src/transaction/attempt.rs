@@ -16,7 +16,7 @@ use super::draws::Draws;
 use super::habit::IncrementHabits;
 use super::rehearsal::Staging;
 use super::{Gate, Isolation, Result, Savepoint, State, Transaction};
-use crate::{EngineError, Request, SchemaVersion};
+use crate::{EngineError, Request, RowKey, SchemaVersion};
 
 /// How long it may go on working before its premises are verified. A wrong one may lead it into a loop that never ends.
 const PATIENCE: Duration = Duration::from_millis(250);
@@ -34,6 +34,8 @@ pub(super) struct Attempt {
     pub midway: Option<Midway>,
     pub draws: Draws,
     pub increment_habits: IncrementHabits,
+    /// If an earlier run has left it locks, of which its slots know nothing: their keys. See `inheritance.rs`.
+    pub inherited: Option<Vec<RowKey>>,
     steps: u32,
 }
 
@@ -49,8 +51,10 @@ pub(super) struct Premises {
     pub has_forecast: bool,
     /// It has told its followers that it will draw no more before its commit.
     pub has_promised: bool,
-    /// It has used definitions of this version ahead of a lock. They must be the same when it has that lock.
-    pub schema: Option<SchemaVersion>,
+    /// It has used definitions of this version ahead of a lock, from then on. They must be the same when it has that lock.
+    pub schema: Option<(SchemaVersion, Instant)>,
+    /// They were not, after a long wait, so the next run inherits its locks.
+    pub keeps_locks: bool,
     /// The running statement has started ahead of the locks of earlier ones.
     pub is_statement_early: bool,
     /// The first of the looks in a row that have found it unverified.
@@ -133,10 +137,13 @@ impl Transaction {
         state.forget_needless_upgrades();
     }
 
-    /// Whether an error may be the result of a wrong premise that a rerun point in midway can undo.
+    /// Whether an error may be the result of a wrong premise, and the second run will be in this same transaction.
     pub fn may_resume(&self) -> bool {
-        let is_midway = self.state().attempt.midway.is_some();
-        is_midway && self.is_unverified()
+        let stays = {
+            let attempt = &self.state().attempt;
+            attempt.midway.is_some() || attempt.premises.keeps_locks
+        };
+        stays && self.is_unverified()
     }
 
     /// Undoes the writes, locks and premises since the rerun point, and stops speculating.
@@ -147,7 +154,10 @@ impl Transaction {
             let premises = std::mem::take(&mut attempt.premises);
             failure.take_if(|failure| failure.is_wrong_premise());
             failure.map_or(Ok(()), Err)?;
-            premises.slots.into_iter().for_each(|position| buffer.slot(position).premise = None);
+            premises.slots.iter().for_each(|&position| buffer.slot(position).premise = None);
+            if premises.keeps_locks {
+                attempt.inherit(premises.slots.iter().map(|&position| &buffer.slots()[position]));
+            }
             attempt.midway.expect("one was set")
         };
         Box::pin(self.request(Request::Unfollow)).await?;

@@ -2,7 +2,7 @@
 
 use std::future::poll_fn;
 
-use tidepool_base::Change;
+use tidepool_base::{Change, planted};
 
 use super::buffer::Slot;
 use super::rehearsal::Staging;
@@ -45,10 +45,7 @@ impl Transaction {
 
     async fn send_commit(&self, commit: Result<Option<Commit>>, leaves_locks: bool) -> Result<()> {
         let outcome = match commit {
-            Ok(Some(commit)) => match self.request(Request::Commit(commit)).await {
-                Ok(Reply::Refused) => self.check_schema().and(Err(EngineError::Rerun)),
-                outcome => outcome,
-            },
+            Ok(Some(commit)) => self.explain_refusal(self.request(Request::Commit(commit)).await),
             Ok(None) => Ok(Reply::Committed),
             Err(error) => Err(error),
         };
@@ -92,7 +89,9 @@ impl Transaction {
         let ranges = std::mem::take(&mut state.reads).into_ranges();
         let snapshot = state.snapshot.filter(|_| !ranges.is_empty() && !writes.is_empty());
         let reads = snapshot.map(|snapshot| ReadSet { snapshot, ranges });
-        let schema = state.attempt.premises.schema;
+        let schema =
+            state.attempt.premises.schema.filter(|_| !planted!(sql_definitions_not_checked));
+        let schema = schema.map(|(version, _)| version);
         let may_pass_on = state.increments != Increments::Locked;
         Ok(Some(Commit {
             writes,
@@ -113,6 +112,7 @@ impl Transaction {
         }
         let may_hold_locks = self.has_closed_table_lock()
             || self.has_spilled()
+            || self.state().attempt.inherited.is_some()
             || self.state().buffer.slots().iter().any(|slot| slot.may_be_held());
         if may_hold_locks && !self.is_rehearsing() {
             Box::pin(self.await_releases()).await;
@@ -152,6 +152,8 @@ impl State {
             slot.mode == Some(LockMode::Delete)
                 && matches!(slot.newest(), Some((_, Change::Put(_))))
         };
-        self.has_taken || self.buffer.slots().iter().any(|it| is_only_locked(it) || is_put_back(it))
+        self.has_taken
+            || self.attempt.inherited.is_some()
+            || self.buffer.slots().iter().any(|it| is_only_locked(it) || is_put_back(it))
     }
 }

@@ -15,10 +15,11 @@ use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 
 use tidepool_base::{mark, planted};
+use tokio::time::Instant;
 
 use super::locks::Sequel;
-use super::{Result, Shared, Transaction};
-use crate::{EngineError, Request};
+use super::{Increments, Result, Shared, Transaction};
+use crate::{EngineError, LONG_WAIT, Reply, Request};
 
 /// What SQL is about to learn from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -127,6 +128,9 @@ impl Transaction {
             self.observe(Source::Anything).await?;
             self.close_gate();
         }
+        if self.state().attempt.inherited.is_some() {
+            Box::pin(self.disinherit()).await?;
+        }
         Ok(Verified(()))
     }
 
@@ -168,7 +172,13 @@ impl Transaction {
         let (attempt, has_slots) = (&state.attempt, !state.attempt.premises.slots.is_empty());
         match source {
             Source::Client => Prerequisite::None,
-            Source::Definitions => Prerequisite::None,
+            Source::Definitions => {
+                if attempt.premises.schema.is_none() && attempt.is_unverified() {
+                    state.attempt.premises.schema =
+                        Some((self.0.engine.schema_version(), Instant::now()));
+                }
+                Prerequisite::None
+            }
             Source::Rows if has_slots => Prerequisite::Locks,
             Source::Clock | Source::Outside => {
                 match attempt.is_ahead_of_locks() || has_slots && !state.leave_inserts_behind() {
@@ -223,13 +233,35 @@ impl Transaction {
 
     /// Comes after each wait for what was taken for granted. PostgreSQL would have read the definitions only now.
     pub(super) fn check_schema(&self) -> Result<()> {
-        let state = &mut *self.state();
-        let (attempt, version) = (&mut state.attempt, || self.0.engine.schema_version());
-        let known = attempt.premises.schema;
-        if known.is_some_and(|known| known != version()) {
+        let (state, version) = (&mut *self.state(), || self.0.engine.schema_version());
+        let known = state.attempt.premises.schema;
+        if let Some((_, since)) = known.filter(|it| it.0 != version())
+            && !planted!(sql_definitions_not_checked)
+        {
             mark!(definitions_change_before_a_lock);
+            // Deferred increments wait in no queue.
+            state.attempt.premises.keeps_locks = since.elapsed() >= LONG_WAIT
+                && state.attempt.may_keep_locks()
+                && state.increments != Increments::Deferred;
             return Err(*state.failure.get_or_insert(EngineError::DefinitionsChanged));
         }
+        // Its followers go ahead of its own later waits, and fail with it.
+        state.attempt.premises.schema = match state.attempt.premises.has_forecast {
+            true => known.or_else(|| Some((version(), Instant::now()))),
+            false => known.filter(|_| state.attempt.is_unverified()),
+        };
         Ok(())
+    }
+
+    /// For a commit that has failed after all its claims were asked for.
+    pub(super) fn explain_refusal(&self, outcome: Result<Reply>) -> Result<Reply> {
+        let (error, holds_locks) = match outcome {
+            Ok(Reply::Refused) => (self.check_schema().err().unwrap_or(EngineError::Rerun), false),
+            Err(error @ EngineError::DefinitionsChanged) => (self.fail(error), true),
+            other => return other,
+        };
+        let state = &mut *self.state();
+        state.attempt.premises.keeps_locks = holds_locks && state.attempt.may_keep_locks();
+        Err(error)
     }
 }

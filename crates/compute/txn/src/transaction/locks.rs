@@ -253,13 +253,7 @@ impl Transaction {
                 weakened.push((row.clone(), mode));
             }
         }
-        if !weakened.is_empty() {
-            self.request(Request::Weaken(weakened)).await?;
-        }
-        match unused.is_empty() {
-            true => Ok(()),
-            false => self.request(Request::Unlock(unused)).await.map(drop),
-        }
+        self.give_up(weakened, unused).await
     }
 
     /// Forgets a key unless it is locked, so that a transaction which only holds locks can last for
@@ -642,6 +636,8 @@ impl State {
     pub(super) fn may_escrow(&self) -> bool {
         self.increments != Increments::Locked
             && !self.has_spilled
+            // A reservation that an earlier run has left would count twice.
+            && self.attempt.inherited.is_none()
             && self.isolation == Isolation::ReadCommitted
     }
 

@@ -14,6 +14,7 @@ mod gate;
 mod guess;
 mod habit;
 mod identity;
+mod inheritance;
 mod interrupt;
 mod locks;
 mod queue;

@@ -6,7 +6,7 @@ use tidepool_base::planted;
 
 use super::buffer::Step;
 use super::{Result, Source, State, Transaction};
-use crate::{LockMode, Request};
+use crate::{LockMode, Request, RowKey};
 
 /// A point to roll back to. Savepoints nest: releasing or rolling back to one ends all later ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -169,8 +169,16 @@ impl Transaction {
                 }
             }
         }
+        self.give_up(weakened.into_iter().collect(), unlocked).await
+    }
+
+    pub(super) async fn give_up(
+        &self,
+        weakened: Vec<(RowKey, LockMode)>,
+        unlocked: Vec<RowKey>,
+    ) -> Result<()> {
         if !weakened.is_empty() {
-            self.request(Request::Weaken(weakened.into_iter().collect())).await?;
+            self.request(Request::Weaken(weakened)).await?;
         }
         if !unlocked.is_empty() {
             self.request(Request::Unlock(unlocked)).await?;

@@ -28,7 +28,7 @@ pub struct Client {
     pub(super) must_survive: bool,
     /// It never hangs up, and sets no timeouts.
     pub(super) is_patient: bool,
-    number: u64,
+    pub(super) number: u64,
     process: usize,
     boot: u32,
     connection: Option<Connection>,

@@ -164,6 +164,7 @@ impl Transaction {
     /// The slots so far stay in memory, since this transaction holds their locks itself.
     async fn begin_spilling(&self) -> Result<()> {
         self.observe(Source::Anything).await?;
+        self.disinherit().await?;
         let writer = WriterId(self.0.engine.new_tree()?.0);
         let (rows, wait) = (vec![writer.outcome_key()], crate::WaitPolicy::Wait);
         self.request_raw(Request::Lock { rows, mode: LockMode::Update, wait }).await?;

@@ -1,7 +1,7 @@
 //! DDL and COPY on tables that are in use. None of it may change what any other job sees.
 
 use crate::sql::client::{Client, Result};
-use crate::sql::connection::{Reply, sql};
+use crate::sql::connection::{Reply, Statement, sql};
 use crate::sql::history::{Deed, Outcome};
 use crate::time::Time;
 
@@ -59,7 +59,47 @@ impl Client {
                       language sql immutable as 'select true'";
         let statement =
             self.random.pick(&[create, create, "drop function if exists is_allowed(int)"]);
-        self.query(statement).await.map(drop)
+        self.query(statement).await?;
+        self.replace_during_a_wait().await
+    }
+
+    /// Holds a key, and replaces a function while another client waits for that key. The other's next statement
+    /// begins after the wait, though it was sent before.
+    async fn replace_during_a_wait(&mut self) -> Result {
+        let key = self.fresh_number();
+        let (insert, function) =
+            (format!("insert into doctors values ({key}, 0)"), format!("tariff_{}()", self.number));
+        let define = |result| {
+            format!(
+                "create or replace function {function} returns bigint language sql as 'select {result}'"
+            )
+        };
+        self.query(define(0)).await?;
+        self.run_all(&["begin", &insert].map(Statement::from)).await?;
+
+        let mut statements = vec![Statement::from(&*insert), format!("select {function}").into()];
+        if self.random.percent(50) {
+            statements.insert(0, "begin".into());
+        }
+        let process = self.random.pick(&self.world.with(|world| world.staying_nodes()));
+        let mut waiter = Client::new(self.world.clone(), process);
+        let waiting = waiter.attempt(async |it| it.run_all(&statements).await);
+        let replacing = async {
+            self.world.sleep(self.random.millis(1..=100)).await;
+            let delete = format!("delete from doctors where id = {key}");
+            let mut other = Client::new(self.world.clone(), process);
+            let replaced = other.attempt(async |it| it.query(define(key)).await).await;
+            self.run_all(&[&delete, "commit"].map(Statement::from))
+                .await
+                .map(|_| replaced.is_some())
+        };
+        let (answers, replaced) = tokio::join!(biased; waiting, replacing);
+        let is_replaced = replaced?;
+        let seen = answers.filter(|_| is_replaced).and_then(|mut all| Some(all.pop()?[0][0]));
+        self.require(seen.is_none_or(|it| it == key), "definitions", || {
+            format!("one that waited for key {key} called the old {function}")
+        });
+        Ok(())
     }
 
     /// Either uses the newest such table, which every node must know, or makes the next.

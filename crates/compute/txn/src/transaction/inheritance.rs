@@ -1,0 +1,83 @@
+//! A second run that keeps the locks of the first.
+//!
+//! Any DDL makes those run again who have used the catalog ahead of a lock. If they let go of that lock, each would
+//! land at the back of its queue, which clients can tell. So after a long wait the second run is in the same
+//! transaction of the node. It starts with blank slots and asks for its locks as usual, and is granted them at once.
+//!
+//! **Invariant.** It gives up no lock until it is made final, and then all that it does not need. To keep a later
+//! lock and wait again for an earlier one would be a deadlock that the program could not have made.
+
+use tidepool_base::mark;
+
+use super::attempt::Attempt;
+use super::buffer::Slot;
+use super::{Result, State, Transaction};
+use crate::Request;
+
+impl Attempt {
+    /// Whether its locks would be good for another run. A provisional row is not, nor can a promise be taken back.
+    pub fn may_keep_locks(&self) -> bool {
+        !self.premises.is_following && !self.premises.has_promised && !self.staging.is_rehearsal()
+    }
+
+    pub fn inherit<'a>(&mut self, slots: impl Iterator<Item = &'a Slot>) {
+        mark!(second_run_keeps_locks);
+        self.inherited.get_or_insert_default().extend(slots.map(|slot| slot.row.clone()));
+    }
+
+    /// Takes over a request that would give up locks, if it is too soon for that. Says so.
+    #[inline]
+    pub fn puts_off(&mut self, request: &mut Request) -> bool {
+        match (&mut self.inherited, request) {
+            (Some(inherited), Request::Unlock(rows)) => inherited.append(rows),
+            (Some(inherited), Request::Weaken(rows)) => {
+                inherited.extend(rows.drain(..).map(|it| it.0))
+            }
+            _ => return false,
+        }
+        true
+    }
+}
+
+impl Transaction {
+    /// For a rerun point before its beginning. If the second run is to keep the locks, this becomes that run's
+    /// transaction, and says so. Otherwise it must end. It has no views by now.
+    pub async fn start_over(&self) -> bool {
+        let has_forecast = {
+            let state = &mut *self.state();
+            if !state.attempt.premises.keeps_locks || state.ended {
+                return false;
+            }
+            let State {
+                isolation, increments, allowance, awaited, attempt, buffer, snapshot, ..
+            } = std::mem::take(state);
+            *state = State { isolation, increments, allowance, awaited, ..State::default() };
+            state.attempt.gate = attempt.gate;
+            // A commit has taken its slots along, but then the second run has its commit in hand too.
+            state.attempt.inherit(buffer.slots().iter().filter(|slot| slot.may_be_held()));
+            snapshot.into_iter().for_each(|it| self.0.engine.release_snapshot(self.0.id, it));
+            attempt.premises.has_forecast
+        };
+        !has_forecast || self.request(Request::LeaveChains).await.is_ok()
+    }
+
+    /// Leaves it with just the locks that its slots have.
+    pub(super) async fn disinherit(&self) -> Result<()> {
+        let (mut unlocked, mut weakened) = (Vec::new(), Vec::new());
+        {
+            let State { attempt, buffer, failure, .. } = &mut *self.state();
+            let mut rows =
+                attempt.inherited.take().filter(|_| failure.is_none()).unwrap_or_default();
+            rows.sort_unstable();
+            rows.dedup();
+            for row in rows {
+                match buffer.find(&row) {
+                    Some(slot) if slot.newest().is_some() => {}
+                    Some(&Slot { mode: Some(mode), .. }) => weakened.push((row, mode)),
+                    _ => unlocked.push(row),
+                }
+            }
+        }
+        self.give_up(weakened, unlocked).await
+    }
+}
