@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 421: 391 fixed, 9 refused, 10 left, 11 no bug.
+Of 422: 392 fixed, 9 refused, 10 left, 11 no bug.
 
 ## backups
 
@@ -226,6 +226,7 @@ Of 421: 391 fixed, 9 refused, 10 left, 11 no bug.
 | promise | [Generated columns and indexes were accepted that PostgreSQL would not restore](generated-columns-break-a-dump.md) | fixed |
 | promise | [An import dropped ADMIN OPTION without a word](import-drops-admin-option.md) | fixed |
 | promise | [An import that followed looked healthy while it missed a new partition](import-misses-new-partitions.md) | fixed |
+| promise | [An import refused a trigger's function that had a branch for each table](import-refuses-a-shared-trigger.md) | fixed |
 
 ## names
 

@@ -451,6 +451,14 @@ fn a_dry_run_names_the_bodies_that_would_fail_and_no_others() {
          CREATE FUNCTION sound_trigger() RETURNS trigger LANGUAGE plpgsql
          AS 'BEGIN IF TG_TABLE_NAME = ''cards'' THEN NEW.pin = OLD.pin; END IF; RETURN NEW; END';
          CREATE TRIGGER sound BEFORE UPDATE ON accounts FOR EACH ROW EXECUTE FUNCTION sound_trigger();
+         CREATE TABLE stamped (at timestamptz); CREATE TABLE spelled (at text);
+         CREATE FUNCTION sound_on_each() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN
+           IF TG_TABLE_NAME = ''stamped'' THEN NEW.at = date_trunc(''day'', NEW.at); ELSE NEW.at = upper(NEW.at); END IF; RETURN NEW; END';
+         CREATE FUNCTION broken_on_both() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.at = abs(NEW.at); RETURN NEW; END';
+         CREATE TRIGGER a BEFORE INSERT ON stamped FOR EACH ROW EXECUTE FUNCTION sound_on_each();
+         CREATE TRIGGER a BEFORE INSERT ON spelled FOR EACH ROW EXECUTE FUNCTION sound_on_each();
+         CREATE TRIGGER b BEFORE INSERT ON stamped FOR EACH ROW EXECUTE FUNCTION broken_on_both();
+         CREATE TRIGGER b BEFORE INSERT ON spelled FOR EACH ROW EXECUTE FUNCTION broken_on_both();
          SET check_function_bodies = off;
          CREATE FUNCTION broken_sql() RETURNS bool LANGUAGE sql AS $$ SELECT pg_input_is_valid('1', 'int') $$",
         define("broken", &broken),
@@ -458,7 +466,7 @@ fn a_dry_run_names_the_bodies_that_would_fail_and_no_others() {
     ));
     let said = fail(&mut it.import(&["--dry-run"]));
     (0..broken.len()).for_each(|number| assert_names(&said, &[&format!("public.broken{number}:")]));
-    assert_names(&said, &["broken_sql"]);
+    assert_names(&said, &["broken_sql", "broken_on_both"]);
     assert!(!said.contains("sound"), "{said}");
 }
 

@@ -27,13 +27,13 @@ impl Session {
         if function.aggregation.is_some() {
             return Ok(Value::array(Vec::new()));
         }
-        let table =
-            catalog.tables().find(|table| table.triggers.iter().any(|it| it.function == id));
+        let tables =
+            catalog.tables().filter(|table| table.triggers.iter().any(|it| it.function == id));
         let settings = self.settings.layers.clone();
         let mut settle = function.settings.iter();
         let mut errors =
             match settle.try_for_each(|(name, value)| self.set(name, Some(value), true)) {
-                Ok(()) => self.binding_errors(function, table.map(|table| table.id)),
+                Ok(()) => self.errors_on_all(function, tables.map(|table| table.id)),
                 Err(error) => vec![error],
             };
         errors.extend(self.missing_calls(&function.body));
@@ -44,17 +44,42 @@ impl Session {
         Ok(Value::array(messages.into_iter().map(Value::from).collect()))
     }
 
-    fn binding_errors(&mut self, function: &Function, table: Option<ObjectId>) -> Vec<SqlError> {
+    /// A trigger's function may have a branch for each of its tables, which fits the columns of no other.
+    fn errors_on_all(
+        &mut self,
+        function: &Function,
+        mut tables: impl Iterator<Item = ObjectId>,
+    ) -> Vec<SqlError> {
+        let mut errors = self.binding_errors(function, tables.next());
+        while errors.iter().any(|it| !it.is_empty())
+            && let Some(table) = tables.next()
+        {
+            for (first, other) in errors.iter_mut().zip(self.binding_errors(function, Some(table)))
+            {
+                if other.is_empty() {
+                    first.retain(|error| error.state == SqlState::FEATURE_NOT_SUPPORTED);
+                }
+            }
+        }
+        errors.into_iter().flatten().collect()
+    }
+
+    /// For each of its instructions.
+    fn binding_errors(
+        &mut self,
+        function: &Function,
+        table: Option<ObjectId>,
+    ) -> Vec<Vec<SqlError>> {
         let routine = match super::compile(
             function,
             table.map(|table| super::Firing { table, naming: None }),
             &self.environment(),
         ) {
             Ok(routine) => routine,
-            Err(error) => return vec![error],
+            Err(error) => return vec![vec![error]],
         };
         let values = vec![Value::Null; routine.variables.len()];
-        let (mut frame, mut errors) = (Frame::new(&routine, self, values), Vec::new());
+        let (mut frame, mut all) = (Frame::new(&routine, self, values), Vec::new());
         let mut shape = None;
         for operation in routine.instructions.iter().map(|it| &it.operation) {
             let (statement, expressions) = fragments(operation);
@@ -67,7 +92,7 @@ impl Session {
             if !matches!(operation, Operation::Next { .. }) {
                 shape = bound.iter().flatten().find_map(|it| it.columns.as_deref()).map(shape_of);
             }
-            errors.extend(bound.and_then(Result::err));
+            let mut errors = Vec::from_iter(bound.and_then(Result::err));
             errors.extend(expressions.into_iter().filter_map(|expr| {
                 frame
                     .bind(expr, |_, environment, types, variables| {
@@ -76,6 +101,7 @@ impl Session {
                     })
                     .err()
             }));
+            all.push(errors);
             // A record gets the fields of its query, so that what reads it can be bound too.
             if let Operation::Run { into, .. }
             | Operation::Fetch { into, .. }
@@ -89,7 +115,7 @@ impl Session {
                 });
             }
         }
-        errors
+        all
     }
 
     /// An error for each name before a bracket that is a function only in PostgreSQL.
