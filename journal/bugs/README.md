@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 422: 392 fixed, 9 refused, 10 left, 11 no bug.
+Of 423: 393 fixed, 9 refused, 10 left, 11 no bug.
 
 ## backups
 
@@ -140,6 +140,7 @@ Of 422: 392 fixed, 9 refused, 10 left, 11 no bug.
 | stop | [A log file on a stalled disk blocked its process](stalled-log-file-blocks-a-process.md) | fixed |
 | stop | [A standard error that no one read hung every login](stalled-log-hung-logins.md) | fixed |
 | stop | [A store that ran out of descriptors exited](store-exited-without-a-descriptor.md) | fixed |
+| stop | [A cluster whose members never changed ran out of timestamps](timestamps-of-an-epoch-run-out.md) | fixed |
 | stop | [A text of millions of tokens took a gigabyte before it was refused](tokens-were-counted-too-late.md) | fixed |
 | stop | [Clients that read no answers, or sent half a message, took a node far past its memory](unread-answers-exhausted-memory.md) | fixed |
 | stop | [Idle listeners took a node far past its memory](unread-notifications-had-no-sum.md) | fixed |

@@ -18,6 +18,7 @@ mod process;
 mod progress;
 mod status;
 mod store;
+mod watcher;
 
 pub use error::ServerError;
 pub use growth::add_stores;
@@ -34,3 +35,4 @@ pub use status::{
     ClusterStatus, Health, Milestone, NodeStatus, Reached, StoreStatus, cluster_status,
 };
 pub use store::{Recorder, run_store};
+pub use watcher::run_watcher;

@@ -14,7 +14,7 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
 use rustix::process::{Resource, Rlimit};
-use tidepool_server::{InitOptions, NodeOptions, StoreOptions};
+use tidepool_server::{ClusterOptions, InitOptions, NodeOptions, StoreOptions};
 
 use crate::processes::Logged;
 
@@ -50,6 +50,9 @@ enum Command {
     Init(Logged<InitOptions>),
     /// Run a node, which takes SQL, in the foreground
     Node(Logged<NodeOptions>),
+    /// Tell the stores when the node that started this has ended
+    #[command(hide = true)]
+    Watcher(ClusterOptions),
     /// Have a node hand its pages to the others and exit, which spares them a recovery
     Drain(operate::Drain),
     /// Start to use a new release's format, once every process runs it; there is no way back
@@ -92,6 +95,7 @@ fn main() -> ExitCode {
         Command::Store(store) => processes::store(store),
         Command::Init(init) => processes::init(init),
         Command::Node(node) => processes::node(node),
+        Command::Watcher(options) => processes::watcher(options),
         Command::Status(status) => status.run(),
         Command::Console(console) => console.run(),
         Command::Drain(drain) => drain.run(),

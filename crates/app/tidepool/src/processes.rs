@@ -5,7 +5,9 @@ use std::process::ExitCode;
 
 use clap::{Args, ValueEnum};
 use tidepool_local::EXIT_ALREADY_INITIALIZED;
-use tidepool_server::{InitOptions, Initialized, NodeOptions, ServerError, StoreOptions};
+use tidepool_server::{
+    ClusterOptions, InitOptions, Initialized, NodeOptions, ServerError, StoreOptions,
+};
 use tracing_subscriber::EnvFilter;
 
 use crate::log_writer::LogWriter;
@@ -57,6 +59,11 @@ pub fn node(options: Logged<NodeOptions>) -> anyhow::Result<ExitCode> {
     let options = options.start_logging()?;
     let console = tidepool_console::routes(&options.cluster)?;
     tidepool_server::run_node(options, console)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn watcher(options: ClusterOptions) -> anyhow::Result<ExitCode> {
+    tidepool_server::run_watcher(options)?;
     Ok(ExitCode::SUCCESS)
 }
 

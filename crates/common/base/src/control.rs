@@ -111,6 +111,8 @@ pub enum ControlCommand {
     FinishLeaving,
     /// Everything in these logs is in stored pages. Later views omit them; no epoch starts.
     RetireLogs { logs: Vec<Incarnation> },
+    /// Starts an epoch with the same members, unless `spent` is over already.
+    NextEpoch { spent: Epoch },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -81,6 +81,7 @@ impl TreeId {
 
 impl Timestamp {
     const COUNTER_BITS: u32 = 64 - Epoch::BITS;
+    pub const PER_EPOCH: u64 = 1 << Self::COUNTER_BITS;
     pub const ZERO: Timestamp = Timestamp(0);
     pub const MAX: Timestamp = Timestamp(u64::MAX);
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tidepool_base::Timestamp;
 use tidepool_cache::Config as CacheConfig;
 
 #[derive(Clone, Debug)]
@@ -18,6 +19,8 @@ pub struct Config {
     pub max_snapshot_age: Duration,
     /// How long requests wait for a recovery or for the log before they fail.
     pub patience: Duration,
+    /// The coordinator asks for the next epoch once it has issued this many.
+    pub timestamps_per_epoch: u64,
 }
 
 impl Default for Config {
@@ -29,6 +32,7 @@ impl Default for Config {
             round_interval: Duration::from_millis(50),
             max_snapshot_age: Duration::from_secs(3600),
             patience: Duration::from_secs(10),
+            timestamps_per_epoch: Timestamp::PER_EPOCH / 2,
         }
     }
 }

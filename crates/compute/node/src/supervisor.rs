@@ -19,8 +19,8 @@ use bytes::Bytes;
 use tidepool_base::control::{ControlCommand, ControlEvent, View};
 use tidepool_base::storage::Reach;
 use tidepool_base::{Incarnation, Moment, StoreId, planted};
+use tidepool_membership::{Death, LeaseClient, LeaseEvent, State};
 pub use tidepool_membership::{Identity, Probe};
-use tidepool_membership::{LeaseClient, LeaseEvent, State};
 
 /// From the supervisor to every shard.
 #[derive(Clone, Debug)]
@@ -77,6 +77,11 @@ impl Supervisor {
 
     pub fn incarnation(&self) -> Option<Incarnation> {
         self.incarnation
+    }
+
+    /// What is to be announced if the process ends now.
+    pub fn death(&self) -> Option<Death> {
+        Some(Death { cluster: self.cluster().cluster?, incarnation: self.incarnation? })
     }
 
     /// The control plane's state, as last heard.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidepool_base::control::{ControlCommand, ControlEvent, Member};
 use tidepool_base::storage::Reach;
-use tidepool_base::{Incarnation, Moment, StoreId, planted};
+use tidepool_base::{Epoch, Incarnation, Moment, StoreId, planted};
 
 use crate::message::{Appeal, Departure, Renewal, Request, Response, encode};
 use crate::probes::{Probe, Probes};
@@ -83,6 +83,7 @@ struct Membership {
     departure: Departure,
     retire: BTreeSet<Incarnation>,
     suspects: BTreeSet<Incarnation>,
+    spent: Option<Epoch>,
 }
 
 impl LeaseClient {
@@ -192,6 +193,7 @@ impl LeaseClient {
             ControlCommand::StartLeaving => me.departure = me.departure.max(Departure::Leaving),
             ControlCommand::FinishLeaving => me.departure = Departure::Finished,
             ControlCommand::RetireLogs { logs } => me.retire.extend(logs),
+            ControlCommand::NextEpoch { spent } => me.spent = Some(spent),
         }
         self.report_retired_logs();
         self.request(now);
@@ -324,6 +326,7 @@ impl LeaseClient {
                     departure: Departure::Staying,
                     retire: BTreeSet::new(),
                     suspects: BTreeSet::new(),
+                    spent: None,
                 });
                 self.events.extend([LeaseEvent::Joined(incarnation), view]);
                 self.request(now);
@@ -382,6 +385,7 @@ impl LeaseClient {
                     retire: me.retire.clone(),
                     suspects: std::mem::take(&mut me.suspects),
                     reach: self.reach,
+                    spent: me.spent,
                 });
             }
             Phase::Outside(outside) => {

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidepool_base::control::Member;
 use tidepool_base::storage::Reach;
-use tidepool_base::{Incarnation, Moment, planted};
+use tidepool_base::{Epoch, Incarnation, Moment, planted};
 
 use crate::appeals::Appeals;
 use crate::message::{Appeal, Departure, Renewal, Request, Response, encode};
@@ -87,6 +87,7 @@ struct Reign {
     last_round_at: Moment,
     confirmed_at: Moment,
     wishes: Changes,
+    spent: Option<Epoch>,
     next_proposal_at: Moment,
     suspicions: Suspicions,
     appeals: Appeals,
@@ -279,7 +280,8 @@ impl Keeper {
     }
 
     fn handle_renewal(&mut self, now: Moment, caller: Caller, renewal: Renewal) {
-        let Renewal { incarnation, sent_nanos, departure, retire, suspects, reach } = renewal;
+        let Renewal { incarnation, sent_nanos, departure, retire, suspects, reach, spent } =
+            renewal;
         let (Some(reign), Some(member)) = (&mut self.reign, self.state.member(incarnation)) else {
             return;
         };
@@ -305,6 +307,7 @@ impl Keeper {
         if reach != Reach::Lost {
             lease.reached = now;
         }
+        reign.spent = reign.spent.max(spent);
         match departure {
             Departure::Leaving if !member.leaving => reign.wishes.start_leaving.insert(incarnation),
             Departure::Finished => reign.wishes.finish_leaving.insert(incarnation),
@@ -339,7 +342,10 @@ impl Keeper {
         if now >= reign.next_proposal_at {
             let command = match self.leap {
                 Some(id) => reign.all_leases_are_over(now).then_some(Command::Leap { id }),
-                None => reign.take_changes().map(Command::Change),
+                None => reign.take_changes().map(Command::Change).or_else(|| {
+                    let spent = reign.spent.filter(|spent| *spent == self.state.view.epoch)?;
+                    Some(Command::NextEpoch { spent })
+                }),
             };
             if let Some(command) = command {
                 self.outputs.push_back(KeeperOutput::Propose(Proposal { term, command }));

@@ -8,6 +8,7 @@
 
 mod appeals;
 mod client;
+mod death;
 mod keeper;
 mod message;
 mod probes;
@@ -18,6 +19,7 @@ mod suspicion;
 pub mod timing;
 
 pub use client::{LeaseClient, LeaseEvent};
+pub use death::Death;
 pub use keeper::{Caller, Keeper, KeeperOutput, LeaseReport, Round};
 pub use message::{is_condemnation, wants_relay};
 pub use probes::Probe;

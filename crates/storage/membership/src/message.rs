@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidepool_base::storage::Reach;
-use tidepool_base::{ClusterId, Incarnation};
+use tidepool_base::{ClusterId, Epoch, Incarnation};
 
 use crate::{Application, Identity, State};
 
@@ -43,6 +43,8 @@ pub(crate) struct Renewal {
     pub retire: BTreeSet<Incarnation>,
     pub suspects: BTreeSet<Incarnation>,
     pub reach: Reach,
+    /// An epoch that is running out of timestamps.
+    pub spent: Option<Epoch>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -103,6 +103,10 @@ pub enum Command {
     Forget {
         name: String,
     },
+    /// The members stay as they are.
+    NextEpoch {
+        spent: Epoch,
+    },
 }
 
 /// Changes that make one epoch between them. Any that no longer applies is skipped.
@@ -153,6 +157,9 @@ impl State {
             }
             Command::Upgrade { format } => self.upgrade(*format),
             Command::Forget { name } => self.forget(name),
+            Command::NextEpoch { spent } => {
+                self.view.epoch = self.view.epoch.max(Epoch(spent.0 + 1))
+            }
         }
         if *self != before {
             self.revision += 1;

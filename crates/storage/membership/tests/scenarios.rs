@@ -371,6 +371,17 @@ fn an_outage_of_the_logs_for_all_evicts_no_one_though_it_is_not_noticed_by_all_a
 }
 
 #[test]
+fn a_spent_epoch_is_followed_by_one_with_the_same_members() {
+    let mut cluster = Cluster::of(2);
+    let before = cluster.nodes[0].client.state().view.clone();
+    cluster.command(0, ControlCommand::NextEpoch { spent: before.epoch });
+    cluster.run(2000);
+    let after = &cluster.nodes[1].client.state().view;
+    assert_eq!(after.epoch.0, before.epoch.0 + 1);
+    assert_eq!((after.era, &after.members), (before.era, &before.members));
+}
+
+#[test]
 fn a_namesake_waits_for_the_members_eviction() {
     let mut cluster = Cluster::of(1);
     cluster.start("node0");

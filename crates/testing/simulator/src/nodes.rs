@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tidepool_base::storage::StorageCommand;
 use tidepool_base::{Incarnation, Moment, TransactionId, TreeId};
+use tidepool_membership::voters;
 use tidepool_node::LiveShard;
 use tidepool_txn::{EngineError, Reply, Request};
 
@@ -98,10 +99,17 @@ impl World {
     }
 
     pub fn crash_node(&mut self, process: usize) {
-        if self.nodes[process].program.is_some() {
-            note!(self, "node{process} crashes");
-            self.count("node crashes", 1);
-            self.stop_node(process);
+        let Some(program) = &self.nodes[process].program else { return };
+        let death = program.death().filter(|_| self.shape.has_watchers);
+        note!(self, "node{process} crashes");
+        self.count("node crashes", 1);
+        self.stop_node(process);
+        if let Some(death) = death {
+            self.count("deaths announced", 1);
+            for store in voters(self.stores.len()) {
+                let packet = Packet::Lease(death.announcement());
+                self.send(Place::Node(process), Place::Store(store.0.into()), packet);
+            }
         }
     }
 

@@ -3,6 +3,7 @@
 use tidepool_base::control::Member;
 use tidepool_base::storage::{StorageCommand, StorageEvent};
 use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId, TreeId};
+use tidepool_membership::Death;
 use tidepool_node::LiveShard;
 use tidepool_txn::{EngineError, Reply, Request, SchemaVersion, TableLock};
 
@@ -43,6 +44,10 @@ pub trait Program {
     fn poll_output(&mut self) -> Option<Output>;
     /// It was told to leave, and has.
     fn has_left(&self) -> bool;
+    /// What its watcher would announce.
+    fn death(&self) -> Option<Death> {
+        None
+    }
     /// The present incarnation of each thread that has one.
     fn shards(&self) -> Vec<&LiveShard>;
     /// Why it is not serving, if it is not.

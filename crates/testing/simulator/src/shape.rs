@@ -57,6 +57,8 @@ pub struct Shape {
     pub(crate) network: Latency,
     /// Whether nodes of the full stack send frames by way of a relay.
     pub(crate) relays: bool,
+    /// Whether a node's watcher outlives its crash, which a lost machine's does not.
+    pub(crate) has_watchers: bool,
     /// A node of the full stack has from one to this many, drawn at each boot.
     pub(crate) most_threads: usize,
     pub(crate) disk: Latency,
@@ -148,6 +150,7 @@ impl Shape {
             },
             broken_clocks,
             network,
+            has_watchers: seed % 13 >= 10,
             relays: Random::new(seed.rotate_left(16) ^ 2).percent(50),
             most_threads: Random::new(seed.rotate_left(16) ^ 3).pick(&[1, 2, 3]),
             disk,
@@ -242,6 +245,11 @@ fn node_config(random: &mut Random, seed: u64) -> Config {
         round_interval: random.pick(&[millis(10), millis(50), millis(50)]),
         max_snapshot_age: random.pick(&[millis(500), seconds(3600), seconds(3600)]),
         patience: random.pick(&[seconds(3), seconds(10)]),
+        timestamps_per_epoch: if seed % 23 == 22 {
+            500
+        } else {
+            Config::default().timestamps_per_epoch
+        },
     }
 }
 

@@ -36,6 +36,13 @@ fn the_first_seeds_pass_with_spills() {
 }
 
 #[test]
+fn a_coordinator_starts_an_epoch_before_its_timestamps_run_out() {
+    let shapes = (0..8).map(|round| Shape::draw(22 + 23 * round, None));
+    let spent: u64 = shapes.map(|shape| run(&shape, false).unwrap().mark("epoch_is_spent")).sum();
+    assert!(spent > 1, "{spent}");
+}
+
+#[test]
 fn seeds_that_once_failed_pass() {
     let lines = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
     let mut shapes = Vec::new();

@@ -36,9 +36,10 @@ use std::time::{Duration, Instant};
 use axum::Router;
 use parking_lot::Mutex;
 use tidepool_base::control::View;
+use tidepool_membership::Death;
 use tidepool_net::{Greeting, Link, Listener, Party, Secret, Service};
 use tidepool_node::{Identity, Report, Shard, ShardConfig, Supervisor};
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::sleep;
 
 pub use self::cores::CoreShare;
@@ -49,7 +50,7 @@ use crate::admin;
 use crate::http::Monitored;
 use crate::process::{self, StopSignals};
 use crate::status::ask_stores;
-use crate::{NodeOptions, ServerError, http};
+use crate::{NodeOptions, ServerError, http, watcher};
 
 /// A shard's buffers and untrimmed log. All but the first pay for them out of `--cache-mib`.
 const SHARD_OVERHEAD_MIB: usize = 96;
@@ -64,6 +65,8 @@ pub(crate) struct Process {
     started: Instant,
     /// Never held while waiting for a shard.
     supervisor: Mutex<Supervisor>,
+    /// What its watcher is to announce, should the process end.
+    watched: watch::Sender<Option<Death>>,
     hubs: Vec<Arc<Hub>>,
     switch: Arc<Switch>,
     clients: Arc<tidepool_pgwire::Server>,
@@ -98,6 +101,7 @@ pub fn run_node(options: NodeOptions, console: Router) -> Result<(), ServerError
             doors.push(door);
         }
         supervision::start(node.clone(), reports)?;
+        tokio::spawn(watcher::keep_running(node.options.cluster.clone(), node.watched.subscribe()));
         watchdog::start(links.clone())?;
         let NodeOptions { name, listen, sql: address, .. } = &node.options;
         let threads = node.hubs.len();
@@ -156,6 +160,7 @@ impl Process {
         };
         Ok(Process {
             supervisor: Mutex::new(Supervisor::new(identity, stores, rand::random())),
+            watched: watch::Sender::default(),
             hubs: (0..threads).map(hub).collect(),
             switch,
             clients: tidepool_pgwire::Server::new(&memory::client_options(&options))?,

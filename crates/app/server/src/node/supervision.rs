@@ -109,6 +109,8 @@ impl Supervision {
         if has_notices {
             if let Some(me) = supervisor.incarnation() {
                 process.clients.sessions().set_incarnation(me);
+                let death = supervisor.death();
+                process.watched.send_if_modified(|last| std::mem::replace(last, death) != death);
             }
             if let Some(verifier) = &supervisor.cluster().verifier {
                 process.clients.set_first_verifier(verifier.clone());

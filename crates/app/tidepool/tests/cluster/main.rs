@@ -59,6 +59,7 @@ mod takeovers;
 mod threads;
 mod upgrades;
 mod views;
+mod watchers;
 mod wide_rows;
 
 use serde_json::Value;

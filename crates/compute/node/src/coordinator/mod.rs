@@ -50,6 +50,7 @@ impl Coordinator {
 
     pub fn handle_tick(&mut self, shard: &mut Services) {
         self.sequencer.review(shard);
+        self.numbers.ask_for_next_epoch_in_time(shard);
         self.rounds.start_if_due(shard, self.numbers.issued());
     }
 

@@ -4,7 +4,8 @@
 //! first is asked for only after every member has entered it, so by then the last coordinator has
 //! stopped, or has been evicted and has no client with a lease.
 
-use tidepool_base::{Epoch, Incarnation, Timestamp};
+use tidepool_base::control::ControlCommand;
+use tidepool_base::{Epoch, Incarnation, Timestamp, mark};
 use tidepool_protocol::{Dispenser, SequenceCall};
 
 use crate::services::Services;
@@ -14,11 +15,17 @@ pub struct Numbers {
     epoch: Epoch,
     issued: Timestamp,
     dispenser: Dispenser,
+    has_asked_for_next: bool,
 }
 
 impl Numbers {
     pub fn new(epoch: Epoch) -> Numbers {
-        Numbers { epoch, issued: Timestamp::start_of(epoch), dispenser: Dispenser::new(epoch) }
+        Numbers {
+            epoch,
+            issued: Timestamp::start_of(epoch),
+            dispenser: Dispenser::new(epoch),
+            has_asked_for_next: false,
+        }
     }
 
     /// The newest timestamp.
@@ -31,6 +38,16 @@ impl Numbers {
         self.issued.0 += u64::from(count);
         assert_eq!(self.issued.epoch(), self.epoch, "the epoch has run out of timestamps");
         self.issued
+    }
+
+    /// At a million commits a second, an epoch's timestamps would last only some months.
+    pub fn ask_for_next_epoch_in_time(&mut self, shard: &mut Services) {
+        let count = self.issued.0 - Timestamp::start_of(self.epoch).0;
+        if count >= shard.config.timestamps_per_epoch && !self.has_asked_for_next {
+            mark!(epoch_is_spent);
+            self.has_asked_for_next = true;
+            shard.outbox.control.push_back(ControlCommand::NextEpoch { spent: self.epoch });
+        }
     }
 
     /// Returns whether that was the transaction's last draw.

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use tidepool_base::{Incarnation, Moment, StoreId, Timestamp, TransactionId, TreeId};
+use tidepool_membership::Death;
 use tidepool_node::{
     Destination, Identity, LiveShard, Notice, Shard, ShardConfig, StorageRoute, Supervisor,
     Traffic, ends_of,
@@ -227,6 +228,10 @@ impl Program for FullNode {
         (self.outputs.pop_front())
             .or_else(|| (0..self.threads.len()).find_map(|index| self.poll_shard(index)))
             .or_else(|| self.poll_supervisor())
+    }
+
+    fn death(&self) -> Option<Death> {
+        self.supervisor.death()
     }
 
     fn has_left(&self) -> bool {

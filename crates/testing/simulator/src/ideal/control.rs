@@ -101,6 +101,10 @@ impl World {
                     self.start_epoch(false);
                 }
             }
+            ControlCommand::NextEpoch { spent } if spent == control.view.epoch => {
+                self.start_epoch(false)
+            }
+            ControlCommand::NextEpoch { .. } => {}
             ControlCommand::FinishLeaving => self.remove_members(&[caller.incarnation], false),
             ControlCommand::RetireLogs { logs } => {
                 control.view.former.retain(|log| !logs.contains(log));
