@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 423: 393 fixed, 9 refused, 10 left, 11 no bug.
+Of 424: 394 fixed, 9 refused, 10 left, 11 no bug.
 
 ## backups
 
@@ -151,6 +151,7 @@ Of 423: 393 fixed, 9 refused, 10 left, 11 no bug.
 | promise | [Some bad input gave XX000, and the fuzzer passed it](internal-errors-for-bad-input.md) | fixed |
 | promise | [The superuser could be crowded out, or lock itself out](no-way-in-for-the-superuser.md) | fixed |
 | promise | [A wait for the definitions ignored timeouts and cancel requests](reading-definitions-ignored-timeouts.md) | fixed |
+| promise | [A stale route walked along a whole level of inner pages](stale-route-walks-a-whole-level.md) | fixed |
 
 ## large-transactions
 

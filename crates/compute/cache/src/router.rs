@@ -44,6 +44,9 @@ impl Router {
                 operation.page = page;
             }
             (Err(Missing(page)), reached) => {
+                if self.routes.doubt_above_a_walk(tree, position) {
+                    return self.route(site, operation, reached);
+                }
                 return self.fetch_route(site, page, Some((operation, reached)));
             }
             (Ok((start, page)), Some(reached)) if matches!(operation.action, Action::Detour(_)) => {

@@ -17,6 +17,8 @@ use crate::message::Operation;
 const FRESH: Duration = Duration::from_millis(20);
 /// A copy that hints have grown to this many times its size is fetched again.
 const MAX_GROWTH: usize = 3;
+/// After so many steps to the right among copies, and each time that they have doubled, those above are in doubt.
+const STEPS_BEFORE_DOUBT: usize = 2;
 const MIN_BYTES: usize = 1 << 20;
 /// When there is no room for more copies, one is fetched for so many that are missed.
 const MISSES_PER_FETCH: u32 = 32;
@@ -242,6 +244,30 @@ impl Routes {
         // A path that ends at a missing copy has been doubted as far as it goes.
         let _ = self.descend(tree, 1, position, note);
         stale.into_iter().for_each(|id| self.remove(id));
+    }
+
+    /// For a path that ends at a missing copy. If it has gone far to the right on its last level, the copies
+    /// above lack links, and fetching them again is quicker than walking on. Returns whether any was dropped.
+    pub fn doubt_above_a_walk(&mut self, tree: TreeId, position: Position<'_>) -> bool {
+        let mut path = Vec::new();
+        let note = |id, copy: &Copy| {
+            path.push((
+                id,
+                copy.page.level(),
+                copy.fetched,
+                copy.page.step_right(position).is_some(),
+            ));
+        };
+        let _ = self.descend(tree, 1, position, note);
+        let steps = path.iter().rev().take_while(|(.., steps_right)| *steps_right).count();
+        if steps < STEPS_BEFORE_DOUBT || !steps.is_power_of_two() {
+            return false;
+        }
+        // Those that are fetched now will be younger than this one, so the walk does go on.
+        let (_, walked_level, last_fetched, _) = path[path.len() - 1];
+        path.retain(|&(_, level, fetched, _)| level > walked_level && fetched < last_fetched);
+        path.iter().for_each(|&(id, ..)| self.remove(id));
+        !path.is_empty()
     }
 
     /// Whether to do without a copy that is missing. Those that are missed often still get in.

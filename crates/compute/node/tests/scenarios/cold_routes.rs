@@ -4,9 +4,9 @@
 use tidepool_base::{KeyRange, TreeId};
 use tidepool_btree::ROOT;
 use tidepool_node::Placement;
-use tidepool_protocol::{Commit, ReadSet, Reply, Request, RowKey, Write};
+use tidepool_protocol::{Commit, ReadSet, Reply, Request, RowKey, Scan, Write};
 
-use crate::cluster::{Cluster, TREE, delete, put};
+use crate::cluster::{Cluster, TREE, delete, key, put, scan};
 
 const ROWS: u32 = 6000;
 
@@ -45,6 +45,33 @@ fn a_scan_soon_notices_that_the_last_leaf_has_become_a_thousand() {
     assert_eq!(cluster.scan(2).len(), ROWS as usize);
     let hops = cluster.steps - start;
     assert!(hops < leaves / 6, "{hops} hops in a row for {leaves} pages");
+}
+
+#[test]
+fn a_reverse_scan_soon_notices_that_the_last_inner_page_has_become_a_hundred() {
+    for rows_at_first in [60, 120, 200, 400, 800] {
+        let mut cluster = Cluster::start(3, |config| config.cache.page_bytes = 128);
+        cluster.spreads_homes = true;
+        cluster.replace(&[], []);
+        cluster.commit(1, (0..rows_at_first).map(|number| put(number, 1)));
+        cluster.rest();
+        cluster.replace(&[], [4]);
+        let hops_to_the_first_row = |cluster: &mut Cluster, range, reverse| {
+            let (start, transaction) = (cluster.steps, cluster.begin(4));
+            let scan =
+                Scan { reverse, wanted_rows: 1, ..scan(range, cluster.snapshot(transaction)) };
+            cluster.ask(transaction, Request::Scan(scan)).unwrap();
+            cluster.end(transaction);
+            cluster.steps - start
+        };
+        let first = KeyRange { end: Some(key(1).key), ..KeyRange::default() };
+        hops_to_the_first_row(&mut cluster, first, false);
+        cluster.commit(1, (rows_at_first..ROWS).map(|number| put(number, 1)));
+        cluster.rest();
+
+        let hops = hops_to_the_first_row(&mut cluster, KeyRange::default(), true);
+        assert!(hops < 30, "{hops} hops in a row, from {rows_at_first} rows");
+    }
 }
 
 #[test]
