@@ -131,6 +131,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Logging in to the console](console-login.md)
 - [What an attacker could do](attacks.md)
 - [An owner may decline a page](pushdown-budgets.md)
+- [Schema changes beside payments](online-ddl.md)
 
 ## The code
 

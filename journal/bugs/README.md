@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 424: 394 fixed, 9 refused, 10 left, 11 no bug.
+Of 429: 400 fixed, 9 refused, 9 left, 11 no bug.
 
 ## backups
 
@@ -426,15 +426,20 @@ Of 424: 394 fixed, 9 refused, 10 left, 11 no bug.
 | wrong | [A write through a view stored the table's default, where PostgreSQL stores the view's](view-took-its-tables-default.md) | fixed |
 | wrong | [A volatile set in a select list was made once for all rows, or for rows that a join dropped](volatile-set-is-made-once.md) | fixed |
 | wrong | [An xml value lost its declaration when it was stored](xml-loses-its-declaration.md) | fixed |
+| stop | [ANALYZE at the first site ended a standby's readers](analyze-ends-a-standbys-readers.md) | fixed |
+| stop | [Changes that are instant in PostgreSQL rewrote or read the table](instant-migration-rewrites-the-table.md) | fixed |
+| stop | [DDL on an old partition stopped all payments while a report was open](online-ddl-stops-payments.md) | fixed |
 | stop | [A refusal made a table of the last release unreadable](refused-pattern-closed-an-old-table.md) | fixed |
 | promise | [One ALTER TABLE could not add a foreign key before the key that it refers to](alter-table-in-the-order-written.md) | fixed |
+| promise | [ANALYZE of several tables deadlocked with migrations, and ignored SKIP_LOCKED](analyze-still-deadlocks-and-waits.md) | fixed |
+| promise | [A concurrent index on the live partition failed payments with 40P01](concurrent-index-deadlocks-payments.md) | fixed |
 | promise | [The examples destroyed money on a transfer to oneself, and made a cent from 0.005](examples-did-not-conserve-money.md) | fixed |
 | promise | [A statement was rolled back because its client had exited](exited-client-loses-its-statement.md) | fixed |
 | promise | [A cursor that can't scroll failed at MOVE 0, and allowed FETCH PRIOR at its start](forward-cursor-could-not-stay.md) | fixed |
 | promise | [The regression replay's rules let whole kinds of statement give any answer](loose-rules-hid-differences.md) | fixed |
 | promise | [CREATE TABLE AS refused the NULLs of its own query, in a domain that is NOT NULL](new-table-refused-its-own-nulls.md) | fixed |
 | promise | [Clients could not begin with TLS, or ask for protocol 3.2](newer-client-options-are-refused.md) | fixed |
-| promise | [A parent can't be altered while its child awaits a deferred check](parent-is-not-altered-before-a-deferred-check.md) | left |
+| promise | [A parent could not be altered while its child awaited a deferred check](parent-is-not-altered-before-a-deferred-check.md) | fixed |
 | promise | [A later error in a pipeline undid a completed DISCARD ALL](pipeline-undid-what-runs-alone.md) | fixed |
 | promise | [Two statements of PostgreSQL's regression tests seemed to have stopped working](replay-has-two-new-errors.md) | no bug |
 | promise | [A few statements that PostgreSQL turns down are run](statement-that-postgresql-turns-down.md) | left |

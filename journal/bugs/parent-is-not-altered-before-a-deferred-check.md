@@ -1,10 +1,11 @@
-# A parent can't be altered while its child awaits a deferred check
+# A parent could not be altered while its child awaited a deferred check
 
-Area: statements. Kind: promise. Outcome: left.
+Area: statements. Kind: promise. Outcome: fixed.
 
-Newly found, by random transactions beside PostgreSQL. After an INSERT into a child with a deferred foreign key, changing the type of another
-column of the parent gets 55006. PostgreSQL allows it. Nothing is lost, and it needs no spill. The cause was not looked into, for lack of time.
+Found by random transactions beside PostgreSQL (`parent_is_not_altered_before_a_deferred_check.py`). After an INSERT into a child with a deferred foreign key, changing the type of another
+column of the parent got 55006. So did DETACH PARTITION while a row of that partition awaited a deferred trigger.
 
-`tests/known-issues/statements/parent_is_not_altered_before_a_deferred_check.py` shows it.
+A child's check holds only the key's values, and finds the parent's tree when it runs. So it now stands in the way only if the values of the key change.
+DETACH takes the inherited triggers away, and their deferred calls with them, as PostgreSQL does.
 
-DETACH PARTITION also gets 55006 while a row of that partition awaits a deferred trigger. The same script shows it.
+Test: `alone/ddl-before-deferred-checks.txt`, against PostgreSQL.

@@ -677,7 +677,8 @@ impl LockTable {
                 let is_ahead =
                     matches!(waiter.want().premise, Premise::Successor { is_ahead: true, .. });
                 let age = if is_ahead { 0 } else { waiter.age };
-                let wait = |blocker| Wait { waiter: transaction, ticket, blocker, age };
+                let wait =
+                    |blocker| Wait { waiter: transaction, ticket, blocker, age, behind: None };
                 let own = row.holders.iter().take_while(|_| is_crowd && waiter.is_upgrade);
                 let held = own.filter(|it| it.transaction == transaction).map(|it| it.mode).max();
                 let modes = (held, waiter.want().mode);

@@ -108,4 +108,6 @@ pub struct Wait {
     pub blocker: TransactionId,
     /// How many reports have found it waiting.
     pub age: u32,
+    /// If it waits to enter a table lock: the ticket with which the blocker has closed that.
+    pub behind: Option<Ticket>,
 }

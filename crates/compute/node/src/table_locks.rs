@@ -4,6 +4,8 @@
 //! that stands for it, which keeps out other closers, and then tells every shard. Each stops new
 //! entries, and answers once its own transactions inside have ended.
 //!
+//! To *outwait* one is to get those answers without stopping anyone.
+//!
 //! This is one shard's list of the closed ones. `transactions/table_locks.rs` has a transaction's side.
 
 use tidepool_base::{Incarnation, TransactionId, planted};
@@ -16,6 +18,8 @@ struct Closure {
     ticket: Ticket,
     /// This shard's transactions that the closer is waiting for.
     inside: Vec<u64>,
+    /// False if the closer only outwaits them.
+    is_closed: bool,
     /// In rounds.
     age: u32,
 }
@@ -39,7 +43,27 @@ impl TableLocks {
         if !planted!(schema_version_stays) {
             self.schema_version += 1;
         }
-        self.closures.push(Closure { table_lock, closer, ticket, inside, age: 0 });
+        self.closures.retain(|it| (it.closer, it.table_lock) != (closer, table_lock));
+        self.closures.push(Closure { table_lock, closer, ticket, inside, is_closed: true, age: 0 });
+    }
+
+    pub fn outwait(
+        &mut self,
+        table_lock: TableLock,
+        closer: TransactionId,
+        ticket: Ticket,
+        inside: Vec<u64>,
+    ) {
+        if !inside.is_empty() {
+            self.closures.push(Closure {
+                table_lock,
+                closer,
+                ticket,
+                inside,
+                is_closed: false,
+                age: 0,
+            });
+        }
     }
 
     /// Reopens one of the closer's table locks, or all.
@@ -56,11 +80,13 @@ impl TableLocks {
     }
 
     pub fn closed(&self) -> impl Iterator<Item = TableLock> {
-        self.closures.iter().map(|closure| closure.table_lock)
+        self.closures.iter().filter(|it| it.is_closed).map(|closure| closure.table_lock)
     }
 
     pub fn keeps_out(&self, table_lock: TableLock, transaction: TransactionId) -> bool {
-        self.closures.iter().any(|it| it.table_lock == table_lock && it.closer != transaction)
+        self.closures
+            .iter()
+            .any(|it| it.is_closed && it.table_lock == table_lock && it.closer != transaction)
     }
 
     /// Notes that a transaction has ended, and returns the closers that were waiting only for it.
@@ -70,7 +96,9 @@ impl TableLocks {
             closure.inside.swap_remove(place);
             closure.inside.is_empty().then_some((closure.closer, closure.ticket))
         });
-        emptied.collect()
+        let emptied = emptied.collect();
+        self.closures.retain(|it| it.is_closed || !it.inside.is_empty());
+        emptied
     }
 
     /// Once a round: who waits for whom. `entering` are the transactions that wait to get in.
@@ -82,16 +110,19 @@ impl TableLocks {
     ) {
         for closure in &mut self.closures {
             closure.age += 1;
-            let Closure { table_lock, closer, ticket, age, .. } = *closure;
+            let Closure { table_lock, closer, ticket, is_closed, age, .. } = *closure;
             waits.extend(closure.inside.iter().map(|&number| Wait {
                 waiter: closer,
                 ticket,
                 blocker: TransactionId { node: me, number },
                 age,
+                behind: None,
             }));
-            for (waiter, _, ticket) in entering.clone().filter(|it| it.1 == table_lock) {
+            let behind = Some(ticket);
+            for (waiter, _, ticket) in entering.clone().filter(|it| is_closed && it.1 == table_lock)
+            {
                 // It came after the table lock was closed.
-                waits.push(Wait { waiter, ticket, blocker: closer, age: age - 1 });
+                waits.push(Wait { waiter, ticket, blocker: closer, age: age - 1, behind });
             }
         }
     }

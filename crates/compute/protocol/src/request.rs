@@ -303,6 +303,8 @@ pub enum TableLockMode {
     Shared,
     /// Closes the table lock on every node, and waits for all other transactions inside to end.
     Exclusive,
+    /// Only waits for those who are inside now. It keeps no one out, and holds nothing afterwards.
+    Outwait,
 }
 
 /// Who has waited so long for a lock would notice the loss of their place in the queue.

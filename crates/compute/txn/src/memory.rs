@@ -194,7 +194,16 @@ impl Engine for MemoryEngine {
                 Err(EngineError::Cancelled)
             }
             Err(Stop::Blocked(blockers)) if database.waits_for(&blockers, transaction) => {
-                Err(EngineError::Deadlock)
+                match request {
+                    // One who only queues behind a closer goes ahead.
+                    Request::TableLock {
+                        table_lock, mode: mode @ TableLockMode::Shared, ..
+                    } if !database.is_closed(table_lock) => {
+                        database.open(transaction).table_locks.push((table_lock, mode));
+                        Ok(Reply::Entered(database.schema_version))
+                    }
+                    _ => Err(EngineError::Deadlock),
+                }
             }
             Err(Stop::Blocked(blockers)) => {
                 let open = database.open(transaction);
@@ -668,7 +677,7 @@ impl Database {
                 _ => false,
             };
             match mode {
-                TableLockMode::Exclusive => {
+                TableLockMode::Exclusive | TableLockMode::Outwait => {
                     open.table_locks.iter().any(|(held, _)| *held == table_lock)
                 }
                 TableLockMode::Shared => {
@@ -679,7 +688,9 @@ impl Database {
         };
         let others = self.transactions.iter().filter(|(other, open)| **other != id && blocks(open));
         blocked_by(others.map(|(other, _)| *other).collect())?;
-        self.open(id).table_locks.push((table_lock, mode));
+        if mode != TableLockMode::Outwait {
+            self.open(id).table_locks.push((table_lock, mode));
+        }
         Ok(())
     }
 
@@ -820,6 +831,11 @@ impl Database {
             }
         }
         self.waiting.drain(..).for_each(|(_, waker)| waker.wake());
+    }
+
+    fn is_closed(&self, table_lock: TableLock) -> bool {
+        let closed = (table_lock, TableLockMode::Exclusive);
+        self.transactions.values().any(|open| open.table_locks.contains(&closed))
     }
 
     /// Whether any of `starts` waits for `target`, directly or not.

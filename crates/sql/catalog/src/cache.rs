@@ -206,22 +206,27 @@ impl CatalogCache {
         Rc::new(catalog)
     }
 
-    /// Whether `snapshot`, which the caller holds, is as new as the last rebuild of a committed
-    /// table. To an older one, the table's trees would show part of a bulk load, or an index
-    /// that lacks the rows of its time.
-    pub(crate) async fn shows(&self, table: &Table, snapshot: Timestamp) -> Result<bool> {
+    /// If a committed table has been rebuilt since `snapshot`, which the caller holds: what it was then. To that
+    /// snapshot, its new trees would show part of a bulk load, or an index that lacks the rows of its time.
+    pub(crate) async fn rebuilt_since(
+        &self,
+        table: &Table,
+        snapshot: Timestamp,
+    ) -> Result<Option<Option<Arc<Table>>>> {
         let known = self.settled.borrow().get(&table.id).copied();
         if table.rebuilds == 0
             || known
                 .is_some_and(|(rebuilds, since)| rebuilds == table.rebuilds && since <= snapshot)
         {
-            return Ok(true);
+            return Ok(None);
         }
         let row = Errand::begin(&self.engine)?
             .read(stored::row_key(self.database, table.id), Some(snapshot))
             .await?;
-        let then = row.map(|row| stored::decode(&row)).transpose()?.flatten();
-        Ok(matches!(then, Some(Object::Table(then)) if then.rebuilds == table.rebuilds))
+        Ok(match row.map(|row| stored::decode(&row)).transpose()?.flatten() {
+            Some(Object::Table(then)) => (then.rebuilds != table.rebuilds).then_some(Some(then)),
+            _ => Some(None),
+        })
     }
 
     /// A key for a new row of a table that has no primary key.

@@ -176,14 +176,18 @@ impl CatalogSession {
     }
 
     /// Whether something that was put off concerns the table. Its definition must not change
-    /// before then.
-    pub fn has_deferred_on(&self, table: ObjectId) -> bool {
+    /// before then. A child's check concerns its parent only if one of the key's columns `is_changed` there.
+    pub fn has_deferred_on(&self, table: ObjectId, is_changed: impl Fn(u16) -> bool) -> bool {
         let (catalog, deferrals) = (self.last_seen(), self.deferrals.borrow());
         let concerns = |obligation: &Obligation| {
             let mut keys =
                 catalog.table(obligation.child).into_iter().flat_map(|it| &it.foreign_keys);
             obligation.child == table
-                || keys.any(|key| key.id == obligation.key && key.parent == table)
+                || keys.any(|key| {
+                    (key.id, key.parent) == (obligation.key, table)
+                        && (obligation.cause != crate::Cause::ChildWritten
+                            || key.parent_columns.iter().any(|&column| is_changed(column)))
+                })
         };
         deferrals.unchecked().any(concerns) || self.has_firings_on(table)
     }

@@ -7,7 +7,7 @@ use tidepool_txn::{RowKey, TableLock};
 use tidepool_types::Result;
 
 use crate::stored::{self, GARBAGE, OBJECT_IDS, OBJECTS, TRANSACTION_NUMBERS};
-use crate::{Errand, Object, ObjectId};
+use crate::{Errand, Index, Object, ObjectId, Table};
 
 /// The reserved trees whose rows must last. All are empty until the first DDL.
 pub const CATALOG_TREES: [TreeId; 5] =
@@ -21,35 +21,55 @@ pub fn standby_mark() -> RowKey {
     RowKey { tree: RESTORE_STATE, key: b"standby"[..].into() }
 }
 
-/// What whoever makes these changes must close, in that order. As for DDL, that is the table lock of
-/// each definition, and first those of a partition's ancestors, old and new.
+/// What a standby must close to make these changes. Its users only read, so as at the first site they are
+/// kept out only of what they could not go on reading.
 pub async fn table_locks_of_changes(
     errand: &Errand,
     changes: &[(RowKey, Change)],
 ) -> Result<Vec<TableLock>> {
-    let parent_in = |row: Option<&Row>| -> Result<Option<ObjectId>> {
-        let Some(Some(Object::Table(table))) = row.map(|it| stored::decode(it)).transpose()? else {
-            return Ok(None);
-        };
-        Ok(table.partition.as_ref().map(|partition| partition.parent))
-    };
-    let (mut table_locks, mut seen) = (Vec::new(), BTreeSet::new());
+    let decode =
+        |row: Option<&Row>| row.map(|it| stored::decode(it)).transpose().map(Option::flatten);
+    let mut table_locks = BTreeSet::new();
     for (row, change) in changes.iter().filter(|(row, _)| row.tree == OBJECTS) {
-        let ([database, id], []) = row.key.as_chunks() else { continue };
-        let [database, id] = [database, id].map(|it| ObjectId(u32::from_be_bytes(*it)));
-        let new = if let Change::Put(new) = change { Some(new) } else { None };
-        let (mut unseen, mut found) = (Vec::from_iter(parent_in(new)?), Vec::new());
-        unseen.push(id);
-        while let Some(id) = unseen.pop() {
-            if seen.insert((database, id)) {
-                found.push(id.table_lock());
-                let old = errand.read(stored::row_key(database, id), None).await?;
-                unseen.extend(parent_in(old.as_ref())?);
-            }
-        }
-        table_locks.extend(found.into_iter().rev());
+        let ([_, id], kind) = row.key.as_chunks() else { continue };
+        let id = ObjectId(u32::from_be_bytes(*id));
+        let disturbs = kind.is_empty() && {
+            let old = decode(errand.read(row.clone(), None).await?.as_ref())?;
+            let new = decode(if let Change::Put(new) = change { Some(new) } else { None })?;
+            old.is_some_and(|old| !new.is_some_and(|new| admits_readers(&old, &new)))
+        };
+        // No one is inside the latter, but closing it raises the schema version.
+        table_locks.insert(if disturbs { id.table_lock() } else { id.definition_lock() });
     }
-    Ok(table_locks)
+    Ok(table_locks.into_iter().collect())
+}
+
+/// Whether a query that was planned for `old` may go on.
+fn admits_readers(old: &Object, new: &Object) -> bool {
+    if let (Object::Table(old), Object::Table(new)) = (old, new) {
+        let is_kept = |index: &Index| {
+            new.index(index.id).is_some_and(|it| it.tree == index.tree && it.ready >= index.ready)
+        };
+        let for_readers = |table: &Table| Table {
+            indexes: Vec::new(),
+            checks: Vec::new(),
+            foreign_keys: Vec::new(),
+            triggers: Vec::new(),
+            transitions: Vec::new(),
+            copied_members: Vec::new(),
+            ignores_foreign_keys: false,
+            ..table.essence()
+        };
+        return old.indexes.iter().filter(|it| it.ready).all(is_kept)
+            && for_readers(old) == for_readers(new);
+    }
+    let [old, new] = [old, new].map(|object| {
+        let mut object = object.clone();
+        *object.comment_mut() = None;
+        object.access_mut().into_iter().for_each(|access| access.grants.clear());
+        object
+    });
+    old == new
 }
 
 /// Every tree that has rows at `snapshot` and may still be needed, with a name for people. Any

@@ -24,8 +24,10 @@ mod garbage;
 mod ids;
 mod inventory;
 mod layout;
+mod locking;
 mod names;
 mod object;
+mod overtaken;
 mod partition;
 mod policy;
 mod quota;
@@ -62,11 +64,13 @@ pub use inventory::{
     CATALOG_TREES, RESTORE_STATE, inventory, standby_mark, table_locks_of_changes, trees_named_by,
 };
 pub use layout::{EntryList, IndexEntry};
+pub use locking::Excluded;
 pub use names::{MAX_NAME_BYTES, split_identifiers};
 pub use object::{
     Aggregation, Callee, Extension, Function, Language, Object, ObjectId, Parameter, ParameterMode,
     Returns, Schema, Sequence, SequencePosition, View, ViewOptions,
 };
+pub use overtaken::overtaken;
 pub use partition::{
     Inherited, Partition, PartitionBound, PartitionMap, Partitioning, RangeEdge, Restriction,
     Strategy,
@@ -83,7 +87,7 @@ pub use stored_sql::{Place, StoredSql};
 pub use table::{
     Answers, Check, Column, ColumnDefault, Deferrable, Enabled, Exclusion, ForeignKey, Index,
     IndexMethod, IndexPart, IndexSource, Materialized, OnCommit, PrimaryKey, ReferentialAction,
-    Table, Transition, Trigger,
+    Table, Transition, Trigger, Upkeep,
 };
 pub use table_locks::hashed_lock;
 pub use temporary::Mender;

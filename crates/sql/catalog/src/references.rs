@@ -52,7 +52,7 @@ impl Link {
         key: ObjectId,
     ) -> Result<Option<Link>> {
         let catalog =
-            session.enter(transaction, &[child.table_lock(), child.writers_lock()]).await?;
+            session.enter(transaction, &[child.writers_lock(), child.table_lock()]).await?;
         let Some(child) = catalog.table(child).cloned() else { return Ok(None) };
         let Some(position) = child.foreign_keys.iter().position(|each| each.id == key) else {
             return Ok(None);
@@ -61,6 +61,23 @@ impl Link {
         let catalog = session.enter(transaction, &[parent.table_lock()]).await?;
         let parent = catalog.table(parent).cloned();
         Ok(parent.map(|parent| Link { child, parent, position, catalog }))
+    }
+
+    /// Enters the partition of the parent that would hold this reference's row.
+    async fn enter_holder(
+        &mut self,
+        session: &CatalogSession,
+        transaction: &Transaction,
+        reference: &[Value],
+    ) -> Result<()> {
+        let mut entered = self.parent.id;
+        loop {
+            let holder = self.key().holder(&self.catalog, &self.parent, reference).0.id;
+            if std::mem::replace(&mut entered, holder) == holder {
+                return Ok(());
+            }
+            self.catalog = session.enter(transaction, &[holder.table_lock()]).await?;
+        }
     }
 
     pub fn key(&self) -> &ForeignKey {
@@ -179,7 +196,11 @@ impl CatalogSession {
                     Box::pin(self.check_unique(transaction, obligation, context)).await?;
                     continue;
                 }
-                let link = Link::enter(self, transaction, obligation.child, obligation.key).await?;
+                let mut link =
+                    Link::enter(self, transaction, obligation.child, obligation.key).await?;
+                if let Some(link) = link.as_mut().filter(|it| it.parent.partitioning.is_some()) {
+                    Box::pin(link.enter_holder(self, transaction, &obligation.reference)).await?;
+                }
                 if let Some(link) = &link
                     && obligation.reference.iter().any(Value::is_null)
                 {

@@ -4,9 +4,9 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use tidepool_base::{Change, Key, Row, Timestamp, TreeId, planted};
-use tidepool_txn::{EngineError, Isolation, TableLock, TableLockMode, Transaction, View, ViewAge};
-use tidepool_types::{Context, Result, SqlError, bail, sql_error};
+use tidepool_base::{Change, Key, Row, TreeId, planted};
+use tidepool_txn::{EngineError, Isolation, TableLock, TableLockMode, Transaction, ViewAge};
+use tidepool_types::{Context, Result, SqlError, sql_error};
 
 use crate::deferral::{DeferralMark, Deferrals};
 use crate::drawing::Attempt;
@@ -22,7 +22,7 @@ pub struct CatalogSession {
     pub(crate) cache: Rc<CatalogCache>,
     /// Who will hear of any error. `None` if they may see everything.
     listener: Cell<Option<ObjectId>>,
-    draft: RefCell<Draft>,
+    pub(crate) draft: RefCell<Draft>,
     /// For `currval`, with the most recently drawn last.
     pub(crate) drawn: RefCell<Vec<(ObjectId, i64)>>,
     pub(crate) attempt: RefCell<Attempt>,
@@ -32,7 +32,7 @@ pub struct CatalogSession {
     /// The transaction's id, once it has been asked for.
     pub(crate) id: Cell<Option<u64>>,
     /// The table locks of the statements and cursors that are under way.
-    in_use: RefCell<Vec<Rc<[TableLock]>>>,
+    pub(crate) in_use: RefCell<Vec<Rc<[TableLock]>>>,
     /// What no statement may enter while its DDL is going through a table. See [`Scanning`].
     scanned: RefCell<Vec<TableLock>>,
 }
@@ -71,8 +71,10 @@ impl Drop for InUse {
 
 /// The open transaction's DDL. It reaches the catalog's tree only at the commit.
 #[derive(Default)]
-struct Draft {
-    steps: Vec<Step>,
+pub(crate) struct Draft {
+    pub steps: Vec<Step>,
+    /// The indexes that were filled after a snapshot of the transaction's, which it therefore must not read.
+    pub too_new: BTreeSet<ObjectId>,
     new_ids: BTreeSet<ObjectId>,
     first_draw: Option<crate::ids::Drawn>,
     /// Every tree made, even if a savepoint has undone the step that named it.
@@ -82,10 +84,10 @@ struct Draft {
     /// The listed trees that no savepoint has seen, and that may therefore be filled further.
     open_trees: Vec<TreeId>,
     /// The stamp of a committed catalog, and that catalog with the steps applied.
-    overlaid: Option<(u64, Rc<Catalog>)>,
+    pub overlaid: Option<(u64, Rc<Catalog>)>,
 }
 
-enum Step {
+pub(crate) enum Step {
     Set(ObjectId, Option<Object>),
     /// A write to the catalog of another database, with the trees that the row named before and after.
     Elsewhere {
@@ -170,15 +172,16 @@ impl CatalogSession {
                 version = Some(transaction.enter(table_lock).await?);
             }
         }
-        let catalog = match version.and_then(|version| self.cache.cached_at(version)) {
+        let mut catalog = match version.and_then(|version| self.cache.cached_at(version)) {
             Some(committed) => self.overlay(committed),
             None => self.current().await?,
         };
         if let Some(inherited) = transaction.inherited_snapshot()
             && !(planted!(sql_stable_function_misses_rows)
                 && transaction.isolation() == Isolation::ReadCommitted)
+            && Box::pin(self.check_snapshot(transaction, inherited, table_locks)).await?
         {
-            Box::pin(self.check_snapshot(transaction, inherited, table_locks)).await?;
+            catalog = self.last_seen();
         }
         Ok(catalog)
     }
@@ -201,71 +204,10 @@ impl CatalogSession {
         self.temporary.borrow().check(transaction)
     }
 
-    /// Fails if a snapshot that is older than the entry can't read the tables' present trees.
-    async fn check_snapshot(
-        &self,
-        transaction: &Transaction,
-        (snapshot, age): (Timestamp, ViewAge),
-        table_locks: &[TableLock],
-    ) -> Result<()> {
-        let committed = self.cache.last_seen();
-        let (own, mut ids) = (self.last_seen(), Vec::new());
-        for table_lock in table_locks.iter().filter(|it| it.space == table_locks::OBJECTS) {
-            let id = ObjectId(table_lock.id as u32);
-            ids.extend(own.descendants_of(id).iter().map(|table| table.id).chain([id]));
-        }
-        for id in ids {
-            let is_outrun = |step: &Step| matches!(*step, Step::Outrun(table, last) if table == id && age <= last);
-            if self.draft.borrow().steps.iter().any(is_outrun) {
-                return Err(match transaction.isolation() {
-                    Isolation::ReadCommitted => SqlError::unsupported(
-                        "using a table in a query that began before its transaction rebuilt it",
-                    ),
-                    _ => SqlError::unsupported(
-                        "using a table after rebuilding it in a transaction above READ COMMITTED",
-                    )
-                    .with_hint("Commit first, or use READ COMMITTED."),
-                });
-            }
-            if let Some(table) = committed.table(id)
-                && !self.cache.shows(table, snapshot).await?
-            {
-                let mut error = SqlError::from(EngineError::TreeDropped);
-                error.message = format!(
-                    "could not serialize access because table \"{}\" was rebuilt concurrently",
-                    table.name
-                );
-                return Err(error);
-            }
-        }
-        Ok(())
-    }
-
-    /// Fails unless a plan that has this definition of a table knows all the partitions that `view`
-    /// sees. A partition may be added while its parent is in use, and rows moved into it.
-    ///
-    /// Since it reads the definition through the view, a SERIALIZABLE commit checks it again.
-    pub async fn check_partitions(&self, view: &View, table: &Table) -> Result<()> {
-        let row = view.get(&stored::row_key(self.cache.database, table.id)).await?;
-        match row.map(|row| stored::decode(&row)).transpose()?.flatten() {
-            Some(Object::Table(seen)) if seen.attachments > table.attachments => {
-                // The schema version may not have risen yet.
-                self.cache.expire();
-                let mut error = SqlError::from(EngineError::TreeDropped);
-                error.message = format!(
-                    "could not serialize access because table \"{}\" got a partition concurrently",
-                    table.name
-                );
-                Err(error)
-            }
-            _ => Ok(()),
-        }
-    }
-
     fn overlay(&self, committed: Rc<Catalog>) -> Rc<Catalog> {
         let committed = self.with_temporary(committed);
         let draft = &mut *self.draft.borrow_mut();
-        if draft.steps.is_empty() {
+        if draft.steps.is_empty() && draft.too_new.is_empty() {
             return committed;
         }
         if let Some((base, overlaid)) = &draft.overlaid
@@ -273,7 +215,8 @@ impl CatalogSession {
         {
             return overlaid.clone();
         }
-        let overlaid = self.with_steps(&committed, &draft.steps);
+        let mut overlaid = self.with_steps(&committed, &draft.steps);
+        Rc::get_mut(&mut overlaid).expect("it is new").too_new.clone_from(&draft.too_new);
         draft.overlaid = Some((committed.stamp(), overlaid.clone()));
         overlaid
     }
@@ -411,6 +354,7 @@ impl CatalogSession {
                 },
             )?;
         }
+        self.forget_snapshots();
         if self.draft.borrow().is_empty() && self.temporary.borrow().is_idle() {
             return Ok(transaction.commit().await?);
         }
@@ -495,7 +439,9 @@ impl CatalogSession {
                 .extend(object.filter(|it| it.is_temporary()).into_iter().flat_map(Object::trees));
             if let Some(known) = known.filter(|it| !it.is_temporary()) {
                 let home = if known.is_shared() { stored::SHARED } else { self.cache.database };
-                write(transaction, &stored::row_key(home, id), stored::change(id, object))?;
+                for (row, change) in stored::changes(home, id, committed.object(id), object) {
+                    write(transaction, &row, change)?;
+                }
             }
             if let Some(Object::Sequence(sequence)) = object
                 && draft.new_trees.contains(&sequence.tree)
@@ -534,8 +480,17 @@ impl CatalogSession {
     pub fn rollback(&self) {
         self.deferrals.take();
         self.id.set(None);
+        self.forget_snapshots();
         if !self.draft.borrow().is_empty() {
             self.abandon(self.draft.take());
+        }
+    }
+
+    #[inline]
+    fn forget_snapshots(&self) {
+        let draft = &mut *self.draft.borrow_mut();
+        if !draft.too_new.is_empty() {
+            (draft.too_new, draft.overlaid) = Default::default();
         }
     }
 
@@ -567,101 +522,9 @@ impl CatalogSession {
     }
 }
 
-/// Changing definitions. To change or drop an object, first close its table lock, and then read it from
+/// Changing definitions. To change or drop an object, first lock it (`locking.rs`), and then read it from
 /// the catalog that comes back. To take or free a name, first close the name.
 impl CatalogSession {
-    /// The users of a table's rows may have entered only an ancestor, or only a partition, so its
-    /// whole lineage is closed. While this waits, that may change.
-    pub async fn close(&self, transaction: &Transaction, object: ObjectId) -> Result<Rc<Catalog>> {
-        let mut catalog = self.last_seen();
-        loop {
-            let known = catalog.lineage(object);
-            for &member in &known {
-                catalog = self.close_alone(transaction, member).await?;
-            }
-            if catalog.lineage(object) == known {
-                return Ok(catalog);
-            }
-        }
-    }
-
-    /// Enough for a change to a table that its readers may go on without.
-    pub async fn close_to_writers(
-        &self,
-        transaction: &Transaction,
-        table: ObjectId,
-    ) -> Result<Rc<Catalog>> {
-        let catalog = self.enter(transaction, &[table.table_lock()]).await?;
-        let stands_alone = catalog
-            .table(table)
-            .is_some_and(|it| it.partition.is_none() && it.partitioning.is_none());
-        if !stands_alone || self.is_own(table) || self.is_in_use(table) {
-            return self.close(transaction, table).await;
-        }
-        transaction.hold_table_lock(table.writers_lock(), TableLockMode::Exclusive, true).await?;
-        self.close_definition(transaction, table).await
-    }
-
-    /// Keeps others from writing to a table that it has entered, if that needs no wait. Says whether.
-    pub async fn try_close_to_writers(
-        &self,
-        transaction: &Transaction,
-        table: &Table,
-    ) -> Result<bool> {
-        if self.is_own(table.id) {
-            return Ok(true);
-        } else if table.partition.is_some() || table.partitioning.is_some() {
-            return Ok(false);
-        }
-        let lock = table.id.writers_lock();
-        match transaction.hold_table_lock(lock, TableLockMode::Exclusive, false).await {
-            Err(EngineError::WouldWait) => Ok(false),
-            closed => Ok(closed.map(|_| true)?),
-        }
-    }
-
-    fn is_in_use(&self, object: ObjectId) -> bool {
-        self.in_use.borrow().iter().any(|table_locks| table_locks.contains(&object.table_lock()))
-    }
-
-    async fn close_alone(
-        &self,
-        transaction: &Transaction,
-        object: ObjectId,
-    ) -> Result<Rc<Catalog>> {
-        if self.is_in_use(object)
-            && let Some(table) = self.last_seen().table(object)
-        {
-            let name = &table.name;
-            bail!(
-                OBJECT_IN_USE,
-                "cannot alter \"{name}\" because it is being used by active queries in this session"
-            );
-        }
-        if !self.is_own(object) {
-            transaction
-                .hold_table_lock(object.table_lock(), TableLockMode::Exclusive, true)
-                .await?;
-        }
-        self.close_definition(transaction, object).await
-    }
-
-    /// Enough for a change that the object's present users may go on without.
-    pub async fn close_definition(
-        &self,
-        transaction: &Transaction,
-        object: ObjectId,
-    ) -> Result<Rc<Catalog>> {
-        // A loop over a long list of objects comes by here, and may never wait.
-        tidepool_types::check_interrupt()?;
-        if !self.is_own(object) {
-            transaction
-                .hold_table_lock(object.definition_lock(), TableLockMode::Exclusive, true)
-                .await?;
-        }
-        self.current().await
-    }
-
     /// Whether no other transaction knows of the object.
     pub fn is_own(&self, object: ObjectId) -> bool {
         self.draft.borrow().new_ids.contains(&object)
@@ -718,8 +581,10 @@ impl CatalogSession {
     /// Drops another database, given all its objects.
     pub fn remove_database(&self, database: ObjectId, objects: Vec<Object>) {
         for object in stored::built_in().filter(|it| !it.is_shared()).chain(objects) {
-            let (row, before) = (stored::row_key(database, object.id()), object.trees());
-            self.push(Step::Elsewhere { row, change: Change::Delete, before, after: Vec::new() });
+            for (row, _) in stored::changes(database, object.id(), Some(&object), None) {
+                let (change, before) = (Change::Delete, object.trees());
+                self.push(Step::Elsewhere { row, change, before, after: Vec::new() });
+            }
         }
         self.remove(database);
     }

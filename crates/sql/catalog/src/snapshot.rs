@@ -83,6 +83,8 @@ pub struct Catalog {
     pub(crate) implied_types: Vec<(Type, ObjectId)>,
     /// The temporary objects that rest on what another connection has since changed or dropped.
     pub(crate) stale: std::collections::BTreeSet<ObjectId>,
+    /// See [`Self::is_too_new`].
+    pub(crate) too_new: std::collections::BTreeSet<ObjectId>,
     /// Made when a foreign key first needs one.
     pub(crate) partition_maps: std::cell::RefCell<FxHashMap<ObjectId, Rc<crate::PartitionMap>>>,
     /// Gathered when first asked for, since ORMs ask for each table's in turn.
@@ -167,6 +169,7 @@ impl Catalog {
             partitions_by_parent,
             implied_types,
             stale: Default::default(),
+            too_new: Default::default(),
             partition_maps: Default::default(),
             comments: Default::default(),
         }
@@ -196,6 +199,11 @@ impl Catalog {
     /// bound against one is good for the other.
     pub fn stamp(&self) -> u64 {
         self.stamp
+    }
+
+    /// Whether an index was filled after the snapshot of the transaction whose catalog this is.
+    pub fn is_too_new(&self, index: ObjectId) -> bool {
+        self.too_new.contains(&index)
     }
 
     /// The database whose definitions these are.

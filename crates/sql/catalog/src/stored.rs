@@ -5,6 +5,9 @@
 //! row = format: integer, definition: bytes (postcard), and perhaps an annex: bytes (postcard)
 //! ```
 //!
+//! A table may also have *notes*, whose keys have one byte more, and whose rows have no definition but an annex.
+//! They hold what changes or is read apart from the definition: the count of attachments, and what ANALYZE found.
+//!
 //! A new database has no rows. Its first schemas, role and databases are built in, and a stored
 //! row, which may say "dropped", overrides them. So no one has to initialise the catalog.
 
@@ -14,7 +17,10 @@ use tidepool_base::{Change, Field, Fields, Key, KeyRange, Row, Timestamp, TreeId
 use tidepool_txn::RowKey;
 use tidepool_types::{Result, SqlError, SqlState};
 
-use crate::{Database, Errand, Grantable, Object, ObjectId, Privileges, Role, Schema};
+use crate::{
+    Database, Errand, Grantable, Object, ObjectId, Privileges, Role, Schema, Table,
+    TableAnnotations,
+};
 
 pub const OBJECTS: TreeId = TreeId(1);
 /// The counter of the sequence that numbers objects.
@@ -60,20 +66,81 @@ pub(crate) fn change(id: ObjectId, object: Option<&Object>) -> Change {
     } else {
         object.map(crate::type_links::unlinked)
     };
-    let definition = postcard::to_stdvec(&object).expect("definitions are plain data");
+    let definition = encode(&object);
     // A view or an index is a part of another definition, so nothing can be added at its end.
     let annex = match &object {
-        Some(Object::Table(table)) if table.indexes.iter().any(|it| it.reverse_tree.is_some()) => {
-            let trees = Vec::from_iter(table.indexes.iter().map(|index| index.reverse_tree));
-            postcard::to_stdvec(&trees).ok()
+        Some(Object::Table(table)) => {
+            let all = Vec::from_iter(table.indexes.iter().map(|it| (it.reverse_tree, it.upkeep)));
+            all.iter().any(|it| *it != Default::default()).then(|| encode(&all))
         }
-        Some(Object::View(view)) if !view.triggers.is_empty() => {
-            postcard::to_stdvec(&view.triggers).ok()
-        }
+        Some(Object::View(view)) if !view.triggers.is_empty() => Some(encode(&view.triggers)),
         _ => None,
     };
     let fields = [Field::Integer(FORMAT), Field::Bytes(&definition)];
     Change::Put(Row::from_iter(fields.into_iter().chain(annex.as_deref().map(Field::Bytes))))
+}
+
+fn encode(value: &impl serde::Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("definitions are plain data")
+}
+
+const ATTACHMENTS: u8 = 1;
+const ANALYSIS: u8 = 2;
+
+fn note_key(database: ObjectId, table: ObjectId, kind: u8) -> RowKey {
+    let mut row = row_key(database, table);
+    row.key.push(kind);
+    row
+}
+
+pub(crate) fn attachments_key(database: ObjectId, table: ObjectId) -> RowKey {
+    note_key(database, table, ATTACHMENTS)
+}
+
+fn note(content: &impl serde::Serialize) -> Change {
+    let [nothing, annex] = [encode(&None::<Object>), encode(content)];
+    Change::Put(Row::from_iter([
+        Field::Integer(FORMAT),
+        Field::Bytes(&nothing),
+        Field::Bytes(&annex),
+    ]))
+}
+
+pub(crate) fn decode_note<T: serde::de::DeserializeOwned>(row: &[u8]) -> Result<T> {
+    let Some(Field::Bytes(annex)) = Fields::of(row).nth(2) else { return Err(unreadable()) };
+    postcard::from_bytes(annex).map_err(|_| unreadable())
+}
+
+/// The writes that make `new` of `old`.
+pub(crate) fn changes(
+    database: ObjectId,
+    id: ObjectId,
+    old: Option<&Object>,
+    new: Option<&Object>,
+) -> Vec<(RowKey, Change)> {
+    let (mut writes, key) = (Vec::new(), |kind| note_key(database, id, kind));
+    match (old, new) {
+        (Some(Object::Table(old)), None) => {
+            writes.extend((old.attachments > 0).then(|| (key(ATTACHMENTS), Change::Delete)));
+            writes.extend((old.annotations.analyses > 0).then(|| (key(ANALYSIS), Change::Delete)));
+        }
+        (Some(Object::Table(old)), Some(Object::Table(new))) => {
+            if new.attachments != old.attachments {
+                writes.push((key(ATTACHMENTS), note(&new.attachments)));
+            }
+            let TableAnnotations { analyses, rows, .. } = new.annotations;
+            if analyses != old.annotations.analyses {
+                writes.push((key(ANALYSIS), note(&(analyses, rows))));
+                let annotations = TableAnnotations { analyses, rows, ..old.annotations.clone() };
+                if **new == (Table { annotations, ..Table::clone(old) }) {
+                    return writes;
+                }
+            }
+        }
+        _ => {}
+    }
+    writes.push((row_key(database, id), change(id, new)));
+    writes
 }
 
 pub(crate) fn decode(row: &[u8]) -> Result<Option<Object>> {
@@ -88,9 +155,9 @@ pub(crate) fn decode(row: &[u8]) -> Result<Option<Object>> {
                         postcard::from_bytes(annex).map_err(|_| unreadable())?;
                 }
                 (Some(Object::Table(table)), Some(Field::Bytes(annex))) => {
-                    let trees: Vec<_> = postcard::from_bytes(annex).map_err(|_| unreadable())?;
+                    let all: Vec<_> = postcard::from_bytes(annex).map_err(|_| unreadable())?;
                     let indexes = std::sync::Arc::make_mut(table).indexes.iter_mut();
-                    indexes.zip(trees).for_each(|(index, tree)| index.reverse_tree = tree);
+                    indexes.zip(all).for_each(|(it, annex)| (it.reverse_tree, it.upkeep) = annex);
                 }
                 _ => {}
             }
@@ -156,7 +223,15 @@ async fn load_unless_hidden(
     let mut rest = Some(KeyRange::with_prefix(Key::from(&database.0.to_be_bytes()[..])));
     while let Some(rows) = errand.scan(OBJECTS, &mut rest, snapshot, 256).await? {
         for (key, row) in rows.iter() {
-            let id = ObjectId(u32::from_be_bytes(*key.last_chunk().ok_or_else(unreadable)?));
+            let ([_, id], kind) = key.as_chunks() else { return Err(unreadable()) };
+            let id = ObjectId(u32::from_be_bytes(*id));
+            if let ([ANALYSIS], Some(Object::Table(table))) = (kind, objects.get_mut(&id)) {
+                let annotations = &mut std::sync::Arc::make_mut(table).annotations;
+                (annotations.analyses, annotations.rows) = decode_note(row)?;
+            }
+            if !kind.is_empty() {
+                continue;
+            }
             match decode(row)? {
                 Some(object) => objects.insert(id, object),
                 None if id == CURTAIN => return Ok(None),

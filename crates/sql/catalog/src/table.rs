@@ -236,6 +236,31 @@ impl Table {
             .map(|member| member.1)
     }
 
+    /// Without what only describes it, or tells what is known of its rows.
+    pub fn essence(&self) -> Table {
+        let mut table = Table {
+            options: Vec::new(),
+            annotations: TableAnnotations::default(),
+            access: Access { owner: self.access.owner, grants: Vec::new() },
+            comment: None,
+            attachments: 0,
+            rebuilds: 0,
+            ..self.clone()
+        };
+        table.columns.iter_mut().for_each(|it| (it.comment, it.grants) = Default::default());
+        table.checks.iter_mut().for_each(|it| (it.comment, it.validated) = Default::default());
+        table
+            .foreign_keys
+            .iter_mut()
+            .for_each(|it| (it.comment, it.validated) = Default::default());
+        table.indexes.iter_mut().for_each(|it| (it.comment, it.options) = Default::default());
+        table.primary_key.iter_mut().for_each(|it| (it.comment, it.options) = Default::default());
+        table.triggers.iter_mut().for_each(|it| it.comment = None);
+        table.policies.iter_mut().for_each(|it| it.comment = None);
+        table.partition.iter_mut().for_each(|it| it.inherited.clear());
+        table
+    }
+
     /// That of its rows, then that of each index, and then the [`Index::reverse_tree`]s.
     pub fn trees(&self) -> impl Iterator<Item = TreeId> {
         let of_indexes = self.indexes.iter().map(|index| index.tree);
@@ -353,10 +378,23 @@ pub struct Index {
     /// See [`Table::options`].
     pub options: Vec<String>,
     pub comment: Option<String>,
+    /// It is stored beside the rest.
+    #[serde(skip)]
+    pub upkeep: Upkeep,
     /// If a row's entries can't be found by computing them again, as when a user's function says
-    /// IMMUTABLE but isn't: holds an [`crate::EntryList`] for each row. It is stored beside the rest.
+    /// IMMUTABLE but isn't: holds an [`crate::EntryList`] for each row. It is stored there too.
     #[serde(skip)]
     pub reverse_tree: Option<TreeId>,
+}
+
+/// What writers do for an index. One that is built or dropped beside them goes through these in turn, and
+/// no two writers are ever more than one step apart. So none leaves an entry of another's behind.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Upkeep {
+    Nothing,
+    DeleteOnly,
+    #[default]
+    Full,
 }
 
 /// A hash, BRIN or GiST index gives no result that a B-tree would not, and is stored as one.

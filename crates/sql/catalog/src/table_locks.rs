@@ -11,6 +11,8 @@ const SEQUENCE_RESETS: u8 = 3;
 const TREES: u8 = 4;
 const DEFINITIONS: u8 = 5;
 pub(crate) const WRITERS: u8 = 6;
+const ROW_LOCKERS: u8 = 7;
+const BUILDERS: u8 = 8;
 const WEIGHING: u8 = 15;
 
 /// Closed by a commit that measures the definitions. See [`crate::weight`].
@@ -44,6 +46,16 @@ pub(crate) fn for_tree(tree: TreeId) -> TableLock {
 }
 
 impl ObjectId {
+    /// Entered as well by SELECT FOR UPDATE and its kin.
+    pub fn row_lockers_lock(self) -> TableLock {
+        TableLock { space: ROW_LOCKERS, id: self.0.into() }
+    }
+
+    /// Closed throughout by a statement that changes a table's indexes in several transactions.
+    pub fn builders_lock(self) -> TableLock {
+        TableLock { space: BUILDERS, id: self.0.into() }
+    }
+
     /// Closed by everyone who changes a definition, and entered by no one. It keeps apart changes that
     /// need not wait for the object's users, such as GRANT.
     pub fn definition_lock(self) -> TableLock {

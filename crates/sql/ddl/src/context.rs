@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use tidepool_base::planted;
 use tidepool_catalog::{
-    Catalog, CatalogSession, Function, MAX_NAME_BYTES, Object, ObjectId, Place, Privileges,
-    Relation, SearchPath, Table,
+    Catalog, CatalogSession, Excluded, Function, MAX_NAME_BYTES, Object, ObjectId, Place,
+    Privileges, Relation, SearchPath, Table,
 };
 use tidepool_query::Acting;
 use tidepool_query::{Environment, Host, NodeEnum, ast};
@@ -25,6 +25,8 @@ pub struct Ddl<'a> {
     pub notices: Vec<SqlError>,
     /// How many of the transaction's steps the kept texts are in line with. See [`Self::follow`].
     pub followed: usize,
+    /// Whom the statement keeps out of the objects that it names, and of the partitions that it reaches.
+    pub excluded: Excluded,
     /// See [`Self::rearranging`].
     pub is_rearranging: bool,
     /// The columns that the statement has added and no row has a field for, each with its table's tree.
@@ -49,6 +51,7 @@ impl<'a> Ddl<'a> {
             path: viewer.path,
             notices: Vec::new(),
             followed: host.catalog_session().step_count(),
+            excluded: Excluded::Everyone,
             is_rearranging: false,
             unfilled: Vec::new(),
             host,
@@ -233,6 +236,23 @@ impl<'a> Ddl<'a> {
         self.table(id)
     }
 
+    pub async fn lock_table(&self, id: ObjectId, excluded: Excluded) -> Result<Arc<Table>> {
+        self.session.lock(&self.transaction, id, excluded).await?;
+        self.table(id)
+    }
+
+    /// [`Self::rely_on`] a table whose rows it is about to read, and on all its partitions.
+    pub async fn rely_on_rows_of(&self, id: ObjectId) -> Result<()> {
+        let (mut family, mut next) = (vec![id], 0);
+        self.rely_on(&family).await?;
+        while let Some(&id) = family.get(next) {
+            let catalog = self.session.enter(&self.transaction, &[id.table_lock()]).await?;
+            family.extend(catalog.partitions_of(id).map(|table| table.id));
+            next += 1;
+        }
+        Ok(())
+    }
+
     /// Keeps objects that a new definition names from changing until the commit.
     pub async fn rely_on(&self, ids: &[ObjectId]) -> Result<()> {
         let before = self.catalog();
@@ -283,14 +303,24 @@ impl<'a> Ddl<'a> {
         bail!(INSUFFICIENT_PRIVILEGE, "must be owner of {} {}", object.kind(), object.name())
     }
 
-    /// Finds an object that the role owns, and closes its table lock. While this waits at the table lock the
-    /// name can come to mean something else, so it looks again.
+    /// Finds an object that the role owns, and locks it as far as [`Self::excluded`] says.
     pub async fn close_named(&self, kind: ast::ObjectType, name: &NodeEnum) -> Result<Found> {
         self.close_if(kind, name, Ddl::require_owner).await
     }
 
     pub async fn close_if(
         &self,
+        kind: ast::ObjectType,
+        name: &NodeEnum,
+        is_allowed: impl Fn(&Self, Found) -> Result<()>,
+    ) -> Result<Found> {
+        self.lock_if(self.excluded, kind, name, is_allowed).await
+    }
+
+    /// While this waits, the name can come to mean something else, so it looks again.
+    pub async fn lock_if(
+        &self,
+        excluded: Excluded,
         kind: ast::ObjectType,
         name: &NodeEnum,
         is_allowed: impl Fn(&Self, Found) -> Result<()>,
@@ -302,26 +332,8 @@ impl<'a> Ddl<'a> {
             if closed == Some(found) {
                 return Ok(found);
             }
-            self.session.close(&self.transaction, found.holder).await?;
+            self.session.lock(&self.transaction, found.holder, excluded).await?;
             closed = Some(found);
-        }
-    }
-
-    /// Like [`Self::close_named`], for a change that the object's users need not wait for.
-    pub async fn close_definition_named(
-        &self,
-        kind: ast::ObjectType,
-        name: &NodeEnum,
-    ) -> Result<Found> {
-        let mut closed = None;
-        loop {
-            let found = self.find(kind, name)?;
-            self.require_owner(found)?;
-            if closed.replace(found) == Some(found) {
-                return Ok(found);
-            }
-            self.transaction.enter(found.holder.table_lock()).await?;
-            self.session.close_definition(&self.transaction, found.holder).await?;
         }
     }
 
@@ -329,24 +341,6 @@ impl<'a> Ddl<'a> {
     pub async fn close_relation(&self, relation: &Option<ast::RangeVar>) -> Result<Found> {
         let name = NodeEnum::RangeVar(crate::syntax::required(relation)?.clone());
         self.close_named(ANY_RELATION, &name).await
-    }
-
-    /// Like [`Self::close_if`], for a change that a relation's readers need not wait for.
-    pub async fn close_to_writers_if(
-        &self,
-        relation: &Option<ast::RangeVar>,
-        is_allowed: impl Fn(&Self, Found) -> Result<()>,
-    ) -> Result<Found> {
-        let name = NodeEnum::RangeVar(crate::syntax::required(relation)?.clone());
-        let mut closed = None;
-        loop {
-            let found = self.find(ANY_RELATION, &name)?;
-            is_allowed(self, found)?;
-            if closed.replace(found) == Some(found) {
-                return Ok(found);
-            }
-            self.session.close_to_writers(&self.transaction, found.holder).await?;
-        }
     }
 
     /// Finds a relation, and enters its table lock, and its writers' too if `is_writing`. While this waits
@@ -370,10 +364,10 @@ impl<'a> Ddl<'a> {
             {
                 return Ok(found.id);
             }
-            self.transaction.enter(found.holder.table_lock()).await?;
             if is_writing {
                 self.transaction.enter(found.holder.writers_lock()).await?;
             }
+            self.transaction.enter(found.holder.table_lock()).await?;
             self.session.current().await?;
         }
     }

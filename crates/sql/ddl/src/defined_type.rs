@@ -232,6 +232,9 @@ impl Ddl<'_> {
     /// Stores an enum or composite type, and brings every copy of its definition up to date.
     pub async fn replace_type(&self, defined: Object) -> Result<()> {
         let new = required(&defined.data_type())?.clone();
+        let labels =
+            |of: &Object| if let Object::Enum(it) = of { it.definition.labels.len() } else { 0 };
+        let has_new_label = labels(&defined) > labels(&self.object(defined.id())?);
         self.session.put(defined);
         let update = |object: &mut Object| {
             let mut has_changed = false;
@@ -241,8 +244,19 @@ impl Ddl<'_> {
             }
             has_changed
         };
-        for object in self.catalog().objects().filter(|object| update(&mut Object::clone(object))) {
-            let mut object = self.close(object.id()).await?;
+        let catalog = self.catalog();
+        let users = Vec::from_iter(catalog.objects().filter(|it| update(&mut Object::clone(it))));
+        // A statement that is under way may go on with old names, but could not read a new label.
+        let tables = users.iter().filter(|it| has_new_label && matches!(it, Object::Table(_)));
+        for table in tables.clone() {
+            self.session.outwait_long_users(&self.transaction, table.id()).await?;
+        }
+        for table in tables {
+            self.session.close(&self.transaction, table.id()).await?;
+        }
+        for user in users {
+            let catalog = self.session.close_definition(&self.transaction, user.id()).await?;
+            let Some(mut object) = catalog.object(user.id()).cloned() else { continue };
             update(&mut object);
             self.session.put(object);
         }

@@ -94,12 +94,15 @@ impl Ddl<'_> {
                 }
             },
         }
-        self.close_tables_with(id).await?;
+        // Writers may go on with stricter checks, or another default.
+        if domain.checks.len() > old.checks.len() {
+            self.close_tables_with(id).await?;
+        }
         self.session.put(domain);
         Ok(())
     }
 
-    /// A writer enters only its table's table lock, and must not go on with the old checks. This
+    /// A writer enters only its table's locks, and must not go on with the old checks. This
     /// comes as late as it can, so that a statement which fails or changes nothing stops no one.
     ///
     /// While it waits for one table, that may get a partition or a child.
@@ -113,7 +116,9 @@ impl Ddl<'_> {
                 return Ok(());
             }
             for table in open {
-                self.session.close(&self.transaction, table).await?;
+                self.session
+                    .lock(&self.transaction, table, tidepool_catalog::Excluded::Writers)
+                    .await?;
             }
         }
     }

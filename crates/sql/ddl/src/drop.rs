@@ -125,7 +125,7 @@ impl Part {
 
 impl Ddl<'_> {
     /// The owner of a schema may drop whatever is in it.
-    fn require_dropper(&self, found: Found) -> Result<()> {
+    pub fn require_dropper(&self, found: Found) -> Result<()> {
         let catalog = self.catalog();
         let object = catalog
             .object(found.holder)
@@ -148,6 +148,12 @@ impl Ddl<'_> {
         )?;
         let mut parts = Vec::new();
         for name in statement.objects.iter().filter_map(|name| name.node.as_ref()) {
+            if kind == ast::ObjectType::ObjectTable
+                && let Ok(found) = self.find(kind, name)
+                && self.require_dropper(found).is_ok()
+            {
+                self.outwait_users_of_partition(found.id).await?;
+            }
             let part = match kind {
                 ast::ObjectType::ObjectTrigger => self.close_trigger(&name_parts(name)).await,
                 ast::ObjectType::ObjectPolicy => self.close_policy(&name_parts(name)).await,
@@ -284,18 +290,8 @@ impl Ddl<'_> {
 
     async fn remove_part(&mut self, part: Part) -> Result<()> {
         let holder = self.object(part.holder())?;
-        if let Object::Table(old) = &holder {
-            if self.session.has_firings_on(old.id) {
-                return Err(pending_triggers("change", &old.name));
-            }
-            // Those who delete a parent's rows must stop looking for its children.
-            for key in
-                old.foreign_keys.iter().filter(|it| Part::Member(old.id, it.id).lies_in(part))
-            {
-                if self.catalog().table(key.parent).is_some() {
-                    self.close(key.parent).await?;
-                }
-            }
+        if self.session.has_firings_on(holder.id()) {
+            return Err(pending_triggers("change", holder.name()));
         }
         match (part.taken_from(&holder)?, &holder) {
             // The rows keep their keys, which from now on are only row ids. A new row id could

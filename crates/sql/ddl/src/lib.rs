@@ -5,6 +5,7 @@
 //! of any size are loaded, indexed and rewritten.
 
 mod aggregate;
+mod analyze;
 mod bulk;
 mod check;
 mod collation;
@@ -22,6 +23,7 @@ mod extension_names;
 mod follow;
 mod function;
 mod grant;
+mod locks;
 mod materialized;
 mod old_answers;
 mod owned;
@@ -221,6 +223,7 @@ async fn dispatch(
 ) -> Result<String> {
     use NodeEnum::*;
     let alter = |kind| format!("ALTER {}", kind_name(kind));
+    ddl.excluded = locks::excluded_by(statement);
 
     let (outcome, tag) = match statement {
         CreateStmt(it) => (ddl.create_table(it).await, "CREATE TABLE"),

@@ -29,7 +29,7 @@ impl Ddl<'_> {
         if into.skip_data { Ok(None) } else { self.populate(id).await.map(Some) }
     }
 
-    /// The rows go to new trees, behind the closed table lock, even if the statement says CONCURRENTLY.
+    /// The rows go to new trees, behind the closed table lock. With CONCURRENTLY they are ordinary writes.
     pub async fn refresh(&mut self, statement: &ast::RefreshMatViewStmt) -> Result<()> {
         let found = self.close_relation(&statement.relation).await?;
         let name = &required(&statement.relation)?.relname;
@@ -43,6 +43,14 @@ impl Ddl<'_> {
         };
         if statement.concurrent {
             check_concurrent(table, was_populated, statement.skip_data)?;
+            for tree in table.trees() {
+                let mut rows = crate::bulk::TreeRows::new(self, tree);
+                while let Some((key, _)) = rows.next().await? {
+                    self.transaction.delete(&tidepool_txn::RowKey { tree, key: key.into() })?;
+                }
+            }
+            let _refreshing = self.session.start_refreshing(found.id);
+            return self.populate(found.id).await.map(drop);
         }
         self.renew_trees(table)?;
         // An older snapshot would find the new trees empty.

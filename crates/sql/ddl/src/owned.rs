@@ -47,10 +47,10 @@ impl Ddl<'_> {
                 continue;
             }
             match object {
-                Object::Role(_) => {
-                    _ = self.session.close_definition(&self.transaction, object.id()).await?
+                Object::Table(table) if !table.policies.is_empty() => {
+                    _ = self.close(table.id).await?
                 }
-                _ => _ = self.close(object.id()).await?,
+                _ => _ = self.session.close_definition(&self.transaction, object.id()).await?,
             }
             self.session.put(stripped(&self.object(object.id())?));
         }

@@ -53,6 +53,10 @@ impl Ddl<'_> {
             _ => self.close_subject(kind, &statement.relation, &statement.object).await,
         };
         let Some(found) = self.if_exists(statement.missing_ok, found)? else { return Ok(()) };
+        // ALTER INDEX may name a table.
+        if found.id == found.holder {
+            self.close(found.id).await?;
+        }
         self.require_room_for_name(kind, found)?;
         let before = self.catalog().table(found.holder).cloned();
         self.rename_found(kind, found, old, new).await?;

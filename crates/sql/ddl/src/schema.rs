@@ -2,12 +2,9 @@
 
 use tidepool_catalog::{Grantable, ObjectId, Privileges, Schema};
 use tidepool_query::{NodeEnum, ast};
-use tidepool_txn::{EngineError, TableLockMode};
 use tidepool_types::{Result, bail, sql_error};
 
-use crate::context::{ANY_RELATION, Ddl};
-use crate::syntax::{each, refuse, required, strings};
-use crate::table::position_of;
+use crate::context::Ddl;
 
 impl Ddl<'_> {
     pub async fn create_schema(&mut self, statement: &ast::CreateSchemaStmt) -> Result<()> {
@@ -95,145 +92,5 @@ impl Ddl<'_> {
             )?;
         }
         Ok(!is_taken)
-    }
-
-    /// Pages drop old rows by themselves, so VACUUM only checks its names. ANALYZE has every node
-    /// sample its tables anew.
-    pub async fn vacuum(&self, statement: &ast::VacuumStmt, is_alone: bool) -> Result<()> {
-        if statement.is_vacuumcmd && !is_alone {
-            bail!(ACTIVE_SQL_TRANSACTION, "VACUUM cannot run inside a transaction block");
-        }
-        let is_on = |name: &str| -> Result<Option<bool>> {
-            let option = each!(statement.options, DefElem).rfind(|it| it.defname == name);
-            option.map(|it| crate::syntax::option_boolean(it)).transpose()
-        };
-        let analyzes = !statement.is_vacuumcmd || is_on("analyze")? == Some(true);
-        if is_on("full")? == Some(true) && is_on("process_toast")? == Some(false) {
-            bail!(FEATURE_NOT_SUPPORTED, "PROCESS_TOAST required with VACUUM FULL");
-        }
-        let everything = self.catalog().tables().map(|table| table.id).collect();
-        let mut tables: Vec<_> = if statement.rels.is_empty() { everything } else { Vec::new() };
-        for named in each!(statement.rels, VacuumRelation) {
-            let found =
-                self.find(ANY_RELATION, &NodeEnum::RangeVar(required(&named.relation)?.clone()))?;
-            let columns = strings(&named.va_cols);
-            if !analyzes && !columns.is_empty() {
-                bail!(
-                    FEATURE_NOT_SUPPORTED,
-                    "ANALYZE option must be specified when a column list is provided"
-                );
-            }
-            for (at, column) in columns.iter().enumerate() {
-                let table = self.table(found.id)?;
-                position_of(&table, column)?;
-                if columns[..at].contains(column) {
-                    bail!(
-                        DUPLICATE_COLUMN,
-                        "column \"{column}\" of relation \"{}\" appears more than once",
-                        table.name
-                    );
-                }
-            }
-            tables.push(found.id);
-        }
-        if analyzes {
-            tables.sort_unstable();
-            for id in tables {
-                self.analyze(id, is_alone && statement.rels.is_empty()).await?;
-            }
-        }
-        Ok(())
-    }
-
-    /// The table's users don't wait for this. Like PostgreSQL, it skips what the role does not own.
-    async fn analyze(&self, id: ObjectId, skips_locked: bool) -> Result<()> {
-        let is_owned = self.require_owner(crate::context::Found { id, holder: id }).is_ok();
-        if !is_owned || self.catalog().table(id).is_none() || self.host.is_read_only() {
-            return Ok(());
-        }
-        // It keeps the locks of all earlier tables, so a wait could close a circle with anyone's DDL.
-        if skips_locked {
-            for (lock, mode) in [
-                (id.table_lock(), TableLockMode::Shared),
-                (id.definition_lock(), TableLockMode::Exclusive),
-            ] {
-                match self.transaction.hold_table_lock(lock, mode, false).await {
-                    Err(EngineError::WouldWait) => return Ok(()),
-                    outcome => _ = outcome?,
-                }
-            }
-        }
-        self.transaction.enter(id.table_lock()).await?;
-        self.session.close_definition(&self.transaction, id).await?;
-        let Ok(mut table) = self.table(id).map(std::sync::Arc::unwrap_or_clone) else {
-            return Ok(());
-        };
-        table.annotations.rows =
-            Some(self.session.cache().sample(&table).await?.rows.round() as f32);
-        table.annotations.analyses = table.annotations.analyses.wrapping_add(1);
-        self.session.put(table);
-        Ok(())
-    }
-
-    /// LOCK TABLE. A table lock has two modes, so every lock that would keep writers out closes it.
-    pub async fn lock_tables(&mut self, statement: &ast::LockStmt, is_alone: bool) -> Result<()> {
-        const ACCESS_SHARE: i32 = 1;
-        const ROW_EXCLUSIVE: i32 = 3;
-        const SHARE_UPDATE_EXCLUSIVE: i32 = 4;
-        if is_alone {
-            bail!(NO_ACTIVE_SQL_TRANSACTION, "LOCK TABLE can only be used in transaction blocks");
-        }
-        let writing = Privileges::UPDATE | Privileges::DELETE | Privileges::TRUNCATE;
-        let (mode, enough) = match statement.mode {
-            ACCESS_SHARE => (TableLockMode::Shared, Privileges::SELECT),
-            ..=ROW_EXCLUSIVE => (TableLockMode::Shared, writing | Privileges::INSERT),
-            SHARE_UPDATE_EXCLUSIVE if !statement.nowait => (TableLockMode::Shared, writing),
-            _ => (TableLockMode::Exclusive, writing),
-        };
-        for relation in each!(statement.relations, RangeVar) {
-            let (name, mut locked) = (NodeEnum::RangeVar(relation.clone()), Vec::new());
-            loop {
-                let id = self.find(ANY_RELATION, &name)?.id;
-                // While it waits, the name may pass to another table, and that may get other relatives.
-                let family = self.family_of(id, relation.inh);
-                if std::mem::replace(&mut locked, family) == locked {
-                    break;
-                }
-                refuse(self.catalog().view(id).is_some(), "LOCK TABLE of a view")?;
-                self.plain_table(id)?;
-                if !self.catalog().privileges(self.role, self.table(id)?.id).intersects(enough) {
-                    return Err(self.catalog().permission_denied(id));
-                }
-                for &each in &locked {
-                    let wait = !statement.nowait;
-                    self.transaction.hold_table_lock(each.table_lock(), mode, wait).await?;
-                    // Or it could be given a partition, which anyone may write to.
-                    if mode == TableLockMode::Exclusive
-                        && self.catalog().table(each).is_some_and(|it| it.partitioning.is_some())
-                    {
-                        self.transaction
-                            .hold_table_lock(each.definition_lock(), mode, wait)
-                            .await?;
-                    }
-                }
-                if (statement.mode, mode) == (SHARE_UPDATE_EXCLUSIVE, TableLockMode::Shared) {
-                    self.session.close_definition(&self.transaction, id).await?;
-                }
-                self.session.current().await?;
-            }
-        }
-        Ok(())
-    }
-
-    /// All the tables by which someone may reach the rows that a table shows.
-    fn family_of(&self, id: ObjectId, with_children: bool) -> Vec<ObjectId> {
-        let catalog = self.catalog();
-        let (mut family, mut next) = (catalog.lineage(id), 0);
-        while let Some(table) = family.get(next).filter(|_| with_children) {
-            let children = catalog.table(*table).into_iter().flat_map(|it| catalog.children_of(it));
-            family.extend(children.map(|child| child.id).collect::<Vec<_>>());
-            next += 1;
-        }
-        family
     }
 }

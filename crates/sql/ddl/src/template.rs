@@ -40,6 +40,7 @@ impl Ddl<'_> {
 
         let keys_change = original.primary_key.iter().flat_map(|it| &it.columns).any(changes);
         for (index, copy) in original.indexes.iter().zip(&mut copy.indexes) {
+            copy.upkeep = index.upkeep;
             if !keys_change && !index.reads.iter().any(changes) {
                 copy.tree = self.copy_of_tree(index.tree, unchanged).await?;
                 if let Some(tree) = index.reverse_tree {

@@ -27,7 +27,10 @@ impl Ddl<'_> {
         let may_add = |ddl: &Self, found: Found| {
             ddl.catalog().require(ddl.role, found.holder, Privileges::TRIGGER)
         };
-        let found = self.close_to_writers_if(&statement.relation, may_add).await?;
+        let name = tidepool_query::NodeEnum::RangeVar(
+            crate::syntax::required(&statement.relation)?.clone(),
+        );
+        let found = self.close_if(crate::context::ANY_RELATION, &name, may_add).await?;
         let view = self.catalog().view(found.id).cloned();
         let mut table = match &view {
             Some(view) => check_for_view(statement, &view.name).map(|()| view.as_table())?,

@@ -129,11 +129,12 @@ impl Plan {
         Ok(Rc::new(Plan { columns, ..Plan::of_program(program, needs)? }))
     }
 
-    pub(crate) fn of_program(mut program: Program, needs: Needs) -> Result<Plan> {
+    pub(crate) fn of_program(mut program: Program, mut needs: Needs) -> Result<Plan> {
         let mut has_scan = false;
         program.for_each(&mut |node| has_scan |= matches!(node.kind, Kind::Scan(_)));
         let bound = has_scan.then(|| copy_of(&program));
         plan::improve(&mut program, Evidence::default())?;
+        needs.table_locks.extend(plan::partitions_to_enter(&program).map(|it| it.table_lock()));
         Ok(Plan {
             command: Command::Select,
             parameters: Vec::new(),

@@ -206,7 +206,7 @@ impl Session {
         let tag =
             tidepool_ddl::execute(self, node, prepared.parsed.text(), is_alone, &mut notices).await;
         for notice in &notices {
-            let is_warning = notice.state.as_str().starts_with("01");
+            let is_warning = ["01", "55"].contains(&&notice.state.as_str()[..2]);
             self.notice(if is_warning { Severity::Warning } else { Severity::Notice }, notice);
         }
         if tag.is_ok() && self.client.is_due() {

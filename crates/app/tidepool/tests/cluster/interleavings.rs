@@ -329,13 +329,11 @@ impl Difference<'_> {
                     && self.asks(&["KEY SHARE"]),
             ),
             (
-                "DDL on a partition waits for the users of its parent",
-                self.asks(&["ATTACH"]) && theirs.says("ERROR 42809") && self.waits_for(&["ledger"]),
-            ),
-            (
-                "DDL on a partitioned table, other than adding a partition, waits for the users of all its partitions",
-                self.asks(&["DETACH"]) && self.waits_for(&["ledger_1"])
-                    || self.asks(&["ledger_1"]) && self.waits_for(&["DETACH"]),
+                "DETACH PARTITION waits for the users of the parent, but keeps out only those of the partition",
+                self.asks(&["ledger"])
+                    && theirs.waits()
+                    && !ours.waits()
+                    && self.others_have(&["DETACH"]),
             ),
             (
                 "ATTACH PARTITION counts as a user of its table while it waits",

@@ -38,6 +38,7 @@ mod meanings;
 mod monitoring;
 mod moving;
 mod notifications;
+mod online_ddl;
 mod open_transactions;
 mod operating;
 mod payday;

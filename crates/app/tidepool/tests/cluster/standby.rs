@@ -254,7 +254,15 @@ fn a_reader_holds_up_neither_a_standby_nor_its_promotion() {
     rows(admin, "ALTER TABLE ledger ADD memo text; INSERT INTO ledger VALUES (1, 'first')");
     eventually_has(&mut second.connect(0), "SELECT memo FROM ledger", &["first".into()]);
     assert!(obstacle.simple_query("COMMIT").is_err());
-    rows(&mut bystander, "COMMIT");
+    // What lets readers go on at the first site does so here.
+    rows(admin, "CREATE INDEX CONCURRENTLY ON other ((1))");
+    rows(admin, "ANALYZE; COMMENT ON TABLE other IS 'read'; GRANT SELECT ON other TO PUBLIC");
+    eventually_has(
+        &mut second.connect(0),
+        "SELECT obj_description('other'::regclass)",
+        &["read".into()],
+    );
+    rows(&mut bystander, "TABLE other; COMMIT");
     drop(standby);
 
     let (_standby, _obstacle) = (stand_by("1h"), reading("ledger"));

@@ -23,14 +23,15 @@ pub fn extend_to_companions(waits: &mut Vec<Wait>, pairs: &[(TransactionId, Tran
         let mut seen = BTreeSet::new();
         while let Some(blocker) = unvisited.pop() {
             if blocker != wait.blocker && seen.insert(blocker) {
-                waits.push(Wait { blocker, ..wait });
+                waits.push(Wait { blocker, behind: None, ..wait });
                 unvisited.extend(&companions[&blocker]);
             }
         }
     }
 }
 
-/// One wait from each cycle: the youngest, which is the one that closed it.
+/// One wait from each cycle: the youngest, which is the one that closed it. But if one only queues behind
+/// a closer that is itself still waiting, it is that one, which alone keeps its `behind`. No one need fail then.
 pub fn victims(previous: &[Wait], current: &[Wait]) -> Vec<Wait> {
     let identity = |wait: &Wait| (wait.waiter, wait.ticket, wait.blocker);
     let lasting: BTreeSet<_> = previous.iter().map(identity).collect();
@@ -55,9 +56,12 @@ pub fn victims(previous: &[Wait], current: &[Wait]) -> Vec<Wait> {
             };
             path.push(wait);
             if let Some(first) = path.iter().position(|step| step.waiter == wait.blocker) {
-                let youngest = (first..path.len()).min_by_key(|&index| path[index].age);
+                let next = |index: usize| path.get(index + 1).unwrap_or(&path[first]);
+                let queued =
+                    (first..path.len()).find(|&it| path[it].behind == Some(next(it).ticket));
+                let youngest = queued.or((first..path.len()).min_by_key(|&index| path[index].age));
                 let youngest = youngest.expect("a cycle has a wait");
-                victims.push(path[youngest]);
+                victims.push(Wait { behind: queued.and(path[youngest].behind), ..path[youngest] });
                 unexplored.remove(&path[youngest].waiter);
                 path.truncate(youngest);
             }
@@ -81,6 +85,7 @@ mod tests {
             ticket: Ticket(1),
             blocker: id(blocker),
             age,
+            behind: None,
         };
         edges.iter().map(wait).collect()
     }
@@ -93,6 +98,16 @@ mod tests {
     fn the_wait_that_closed_a_cycle_is_its_victim() {
         let cycle = waits(&[(1, 2, 9), (2, 3, 3), (3, 1, 7), (4, 1, 2)]);
         assert_eq!(victim_numbers(&cycle, &cycle), [2]);
+    }
+
+    #[test]
+    fn one_who_only_queues_behind_a_waiting_closer_is_chosen_to_go_ahead() {
+        for (behind, expected) in [(Ticket(1), (1, Some(Ticket(1)))), (Ticket(7), (2, None))] {
+            let mut cycle = waits(&[(1, 2, 9), (2, 3, 3), (3, 1, 7)]);
+            cycle[0].behind = Some(behind);
+            let [chosen] = victims(&cycle, &cycle)[..] else { panic!("there is one cycle") };
+            assert_eq!((chosen.waiter.number, chosen.behind), expected);
+        }
     }
 
     #[test]

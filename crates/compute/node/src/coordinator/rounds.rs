@@ -15,7 +15,7 @@ use tidepool_cache::Wait;
 
 use crate::coordinator::deadlock;
 use crate::services::Services;
-use crate::transport::message::{Message, Report, Round};
+use crate::transport::message::{Message, Report, Round, TableLockMessage};
 
 impl Report {
     fn merge(mut self, other: Report) -> Report {
@@ -87,8 +87,13 @@ impl Rounds {
         deadlock::extend_to_companions(&mut all.waits, &all.companions);
         let victims = deadlock::victims(&self.previous_waits, &all.waits);
         self.previous_waits = all.waits;
-        for Wait { waiter, ticket, .. } in victims {
-            shard.send(waiter.node, Message::Victim { transaction: waiter.number, ticket });
+        for Wait { waiter, ticket, blocker, behind, .. } in victims {
+            let Some(ticket) = behind else {
+                shard.send(waiter.node, Message::Victim { transaction: waiter.number, ticket });
+                continue;
+            };
+            let admit = TableLockMessage::Admit { closer: blocker.number, ticket, waiter };
+            shard.send(blocker.node, Message::TableLock(admit));
         }
     }
 }

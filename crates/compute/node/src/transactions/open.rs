@@ -262,8 +262,11 @@ impl Transactions {
         message: TableLockMessage,
     ) {
         match message {
-            TableLockMessage::Close { table_lock, closer: number, ticket, wait } => {
+            TableLockMessage::Close { table_lock, closer: number, ticket, wait, admitted } => {
                 let closer = TransactionId { node: from, number };
+                if let Some(admitted) = admitted.filter(|it| it.node == shard.me) {
+                    self.with(admitted.number, |it| it.go_ahead(shard, table_lock));
+                }
                 let mut inside =
                     self.numbers_where(|it| it.id != closer && it.entered.contains(&table_lock));
                 if inside.is_empty() || !wait {
@@ -272,6 +275,20 @@ impl Transactions {
                     shard.send(from, Message::TableLock(closed));
                 }
                 shard.table_locks.close(table_lock, closer, ticket, inside);
+            }
+            TableLockMessage::Outwait { table_lock, closer: number, ticket } => {
+                let closer = TransactionId { node: from, number };
+                let inside =
+                    self.numbers_where(|it| it.id != closer && it.entered.contains(&table_lock));
+                if inside.is_empty() {
+                    let closed =
+                        TableLockMessage::Closed { closer: number, ticket, is_empty: true };
+                    shard.send(from, Message::TableLock(closed));
+                }
+                shard.table_locks.outwait(table_lock, closer, ticket, inside);
+            }
+            TableLockMessage::Admit { closer, ticket, waiter } => {
+                self.with(closer, |it| it.admit(shard, ticket, waiter));
             }
             TableLockMessage::Closed { closer, ticket, is_empty } => {
                 self.with(closer, |it| it.handle_closed(shard, from, ticket, is_empty));

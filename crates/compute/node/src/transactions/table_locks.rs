@@ -19,8 +19,10 @@ use crate::transport::message::{Message, TableLockMessage};
 pub struct Closing {
     table_lock: TableLock,
     pub ticket: Ticket,
-    /// Of the lock on the table lock's key.
-    grant: Ticket,
+    /// The first of its tickets. It takes a new one whenever it admits a waiter.
+    first_ticket: Ticket,
+    /// Of the lock on the table lock's key. `None` if it only outwaits.
+    grant: Option<Ticket>,
     wait: bool,
     awaited: Vec<Incarnation>,
 }
@@ -28,7 +30,10 @@ pub struct Closing {
 impl Closing {
     /// For a new era, in which it starts from the beginning.
     pub fn into_request(self, transaction: &mut Transaction) -> Request {
-        let Closing { table_lock, wait, .. } = self;
+        let Closing { table_lock, wait, grant, .. } = self;
+        if grant.is_none() {
+            return Request::TableLock { table_lock, mode: TableLockMode::Outwait, wait };
+        }
         transaction.closed.retain(|&closed| closed != table_lock);
         transaction.held.remove(&row_of(table_lock));
         Request::TableLock { table_lock, mode: TableLockMode::Exclusive, wait }
@@ -83,6 +88,29 @@ impl Transaction {
         }
     }
 
+    /// For one that a closer has admitted, which is about to count those inside again.
+    pub fn go_ahead(&mut self, shard: &mut Services, opened: TableLock) {
+        if matches!(self.work, Work::Entering { table_lock, .. } if table_lock == opened) {
+            self.entered.push(opened);
+            self.retry_entering(shard);
+        }
+    }
+
+    /// Lets a waiter go ahead of this closer, as PostgreSQL does by reordering a lock's queue. The answers so far
+    /// count for nothing, since the waiter's shard may have said that it is empty.
+    pub fn admit(&mut self, shard: &mut Services, ticket: Ticket, waiter: TransactionId) {
+        let Work::Closing(closing @ Closing { grant: Some(_), .. }) = &self.work else { return };
+        if (closing.first_ticket.0..=closing.ticket.0).contains(&ticket.0) {
+            let Closing { table_lock, first_ticket, grant, wait, .. } = *closing;
+            let (closer, ticket, admitted) = (self.id.number, self.take_tickets(1), Some(waiter));
+            let close = || TableLockMessage::Close { table_lock, closer, ticket, wait, admitted };
+            shard.broadcast(|| Message::TableLock(close()));
+            let awaited = shard.standing.view.shards().collect();
+            self.work =
+                Work::Closing(Closing { table_lock, ticket, first_ticket, grant, wait, awaited });
+        }
+    }
+
     pub fn start_table_lock(
         &mut self,
         shard: &mut Services,
@@ -92,13 +120,28 @@ impl Transaction {
     ) {
         let is_held = match mode {
             TableLockMode::Shared => self.enter(&shard.table_locks, table_lock),
-            TableLockMode::Exclusive => self.closed.contains(&table_lock),
+            TableLockMode::Exclusive | TableLockMode::Outwait => self.closed.contains(&table_lock),
         };
         match mode {
             _ if is_held => self.reply(shard, Ok(Reply::Entered(shard.table_locks.schema_version))),
             TableLockMode::Shared if !wait => self.reply(shard, Err(EngineError::WouldWait)),
             TableLockMode::Shared => {
                 self.work = Work::Entering { table_lock, ticket: self.take_tickets(1) };
+            }
+            TableLockMode::Outwait => {
+                let (closer, ticket) = (self.id.number, self.take_tickets(1));
+                shard.broadcast(|| {
+                    Message::TableLock(TableLockMessage::Outwait { table_lock, closer, ticket })
+                });
+                let (awaited, first_ticket) = (shard.standing.view.shards().collect(), ticket);
+                self.work = Work::Closing(Closing {
+                    table_lock,
+                    ticket,
+                    first_ticket,
+                    grant: None,
+                    wait,
+                    awaited,
+                });
             }
             TableLockMode::Exclusive => {
                 let item = Item::new(row_of(table_lock), LockMode::Update, Premise::Any, false);
@@ -119,10 +162,18 @@ impl Transaction {
         let (closer, ticket) = (self.id.number, self.take_tickets(1));
         self.closed.push(table_lock);
         shard.broadcast(|| {
-            Message::TableLock(TableLockMessage::Close { table_lock, closer, ticket, wait })
+            Message::TableLock(TableLockMessage::Close {
+                table_lock,
+                closer,
+                ticket,
+                wait,
+                admitted: None,
+            })
         });
         let awaited = shard.standing.view.shards().collect();
-        self.work = Work::Closing(Closing { table_lock, ticket, grant, wait, awaited });
+        let (first_ticket, grant) = (ticket, Some(grant));
+        self.work =
+            Work::Closing(Closing { table_lock, ticket, first_ticket, grant, wait, awaited });
     }
 
     pub fn handle_closed(
@@ -146,8 +197,9 @@ impl Transaction {
         let open =
             || TableLockMessage::Open { closer, table_lock: Some(table_lock), wants_answer: false };
         shard.broadcast(|| Message::TableLock(open()));
+        let Some(grant) = closing.grant else { return };
         // Naming the grant keeps this from releasing a later one.
-        let (row, locks) = (row_of(table_lock), Locks::One(closing.grant));
+        let (row, locks) = (row_of(table_lock), Locks::One(grant));
         let location = self.held.remove(&row).map(|held| held.location);
         let release = Action::Release { key: row.key, locks };
         shard.cache.submit(self.id, Ticket::NONE, row.tree, location, release);
@@ -200,6 +252,7 @@ impl Transaction {
                 false
             }
             Work::Committing(it) if it.stage == Stage::Reopening => true,
+            Work::Closing(_) => true,
             _ => !self.closed.is_empty(),
         }
     }
@@ -217,7 +270,13 @@ impl Transaction {
         let (closer, ticket) = (self.id.number, Ticket::NONE);
         for &to in shards {
             for &table_lock in &self.closed {
-                let close = TableLockMessage::Close { table_lock, closer, ticket, wait: true };
+                let close = TableLockMessage::Close {
+                    table_lock,
+                    closer,
+                    ticket,
+                    wait: true,
+                    admitted: None,
+                };
                 shard.send(to, Message::TableLock(close));
             }
         }

@@ -120,6 +120,20 @@ pub enum TableLockMessage {
         closer: u64,
         ticket: Ticket,
         wait: bool,
+        /// With this, it takes the place of an earlier `Close`, and lets one who waits behind that in.
+        admitted: Option<TransactionId>,
+    },
+    /// Asks for `Closed` once those who are inside now have ended, and closes nothing.
+    Outwait {
+        table_lock: TableLock,
+        closer: u64,
+        ticket: Ticket,
+    },
+    /// From the coordinator: the closer is waiting, by way of others, for one who waits behind it.
+    Admit {
+        closer: u64,
+        ticket: Ticket,
+        waiter: TransactionId,
     },
     /// Answers `Close`. `is_empty` is false only if it was told not to wait.
     Closed {

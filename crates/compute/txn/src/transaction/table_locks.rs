@@ -44,7 +44,7 @@ impl Transaction {
         mode: TableLockMode,
         wait: bool,
     ) -> Result<SchemaVersion> {
-        if mode == TableLockMode::Exclusive {
+        if mode != TableLockMode::Shared {
             self.observe(Source::Anything).await?;
         }
         let suffices = |held: &(TableLock, TableLockMode)| {
@@ -55,11 +55,17 @@ impl Transaction {
         }
         match self.request(Request::TableLock { table_lock, mode, wait }).await? {
             Reply::Entered(version) => {
-                self.state().table_locks.0.push((table_lock, mode));
+                if mode != TableLockMode::Outwait {
+                    self.state().table_locks.0.push((table_lock, mode));
+                }
                 Ok(version)
             }
             reply => unreachable!("{reply:?} to a table_lock"),
         }
+    }
+
+    pub fn has_closed(&self, table_lock: TableLock) -> bool {
+        self.state().table_locks.0.contains(&(table_lock, TableLockMode::Exclusive))
     }
 
     /// Whether this transaction has closed any table lock, and so may have changed the schema.

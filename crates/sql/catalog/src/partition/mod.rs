@@ -189,7 +189,6 @@ impl Catalog {
     }
 
     /// An object, after any tables that it is a partition of and before all that are partitions of it.
-    /// That is the order in which their table locks are closed.
     pub fn lineage(&self, object: ObjectId) -> Vec<ObjectId> {
         let mut lineage: Vec<_> = self.ancestors_of(object).map(|table| table.id).collect();
         lineage.reverse();

@@ -43,6 +43,7 @@ pub(super) fn all_indexes(table: &Table) -> impl Iterator<Item = Index> {
     };
     let primary = table.primary_key.iter().map(move |key| Index {
         reverse_tree: None,
+        upkeep: Default::default(),
         id: key.id,
         name: key.name.clone(),
         tree: table.tree,

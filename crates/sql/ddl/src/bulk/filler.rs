@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::pin::Pin;
 
 use tidepool_base::{Change, Key, Row, RowBatch, TreeId};
-use tidepool_catalog::{Errand, Index, ObjectId, Table};
+use tidepool_catalog::{Errand, Index, ObjectId, Table, Upkeep};
 use tidepool_query::TableLayout;
 use tidepool_txn::{EngineError, Premise, RowKey, Write};
 use tidepool_types::{Result, SqlError, Value, sql_error};
@@ -44,7 +44,8 @@ impl Runs {
         let table = layout.table();
         let key = table.key_of(values)?.map_or_else(|| ddl.session.new_row_key(), Ok)?;
         self.0[0].push(&key, &table.encode_row(values)?);
-        for index in 0..table.indexes.len() {
+        for index in (0..table.indexes.len()).filter(|&at| table.indexes[at].upkeep == Upkeep::Full)
+        {
             self.add_entry(ddl, layout, index, values, &key).await?;
         }
         Ok(())

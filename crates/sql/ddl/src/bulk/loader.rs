@@ -67,11 +67,11 @@ impl Loader {
     }
 
     /// The transaction must have entered the table's table locks, or have made the table.
-    /// `calls_functions` says that the rows' source calls a user's function.
-    pub fn new(ddl: &Ddl<'_>, layout: Rc<TableLayout>, calls_functions: bool) -> Loader {
+    /// `stays_ordinary` says that others may be reading it, or that the rows' source calls a user's function.
+    pub fn new(ddl: &Ddl<'_>, layout: Rc<TableLayout>, stays_ordinary: bool) -> Loader {
         // A function could write to the trees that a private load has left.
         let (table, may_go_private) =
-            (layout.table().clone(), !calls_functions && !layout.calls_functions());
+            (layout.table().clone(), !stays_ordinary && !layout.calls_functions());
         let is_new = ddl.session.is_new_tree(table.tree)
             && ddl.transaction.isolation() == Isolation::ReadCommitted;
         let ordinary_bytes = match () {
@@ -136,6 +136,14 @@ impl Loader {
             }
             closed => closed?,
         };
+        // An index may be on its way in or out, which does not wait for this load.
+        if !self.fits(ddl, &old) {
+            if refers_to_itself(&self.table) {
+                return Err(altered_concurrently(&old));
+            }
+            (self.may_go_private, self.ordinary_bytes) = (false, BYTES_PER_PART);
+            return self.write_with_locks(ddl).await;
+        }
         let mut filler = Filler::new(Table::clone(&old), Activity::Inserting);
         if !can_go_on_filling(ddl, &old) {
             ddl.renew_trees(&mut filler.table)?;
@@ -152,10 +160,10 @@ impl Loader {
     /// Whether the entries that were made are still right for the table as it is now.
     fn fits(&self, ddl: &Ddl<'_>, now: &Table) -> bool {
         let shape = |table: &Table| {
-            let mut table = Table { rebuilds: 0, comment: None, ..table.clone() };
+            let mut table = table.essence();
             table.trees_mut().for_each(|tree| *tree = TreeId::default());
             table.indexes.iter_mut().for_each(|index| index.ready = false);
-            Table { access: now.access.clone(), ..table }
+            table
         };
         shape(now) == shape(&self.table)
             && domains_of(&ddl.catalog(), now) == domains_of(&self.catalog, &self.table)
@@ -204,9 +212,8 @@ impl Loader {
 
     /// For a transaction that takes the place of the one which has read the rows.
     async fn enter_again(&mut self, ddl: &Ddl<'_>) -> Result<()> {
-        ddl.rely_on(&[self.table.id]).await?;
         ddl.transaction.enter(self.table.id.writers_lock()).await?;
-        ddl.session.current().await?;
+        ddl.rely_on(&[self.table.id]).await?;
         let now = ddl.table(self.table.id)?;
         if !self.fits(ddl, &now) {
             return Err(altered_concurrently(&now));
@@ -218,7 +225,9 @@ impl Loader {
     /// Sorts the entries, and enters the table locks of the table's parents.
     async fn prepare_to_write(&mut self, ddl: &Ddl<'_>) -> Result<Arc<Table>> {
         self.runs.0.iter_mut().for_each(Run::close);
-        ddl.rely_on(&Vec::from_iter(self.table.foreign_keys.iter().map(|key| key.parent))).await?;
+        for key in &self.table.foreign_keys {
+            ddl.rely_on_rows_of(key.parent).await?;
+        }
         Ok(self.table.clone())
     }
 
@@ -335,7 +344,7 @@ async fn insert_run(ddl: &Ddl<'_>, table: &Table, tree: TreeId, run: &Run) -> Re
 /// For all rows of a table that the load has closed. Keeping writers out of the parent stands in for a
 /// lock on each of its rows. But it must not wait for them, since they may be waiting for the table.
 async fn check_parents(ddl: &Ddl<'_>, table: &Table, key: &ForeignKey) -> Result<()> {
-    ddl.rely_on(&[key.parent]).await?;
+    ddl.rely_on_rows_of(key.parent).await?;
     let parent = ddl.table(key.parent)?;
     let is_closed = key.parent == table.id
         || ddl.session.try_close_to_writers(&ddl.transaction, &parent).await?;

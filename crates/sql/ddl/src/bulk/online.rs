@@ -1,92 +1,249 @@
-//! Builds an index while every node goes on using the table. See README.md.
+//! Builds, rebuilds or drops an index while every node goes on using the table. See README.md.
+//!
+//! The client's own transaction holds only the table's builders' lock, so no step can wait for it.
 
 use std::rc::Rc;
-use std::time::Duration;
 
-use tidepool_base::{Key, KeyRange, TreeId, planted};
-use tidepool_catalog::{CatalogSession, Errand, Index, ObjectId, Table};
-use tidepool_query::{IndexProgress, ast};
-use tidepool_txn::{EngineError, TableLockMode, Transaction};
+use tidepool_base::{Key, TreeId, planted};
+use tidepool_catalog::{CatalogSession, Excluded, Index, ObjectId, Table, Upkeep};
+use tidepool_query::{Acting, IndexProgress, ast};
+use tidepool_txn::{TableLock, TableLockMode};
 use tidepool_types::{Result, SqlState, bail};
-use tokio::time::{sleep, timeout};
 
 use crate::context::{Ddl, Found};
+use crate::drop::Part;
+use crate::syntax::refuse;
 
-/// Up to this many rows, a build behind a closed table lock is over in a few milliseconds.
-const LARGE_ROWS: usize = 10_000;
 const MOST_ATTEMPTS: u32 = 20;
-/// How long a step first waits for the table's users, and how long it leaves them be after that.
-const LEAST_PATIENCE: Duration = Duration::from_millis(25);
-const PAUSE: Duration = Duration::from_millis(200);
 
 impl Ddl<'_> {
-    /// Looks without entering the table lock: the answer only chooses a method.
-    pub async fn is_large(&self, id: ObjectId) -> Result<bool> {
-        let Some(tree) = self.catalog().table(id).map(|table| table.tree) else { return Ok(false) };
-        let errand = Errand::begin(self.transaction.engine())?;
-        let (snapshot, mut rest, mut count) =
-            (errand.snapshot().await?, Some(KeyRange::default()), 0);
-        while count <= LARGE_ROWS
-            && let Ok(Some(rows)) = errand.scan(tree, &mut rest, snapshot, LARGE_ROWS).await
-        {
-            count += rows.len();
-        }
-        Ok(count > LARGE_ROWS)
-    }
-
-    /// Waits until all who are using the table now have ended, and keeps no one out for long.
-    pub async fn outwait_users(&mut self, id: ObjectId) -> Result<()> {
-        self.host.show_progress(IndexProgress::start(id, ObjectId::default(), false).waiting());
-        self.transaction.wait_for(self.close_gently(id)).await?.map(drop)
-    }
-
-    /// The client's own transaction holds nothing meanwhile, so no step can wait for it. Its session
-    /// may hold advisory locks, though, so each step accompanies it.
+    /// A failure leaves an invalid index, as in PostgreSQL.
     pub async fn create_index_online(
         &mut self,
         id: ObjectId,
         statement: &ast::IndexStmt,
     ) -> Result<()> {
-        self.host.show_progress(IndexProgress::start(id, ObjectId::default(), true).waiting());
-        let announced =
-            self.step(Some(id), async |ddl| ddl.announce_index(statement).await).await?;
-        let Some((table, index)) = announced else { return Ok(()) };
-        let owner = self.session.cache().current().await?.table(table).map(|it| it.access.owner);
-        let completing = async |ddl: &mut Self| ddl.complete_index(table, index).await;
-        // A failure leaves an invalid index, as in PostgreSQL.
-        self.acting_as(owner.unwrap_or(self.role), tidepool_query::Acting::Restricted, completing)
-            .await
+        self.become_builder(id).await?;
+        // So that a timeout behind a long transaction leaves nothing behind.
+        self.outwait(id.writers_lock()).await?;
+        let announcing = async |ddl: &mut Ddl<'_>| {
+            let Some((found, index)) = ddl.describe_index(statement).await? else {
+                return Ok(None);
+            };
+            refuse(found != id, "CONCURRENTLY on a table whose name passes to another meanwhile")?;
+            ddl.announce_index(id, index).await.map(Some)
+        };
+        let Some(index) = self.step(announcing).await? else { return Ok(()) };
+        self.fill_beside_writers(id, index).await?;
+        self.change_index(id, index, |table, at| {
+            (table.indexes[at].ready, table.rebuilds) = (true, table.rebuilds + 1);
+            Ok(())
+        })
+        .await
     }
 
-    async fn complete_index(&mut self, table: ObjectId, index: ObjectId) -> Result<()> {
-        let shown = IndexProgress::start(table, index, true);
-        let mut progress = Progress { trees: Default::default(), next: Some(Key::new()), shown };
-        while progress.next.is_some() {
-            progress = self
-                .step(None, async |ddl| ddl.index_some_rows(table, index, &progress).await)
-                .await?;
+    /// REINDEX CONCURRENTLY. Each index gets a twin, takes that one's trees, and has it dropped with its own.
+    pub async fn reindex_online(&mut self, found: Found) -> Result<()> {
+        self.become_builder(found.holder).await?;
+        let catalog = self.session.current().await?;
+        let (table, is_whole) = (self.table(found.holder)?, found.id == found.holder);
+        for partition in catalog.partitions_of(table.id) {
+            if let Some(id) =
+                if is_whole { Some(partition.id) } else { partition.heir_of(found.id) }
+            {
+                Box::pin(self.reindex_online(Found { id, holder: partition.id })).await?;
+            }
         }
-        self.host.show_progress(progress.shown.waiting());
-        self.step(Some(table), async |ddl| ddl.make_index_ready(table, index).await).await
+        // As in PostgreSQL, an invalid index is rebuilt only by name.
+        let is_wanted = |index: &&Index| index.id == found.id || is_whole && index.ready;
+        for index in table.indexes.iter().filter(is_wanted).filter(|_| table.partitioning.is_none())
+        {
+            // Their writers lock keys in the index's own tree, which must be the same for all.
+            if table.exclusion(index.id).is_some() || index.deferrable.is_some() {
+                self.session.outwait_long_users(&self.transaction, table.id).await?;
+                let found = Found { id: index.id, holder: table.id };
+                self.step(async |ddl| {
+                    ddl.close(table.id).await?;
+                    ddl.rebuild_indexes(found).await
+                })
+                .await?;
+            } else {
+                self.replace_by_twin(table.id, index.id).await?;
+            }
+        }
+        Ok(())
     }
 
-    /// Runs `work` in a transaction of its own, again if that was lost to a deadlock or recovery.
-    /// The table lock of the table `closed` is closed for it first.
-    async fn step<T>(
+    async fn replace_by_twin(&mut self, id: ObjectId, original: ObjectId) -> Result<()> {
+        let announcing = async |ddl: &mut Ddl<'_>| {
+            let table = ddl.lock_table(id, Excluded::OtherDdl).await?;
+            let model = table.indexes[position_in(&table, original)?].clone();
+            ddl.is_rearranging = true;
+            let named = Table { name: model.name.clone(), ..Table::clone(&table) };
+            let name = ddl.invent_name(&named, "", "ccnew").await?;
+            ddl.announce_index(id, Index { name, is_constraint: false, comment: None, ..model })
+                .await
+        };
+        let twin = self.step(announcing).await?;
+        self.fill_beside_writers(id, twin).await?;
+        self.change_index(id, twin, |table, at| {
+            let original_at = position_in(table, original)?;
+            let [new, old] =
+                table.indexes.get_disjoint_mut([at, original_at]).expect("they differ");
+            std::mem::swap(&mut new.tree, &mut old.tree);
+            std::mem::swap(&mut new.reverse_tree, &mut old.reverse_tree);
+            std::mem::swap(&mut new.upkeep, &mut old.upkeep);
+            (old.ready, table.rebuilds) = (true, table.rebuilds + 1);
+            table.old_indexes.iter_mut().for_each(|all| all.retain(|&it| it != original));
+            Ok(())
+        })
+        .await?;
+        self.retire_index(id, twin).await
+    }
+
+    /// DROP INDEX CONCURRENTLY.
+    pub async fn drop_index_online(&mut self, statement: &ast::DropStmt) -> Result<()> {
+        let is_plain =
+            statement.objects.len() == 1 && !crate::syntax::cascades(statement.behavior());
+        let name =
+            statement.objects.first().and_then(|name| name.node.as_ref()).filter(|_| is_plain);
+        let found = name.and_then(|name| self.find(statement.remove_type(), name).ok());
+        // No one else uses a temporary table, and a step of its own would not see it.
+        let is_shared =
+            |found: &Found| self.object(found.holder).is_ok_and(|it| !it.is_temporary());
+        let Some(Found { id: index, holder }) =
+            found.filter(is_shared).filter(|&found| self.require_dropper(found).is_ok())
+        else {
+            return self.drop_objects(statement).await;
+        };
+        refuse(self.table(holder)?.partitioning.is_some(), "CONCURRENTLY on a partitioned table")?;
+        self.become_builder(holder).await?;
+        self.outwait(holder.table_lock()).await?;
+        let hiding = async |ddl: &mut Ddl<'_>| {
+            let mut table = Table::clone(&*ddl.lock_table(holder, Excluded::OtherDdl).await?);
+            let is_free = table.index(index).is_some_and(|it| !it.is_constraint)
+                && table.origin_of(index).is_none()
+                && ddl.dependencies().dependents(Part::Member(holder, index))?.is_empty();
+            if !is_free {
+                // That says why not.
+                ddl.excluded = Excluded::OtherDdl;
+                return ddl.drop_objects(statement).await.map(|()| false);
+            }
+            let at = position_in(&table, index)?;
+            table.indexes[at].ready = false;
+            ddl.session.put(table);
+            Ok(true)
+        };
+        if self.step(hiding).await? { self.retire_index(holder, index).await } else { Ok(()) }
+    }
+
+    async fn become_builder(&mut self, table: ObjectId) -> Result<()> {
+        self.host.show_progress(IndexProgress::start(table, ObjectId::default(), true).waiting());
+        self.transaction
+            .hold_table_lock(table.builders_lock(), TableLockMode::Exclusive, true)
+            .await?;
+        Ok(())
+    }
+
+    async fn announce_index(&mut self, id: ObjectId, mut index: Index) -> Result<ObjectId> {
+        let mut table = Table::clone(&*self.table(id)?);
+        self.christen_index(&table, &mut index).await?;
+        let announced = index.id;
+        table.indexes.push(Index { ready: false, upkeep: Upkeep::DeleteOnly, ..index });
+        self.session.put(table);
+        Ok(announced)
+    }
+
+    /// For an index that has just been announced.
+    async fn fill_beside_writers(&mut self, table: ObjectId, index: ObjectId) -> Result<()> {
+        self.outwait(table.writers_lock()).await?;
+        self.change_index(table, index, |table, at| {
+            table.indexes[at].upkeep = Upkeep::Full;
+            Ok(())
+        })
+        .await?;
+        self.outwait(table.writers_lock()).await?;
+        let owner = self.session.cache().current().await?.table(table).map(|it| it.access.owner);
+        let filling = async |ddl: &mut Self| {
+            let shown = IndexProgress::start(table, index, true);
+            let mut progress =
+                Progress { trees: Default::default(), next: Some(Key::new()), shown };
+            while progress.next.is_some() {
+                progress = ddl
+                    .step(async |ddl| ddl.index_some_rows(table, index, &progress).await)
+                    .await?;
+            }
+            ddl.host.show_progress(progress.shown.waiting());
+            Ok(())
+        };
+        self.acting_as(owner.unwrap_or(self.role), Acting::Restricted, filling).await
+    }
+
+    /// Drops an index that is no longer ready.
+    async fn retire_index(&mut self, id: ObjectId, index: ObjectId) -> Result<()> {
+        // A query through a parent may have planned for it, and have yet to enter the partition.
+        for parent in self.session.current().await?.ancestors_of(id) {
+            self.outwait(parent.id.table_lock()).await?;
+        }
+        let (users, writers) = (id.table_lock(), id.writers_lock());
+        for (lock, upkeep) in
+            [(users, Some(Upkeep::DeleteOnly)), (writers, Some(Upkeep::Nothing)), (writers, None)]
+        {
+            self.outwait(lock).await?;
+            self.change_index(id, index, |table, at| {
+                if table.indexes[at].ready {
+                    bail!(
+                        OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "the index was rebuilt while it was being dropped"
+                    );
+                }
+                match upkeep {
+                    Some(upkeep) => table.indexes[at].upkeep = upkeep,
+                    None => _ = table.indexes.remove(at),
+                }
+                Ok(())
+            })
+            .await?;
+        }
+        Ok(())
+    }
+
+    /// Afterwards no one inside the lock has a definition from before the last step.
+    async fn outwait(&self, lock: TableLock) -> Result<()> {
+        if planted!(sql_index_build_outwaits_no_one) {
+            return Ok(());
+        }
+        self.session.outwait(&self.transaction, lock).await
+    }
+
+    /// A step that changes a table's definition, given the position of an index, while others use it.
+    async fn change_index(
         &mut self,
-        closed: Option<ObjectId>,
-        work: impl AsyncFn(&mut Ddl<'_>) -> Result<T>,
-    ) -> Result<T> {
+        id: ObjectId,
+        index: ObjectId,
+        change: impl Fn(&mut Table, usize) -> Result<()>,
+    ) -> Result<()> {
+        self.step(async |ddl| {
+            let mut table = Table::clone(&*ddl.lock_table(id, Excluded::OtherDdl).await?);
+            let position = position_in(&table, index)?;
+            change(&mut table, position)?;
+            ddl.session.put(table);
+            Ok(())
+        })
+        .await
+    }
+
+    /// Runs `work` in a transaction of its own, again if that was lost to a deadlock or recovery. The
+    /// client's session may hold advisory locks, so the step accompanies its transaction.
+    pub async fn step<T>(&mut self, work: impl AsyncFn(&mut Ddl<'_>) -> Result<T>) -> Result<T> {
         let mut attempts = 0;
         loop {
-            let transaction = match closed {
-                Some(table) => self.transaction.wait_for(self.close_gently(table)).await??,
-                None => self.transaction.begin_separate()?,
-            };
+            let transaction = self.transaction.begin_separate()?;
             transaction.accompany(&self.transaction).await?;
             let session = CatalogSession::new(Rc::clone(self.session.cache()));
             session.current().await?;
-            let mut step = Ddl { transaction, session, ..Ddl::new(self.host) };
+            let mut step =
+                Ddl { transaction, session, excluded: self.excluded, ..Ddl::new(self.host) };
             let outcome = match work(&mut step).await {
                 Ok(result) => step.session.commit(&step.transaction).await.map(|()| result),
                 Err(error) => Err(error),
@@ -102,103 +259,6 @@ impl Ddl<'_> {
                 outcome => return outcome,
             }
         }
-    }
-
-    /// A new transaction that has closed the table's table lock. No one can enter while it waits for
-    /// those inside, so it keeps giving up rather than stop the table for the sake of one long
-    /// transaction. Its patience goes 1, 2, 1, 4, 1, 2, 1, 8 and so on, which outlasts any in the
-    /// end.
-    async fn close_gently(&self, table: ObjectId) -> Result<Transaction> {
-        for attempt in 1_u32.. {
-            let patience = LEAST_PATIENCE * (1 << attempt.trailing_zeros());
-            // Giving up ends a deadlock through those whom the closing keeps out. It does not end
-            // one through the session's advisory locks. Only that comes and goes with the company.
-            let mut is_lasting_deadlock = true;
-            for is_accompanied in [true, false, true] {
-                let is_deadlock = match self.try_closing(table, patience, is_accompanied).await? {
-                    Closing::Done(transaction) => return Ok(transaction),
-                    Closing::Deadlocked => true,
-                    Closing::GivenUp => false,
-                };
-                sleep(PAUSE).await;
-                if is_deadlock != is_accompanied {
-                    is_lasting_deadlock = false;
-                    break;
-                }
-            }
-            if is_lasting_deadlock {
-                return Err(EngineError::Deadlock.into());
-            }
-        }
-        unreachable!("that takes decades")
-    }
-
-    async fn try_closing(
-        &self,
-        table: ObjectId,
-        patience: Duration,
-        is_accompanied: bool,
-    ) -> Result<Closing> {
-        let transaction =
-            Transaction::begin(self.transaction.engine().clone(), Default::default())?;
-        let closing = async {
-            if is_accompanied && !planted!(sql_index_build_hides_deadlock) {
-                transaction.accompany(&self.transaction).await?;
-            }
-            transaction.hold_table_lock(table.table_lock(), TableLockMode::Exclusive, true).await
-        };
-        let outcome = timeout(patience, closing).await;
-        match outcome {
-            Ok(Ok(_)) => Ok(Closing::Done(transaction)),
-            Ok(Err(EngineError::Deadlock)) => Ok(Closing::Deadlocked),
-            Ok(Err(EngineError::Recovery)) | Err(_) => Ok(Closing::GivenUp),
-            Ok(Err(error)) => Err(error.into()),
-        }
-    }
-
-    /// DROP INDEX CONCURRENTLY.
-    pub async fn drop_index_online(&mut self, statement: &ast::DropStmt) -> Result<()> {
-        let name = statement.objects.first().and_then(|name| name.node.as_ref());
-        let found = name.and_then(|name| self.find(statement.remove_type(), name).ok());
-        // No one else uses a temporary table, and a step of its own would not see it.
-        let is_shared =
-            |found: &Found| self.object(found.holder).is_ok_and(|it| !it.is_temporary());
-        match found.filter(is_shared).filter(|&found| self.require_owner(found).is_ok()) {
-            Some(found) => {
-                let is_partitioned =
-                    self.catalog().table(found.holder).is_some_and(|it| it.partitioning.is_some());
-                crate::syntax::refuse(is_partitioned, "CONCURRENTLY on a partitioned table")?;
-                self.step(Some(found.holder), async |ddl| ddl.drop_objects(statement).await).await
-            }
-            None => self.drop_objects(statement).await,
-        }
-    }
-
-    /// Once this has committed, every writer maintains the index.
-    async fn announce_index(
-        &mut self,
-        statement: &ast::IndexStmt,
-    ) -> Result<Option<(ObjectId, ObjectId)>> {
-        let Some((id, mut index)) = self.describe_index(statement, false).await? else {
-            return Ok(None);
-        };
-        let mut table = Table::clone(&*self.table(id)?);
-        // The name may have come to mean another table while it waited.
-        crate::syntax::refuse(table.partitioning.is_some(), "CONCURRENTLY on a partitioned table")?;
-        self.christen_index(&table, &mut index).await?;
-        let announced = (id, index.id);
-        table.indexes.push(index);
-        self.session.put(table);
-        Ok(Some(announced))
-    }
-
-    async fn make_index_ready(&mut self, id: ObjectId, index: ObjectId) -> Result<()> {
-        let mut table = Table::clone(&*self.close_table(id).await?);
-        let position = position_in(&table, index)?;
-        table.indexes[position].ready = true;
-        table.rebuilds += 1;
-        self.session.put(table);
-        Ok(())
     }
 
     /// Writes the entries of the next stretch of rows.
@@ -225,12 +285,6 @@ impl Ddl<'_> {
         self.transaction.vouch()?;
         Ok(Progress { trees, next, shown })
     }
-}
-
-enum Closing {
-    Done(Transaction),
-    Deadlocked,
-    GivenUp,
 }
 
 struct Progress {

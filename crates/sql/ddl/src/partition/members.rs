@@ -4,7 +4,7 @@
 //! is made unless the partition has the like already. It goes when the original does (`drop.rs`).
 
 use tidepool_catalog::{
-    Check, ForeignKey, Index, IndexPart, Inherited, ObjectId, PrimaryKey, Table, Trigger,
+    Check, Excluded, ForeignKey, Index, IndexPart, Inherited, ObjectId, PrimaryKey, Table, Trigger,
 };
 use tidepool_query::{NodeEnum, ast};
 use tidepool_types::{Result, bail, sql_error};
@@ -40,6 +40,11 @@ impl<'t> Member<'t> {
             Member::ForeignKey(it) => it.id,
             Member::Trigger(it) => it.id,
         }
+    }
+
+    /// Whether the copies of this member would do for `new`, which is a later state of it.
+    fn is_copied_like(self, new: Member<'_>) -> bool {
+        matches!(self, Member::PrimaryKey(_) | Member::Index(_)) || self == new
     }
 
     /// Whether a partition's own member does all that this one asks for.
@@ -95,6 +100,17 @@ impl Ddl<'_> {
         }
         check_unique_keys(&parent)?;
         let old = |member: Member<'_>| Member::all(before).find(|it| it.id() == member.id());
+        let stays = |it: Member<'_>| match old(it) {
+            Some(old) => old.is_copied_like(it),
+            None => is_only && matches!(it, Member::PrimaryKey(_) | Member::Index(_)),
+        };
+        let is_kept = |old: Member<'_>| Member::all(&parent).any(|it| it.id() == old.id());
+        if parent.columns.len() == before.columns.len()
+            && Member::all(&parent).all(stays)
+            && Member::all(before).all(is_kept)
+        {
+            return Ok(());
+        }
         for id in self.close_partitions(parent.id).await? {
             let partition = self.table(id)?;
             // CREATE OR REPLACE TRIGGER leaves the old trigger's copies without an original.
@@ -191,7 +207,7 @@ impl Ddl<'_> {
                     );
                     key.name = self.constraint_name(&table, "", &columns.join("_"), "fkey");
                 }
-                self.close(key.parent).await?;
+                self.lock_table(key.parent, Excluded::Writers).await?;
                 if key.validated {
                     self.validate_foreign_key(&table, &key).await?;
                 }
@@ -233,7 +249,7 @@ impl Ddl<'_> {
             Member::Check(original) => {
                 for check in table.checks.iter_mut().filter(|check| check.id == own) {
                     if original.validated && !std::mem::replace(&mut check.validated, true) {
-                        self.validate_check(&old, check).await?;
+                        self.validate_old_check(&old, check).await?;
                     }
                     check.name.clone_from(&original.name);
                 }
@@ -242,7 +258,7 @@ impl Ddl<'_> {
             Member::ForeignKey(original) => {
                 for key in table.foreign_keys.iter_mut().filter(|key| key.id == own) {
                     if original.validated && !std::mem::replace(&mut key.validated, true) {
-                        self.validate_foreign_key(&old, key).await?;
+                        self.validate_old_key(&old, key).await?;
                     }
                     key.deferrable = original.deferrable;
                     key.initially_deferred = original.initially_deferred;

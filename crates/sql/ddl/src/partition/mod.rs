@@ -3,8 +3,8 @@
 //! Creating a partition is creating a table with its parent's columns, and attaching it. Attaching
 //! closes only the parent's *definition*, so the parent's readers and writers go on. It also counts
 //! the attachment there, by which a statement can tell that its snapshot has a partition which its
-//! plan lacks. If there is a default partition, though, the new one takes keys from it, and all must
-//! wait.
+//! plan lacks. If there is a default partition, the new one takes keys from it, and its users must wait.
+//! Detaching closes only the parent's definition too, and the partition itself.
 
 mod bounds;
 mod columns;
@@ -13,7 +13,7 @@ mod members;
 use std::sync::Arc;
 
 use tidepool_catalog::{
-    ColumnDefault, ObjectId, OnCommit, Partition, PartitionBound, PartitionMap, Table,
+    ColumnDefault, Excluded, ObjectId, OnCommit, Partition, PartitionBound, PartitionMap, Table,
 };
 use tidepool_query::{NodeEnum, TableLayout, ast};
 use tidepool_types::{Result, SqlError, bail, sql_error};
@@ -26,24 +26,18 @@ use crate::syntax::{refuse, required};
 impl Ddl<'_> {
     /// The table of PARTITION OF, whose definition is then closed.
     pub async fn close_parent(&self, name: &NodeEnum) -> Result<Arc<Table>> {
-        let catalog = self.catalog();
-        let is_default = |table: &Arc<Table>| {
-            table.partition.as_ref().is_some_and(|it| it.bound == PartitionBound::Default)
-        };
-        let found = match catalog.partitions_of(self.find(ANY_RELATION, name)?.id).any(is_default) {
-            true => self.close_named(ANY_RELATION, name).await?,
-            false => self.close_definition_named(ANY_RELATION, name).await?,
-        };
-        self.table(found.id)
+        self.table(
+            self.lock_if(Excluded::OtherDdl, ANY_RELATION, name, Ddl::require_owner).await?.id,
+        )
     }
 
-    /// Closes a table's own partitions.
+    /// Locks a table's own partitions, as far as [`Self::excluded`] says. One may be dropped while this waits.
     pub async fn close_partitions(&self, id: ObjectId) -> Result<Vec<ObjectId>> {
-        let ids: Vec<_> = self.catalog().partitions_of(id).map(|table| table.id).collect();
-        for &partition in &ids {
-            self.close(partition).await?;
+        let listed = || Vec::from_iter(self.catalog().partitions_of(id).map(|table| table.id));
+        for partition in listed() {
+            self.session.lock(&self.transaction, partition, self.excluded).await?;
         }
-        Ok(ids)
+        Ok(listed())
     }
 
     /// Closes the partitions at every level below a table. Each comes before its own.
@@ -81,7 +75,10 @@ impl Ddl<'_> {
         parent: ObjectId,
         command: &ast::PartitionCmd,
     ) -> Result<()> {
-        let id = self.plain_table(self.close_relation(&command.name).await?.id)?.id;
+        let name = NodeEnum::RangeVar(required(&command.name)?.clone());
+        let found =
+            self.lock_if(Excluded::Everyone, ANY_RELATION, &name, Ddl::require_owner).await?;
+        let id = self.plain_table(found.id)?.id;
         self.attach(&*self.table(parent)?, id, required(&command.bound)?).await
     }
 
@@ -129,8 +126,10 @@ impl Ddl<'_> {
         if let Some(stray) = self.find_stray(id, below, TableLayout::proves_bounds).await? {
             return Err(violated("partition constraint of relation", &stray));
         }
-        if let Some(default) = map.default_partition() {
-            self.close(default).await?;
+        if let Some(default) = map.default_partition()
+            && let catalog = self.session.close(&self.transaction, default).await?
+            && catalog.table(default).is_some()
+        {
             let below = self.close_descendants(default).await?;
             let newcomer = self.table(id)?;
             let is_proved = |layout: &TableLayout| layout.proves_outside(&newcomer);
@@ -233,19 +232,19 @@ impl Ddl<'_> {
             }
             Ok(())
         };
-        let found = self.close_if(ANY_RELATION, &name, is_partition).await?;
+        let found = self.find(ANY_RELATION, &name)?;
+        is_partition(self, found)?;
+        self.outwait_users_of_partition(found.id).await?;
+        let found = self.lock_if(Excluded::Everyone, ANY_RELATION, &name, is_partition).await?;
         let mut table = Table::clone(&*self.table(found.id)?);
         let partition = table.partition.take().expect("it was checked behind its table lock");
-        let triggers = table.triggers.iter().map(|trigger| trigger.id);
-        let lost: Vec<_> = (triggers
-            .filter(|&id| partition.inherited.iter().any(|it| it.own == id)))
-        .map(|trigger| crate::drop::Part::Member(table.id, trigger))
-        .collect();
+        let is_inherited = |id: &ObjectId| partition.inherited.iter().any(|it| it.own == *id);
+        let mut lost = Vec::from_iter(table.triggers.iter().map(|it| it.id).filter(is_inherited));
         let (name, catalog) = (table.name.clone(), self.catalog());
         let leaving = catalog.descendants_of(table.id).into_iter().map(|it| &**it).chain([&table]);
         let leaving: Vec<_> = leaving.flat_map(Table::trees).collect();
         for (child, key) in catalog.references_into(parent.id) {
-            let child = self.close_table(child.id).await?;
+            let child = self.lock_table(child.id, Excluded::Writers).await?;
             let parents = Parents::new(&child, key, self.table(key.parent)?);
             parents.refuse_any_in(self, self.rows_of(&child), &leaving).await.map_err(
                 |mut error| {
@@ -259,8 +258,22 @@ impl Ddl<'_> {
                 },
             )?;
         }
+        // As in PostgreSQL, a deferred call goes with its trigger.
         self.session.put(table);
-        self.drop_parts(lost, false).await
+        for id in
+            [found.id].into_iter().chain(catalog.descendants_of(found.id).iter().map(|it| it.id))
+        {
+            let (table, mut rest) = (self.table(id)?, self.object(id)?);
+            let is_lost = |it: &ObjectId| {
+                lost.contains(it) || table.origin_of(*it).is_some_and(|from| lost.contains(&from))
+            };
+            for trigger in Vec::from_iter(table.triggers.iter().map(|it| it.id).filter(is_lost)) {
+                rest = crate::drop::Part::Member(id, trigger).taken_from(&rest)?.unwrap_or(rest);
+                lost.push(trigger);
+            }
+            self.session.put(rest);
+        }
+        Ok(())
     }
 }
 

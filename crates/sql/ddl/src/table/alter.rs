@@ -7,7 +7,6 @@ use tidepool_types::{Result, SqlError, bail, sql_error};
 
 use super::annotate::check_compression;
 use super::position_of;
-use crate::bulk::{Parents, TableRows};
 use crate::context::{ANY_RELATION, Ddl, Found};
 use crate::drop::Part;
 use crate::syntax::{self, cascades, each, inner, refuse, required};
@@ -31,15 +30,12 @@ impl Ddl<'_> {
             kind => kind,
         };
         let name = NodeEnum::RangeVar(required(&statement.relation)?.clone());
-        let only = |kind| each!(statement.cmds, AlterTableCmd).all(|it| it.subtype() == kind);
-        let found = match only(AtValidateConstraint) {
-            _ if only(AtAttachPartition) && kind == ANY_RELATION => {
-                self.close_parent(&name).await.map(|it| Found { id: it.id, holder: it.id })
-            }
-            true => self.close_definition_named(kind, &name).await,
-            false => self.close_named(kind, &name).await,
-        };
+        let found = self.close_named(kind, &name).await;
         let Some(found) = self.if_exists(statement.missing_ok, found)? else { return Ok(()) };
+        // A view's options decide what its readers see.
+        if self.catalog().view(found.id).is_some() {
+            self.close(found.id).await?;
+        }
         let mut commands: Vec<_> = each!(statement.cmds, AlterTableCmd).collect();
         commands.sort_by_key(|command| pass(command));
         if self.session.has_firings_on(found.id) {
@@ -53,7 +49,7 @@ impl Ddl<'_> {
             // A check that is still owed would go with the partition's copy of its constraint.
             let drops = commands.iter().any(|it| it.subtype() == AtDropConstraint);
             for below in self.catalog().descendants_of(table.id) {
-                if drops && self.session.has_deferred_on(below.id) {
+                if drops && self.session.has_deferred_on(below.id, |_| true) {
                     return Err(pending_triggers("ALTER TABLE", &below.name));
                 }
             }
@@ -187,7 +183,7 @@ impl Ddl<'_> {
             (AtAddConstraint, Some(NodeEnum::Constraint(constraint))) => {
                 self.add_constraint(id, constraint).await
             }
-            (AtDropConstraint, _) if self.session.has_deferred_on(id) => {
+            (AtDropConstraint, _) if self.session.has_deferred_on(id, |_| true) => {
                 Err(pending_triggers("ALTER TABLE", &self.table(id)?.name))
             }
             (AtDropConstraint, _) => match constraint_named(&*self.table(id)?, name) {
@@ -406,20 +402,17 @@ impl Ddl<'_> {
         Ok(())
     }
 
-    /// Writers may go on meanwhile. They keep the constraint already, so one snapshot decides.
     async fn validate_constraint(&mut self, id: ObjectId, name: &str) -> Result<()> {
         let old = self.table(id)?;
         constraint_named(&old, name)?;
-        let (mut table, view) = (Table::clone(&old), self.transaction.latest_view());
+        let mut table = Table::clone(&old);
         if let Some(check) = table.checks.iter_mut().find(|check| check.name == name) {
             if !std::mem::replace(&mut check.validated, true) {
-                self.validate_rows(&old, check, TableRows::seen_by(self, &view, &old)).await?;
+                self.validate_old_check(&old, check).await?;
             }
         } else if let Some(key) = table.foreign_keys.iter_mut().find(|key| key.name == name) {
             if !std::mem::replace(&mut key.validated, true) {
-                self.rely_on(&[key.parent]).await?;
-                let parents = Parents::new(&old, key, self.table(key.parent)?);
-                parents.read_all(self, TableRows::seen_by(self, &view, &old), Some(&view)).await?;
+                self.validate_old_key(&old, key).await?;
             }
         } else {
             bail!(
@@ -487,7 +480,7 @@ fn reaches_partitions(command: &ast::AlterTableCmd) -> bool {
     is_listed && !adds_foreign_key || descends(command, false)
 }
 
-fn switches_triggers(command: &ast::AlterTableCmd) -> bool {
+pub fn switches_triggers(command: &ast::AlterTableCmd) -> bool {
     matches!(
         command.subtype(),
         AtEnableTrig

@@ -337,9 +337,6 @@ impl Ddl<'_> {
         changes: &[(&str, &ast::ColumnDef)],
     ) -> Result<bool> {
         let old = self.table(original.id)?;
-        if self.session.has_deferred_on(old.id) {
-            return Err(pending_triggers("ALTER TABLE", &old.name));
-        }
         // Dropping the primary key has moved the rows, and left out the columns dropped with it.
         let source = if old.tree == original.tree { original } else { &old };
         let (mut table, mut conversions, mut kept) = (Table::clone(&old), Vec::new(), Vec::new());
@@ -379,6 +376,9 @@ impl Ddl<'_> {
         let keeps = |wanted, columns: &[u16]| {
             kept.iter().all(|it| it.1 >= wanted || !columns.contains(&it.0))
         };
+        if self.session.has_deferred_on(old.id, |column| !keeps(Unchanged::Key, &[column])) {
+            return Err(pending_triggers("ALTER TABLE", &old.name));
+        }
         let positions = Vec::from_iter(kept.iter().map(|it| it.0));
         let keeps_rows =
             keeps(Unchanged::Field, &positions) && keeps(Unchanged::Key, table.key_columns());

@@ -1,7 +1,7 @@
 //! Adding and validating constraints: primary keys, UNIQUE, CHECK and foreign keys.
 
 use tidepool_catalog::{
-    Check, ColumnDefault, Deferrable, ForeignKey, ObjectId, PrimaryKey, Privileges,
+    Check, ColumnDefault, Deferrable, Excluded, ForeignKey, ObjectId, PrimaryKey, Privileges,
     ReferentialAction, Relation, Table,
 };
 use tidepool_query::ast::ConstrType;
@@ -10,7 +10,7 @@ use tidepool_types::{Cast, CastContext, Result, SqlError, Type, Value, bail, sql
 
 use super::index::{check_key_type, index_over};
 use super::positions_of;
-use crate::bulk::{Conversion, Parents};
+use crate::bulk::{Conversion, Parents, TableRows};
 use crate::context::{ANY_RELATION, Ddl, compose_name};
 use crate::syntax::{self, inner, refuse, required};
 
@@ -232,7 +232,24 @@ impl Ddl<'_> {
         self.validate_rows(table, check, self.rows_of(table)).await
     }
 
-    pub(super) async fn validate_rows(
+    /// For one that was added NOT VALID. Writers may go on: they keep it already, so one snapshot decides.
+    pub async fn validate_old_check(&mut self, table: &Table, check: &Check) -> Result<()> {
+        let view = self.transaction.latest_view();
+        self.validate_rows(table, check, TableRows::seen_by(self, &view, table)).await
+    }
+
+    /// The same for a foreign key.
+    pub async fn validate_old_key(&mut self, table: &Table, key: &ForeignKey) -> Result<()> {
+        self.rely_on_rows_of(key.parent).await?;
+        let view = self.transaction.latest_view();
+        view.snapshot().await?;
+        // The snapshot may have a partition that is younger than those.
+        self.rely_on_rows_of(key.parent).await?;
+        let parents = Parents::new(table, key, self.table(key.parent)?);
+        parents.read_all(self, TableRows::seen_by(self, &view, table), Some(&view)).await
+    }
+
+    async fn validate_rows(
         &mut self,
         table: &Table,
         check: &Check,
@@ -302,8 +319,8 @@ impl Ddl<'_> {
                     syntax::name_parts(&parent).join(".")
                 ),
             };
-        let parent =
-            self.plain_table(self.close_if(ANY_RELATION, &parent, may_reference).await?.id)?;
+        let found = self.lock_if(Excluded::Writers, ANY_RELATION, &parent, may_reference).await?;
+        let parent = self.plain_table(found.id)?;
         let mut table = Table::clone(&*self.table(id)?);
         if table.is_temporary() != parent.is_temporary() {
             let kind = if table.is_temporary() { "temporary" } else { "permanent" };
@@ -372,14 +389,15 @@ impl Ddl<'_> {
         Ok(())
     }
 
-    /// Closes the parent's table lock in place of locking every parent row.
+    /// Keeps the parent's writers out, in place of locking every parent row.
     pub async fn validate_foreign_key(&mut self, table: &Table, key: &ForeignKey) -> Result<()> {
         let is_empty = |&at: &u16| self.value_in_all_rows(table, at) == Some(Value::Null);
         let mut columns = key.columns.iter();
         if if key.match_full { columns.all(is_empty) } else { columns.any(is_empty) } {
             return Ok(());
         }
-        let parents = Parents::new(table, key, self.close_table(key.parent).await?);
+        let parents =
+            Parents::new(table, key, self.lock_table(key.parent, Excluded::Writers).await?);
         parents.read_all(self, self.rows_of(table), None).await
     }
 

@@ -359,7 +359,8 @@ impl Ddl<'_> {
     ) -> Result<u64> {
         let table = self.table(id)?;
         let layout = TableLayout::for_own_query(&self.environment(), &table)?;
-        let mut loader = Loader::new(self, layout, plan.calls_functions());
+        let admits_readers = !self.session.has_to_itself(&self.transaction, id);
+        let mut loader = Loader::new(self, layout, plan.calls_functions() || admits_readers);
         let mut execution = Execution::new(plan, inputs.to_vec());
         let mut values = Vec::new();
         while let Some(row) = execution.next(self.host).await? {

@@ -2,7 +2,8 @@
 
 use tidepool_base::TreeId;
 use tidepool_catalog::{
-    Answers, Index, IndexMethod, IndexPart, IndexSource, ObjectId, Table, value_list,
+    Answers, Excluded, Index, IndexMethod, IndexPart, IndexSource, ObjectId, Table, Upkeep,
+    value_list,
 };
 use tidepool_query::{Execution, NodeEnum, Plan, Purpose, ast};
 use tidepool_types::{Result, Type, bail, quote_identifier, sql_error};
@@ -32,14 +33,10 @@ impl Ddl<'_> {
         if is_shared && statement.concurrent {
             return self.create_index_online(found.holder, statement).await;
         }
-        // A snapshot from before the commit can't read the table after it. So those that have the
-        // table now may finish first: one may be a dump.
-        let admits_readers =
-            is_shared && is_alone && !is_partitioned && self.is_large(found.holder).await?;
-        if admits_readers {
-            self.outwait_users(found.holder).await?;
+        if !is_partitioned || required(&statement.relation)?.inh {
+            self.excluded = Excluded::Writers;
         }
-        match self.describe_index(statement, admits_readers).await? {
+        match self.describe_index(statement).await? {
             Some((table, index)) => {
                 let before = self.table(table)?;
                 self.add_index(table, index).await?;
@@ -49,11 +46,10 @@ impl Ddl<'_> {
         }
     }
 
-    /// Closes the table's table lock, or only its writers' if it `admits_readers`, and returns the index that the statement asks for.
+    /// Locks the table, and returns the index that the statement asks for.
     pub async fn describe_index(
         &mut self,
         statement: &ast::IndexStmt,
-        admits_readers: bool,
     ) -> Result<Option<(ObjectId, Index)>> {
         let written = &statement.access_method;
         let method =
@@ -63,10 +59,13 @@ impl Ddl<'_> {
         })?;
         refuse(!["", "pg_default"].contains(&statement.table_space.as_str()), "a tablespace")?;
         let options = syntax::storage_parameters(&statement.options)?;
-        let found = match admits_readers {
-            true => self.close_to_writers_if(&statement.relation, Ddl::require_owner).await?,
-            false => self.close_relation(&statement.relation).await?,
-        };
+        let found = self.close_relation(&statement.relation).await?;
+        // While it waited, the name may have passed to a table that has rows.
+        if !statement.concurrent
+            && self.catalog().table(found.id).is_some_and(|it| it.partitioning.is_none())
+        {
+            self.lock_table(found.id, Excluded::Writers).await?;
+        }
         let Some(table) = self.catalog().table(found.id).cloned() else {
             bail!(
                 WRONG_OBJECT_TYPE,
@@ -261,7 +260,7 @@ impl Ddl<'_> {
         Ok(())
     }
 
-    /// Builds an index while the table's table lock is closed.
+    /// Builds an index while the table's writers are kept out.
     pub async fn add_index(&mut self, id: ObjectId, mut index: Index) -> Result<()> {
         let mut table = Table::clone(&*self.table(id)?);
         self.christen_index(&table, &mut index).await?;
@@ -269,7 +268,7 @@ impl Ddl<'_> {
             self.check_distinct(&table, &index).await?;
         }
         let built = [index.id];
-        table.indexes.push(Index { ready: true, ..index });
+        table.indexes.push(Index { ready: true, upkeep: Upkeep::Full, ..index });
         self.fill_indexes(table, &built).await
     }
 
@@ -329,6 +328,13 @@ impl Ddl<'_> {
         let is_materialized = kind == ast::ObjectType::ObjectTable
             && self.find(ast::ObjectType::ObjectMatview, &name).is_ok();
         let kind = if is_materialized { ast::ObjectType::ObjectMatview } else { kind };
+        if is_concurrent_reindex(statement) {
+            let found = self.find(kind, &name)?;
+            self.require_owner(found)?;
+            if !self.object(found.holder)?.is_temporary() {
+                return self.reindex_online(found).await;
+            }
+        }
         let found = self.close_named(kind, &name).await?;
         if !is_alone && self.table(found.holder)?.partitioning.is_some() {
             let kind = crate::syntax::kind_name(kind);
@@ -345,7 +351,11 @@ impl Ddl<'_> {
                 Box::pin(self.rebuild_indexes(Found { id, holder })).await?;
             }
         }
-        let table = Table::clone(&*self.table(found.holder)?);
+        let mut table = Table::clone(&*self.table(found.holder)?);
+        if let Answers::Stuck(_) = table.answers {
+            // The next connection tries again.
+            table.answers = Answers::Old;
+        }
         let all = table.indexes.iter().map(|index| index.id);
         let built = Vec::from_iter(all.filter(|&id| found.id == found.holder || found.id == id));
         self.build_again(table, &built).await
@@ -360,11 +370,7 @@ impl Ddl<'_> {
         let old = table.clone();
         for index in table.indexes.iter_mut().filter(|index| built.contains(&index.id)) {
             self.give_trees(&old, index)?;
-            index.ready = true;
-        }
-        if let Answers::Stuck(_) = table.answers {
-            // The next connection tries again.
-            table.answers = Answers::Old;
+            (index.ready, index.upkeep) = (true, Upkeep::Full);
         }
         table.old_indexes.iter_mut().for_each(|old| old.retain(|id| !built.contains(id)));
         self.fill_indexes(table, built).await
@@ -395,6 +401,7 @@ pub(super) fn index_over(table: &Table, columns: &[u16]) -> Result<Index> {
         ready: false,
         comment: None,
         reverse_tree: None,
+        upkeep: Upkeep::Full,
     })
 }
 

@@ -18,6 +18,9 @@ impl Ddl<'_> {
         statement: &ast::CreateStmt,
     ) -> Result<()> {
         refuse(statement.inh_relations.len() > 1, "inheriting from several tables")?;
+        let found = self.find(ANY_RELATION, name)?;
+        self.require_owner(found)?;
+        self.session.outwait_long_users(&self.transaction, found.holder).await?;
         let found = self.close_named(ANY_RELATION, name).await?;
         let mut parent = Table::clone(&*self.plain_table(found.id)?);
         if parent.partitioning.is_some()

@@ -13,7 +13,7 @@ mod index;
 mod inherit;
 mod truncate;
 
-pub use alter::{constraint_named, is_concurrent_detach};
+pub use alter::{constraint_named, is_concurrent_detach, switches_triggers};
 pub use column::check_column_type;
 pub(crate) use column::refuse_system_name;
 pub use constraint::duplicate_constraint;

@@ -95,6 +95,7 @@ impl<'a> Binder<'a> {
         let locking = self.locking_for(alias.map_or(own_name, |alias| &alias.aliasname));
         if locking.is_some() {
             self.require_on_any_column(id, Privileges::UPDATE)?;
+            self.enter_first(id, id.row_lockers_lock());
         }
         let (source, definitions) = match relation {
             Relation::Table(table) => {

@@ -363,4 +363,16 @@ impl<'a> Binder<'a> {
             self.needs.table_locks.push(table_lock);
         }
     }
+
+    /// Enters a narrower lock of a table before its own. A statement that waits there then holds nothing
+    /// of the table, and whoever it waits for can go on to close all of it.
+    fn enter_first(&mut self, table: ObjectId, table_lock: TableLock) {
+        let all = &mut self.needs.table_locks;
+        if !all.contains(&table_lock) {
+            all.insert(
+                all.iter().position(|it| *it == table.table_lock()).unwrap_or(all.len()),
+                table_lock,
+            );
+        }
+    }
 }

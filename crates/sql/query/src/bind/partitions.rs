@@ -72,7 +72,7 @@ impl Binder<'_> {
     /// With no defaults, since a statement has those among its values.
     pub fn layout(&mut self, table: &Arc<Table>) -> Result<TableLayout> {
         self.catalog.require_fresh(table.id)?;
-        self.enter(table.id.writers_lock());
+        self.enter_first(table.id, table.id.writers_lock());
         let partitions = self.partitions(table)?;
         let mut layout = TableLayout { partitions: partitions.clone(), ..self.own_layout(table)? };
         let leaves = partitions.iter().flat_map(|partitions| partitions.leaves.values());

@@ -224,11 +224,12 @@ impl Binder<'_> {
                 predicate,
                 is_inverted: index.is_inverted(),
                 is_doubtful,
-                may_have_leftovers: index.reverse_tree.is_none()
-                    && index
-                        .texts()
-                        .flat_map(|it| &it.uses)
-                        .any(|&id| self.catalog.function(id).is_some()),
+                is_unreadable: self.catalog.is_too_new(index.id)
+                    || index.reverse_tree.is_none()
+                        && index
+                            .texts()
+                            .flat_map(|it| &it.uses)
+                            .any(|&id| self.catalog.function(id).is_some()),
             });
         }
         Ok(shapes)
@@ -267,6 +268,7 @@ impl Binder<'_> {
             schema: self.catalog.name_of(table.schema).into(),
             row_type: row_type(table.id, &table.name, &table.columns),
             referenced_by: references.iter().map(|&(child, key)| (child.id, key.clone())).collect(),
+            stamp: self.catalog.stamp(),
             defaults: Vec::new(),
             partitions: None,
             leaves: Default::default(),

@@ -168,7 +168,12 @@ impl<'p> Writing<'p> {
         host: &mut dyn Host,
     ) -> Result<Option<bool>> {
         let of = &self.modify.of;
-        let at = RowKey { tree: run.holder(of).tree, key };
+        let table = self.writer.layout().table();
+        let planned = of.partitions.as_ref().map(|all| all.leaves.get(&table.id));
+        if planned.is_some_and(|leaf| leaf.is_none_or(|it| it.table.tree != table.tree)) {
+            return Err(tidepool_catalog::overtaken(table, "was altered"));
+        }
+        let at = RowKey { tree: table.tree, key };
         let Some(ConflictUpdate { excluded, shared, assignments, condition }) = &conflict.update
         else {
             let transaction = host.transaction();
@@ -229,7 +234,7 @@ impl<'p> Writing<'p> {
         for (position, expr) in assignments {
             new[usize::from(*position)] = run.evaluate(host, expr).await?;
         }
-        self.writer.aim_at(run.holder(of));
+        self.writer.aim_at(host, run.holder(of).id).await?;
         if !self.is_as_locked(&at, run, host).await? {
             return Ok(false);
         }
@@ -250,7 +255,7 @@ impl<'p> Writing<'p> {
     async fn delete(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         let of = &self.modify.of;
         let at = current_key(of, run)?;
-        self.writer.aim_at(run.holder(of));
+        self.writer.aim_at(host, run.holder(of).id).await?;
         let written = self.is_as_locked(&at, run, host).await?
             && self.writer.delete(host, &at.key, &run.slots[of.columns()]).await?;
         run.note_written(of, at);

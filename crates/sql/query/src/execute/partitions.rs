@@ -39,20 +39,26 @@ impl<'p> PartitionReader<'p> {
         PartitionReader { node, scan, arms: None, current: 0, waiting, expected_rows: None }
     }
 
-    fn open(&self, run: &mut Run<'p>, host: &dyn Host) -> Vec<Arm<'p>> {
+    async fn open(&self, run: &mut Run<'p>, host: &dyn Host) -> Result<Vec<Arm<'p>>> {
         let PartitionScan { of, leaves, tests, .. } = self.scan;
         // A value that can't be computed prunes nothing. Its error is for a row to raise.
         let known =
             tests.iter().filter_map(|it| Some((it, run.inputs(host).value(&it.value).ok()?)));
         let known: Vec<_> = known.collect();
-        let chosen = of.partitions.iter().flat_map(|all| all.prune(of.table.id, &known));
+        let Some(all) = &of.partitions else { return Ok(Vec::new()) };
+        let mut chosen = all.prune(of.table.id, &known);
+        chosen.retain(|partition| leaves.binary_search(partition).is_ok());
+        for partition in &chosen {
+            let planned = &all.leaves[partition].table;
+            host.catalog_session().enter_partition(host.transaction(), planned).await?;
+        }
         let open = |partition| {
             let node = &self.node.inputs[leaves.binary_search(&partition).ok()?];
             let mut rows = Cursor::open(node, run);
             self.expected_rows.into_iter().for_each(|count| rows.expect_rows(count));
             Some(Arm { partition, node, rows, head: Vec::new() })
         };
-        chosen.filter_map(open).collect()
+        Ok(chosen.into_iter().filter_map(open).collect())
     }
 
     /// Has one arm of a merge read its next row, and queues that.
@@ -100,7 +106,10 @@ impl<'p> Operator<'p> for PartitionReader<'p> {
 
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         let is_first = self.arms.is_none();
-        let mut arms = self.arms.take().unwrap_or_else(|| self.open(run, host));
+        let mut arms = match self.arms.take() {
+            Some(arms) => arms,
+            None => Box::pin(self.open(run, host)).await?,
+        };
         if !self.scan.order.is_empty() && arms.len() > 1 {
             if !Box::pin(self.merge(&mut arms, is_first, run, host)).await? {
                 return Ok(false);

@@ -94,7 +94,7 @@ impl Planner<'_> {
 
         let mut candidates = vec![self.consider(&matcher, &primary, &[], demand)];
         for (position, (index, shape)) in table.indexes.iter().zip(&*scan.indexes).enumerate() {
-            if index.ready && !shape.may_have_leftovers && shape.covers(&conditions) {
+            if index.ready && !shape.is_unreadable && shape.covers(&conditions) {
                 let parts =
                     shape.parts.iter().cloned().zip(index.parts.iter().map(|part| part.order()));
                 let (is_unique, predicate) = (index.unique, &shape.predicate[..]);

@@ -9,8 +9,7 @@ use crate::node::{Scan, TermSearch};
 pub(super) fn searches(scan: &Scan, conditions: &[Expr]) -> Vec<TermSearch> {
     let mut found = Vec::new();
     for (position, (index, shape)) in scan.of.table.indexes.iter().zip(&*scan.indexes).enumerate() {
-        if shape.may_have_leftovers
-            || !(index.ready && shape.is_inverted && shape.includes(conditions))
+        if shape.is_unreadable || !(index.ready && shape.is_inverted && shape.includes(conditions))
         {
             continue;
         }

@@ -3,12 +3,15 @@
 //! Most statements' values are parameters, so partitions are pruned when the scan starts. Those that
 //! constants rule out are not even planned.
 
+use std::collections::BTreeSet;
+
+use tidepool_catalog::ObjectId;
 use tidepool_types::{Comparison, Value};
 
 use super::Demand;
 use super::rewrite::Planner;
 use crate::expr::{Expr, Operation, Slot};
-use crate::node::{Estimate, Kind, Node, PartitionScan, Scan, TableSlots};
+use crate::node::{Estimate, Kind, Node, PartitionScan, Program, Scan, TableSlots};
 use crate::partitions::{KeyTest, Partitions, Relation};
 
 impl Planner<'_> {
@@ -61,6 +64,21 @@ impl Planner<'_> {
             Kind::Partitions(Box::new(PartitionScan { of: of.clone(), leaves, tests, order }));
         self.filtered(Node { estimate, ..kind.over(arms) }, above)
     }
+}
+
+/// The partitions that a statement enters as it starts, when DDL can still make it bind again. Those that its
+/// parameters choose are entered as they are reached, so that DDL on the others does not hold it up.
+pub fn partitions_to_enter(program: &Program) -> impl Iterator<Item = ObjectId> + use<> {
+    let mut all = BTreeSet::new();
+    let is_late = |test: &KeyTest| test.constant().is_none() && !test.value.reads(|_| true);
+    program.for_each(&mut |node| {
+        if let Kind::Partitions(scan) = &node.kind
+            && !scan.tests.iter().any(is_late)
+        {
+            all.extend(&scan.leaves);
+        }
+    });
+    all.into_iter()
 }
 
 impl KeyTest {

@@ -195,7 +195,7 @@ impl Cascades {
             .lock_next(if deletes { LockMode::Delete } else { LockMode::NoKeyUpdate })
             .await?
         {
-            writer.aim_at(&link.child);
+            writer.aim_at(host, link.child.id).await?;
             if deletes {
                 writer.delete(host, &at, &old).await?;
                 continue;
@@ -249,7 +249,7 @@ async fn enter_declaring_table(
         if entered.replace(table.id) == Some(table.id) {
             return Ok(Some((table.clone(), key)));
         }
-        let locks = [table.id.table_lock(), table.id.writers_lock()];
+        let locks = [table.id.writers_lock(), table.id.table_lock()];
         catalog = session.enter(host.transaction(), &locks).await?;
     }
 }

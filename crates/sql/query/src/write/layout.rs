@@ -21,6 +21,8 @@ use crate::{Environment, Host};
 #[derive(Debug)]
 pub struct TableLayout {
     pub(crate) table: Arc<Table>,
+    /// Of the catalog that it was bound against.
+    pub(crate) stamp: u64,
     pub(crate) schema: Text,
     pub(crate) row_type: Arc<RecordType>,
     pub(crate) defaults: Vec<(u16, Expr)>,
@@ -73,9 +75,9 @@ pub(crate) struct IndexShape {
     pub is_inverted: bool,
     /// See `bind/doubtful.rs`.
     pub is_doubtful: bool,
-    /// An earlier release has built it on a user's function, and it has yet to be upgraded, as on a
-    /// standby. It may have entries for rows that are gone, so no query reads it.
-    pub may_have_leftovers: bool,
+    /// It is younger than the transaction's snapshot. Or an earlier release has built it on a user's function,
+    /// and it has yet to be upgraded, as on a standby, so it may have entries for rows that are gone.
+    pub is_unreadable: bool,
 }
 
 impl IndexShape {

@@ -36,7 +36,7 @@ impl Recomputer {
         key: &[u8],
         old: &[Value],
     ) -> Result<()> {
-        self.0.aim_at(holder);
+        self.0.aim_at(host, holder.id).await?;
         let layout = self.0.layout.clone();
         let mut is_right = layout.admits(host, old).await?;
         for (position, expr) in &layout.generated {

@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 use tidepool_base::{Row, TreeId};
-use tidepool_catalog::{EntryList, IndexEntry};
+use tidepool_catalog::{EntryList, IndexEntry, Upkeep};
 use tidepool_txn::{LockMode, RowKey};
 use tidepool_types::{Result, Value};
 
@@ -57,7 +57,7 @@ impl TableWriter {
     ) -> Result<()> {
         let index = &self.layout.table.indexes[position];
         let list_at = |key: &[u8]| RowKey { tree: reverse_tree, key: key.into() };
-        let (entries, after) = match new {
+        let (entries, after) = match new.filter(|_| index.upkeep == Upkeep::Full) {
             Some((key, row)) => self.layout.listed_entries(host, position, row, key).await?,
             None => Default::default(),
         };

@@ -85,16 +85,49 @@ impl TableWriter {
     }
 
     /// Makes the next write go to `table`, which holds a row that the statement has found.
-    pub(crate) fn aim_at(&mut self, table: &Table) {
-        if table.id != self.layout.table.id {
-            self.layout = self.named.leaves[&table.id].clone();
+    #[inline]
+    pub(crate) async fn aim_at(&mut self, host: &mut dyn Host, table: ObjectId) -> Result<()> {
+        if table != self.layout.table.id {
+            Box::pin(self.enter_partition(host, table)).await?;
+            let Some(layout) = self.routing.leaves.get(&table) else {
+                return Err(tidepool_catalog::overtaken(&self.named.table, "lost a partition"));
+            };
+            self.layout = layout.clone();
         }
+        Ok(())
     }
 
     /// Makes the next write go to the partition that `row` belongs in.
     pub(super) async fn route(&mut self, host: &mut dyn Host, row: &[Value]) -> Result<()> {
-        self.layout = self.named.route(host, row).await?.clone();
-        Ok(())
+        loop {
+            self.layout = self.routing.route(host, row).await?.clone();
+            if self.enter_partition(host, self.layout.table.id).await? {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Comes before any write to a partition. DDL may have changed that until now, and then this binds
+    /// all partitions again, and returns false.
+    pub(super) async fn enter_partition(
+        &mut self,
+        host: &mut dyn Host,
+        id: ObjectId,
+    ) -> Result<bool> {
+        let Err(place) = self.entered.binary_search(&id) else { return Ok(true) };
+        let (session, top) = (host.catalog_session(), self.named.table.id);
+        if [top, id].iter().all(|&it| session.has_to_itself(host.transaction(), it)) {
+            return Ok(true);
+        }
+        let catalog =
+            session.enter(host.transaction(), &[id.writers_lock(), id.table_lock()]).await?;
+        self.entered.insert(place, id);
+        let is_current = catalog.stamp() == self.routing.stamp;
+        if let Some(table) = catalog.table(top).filter(|_| !is_current) {
+            let all = Vec::from_iter(table.live_columns().map(|column| column.0));
+            self.routing = TableLayout::new(&host.environment(), table, &all)?;
+        }
+        Ok(is_current)
     }
 
     /// ON CONFLICT's indexes, as the present partition has them.

@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use smallvec::SmallVec;
 use tidepool_base::Key;
-use tidepool_catalog::{Departure, Index, IndexEntry};
+use tidepool_catalog::{Departure, Index, IndexEntry, ObjectId, Upkeep};
 use tidepool_txn::{EngineError, LockMode, RowKey};
 use tidepool_types::{Result, SqlError, Value, sql_error};
 
@@ -23,6 +23,10 @@ pub struct TableWriter {
     pub(super) named: Rc<TableLayout>,
     /// Of the table that the present row is stored in, which may be a partition of that.
     pub(super) layout: Rc<TableLayout>,
+    /// Has the layouts of the partitions. It is `named`, unless DDL has changed one since that was bound.
+    pub(super) routing: Rc<TableLayout>,
+    /// The partitions whose table locks it has entered, in order.
+    pub(super) entered: SmallVec<[ObjectId; 4]>,
     /// The columns that it sets when it updates.
     assigned: SmallVec<[u16; 8]>,
     /// What it does, each with its batch in the agenda. Only if the named table has triggers.
@@ -43,6 +47,8 @@ impl TableWriter {
     pub(crate) fn sharing(layout: Rc<TableLayout>, agenda: Agenda) -> TableWriter {
         TableWriter {
             named: layout.clone(),
+            routing: layout.clone(),
+            entered: SmallVec::new(),
             layout,
             assigned: SmallVec::new(),
             batches: Vec::new(),
@@ -107,7 +113,7 @@ impl TableWriter {
 
     /// Locks, in one round trip, the keys that inserting these rows is about to need.
     pub async fn lock_ahead<'r>(
-        &self,
+        &mut self,
         host: &mut dyn Host,
         rows: impl IntoIterator<Item = &'r [Value]>,
     ) -> Result<()> {
@@ -115,10 +121,14 @@ impl TableWriter {
         let mut keys = Vec::new();
         for row in rows {
             let layout = match self.is_routing() {
-                true => Box::pin(self.named.route(host, row)).await.unwrap_or(&self.named),
-                false => &self.named,
+                true => Box::pin(self.routing.route(host, row)).await.ok().cloned(),
+                false => Some(self.named.clone()),
             };
-            let TableLayout { table, generated, indexes, .. } = &**layout;
+            let Some(layout) = layout else { continue };
+            if self.is_routing() && !Box::pin(self.enter_partition(host, layout.table.id)).await? {
+                return Ok(());
+            }
+            let TableLayout { table, generated, indexes, .. } = &*layout;
             if !generated.is_empty() || table.triggers.iter().any(|trigger| trigger.before) {
                 return Ok(());
             }
@@ -127,7 +137,8 @@ impl TableWriter {
             );
             for (position, index) in table.indexes.iter().enumerate().filter(|it| it.1.unique) {
                 let shape = &indexes[position];
-                if shape.parts.iter().chain(&shape.predicate).all(|expr| expr.is_plain())
+                if index.upkeep == Upkeep::Full
+                    && shape.parts.iter().chain(&shape.predicate).all(|expr| expr.is_plain())
                     && let Ok(Some(entry)) = layout.index_entry(host, position, row, &[]).await
                     && entry.may_collide
                 {
@@ -167,7 +178,8 @@ impl TableWriter {
                 at.key
             }
         };
-        for index in 0..table.indexes.len() {
+        for index in (0..table.indexes.len()).filter(|&at| table.indexes[at].upkeep == Upkeep::Full)
+        {
             if let Some(tree) = table.indexes[index].reverse_tree {
                 Box::pin(self.replace_listed(host, (index, tree), None, Some((&key, row)))).await?;
                 continue;
@@ -313,6 +325,9 @@ impl TableWriter {
             }
         }
         for (position, index) in table.indexes.iter().enumerate() {
+            if index.upkeep == Upkeep::Nothing {
+                continue;
+            }
             if let Some(tree) = index.reverse_tree {
                 if moved.is_some() || !layout.has_same_inputs(position, old, new) {
                     let new = Some((moved.as_deref().unwrap_or(key), &*new));
@@ -354,7 +369,8 @@ impl TableWriter {
             Box::pin(self.expect_unchanged(host, &at, old)).await?;
         }
         departure.write(host.transaction(), &self.layout.table, &at)?;
-        for index in 0..self.layout.indexes.len() {
+        let indexes = &self.layout.table.indexes;
+        for index in (0..indexes.len()).filter(|&at| indexes[at].upkeep != Upkeep::Nothing) {
             if let Some(tree) = self.layout.table.indexes[index].reverse_tree {
                 Box::pin(self.replace_listed(host, (index, tree), Some(&at), None)).await?;
                 continue;
@@ -436,9 +452,12 @@ impl TableWriter {
         (new_key, new): (&[u8], &[Value]),
     ) -> Result<()> {
         let before = self.layout.index_entries(host, index, old, &at.key).await?;
-        let after = self.layout.index_entries(host, index, new, new_key).await?;
+        let mut after = self.layout.index_entries(host, index, new, new_key).await?;
         if before == after {
             return Ok(());
+        }
+        if self.layout.table.indexes[index].upkeep == Upkeep::DeleteOnly {
+            after.clear();
         }
         if self.layout.table.indexes[index].unique {
             // A foreign key may refer to the value, and a statement may be waiting for the row that has it.
