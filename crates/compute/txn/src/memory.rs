@@ -42,6 +42,8 @@ struct Database {
     pushdown: Option<Box<dyn Pushdown>>,
     dispenser: Option<Dispenser>,
     has_lost_sequencer: bool,
+    fails_next_predecessor: bool,
+    is_crowded: bool,
     are_disks_full: bool,
     recovers_after_commit: bool,
 }
@@ -68,6 +70,8 @@ struct Open {
     /// The companion, if this writes its intents.
     principal: Option<TransactionId>,
     cancelled: bool,
+    /// It has a provisional row that will never be committed.
+    follows_in_vain: bool,
     /// A recovery took its locks.
     doomed: bool,
     locked: BTreeSet<RowKey>,
@@ -109,6 +113,16 @@ impl MemoryEngine {
     /// From now on whoever may follow in a chain does, and no commit's outcome is known.
     pub fn lose_sequencer(&self) {
         self.0.borrow_mut().has_lost_sequencer = true;
+    }
+
+    /// Whether the next that may follow in a chain does, and its predecessor then fails.
+    pub fn fail_next_predecessor(&self, fails: bool) {
+        self.0.borrow_mut().fails_next_predecessor = fails;
+    }
+
+    /// Whether every row is said to have a queue, which calls for a rehearsal.
+    pub fn set_crowded(&self, is_crowded: bool) {
+        self.0.borrow_mut().is_crowded = is_crowded;
     }
 
     /// From now on no commit can write.
@@ -177,8 +191,12 @@ impl Engine for MemoryEngine {
         let open = database.open(transaction);
         let request = open.request.take().expect("a reply needs a request");
         open.blockers.clear();
+        open.follows_in_vain &= !matches!(request, Request::Unfollow | Request::LetGo);
+        let may_go_ahead = matches!(request, Request::Acquire(_) | Request::Sequence(..));
         if open.doomed {
             return Poll::Ready(Err(EngineError::Recovery));
+        } else if open.follows_in_vain && !may_go_ahead {
+            return Poll::Ready(Err(EngineError::Cascade));
         } else if database.has_lost_sequencer && matches!(request, Request::Commit(_)) {
             return Poll::Ready(Err(EngineError::OutcomeUnknown("the sequencer is lost")));
         }
@@ -242,7 +260,7 @@ impl Engine for MemoryEngine {
     }
 
     fn is_crowded(&self, _: &RowKey) -> bool {
-        false
+        self.0.borrow().is_crowded
     }
 
     fn cost(&self, transaction: TransactionId) -> Cost {
@@ -573,7 +591,8 @@ impl Database {
             {
                 Err(Stop::Refused)
             }
-            Premise::Successor { .. } if self.has_lost_sequencer => {
+            Premise::Successor { .. } if self.has_lost_sequencer || self.fails_next_predecessor => {
+                self.open(id).follows_in_vain = std::mem::take(&mut self.fails_next_predecessor);
                 Ok(Some(LockedRow { changed: Timestamp::MAX, ..self.lock(id, row, mode)? }))
             }
             Premise::Incumbent | Premise::Successor { .. } => match self.lock(id, row, mode) {

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use tidepool_base::planted;
+use tidepool_base::{mark, planted};
 use tidepool_txn::{EngineError, Transaction};
 use tidepool_types::SqlError;
 
@@ -162,13 +162,24 @@ impl Attempt {
     ) {
         self.has_failed_late = false;
         if let Some(script) = transaction.and_then(Transaction::take_script) {
+            mark!(rerun_after_a_rehearsal);
             self.script = Some(script);
         } else if self.hides_abort(transaction, block, cause) {
+            mark!(rerun_after_a_cascade, cause.engine == Some(EngineError::Cascade));
+            mark!(rerun_after_a_deadlock, cause.engine == Some(EngineError::Deadlock));
+            mark!(rerun_after_a_moved_row, cause.engine == Some(EngineError::RowMoved));
+            mark!(rerun_after_a_rebuild, cause.engine == Some(EngineError::TreeDropped));
+            mark!(rerun_after_a_recovery, cause.engine == Some(EngineError::Recovery));
+            mark!(
+                rerun_after_new_definitions,
+                cause.engine == Some(EngineError::DefinitionsChanged)
+            );
             match cause.engine {
                 Some(cause) if may_guess_again(cause) => self.cascades += 1,
                 _ => self.hidden_aborts += 1,
             }
         } else {
+            mark!(rerun_after_a_wrong_premise);
             self.has_missed = true;
             if let Some(guesser) = self.guesser.take() {
                 guesser.doubt.set(guesser.doubt.get().saturating_add(DOUBT_PER_MISS));

@@ -145,6 +145,11 @@ impl Session {
     async fn return_to_rerun_point(&mut self, cause: &SqlError) {
         let (transaction, layers) = (self.transaction.clone(), self.settings.layers.clone());
         mark!(rerun_in_midway, self.attempt.is_midway());
+        mark!(rerun_meets_a_spill, transaction.as_ref().is_some_and(Transaction::has_spilled));
+        mark!(rerun_meets_a_savepoint, self.subtransactions.iter().any(|it| it.name.is_some()));
+        mark!(rerun_meets_a_handler, self.subtransactions.iter().any(|it| it.name.is_none()));
+        mark!(rerun_meets_a_cursor, !self.portals.named().is_empty());
+        mark!(rerun_meets_a_notification, self.notifications.pending_bytes() > 0);
         self.attempt.count_failure(transaction.as_ref(), &self.block, cause);
         let interruption = self.alarm.interrupt.check().err();
         self.attempt.choose_deadline(interruption == Some(EngineError::StatementTimeout));

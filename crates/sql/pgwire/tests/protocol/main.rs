@@ -12,6 +12,7 @@ mod mirror;
 mod newer_clients;
 mod panics;
 mod portals;
+mod reruns;
 mod scenarios;
 mod server;
 mod sessions;
