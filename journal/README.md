@@ -21,6 +21,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Rehearsing a transaction, so that any spelling can join a chain](rehearsals.md)
 - [Chains under overload](overloaded-chains.md)
 - [Speculate first, and find out later whether the commit is in hand](speculation-without-looking-ahead.md)
+- [One gate for everything that may run again](one-gate.md)
 - [Sequence blocks follow demand](sequence-blocks.md)
 - [Sequences keep PostgreSQL's order](ordered-sequences.md)
 - [SKIP LOCKED at the head of a queue](taking-from-a-queue.md)

@@ -154,3 +154,20 @@ fn no_handler_catches_a_doubt_about_which_row_has_a_key() {
     run(&mut teller, "BEGIN ISOLATION LEVEL REPEATABLE READ");
     assert_eq!(answer_after_waiting(&mut teller, pay, &mut other), ["(f)", "SELECT 1"]);
 }
+
+#[test]
+fn a_second_run_does_not_show_the_advisory_lock_of_the_first() {
+    let cluster = start("--nodes 3");
+    let [mut teller, mut other, _] = clients(&cluster);
+    run(
+        &mut teller,
+        "CREATE TABLE accounts (id int PRIMARY KEY, name text UNIQUE, balance int);
+         INSERT INTO accounts VALUES (1, 'ann', 100)",
+    );
+    run(&mut other, "BEGIN; UPDATE accounts SET id = 2");
+    let request = "BEGIN; SELECT pg_advisory_xact_lock(id) FROM accounts;
+                   UPDATE accounts SET balance = 0 WHERE name = 'ann'";
+    assert_eq!(answer_after_waiting(&mut teller, request, &mut other).last().unwrap(), "UPDATE 1");
+    let shown = "SELECT array_agg(objid) FROM pg_locks WHERE locktype = 'advisory'";
+    assert_eq!(value(&mut other, shown), "{2}");
+}

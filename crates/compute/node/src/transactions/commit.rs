@@ -38,6 +38,9 @@ pub enum Stage {
     /// From here on it may commit, whatever happens to this node. It is either this or `Logging`.
     Forwarded,
     Logging,
+    /// It closed table locks. Whoever waits for one of its rows must find its definitions too, so the schema's
+    /// version rises on every node before the rows are let go.
+    Announcing,
     Installing,
     /// It closed table locks, and every node must hear of its end before its client does.
     Reopening,
@@ -70,7 +73,7 @@ pub struct Committing {
     pub probes: Vec<Probe>,
     first: Ticket,
     outstanding: usize,
-    /// While `Reopening`, the nodes that have yet to answer.
+    /// While `Announcing` or `Reopening`, the nodes that have yet to answer.
     pub awaited: Vec<Incarnation>,
 }
 
@@ -351,14 +354,17 @@ impl Transaction {
         shard.metrics.commits += 1;
         shard.metrics.logging += shard.now - self.committing().since;
         if !self.committing().is_from_before(shard.standing.view.era) {
-            return self.install(shard);
+            return match self.closed.is_empty() || planted!(sql_rows_go_before_definitions) {
+                true => self.install(shard),
+                false => self.announce_definitions(shard),
+            };
         }
         self.committing().stage = Stage::Installing;
         let Work::Committing(committing) = std::mem::take(&mut self.work) else { unreachable!() };
         self.hand_commit_to_replay(shard, committing);
     }
 
-    fn install(&mut self, shard: &mut Services) {
+    pub fn install(&mut self, shard: &mut Services) {
         let count = self.committing().places.len();
         let is_awaited = self.cost.contended_locks > 0 || !self.closed.is_empty();
         let (id, first) = (self.id, self.take_tickets(count));

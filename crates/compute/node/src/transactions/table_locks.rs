@@ -205,6 +205,18 @@ impl Transaction {
         shard.cache.submit(self.id, Ticket::NONE, row.tree, location, release);
     }
 
+    /// See [`Stage::Announcing`].
+    pub fn announce_definitions(&mut self, shard: &mut Services) {
+        /// No one closes this one, so to open it only raises the version.
+        const NEVER_CLOSED: TableLock = TableLock { space: u8::MAX, id: u64::MAX };
+        let (closer, table_lock) = (self.id.number, Some(NEVER_CLOSED));
+        let committing = self.committing();
+        committing.stage = Stage::Announcing;
+        committing.awaited = shard.standing.view.shards().collect();
+        let open = || TableLockMessage::Open { closer, table_lock, wants_answer: true };
+        shard.broadcast(|| Message::TableLock(open()));
+    }
+
     pub fn reopen_table_locks(&mut self, shard: &mut Services, wants_answer: bool) {
         if !std::mem::take(&mut self.closed).is_empty() {
             let closer = self.id.number;
@@ -231,6 +243,12 @@ impl Transaction {
         let (awaited, reply) = match &mut self.work {
             Work::Closing(closing) => {
                 (&mut closing.awaited, Reply::Entered(shard.table_locks.schema_version))
+            }
+            Work::Committing(it) if it.stage == Stage::Announcing => {
+                it.awaited.retain(|&node| !is_done(node));
+                return if it.awaited.is_empty() {
+                    self.install(shard)
+                };
             }
             Work::Committing(it) if it.stage == Stage::Reopening => {
                 (&mut it.awaited, Reply::Committed)

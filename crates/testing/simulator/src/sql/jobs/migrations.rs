@@ -63,8 +63,8 @@ impl Client {
         self.replace_during_a_wait().await
     }
 
-    /// Holds a key, and replaces a function while another client waits for that key. The other's next statement
-    /// begins after the wait, though it was sent before.
+    /// Holds a key that another client waits for. Meanwhile it replaces a function, or a third client does. The
+    /// waiter's next statement begins after the wait, though it was sent before.
     async fn replace_during_a_wait(&mut self) -> Result {
         let key = self.fresh_number();
         let (insert, function) =
@@ -87,6 +87,10 @@ impl Client {
         let replacing = async {
             self.world.sleep(self.random.millis(1..=100)).await;
             let delete = format!("delete from doctors where id = {key}");
+            if self.random.percent(50) {
+                let ending = [define(key), delete, "commit".to_owned()];
+                return self.run_all(&ending.map(Statement::from)).await.map(|_| true);
+            }
             let mut other = Client::new(self.world.clone(), process);
             let replaced = other.attempt(async |it| it.query(define(key)).await).await;
             self.run_all(&[&delete, "commit"].map(Statement::from))
