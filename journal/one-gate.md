@@ -21,7 +21,7 @@ or a held cursor no longer keeps a transaction from having a rerun point in midw
 It is not smaller. The crate and the enum added 800 lines of Rust and removed 843. The gate added 1,966 and removed 1,263, most of them moved, and the premise about the
 schema with its inheritance of locks is about 300 of those. The gain is in what a forgotten case costs.
 
-The request counts in the protocol's tests are unchanged. A speculating transaction makes one allocation fewer, since the clock's hook is now the connection's.
+The request counts in the protocol's tests are unchanged. By reading, a speculating transaction makes one allocation fewer, since the clock's hook is now the connection's.
 
 ## Options
 
@@ -46,7 +46,9 @@ A statement behind a waiting one [went by old definitions](bugs/write-goes-ahead
    A commit's claims are brief, so its node first takes ordinary locks beside them.
 
 The first version of 4 kept the new locks, but weakened upgraded ones as any rollback does. The simulator found the deadlock in 60 seeds: it kept account 3 and waited again
-for account 1. Now nothing is given up until the second run is final.
+for account 1. Then nothing was given up until the second run was final, and one of 100 fresh seeds found the next: it also kept a new row that was an intent, while it
+waited for that intent's writer. Now only what it has inherited is kept, and no intent. A third came of giving back its sequence values: another drew one, and waited for
+the key that the first run had made of it. So such a run leaves a gap.
 
 The simulator's rule for this also found that [DDL let go of its rows too soon](bugs/rows-are-let-go-before-definitions.md), with or without speculation.
 

@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 429: 400 fixed, 9 refused, 9 left, 11 no bug.
+Of 431: 402 fixed, 9 refused, 9 left, 11 no bug.
 
 ## backups
 
@@ -105,6 +105,7 @@ Of 429: 400 fixed, 9 refused, 9 left, 11 no bug.
 | promise | [The wait for an assumed lock counted against a later statement's timeout](lock-wait-counts-against-a-later-statement.md) | fixed |
 | promise | [Notifications about a hot row came out of commit order](notifications-out-of-order.md) | fixed |
 | promise | [A READ COMMITTED transaction got 40001 for a promise that it could not keep](promise-outlives-speculation.md) | fixed |
+| promise | [`pg_locks` showed an advisory lock that only a discarded run had taken](rerun-leaves-an-advisory-lock-on-show.md) | fixed |
 | promise | [The statements of a batch that ran again shared one timeout](rerun-shares-one-timeout.md) | fixed |
 | promise | [The waits for several rows added up to one lock timeout](rows-share-one-lock-timeout.md) | fixed |
 | promise | [A simulated run with SQL could take another course on a busy machine](simulated-run-read-the-real-clock.md) | fixed |
@@ -411,6 +412,7 @@ Of 429: 400 fixed, 9 refused, 9 left, 11 no bug.
 | wrong | [After ALTER TYPE a partial index depended on each writer's time zone](retyped-partial-index.md) | fixed |
 | wrong | [A row moved out of a partitioned table that a foreign key refers to, and left orphans](row-left-a-referenced-subtree.md) | fixed |
 | wrong | [A value of a table's row type was not checked against its columns' domains](row-type-skipped-its-domains.md) | fixed |
+| wrong | [One who had waited for a transaction's row did not see that transaction's DDL](rows-are-let-go-before-definitions.md) | fixed |
 | wrong | [A volatile WHERE ran for many rows before the first was written](rows-were-read-ahead-of-writes.md) | fixed |
 | wrong | [A SCROLL cursor ran its whole query when it was declared](scroll-cursor-ran-ahead.md) | fixed |
 | wrong | [A sequence gave out values again after ALTER SEQUENCE OWNED BY was rolled back](sequence-repeated-values-after-owned-by.md) | fixed |

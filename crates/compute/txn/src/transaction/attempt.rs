@@ -5,6 +5,7 @@
 //! client something can't start over, so it gets a rerun point in *midway*. That is like a savepoint, except that
 //! returning to it drops the premises, where a savepoint would verify them.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -35,7 +36,7 @@ pub(super) struct Attempt {
     pub draws: Draws,
     pub increment_habits: IncrementHabits,
     /// If an earlier run has left it locks, of which its slots know nothing: their keys. See `inheritance.rs`.
-    pub inherited: Option<Vec<RowKey>>,
+    pub inherited: Option<BTreeSet<RowKey>>,
     steps: u32,
 }
 
@@ -154,10 +155,10 @@ impl Transaction {
             let premises = std::mem::take(&mut attempt.premises);
             failure.take_if(|failure| failure.is_wrong_premise());
             failure.map_or(Ok(()), Err)?;
-            premises.slots.iter().for_each(|&position| buffer.slot(position).premise = None);
             if premises.keeps_locks {
-                attempt.inherit(premises.slots.iter().map(|&position| &buffer.slots()[position]));
+                attempt.inherit(buffer.slots());
             }
+            premises.slots.iter().for_each(|&position| buffer.slot(position).premise = None);
             attempt.midway.expect("one was set")
         };
         Box::pin(self.request(Request::Unfollow)).await?;

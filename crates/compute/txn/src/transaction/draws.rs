@@ -219,6 +219,10 @@ impl Transaction {
     pub fn give_back_all_values(&self) {
         self.give_back_spare_values();
         let used = std::mem::take(&mut self.state().attempt.draws.used);
+        // Whoever drew one of them next would wait for its key, and may hold a row that the second run needs.
+        if self.state().attempt.premises.keeps_locks {
+            return;
+        }
         used.into_iter().rev().for_each(|run| self.give_back(run));
     }
 

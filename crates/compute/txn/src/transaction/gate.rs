@@ -239,10 +239,11 @@ impl Transaction {
             && !planted!(sql_definitions_not_checked)
         {
             mark!(definitions_change_before_a_lock);
-            // Deferred increments wait in no queue.
+            // Deferred increments wait in no queue. An insert that was left behind would be locked out of order.
             state.attempt.premises.keeps_locks = since.elapsed() >= LONG_WAIT
                 && state.attempt.may_keep_locks()
-                && state.increments != Increments::Deferred;
+                && state.increments != Increments::Deferred
+                && state.attempt.premises.slots.is_empty();
             return Err(*state.failure.get_or_insert(EngineError::DefinitionsChanged));
         }
         // Its followers go ahead of its own later waits, and fail with it.

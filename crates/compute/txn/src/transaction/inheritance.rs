@@ -4,7 +4,7 @@
 //! land at the back of its queue, which clients can tell. So after a long wait the second run is in the same
 //! transaction of the node. It starts with blank slots and asks for its locks as usual, and is granted them at once.
 //!
-//! **Invariant.** It gives up no lock until it is made final, and then all that it does not need. To keep a later
+//! **Invariant.** It gives up none of those locks until it is made final, and then all that it does not need. To keep a later
 //! lock and wait again for an earlier one would be a deadlock that the program could not have made.
 
 use tidepool_base::mark;
@@ -20,22 +20,28 @@ impl Attempt {
         !self.premises.is_following && !self.premises.has_promised && !self.staging.is_rehearsal()
     }
 
-    pub fn inherit<'a>(&mut self, slots: impl Iterator<Item = &'a Slot>) {
+    /// A commit may have locked the keys of the premises too.
+    pub fn inherit(&mut self, slots: &[Slot]) {
+        let slots = slots.iter().filter(|slot| slot.may_be_held() || slot.premise.is_some());
         mark!(second_run_keeps_locks);
         self.inherited.get_or_insert_default().extend(slots.map(|slot| slot.row.clone()));
     }
 
-    /// Takes over a request that would give up locks, if it is too soon for that. Says so.
+    /// Takes the inherited keys out of a request that gives up locks, and says whether that was all. A key that turns out
+    /// to hold an intent does not come by here, since the intent's writer may be waiting for it.
     #[inline]
-    pub fn puts_off(&mut self, request: &mut Request) -> bool {
-        match (&mut self.inherited, request) {
-            (Some(inherited), Request::Unlock(rows)) => inherited.append(rows),
-            (Some(inherited), Request::Weaken(rows)) => {
-                inherited.extend(rows.drain(..).map(|it| it.0))
+    pub fn puts_off(&self, request: &mut Request) -> bool {
+        match (&self.inherited, request) {
+            (Some(inherited), Request::Unlock(rows)) => {
+                rows.retain(|row| !inherited.contains(row));
+                rows.is_empty()
             }
-            _ => return false,
+            (Some(inherited), Request::Weaken(rows)) => {
+                rows.retain(|(row, _)| !inherited.contains(row));
+                rows.is_empty()
+            }
+            _ => false,
         }
-        true
     }
 }
 
@@ -54,7 +60,7 @@ impl Transaction {
             *state = State { isolation, increments, allowance, awaited, ..State::default() };
             state.attempt.gate = attempt.gate;
             // A commit has taken its slots along, but then the second run has its commit in hand too.
-            state.attempt.inherit(buffer.slots().iter().filter(|slot| slot.may_be_held()));
+            state.attempt.inherit(buffer.slots());
             snapshot.into_iter().for_each(|it| self.0.engine.release_snapshot(self.0.id, it));
             attempt.premises.has_forecast
         };
@@ -66,10 +72,7 @@ impl Transaction {
         let (mut unlocked, mut weakened) = (Vec::new(), Vec::new());
         {
             let State { attempt, buffer, failure, .. } = &mut *self.state();
-            let mut rows =
-                attempt.inherited.take().filter(|_| failure.is_none()).unwrap_or_default();
-            rows.sort_unstable();
-            rows.dedup();
+            let rows = attempt.inherited.take().filter(|_| failure.is_none()).unwrap_or_default();
             for row in rows {
                 match buffer.find(&row) {
                     Some(slot) if slot.newest().is_some() => {}

@@ -30,6 +30,9 @@ impl Transaction {
     /// Rows that are read come back as they are committed. Intents among locked or scanned rows are
     /// left to the caller.
     pub(super) async fn request(&self, mut request: Request) -> Result<Reply> {
+        if self.state().attempt.puts_off(&mut request) {
+            return Ok(Reply::Unlocked);
+        }
         self.enter_to_delete(&request).await?;
         if self.has_spilled() {
             request = Box::pin(self.share_release(request)).await?;
@@ -44,13 +47,10 @@ impl Transaction {
         Ok(reply)
     }
 
-    pub(super) async fn request_raw(&self, mut request: Request) -> Result<Reply> {
+    pub(super) async fn request_raw(&self, request: Request) -> Result<Reply> {
         let Shared { engine, id, interrupt, slice, .. } = &*self.0;
         if !self.usable_state()?.attempt.premises.slots.is_empty() && !may_go_ahead(&request) {
             Box::pin(self.observe(Source::Rows)).await?;
-        }
-        if self.state().attempt.puts_off(&mut request) {
-            return Ok(Reply::Unlocked);
         }
         if self.is_rehearsing()
             && let Some(reply) = Box::pin(self.rehearse(&request)).await?
