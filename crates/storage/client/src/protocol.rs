@@ -80,6 +80,8 @@ pub enum Outcome {
         boots: Boots,
         /// Its disk is full, so it passes over routine page writes, and soon over all data.
         is_full: bool,
+        /// The largest write that it has space for, if some would be too large.
+        room: Option<u64>,
         responses: Vec<(Ticket, Response)>,
     },
     /// The store has no say for now. `reason` completes a sentence that starts with its name.

@@ -58,4 +58,9 @@ pub trait Disk: Send + Sync {
     fn reserve(&self, bytes: u64) -> u64 {
         bytes
     }
+
+    /// About how much space is left, besides what is kept.
+    fn free_bytes(&self) -> u64 {
+        u64::MAX
+    }
 }

@@ -39,13 +39,13 @@ impl Bug {
         let (name, mode) = (fields.next()?, fields.next()?);
         let seeds = fields.next()?.split_whitespace().map(|seed| seed.parse().ok());
         let (seeds, description) = (seeds.collect::<Option<_>>()?, fields.next()?);
-        let is_mode = ["engine", "chains", "sql", "spills", "fuzzer"].contains(&mode);
+        let is_mode = ["engine", "chains", "sql", "spills", "fuzzer", "stores"].contains(&mode);
         (is_mode && !description.is_empty()).then_some(Bug { name, mode, seeds, description })
     }
 
-    /// The others are the SQL fuzzer's.
+    /// The others are caught by the SQL fuzzer, or by the stores' own tests.
     pub fn is_for_simulator(&self) -> bool {
-        self.mode != "fuzzer"
+        !matches!(self.mode, "fuzzer" | "stores")
     }
 
     /// Gives a shape the bug, and the clients among which it shows.

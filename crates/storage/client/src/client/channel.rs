@@ -41,6 +41,12 @@ pub(super) struct Channel {
     pub abstention: Option<String>,
     /// Whether the store's last reply said that it takes no more data.
     pub is_full: bool,
+    /// The largest write that it then had space for, if there was a limit.
+    pub room: Option<u64>,
+    /// Whether page writes were kept from it, because its peers had no space for them.
+    pub has_withheld: bool,
+    /// Whether it abstained, was overdue or was written off, at the last tick.
+    pub is_away: bool,
     next_reminder: Moment,
 }
 

@@ -13,6 +13,7 @@ mod page_writing;
 mod reach;
 mod routing;
 mod sealing;
+mod space;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -149,7 +150,7 @@ impl QuorumClient {
                 self.channel(lane, store).abstention = Some(reason.to_owned());
                 return;
             }
-            Outcome::Served { cluster, spread, boots, is_full, responses, .. } => {
+            Outcome::Served { cluster, spread, boots, is_full, room, responses, .. } => {
                 let is_foreign = *self.cluster.get_or_insert(cluster) != cluster;
                 if is_foreign || !self.learn_boots(lane, group, seat, boots) {
                     let reason = "answers for another cluster or an earlier boot";
@@ -161,8 +162,12 @@ impl QuorumClient {
                 has_missed |= self.channel(lane, store).abstention.take().is_some();
                 let was_full = std::mem::replace(&mut self.channel(lane, store).is_full, is_full);
                 has_missed |= was_full && !is_full;
+                self.channel(lane, store).room = room;
                 if Some(spread) > self.spread {
                     self.respread(now, spread);
+                }
+                if is_full != was_full {
+                    self.review_space(now, lane, group);
                 }
                 self.handle_responses(now, lane, store, responses);
             }
@@ -189,6 +194,7 @@ impl QuorumClient {
                 .filter(|(_, step)| !matches!(step, Step::Wait))
                 .collect();
             steps.into_iter().for_each(|(ticket, step)| self.take_step(now, ticket, step));
+            self.review_space(now, lane, group);
             for seat in layout.seats() {
                 let store = layout.store_at(group, seat);
                 if self.channel(lane, store).is_probe_due(now) {
@@ -231,22 +237,6 @@ impl QuorumClient {
     /// Whether some store that answers is still behind, though a quorum may have finished.
     pub fn is_any_store_at_work(&self, now: Moment) -> bool {
         self.channels.iter().flatten().any(|channel| channel.is_at_work(now))
-    }
-
-    /// Whether so many stores of some group have full disks that it can take no more data. One that
-    /// its peers have written off has no space to offer either, so then one full disk is enough.
-    pub fn is_out_of_space(&self) -> bool {
-        let layout = self.config.layout;
-        self.places().any(|(lane, group)| {
-            let channels = &self.channels[lane as usize];
-            let boots = &self.boots[lane as usize][usize::from(group.0)];
-            let is_full =
-                |seat: Seat| channels[usize::from(layout.store_at(group, seat).0)].is_full;
-            let has_space =
-                |seat: &Seat| !is_full(*seat) && !protocol::is_written_off(boots[*seat]);
-            layout.seats().any(is_full)
-                && layout.seats().filter(has_space).count() < layout.quorum()
-        })
     }
 
     /// If some group has no quorum, a sentence that says which stores are missed and why.
@@ -395,6 +385,7 @@ impl QuorumClient {
         let Config { layout, window_bytes, .. } = self.config;
         let (number, mut requests) = self.channel(lane, store).start_call(now, window_bytes);
         requests.iter_mut().for_each(|(_, request)| self.own_log.refresh(request));
+        self.withhold_writes(lane, store, &mut requests);
         let size = requests.iter().map(|(_, request)| request.size_bytes()).sum();
         let group = usize::from(layout.place_of(store).0.0);
         let call = Call {

@@ -41,6 +41,11 @@ impl PageWriting {
         (!self.done.has(seat) && self.urgency == Urgency::Routine).then_some(inquiry)
     }
 
+    /// Whether one more acknowledgment would finish it.
+    pub fn is_nearly_done(&self, quorum: usize) -> bool {
+        self.done.count() + 1 >= quorum
+    }
+
     pub fn handle(&mut self, context: &Context, seat: Seat, response: Response) -> Step {
         match response {
             Response::Done | Response::Page(PageCopy::Dropped) => self.done.set(seat, true),

@@ -26,6 +26,7 @@ pub use self::jobs::{Done, Job};
 pub(crate) use self::jobs::{Fetched, Outcome, Scrubbed, Written};
 use self::kept::Kept;
 pub(crate) use self::scan::Scrub;
+use self::space::Refusal;
 use crate::record::Record;
 use crate::{Counters, Disk, FileId, StoreError};
 
@@ -92,6 +93,9 @@ pub(crate) struct Journal {
     /// Space that is held back for the day when the disk is full, and whether some is missing.
     reserve_bytes: u64,
     is_short: bool,
+    /// What was left besides, at the last top-up.
+    free_bytes: u64,
+    refusal: Option<Refusal>,
     batch: Batch,
     sealed: Option<Sealed>,
     synced: BatchNumber,
@@ -141,6 +145,8 @@ impl Journal {
             is_incomplete: false,
             reserve_bytes: 0,
             is_short: false,
+            free_bytes: 0,
+            refusal: None,
             batch: Batch::new(head),
             sealed: None,
             synced: BatchNumber(0),

@@ -7,8 +7,21 @@
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
 
+use tidepool_base::planted;
+
 use super::{Journal, Segment, failed};
 use crate::{FileId, StoreError};
+
+/// A refusal is remembered for this many top-ups, which is longer than a node takes to ask again.
+const REFUSAL_TOP_UPS: u32 = 15;
+
+/// A write that the reserve could not be enlarged for. The journal stays short while that is still
+/// asked for, or nodes would hear of a full disk and of space in turn.
+#[derive(Clone, Copy)]
+pub(super) struct Refusal {
+    needed_bytes: u64,
+    top_ups_left: u32,
+}
 
 impl Segment {
     fn garbage_bytes(&self) -> u64 {
@@ -44,7 +57,18 @@ impl Journal {
                 self.disk.reserve(needed.next_multiple_of(self.segment_bytes() / 16));
             self.is_short = self.reserve_bytes < needed;
         }
+        if self.reserve_bytes < needed && !planted!(refused_write_forgotten) {
+            self.refusal = Some(Refusal { needed_bytes: needed, top_ups_left: REFUSAL_TOP_UPS });
+        }
         self.reserve_bytes >= needed
+    }
+
+    /// The largest write that nodes should begin. One of this size leaves half of the reserve, unless
+    /// it is so small that the next will find the journal short.
+    pub fn room(&self) -> u64 {
+        let kept = self.committed_reserve() + self.segment_bytes() / 16;
+        let room = self.free_bytes.saturating_add(self.reserve_bytes / 2).saturating_sub(kept);
+        room.max(self.reserve_bytes / 4)
     }
 
     /// Whether a boot may copy this much. It must leave something for the recovery and the DROP
@@ -55,11 +79,15 @@ impl Journal {
     }
 
     pub fn top_up_reserve(&mut self) {
-        let wanted = self.wanted_reserve();
+        self.refusal = self.refusal.and_then(|refusal| {
+            Some(Refusal { top_ups_left: refusal.top_ups_left.checked_sub(1)?, ..refusal })
+        });
+        let wanted = self.wanted_reserve().max(self.refusal.map_or(0, |it| it.needed_bytes));
         if !(wanted..=2 * wanted.max(self.committed_reserve())).contains(&self.reserve_bytes) {
             self.reserve_bytes = self.disk.reserve(wanted);
         }
         self.is_short = self.reserve_bytes < wanted;
+        self.free_bytes = self.disk.free_bytes();
         self.close_head_if_due();
     }
 

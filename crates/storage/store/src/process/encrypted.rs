@@ -112,4 +112,8 @@ impl<Plain: Disk> Disk for Encrypted<Plain> {
     fn reserve(&self, bytes: u64) -> u64 {
         self.files.reserve(bytes)
     }
+
+    fn free_bytes(&self) -> u64 {
+        self.files.free_bytes()
+    }
 }

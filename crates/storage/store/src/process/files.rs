@@ -243,6 +243,10 @@ impl Disk for Files {
         }
     }
 
+    fn free_bytes(&self) -> u64 {
+        free_bytes(&self.directory)
+    }
+
     fn write(&self, file: FileId, offset: u64, bytes: &[u8]) -> io::Result<()> {
         // Not before the segment is well on its way, so that a quiet store stays small.
         let next = file.0 + 1;

@@ -17,7 +17,7 @@ use bytes::Bytes;
 use tidepool_base::storage::Urgency;
 use tidepool_base::{ClusterId, Incarnation, Moment, StoreId, planted};
 use tidepool_store_client::protocol::{
-    self, Boots, Call, Outcome, Progress, Reply, Request, is_written_off,
+    self, Boots, Call, MAX_ENTRY_BYTES, Outcome, Progress, Reply, Request, is_written_off,
 };
 use tidepool_store_client::{COPIES, Lane, RangeSet, Seat, Spread};
 
@@ -365,7 +365,8 @@ impl Replica {
             Stage::Serving => {
                 let Standing { is_alone, boots, .. } = self.standing;
                 let is_full = self.journal.is_short();
-                Outcome::Served { cluster, is_alone, spread, boots, is_full, responses }
+                let room = Some(self.journal.room()).filter(|it| *it < MAX_ENTRY_BYTES as u64);
+                Outcome::Served { cluster, is_alone, spread, boots, is_full, room, responses }
             }
             _ => abstain(self.condition(now)),
         }

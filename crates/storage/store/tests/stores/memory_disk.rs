@@ -149,6 +149,10 @@ impl Disk for MemoryDisk {
         platter.reserve as u64
     }
 
+    fn free_bytes(&self) -> u64 {
+        self.platter().free_bytes() as u64
+    }
+
     fn remove(&self, file: FileId) -> io::Result<()> {
         let mut platter = self.platter();
         platter.spare = platter.files.remove(&file).ok_or(ErrorKind::NotFound)?;

@@ -1,7 +1,10 @@
 //! Disks that run out of space while the stores have garbage, or have none.
 
+use std::time::Duration;
+
 use tidepool_base::storage::{PageWrite, StorageCommand, StorageEvent, Urgency};
-use tidepool_base::{PageId, TreeId};
+use tidepool_base::switches::Planted;
+use tidepool_base::{Moment, PageId, TreeId};
 use tidepool_store::Party;
 use tidepool_store_client::Lane;
 
@@ -235,26 +238,34 @@ fn a_full_store_that_has_missed_a_drop_hears_of_it() {
     }
 }
 
-/// A known issue, so it is expected to fail.
-#[test]
-#[should_panic(expected = "the reserve is spent")]
-fn a_full_log_warns_a_node_that_does_not_reach_the_third_store() {
+/// Appends until the node would refuse commits. Returns whether a DROP can then be logged.
+fn keeps_its_reserve_beside_a_silent_store() -> bool {
     let mut cluster = Cluster::new();
     cluster.disk(A, Lane::Log).platter().capacity = Some(100_000);
     cluster.cut(node(1), &[C]);
-    cluster.run(2000);
-    let mut next = 0;
-    while !cluster.node(1).client.is_out_of_space() {
+    // The node has called for a second in vain.
+    cluster.node(1);
+    cluster.run(1100);
+    for next in 0.. {
+        let is_refused = cluster.node(1).client.is_out_of_space();
         cluster.start(1, append(next, &"x".repeat(500)));
-        cluster.event_within(1, 3000).expect("the reserve is spent");
-        next += 1;
+        let is_logged = cluster.event_within(1, 3000).is_some();
+        if is_refused || !is_logged {
+            return is_logged;
+        }
     }
+    unreachable!()
 }
 
-/// A known issue, so it is expected to fail.
 #[test]
-#[should_panic(expected = "not ready")]
-fn full_stores_boot_though_one_has_taken_much_that_the_others_passed_over() {
+fn a_full_log_warns_a_node_that_does_not_reach_the_third_store() {
+    assert!(keeps_its_reserve_beside_a_silent_store());
+    let _bug = Planted::new("silent_store_counts_as_space");
+    assert!(!keeps_its_reserve_beside_a_silent_store());
+}
+
+/// A and B are full, and a node has more for them than their reserves hold.
+fn with_writes_that_only_c_has_space_for() -> Cluster {
     let mut cluster = Cluster::new();
     (0..300).for_each(|number| cluster.save(1, image(number, 1, &"x".repeat(1000))));
     cluster.run(500);
@@ -262,7 +273,77 @@ fn full_stores_boot_though_one_has_taken_much_that_the_others_passed_over() {
     cluster.save(1, image(300, 1, &"takes the last space".repeat(50)));
     (301..600).for_each(|number| cluster.start(1, image(number, 1, &"x".repeat(1000))));
     cluster.run(500);
-    cluster.nodes.clear();
-    cluster.stores().into_iter().for_each(|store| cluster.boot(store));
-    cluster.await_ready();
+    cluster
+}
+
+#[test]
+fn full_stores_boot_beside_one_that_still_has_space() {
+    let boots = || {
+        let mut cluster = with_writes_that_only_c_has_space_for();
+        cluster.nodes.clear();
+        cluster.stores().into_iter().for_each(|store| cluster.boot(store));
+        cluster.run(10_000);
+        cluster.stores().into_iter().all(|store| cluster.status(store).is_ready())
+    };
+    assert!(boots());
+    let _bug = Planted::new("last_store_runs_ahead");
+    assert!(!boots());
+}
+
+#[test]
+fn what_was_withheld_is_written_once_a_second_store_has_space() {
+    let mut cluster = with_writes_that_only_c_has_space_for();
+    cluster.disk(A, Lane::Page).platter().capacity = None;
+    // Reads keep the link to C busy, so that no probe reminds it.
+    let mut written = 0;
+    while written < 299 {
+        cluster.start(1, StorageCommand::ReadPage { page: page(0) });
+        cluster.run(50);
+        let events = cluster.node(1).events.drain(..);
+        written += events.filter(|it| matches!(it, StorageEvent::PageWritten { .. })).count();
+        assert!(cluster.now < Moment::ZERO + Duration::from_secs(6), "{written} are written");
+    }
+}
+
+#[test]
+fn a_node_knows_beforehand_how_large_an_entry_fits() {
+    for capacities in [[50_000; 3], [20_000, 200_000, 9_000_000], [3000, 4000, 5000]] {
+        let mut cluster = Cluster::new();
+        cluster.save(1, append(0, "first"));
+        assert_eq!(cluster.node(1).client.room_in_log(), usize::MAX);
+        for (store, free) in cluster.stores().into_iter().zip(capacities) {
+            let disk = cluster.disk(store, Lane::Log);
+            let used = disk.platter().used_bytes();
+            disk.platter().capacity = Some(used + free);
+        }
+        cluster.run(1000);
+        let room = cluster.node(1).client.room_in_log();
+        assert!((capacities[1] / 4..capacities[1] + 1000).contains(&room), "{room}");
+        cluster.save(1, append(1, &"x".repeat(room)));
+    }
+}
+
+#[test]
+fn stores_stay_full_for_as_long_as_an_entry_does_not_fit() {
+    let stays_full = || {
+        let mut cluster = Cluster::new();
+        cluster.save(1, append(0, "fits"));
+        for store in cluster.stores() {
+            cluster.disk(store, Lane::Log).platter().capacity = Some(50_000);
+        }
+        cluster.start(1, append(1, &"x".repeat(100_000)));
+        cluster.run(100);
+        let stays_full = (0..5000).all(|_| {
+            cluster.step();
+            cluster.status(A).is_full() && cluster.node(1).client.is_out_of_space()
+        });
+        cluster.nodes.clear();
+        cluster.run(2000);
+        assert!(!cluster.status(A).is_full());
+        cluster.save(2, append(0, "fits too"));
+        stays_full
+    };
+    assert!(stays_full());
+    let _bug = Planted::new("refused_write_forgotten");
+    assert!(!stays_full());
 }
