@@ -289,6 +289,7 @@ const COUNTERS: &[LaneMetric] = &[
     ("store_written_bytes_total", "Bytes written to disk.", |lane| lane.counters.written_bytes),
     ("store_cleaned_bytes_total", "Bytes moved to free space.", |lane| lane.counters.cleaned_bytes),
     ("store_copied_bytes_total", "Bytes copied from peers.", |lane| lane.counters.copied_bytes),
+    ("store_listed_pages_total", "Pages listed for peers.", |lane| lane.counters.listed_pages),
     ("store_inventory_bytes_total", "Index written down.", |lane| lane.counters.inventory_bytes),
     ("store_reads_total", "Entries and pieces of pages read.", |lane| lane.counters.reads),
     ("store_checksum_failures_total", "Damage found.", |lane| lane.counters.checksum_failures),

@@ -20,8 +20,8 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// A voter that has answered within a few heartbeats is there.
 const RECENTLY: Duration = Duration::from_millis(200);
 /// One that is only paused or cut off would be missed if another died just as it came back. So
-/// silence counts for death only after a long time.
-const SILENCE_LIMIT: Duration = Duration::from_secs(30);
+/// silence counts for death only after as long as it does for logs and pages.
+const SILENCE_LIMIT: Duration = Duration::from_secs(5);
 
 pub(crate) async fn follow_attendance(raft: Raft, me: u16, peers: Peers) {
     let mut leads_since = Instant::now();

@@ -21,6 +21,8 @@ pub struct Config {
     pub space_percent: u64,
     /// An inventory starts when a boot would replay this much, if not before.
     pub replay_bytes: u64,
+    /// A smaller store, whose inventories cost less, starts one sooner: down to this.
+    pub least_replay_bytes: u64,
     /// The bits in which the page numbers of one section of the index differ. The same on every
     /// store, for good.
     pub section_mask: u64,
@@ -33,7 +35,7 @@ pub struct Config {
     /// The pause between two comparisons with a peer, unless a write was visibly missed.
     pub comparison_interval: Duration,
     pub scrub_bytes_per_second: u64,
-    /// A peer that is silent for this long is taken for dead.
+    /// A peer that is silent for this long is taken for dead. Each speaks ten times as often.
     pub silence_limit: Duration,
     /// If two stores boot at once, only the nodes may know that a disk is old. They have this long
     /// to say so, which must be more than the time between their heartbeats.
@@ -55,13 +57,14 @@ impl Config {
             page_segment_bytes: 32 << 20,
             space_percent: 130,
             replay_bytes: 1536 << 20,
+            least_replay_bytes: 128 << 20,
             section_mask: 1023 << Incarnation::BITS,
             index_bytes: 2 << 30,
             transfer_bytes: 1 << 20,
             copy_bytes_per_second: 100 << 20,
             comparison_interval: Duration::from_secs(2),
             scrub_bytes_per_second: 8 << 20,
-            silence_limit: Duration::from_secs(30),
+            silence_limit: Duration::from_secs(5),
             hearing: Duration::from_millis(800),
             trusts_old_files: false,
         }
@@ -75,6 +78,7 @@ impl Config {
             page_segment_bytes: 32 << 10,
             section_mask: 3 << Incarnation::BITS | 7,
             replay_bytes: 96 << 10,
+            least_replay_bytes: 96 << 10,
             index_bytes: 4 << 10,
             transfer_bytes: 8 << 10,
             copy_bytes_per_second: 1 << 20,

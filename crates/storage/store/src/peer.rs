@@ -54,6 +54,13 @@ pub(crate) enum Question {
         from: PageId,
     },
     ListDropped,
+    /// As [`Question::ComparePages`], but only for the pages that the peer has written since about
+    /// when the asker stopped. The answer is a hint, and proves nothing.
+    CompareRecent {
+        from: PageId,
+        until: Option<PageId>,
+        digests: Vec<(PageId, [u8; 8])>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

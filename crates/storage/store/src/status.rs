@@ -41,6 +41,8 @@ pub struct Counters {
     /// inventories.
     pub cleaned_bytes: u64,
     pub copied_bytes: u64,
+    /// For peers, in comparisons.
+    pub listed_pages: u64,
     pub inventory_bytes: u64,
     /// Of single payloads.
     pub reads: u64,

@@ -166,3 +166,20 @@ fn a_store_whose_disk_hangs_says_so() {
         status.contains("waits for its disk") && status.contains("Can still lose no store")
     });
 }
+
+/// A paused process is like a lost machine: it says nothing, and its port is not closed.
+#[test]
+fn a_store_restarts_ten_seconds_after_the_machine_of_another_was_lost() {
+    let cluster = start_with_bank("--nodes 2 --cache-mib 1", 30_000);
+    let mut load = Load::start(&cluster, "--clients 8 --seconds 20 --rate 500");
+    load.wait_for_progress();
+    cluster.pause("store0");
+    std::thread::sleep(std::time::Duration::from_secs(10));
+    cluster.kill("store1");
+    cluster.restart("store1");
+    cluster.wait_until_ready("store1");
+    load.wait_for_progress();
+    load.finish();
+    cluster.resume("store0");
+    cluster.wait_until_ready("store0");
+}

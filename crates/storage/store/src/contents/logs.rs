@@ -14,7 +14,7 @@ use tidepool_store_client::protocol::{LogMarks, LogState, RUN_BYTES, Request, Re
 use super::log_sweep::LogSweep;
 use super::{Contents, Cursor, Doomed, Purpose};
 use crate::FileId;
-use crate::journal::{Journal, Location};
+use crate::journal::{Journal, Location, Position};
 use crate::peer::{Answer, Question};
 use crate::record::Record;
 
@@ -278,6 +278,7 @@ impl Contents for Logs {
         journal: &mut Journal,
         question: Question,
         budget: usize,
+        _level: Position,
     ) -> Option<Answer> {
         match question {
             Question::ListLogs => {

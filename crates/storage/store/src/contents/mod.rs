@@ -14,7 +14,7 @@ use tidepool_base::{Incarnation, PageId, TreeId};
 use tidepool_store_client::protocol::{Request, Response};
 use tidepool_store_client::{Lane, Spread};
 
-use crate::journal::{Journal, Location};
+use crate::journal::{Journal, Location, Position};
 use crate::peer::{Answer, Body, Question};
 use crate::record::Record;
 use crate::{Config, FileId};
@@ -30,6 +30,8 @@ pub(crate) fn for_lane(lane: Lane, config: &Config) -> Box<dyn Contents> {
 pub(crate) enum Purpose {
     #[default]
     Compare,
+    /// The same after a stop. It starts with what the peer has written lately.
+    Resume,
     /// What the peer has lost may be what this replica has forgotten, so it counts as lost here
     /// too.
     Recover,
@@ -115,11 +117,13 @@ pub(crate) trait Contents: Send {
         false
     }
 
+    /// The asker is thought to have what lies before `level` in the journal.
     fn answer(
         &mut self,
         journal: &mut Journal,
         question: Question,
         budget: usize,
+        level: Position,
     ) -> Option<Answer>;
 
     /// Begins a *sweep*, which fetches all that one peer held at its start and this replica lacks.

@@ -3,22 +3,29 @@
 //! The sections of the index are cut into stretches. For each the peer lists those whose
 //! digests differ, and the newer pages are fetched while further ones are compared. A page that
 //! was fetched stays up to date, because the nodes' writes arrive all along.
+//!
+//! A short stop under load leaves nearly every section different, in a few pages each. So a boot
+//! first makes a pass in which the peer lists only what it has written lately. Few digests differ after
+//! that. They still have the last word, since the disk may be older than the peer thinks.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use tidepool_base::storage::PageVersion;
-use tidepool_base::{PageId, StoreId};
+use tidepool_base::{PageId, StoreId, planted};
 use tidepool_store_client::protocol::PageCopy;
 
 use super::Purpose;
 use super::index::{FIRST_PAGE, Index};
 use super::pages::Pages;
+use super::section::Page;
 use crate::journal::Journal;
 use crate::peer::{Answer, Body, Question};
 
 const SECTIONS_PER_QUESTION: usize = 1024;
 const PAGES_PER_QUESTION: usize = 1024;
 const PAGES_PER_LISTING: usize = 16 << 10;
+/// How many pages are looked at for a listing of the recent ones.
+const PAGES_PER_SEARCH: usize = 8 * PAGES_PER_LISTING;
 /// The comparing waits for the fetching once it is this many pages ahead.
 const MAX_WANTED: usize = 8 * PAGES_PER_QUESTION;
 /// After a restart under load nearly every section differs, and a listing takes a round trip.
@@ -30,6 +37,8 @@ type Stretch = (PageId, Option<PageId>);
 #[derive(Default)]
 pub(super) struct PageSweep {
     purpose: Purpose,
+    /// It is in the first pass, for recent pages only.
+    is_skimming: bool,
     /// Where the next stretch starts, until all have been begun.
     next: Option<PageId>,
     /// What is left of those whose listings were cut short, and how many are being listed.
@@ -74,42 +83,72 @@ fn would_improve(ours: &PageCopy, version: PageVersion) -> bool {
     }
 }
 
-/// The start of a stretch of sections, as far as one listing goes.
-struct Comparison {
+/// The peer's side: the start of a stretch of sections, as far as one listing goes.
+pub(super) struct Comparison {
     /// Those whose digest the asker does not have too.
     differing: Vec<PageId>,
     compared: usize,
     next: Option<PageId>,
 }
 
-fn compare(
-    index: &Index,
-    from: PageId,
-    until: Option<PageId>,
-    their_digests: &[(PageId, [u8; 8])],
-) -> Comparison {
-    let mut comparison = Comparison { differing: Vec::new(), compared: 0, next: until };
-    let (is_asked_for, mut pages) = (|first| until.is_none_or(|until| first < until), 0);
-    for (first, tally) in index.tallies(from).take_while(|(first, _)| is_asked_for(*first)) {
-        if pages >= PAGES_PER_LISTING {
-            comparison.next = Some(first);
-            break;
-        } else if their_digests.binary_search(&(first, tally.digest.to_le_bytes())).is_err() {
-            pages += tally.pages as usize;
-            comparison.differing.push(first);
+impl Comparison {
+    pub fn of(
+        index: &Index,
+        from: PageId,
+        until: Option<PageId>,
+        their_digests: &[(PageId, [u8; 8])],
+        is_for_recent: bool,
+    ) -> Comparison {
+        let most_pages = if is_for_recent { PAGES_PER_SEARCH } else { PAGES_PER_LISTING };
+        let mut comparison = Comparison { differing: Vec::new(), compared: 0, next: until };
+        let (is_asked_for, mut pages) = (|first| until.is_none_or(|until| first < until), 0);
+        for (first, tally) in index.tallies(from).take_while(|(first, _)| is_asked_for(*first)) {
+            if pages >= most_pages {
+                comparison.next = Some(first);
+                break;
+            } else if their_digests.binary_search(&(first, tally.digest.to_le_bytes())).is_err() {
+                pages += tally.pages as usize;
+                comparison.differing.push(first);
+            }
+            comparison.compared += 1;
         }
-        comparison.compared += 1;
+        comparison
     }
-    comparison
+
+    /// The `wanted` pages of the sections that differ.
+    pub fn list(
+        self,
+        index: &mut Index,
+        journal: &mut Journal,
+        wanted: impl Fn(&Page) -> bool,
+    ) -> Answer {
+        let Comparison { differing, compared, next } = self;
+        let mut pages = Vec::new();
+        for first in differing {
+            let held = index.open(journal, first).and_then(|section| section.pages.as_ref());
+            let held = held.expect("it was just found").iter().filter(|(_, page)| wanted(page));
+            let start = pages.len();
+            pages.extend(held.map(|(&number, page)| (PageId { number, ..first }, page.summary())));
+            // Pages that were made in a row often lie in a row, and are then read together.
+            pages[start..].sort_unstable_by_key(|(id, _)| id.number);
+        }
+        journal.counters.listed_pages += pages.len() as u64;
+        Answer::Listing { pages, next, compared, total: index.section_count() }
+    }
 }
 
 /// The sections that a peer's message will open.
 pub(super) fn sections_for(index: &Index, body: &Body) -> Vec<PageId> {
     let mut sections = match body {
         Body::Question(Question::ComparePages { from, until, digests }) => {
-            compare(index, *from, *until, digests).differing
+            Comparison::of(index, *from, *until, digests, false).differing
         }
-        Body::Question(Question::ListMoving { from }) => compare(index, *from, None, &[]).differing,
+        Body::Question(Question::CompareRecent { from, until, digests }) => {
+            Comparison::of(index, *from, *until, digests, true).differing
+        }
+        Body::Question(Question::ListMoving { from }) => {
+            Comparison::of(index, *from, None, &[], false).differing
+        }
         Body::Answer(Answer::Listing { pages, .. }) => {
             pages.iter().map(|(id, _)| index.section_of(*id)).collect()
         }
@@ -119,31 +158,10 @@ pub(super) fn sections_for(index: &Index, body: &Body) -> Vec<PageId> {
     sections
 }
 
-/// The peer's side: the `wanted` pages of the sections that differ.
-pub(super) fn list(
-    index: &mut Index,
-    journal: &mut Journal,
-    from: PageId,
-    until: Option<PageId>,
-    their_digests: &[(PageId, [u8; 8])],
-    wanted: impl Fn(&Index, PageId) -> bool,
-) -> Answer {
-    let Comparison { differing, compared, next } = compare(index, from, until, their_digests);
-    let mut pages = Vec::new();
-    for first in differing {
-        let held = index.open(journal, first).and_then(|section| section.pages.as_ref());
-        let (held, start) = (held.expect("it was just found").iter(), pages.len());
-        pages.extend(held.map(|(&number, page)| (PageId { number, ..first }, page.summary())));
-        // Pages that were made in a row often lie in a row, and are then read together.
-        pages[start..].sort_unstable_by_key(|(id, _)| id.number);
-    }
-    pages.retain(|(id, _)| wanted(index, *id));
-    Answer::Listing { pages, next, compared, total: index.section_count() }
-}
-
 impl PageSweep {
     pub fn new(purpose: Purpose) -> PageSweep {
-        PageSweep { purpose, next: Some(FIRST_PAGE), ..PageSweep::default() }
+        let is_skimming = purpose == Purpose::Resume && !planted!(recent_pages_not_first);
+        PageSweep { purpose, is_skimming, next: Some(FIRST_PAGE), ..PageSweep::default() }
     }
 
     pub fn question(
@@ -165,7 +183,11 @@ impl PageSweep {
             let digests = (index.tallies(from).take(SECTIONS_PER_QUESTION))
                 .take_while(|(first, _)| until.is_none_or(|until| *first < until))
                 .map(|(first, tally)| (first, tally.digest.to_le_bytes()));
-            return Some(Question::ComparePages { from, until, digests: digests.collect() });
+            let digests = digests.collect();
+            return Some(match self.is_skimming {
+                true => Question::CompareRecent { from, until, digests },
+                false => Question::ComparePages { from, until, digests },
+            });
         } else if !self.wanted.is_empty() {
             let wanted = self.wanted.drain(..self.wanted.len().min(PAGES_PER_QUESTION));
             let wanted = wanted.map(|(id, listed)| {
@@ -174,6 +196,9 @@ impl PageSweep {
                 (id, held.map(|page| page.version))
             });
             return Some(Question::FetchPages(wanted.collect()));
+        } else if self.is_skimming && are_all_answered && !planted!(recent_pages_trusted) {
+            (self.is_skimming, self.next, self.progress) = (false, Some(FIRST_PAGE), (0, 0));
+            return self.question(index, journal, are_all_answered);
         }
         // Last, because a tree that is dropped meanwhile vanishes from the listings.
         self.is_ending |= are_all_answered;
@@ -188,7 +213,11 @@ impl PageSweep {
         answer: Answer,
     ) {
         match (question, answer) {
-            (Question::ComparePages { from, until, .. }, answer) => {
+            (
+                Question::ComparePages { from, until, .. }
+                | Question::CompareRecent { from, until, .. },
+                answer,
+            ) => {
                 self.absorb_listing(pages, journal, (from, until), answer);
             }
             (Question::ListMoving { from }, answer) => {
@@ -255,7 +284,11 @@ impl PageSweep {
 
     pub fn percent(&self) -> u8 {
         let (compared, total) = self.progress;
-        (compared.saturating_mul(100) / total.max(1)).min(100) as u8
+        let of_pass = (compared.saturating_mul(100) / total.max(1)).min(100) as u8;
+        match self.purpose {
+            Purpose::Resume => of_pass / 2 + if self.is_skimming { 0 } else { 50 },
+            _ => of_pass,
+        }
     }
 
     fn consider(
@@ -273,7 +306,7 @@ impl PageSweep {
             }
             PageCopy::Lost(version) => {
                 let lost = match self.purpose {
-                    Purpose::Compare => None,
+                    Purpose::Compare | Purpose::Resume => None,
                     Purpose::Recover => Some(version),
                     Purpose::MoveIn(source) => pages.source_losses.note(id, source, version),
                 };

@@ -17,9 +17,10 @@ use tidepool_store_client::Spread;
 use tidepool_store_client::protocol::{PageCopy, Piece, Request, Response};
 
 use super::index::{FIRST_PAGE, Index};
-use super::page_sweep::{self, PageSweep, SourceLosses};
+use super::page_sweep::{self, Comparison, PageSweep, SourceLosses};
+use super::section::Page;
 use super::{Contents, Cursor, Doomed, Purpose};
-use crate::journal::{Journal, Location};
+use crate::journal::{Journal, Location, Position};
 use crate::peer::{Answer, Body, Question};
 use crate::record::{Former, Record};
 use crate::tree_set::TreeSet;
@@ -406,14 +407,24 @@ impl Contents for Pages {
         journal: &mut Journal,
         question: Question,
         budget: usize,
+        level: Position,
     ) -> Option<Answer> {
         let index = &mut self.index;
         Some(match question {
             Question::ComparePages { from, until, digests } => {
-                page_sweep::list(index, journal, from, until, &digests, |_, _| true)
+                Comparison::of(index, from, until, &digests, false).list(index, journal, |_| true)
+            }
+            Question::CompareRecent { from, until, digests } => {
+                let is_recent = |it: &Page| it.pieces.last().is_some_and(|at| at.position() >= level);
+                Comparison::of(index, from, until, &digests, true).list(index, journal, is_recent)
             }
             Question::ListMoving { from } => {
-                page_sweep::list(index, journal, from, None, &[], Index::is_leaving)
+                let mut answer =
+                    Comparison::of(index, from, None, &[], false).list(index, journal, |_| true);
+                if let Answer::Listing { pages, .. } = &mut answer {
+                    pages.retain(|(id, _)| index.is_leaving(*id));
+                }
+                answer
             }
             Question::FetchPages(wanted) => Answer::Pages(self.fetch(journal, &wanted, budget)),
             Question::ListDropped => Answer::Dropped(index.dropped().clone()),

@@ -45,7 +45,15 @@ pub(crate) struct Location {
     length: u32,
 }
 
+/// A place in the journal. Later records have higher ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Position(u32, u32);
+
 impl Location {
+    pub fn position(self) -> Position {
+        Position(self.segment.0, self.offset)
+    }
+
     pub fn size_bytes(self) -> usize {
         self.length as usize
     }
@@ -351,6 +359,11 @@ impl Journal {
 
     fn job(&self, task: Task) -> Job {
         Job { disk: self.disk.clone(), task }
+    }
+
+    /// Where the open batch begins.
+    pub fn position(&self) -> Position {
+        Position(self.batch.segment.0, self.batch.offset)
     }
 
     pub fn is_at_segment_start(&self) -> bool {

@@ -264,6 +264,7 @@ impl Replica {
                         &mut self.journal,
                         question,
                         self.config.transfer_bytes,
+                        seat.map(|seat| self.counts.last_level_with(seat)).unwrap_or_default(),
                     ),
                 };
                 if let Some(answer) = answer {
@@ -412,7 +413,11 @@ impl Replica {
                 Step::Announce(peer) | Step::Close(peer) => Some((peer, Question::Announce)),
                 Step::Sweep(peer) => {
                     let recovers = self.standing.has_lost_data && self.catch_up.excused.is_none();
-                    let purpose = if recovers { Purpose::Recover } else { Purpose::Compare };
+                    let purpose = match self.catch_up.stage {
+                        _ if recovers => Purpose::Recover,
+                        Stage::Serving => Purpose::Compare,
+                        _ => Purpose::Resume,
+                    };
                     let question = self.next_of_sweep(purpose);
                     let is_complete = is_answered && question.is_none();
                     let earned = self.catch_up.would_stand_in_for.take_if(|_| is_complete);
@@ -536,7 +541,7 @@ impl Replica {
         let pause =
             if is_suspicious { interval / 20 } else { interval.max(4 * (last_end - last_start)) };
         let peers =
-            || self.config.layout.peers_of(self.config.me).filter(|it| !self.refuses_calls(*it));
+            || self.config.layout.peers_of(self.config.me).filter(|it| !self.is_absent(*it));
         let peer = peers().find(|peer| Some(*peer) > last_swept).or_else(|| peers().next());
         if let Some(peer) = peer.filter(|_| now - last_end >= pause) {
             self.catch_up.would_stand_in_for = self.written_off_beside(peer);
@@ -563,7 +568,7 @@ impl Replica {
         self.send_to_peer(peer, number, Body::Question(question));
     }
 
-    fn send_to_peer(&mut self, peer: StoreId, number: u64, body: Body) {
+    pub(super) fn send_to_peer(&mut self, peer: StoreId, number: u64, body: Body) {
         let is_whole = self.catch_up.stage == Stage::Serving && self.contents.count().1 == 0;
         let (sender, misses) = (self.standing.clone(), self.missed_seat());
         let progress = self.progress_to_tell(true);

@@ -119,6 +119,7 @@ impl Replica {
         standing.is_copy |= std::mem::replace(&mut standing.birth, birth) != birth;
         let is_damaged = contents.take_amnesia(&mut journal) | journal.has_damage();
 
+        let counts = Counts::replayed(progress, progress[seat], journal.position());
         let mut replica = Replica {
             config,
             lane,
@@ -127,7 +128,7 @@ impl Replica {
             contents,
             standing,
             standing_batch: BatchNumber::default(),
-            counts: Counts::replayed(progress, progress[seat]),
+            counts,
             hearing_ends: now + config.hearing,
             catch_up: CatchUp::default(),
             attendance: Attendance::new(now),
@@ -192,6 +193,7 @@ impl Replica {
             return;
         }
         self.tick_catch_up(now);
+        self.send_heartbeats(now);
         self.go_on_reviewing(now);
         // Until a peer has answered, the files stay as they were found: the last release may need them.
         if self.catch_up.stage > Stage::Introducing || self.attendance.has_heard_a_peer {

@@ -8,15 +8,18 @@
 use std::time::Duration;
 
 use tidepool_base::{Moment, planted};
-use tidepool_store_client::COPIES;
 use tidepool_store_client::protocol::Progress;
+use tidepool_store_client::{COPIES, Seat};
 
 use super::Replica;
 use super::catch_up::Stage;
+use crate::journal::Position;
 use crate::record::Record;
 
 /// What is heard of the peers is saved after this long, and at the start of each segment.
 const SAVE_INTERVAL: Duration = Duration::from_millis(100);
+/// How far a store that serves is thought to be behind another, at most.
+const MOST_LAG: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Counts {
@@ -27,11 +30,19 @@ pub(super) struct Counts {
     /// Its own as it may have been told when it last stopped serving.
     promised: Progress,
     unsaved_since: Option<Moment>,
+    /// By seat: where this journal was at two moments when that store's count rose, the older first.
+    levels: [[(Moment, Position); 2]; COPIES],
 }
 
 impl Counts {
-    pub fn replayed(known: [Progress; COPIES], own: Progress) -> Counts {
-        Counts { known, synced: own, ..Counts::default() }
+    pub fn replayed(known: [Progress; COPIES], own: Progress, head: Position) -> Counts {
+        let levels = [[(Moment::ZERO, head); 2]; COPIES];
+        Counts { known, synced: own, levels, ..Counts::default() }
+    }
+
+    /// A guess at how much of this journal the store in `seat` has too. Its count rises only while it serves.
+    pub fn last_level_with(&self, seat: Seat) -> Position {
+        self.levels[seat][0].1
     }
 }
 
@@ -48,6 +59,10 @@ impl Replica {
             if seat != self.seat && heard[seat] > *known {
                 *known = heard[seat];
                 self.counts.unsaved_since.get_or_insert(now);
+                let levels = &mut self.counts.levels[seat];
+                if now - levels[1].0 >= MOST_LAG {
+                    *levels = [levels[1], (now, self.journal.position())];
+                }
             }
         }
         let is_old =

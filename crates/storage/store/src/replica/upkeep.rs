@@ -22,6 +22,8 @@ const SCRUB_STEP: Duration = Duration::from_millis(20);
 /// An inventory is due when a boot would replay this many times what the last one wrote, which
 /// keeps both small while few pages are in use.
 const REPLAY_PER_INVENTORY: u64 = 8;
+/// An inventory has a line for every section, so a large store takes them less often.
+const FILE_BYTES_PER_REPLAYED_BYTE: u64 = 64;
 /// Bytes of inventory for every hundred that are written, while one is under way.
 const INVENTORY_PERCENT: usize = 50;
 
@@ -150,8 +152,10 @@ impl Upkeep {
                 self.cleaning.is_none() && tail.garbage_bytes > least
             }
             false => {
+                let share = journal.file_bytes() / FILE_BYTES_PER_REPLAYED_BYTE;
+                let limit = share.max(config.least_replay_bytes).min(config.replay_bytes);
                 // Or it would do nothing but take inventories, where their lines alone are many.
-                let limit = config.replay_bytes.max(self.inventory_bytes * 3 / 2);
+                let limit = limit.max(self.inventory_bytes * 3 / 2);
                 tail.has_damage
                     || tail.bytes > limit.min(REPLAY_PER_INVENTORY * self.inventory_bytes)
             }

@@ -11,12 +11,15 @@
 //! A returns by an ordinary boot, whose announcement to both ends this. So a wrong guess about A's
 //! death costs A a catch-up, and nothing more.
 
-use tidepool_base::{Moment, StoreId};
+use std::time::Duration;
+
+use tidepool_base::{Moment, StoreId, planted};
 use tidepool_store_client::protocol::is_written_off;
 use tidepool_store_client::{COPIES, Seat};
 
 use super::Replica;
 use super::catch_up::Stage;
+use crate::peer::{Answer, Body};
 use crate::record::Standing;
 
 /// What a replica has noticed of its peers, by seat.
@@ -24,6 +27,7 @@ pub(super) struct Attendance {
     last_heard: [Moment; COPIES],
     refuses_calls: [bool; COPIES],
     pub has_heard_a_peer: bool,
+    last_heartbeat: Moment,
 }
 
 impl Attendance {
@@ -32,6 +36,7 @@ impl Attendance {
             last_heard: [now; COPIES],
             refuses_calls: [false; COPIES],
             has_heard_a_peer: false,
+            last_heartbeat: now,
         }
     }
 
@@ -63,8 +68,26 @@ impl Replica {
             .map(|_| layout.place_of(store).1)
     }
 
-    pub(super) fn refuses_calls(&self, store: StoreId) -> bool {
-        self.seat_of_peer(store).is_some_and(|seat| self.attendance.refuses_calls[seat])
+    /// Comparisons may be minutes apart, so they can't show who is alive.
+    pub(super) fn send_heartbeats(&mut self, now: Moment) {
+        let is_due = now - self.attendance.last_heartbeat >= self.heartbeat_interval();
+        if is_due && self.catch_up.stage > Stage::Introducing && !planted!(no_store_heartbeats) {
+            self.attendance.last_heartbeat = now;
+            for peer in self.config.layout.peers_of(self.config.me) {
+                self.send_to_peer(peer, 0, Body::Answer(Answer::Noted));
+            }
+        }
+    }
+
+    pub(super) fn heartbeat_interval(&self) -> Duration {
+        self.config.silence_limit / 10
+    }
+
+    /// Whether a question to this peer would only hold up those to the other.
+    pub(super) fn is_absent(&self, store: StoreId) -> bool {
+        self.seat_of_peer(store).is_some_and(|seat| {
+            self.attendance.refuses_calls[seat] || self.missed_seat() == Some(seat)
+        })
     }
 
     /// The peer that seems dead, if only one does.

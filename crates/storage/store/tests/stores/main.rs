@@ -19,5 +19,6 @@ mod pages;
 mod processes;
 mod races;
 mod random;
+mod restarts;
 mod space;
 mod write_off;

@@ -45,9 +45,9 @@ fn the_survivor_vouches_for_any_disk_that_the_other_returns_with() {
 fn a_silent_store_is_written_off_in_the_end_and_catches_up_by_itself() {
     let mut cluster = Cluster::new();
     cluster.cut(A, &[B, C]);
-    cluster.run(20_000);
+    cluster.run(4000);
     assert_eq!(cluster.status(C).stands_in_for(), None);
-    cluster.run(15_000);
+    cluster.run(2500);
     assert_eq!(cluster.status(C).stands_in_for(), Some(StoreId(0)));
     cluster.heal();
     cluster.run(1500);
