@@ -10,7 +10,7 @@ pub mod protocol;
 mod ranges;
 mod spread;
 
-pub use client::{Config, QuorumClient, Sounding};
+pub use client::{Config, Heard, QuorumClient, Sounding};
 pub use layout::{COPIES, Group, Lane, Layout, Seat};
 pub use ranges::RangeSet;
 pub use spread::Spread;

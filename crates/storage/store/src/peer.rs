@@ -27,6 +27,10 @@ pub(crate) struct PeerMessage {
 pub(crate) enum Body {
     Question(Question),
     Answer(Answer),
+    /// Between neighbouring groups: the counts that the sender has kept of the receiver's.
+    Witness {
+        yours: [Progress; COPIES],
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -85,7 +85,7 @@ pub(crate) enum Record {
 
     /// The closed segments that a boot replays, with their lengths. Replaces the previous one.
     Segments(Vec<(FileId, u64)>),
-    /// Of the replica itself, which every batch has, or of a peer.
+    /// Of the replica itself, which every batch has, of a peer, or of a store that it is a witness for.
     Progress(Seat, Progress),
     TreeRangesDropped(TreeSet),
 }

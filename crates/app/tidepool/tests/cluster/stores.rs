@@ -183,3 +183,44 @@ fn a_store_restarts_ten_seconds_after_the_machine_of_another_was_lost() {
     cluster.resume("store0");
     cluster.wait_until_ready("store0");
 }
+
+/// Replaces the files of a store's lanes and leaves the directories, as a volume's rollback does.
+fn copy_lanes(from: &Path, to: &Path) {
+    for lane in ["logs", "pages"] {
+        let (from, to) = (from.join(lane), to.join(lane));
+        std::fs::create_dir_all(&to).unwrap();
+        let files = |dir: &Path| std::fs::read_dir(dir).unwrap().map(|it| it.unwrap().path());
+        files(&to).for_each(|path| std::fs::remove_file(path).unwrap());
+        for path in files(&from) {
+            std::fs::copy(&path, to.join(path.file_name().unwrap())).unwrap();
+        }
+    }
+}
+
+#[test]
+fn another_group_notices_a_rolled_back_disk_beside_a_lost_one() {
+    let cluster = start_with_bank("--stores 6 --nodes 2 --cache-mib 1", 10_000);
+    let mut load = Load::start(&cluster, "--clients 8 --seconds 10 --rate 500");
+    let (dir, scratch) = (cluster.process("store1").dir.unwrap(), cluster.scratch());
+    load.wait_for_progress();
+    cluster.kill("store2");
+    cluster.pause("store1");
+    copy_lanes(&dir, &scratch.join("snapshot"));
+    cluster.resume("store1");
+    (0..3).for_each(|_| load.wait_for_progress());
+    cluster.kill_all();
+
+    copy_lanes(&dir, &scratch.join("real"));
+    copy_lanes(&scratch.join("snapshot"), &dir);
+    cluster.wipe("store0");
+    (0..6).for_each(|number| cluster.restart(&format!("store{number}")));
+    eventually("the stores wait", || {
+        let status = cluster.tidepool(&["status"]).output().unwrap().stdout;
+        String::from_utf8(status).unwrap().contains("accept-loss --commits-may-be-lost")
+    });
+
+    cluster.kill_all();
+    copy_lanes(&scratch.join("real"), &dir);
+    cluster.up();
+    load.finish();
+}

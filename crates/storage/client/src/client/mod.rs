@@ -89,6 +89,13 @@ pub struct QuorumClient {
     events: VecDeque<StorageEvent>,
 }
 
+/// The counts that an incarnation has heard from the stores, which may show that a disk is old.
+#[derive(Clone)]
+pub struct Heard {
+    cluster: Option<ClusterId>,
+    progress: [Vec<[Progress; COPIES]>; 2],
+}
+
 struct Task {
     lane: Lane,
     group: Group,
@@ -123,6 +130,15 @@ impl QuorumClient {
         };
         client.handle_tick(now);
         client
+    }
+
+    pub fn heard(&self) -> Heard {
+        Heard { cluster: self.cluster, progress: self.progress.clone() }
+    }
+
+    /// Carries on as a witness for the last incarnation of the same process. To be called at once.
+    pub fn inherit(&mut self, heard: Heard) {
+        Heard { cluster: self.cluster, progress: self.progress } = heard;
     }
 
     pub fn handle_frame(&mut self, now: Moment, store: StoreId, lane: Lane, frame: &[u8]) {

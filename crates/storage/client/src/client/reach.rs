@@ -10,7 +10,7 @@ use bytes::Bytes;
 use tidepool_base::storage::Reach;
 use tidepool_base::{Incarnation, Moment};
 
-use super::QuorumClient;
+use super::{Heard, QuorumClient};
 use super::channel::Channel;
 use crate::protocol::{self, Call, Outcome, Reply};
 use crate::{Group, Lane, Layout, StoreId};
@@ -48,6 +48,7 @@ impl QuorumClient {
             incarnation: self.me,
             layout: self.config.layout,
             places: self.places().collect(),
+            heard: self.heard(),
             echoes: BTreeMap::new(),
             next_calls: Moment::ZERO,
             frames: VecDeque::new(),
@@ -62,6 +63,7 @@ pub struct Sounding {
     pub incarnation: Incarnation,
     layout: Layout,
     places: Vec<(Lane, Group)>,
+    heard: Heard,
     echoes: BTreeMap<(Lane, StoreId), Moment>,
     next_calls: Moment,
     frames: VecDeque<(StoreId, Lane, Bytes)>,
@@ -73,8 +75,10 @@ impl Sounding {
             return;
         }
         self.next_calls = now + SOUNDING_INTERVAL;
-        let (frame, layout) = (protocol::encode(&Call::default(), 0), self.layout);
+        let (Heard { cluster, progress }, layout) = (&self.heard, self.layout);
         for &(lane, group) in &self.places {
+            let progress = progress[lane as usize][usize::from(group.0)];
+            let frame = protocol::encode(&Call { cluster: *cluster, progress, ..Call::default() }, 0);
             let stores = layout.seats().map(|seat| layout.store_at(group, seat));
             self.frames.extend(stores.map(|store| (store, lane, frame.clone())));
         }

@@ -243,6 +243,9 @@ impl Replica {
 
     pub(super) fn handle_peer(&mut self, now: Moment, peer: StoreId, message: PeerMessage) {
         let PeerMessage { number, sender, progress, is_whole, misses, body } = message;
+        if let Body::Witness { yours } = body {
+            return self.hear_witness(now, &sender, progress, yours);
+        }
         let seat = self.seat_of_peer(peer);
         let is_peer = seat.is_some();
         let is_kin = sender.store == peer && self.hear_from(now, &sender, is_peer);
@@ -255,6 +258,7 @@ impl Replica {
         // Another group gets only what this replica would tell a node.
         let least_stage = if is_peer { Stage::Announcing } else { Stage::Serving };
         match body {
+            Body::Witness { .. } => {}
             Body::Question(question) => {
                 let answer = match question {
                     Question::Introduce => Some(Answer::Noted),
@@ -483,8 +487,12 @@ impl Replica {
     fn choose_boot(&mut self, now: Moment) -> bool {
         self.catch_up.obstacle = self.standing.cluster.is_none().then_some(Condition::Unfounded);
         let has_served = self.standing.boots[self.seat].max(self.catch_up.rumoured_boot) > 0;
-        let awaits_nodes = has_served && self.catch_up.has_unwell_peer && now < self.hearing_ends;
-        if self.catch_up.obstacle.is_some() || awaits_nodes {
+        let needs_witnesses = has_served && self.catch_up.has_unwell_peer;
+        if needs_witnesses && self.catch_up.excused.is_none() {
+            let awaited = self.awaited_witness().map(Condition::WaitingFor);
+            self.catch_up.obstacle = self.catch_up.obstacle.take().or(awaited);
+        }
+        if self.catch_up.obstacle.is_some() || (needs_witnesses && now < self.hearing_ends) {
             return false;
         }
         // A number is saved before it is announced, so a peer that knows a higher one proves that
@@ -575,6 +583,6 @@ impl Replica {
         let message = PeerMessage { number, sender, progress, is_whole, misses, body };
         let frame =
             Frame { to: Party::Store(peer), call: None, bytes: protocol::encode(&message, 0) };
-        self.send(frame, true);
+        self.send(frame, !matches!(message.body, Body::Witness { .. }));
     }
 }

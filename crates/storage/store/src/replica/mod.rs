@@ -11,6 +11,7 @@ mod moving_in;
 mod outbox;
 mod progress;
 mod upkeep;
+mod witness;
 mod write_off;
 
 use bytes::Bytes;
@@ -27,6 +28,7 @@ use self::moving_in::MovingIn;
 use self::outbox::{Frame, Outbox};
 use self::progress::Counts;
 use self::upkeep::Upkeep;
+use self::witness::Witnessing;
 use self::write_off::Attendance;
 use crate::contents::{self, Contents};
 use crate::journal::{BatchNumber, Journal, Location};
@@ -62,6 +64,7 @@ pub struct Replica {
     hearing_ends: Moment,
     catch_up: CatchUp,
     attendance: Attendance,
+    witnessing: Witnessing,
     moving_in: MovingIn,
     upkeep: Upkeep,
     disk_work: DiskWork,
@@ -97,6 +100,7 @@ impl Replica {
             fenced: RangeSet::default(),
         };
         let (seat, mut progress) = (config.layout.place_of(me).1, [Progress::default(); COPIES]);
+        let mut witnessing = Witnessing::default();
         let mut journal = Journal::open(
             disk,
             config.segment_sizes(lane),
@@ -106,6 +110,7 @@ impl Replica {
             |journal, record, location| match record {
                 Record::Standing(saved) => standing = saved,
                 Record::Progress(seat, saved) if seat < COPIES => progress[seat] = saved,
+                Record::Progress(seat, saved) => witnessing.replay(seat, saved),
                 record => contents.replay(journal, record, location),
             },
         )?;
@@ -132,6 +137,7 @@ impl Replica {
             hearing_ends: now + config.hearing,
             catch_up: CatchUp::default(),
             attendance: Attendance::new(now),
+            witnessing,
             moving_in: MovingIn::default(),
             upkeep: Upkeep::new(now),
             disk_work: DiskWork::default(),
@@ -194,6 +200,7 @@ impl Replica {
         }
         self.tick_catch_up(now);
         self.send_heartbeats(now);
+        self.report_to_witnesses(now);
         self.go_on_reviewing(now);
         // Until a peer has answered, the files stay as they were found: the last release may need them.
         if self.catch_up.stage > Stage::Introducing || self.attendance.has_heard_a_peer {
@@ -252,7 +259,7 @@ impl Replica {
             Body::Question(question) => {
                 self.contents.locate_answer(&mut self.journal, question, self.config.transfer_bytes)
             }
-            Body::Answer(_) => Vec::new(),
+            Body::Answer(_) | Body::Witness { .. } => Vec::new(),
         };
         self.fetch_for(now, Errand::Question(peer, message), wanted);
     }
@@ -327,13 +334,15 @@ impl Replica {
         };
         if call.cluster.is_some_and(|theirs| theirs != cluster) {
             return Outcome::Abstained { reason: "belongs to another cluster".to_owned() };
-        } else if self.standing.fenced.contains(node.0.into()) && !planted!(no_fence) {
+        }
+        // A node that has been fenced is as good a witness as any.
+        self.learn_progress(now, call.progress);
+        if self.standing.fenced.contains(node.0.into()) && !planted!(no_fence) {
             // A node that has lost the stores takes `Fenced` for a sign that it has them back.
             let serves = self.catch_up.stage == Stage::Serving;
             return if serves { Outcome::Fenced } else { abstain(self.condition(now)) };
         }
         self.learn_boots(now, call.boots);
-        self.learn_progress(now, call.progress);
         self.learn_fences(call.spread, &call.fenced);
         let spread = self.standing.spread;
         if self.lane == Lane::Page && call.spread < Some(spread) {

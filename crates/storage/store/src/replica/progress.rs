@@ -40,6 +40,12 @@ impl Counts {
         Counts { known, synced: own, levels, ..Counts::default() }
     }
 
+    /// For what it keeps as a witness, which waits for half of the usual time.
+    pub fn save_soon(&mut self, now: Moment) {
+        let since = Moment::ZERO + (now - Moment::ZERO).saturating_sub(SAVE_INTERVAL / 2);
+        self.unsaved_since = Some(self.unsaved_since.map_or(since, |it| it.min(since)));
+    }
+
     /// A guess at how much of this journal the store in `seat` has too. Its count rises only while it serves.
     pub fn last_level_with(&self, seat: Seat) -> Position {
         self.levels[seat][0].1
@@ -65,6 +71,10 @@ impl Replica {
                 }
             }
         }
+        // Or its next boot could be taken for an earlier one, if the peers have forgotten too.
+        if self.catch_up.stage == Stage::Introducing {
+            self.catch_up.rumoured_boot = self.catch_up.rumoured_boot.max(heard[self.seat].boot);
+        }
         let is_old =
             heard[self.seat] > self.counts.known[self.seat] && !planted!(old_disk_unnoticed);
         if is_old && self.catch_up.stage < Stage::Syncing && !self.standing.has_lost_data {
@@ -89,6 +99,9 @@ impl Replica {
             if seat == self.seat || has_all {
                 self.journal.note(&Record::Progress(seat, progress));
             }
+        }
+        if has_all {
+            self.witnessing.records().for_each(|record| self.journal.note(&record));
         }
     }
 

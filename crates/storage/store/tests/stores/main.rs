@@ -21,4 +21,5 @@ mod races;
 mod random;
 mod restarts;
 mod space;
+mod witnesses;
 mod write_off;
