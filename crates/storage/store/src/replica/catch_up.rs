@@ -420,6 +420,7 @@ impl Replica {
                     let purpose = match self.catch_up.stage {
                         _ if recovers => Purpose::Recover,
                         Stage::Serving => Purpose::Compare,
+                        _ if self.standing.has_lost_data => Purpose::Compare,
                         _ => Purpose::Resume,
                     };
                     let question = self.next_of_sweep(purpose);

@@ -53,11 +53,13 @@ impl Replica {
         let is_due = self.witnessing.last_report.is_none_or(|(then, told)| {
             now - then >= if own > told { REPORT_INTERVAL } else { self.heartbeat_interval() }
         });
-        if !is_due || self.witness_groups().next().is_none() {
+        if !is_due {
             return;
         }
         self.witnessing.last_report = Some((now, own));
-        for group in Vec::from_iter(self.witness_groups()) {
+        // A new group may have to boot before it can tell this one that it has been added.
+        let callers = self.witnessing.heard.iter().map(|it| self.config.layout.place_of(*it).0);
+        for group in BTreeSet::from_iter(self.witness_groups().chain(callers)) {
             let stores = Vec::from_iter(self.stores_of(group));
             let count_of = |seat| self.witnessing.counts.get(stores.get(seat)?).copied();
             let yours = std::array::from_fn(|seat| count_of(seat).unwrap_or_default());
@@ -101,6 +103,7 @@ impl Replica {
         silent(awaited).next().filter(|_| !planted!(witness_not_awaited))
     }
 
+    /// The neighbours that the spread has.
     fn witness_groups(&self) -> impl Iterator<Item = Group> + use<> {
         let (own, is_founded) = (self.group(), self.standing.cluster.is_some());
         self.standing.spread.groups().filter(move |it| is_founded && it.0.abs_diff(own.0) == 1)

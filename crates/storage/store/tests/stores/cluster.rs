@@ -465,7 +465,8 @@ impl Cluster {
                 }
                 for frame in frames.drain(..arriving.min(frames.len())) {
                     match to {
-                        Party::Store(id) => (self.machines[usize::from(id.0)].store.iter_mut())
+                        Party::Store(id) => (self.machines.get_mut(usize::from(id.0)).into_iter())
+                            .flat_map(|machine| &mut machine.store)
                             .for_each(|store| store.handle_frame(self.now, from, lane, &frame)),
                         Party::Node(id) => (self.nodes.get_mut(&id).into_iter()).for_each(|node| {
                             node.client.handle_frame(self.now, store_id(from), lane, &frame);

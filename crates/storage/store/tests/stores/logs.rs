@@ -154,6 +154,8 @@ fn trimming_frees_the_disk_even_beside_idle_logs() {
         }
         assert!(cluster.disk(A, Lane::Log).platter().size_bytes() < 250_000);
     }
+    // Or the last trim would still be on its way, and race with the seal.
+    cluster.run(10);
     cluster.stores().into_iter().for_each(|store| cluster.boot(store));
     assert_eq!(cluster.recover(3, 1), [entry]);
     assert_eq!(cluster.recover(3, 2).len(), 200);
