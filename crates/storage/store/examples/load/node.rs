@@ -270,7 +270,7 @@ impl Node {
             if self.phase == Phase::Loading {
                 self.write(self.issued as usize);
             } else {
-                let page = PageId { tree: TreeId(self.me.0.into()), number: self.issued };
+                let page = self.page(self.issued);
                 self.client.handle_command(self.now(), StorageCommand::ReadPage { page });
                 self.in_flight += 1;
             }
@@ -295,9 +295,14 @@ impl Node {
         self.pages[number] =
             Page { counter: counter + 1, busy_since: Some(Instant::now()), takes_deltas: true };
         self.in_flight += 1;
-        let page = PageId { tree: TreeId(self.me.0.into()), number: number as u64 };
+        let page = self.page(number as u64);
         let command = StorageCommand::WritePage { page, version: version(counter + 1), write };
         self.client.handle_command(self.now(), command);
+    }
+
+    /// Numbered as nodes do it, or each would have a section of the index to itself.
+    fn page(&self, position: u64) -> PageId {
+        PageId { tree: TreeId(self.me.0.into()), number: self.me.unique_number(position) }
     }
 
     fn pump(&mut self) {
@@ -321,11 +326,11 @@ impl Node {
                     continue;
                 }
                 StorageEvent::PageWritten { page } => {
-                    let since = self.pages[page.number as usize].busy_since.take();
+                    let since = self.pages[position_of(page)].busy_since.take();
                     waits.writes.saturating_record(micros(since.expect("it was being written")));
                 }
                 StorageEvent::PageNeedsImage { page } => {
-                    let page = &mut self.pages[page.number as usize];
+                    let page = &mut self.pages[position_of(page)];
                     (page.busy_since, page.takes_deltas) = (None, false);
                     waits.refused_deltas += 1;
                 }
@@ -334,4 +339,8 @@ impl Node {
             self.in_flight -= 1;
         }
     }
+}
+
+fn position_of(page: PageId) -> usize {
+    (page.number >> Incarnation::BITS) as usize - 1
 }
