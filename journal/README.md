@@ -69,6 +69,8 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [A store that boots: what it must do before it answers](store-boots.md)
 - [One store is dead and another restarts; and what an old disk gives away](a-dead-store-and-a-restart.md)
 - [Stores that heal, and disks that may be old: the models](healing-stores.md)
+- [A restart that costs what it missed, and a shorter silence](store-restarts.md)
+- [Other groups as witnesses of an old disk](witnesses.md)
 - [A store whose disk is full](store-full-disk.md)
 - [Adding stores to a running cluster](store-growth.md)
 - [What 300 GB showed about catching up](three-hundred-gigabytes.md)

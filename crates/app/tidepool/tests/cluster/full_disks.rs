@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::path::PathBuf;
 use std::process::{Child, Stdio};
+use std::time::Duration;
 
 use tidepool_testbed::postgres::Client;
 use tidepool_testbed::{Cluster, RawClient, eventually, rows, sqlstate, succeed};
@@ -136,4 +137,18 @@ fn a_cluster_is_not_taken_for_a_clone_because_its_disks_were_full() {
     wait_for_the_archive(archive.path());
     drop(backup);
     succeed(cluster.tidepool(&["backup", "--to"]).arg(archive.path()));
+}
+
+#[test]
+fn one_full_disk_beside_a_silent_store_refuses_commits() {
+    let mut disks = SmallDisks::start("--nodes 1 --threads 1");
+    let client = &mut disks.cluster.connect(0);
+    client.batch_execute("CREATE TABLE kept AS SELECT generate_series(1, 1000) n").unwrap();
+    disks.cluster.pause("store2");
+    disks.ballasts.truncate(1);
+    // Too short for its peers to write it off.
+    std::thread::sleep(Duration::from_millis(1600));
+    disks.fill(client);
+    client.batch_execute("DROP TABLE filler").unwrap();
+    assert_eq!(rows(client, "SELECT sum(n) FROM kept"), ["500500"]);
 }
