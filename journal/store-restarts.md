@@ -17,6 +17,17 @@ Nothing about safety changes. The planted bug `recent_pages_trusted` leaves that
 
 The other part was the replay, of up to 1.5 GiB whatever the size. An inventory now starts after a 64th of the files, and at least 128 MiB.
 
+**Measured** with `examples/load --nodes 4 --kill-at 6`, which stops a store for 2 s. Each figure is one run of a release build, read to the second, with everything on four cores of a busy machine.
+The two changes were not timed apart.
+
+| Pages, and writes a second | Ready after, before | Now |
+|---|---|---|
+| 8 million of 16 to 32 bytes; 5,000 | 11 to 12 s | 2 to 3 s |
+| 4 million of 64 to 128 bytes; 30,000 | 5 to 6 s | 4 to 5 s |
+
+The first has more pages than the store of 21 GB, at about its rate, but its files are 430 MB and cached, and its network is the loopback. The second misses some 100,000 pages.
+In the stores' test, 500 missed pages of 4,000 have under 1,000 listed, where all were.
+
 **A wrong measurement.** The first runs took 15 s to read 700 MB, and the earlier inventories tripled the writing. `examples/load` numbered its pages by their low bits, so each had a section
 of its own: [the old trap](store-index.md). It now numbers them as nodes do.
 
