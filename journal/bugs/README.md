@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 431: 402 fixed, 9 refused, 9 left, 11 no bug.
+Of 431: 404 fixed, 9 refused, 7 left, 11 no bug.
 
 ## backups
 
@@ -472,10 +472,10 @@ Of 431: 402 fixed, 9 refused, 9 left, 11 no bug.
 | stop | [On full disks a recovery never ended](full-disks-recovery.md) | fixed |
 | stop | [LOCK TABLE let any commit use up the reserve of full disks](full-disks-reserve.md) | fixed |
 | stop | [Stores that were restarted on full disks never served again](full-stores-could-not-boot.md) | fixed |
-| stop | [Full stores that lack more than their reserves hold can't boot](full-stores-lack-more-than-their-reserves.md) | left |
+| stop | [Full stores that lack more than their reserves hold can't boot](full-stores-lack-more-than-their-reserves.md) | fixed |
 | stop | [A store that had lost nothing could take its disk for an old one](good-disk-passed-for-old.md) | fixed |
 | stop | [With one store full and another dead, commits spent the reserve, and DROP hung](one-full-store-and-one-dead.md) | fixed |
-| stop | [With one store full and another silent, commits spend the reserve](one-full-store-and-one-silent.md) | left |
+| stop | [With one store full and another silent, commits spend the reserve](one-full-store-and-one-silent.md) | fixed |
 | stop | [One request outlasted an audit's patience of 12 s](request-outlasted-twelve-seconds.md) | no bug |
 | stop | [A second process that took itself for a store became a second leader](second-process-as-a-store.md) | fixed |
 | stop | [A name whose first address was silent could never be called](silent-address-hid-the-next.md) | fixed |

@@ -10,8 +10,8 @@ use bytes::Bytes;
 use tidepool_base::storage::Reach;
 use tidepool_base::{Incarnation, Moment};
 
-use super::{Heard, QuorumClient};
 use super::channel::Channel;
+use super::{Heard, QuorumClient};
 use crate::protocol::{self, Call, Outcome, Reply};
 use crate::{Group, Lane, Layout, StoreId};
 
@@ -78,7 +78,8 @@ impl Sounding {
         let (Heard { cluster, progress }, layout) = (&self.heard, self.layout);
         for &(lane, group) in &self.places {
             let progress = progress[lane as usize][usize::from(group.0)];
-            let frame = protocol::encode(&Call { cluster: *cluster, progress, ..Call::default() }, 0);
+            let frame =
+                protocol::encode(&Call { cluster: *cluster, progress, ..Call::default() }, 0);
             let stores = layout.seats().map(|seat| layout.store_at(group, seat));
             self.frames.extend(stores.map(|store| (store, lane, frame.clone())));
         }

@@ -64,7 +64,8 @@ impl QuorumClient {
         }
         for (ticket, request) in requests {
             if let Request::WritePage { urgency: Urgency::Routine, .. } = request
-                && let Some(Operation::WritePage(it)) = self.tasks.get(ticket).map(|it| &it.operation)
+                && let Some(Operation::WritePage(it)) =
+                    self.tasks.get(ticket).map(|it| &it.operation)
                 && let Some(reminder) = it.reminder(seat)
                 && !it.is_nearly_done(layout.quorum())
             {

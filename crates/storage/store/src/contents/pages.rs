@@ -415,7 +415,8 @@ impl Contents for Pages {
                 Comparison::of(index, from, until, &digests, false).list(index, journal, |_| true)
             }
             Question::CompareRecent { from, until, digests } => {
-                let is_recent = |it: &Page| it.pieces.last().is_some_and(|at| at.position() >= level);
+                let is_recent =
+                    |it: &Page| it.pieces.last().is_some_and(|at| at.position() >= level);
                 Comparison::of(index, from, until, &digests, true).list(index, journal, is_recent)
             }
             Question::ListMoving { from } => {

@@ -109,7 +109,7 @@ impl LaneThread {
                 biased;
                 _ = ticks.tick() => {
                     shared.replica.borrow_mut().handle_tick(shared.now());
-                    self.call(&shared, shared.replica.borrow().callees());
+                    self.call(&shared, shared.replica.borrow().sources());
                     self.status.send_replace(shared.status());
                     // If ticks are slow, one is always due. The links must be read all the same.
                     yield_now().await;

@@ -41,7 +41,7 @@ impl MovingIn {
 
 impl Replica {
     /// The stores of other groups that this replica has questions for.
-    pub(super) fn sources(&self) -> impl Iterator<Item = StoreId> {
+    pub(super) fn move_sources(&self) -> impl Iterator<Item = StoreId> {
         let (layout, is_newcomer) = (self.config.layout, self.is_newcomer());
         let groups = self.standing.spread.sources().filter(move |_| is_newcomer);
         groups.flat_map(move |group| layout.seats().map(move |seat| layout.store_at(group, seat)))

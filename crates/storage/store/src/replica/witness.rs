@@ -37,15 +37,17 @@ impl Witnessing {
     }
 
     pub fn records(&self) -> impl Iterator<Item = Record> {
-        self.counts.iter().map(|(store, count)| Record::Progress(COPIES + usize::from(store.0), *count))
+        self.counts
+            .iter()
+            .map(|(store, count)| Record::Progress(COPIES + usize::from(store.0), *count))
     }
 }
 
 impl Replica {
     /// The stores of other groups that this replica calls. An earlier one may not know its address.
-    pub fn callees(&self) -> impl Iterator<Item = StoreId> {
+    pub fn sources(&self) -> impl Iterator<Item = StoreId> {
         let earlier = self.witness_groups().filter(|group| *group < self.group());
-        self.sources().chain(earlier.flat_map(|group| self.stores_of(group)))
+        self.move_sources().chain(earlier.flat_map(|group| self.stores_of(group)))
     }
 
     pub(super) fn report_to_witnesses(&mut self, now: Moment) {

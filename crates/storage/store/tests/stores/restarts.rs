@@ -78,7 +78,11 @@ fn a_store_can_restart_ten_seconds_after_another_fell_silent() {
         cluster.heal();
         cluster.crash(A);
         cluster.run(10_000);
-        if is_wiped { cluster.boot_empty(B) } else { cluster.boot(B) }
+        if is_wiped {
+            cluster.boot_empty(B)
+        } else {
+            cluster.boot(B)
+        }
         assert_eq!(cluster.read(2, 0), "saved");
         assert_eq!(cluster.recover(2, 1), ["saved"]);
     }
