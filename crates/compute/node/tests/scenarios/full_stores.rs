@@ -87,6 +87,7 @@ fn reply_to(frame: &[u8]) -> Bytes {
         spread: Spread::over(Layout::new(1).unwrap()),
         boots: [2, 0, 0],
         is_full,
+        room: None,
         responses: reads.map(|(ticket, _)| (ticket, Response::Page(PageCopy::Absent))).collect(),
     };
     let progress = Default::default();
