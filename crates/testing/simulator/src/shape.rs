@@ -280,6 +280,9 @@ fn ambushes(random: &mut Random, weather: Weather) -> Vec<Ambush> {
     all.extend((weather != Weather::Calm && random.percent(30)).then_some(Ambush::Overtake));
     let odds = [(Ambush::EndInRelock, 4), (Ambush::AskTheDead, 15)].into_iter();
     all.extend(odds.filter(|it| weather == Weather::Stormy && random.percent(it.1)).map(|it| it.0));
+    all.extend((weather != Weather::Calm && random.percent(20)).then_some(Ambush::SlowHandover));
+    let is_laid = weather == Weather::Stormy && random.percent(25);
+    all.extend(is_laid.then_some(Ambush::HandoverToTheDead));
     all
 }
 

@@ -39,6 +39,9 @@ pub enum Ambush {
     EndInRelock,
     /// It asks a coordinator that has just died for an early timestamp, to write on a quiet page.
     AskTheDead,
+    /// See `handover.rs`. The first is gentle.
+    SlowHandover,
+    HandoverToTheDead,
     /// These two are for clients that speak SQL. See `sql/ambush.rs`.
     StrandChain,
     OutstayInSql,
@@ -73,6 +76,8 @@ impl Client {
                 Ambush::Overtake => transaction.client.overtake_in_every_way().await,
                 Ambush::EndInRelock => transaction.end_in_relock().await,
                 Ambush::AskTheDead => transaction.ask_the_dead().await,
+                Ambush::SlowHandover => transaction.hand_over_slowly(false).await,
+                Ambush::HandoverToTheDead => transaction.hand_over_slowly(true).await,
                 Ambush::StrandChain | Ambush::OutstayInSql => unreachable!("it takes SQL"),
             }
         })

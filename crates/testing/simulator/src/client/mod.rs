@@ -4,6 +4,7 @@
 mod ambush;
 mod audit;
 mod chains;
+mod handover;
 mod jobs;
 mod overtake;
 pub mod schema;

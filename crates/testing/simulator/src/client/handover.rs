@@ -1,0 +1,78 @@
+//! An ambush for a hot row that is handed over. Its holder is slow to get a timestamp, since the coordinator
+//! is far away or has just died, and the successor must not get in front.
+
+use std::time::Duration;
+
+use tidepool_base::Change;
+use tidepool_txn::{Premise, Reply, Request};
+
+use super::Client;
+use super::schema::ACCOUNTS;
+use super::transaction::{Stop, Transaction};
+use crate::network::{Place, Route};
+use crate::tasks::TaskId;
+use crate::time::millis;
+
+/// Long enough for another's request to get to the row.
+const HOLD: Duration = millis(60);
+const DELAY: Duration = millis(30);
+
+impl Client {
+    fn add_elsewhere(&self, process: usize, hold: Duration) -> TaskId {
+        let add = async move |transaction: &mut Transaction| {
+            transaction.add_nothing().await?;
+            transaction.snapshot().await?;
+            transaction.client.world.sleep(hold).await;
+            transaction.commit().await
+        };
+        self.accomplice(process, async move |client| _ = client.transact(add).await)
+    }
+}
+
+impl Transaction<'_> {
+    pub(super) async fn hand_over_slowly(&mut self, kills_coordinator: bool) -> Result<(), Stop> {
+        let (world, other) = (self.client.world.clone(), self.client.any_other_node()?);
+        let coordinator = world.with(|world| world.oldest_node());
+        let coordinator =
+            coordinator.filter(|&it| it != self.client.process).ok_or(Stop::GaveUp)?;
+        // Only a holder that has had to wait knows that its row is in demand.
+        self.client.add_elsewhere(other, HOLD);
+        world.sleep(HOLD / 2).await;
+        self.add_nothing().await?;
+        let successor = self.client.add_elsewhere(other, Duration::ZERO);
+        world.sleep(HOLD).await;
+
+        let far = match kills_coordinator {
+            true => world.with(|world| world.staying_nodes()),
+            false => vec![coordinator],
+        };
+        let from = Place::Node(self.client.process);
+        let set_delay = |delay| {
+            for to in far.iter().copied().map(Place::Node).filter(|&to| to != from) {
+                world.with(|world| world.network.set_extra_delay(Route { from, to }, delay));
+            }
+        };
+        set_delay(DELAY);
+        if kills_coordinator {
+            world.with(|world| world.crash_node(coordinator));
+        }
+        let outcome = self.commit().await;
+        set_delay(Duration::ZERO);
+        if outcome.is_ok() {
+            world.join(&[successor]).await;
+        }
+        outcome
+    }
+
+    async fn add_nothing(&mut self) -> Result<(), Stop> {
+        self.patient = true;
+        let (row, increment) = (self.client.workload.key(ACCOUNTS, &[0]), self.increment(0));
+        let change = Change::Edit(increment.edits.clone());
+        let reserve = Request::Reserve { row: row.clone(), increment, is_exclusive: true };
+        if self.ask(reserve).await? != Reply::Reserved {
+            return Err(Stop::GaveUp);
+        }
+        self.write(row, change, Premise::Held);
+        Ok(())
+    }
+}
