@@ -589,6 +589,7 @@ impl LockTable {
         for &(transaction, _) in writers.iter().filter(|(_, is_brief)| asks_all || !is_brief) {
             outbox.send(transaction.node, Message::Probe(Probe { transaction, page, sight }));
         }
+        writers.iter().for_each(|&(transaction, _)| outbox.hasten(transaction));
         writers.into_iter().map(|(transaction, _)| transaction).collect()
     }
 

@@ -112,7 +112,7 @@ pub enum Action {
         key: Key,
         timestamp: Timestamp,
         change: Change,
-        /// The lock that it ends keeps only readers waiting.
+        /// No one is known to wait for the lock that it ends. If someone comes to, the owner says so.
         #[serde(skip)]
         may_linger: bool,
     },
@@ -589,6 +589,11 @@ pub enum Message {
     },
     Revoked {
         page: PageId,
+    },
+
+    /// Someone waits here for your transaction, so its installs must not linger.
+    Awaited {
+        transaction: u64,
     },
 }
 

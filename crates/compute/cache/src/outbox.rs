@@ -13,6 +13,7 @@ pub enum Event {
     Answer { from: Incarnation, answer: Answer },
     Probe(Probe),
     Verdict(Verdict),
+    Awaited { owner: Incarnation, transaction: u64 },
 }
 
 pub struct Outbox {
@@ -65,6 +66,13 @@ impl Outbox {
             self.own.push_back(message);
         } else {
             self.messages.push((to, message));
+        }
+    }
+
+    /// For the holder of a lock that someone has begun to wait for.
+    pub(crate) fn hasten(&mut self, holder: TransactionId) {
+        if holder.node != self.me {
+            self.send(holder.node, Message::Awaited { transaction: holder.number });
         }
     }
 

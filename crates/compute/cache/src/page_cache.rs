@@ -84,6 +84,9 @@ impl PageCache {
             Message::Answer(answer) => self.handle_answer(from, answer),
             Message::Probe(probe) => self.site.outbox.events.push_back(Event::Probe(probe)),
             Message::Verdict(verdict) => self.site.outbox.events.push_back(Event::Verdict(verdict)),
+            Message::Awaited { transaction } => {
+                self.site.outbox.events.push_back(Event::Awaited { owner: from, transaction })
+            }
             Message::Hint { tree, level, link } => self.router.routes.learn(tree, level, &link),
             Message::SplitAhead { page, links, end } => {
                 self.router.routes.ahead.learn(page, links, end, self.site.now)

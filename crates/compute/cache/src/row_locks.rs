@@ -36,6 +36,9 @@ pub struct Holder {
     pub is_sweep: bool,
     pub reservation: Option<Terms>,
     pub turn: Turn,
+    /// Whether it has been told that the row is in demand, and so will install it at once.
+    #[serde(skip)]
+    pub is_hastened: bool,
 }
 
 /// Whom a reservation keeps waiting, besides ordinary lockers.
@@ -66,6 +69,7 @@ impl Holder {
             is_sweep: false,
             reservation: None,
             turn: Turn::Exclusive,
+            is_hastened: false,
         }
     }
 
@@ -229,6 +233,7 @@ impl RowLocks {
                 }
             }
         }
+        holder.is_hastened = !want.is_claim && !matches!(outcome, Outcome::Granted(_));
         self.holders.push(holder);
         Some(outcome)
     }
@@ -356,6 +361,12 @@ impl RowLocks {
                     self.waiters.insert(index, waiter);
                     index += 1;
                 }
+            }
+        }
+        if !self.waiters.is_empty() {
+            for holder in self.holders.iter_mut().filter(|it| it.mode.writes() && !it.is_hastened) {
+                holder.is_hastened = true;
+                outbox.hasten(holder.transaction);
             }
         }
     }

@@ -18,6 +18,7 @@ mod stamps;
 mod standing;
 mod supervisor;
 mod table_locks;
+mod traffic;
 mod transactions;
 mod transport;
 mod wal;

@@ -19,6 +19,7 @@ use crate::patience::Patience;
 use crate::stamps::{DrawingCredit, Stamps};
 use crate::standing::{Departure, EVICTED, LEAVING, NO_LEASE, NO_LOG, Standing};
 use crate::table_locks::TableLocks;
+use crate::traffic::Traffic;
 use crate::transport::channel::Channels;
 use crate::transport::message::Message;
 use crate::wal::Log;
@@ -60,6 +61,7 @@ pub struct Services {
     pub metrics: Metrics,
     pub patience: Patience,
     pub crowds: Crowds,
+    pub traffic: Traffic,
 }
 
 impl Services {
@@ -73,6 +75,7 @@ impl Services {
             cache: PageCache::new(config.cache.clone(), me, pushdown, now),
             config,
             crowds: Crowds::default(),
+            traffic: Traffic::default(),
             patience: Patience::default(),
             me,
             now,

@@ -34,8 +34,7 @@ pub struct LiveShard {
     coordinator: Option<Coordinator>,
     /// Messages that are read, and are about to be handled together.
     inbox: Vec<(Incarnation, Epoch, Message)>,
-    /// When it was, and how many commits there had been by then.
-    last_tick: (Moment, u64),
+    last_tick: Moment,
     trees_made: u64,
 }
 
@@ -53,7 +52,7 @@ impl LiveShard {
             reporter: Reporter::default(),
             coordinator: None,
             inbox: Vec::new(),
-            last_tick: (now, 0),
+            last_tick: now,
             trees_made: 0,
         }
     }
@@ -133,6 +132,7 @@ impl LiveShard {
             Message::Victim { transaction, ticket } => {
                 transactions.with(transaction, |it| it.handle_victim(shard, ticket))
             }
+            Message::Prompt => {}
             Message::AwaitStamp { transaction, successor } => {
                 let successor = TransactionId { node: from, number: successor };
                 handle_await_stamp(shard, transactions.get_mut(transaction), transaction, successor)
@@ -290,11 +290,9 @@ impl LiveShard {
             return;
         }
         shard.advance(now);
-        let (then, commits_then) =
-            std::mem::replace(&mut self.last_tick, (now, shard.metrics.commits));
-        // At three operations a commit, every peer then gets one in about every tick.
-        let operations = 3 * (shard.metrics.commits - commits_then) as usize;
-        shard.outbox.channels.is_busy = operations >= shard.standing.view.shard_count().max(12);
+        let then = std::mem::replace(&mut self.last_tick, now);
+        shard.traffic.note_tick(&shard.metrics, shard.standing.view.shard_count());
+        shard.outbox.channels.is_busy = shard.traffic.is_busy;
         self.transactions.review(shard);
         if let Some(coordinator) = &mut self.coordinator {
             coordinator.handle_tick(shard);
@@ -412,6 +410,9 @@ impl LiveShard {
                     Event::Answer { from, answer } => transactions
                         .with(answer.transaction, |it| it.handle_answer(shard, from, answer)),
                     Event::Probe(probe) => transactions.handle_probe(shard, probe),
+                    Event::Awaited { owner, transaction } => {
+                        transactions.with(transaction, |it| it.handle_awaited(shard, owner))
+                    }
                     Event::Verdict(verdict) => {
                         transactions.with(verdict.follower, |it| it.handle_verdict(shard, verdict))
                     }

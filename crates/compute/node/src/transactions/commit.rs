@@ -394,7 +394,7 @@ impl Transaction {
                     key,
                     timestamp,
                     change,
-                    may_linger: !(is_awaited && matches!(claim, Premise::Held)),
+                    may_linger: !(is_awaited && matches!(claim, Premise::Held) || self.awaited_at.contains(&location.node)),
                 },
             };
             writes.by_ref().take(rows - 1).for_each(drop);
@@ -408,6 +408,18 @@ impl Transaction {
         }
         if count == 0 {
             self.handle_installed(shard);
+        }
+    }
+
+    /// An install that no one waits for rides on a later frame. So a waiter that comes before the commit is
+    /// durable loses nothing by that, and one that comes after loses a round trip at most.
+    pub fn handle_awaited(&mut self, shard: &mut Services, owner: Incarnation) {
+        if self.awaited_at.contains(&owner) {
+            return;
+        }
+        self.awaited_at.push(owner);
+        if matches!(&self.work, Work::Committing(it) if it.stage == Stage::Installing) {
+            shard.send(owner, Message::Prompt);
         }
     }
 

@@ -91,6 +91,8 @@ pub struct Transaction {
     pub held: FxHashMap<RowKey, Held>,
     /// Its reservations that others are likely to be waiting for.
     pub in_demand: Vec<(RowKey, Location)>,
+    /// The owners at which someone has waited for one of its locks.
+    pub awaited_at: SmallVec<[Incarnation; 2]>,
     pub handover: handover::Handover,
     pub chains: following::Chains,
     pub parting: parting::Parting,
@@ -128,6 +130,7 @@ impl Transaction {
             is_queued: false,
             held: FxHashMap::default(),
             in_demand: Vec::new(),
+            awaited_at: SmallVec::new(),
             handover: Default::default(),
             chains: Default::default(),
             parting: Default::default(),

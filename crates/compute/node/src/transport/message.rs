@@ -88,6 +88,8 @@ pub enum Message {
         transaction: u64,
         predecessor: u64,
     },
+    /// Says nothing, but goes at once, and so takes along the installs that were waiting for a frame.
+    Prompt,
 }
 
 impl Message {
@@ -111,7 +113,7 @@ impl Message {
                 !matches!(operation.action, Action::Scan { is_bulk: true, .. })
             }
             Message::Cache(message) => message.urgency() == Urgency::Whenever,
-            Message::WantStamps { .. } | Message::Sequence(_) | Message::AwaitStamp { .. } => true,
+            Message::WantStamps { .. } | Message::Sequence(_) | Message::AwaitStamp { .. } | Message::Prompt => true,
             _ => false,
         }
     }

@@ -1,0 +1,55 @@
+//! How busy a shard has been lately, which decides what is worth a frame or an append of its own.
+
+use crate::metrics::Metrics;
+
+/// How much of the averages each tick makes up.
+const WEIGHT: f32 = 0.25;
+/// Among a few shards, it takes this many operations in a tick for a frame to be worth saving.
+const LEAST_BUSY_OPERATIONS: usize = 12;
+/// With fewer shards, one log would save few appends.
+const LEAST_SHARDS_TO_SHARE_A_LOG: usize = 4;
+/// With more commits than this in a tick, those of one shard share their appends anyway.
+const MOST_THIN_COMMITS: f32 = 12.0;
+/// What the sequencer takes in a tick, from all shards: about a fifth of its thread.
+const MOST_SHARED_COMMITS: f32 = 300.0;
+
+#[derive(Default)]
+pub struct Traffic {
+    operations: Average,
+    commits: Average,
+    /// Whether every peer can expect a frame within a tick.
+    pub is_busy: bool,
+    is_thin: bool,
+    /// As the last round found. It may be the sequencer's.
+    pub some_log_is_long: bool,
+}
+
+/// What a counter gains in a tick.
+#[derive(Default)]
+struct Average {
+    last: u64,
+    value: f32,
+}
+
+impl Average {
+    fn update(&mut self, counter: u64) -> f32 {
+        let gain = counter - std::mem::replace(&mut self.last, counter);
+        self.value += (gain as f32 - self.value) * WEIGHT;
+        self.value
+    }
+}
+
+impl Traffic {
+    pub fn note_tick(&mut self, metrics: &Metrics, shards: usize) {
+        let operations = self.operations.update(metrics.remote_operations);
+        let commits = self.commits.update(metrics.commits);
+        self.is_busy = operations >= shards.max(LEAST_BUSY_OPERATIONS) as f32;
+        self.is_thin = shards >= LEAST_SHARDS_TO_SHARE_A_LOG
+            && commits <= MOST_THIN_COMMITS.min(MOST_SHARED_COMMITS / shards as f32);
+    }
+
+    /// Whether its commits would each make an append of their own, which the sequencer's log spares them.
+    pub fn favours_sharing_a_log(&self) -> bool {
+        self.is_busy && self.is_thin && !self.some_log_is_long
+    }
+}
