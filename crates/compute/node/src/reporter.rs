@@ -29,6 +29,7 @@ impl Reporter {
         round: &Round,
     ) {
         shard.cache.set_horizon(round.watermark, round.horizon.clone(), round.is_hurried);
+        shard.traffic.some_log_is_long = round.is_hurried;
         let saved_through = shard.progress.saved_through.max(round.saved_through);
         shard.progress.watermark = shard.progress.watermark.max(round.watermark);
         shard.progress.saved_through = saved_through;

@@ -17,3 +17,9 @@ fn a_merge_meets_a_split() {
 fn a_handover_meets_an_eviction() {
     assert_reached("handover_meets_eviction", |seed| Shape::draw(seed, None));
 }
+
+#[test]
+fn a_shared_log_meets_a_replay() {
+    assert_reached("thin_commit_shares_log", |seed| Shape::draw(seed, None));
+    assert_reached("replay_leaves_record_to_its_node", |seed| Shape::draw(seed, None));
+}

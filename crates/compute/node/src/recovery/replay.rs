@@ -7,13 +7,14 @@
 //!
 //! Most of a survivor's own writes are skipped all the same. It remembers where each was installed,
 //! and if that node is still a member, it vouches for the write or says that its page has left.
+//! That goes for the records that it forwarded too, so it replays those from copies of its own.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use tidepool_base::storage::{LogIndex, StorageCommand};
-use tidepool_base::{Incarnation, Timestamp, TransactionId, planted};
+use tidepool_base::{Incarnation, Timestamp, TransactionId, mark, planted};
 use tidepool_cache::{Action, Custody, REPLAY_NUMBER, Ticket};
 
 use crate::services::Services;
@@ -139,9 +140,9 @@ impl Replay {
             && self.begun.insert(shard.me)
             && !planted!(survivors_do_not_replay)
         {
-            self.entries.extend(shard.log.entries().cloned());
+            self.entries.extend(shard.log.entries().chain(shard.log.forwarded()).cloned());
         }
-        let own_entries = shard.log.entries().len();
+        let own_entries = shard.log.entries().len() + shard.log.forwarded().len();
         if self.reading.is_none()
             && self.entries.len() < own_entries + READ_AHEAD_ENTRIES
             && let Some((log, from)) = self.unread.pop_front()
@@ -170,7 +171,12 @@ impl Replay {
             {
                 self.found.push(commit);
             }
-            let owner = self.owners.next().filter(|_| !shard.log.strays.contains(&write.timestamp));
+            let owner = self.owners.next().filter(|&owner| owner != Incarnation::default());
+            if owner.is_none() && is_left_to_its_node(shard, &write) {
+                mark!(replay_leaves_record_to_its_node);
+                continue;
+            }
+            let owner = owner.filter(|_| !shard.log.strays.contains(&write.timestamp));
             let is_safe = owner.is_some_and(|owner| self.is_in_custody(&write, owner));
             if write.timestamp > shard.progress.saved_through && !is_safe {
                 self.installs_in_flight += 1;
@@ -192,6 +198,14 @@ impl Replay {
             shard.broadcast(|| Message::Replayed);
         }
     }
+}
+
+/// For a write that may have been forwarded. Its node has had a copy since before the watermark passed it.
+/// One that is leaving may be gone before it has replayed anything, but any other goes only with the era.
+fn is_left_to_its_node(shard: &Services, write: &LoggedWrite) -> bool {
+    let member = shard.standing.view.member_with(write.transaction.node);
+    (write.timestamp <= shard.progress.watermark || planted!(unheard_record_left_to_its_node))
+        && member.is_some_and(|member| !member.leaving)
 }
 
 /// A log's reader depends only on its own name. Members may differ on which logs are retired.

@@ -8,7 +8,7 @@
 //! validates, and the first two usually overlap (`stamping.rs`).
 
 use tidepool_base::{
-    Change, Epoch, Incarnation, KeyRange, Moment, Timestamp, TransactionId, TreeId, planted,
+    Change, Epoch, Incarnation, KeyRange, Moment, Timestamp, TransactionId, TreeId, mark, planted,
 };
 use tidepool_cache::{Action, Location, Locks, Outcome, Probe, Sight, Ticket};
 use tidepool_protocol::{
@@ -95,6 +95,11 @@ impl Committing {
         }
     }
 
+    /// Where each write is locked.
+    pub fn owners(&self) -> impl Iterator<Item = Incarnation> {
+        self.places.iter().flat_map(|place| std::iter::repeat_n(place.location.node, place.rows))
+    }
+
     /// Only a commit that is being logged outlives its era.
     pub fn is_from_before(&self, era: Epoch) -> bool {
         self.stage == Stage::Logging && self.timestamp.epoch() < era
@@ -167,7 +172,10 @@ impl Transaction {
             write.change == Change::Delete && !matches!(write.claim, Premise::Held | Premise::Mark)
         };
         let has_claims = !items.is_empty() && !commit.writes.is_empty();
+        // One that has waited for its client saves little by a round trip less, and much by sharing an append.
+        let shares_log = !self.held.is_empty() && self.may_share_log(shard, &commit.writes);
         if has_claims
+            && !shares_log
             && is_brief
             && !commit.may_pass_on
             && (!commit.writes.iter().any(claims_deletion) || planted!(early_deletion))
@@ -211,6 +219,8 @@ impl Transaction {
             places.push(Place { location, rows });
             rest = &rest[rows..];
         }
+        let shares_log =
+            self.early.is_none() && reads.is_none() && self.may_share_log(shard, &writes);
         let committing = Committing {
             stage: Stage::Following,
             sequencer: shard.me,
@@ -229,7 +239,8 @@ impl Transaction {
         };
         self.work = Work::Committing(committing);
         let is_serving = shard.standing.is_open() && shard.now < shard.standing.lease_until;
-        if may_pass_on && is_serving && !self.chains.is_doomed() {
+        if (may_pass_on || shares_log) && is_serving && !self.chains.is_doomed() {
+            mark!(thin_commit_shares_log, shares_log);
             return self.forward(shard);
         }
         self.continue_following(shard);
@@ -339,9 +350,7 @@ impl Transaction {
         let committing = self.committing();
         committing.stage = Stage::Logging;
         shard.metrics.stamping += shard.now - std::mem::replace(&mut committing.since, shard.now);
-        let owners = |place: &Place| std::iter::repeat_n(place.location.node, place.rows);
-        let owners = committing.places.iter().flat_map(owners);
-        shard.log.add(committing.timestamp, id, &committing.writes, owners);
+        shard.log.add(committing.timestamp, id, &committing.writes, committing.owners());
         // It can now fail only with its node, which escrow allows for. Nothing that it wrote can
         // be read before the install.
         for (RowKey { tree, key }, location) in self.in_demand.drain(..) {
@@ -394,7 +403,8 @@ impl Transaction {
                     key,
                     timestamp,
                     change,
-                    may_linger: !(is_awaited && matches!(claim, Premise::Held) || self.awaited_at.contains(&location.node)),
+                    may_linger: !(is_awaited && matches!(claim, Premise::Held)
+                        || self.awaited_at.contains(&location.node)),
                 },
             };
             writes.by_ref().take(rows - 1).for_each(drop);

@@ -4,6 +4,10 @@
 //! claim the rows -> forward the record -> (stamp, append) -> acknowledge, and install
 //! ```
 //!
+//! A commit in a chain must go that way. Any other small one does while its shard would make nearly an append
+//! for each (`traffic.rs`): the frames that would fetch a timestamp then carry the record and its
+//! acknowledgment, and the commits of all shards share their appends.
+//!
 //! Sending the record is the line after which it may commit. If the sequencer declines it, the commit
 //! goes on in this node's own log. If an eviction comes first, the answer may be lost, but the record
 //! is then in a sealed or drained log or in none. Whoever replays that log says so before anyone opens.
@@ -11,14 +15,29 @@
 
 use tidepool_base::{Incarnation, Timestamp, planted};
 use tidepool_cache::Ticket;
+use tidepool_protocol::Write;
 
 use crate::services::Services;
 use crate::transactions::commit::Stage;
 use crate::transactions::{Transaction, Work};
 use crate::transport::message::{Item, Message};
-use crate::wal::EncodedWrites;
+use crate::wal::{EncodedWrites, record_bytes};
+
+/// A larger record is worth an append of its own.
+const MOST_SHARED_RECORD_BYTES: usize = 4 << 10;
 
 impl Transaction {
+    /// For a commit in no chain. One that holds a row in demand needs its timestamp at once, to pass that on.
+    pub fn may_share_log(&self, shard: &Services, writes: &[Write]) -> bool {
+        shard.traffic.favours_sharing_a_log()
+            && !shard.log.stores_are_full
+            && self.closed.is_empty()
+            && self.in_demand.is_empty()
+            && !self.chains.is_in_demand()
+            && !self.chains.is_following()
+            && (1..=MOST_SHARED_RECORD_BYTES).contains(&writes.iter().map(record_bytes).sum())
+    }
+
     pub fn is_forwarded(&self) -> bool {
         matches!(&self.work, Work::Committing(it) if it.stage == Stage::Forwarded)
     }
@@ -55,8 +74,11 @@ impl Transaction {
             assert!(!has_failed, "{} followed a failed offer", self.id);
             shard.metrics.forwarded_commits += 1;
             shard.patience.note_commit(shard.now - self.committing().since);
-            let committing = self.committing();
+            let (id, committing) = (self.id, self.committing());
             (committing.stage, committing.timestamp) = (Stage::Logging, timestamp);
+            if !planted!(forwarder_keeps_no_copy) {
+                shard.log.keep_forwarded(timestamp, id, &committing.writes, committing.owners());
+            }
             self.finish_logging(shard);
         }
     }

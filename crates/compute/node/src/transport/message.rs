@@ -113,7 +113,10 @@ impl Message {
                 !matches!(operation.action, Action::Scan { is_bulk: true, .. })
             }
             Message::Cache(message) => message.urgency() == Urgency::Whenever,
-            Message::WantStamps { .. } | Message::Sequence(_) | Message::AwaitStamp { .. } | Message::Prompt => true,
+            Message::WantStamps { .. }
+            | Message::Sequence(_)
+            | Message::AwaitStamp { .. }
+            | Message::Prompt => true,
             _ => false,
         }
     }

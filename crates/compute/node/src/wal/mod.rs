@@ -5,7 +5,7 @@
 //! record = timestamp transaction count (tree key change){count}
 //! ```
 //!
-//! The coordinator's log also has the records of other nodes' chained commits.
+//! The coordinator's log also has the records that other nodes have forwarded.
 
 pub(crate) mod archive;
 
@@ -86,6 +86,11 @@ fn encode(value: &impl Serialize, bytes: &mut Vec<u8>) {
     postcard::to_io(value, bytes).expect("writing to memory can't fail");
 }
 
+fn encode_record(at: Timestamp, by: TransactionId, writes: &[Write], bytes: &mut Vec<u8>) {
+    encode(&(at, by, writes.len()), bytes);
+    writes.iter().for_each(|write| encode(&(&write.row, &write.change), bytes));
+}
+
 #[derive(Default)]
 pub struct Log {
     batch: Vec<u8>,
@@ -95,6 +100,8 @@ pub struct Log {
     batch_bulk_bytes: usize,
     /// From `trimmed` on.
     entries: VecDeque<Entry>,
+    /// Copies of this node's records that are durable in the sequencer's log, one to an entry.
+    forwarded: VecDeque<Entry>,
     /// Commits with a write that was not installed where it was locked.
     pub strays: BTreeSet<Timestamp>,
     trimmed: LogIndex,
@@ -120,8 +127,7 @@ impl Log {
     ) {
         let (start, most_bytes) = (self.batch.len(), writes.iter().map(record_bytes).sum());
         self.batch.reserve(most_bytes);
-        encode(&(timestamp, transaction, writes.len()), &mut self.batch);
-        writes.iter().for_each(|write| encode(&(&write.row, &write.change), &mut self.batch));
+        encode_record(timestamp, transaction, writes, &mut self.batch);
         if most_bytes > BULK_RECORD_BYTES {
             self.batch_bulk_bytes += self.batch.len() - start;
             self.bulk_bytes += self.batch.len() - start;
@@ -143,6 +149,24 @@ impl Log {
         self.batch_owners.extend(std::iter::repeat_n(Incarnation::default(), writes.count));
         self.batch_transactions.push(Appended::Forwarded(transaction, timestamp));
         self.batch_newest = self.batch_newest.max(timestamp);
+    }
+
+    /// Only this node knows where those writes are installed, so a replay leaves them to it.
+    pub fn keep_forwarded(
+        &mut self,
+        timestamp: Timestamp,
+        transaction: TransactionId,
+        writes: &[Write],
+        owners: impl Iterator<Item = Incarnation>,
+    ) {
+        let mut bytes = Vec::with_capacity(writes.iter().map(record_bytes).sum());
+        encode_record(timestamp, transaction, writes, &mut bytes);
+        let (bytes, owners) = (bytes.into(), owners.collect());
+        self.forwarded.push_back(Entry { newest: timestamp, bytes, bulk_bytes: 0, owners });
+    }
+
+    pub fn forwarded(&self) -> impl ExactSizeIterator<Item = &Entry> {
+        self.forwarded.iter()
     }
 
     /// Keeps a verdict until all that has been added is durable. Returns false if it is already.
@@ -248,6 +272,7 @@ impl Log {
 
     /// Drops the entries whose commits are all in the stored pages.
     pub fn trim(&mut self, now: Moment, saved_through: Timestamp) -> Option<StorageCommand> {
+        while self.forwarded.pop_front_if(|entry| entry.newest <= saved_through).is_some() {}
         let before = self.trimmed;
         while self.trimmed < self.durable_end()
             && let Some(entry) = self.entries.pop_front_if(|entry| entry.newest <= saved_through)
