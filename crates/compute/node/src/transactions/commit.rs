@@ -429,6 +429,7 @@ impl Transaction {
         }
         self.awaited_at.push(owner);
         if matches!(&self.work, Work::Committing(it) if it.stage == Stage::Installing) {
+            mark!(lingering_install_is_awaited);
             shard.send(owner, Message::Prompt);
         }
     }
