@@ -430,7 +430,7 @@ impl Transactions {
     pub fn successions(&self) -> impl Iterator<Item = Wait> {
         self.iter().filter(|it| matches!(it.work, Work::Parked(_))).filter_map(|it| {
             let blocker = it.handover.predecessor?;
-            Some(Wait { waiter: it.id, ticket: Ticket::NONE, blocker, age: u32::MAX })
+            Some(Wait { waiter: it.id, ticket: Ticket::NONE, blocker, age: u32::MAX, behind: None })
         })
     }
 
