@@ -17,6 +17,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 
 - [Taking the timestamp beside the claims](early-timestamps.md)
 - [Passing on a hot row before the log is synced](unlock-when-stamped.md)
+- [Handing a hot row over when COMMIT arrives](handing-over-at-commit.md)
 - [Passing on a hot row before its writer commits](passing-hot-rows-on.md)
 - [Rehearsing a transaction, so that any spelling can join a chain](rehearsals.md)
 - [Chains under overload](overloaded-chains.md)
@@ -82,6 +83,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [One benchmark runner](one-benchmark-runner.md), and [the figures of the first release](figures-of-the-first-release.md)
 - [What the protocol and the session cost](protocol-cost.md)
 - [Links between processes](links.md)
+- [Fewer frames for a transfer that is sent a statement at a time](fewer-frames.md)
 - [A relay for small frames](relay.md)
 - [When a thread rests and relays](crowded-threads.md)
 - [Event loops rest while CPU is short](resting-event-loops.md)

@@ -78,7 +78,9 @@ fn a_commit_shares_the_log_of_the_sequencer_only_while_its_shard_is_busy() {
 
 #[test]
 fn a_shared_record_is_replayed_once_whoever_dies() {
-    for (dead, replayed) in [(&[1][..], 0), (&[3], 0), (&[OWNER], 1), (&[1, OWNER], 1), (&[BUSY, OWNER], 1)] {
+    for (dead, replayed) in
+        [(&[1][..], 0), (&[3], 0), (&[OWNER], 1), (&[1, OWNER], 1), (&[BUSY, OWNER], 1)]
+    {
         let mut cluster = start();
         cluster.least_urgency = tidepool_base::storage::Urgency::Awaited;
         let writer = open_with_row(&mut cluster);
