@@ -31,17 +31,30 @@ pub async fn table_locks_of_changes(
         |row: Option<&Row>| row.map(|it| stored::decode(it)).transpose().map(Option::flatten);
     let mut table_locks = BTreeSet::new();
     for (row, change) in changes.iter().filter(|(row, _)| row.tree == OBJECTS) {
-        let ([_, id], kind) = row.key.as_chunks() else { continue };
-        let id = ObjectId(u32::from_be_bytes(*id));
-        let disturbs = kind.is_empty() && {
-            let old = decode(errand.read(row.clone(), None).await?.as_ref())?;
-            let new = decode(if let Change::Put(new) = change { Some(new) } else { None })?;
-            old.is_some_and(|old| !new.is_some_and(|new| admits_readers(&old, &new)))
-        };
+        let ([database, id], kind) = row.key.as_chunks() else { continue };
+        let [database, id] = [database, id].map(|it| ObjectId(u32::from_be_bytes(*it)));
+        let read =
+            async |id| decode(errand.read(stored::row_key(database, id), None).await?.as_ref());
+        let old = if kind.is_empty() { read(id).await? } else { None };
+        let new = decode(if let Change::Put(new) = change { Some(new) } else { None })?;
+        let disturbs = old
+            .as_ref()
+            .is_some_and(|old| !new.as_ref().is_some_and(|new| admits_readers(old, new)));
         // No one is inside the latter, but closing it raises the schema version.
         table_locks.insert(if disturbs { id.table_lock() } else { id.definition_lock() });
+        // A reader of the parent must not come to miss a partition.
+        let mut above = parent_of(&old).filter(|&parent| parent_of(&new) != Some(parent));
+        while let Some(parent) = above {
+            table_locks.insert(parent.table_lock());
+            above = parent_of(&read(parent).await?);
+        }
     }
     Ok(table_locks.into_iter().collect())
+}
+
+fn parent_of(object: &Option<Object>) -> Option<ObjectId> {
+    let Some(Object::Table(table)) = object else { return None };
+    table.partition.as_ref().map(|partition| partition.parent)
 }
 
 /// Whether a query that was planned for `old` may go on.

@@ -153,6 +153,15 @@ impl CatalogSession {
         Ok(())
     }
 
+    /// Whether the transaction has closed any table of a partition's family, as the others see that.
+    pub fn has_closed_relative(&self, transaction: &Transaction, partition: ObjectId) -> bool {
+        let committed = self.cache.last_seen();
+        committed.ancestors_of(partition).last().is_some_and(|root| {
+            let mut family = committed.descendants_of(root.id).into_iter().chain([root]);
+            family.any(|it| transaction.has_closed(it.id.table_lock()))
+        })
+    }
+
     /// Whether no other transaction can be using the object.
     pub fn has_to_itself(&self, transaction: &Transaction, object: ObjectId) -> bool {
         self.is_own(object) || transaction.has_closed(object.table_lock())

@@ -65,8 +65,15 @@ impl CatalogSession {
     }
 
     /// Enters a partition that a plan is about to read, and fails unless the plan still fits it.
-    pub async fn enter_partition(&self, transaction: &Transaction, planned: &Table) -> Result<()> {
-        let catalog = self.enter(transaction, &[planned.id.table_lock()]).await?;
+    pub async fn enter_partition(
+        &self,
+        transaction: &Transaction,
+        planned: &Table,
+        writes: bool,
+    ) -> Result<()> {
+        // In this order, a writer that waits holds nothing of the partition.
+        let locks = [planned.id.writers_lock(), planned.id.table_lock()];
+        let catalog = self.enter(transaction, &locks[usize::from(!writes)..]).await?;
         let fits = |now: &Table| {
             // One that is going beside its users stays whole until all who may have planned for it have left.
             let is_kept = |it: &Index| {

@@ -51,8 +51,7 @@ impl Link {
         child: ObjectId,
         key: ObjectId,
     ) -> Result<Option<Link>> {
-        let catalog =
-            session.enter(transaction, &[child.writers_lock(), child.table_lock()]).await?;
+        let catalog = session.enter(transaction, &[child.table_lock()]).await?;
         let Some(child) = catalog.table(child).cloned() else { return Ok(None) };
         let Some(position) = child.foreign_keys.iter().position(|each| each.id == key) else {
             return Ok(None);

@@ -146,14 +146,11 @@ impl Ddl<'_> {
             statement.concurrent && cascades(statement.behavior()),
             "DROP INDEX CONCURRENTLY with CASCADE",
         )?;
+        if kind == ast::ObjectType::ObjectTable {
+            self.close_dropped_partitions(&statement.objects).await?;
+        }
         let mut parts = Vec::new();
         for name in statement.objects.iter().filter_map(|name| name.node.as_ref()) {
-            if kind == ast::ObjectType::ObjectTable
-                && let Ok(found) = self.find(kind, name)
-                && self.require_dropper(found).is_ok()
-            {
-                self.outwait_users_of_partition(found.id).await?;
-            }
             let part = match kind {
                 ast::ObjectType::ObjectTrigger => self.close_trigger(&name_parts(name)).await,
                 ast::ObjectType::ObjectPolicy => self.close_policy(&name_parts(name)).await,

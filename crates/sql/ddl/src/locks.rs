@@ -2,6 +2,8 @@
 //!
 //! `docs/schema-changes.md` has the same as a table.
 
+use std::collections::BTreeSet;
+
 use tidepool_catalog::{Excluded, ObjectId, Privileges};
 use tidepool_query::ast::AlterTableType::*;
 use tidepool_query::{NodeEnum, ast};
@@ -53,14 +55,39 @@ impl Ddl<'_> {
     /// each sees the same rows throughout, but need not keep out of the other partitions.
     pub async fn outwait_users_of_partition(&self, id: ObjectId) -> Result<()> {
         let catalog = self.catalog();
+        // Those users may be waiting for a partition that this transaction has closed already.
+        if catalog.ancestors_of(id).next().is_none()
+            || self.session.has_closed_relative(&self.transaction, id)
+        {
+            return Ok(());
+        }
         for parent in catalog
             .ancestors_of(id)
             .filter(|it| !self.session.has_to_itself(&self.transaction, it.id))
         {
             self.session.outwait(&self.transaction, parent.id.table_lock()).await?;
         }
-        if catalog.ancestors_of(id).next().is_some() {
-            self.session.outwait_long_users(&self.transaction, id).await?;
+        self.session.outwait_long_users(&self.transaction, id).await
+    }
+
+    /// For DROP TABLE. Closes the partitions among `names` in the order in which queries enter them.
+    pub async fn close_dropped_partitions(&self, names: &[ast::Node]) -> Result<()> {
+        let found = names
+            .iter()
+            .filter_map(|it| self.find(ast::ObjectType::ObjectTable, it.node.as_ref()?).ok());
+        let allowed = found.filter(|&found| self.require_dropper(found).is_ok());
+        let (catalog, all) = (self.catalog(), BTreeSet::from_iter(allowed.map(|found| found.id)));
+        // One that goes with its parent is closed after that.
+        let leaves_parent = |id: &ObjectId| {
+            catalog.ancestors_of(*id).next().is_some()
+                && catalog.ancestors_of(*id).all(|it| !all.contains(&it.id))
+        };
+        let partitions = Vec::from_iter(all.iter().copied().filter(leaves_parent));
+        for &id in &partitions {
+            self.outwait_users_of_partition(id).await?;
+        }
+        for &id in &partitions {
+            self.session.close(&self.transaction, id).await?;
         }
         Ok(())
     }

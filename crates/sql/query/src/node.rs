@@ -191,6 +191,7 @@ pub struct PartitionScan {
     pub of: TableSlots,
     /// The partition that each input reads, in ascending order.
     pub leaves: Vec<ObjectId>,
+    pub is_target: bool,
     pub tests: Vec<KeyTest>,
     /// What every input is sorted by, if they are to be merged.
     pub order: Vec<SortKey>,
@@ -201,6 +202,8 @@ pub struct Scan {
     pub of: TableSlots,
     /// Policies hide some of its rows, which the planner must then not look at either.
     pub is_guarded: bool,
+    /// The statement changes the rows that this finds.
+    pub is_target: bool,
     pub alias: Text,
     /// One for each of the table's indexes.
     pub indexes: Rc<[IndexShape]>,

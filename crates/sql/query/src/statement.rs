@@ -134,7 +134,7 @@ impl Plan {
         program.for_each(&mut |node| has_scan |= matches!(node.kind, Kind::Scan(_)));
         let bound = has_scan.then(|| copy_of(&program));
         plan::improve(&mut program, Evidence::default())?;
-        needs.table_locks.extend(plan::partitions_to_enter(&program).map(|it| it.table_lock()));
+        plan::enter_partitions(&program, &mut needs.table_locks);
         Ok(Plan {
             command: Command::Select,
             parameters: Vec::new(),

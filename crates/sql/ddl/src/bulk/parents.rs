@@ -40,9 +40,10 @@ impl Parents {
     pub async fn read_all(
         mut self,
         ddl: &Ddl<'_>,
-        mut rows: TableRows,
+        rows: TableRows,
         view: Option<&View>,
     ) -> Result<()> {
+        let mut rows = rows.only(&self.key.columns);
         while let Some((_, values)) = rows.next().await? {
             self.note(values)?;
             if self.is_full() {

@@ -1,6 +1,6 @@
 //! Reads a whole tree or table whose table lock is closed, or else as of one snapshot.
 
-use tidepool_base::{Key, KeyRange, RowBatch, TreeId};
+use tidepool_base::{Fields, Key, KeyRange, RowBatch, TreeId};
 use tidepool_catalog::{Scanning, Table};
 use tidepool_txn::{Scanner, Transaction, View};
 use tidepool_types::{Result, Value};
@@ -69,6 +69,8 @@ pub struct TableRows {
     table: Table,
     rows: TreeRows,
     values: Vec<Value>,
+    /// If only these columns are wanted.
+    columns: Option<Vec<u16>>,
     /// Of the keys and rows so far.
     pub bytes: u64,
     /// Until the last row has been dealt with.
@@ -86,7 +88,20 @@ impl TableRows {
             offset: 0,
         };
         let scanning = Some(ddl.start_scanning(table));
-        TableRows { table: table.clone(), rows, values: Vec::new(), bytes: 0, scanning }
+        TableRows {
+            table: table.clone(),
+            rows,
+            values: Vec::new(),
+            columns: None,
+            bytes: 0,
+            scanning,
+        }
+    }
+
+    /// Leaves the other columns NULL.
+    pub fn only(mut self, columns: &[u16]) -> TableRows {
+        self.values.resize(self.table.columns.len(), Value::Null);
+        TableRows { columns: Some(columns.to_vec()), ..self }
     }
 
     pub async fn next(&mut self) -> Result<Option<(&[u8], &mut Vec<Value>)>> {
@@ -95,8 +110,14 @@ impl TableRows {
             return Ok(None);
         };
         self.bytes += (key.len() + row.len()) as u64;
-        self.values.clear();
-        self.table.decode_row(row, &mut self.values)?;
+        let Some(columns) = &self.columns else {
+            self.values.clear();
+            self.table.decode_row(row, &mut self.values)?;
+            return Ok(Some((key, &mut self.values)));
+        };
+        for at in columns.iter().copied().map(usize::from) {
+            self.values[at] = self.table.columns[at].decode(Fields::of(row).nth(at))?;
+        }
         Ok(Some((key, &mut self.values)))
     }
 }
@@ -107,6 +128,7 @@ impl Ddl<'_> {
             table: table.clone(),
             rows: TreeRows::new(self, table.tree),
             values: Vec::new(),
+            columns: None,
             bytes: 0,
             scanning: Some(self.start_scanning(table)),
         }

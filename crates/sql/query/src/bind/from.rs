@@ -264,6 +264,7 @@ impl<'a> Binder<'a> {
         let scan = Scan {
             of,
             is_guarded: false,
+            is_target: false,
             alias,
             indexes: indexes.into(),
             access,
@@ -281,6 +282,14 @@ impl<'a> Binder<'a> {
             }
         }
         Ok(Kind::Scan(Box::new(scan)).over([]))
+    }
+
+    pub(super) fn scan_of_target(&mut self, of: TableSlots) -> Result<Node> {
+        let mut node = self.scan(of)?;
+        if let Kind::Scan(scan) = &mut node.kind {
+            scan.is_target = true;
+        }
+        Ok(node)
     }
 
     /// Whose privileges a view's query has.

@@ -19,7 +19,7 @@ impl Binder<'_> {
         }
         self.with(merge.with_clause.as_ref(), |binder| {
             let of = binder.target_table(merge.relation.as_ref(), Privileges::NONE)?;
-            let target = binder.scan(of.clone())?;
+            let target = binder.scan_of_target(of.clone())?;
             let source = merge.source_relation.as_deref().ok_or_else(syntax::malformed)?;
             let source = binder.seeing_from(1, |it| it.from(std::slice::from_ref(source), None))?;
             let on = binder.conditions(&merge.join_condition, Clause::Plain("JOIN conditions"))?;

@@ -77,7 +77,7 @@ impl Binder<'_> {
             return Ok((of.clone(), self.scan(of)?));
         }
         let of = self.target_table(name, privilege)?;
-        Ok((of.clone(), self.scan(of)?))
+        Ok((of.clone(), self.scan_of_target(of)?))
     }
 
     /// Whether each column of a view can be written without a trigger. Empty if the view can't be.
@@ -161,7 +161,7 @@ impl Binder<'_> {
                 if self.is_guarded(table)? || !select.locking_clause.is_empty() {
                     return Err(SqlError::unsupported("writing to this view"));
                 }
-                (of.clone(), self.scan(of)?)
+                (of.clone(), self.scan_of_target(of)?)
             }
             _ => return Err(not_updatable()),
         };

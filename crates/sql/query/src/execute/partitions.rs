@@ -40,7 +40,7 @@ impl<'p> PartitionReader<'p> {
     }
 
     async fn open(&self, run: &mut Run<'p>, host: &dyn Host) -> Result<Vec<Arm<'p>>> {
-        let PartitionScan { of, leaves, tests, .. } = self.scan;
+        let PartitionScan { of, leaves, is_target, tests, .. } = self.scan;
         // A value that can't be computed prunes nothing. Its error is for a row to raise.
         let known =
             tests.iter().filter_map(|it| Some((it, run.inputs(host).value(&it.value).ok()?)));
@@ -50,7 +50,7 @@ impl<'p> PartitionReader<'p> {
         chosen.retain(|partition| leaves.binary_search(partition).is_ok());
         for partition in &chosen {
             let planned = &all.leaves[partition].table;
-            host.catalog_session().enter_partition(host.transaction(), planned).await?;
+            host.catalog_session().enter_partition(host.transaction(), planned, *is_target).await?;
         }
         let open = |partition| {
             let node = &self.node.inputs[leaves.binary_search(&partition).ok()?];

@@ -25,7 +25,7 @@ mod shortcut;
 mod simplify;
 
 pub(crate) use keys::listed_values;
-pub(crate) use partitions::partitions_to_enter;
+pub(crate) use partitions::enter_partitions;
 use std::collections::BTreeSet;
 
 use tidepool_types::Result;

@@ -3,9 +3,9 @@
 //! Most statements' values are parameters, so partitions are pruned when the scan starts. Those that
 //! constants rule out are not even planned.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
-use tidepool_catalog::ObjectId;
+use tidepool_txn::TableLock;
 use tidepool_types::{Comparison, Value};
 
 use super::Demand;
@@ -60,25 +60,35 @@ impl Planner<'_> {
             && arms.iter().all(|arm| arm.estimate.ordered);
         let estimate = Estimate { rows: total(|it| it.rows), cost: total(|it| it.cost), ordered };
         let order = if ordered { demand.order.clone() } else { Vec::new() };
-        let kind =
-            Kind::Partitions(Box::new(PartitionScan { of: of.clone(), leaves, tests, order }));
+        let kind = Kind::Partitions(Box::new(PartitionScan {
+            of: of.clone(),
+            leaves,
+            is_target: scan.is_target,
+            tests,
+            order,
+        }));
         self.filtered(Node { estimate, ..kind.over(arms) }, above)
     }
 }
 
-/// The partitions that a statement enters as it starts, when DDL can still make it bind again. Those that its
+/// Adds the partitions that a statement enters as it starts, when DDL can still make it bind again. Those that its
 /// parameters choose are entered as they are reached, so that DDL on the others does not hold it up.
-pub fn partitions_to_enter(program: &Program) -> impl Iterator<Item = ObjectId> + use<> {
-    let mut all = BTreeSet::new();
+pub fn enter_partitions(program: &Program, table_locks: &mut Vec<TableLock>) {
+    let mut all = BTreeMap::new();
     let is_late = |test: &KeyTest| test.constant().is_none() && !test.value.reads(|_| true);
     program.for_each(&mut |node| {
         if let Kind::Partitions(scan) = &node.kind
             && !scan.tests.iter().any(is_late)
         {
-            all.extend(&scan.leaves);
+            scan.leaves
+                .iter()
+                .for_each(|&leaf| *all.entry(leaf).or_insert(false) |= scan.is_target);
         }
     });
-    all.into_iter()
+    for (leaf, is_written) in all {
+        table_locks
+            .extend(is_written.then(|| leaf.writers_lock()).into_iter().chain([leaf.table_lock()]));
+    }
 }
 
 impl KeyTest {
