@@ -36,17 +36,22 @@ pub async fn table_locks_of_changes(
         let read =
             async |id| decode(errand.read(stored::row_key(database, id), None).await?.as_ref());
         let old = if kind.is_empty() { read(id).await? } else { None };
-        let new = decode(if let Change::Put(new) = change { Some(new) } else { None })?;
+        let new = match change {
+            Change::Put(new) if kind.is_empty() => decode(Some(new))?,
+            _ => None,
+        };
         let disturbs = old
             .as_ref()
             .is_some_and(|old| !new.as_ref().is_some_and(|new| admits_readers(old, new)));
         // No one is inside the latter, but closing it raises the schema version.
         table_locks.insert(if disturbs { id.table_lock() } else { id.definition_lock() });
-        // A reader of the parent must not come to miss a partition.
-        let mut above = parent_of(&old).filter(|&parent| parent_of(&new) != Some(parent));
-        while let Some(parent) = above {
-            table_locks.insert(parent.table_lock());
-            above = parent_of(&read(parent).await?);
+        // A reader of a partitioned table sees the same partitions throughout.
+        let parents = [parent_of(&old), parent_of(&new)];
+        for mut above in parents.into_iter().filter(|_| parents[0] != parents[1]) {
+            while let Some(parent) = above {
+                table_locks.insert(parent.table_lock());
+                above = parent_of(&read(parent).await?);
+            }
         }
     }
     Ok(table_locks.into_iter().collect())
