@@ -87,6 +87,20 @@ impl Link {
         self.key().parent_row(&self.catalog, &self.parent, reference)
     }
 
+    /// A partial index has them if it leaves out only rows with a NULL in the key, which refer to nothing.
+    fn has_all_children(&self, index: &Index) -> bool {
+        let columns = || self.key().columns.iter().map(|&at| self.child.column(at));
+        let is_implied = |part: &str| {
+            let name =
+                part.trim_start_matches('(').trim_end_matches(')').strip_suffix(" IS NOT NULL");
+            columns().any(|it| {
+                it.data_type.fields().is_none()
+                    && name == Some(&tidepool_types::quote_identifier(&it.name))
+            })
+        };
+        index.predicate.as_ref().is_none_or(|predicate| predicate.split(" AND ").all(is_implied))
+    }
+
     /// The rows that make this reference. Writes made from now on don't count.
     pub fn children<'a>(
         &'a self,
@@ -103,7 +117,7 @@ impl Link {
         for index in child
             .indexes
             .iter()
-            .filter(|index| index.ready && index.predicate.is_none() && !index.is_inverted())
+            .filter(|index| index.ready && self.has_all_children(index) && !index.is_inverted())
         {
             let prefix: Vec<&Value> =
                 index.parts.iter().map_while(|part| value_for(part.column()?)).collect();
