@@ -101,6 +101,8 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [The planner takes every table to be large](planning-without-statistics.md)
 - [Joins through an index that is not unique](range-joins.md)
 - [Statistics are samples that each thread takes for itself](sampled-statistics.md)
+- [A statement keeps a plan for each set of answers about its values](plans-for-values.md)
+- [Conditions and limits go down to the scans](limits-and-conditions-pushed-down.md)
 - [A short query takes no snapshot](reading-at-a-guess.md)
 - [Fewer hops for reads](fewer-hops-for-reads.md)
 - [PL/pgSQL compiles to jumps](plpgsql.md)

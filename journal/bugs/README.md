@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 431: 404 fixed, 9 refused, 7 left, 11 no bug.
+Of 433: 406 fixed, 9 refused, 7 left, 11 no bug.
 
 ## backups
 
@@ -181,6 +181,7 @@ Of 431: 404 fixed, 9 refused, 7 left, 11 no bug.
 | promise | [NOWAIT could fail just after a large transaction had rolled back](large-rollback-outlives-its-answer.md) | fixed |
 | promise | [NOWAIT and SKIP LOCKED waited behind a sweep that had no room in its log](nowait-waits-for-a-sweep-without-log-room.md) | fixed |
 | promise | [A transaction got 54000 if it widened rows that it had locked before it spilled](resident-rows-never-spill.md) | fixed |
+| promise | [The planner's samples read a large transaction's intents as rows](samples-read-intents-as-rows.md) | fixed |
 | promise | [The status said "limited by nothing" while no log was being trimmed](status-hides-a-stuck-log.md) | fixed |
 | promise | [A sweep rewrote any number of wide rows in one commit](sweep-of-wide-rows-is-too-large.md) | fixed |
 | promise | [An UPDATE of many wide rows got 54000](wide-rows-do-not-spill.md) | fixed |
@@ -435,6 +436,7 @@ Of 431: 404 fixed, 9 refused, 7 left, 11 no bug.
 | promise | [One ALTER TABLE could not add a foreign key before the key that it refers to](alter-table-in-the-order-written.md) | fixed |
 | promise | [ANALYZE of several tables deadlocked with migrations, and ignored SKIP_LOCKED](analyze-still-deadlocks-and-waits.md) | fixed |
 | promise | [A concurrent index on the live partition failed payments with 40P01](concurrent-index-deadlocks-payments.md) | fixed |
+| promise | [A ledger's everyday queries read whole tables](everyday-queries-lose-their-indexes.md) | fixed |
 | promise | [The examples destroyed money on a transfer to oneself, and made a cent from 0.005](examples-did-not-conserve-money.md) | fixed |
 | promise | [A statement was rolled back because its client had exited](exited-client-loses-its-statement.md) | fixed |
 | promise | [A cursor that can't scroll failed at MOVE 0, and allowed FETCH PRIOR at its start](forward-cursor-could-not-stay.md) | fixed |

@@ -16,6 +16,7 @@ mod deferral;
 mod defined_type;
 mod departure;
 mod describe;
+mod distribution;
 mod drawing;
 mod errand;
 mod exports;
@@ -58,6 +59,7 @@ pub use deferral::{Event, Firing};
 pub use defined_type::{Composite, Domain, Enum, Range};
 pub use departure::Departure;
 pub use describe::value_list;
+pub use distribution::Distribution;
 pub use errand::{Errand, unless_interrupted};
 pub use garbage::{collect_garbage, entry as garbage_entry, listed_tree};
 pub use inventory::{

@@ -8,10 +8,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tidepool_base::{Fields, Key, TreeId};
+use tidepool_base::{Fields, Key, RowBatch, TreeId, is_intent};
+use tidepool_txn::intent::Intent;
 use tidepool_txn::{Instant, SampledLeaf};
 use tidepool_types::{KeyOrder, Value};
 
+use crate::distribution::{Distribution, Observation};
 use crate::{CatalogCache, Errand, Table};
 
 const SAMPLED_LEAVES: u32 = 32;
@@ -20,13 +22,14 @@ const MIN_LIFETIME: Duration = Duration::from_secs(1);
 const MAX_LIFETIME: Duration = Duration::from_secs(300);
 /// A sample takes at most 256 KiB.
 const MAX_TABLES: usize = 256;
+const MAX_FAMILIES: usize = 8;
 
 #[derive(Debug)]
 pub struct Statistics {
     pub rows: f64,
     /// Each with the number of the table's rows that one of its rows stands for.
-    leaves: Vec<(SampledLeaf, f64)>,
-    equal_shares: RefCell<FxHashMap<Vec<u16>, f64>>,
+    leaves: Vec<(Rc<SampledLeaf>, f64)>,
+    distributions: RefCell<FxHashMap<Vec<u16>, Rc<Distribution>>>,
 }
 
 impl Statistics {
@@ -37,16 +40,37 @@ impl Statistics {
         leaves.dedup_by_key(|leaf| leaf.page);
         let stands_for =
             |leaf: &SampledLeaf| (leaf.leaves / walks).max(1.0) * f64::from(leaf.row_count);
-        let rows = leaves.iter().map(stands_for).sum();
+        let rows: f64 = leaves.iter().map(stands_for).sum();
+        leaves.iter_mut().for_each(look_behind_intents);
         leaves.retain(|leaf| !leaf.rows.is_empty());
+        // Leaves that show no row are taken to be like the others.
+        let scale = rows / leaves.iter().map(stands_for).sum::<f64>();
         let weighed = |leaf: SampledLeaf| {
-            let weight = stands_for(&leaf) / leaf.rows.len() as f64;
-            (leaf, weight)
+            let weight = scale * stands_for(&leaf) / leaf.rows.len() as f64;
+            (Rc::new(leaf), weight)
         };
         Statistics {
             rows,
             leaves: leaves.into_iter().map(weighed).collect(),
-            equal_shares: RefCell::default(),
+            distributions: RefCell::default(),
+        }
+    }
+
+    /// Of all the partitions together, from a few leaves of each.
+    fn of_partitions(partitions: &[Rc<Statistics>]) -> Statistics {
+        let count: usize = partitions.iter().map(|it| it.leaves.len()).sum();
+        let (step, mut leaves) = (count.div_ceil(2 * SAMPLED_LEAVES as usize).max(1), Vec::new());
+        for partition in partitions {
+            let kept = || partition.leaves.iter().step_by(step);
+            let rows: f64 = kept().map(|(leaf, weight)| leaf.rows.len() as f64 * weight).sum();
+            leaves.extend(
+                kept().map(|(leaf, weight)| (leaf.clone(), weight * partition.rows / rows)),
+            );
+        }
+        Statistics {
+            rows: partitions.iter().map(|it| it.rows).sum(),
+            leaves,
+            distributions: RefCell::default(),
         }
     }
 
@@ -54,9 +78,19 @@ impl Statistics {
         !self.leaves.is_empty()
     }
 
-    /// A share below this may well show in no sampled row.
+    /// The likeliest share of what no sampled row has.
     pub fn resolution(&self) -> f64 {
-        0.25 / f64::from(SAMPLED_LEAVES)
+        0.5 / self.seen_rows().max(1) as f64
+    }
+
+    fn seen_rows(&self) -> usize {
+        self.leaves.iter().map(|it| it.0.rows.len()).sum()
+    }
+
+    /// Whether the table has about the same size, and no more of it shows.
+    fn is_like(&self, newer: &Statistics) -> bool {
+        (newer.rows - self.rows).abs() <= self.rows / 4.0
+            && newer.seen_rows() <= self.seen_rows() * 5 / 4
     }
 
     /// The share of rows whose values of `columns` pass a test.
@@ -73,49 +107,27 @@ impl Statistics {
         passed / self.rows
     }
 
-    /// The share of rows that equal some random row in all of `columns`.
-    ///
-    /// Values that are spread over the table show as equal rows in different leaves. Values that are
-    /// stored together, as under a prefix of the key, show as runs within leaves: if one neighbour
-    /// in 500 differs, a run has 500 rows. Each way can only miss matches, so the larger counts.
-    pub fn share_equal(&self, table: &Table, columns: &[u16]) -> f64 {
-        if let Some(known) = self.equal_shares.borrow().get(columns) {
-            return *known;
+    /// That of several columns has one value for each row, which is NULL if any of theirs is.
+    pub fn distribution(&self, table: &Table, columns: &[u16]) -> Rc<Distribution> {
+        if let Some(known) = self.distributions.borrow().get(columns) {
+            return known.clone();
         }
-        #[derive(Default)]
-        struct Seen {
-            last_leaf: usize,
-            in_last_leaf: f64,
-            in_earlier_leaves: f64,
-        }
-        let (mut seen, mut previous) = (FxHashMap::<Key, Seen>::default(), None);
-        let (mut pairs, mut neighbours, mut changes) = (0.0, 0.0, 0.0_f64);
+        let mut sample = Vec::new();
         self.for_each(table, columns, |leaf, weight, values| {
-            let mut key = Key::new();
-            values.iter().for_each(|value| value.write_key(KeyOrder::ASCENDING, &mut key));
-            let has_null = values.iter().any(Value::is_null);
-            if let Some((_, last)) = previous.replace((leaf, key.clone())).filter(|it| it.0 == leaf)
-            {
-                neighbours += 1.0;
-                changes += f64::from(u8::from(has_null || last != key));
-            }
-            if has_null {
-                return;
-            }
-            let seen = seen.entry(key).or_default();
-            if std::mem::replace(&mut seen.last_leaf, leaf) != leaf {
-                seen.in_earlier_leaves += std::mem::take(&mut seen.in_last_leaf);
-            }
-            // A leaf that stands only for itself has no unseen like, so its own pairs count too.
-            let partners =
-                seen.in_earlier_leaves + if weight <= 1.0 { seen.in_last_leaf } else { 0.0 };
-            pairs += 2.0 * weight * partners;
-            seen.in_last_leaf += weight;
+            let value = match values {
+                [only] => only.clone(),
+                _ if values.iter().any(Value::is_null) => Value::Null,
+                _ => {
+                    let mut key = Key::new();
+                    values.iter().for_each(|value| value.write_key(KeyOrder::ASCENDING, &mut key));
+                    Value::Bytea(key[..].into())
+                }
+            };
+            sample.push(Observation { leaf, weight, value });
         });
-        let matches = (1.0 + pairs / self.rows).max(neighbours / changes.max(0.5));
-        let share = (matches / self.rows).min(1.0);
-        self.equal_shares.borrow_mut().insert(columns.to_vec(), share);
-        share
+        let distribution = Rc::new(Distribution::of(&sample));
+        self.distributions.borrow_mut().insert(columns.to_vec(), distribution.clone());
+        distribution
     }
 
     /// Visits each sampled row with the number of its leaf, its weight, and its values of `columns`.
@@ -137,9 +149,30 @@ impl Statistics {
     }
 }
 
+/// A large transaction's intent is no row, and what it would write may never be committed.
+fn look_behind_intents(leaf: &mut SampledLeaf) {
+    if leaf.rows.iter().any(|(_, row)| is_intent(row)) {
+        let mut rows = RowBatch::default();
+        for (key, row) in leaf.rows.iter() {
+            match Intent::decode(row) {
+                Some(intent) => intent.base.row.iter().for_each(|base| rows.push(key, base)),
+                None => rows.push(key, row),
+            }
+        }
+        leaf.rows = rows;
+    }
+}
+
 /// A thread's samples.
 #[derive(Default)]
-pub(crate) struct Samples(RefCell<FxHashMap<TreeId, Kept>>);
+pub(crate) struct Samples {
+    of_tables: RefCell<FxHashMap<TreeId, Kept>>,
+    /// The oldest first.
+    of_families: RefCell<Vec<Family>>,
+}
+
+/// The samples of some partitions, and what they come to together.
+type Family = (Vec<Rc<Statistics>>, Rc<Statistics>);
 
 struct Kept {
     statistics: Rc<Statistics>,
@@ -153,7 +186,7 @@ impl CatalogCache {
     /// table stays about the same size and is not analyzed, so that plans can be kept as long.
     pub async fn statistics(&self, table: &Table) -> Option<Rc<Statistics>> {
         let (analyses, now) = (table.annotations.analyses, Instant::now());
-        let old = match self.samples.0.borrow_mut().get_mut(&table.tree) {
+        let old = match self.samples.of_tables.borrow_mut().get_mut(&table.tree) {
             Some(kept) if kept.analyses != analyses => None,
             Some(kept) if now - kept.taken_at < kept.lifetime => {
                 return Some(kept.statistics.clone());
@@ -167,7 +200,7 @@ impl CatalogCache {
         };
         let new = Rc::new(Box::pin(self.sample(table)).await.ok()?);
         let (statistics, lifetime) = match old {
-            Some((old, lifetime)) if (new.rows - old.rows).abs() <= old.rows / 4.0 => {
+            Some((old, lifetime)) if old.is_like(&new) => {
                 // The values may have changed although their number has not.
                 let is_ancient = lifetime == MAX_LIFETIME;
                 (if is_ancient { new } else { old }, 2 * lifetime)
@@ -177,7 +210,7 @@ impl CatalogCache {
         // An empty table is the likeliest to be filled.
         let longest = if statistics.has_rows() { MAX_LIFETIME } else { MIN_LIFETIME };
         let lifetime = lifetime.clamp(MIN_LIFETIME, longest);
-        let mut samples = self.samples.0.borrow_mut();
+        let mut samples = self.samples.of_tables.borrow_mut();
         if samples.len() >= MAX_TABLES {
             let oldest = samples.iter().min_by_key(|it| it.1.taken_at).map(|it| *it.0);
             samples.retain(|tree, _| Some(*tree) != oldest);
@@ -187,6 +220,22 @@ impl CatalogCache {
             Kept { statistics: statistics.clone(), analyses, taken_at: now, lifetime },
         );
         Some(statistics)
+    }
+
+    /// The statistics of a partitioned table, given those of its partitions.
+    pub fn combined_statistics(&self, partitions: Vec<Rc<Statistics>>) -> Rc<Statistics> {
+        let mut families = self.samples.of_families.borrow_mut();
+        let is_same =
+            |it: &&Family| it.0.iter().map(Rc::as_ptr).eq(partitions.iter().map(Rc::as_ptr));
+        if let Some(known) = families.iter().find(is_same) {
+            return known.1.clone();
+        }
+        if families.len() == MAX_FAMILIES {
+            families.remove(0);
+        }
+        let combined = Rc::new(Statistics::of_partitions(&partitions));
+        families.push((partitions, combined.clone()));
+        combined
     }
 
     pub async fn sample(&self, table: &Table) -> tidepool_types::Result<Statistics> {

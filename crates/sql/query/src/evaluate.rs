@@ -248,6 +248,9 @@ impl<'a> Inputs<'a> {
             (Operation::Statistic(statistic), [sorted, fraction @ ..]) => {
                 statistic.of(sorted, fraction.first())?
             }
+            (Operation::Narrow(to, test), [value]) => {
+                crate::plan::narrowed(value, to, *test, self.context)?
+            }
             (Operation::Array, _) => Value::array(values).within_limits()?,
             (Operation::Row(of), _) => Value::record(of.clone(), values).within_limits()?,
             (Operation::Least, all) => all.iter().filter(present).min().cloned().into(),

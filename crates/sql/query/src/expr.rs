@@ -66,7 +66,10 @@ pub enum Operation {
     /// A group's values in order, and any fraction.
     Statistic(Statistic),
     Fail(SqlError),
-    /// Never sent to another node, which is why it comes last.
+    /// A bound in a narrower type: see `plan/widening.rs`. It and the next are never sent to another node,
+    /// which is why they come last.
+    #[serde(skip)]
+    Narrow(Box<tidepool_types::Type>, Comparison),
     #[serde(skip)]
     Deferred(Deferred),
 }
@@ -144,6 +147,7 @@ impl Operation {
             Operation::Cast(cast) => cast.volatility(),
             // It must not be folded.
             Operation::Fail(_) => Volatility::Stable,
+            Operation::Narrow(..) => Volatility::Stable,
             Operation::Same(test) | Operation::Quantified { test, .. } => test.volatility(),
             Operation::Deferred(deferred) => match deferred {
                 Deferred::Subquery { volatile: false, .. } => Volatility::Stable,

@@ -155,6 +155,11 @@ pub enum Kind {
         offset: Expr,
         ties: Vec<Expr>,
     },
+    /// Passes on the rows that have the first `count` values of the keys. Its input is sorted by them.
+    FirstGroups {
+        count: Expr,
+        keys: Vec<Expr>,
+    },
     /// The inputs of this and the next two all fill the same slots.
     Append,
     /// INTERSECT, or else EXCEPT.
@@ -195,6 +200,8 @@ pub struct PartitionScan {
     pub tests: Vec<KeyTest>,
     /// What every input is sorted by, if they are to be merged.
     pub order: Vec<SortKey>,
+    /// The place of each partition whose rows all come, in that order, after those of lower places.
+    pub places: std::collections::BTreeMap<ObjectId, usize>,
 }
 
 #[derive(Clone, Debug)]
@@ -842,6 +849,7 @@ macro_rules! each_expr {
                     Kind::Limit { count, offset, ties } => {
                         [count, offset].into_iter().chain(ties).for_each(visit);
                     }
+                    Kind::FirstGroups { count, keys } => [count].into_iter().chain(keys).for_each(visit),
                     Kind::Lock(lock) => {
                         lock.recheck.$iter().for_each(&mut *visit);
                         Redo::$name(&$($mutable)? lock.redo, visit);

@@ -283,7 +283,7 @@ fn is_quick(operation: &Operation) -> bool {
         Operation::Case | Operation::Coalesce | Operation::Let | Operation::Fail(_) => true,
         Operation::Greatest | Operation::Least | Operation::Subscript => true,
         Operation::Array | Operation::Row(_) => true,
-        Operation::Statistic(_) | Operation::Deferred(_) => false,
+        Operation::Statistic(_) | Operation::Narrow(..) | Operation::Deferred(_) => false,
     }
 }
 

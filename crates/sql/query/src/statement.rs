@@ -14,7 +14,7 @@ use crate::execute::{ExplainOptions, Guesses, run_at_once};
 use crate::expr::{Deferred, Expr, Operation};
 use crate::node::{Kind, Program};
 use crate::parse::{with_deep_stack, with_room};
-use crate::plan::{self, Evidence, Refinement, Shortcut};
+use crate::plan::{self, Assumptions, Evidence, Refinement, Shortcut};
 use crate::{Environment, Expression, Host, Variables};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,7 +88,7 @@ impl Plan {
         parameters: &[Type],
         variables: Option<&dyn Variables>,
     ) -> Result<Rc<Plan>> {
-        let mut binder = Binder::new(environment, parameters, variables);
+        let mut binder = Binder::new(environment, parameters, variables).with_inlining();
         let (statement, explain) = match statement {
             NodeEnum::ExplainStmt(explain) => {
                 let options = ExplainOptions::read(&explain.options)?;
@@ -152,11 +152,15 @@ impl Plan {
     }
 
     /// The same statement, planned from `bound` with more to go by.
-    pub(crate) fn replanned(&self, bound: &Program, evidence: Evidence<'_>) -> Result<Rc<Plan>> {
+    pub(crate) fn replanned(
+        &self,
+        bound: &Program,
+        evidence: Evidence<'_>,
+    ) -> Result<(Rc<Plan>, Assumptions)> {
         with_room(|| {
             let mut program = copy_of(bound);
-            plan::improve(&mut program, evidence)?;
-            Ok(Rc::new(Plan {
+            let assumptions = plan::improve(&mut program, evidence)?;
+            let plan = Plan {
                 command: self.command,
                 parameters: self.parameters.clone(),
                 columns: self.columns.clone(),
@@ -169,7 +173,8 @@ impl Plan {
                 program,
                 explain: self.explain.clone(),
                 foldable: Vec::new(),
-            }))
+            };
+            Ok((Rc::new(plan), assumptions))
         })
     }
 

@@ -42,6 +42,7 @@ mod online_ddl;
 mod open_transactions;
 mod operating;
 mod payday;
+mod plans;
 mod privileges;
 mod queues;
 mod replaced_rows;

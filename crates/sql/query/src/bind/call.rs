@@ -618,8 +618,10 @@ impl<'a> Binder<'a> {
             let value = self.defined_aggregate(&function.name, aggregation, values)?.typed(result);
             return Ok(Call { value, returns_set: false });
         }
-        let values = values.into_iter().map(|value| value.expr).collect();
-        let call = Expr::Apply(Operation::Deferred(Deferred::Function(function.clone())), values);
+        let values: Vec<_> = values.into_iter().map(|value| value.expr).collect();
+        let call = (self.inline_value(function, &values)).unwrap_or_else(|| {
+            Operation::Deferred(Deferred::Function(function.clone())).of(values)
+        });
         Ok(Call {
             value: self.admitted(call.typed(result), function.result_domain)?,
             returns_set: function.returns_set,

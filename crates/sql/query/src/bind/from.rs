@@ -464,7 +464,11 @@ impl<'a> Binder<'a> {
         let ordinality = range.ordinality.then(|| self.new_column("ordinality", Type::Int8));
         let slot = ordinality.as_ref().and_then(|column| column.value.expr.as_slot());
         columns.extend(ordinality);
-        let node = Kind::Functions { calls, ordinality: slot }.over([]);
+        let inlined = match (&calls[..], slot) {
+            ([only], None) => self.inline_rows(only, &columns)?,
+            _ => None,
+        };
+        let node = inlined.unwrap_or_else(|| Kind::Functions { calls, ordinality: slot }.over([]));
         let node = self.add_query(&own_name, alias, Query { node, columns }, None)?;
         self.level().items.last_mut().ok_or_else(syntax::malformed)?.is_scalar = is_scalar;
         self.note_item_of(ItemKind::Function, location, &origins);

@@ -11,6 +11,7 @@ mod domain;
 mod doubtful;
 mod from;
 mod group;
+mod inline;
 mod instead;
 pub mod meaning;
 mod merge;
@@ -115,6 +116,9 @@ pub struct Binder<'a> {
     written: Option<operator::Written>,
     /// Whether a call has been made into its answer, which PostgreSQL calls only stable.
     has_folded_call: bool,
+    /// How many more calls within each other may be replaced by their bodies.
+    inlining: usize,
+    inlined: Option<Rc<inline::Inlined>>,
     needs: Needs,
     /// What has been found so far, if that is what this binding is for.
     meaning: Option<Box<meaning::Meaning>>,
@@ -218,12 +222,19 @@ impl<'a> Binder<'a> {
             needs: Needs::default(),
             written: None,
             has_folded_call: false,
+            inlining: 0,
+            inlined: None,
             meaning: None,
         }
     }
 
     pub fn with_fixed_parameters(self) -> Binder<'a> {
         Binder { has_fixed_parameters: !planted!(execute_takes_parameters), ..self }
+    }
+
+    /// For a statement that is bound to be run. See `inline.rs`.
+    pub fn with_inlining(self) -> Binder<'a> {
+        Binder { inlining: inline::MAX_INLINED_DEPTH, ..self }
     }
 
     /// What it binds from now on is stored SQL.

@@ -97,6 +97,9 @@ impl Binder<'_> {
 
     fn parameter(&mut self, parameter: &ast::ParamRef) -> Result<Typed> {
         let number = parameter.number;
+        if let Some(argument) = self.inlined().and_then(|it| it.numbered(number)) {
+            return Ok(argument);
+        }
         let named = self.variables.and_then(|known| known.resolve(&[&format!("${number}")]));
         if let Some((index, data_type)) = named {
             return Ok(self.variable(index, data_type));

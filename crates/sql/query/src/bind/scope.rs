@@ -371,6 +371,12 @@ impl Binder<'_> {
     }
 
     fn find_variable(&self, names: &[&str]) -> Result<Option<Typed>> {
+        if let Some((argument, fields)) = self.inlined().and_then(|it| it.named(names)) {
+            return fields
+                .iter()
+                .try_fold(argument, |row, name| field(self.catalog, row, name))
+                .map(Some);
+        }
         let Some(variables) = self.variables.filter(|_| self.barrier.is_none()) else {
             return Ok(None);
         };
@@ -404,7 +410,10 @@ impl Binder<'_> {
                 item.or(self.find_variable(&names)?).ok_or_else(|| self.missing_item(last))?;
             return Ok(Column::new(last, row));
         }
-        let precedence = self.variables.map_or(Precedence::Column, Variables::precedence);
+        let precedence = self
+            .variables
+            .filter(|_| self.inlined().is_none())
+            .map_or(Precedence::Column, Variables::precedence);
         if precedence == Precedence::Variable
             && let Ok(Some(variable)) = self.find_variable(&names)
         {

@@ -5,17 +5,20 @@ use pg_query::protobuf::{self as ast, SetOperation};
 use tidepool_types::{Result, SqlError, Text, Type, bail, common_type, sql_error};
 
 use super::coerce::require_comparable;
-use super::scope::{Column, Item};
+use super::scope::{Column, Item, Level};
 use super::select::Output;
 use super::syntax::{self, each, inner, required};
 use super::{Binder, Clause, Derivation, Query};
 use crate::expr::{Expr, Slot};
 use crate::node::{Cte, Kind, Node};
 
+#[derive(Clone)]
 pub struct NamedCte {
     name: Text,
     /// Or else why it can't be read here.
     state: Result<Readable>,
+    /// If it is NOT MATERIALIZED, each reader gets a copy of this.
+    repeated: Option<std::rc::Rc<ast::CommonTableExpr>>,
 }
 
 #[derive(Clone)]
@@ -170,7 +173,7 @@ impl Binder<'_> {
     fn name_cte(&mut self, name: &str, state: Result<Readable>) {
         let ctes = &mut self.level().ctes;
         ctes.retain(|known| known.name != name);
-        ctes.push(NamedCte { name: name.into(), state });
+        ctes.push(NamedCte { name: name.into(), state, repeated: None });
     }
 
     fn cte(&mut self, definition: &ast::CommonTableExpr, recursive: bool) -> Result<usize> {
@@ -220,6 +223,15 @@ impl Binder<'_> {
         let may_inline = definition.ctematerialized() != ast::CteMaterialize::Always
             && !matches!(node.kind, Kind::Recursive { .. })
             && !node.is_volatile();
+        if definition.ctematerialized() == ast::CteMaterialize::Never
+            && may_inline
+            && !recursive
+            && !self.is_shallow()
+            && node.outer_slots().is_empty()
+            && let Some(named) = self.level().ctes.last_mut()
+        {
+            named.repeated = Some(definition.clone().into());
+        }
         self.ctes.push(Cte { name: name.into(), node, outputs, readers: 0, may_inline, writes });
         Ok(id)
     }
@@ -273,11 +285,38 @@ impl Binder<'_> {
         Ok(Query { node: recursive.over(inputs), columns })
     }
 
+    /// Binds a CTE's query once more, with just the names in sight that it had the first time.
+    fn copy_cte(&mut self, definition: &ast::CommonTableExpr) -> Result<Query> {
+        let position_in =
+            |level: &Level| level.ctes.iter().position(|it| it.name == definition.ctename);
+        let mut levels = self.levels.iter().enumerate().rev();
+        let (depth, position) = levels
+            .find_map(|(depth, it)| Some((depth, position_in(it)?)))
+            .ok_or_else(syntax::malformed)?;
+        let (hidden, resolution) = (self.levels.split_off(depth), self.needs.resolution.clone());
+        let ctes = hidden[0].ctes[..position].to_vec();
+        self.levels.push(Level { ctes, depth: hidden[0].depth, ..Level::default() });
+        let query = syntax::select_of(&definition.ctequery).and_then(|select| {
+            let mut query = self.query(select, None)?;
+            self.finish_columns(&mut query).map(|_| query)
+        });
+        self.levels.splice(depth.., hidden);
+        self.needs.resolution = resolution;
+        let Query { node, columns } = query?;
+        // The reader's own level must be the one that shows them.
+        let (mut columns, mut copies) = (renamed(definition, columns)?, Vec::new());
+        columns.iter_mut().for_each(|column| _ = self.compute(column, &mut copies));
+        Ok(Query { node: node.projected(copies), columns })
+    }
+
     /// Reads the CTE of this name, if there is one.
     pub(super) fn read_cte(&mut self, name: &str) -> Result<Option<Query>> {
         let found = self.visible_levels().flat_map(|level| &level.ctes).find(|it| it.name == name);
         let Some(found) = found else { return Ok(None) };
         let Readable { id, mut columns, outer } = found.state.clone()?;
+        if let Some(definition) = found.repeated.clone().filter(|_| self.ctes[id].readers > 0) {
+            return self.copy_cte(&definition).map(Some);
+        }
         self.ctes[id].readers += 1;
         for column in &mut columns {
             column.value.expr = Expr::Slot(self.new_slot(&column.name));

@@ -390,6 +390,7 @@ impl Printer<'_> {
             ),
             Kind::Distinct(_) => ("Unique", None),
             Kind::Limit { .. } => ("Limit", None),
+            Kind::FirstGroups { .. } => ("Limit of Groups", None),
             Kind::Partitions(scan) if !scan.order.is_empty() => ("Merge Append", None),
             Kind::Append | Kind::Partitions(_) => ("Append", None),
             Kind::Repeated(_) => ("Scan, or Hash if Repeated", None),
@@ -511,6 +512,7 @@ fn name_of(operation: &Operation) -> String {
         Operation::Deferred(Deferred::NextValue(_)) => "nextval",
         Operation::Deferred(Deferred::Sequence(name)) => name,
         Operation::Deferred(Deferred::Fold(fold)) => &fold.name,
+        Operation::Narrow(to, _) => return format!("{to}_bound"),
         other => return format!("{other:?}").to_uppercase(),
     };
     name.to_owned()

@@ -36,6 +36,7 @@ mod simple;
 mod sort;
 mod sorter;
 mod sources;
+mod statistics;
 mod tape;
 mod updatable;
 mod window;

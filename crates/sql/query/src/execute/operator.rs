@@ -191,6 +191,13 @@ fn operator_for<'p>(node: &'p Node, run: &mut Run<'p>) -> Option<Box<dyn AnyOper
         Kind::Limit { count, offset, ties } => {
             Box::new(simple::Limit::new(node, count, offset, ties, run))
         }
+        Kind::FirstGroups { count, keys } => Box::new(simple::FirstGroups {
+            input: Cursor::below(node, run),
+            count,
+            keys,
+            last: None,
+            remaining: 0,
+        }),
         Kind::Append => Box::new(simple::Append { rest: node.inputs.iter(), current: None }),
         Kind::SetOperation { intersect, all, columns } => {
             Box::new(super::set_operation::SetOperation::new(node, *intersect, *all, columns, run))

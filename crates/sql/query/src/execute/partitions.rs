@@ -1,4 +1,7 @@
 //! Reading a partitioned table: the partitions that its tests leave, in turn or merged in order.
+//!
+//! Their scans are started several to a round trip, as many as the limit seems to need. Where one partition's
+//! rows all come before the next one's, the next joins the merge only when that one has ended.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -10,14 +13,20 @@ use tidepool_types::{Result, Value};
 use super::operator::{Cursor, Operator};
 use super::rows::weigh;
 use super::run::Run;
+use super::scan::{MAX_RANGES_AT_ONCE, TableScan};
 use crate::Host;
-use crate::node::{Node, PartitionScan};
+use crate::node::{Kind, Node, PartitionScan};
+
+/// How many rows of each partition are read at first, if no limit says so.
+const FIRST_ROWS: usize = 128;
 
 pub struct PartitionReader<'p> {
     node: &'p Node,
     scan: &'p PartitionScan,
     /// `None` until the first row is asked for.
     arms: Option<Vec<Arm<'p>>>,
+    /// How many of them have been started.
+    started: usize,
     /// The arm that gave the last row.
     current: usize,
     /// For a merge: each other arm that has a row left, by that row's place in the order.
@@ -28,7 +37,8 @@ pub struct PartitionReader<'p> {
 struct Arm<'p> {
     partition: ObjectId,
     node: &'p Node,
-    rows: Cursor<'p>,
+    /// `None` until it is started.
+    rows: Option<Cursor<'p>>,
     /// For a merge: its next row, since all arms fill the same slots.
     head: Vec<Value>,
 }
@@ -36,7 +46,15 @@ struct Arm<'p> {
 impl<'p> PartitionReader<'p> {
     pub fn new(node: &'p Node, scan: &'p PartitionScan) -> Self {
         let waiting = BinaryHeap::new();
-        PartitionReader { node, scan, arms: None, current: 0, waiting, expected_rows: None }
+        PartitionReader {
+            node,
+            scan,
+            arms: None,
+            started: 0,
+            current: 0,
+            waiting,
+            expected_rows: None,
+        }
     }
 
     async fn open(&self, run: &mut Run<'p>, host: &dyn Host) -> Result<Vec<Arm<'p>>> {
@@ -54,30 +72,96 @@ impl<'p> PartitionReader<'p> {
         }
         let open = |partition| {
             let node = &self.node.inputs[leaves.binary_search(&partition).ok()?];
-            let mut rows = Cursor::open(node, run);
-            self.expected_rows.into_iter().for_each(|count| rows.expect_rows(count));
-            Some(Arm { partition, node, rows, head: Vec::new() })
+            Some(Arm { partition, node, rows: None, head: Vec::new() })
         };
         Ok(chosen.into_iter().filter_map(open).collect())
     }
 
-    /// Has one arm of a merge read its next row, and queues that.
-    async fn advance(
+    /// Whether the arm's first row is needed as soon as any is.
+    fn is_needed_at_once(&self, arm: &Arm<'p>) -> bool {
+        !self.scan.order.is_empty() && !self.scan.places.contains_key(&arm.partition)
+    }
+
+    /// Starts the next few arms: enough for twice the limit, and at least as many as so far.
+    async fn start_more(
         &mut self,
-        arm: &mut Arm<'p>,
-        position: usize,
+        arms: &mut [Arm<'p>],
         run: &mut Run<'p>,
         host: &mut dyn Host,
     ) -> Result<()> {
-        run.write(&arm.node.carried, &arm.head);
-        if arm.rows.next(run, host).await? {
-            let mut place = Key::new();
-            for key in &self.scan.order {
-                run.inputs(host).value(&key.expr)?.write_key(key.order, &mut place);
+        let (mut count, mut rows) = (0, 0.0);
+        for arm in arms[self.started..].iter().take(MAX_RANGES_AT_ONCE) {
+            if count >= self.started.max(1)
+                && self.expected_rows.is_some_and(|it| rows >= 2.0 * it as f64)
+            {
+                break;
             }
-            arm.head.clear();
-            arm.head.extend(run.read(&arm.node.carried));
-            self.waiting.push(Reverse((place, position)));
+            count += 1;
+            rows += if self.is_needed_at_once(arm) { 0.0 } else { arm.node.estimate.rows };
+        }
+        let (next, mut scans) = (&mut arms[self.started..][..count], Vec::new());
+        self.started += count;
+        for arm in next.iter().filter(|_| count > 1) {
+            if let Kind::Scan(scan) = &arm.node.kind
+                && (scan.access.is_keyed() || !self.scan.order.is_empty())
+                && scan.access.searches.is_empty()
+                && !scan.access.has_subquery()
+            {
+                let mut is_plain = true;
+                scan.access.each_expr(&mut |expr| is_plain &= expr.is_plain());
+                if is_plain {
+                    scans.push(TableScan::aimed(arm.node, scan, run, host).await);
+                }
+            }
+        }
+        TableScan::start_all(
+            &mut scans,
+            self.expected_rows.unwrap_or(FIRST_ROWS).clamp(1, FIRST_ROWS),
+            run,
+        )
+        .await?;
+        run.started_scans.extend(scans);
+        for arm in next {
+            let rows = arm.rows.insert(Cursor::open(arm.node, run));
+            self.expected_rows.into_iter().for_each(|count| rows.expect_rows(count));
+        }
+        Ok(())
+    }
+
+    async fn read(
+        &mut self,
+        arms: &mut [Arm<'p>],
+        position: usize,
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Result<bool> {
+        if position == self.started {
+            Box::pin(self.start_more(arms, run, host)).await?;
+        }
+        arms[position].rows.as_mut().expect("arms are started in turn").next(run, host).await
+    }
+
+    /// Has one arm of a merge read its next row, and queues that. If it has none, that is for any arm that follows it.
+    async fn advance(
+        &mut self,
+        arms: &mut [Arm<'p>],
+        first: usize,
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Result<()> {
+        let end = if self.is_needed_at_once(&arms[first]) { first + 1 } else { arms.len() };
+        for position in first..end {
+            run.write(&arms[position].node.carried, &arms[position].head);
+            if self.read(arms, position, run, host).await? {
+                let (arm, mut place) = (&mut arms[position], Key::new());
+                for key in &self.scan.order {
+                    run.inputs(host).value(&key.expr)?.write_key(key.order, &mut place);
+                }
+                arm.head.clear();
+                arm.head.extend(run.read(&arm.node.carried));
+                self.waiting.push(Reverse((place, position)));
+                break;
+            }
         }
         Ok(())
     }
@@ -89,8 +173,13 @@ impl<'p> PartitionReader<'p> {
         run: &mut Run<'p>,
         host: &mut dyn Host,
     ) -> Result<bool> {
-        for position in if is_first { 0..arms.len() } else { self.current..self.current + 1 } {
-            self.advance(&mut arms[position], position, run, host).await?;
+        let mut due = self.current..self.current + 1;
+        if is_first {
+            arms.sort_by_key(|arm| self.scan.places.get(&arm.partition));
+            due = 0..arms.len().min(1 + arms.partition_point(|arm| self.is_needed_at_once(arm)));
+        }
+        for position in due {
+            self.advance(arms, position, run, host).await?;
         }
         let Some(Reverse((_, least))) = self.waiting.pop() else { return Ok(false) };
         self.current = least;
@@ -101,7 +190,11 @@ impl<'p> PartitionReader<'p> {
 
 impl<'p> Operator<'p> for PartitionReader<'p> {
     fn held_bytes(&self) -> usize {
-        self.arms.iter().flatten().map(|arm| arm.rows.held_bytes() + weigh(&arm.head)).sum()
+        self.arms
+            .iter()
+            .flatten()
+            .map(|arm| arm.rows.as_ref().map_or(0, Cursor::held_bytes) + weigh(&arm.head))
+            .sum()
     }
 
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
@@ -115,8 +208,8 @@ impl<'p> Operator<'p> for PartitionReader<'p> {
                 return Ok(false);
             }
         } else {
-            while let Some(arm) = arms.get_mut(self.current)
-                && !arm.rows.next(run, host).await?
+            while self.current < arms.len()
+                && !self.read(&mut arms, self.current, run, host).await?
             {
                 self.current += 1;
             }

@@ -119,19 +119,18 @@ impl<'p> TableScan<'p> {
             }
     }
 
-    /// Gives each of some [aimed](Self::aimed) scans of one table its first rows, in one round
+    /// Gives each of some [aimed](Self::aimed) scans its first rows, in one round
     /// trip, or in two through an index.
     pub async fn start_all(scans: &mut [Self], wanted: usize, run: &Run<'p>) -> Result<()> {
-        let Some(scan) = scans.first().map(|first| first.scan) else { return Ok(()) };
         let scanned = if wanted < FIRST_BATCH_ROWS { wanted } else { FIRST_RANGE_ROWS };
         Scanner::read_ahead(
             &mut Vec::from_iter(scans.iter_mut().filter_map(Self::scanner)),
             scanned,
         )
         .await?;
-        let (tree, mut keys, mut counts) = (tree_of(scan), Vec::new(), Vec::new());
+        let (mut keys, mut counts) = (Vec::new(), Vec::new());
         for each in scans.iter_mut() {
-            let before = keys.len();
+            let (tree, before) = (tree_of(each.scan), keys.len());
             if let Some(scanner) = each.scanner().filter(|it| !it.is_held_back()) {
                 each.batch = scanner.next_batch(scanned).await?.unwrap_or_default();
             } else if let Some(Source::Keys(own)) = &each.source {
@@ -148,17 +147,27 @@ impl<'p> TableScan<'p> {
                 }
             }
         }
-        if scan.access.index.is_none() {
-            return Ok(());
-        }
+        let mut keys = Vec::new();
         for (each, count) in scans.iter_mut().zip(&mut counts) {
+            *count = 0;
+            if each.scan.access.index.is_none() {
+                continue;
+            }
             let batch = std::mem::take(&mut each.batch);
             each.put_off(batch.iter());
-            *count = each.unfetched.len().min(wanted);
+            let read = keys_behind(each.scan, each.next_entries(wanted))?;
+            if read.rows.is_empty() {
+                *count = read.keys.len();
+                keys.extend(read.keys);
+            } else {
+                drop_last(&mut each.unfetched, read.rows.len());
+                each.batch = present(read.found());
+            }
         }
-        let entries = scans.iter().flat_map(|each| each.next_entries(wanted));
-        let rows = rows_behind(scan, entries, run).await?.found();
-        deal(scans, &mut counts, rows);
+        if keys.is_empty() {
+            return Ok(());
+        }
+        deal(scans, &mut counts, Fetched::of(keys, run).await?.found());
         scans
             .iter_mut()
             .zip(counts)
@@ -421,6 +430,15 @@ pub async fn rows_behind<'e>(
     entries: impl Iterator<Item = (&'e [u8], &'e [u8])>,
     run: &Run<'_>,
 ) -> Result<Fetched> {
+    let read = keys_behind(scan, entries)?;
+    if read.rows.len() < read.keys.len() { Fetched::of(read.keys, run).await } else { Ok(read) }
+}
+
+/// The same, with no rows if the table would have to be read.
+fn keys_behind<'e>(
+    scan: &Scan,
+    entries: impl Iterator<Item = (&'e [u8], &'e [u8])>,
+) -> Result<Fetched> {
     let (table, position) = (&scan.of.table, scan.access.index.expect("it reads an index"));
     let is_covered = scan.is_covered_by(position);
     let (mut keys, mut rows) = (Vec::new(), Vec::new());
@@ -440,9 +458,6 @@ pub async fn rows_behind<'e>(
             read_key(scan, table_key, columns, &mut values)?;
             rows.push(Some(table.encode_row(&values)?));
         }
-    }
-    if !is_covered && !keys.is_empty() {
-        return Fetched::of(keys, run).await;
     }
     Ok(Fetched { keys, rows })
 }

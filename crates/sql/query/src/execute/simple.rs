@@ -137,7 +137,9 @@ impl<'p> Limit<'p> {
             Value::Int(count) => count,
             _ => i64::MAX,
         };
-        self.input.expect_rows(count.saturating_add(offset) as usize);
+        // Only one more row shows where the ties end.
+        let beyond = i64::from(!self.ties.is_empty());
+        self.input.expect_rows(count.saturating_add(offset).saturating_add(beyond) as usize);
         for _ in 0..offset {
             if !self.input.next(run, host).await? {
                 break;
@@ -170,6 +172,38 @@ impl<'p> Operator<'p> for Limit<'p> {
             1 => run.evaluate_all(host, self.ties, &mut self.last).await.map(|()| true),
             _ => Ok(true),
         }
+    }
+}
+
+pub struct FirstGroups<'p> {
+    pub input: Cursor<'p>,
+    pub count: &'p Expr,
+    pub keys: &'p [Expr],
+    /// The keys of the current group, once there is one.
+    pub last: Option<Vec<Value>>,
+    /// How many more groups may begin.
+    pub remaining: i64,
+}
+
+impl<'p> Operator<'p> for FirstGroups<'p> {
+    fn held_bytes(&self) -> usize {
+        self.input.held_bytes() + self.last.as_deref().map_or(0, weigh)
+    }
+
+    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
+        if self.last.is_none() {
+            self.remaining = run.evaluate(host, self.count).await?.as_int().unwrap_or(i64::MAX);
+            self.input.expect_rows((self.remaining as usize).saturating_mul(4));
+        }
+        if !self.input.next(run, host).await? {
+            return Ok(false);
+        }
+        let mut key = Vec::new();
+        run.evaluate_all(host, self.keys, &mut key).await?;
+        if self.last.as_ref() != Some(&key) {
+            (self.last, self.remaining) = (Some(key), self.remaining.saturating_sub(1));
+        }
+        Ok(self.remaining >= 0)
     }
 }
 

@@ -46,6 +46,9 @@ impl<'p> Virtual<'p> {
     async fn compute(&self, host: &mut dyn Host) -> Result<Vec<Vec<Value>>> {
         host.transaction().observe(tidepool_txn::Source::Outside).await?;
         match self.source {
+            Computed::Virtual(table) if table.name == "pg_stats" => {
+                super::statistics::rows(host).await
+            }
             Computed::Virtual(table) => match host.own_rows(table) {
                 Some(rows) => Ok(rows),
                 None => {

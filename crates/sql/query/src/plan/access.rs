@@ -44,7 +44,14 @@ struct Candidate {
 }
 
 impl Planner<'_> {
-    pub(super) fn plan_scan(&self, scan: Scan, conditions: Vec<Expr>, demand: &Demand) -> Node {
+    pub(super) fn plan_scan(&self, scan: Scan, mut conditions: Vec<Expr>, demand: &Demand) -> Node {
+        let mut demand = demand.open_ended();
+        for part in scan.indexes.iter().flat_map(|shape| &shape.parts) {
+            let exprs =
+                conditions.iter_mut().chain(demand.order.iter_mut().map(|key| &mut key.expr));
+            exprs.for_each(|expr| self.estimator.oracle.respell(expr, part));
+        }
+        let demand = &demand;
         let may_append = |it: &Expr| is_either(it) && it.arguments().len() <= MAX_APPENDED_CHOICES;
         if scan.indexes.is_empty() || !conditions.iter().any(may_append) {
             return self.plan_path(scan, conditions, demand);
@@ -68,10 +75,10 @@ impl Planner<'_> {
             let own = choice.clone().into_conjuncts().into_iter().chain(shared.clone());
             let arm = self.plan_path(scan.clone(), own.collect(), &Demand::default());
             cost += arm.estimate.cost;
-            arms.push(
-                Some(arm)
-                    .filter(|it| matches!(&it.kind, Kind::Scan(it) if it.access.is_keyed()))?,
-            );
+            let is_partial = |it: &Scan| it.index().is_some_and(|index| index.predicate.is_some());
+            arms.push(Some(arm).filter(
+                |it| matches!(&it.kind, Kind::Scan(it) if it.access.is_keyed() || is_partial(it)),
+            )?);
             shared.push(Operation::Is(true).of([choice.clone()]).negated());
         }
         Some(Node { estimate: Estimate { rows, cost, ordered: false }, ..Kind::Append.over(arms) })
@@ -79,9 +86,12 @@ impl Planner<'_> {
 
     fn plan_path(&self, mut scan: Scan, mut conditions: Vec<Expr>, demand: &Demand) -> Node {
         conditions.sort_by_key(Expr::may_wait);
+        let (oracle, bounds) =
+            (&self.estimator.oracle, super::widening::narrow_bounds(&conditions, &scan.of));
         let matcher = Matcher {
             scan: &scan,
-            conditions: conditions.iter().collect(),
+            conditions: conditions.iter().chain(&bounds).collect(),
+            oracle,
             subqueries: self.subqueries,
         };
         let table = &scan.of.table;
@@ -94,7 +104,12 @@ impl Planner<'_> {
 
         let mut candidates = vec![self.consider(&matcher, &primary, &[], demand)];
         for (position, (index, shape)) in table.indexes.iter().zip(&*scan.indexes).enumerate() {
-            if index.ready && !shape.is_unreadable && shape.covers(&conditions) {
+            if index.ready
+                && !shape.is_unreadable
+                && !shape.is_inverted
+                && !shape.is_doubtful
+                && oracle.implies(&conditions, &shape.predicate)
+            {
                 let parts =
                     shape.parts.iter().cloned().zip(index.parts.iter().map(|part| part.order()));
                 let (is_unique, predicate) = (index.unique, &shape.predicate[..]);
@@ -103,7 +118,7 @@ impl Planner<'_> {
                 candidates.push(self.consider(&matcher, &path, &primary.parts, demand));
             }
         }
-        let searches = super::inverted::searches(&scan, &conditions);
+        let searches = super::inverted::searches(&scan, &conditions, oracle);
         if !searches.is_empty() {
             let rows = SEARCHED_SHARE * self.estimator.rows_of(&scan.of).max(MIN_COSTED_ROWS);
             let estimate =
@@ -206,12 +221,25 @@ impl Planner<'_> {
         if is_by_whole_keys(path, &found.access) {
             return (found.ranges / rows).min(1.0);
         }
-        let mut share =
-            self.estimator.selectivity(found.used.iter().copied().chain(path.predicate));
+        // A key that the index's own condition implies narrows it no further.
+        let is_new = |it: &&Expr| {
+            path.predicate.is_empty() || !super::implies(path.predicate, std::slice::from_ref(*it))
+        };
+        let mut share = self
+            .estimator
+            .selectivity(found.used.iter().copied().filter(is_new).chain(path.predicate));
+        let next = path.parts.get(found.access.equal.len()).map(|part| &part.0);
+        if let Some(part) = next.filter(|_| found.access.not_null && !found.access.is_bounded()) {
+            let present = self.estimator.selectivity([&part.clone().null_test().negated()]);
+            if present < WIDE_SHARE && path.predicate.is_empty() {
+                return share * present;
+            }
+        }
         let is_open = |bound: &Option<(Expr, bool)>| {
             bound
                 .as_ref()
-                .is_some_and(|it| it.0.as_constant().is_none() && !self.estimator.has_parameters())
+                .zip(next)
+                .is_some_and(|(bound, part)| !self.estimator.can_place(part, &bound.0))
         };
         if is_open(&found.access.lower) && is_open(&found.access.upper) {
             share = share.min(found.ranges * LIKELY_ROWS_BETWEEN / rows);

@@ -2,14 +2,19 @@
 
 use tidepool_types::Search;
 
+use super::assumptions::Oracle;
 use crate::expr::{Expr, Operation};
 use crate::node::{Scan, TermSearch};
 
 /// They stay in the scan's filter, and so keep whatever slots and subqueries they read alive.
-pub(super) fn searches(scan: &Scan, conditions: &[Expr]) -> Vec<TermSearch> {
+pub(super) fn searches(scan: &Scan, conditions: &[Expr], oracle: &Oracle<'_>) -> Vec<TermSearch> {
     let mut found = Vec::new();
     for (position, (index, shape)) in scan.of.table.indexes.iter().zip(&*scan.indexes).enumerate() {
-        if shape.is_unreadable || !(index.ready && shape.is_inverted && shape.includes(conditions))
+        if shape.is_unreadable
+            || !(index.ready
+                && shape.is_inverted
+                && !shape.is_doubtful
+                && oracle.implies(conditions, &shape.predicate))
         {
             continue;
         }

@@ -10,6 +10,7 @@ use super::Demand;
 use super::access::ROUND_TRIP_COST;
 use super::ahead::can_read_ahead;
 use super::equalities::{distinct_keys, spread_constants};
+use super::implication::rejects_nulls;
 use super::join_filters::{LEAST_ROWS_TO_FILTER, rows_scanned};
 use super::rewrite::Planner;
 use crate::expr::{Expr, Operation, Slots};
@@ -66,11 +67,18 @@ impl Planner<'_> {
         conditions: Vec<Expr>,
         demand: &Demand,
     ) -> Node {
-        let (right, left) = (inputs.remove(1), inputs.remove(0));
-        let right_slots = right.filled();
-        if join.kind == JoinKind::Left
-            && conditions.iter().any(|it| rejects_nulls(it, &right_slots))
-        {
+        let (mut right, mut left) = (inputs.remove(1), inputs.remove(0));
+        let is_required = |side: &Node| {
+            let filled = side.filled();
+            let is_null = |part: &Expr| part.as_slot().is_some_and(|slot| filled.contains(&slot));
+            conditions.iter().any(|it| rejects_nulls(it, &is_null))
+        };
+        if join.kind == JoinKind::Full && is_required(&left) {
+            join.kind = JoinKind::Left;
+        } else if join.kind == JoinKind::Full && is_required(&right) {
+            (join.kind, left, right) = (JoinKind::Left, right, left);
+        }
+        if join.kind == JoinKind::Left && is_required(&right) {
             join.kind = JoinKind::Inner;
         }
         if join.kind == JoinKind::Inner && !must_come_last(&left, &right) {
@@ -182,7 +190,7 @@ impl Planner<'_> {
         let mut starts: Vec<usize> =
             (0..leaves.len()).filter(|&at| leaves[at].outer.is_empty()).collect();
         // The rows that a set in the target list makes of one row stay together.
-        starts.retain(|&at| at == 0 || !matches!(leaves[at].planned.kind, Kind::Functions { .. }));
+        starts.retain(|&at| at == 0 || !is_select_list(leaves[at].planned.first_source()));
         starts.sort_by(|&a, &b| {
             leaves[a].planned.estimate.rows.total_cmp(&leaves[b].planned.estimate.rows)
         });
@@ -461,23 +469,4 @@ fn hash_keys(conditions: Vec<Expr>, left: &Slots, right: &Slots) -> (Vec<(Expr, 
         }
     }
     (keys, others)
-}
-
-/// Whether a condition is never true of a row in which all of `slots` are NULL.
-fn rejects_nulls(condition: &Expr, slots: &Slots) -> bool {
-    fn becomes_null(expr: &Expr, slots: &Slots) -> bool {
-        match expr {
-            Expr::Slot(slot) => slots.contains(slot),
-            Expr::Apply(operation, arguments) if operation.is_strict() => {
-                arguments.iter().any(|argument| becomes_null(argument, slots))
-            }
-            _ => false,
-        }
-    }
-    match (condition, condition.arguments()) {
-        (Expr::Apply(Operation::Not, _), [Expr::Apply(Operation::IsNull, value)]) => {
-            becomes_null(&value[0], slots)
-        }
-        _ => becomes_null(condition, slots),
-    }
 }

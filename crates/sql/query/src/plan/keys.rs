@@ -2,6 +2,7 @@
 
 use tidepool_types::{Comparison, KeyOrder, Type, Value};
 
+use super::assumptions::{Oracle, Question};
 use crate::expr::{Expr, Operation};
 use crate::node::{Access, Bound, KeyTerm, Scan, SortKey, Subquery};
 
@@ -28,6 +29,7 @@ pub struct Matcher<'a> {
     /// Of two that would serve, the first is used.
     pub conditions: Vec<&'a Expr>,
     pub subqueries: &'a [Subquery],
+    pub oracle: &'a Oracle<'a>,
 }
 
 impl<'a> Matcher<'a> {
@@ -40,8 +42,11 @@ impl<'a> Matcher<'a> {
                 if lists.contains(&condition) {
                     return Some((term, condition));
                 }
-                let length =
-                    if let KeyTerm::AnyOf(it) = &term { list_length(it) } else { LIST_LENGTH };
+                let length = if let KeyTerm::AnyOf(it) = &term {
+                    list_length(it, self.oracle)
+                } else {
+                    LIST_LENGTH
+                };
                 let is_counted = |it: &Expr| it.arguments().last().and_then(known_length).is_some();
                 lists.push(condition);
                 let is_few = lists.iter().all(|it| is_counted(it))
@@ -117,6 +122,9 @@ impl<'a> Matcher<'a> {
             _ if condition == part => Some(KeyTerm::Value(Expr::TRUE)),
             (Expr::Apply(Operation::Not, inner), _) if inner[0] == *part => {
                 Some(KeyTerm::Value(Expr::Constant(Value::Bool(false))))
+            }
+            (Expr::Apply(Operation::Is(truth), inner), _) if inner[0] == *part => {
+                Some(KeyTerm::Value(Expr::Constant(Value::Bool(*truth))))
             }
             (Expr::Apply(Operation::IsNull, inner), _) if inner[0] == *part => Some(KeyTerm::Null),
             _ => None,
@@ -230,8 +238,9 @@ fn known_length(list: &Expr) -> Option<usize> {
     }
 }
 
-pub fn list_length(list: &Expr) -> f64 {
-    known_length(list).map_or(LIST_LENGTH, |length| length.max(1) as f64)
+pub fn list_length(list: &Expr, oracle: &Oracle<'_>) -> f64 {
+    let length = known_length(list).map(|it| it as f64);
+    length.or_else(|| oracle.size(Question::Count(list.clone()))).unwrap_or(LIST_LENGTH).max(1.0)
 }
 
 /// The ways in which a condition can be true, each as the conditions that then hold. `None` if there

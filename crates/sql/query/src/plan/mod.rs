@@ -6,9 +6,12 @@
 
 mod access;
 mod ahead;
+mod assumptions;
 mod effects;
 mod equalities;
 mod estimate;
+mod first_rows;
+mod implication;
 mod increment;
 mod inverted;
 mod join;
@@ -23,6 +26,7 @@ mod repeated;
 mod rewrite;
 mod shortcut;
 mod simplify;
+mod widening;
 
 pub(crate) use keys::listed_values;
 pub(crate) use partitions::enter_partitions;
@@ -30,13 +34,16 @@ use std::collections::BTreeSet;
 
 use tidepool_types::Result;
 
+pub use self::assumptions::Assumptions;
 use self::estimate::Estimator;
 pub use self::estimate::Evidence;
+pub use self::implication::{becomes_null, implies};
 pub use self::increment::IncrementPlan;
 pub use self::refine::{Refinement, reads_only_by_keys};
 use self::rewrite::Planner;
 pub use self::shortcut::Shortcut;
 pub use self::simplify::{foldable_parts, simplify};
+pub use self::widening::narrowed;
 use crate::expr::{Deferred, Expr, Operation, Slot};
 use crate::node::{Cte, Estimate, Kind, Node, Program, SortKey, Subquery};
 use crate::parse::with_room;
@@ -47,6 +54,8 @@ struct Demand {
     order: Vec<SortKey>,
     /// About how many it will read, if not all.
     rows: Option<f64>,
+    /// It will surely read no more than this: see `first_rows.rs`.
+    most: Option<Expr>,
 }
 
 impl Demand {
@@ -65,11 +74,16 @@ impl Demand {
     }
 
     fn unordered(&self) -> Demand {
-        Demand { order: Vec::new(), rows: self.rows.filter(|_| self.order.is_empty()) }
+        Demand { order: Vec::new(), rows: self.rows.filter(|_| self.order.is_empty()), most: None }
+    }
+
+    /// For the input of an operator that may drop rows.
+    fn open_ended(&self) -> Demand {
+        Demand { most: None, ..self.clone() }
     }
 }
 
-pub fn improve(program: &mut Program, evidence: Evidence<'_>) -> Result<()> {
+pub fn improve(program: &mut Program, evidence: Evidence<'_>) -> Result<Assumptions> {
     let estimator = &Estimator::new(program, evidence);
     let mut locks_rows = false;
     program
@@ -88,8 +102,11 @@ pub fn improve(program: &mut Program, evidence: Evidence<'_>) -> Result<()> {
 
     // Only what is still reachable is planned, since folding constants can raise errors.
     let bound = subqueries.clone();
-    let (planner, mut reached) =
-        (Planner { subqueries: &bound, estimator, locks_rows }, Reached::default());
+    let mut planner = Planner { subqueries: &bound, estimator, locks_rows, cte_rows: Vec::new() };
+    if !evidence.statistics.is_empty() {
+        ctes.iter().for_each(|cte| planner.estimate_cte(cte));
+    }
+    let mut reached = Reached::default();
     improve_tree(root, outputs, &planner, &mut reached)?;
     while let Some(tree) = reached.waiting.pop() {
         let (node, outputs) = match tree {
@@ -110,7 +127,7 @@ pub fn improve(program: &mut Program, evidence: Evidence<'_>) -> Result<()> {
     let has_ctes = reached.seen.iter().any(|tree| matches!(tree, Tree::Cte(_)));
     moment::choose(program, has_subqueries, has_ctes);
     ahead::mark_read_ahead(program);
-    Ok(())
+    Ok(estimator.oracle.assumptions())
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -136,6 +153,7 @@ fn improve_tree(
     let needed = outputs.iter().copied().collect();
     prune::prune(node, &needed);
     simplify::simplify_tree(node)?;
+    planner.estimator.oracle.decide_tree(node);
     *node = planner.plan(std::mem::take(node), Vec::new(), &Demand::default());
     tidepool_types::check_interrupt()?;
     repeated::hash_repeated_scans(node);

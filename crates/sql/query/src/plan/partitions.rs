@@ -5,13 +5,14 @@
 
 use std::collections::BTreeMap;
 
+use tidepool_catalog::{ObjectId, Restriction, Strategy};
 use tidepool_txn::TableLock;
 use tidepool_types::{Comparison, Value};
 
 use super::Demand;
 use super::rewrite::Planner;
 use crate::expr::{Expr, Operation, Slot};
-use crate::node::{Estimate, Kind, Node, PartitionScan, Program, Scan, TableSlots};
+use crate::node::{Estimate, Kind, Node, PartitionScan, Program, Scan, SortKey, TableSlots};
 use crate::partitions::{KeyTest, Partitions, Relation};
 
 impl Planner<'_> {
@@ -26,10 +27,12 @@ impl Planner<'_> {
         // Which partition a row came from is known only above the partitions' own scans.
         let (above, conditions): (Vec<_>, Vec<_>) =
             conditions.into_iter().partition(|it| it.reads(|slot| Some(slot) == of.partition()));
-        let mut tests = Vec::new();
+        let (mut tests, bounds) = (Vec::new(), super::widening::narrow_bounds(&conditions, of));
         for part in partitions.routers.values().flat_map(|router| &router.key) {
             if tests.iter().all(|test: &KeyTest| test.part != *part) {
-                tests.extend(conditions.iter().filter_map(|it| test_in(it, part, of)));
+                tests.extend(
+                    conditions.iter().chain(&bounds).filter_map(|it| test_in(it, part, of)),
+                );
             }
         }
         let constant = |test| Some((test, KeyTest::constant(test)?));
@@ -37,13 +40,13 @@ impl Planner<'_> {
             partitions.prune(of.table.id, &Vec::from_iter(tests.iter().filter_map(constant)));
         leaves.sort_unstable();
 
-        let plan_arm = |id| {
+        let plan_arm = |id: &ObjectId| {
             let leaf = &partitions.leaves[id];
             let mut indexes = leaf.indexes.clone();
             indexes.iter_mut().for_each(|index| index.shift(of.first));
             let of = TableSlots { table: leaf.table.clone(), first: of.first, partitions: None };
             let arm = Scan { of, indexes: indexes.into(), ..scan.clone() };
-            self.plan(Kind::Scan(Box::new(arm)).over([]), conditions.clone(), demand)
+            self.estimator.within(&scan.of, *id, || self.plan_scan(arm, conditions.clone(), demand))
         };
         let arms: Vec<Node> = leaves.iter().map(plan_arm).collect();
         let is_late = |test: &&KeyTest| test.value.as_constant().is_none();
@@ -58,14 +61,24 @@ impl Planner<'_> {
         let ordered = demand.order.iter().all(|key| key.expr.is_plain())
             && !demand.order.iter().any(|key| key.expr.reads(|slot| Some(slot) == of.partition()))
             && arms.iter().all(|arm| arm.estimate.ordered);
-        let estimate = Estimate { rows: total(|it| it.rows), cost: total(|it| it.cost), ordered };
+        // Those that are started together wait once.
+        let together = arms
+            .iter()
+            .filter(|arm| matches!(&arm.kind, Kind::Scan(it) if it.access.is_keyed()))
+            .count();
+        let saved = (together as f64 * share - 1.0).max(0.0) * super::access::ROUND_TRIP_COST;
+        let estimate =
+            Estimate { rows: total(|it| it.rows), cost: total(|it| it.cost) - saved, ordered };
         let order = if ordered { demand.order.clone() } else { Vec::new() };
+        let places =
+            order.first().and_then(|key| places_in(partitions, of, key)).unwrap_or_default();
         let kind = Kind::Partitions(Box::new(PartitionScan {
             of: of.clone(),
             leaves,
             is_target: scan.is_target,
             tests,
             order,
+            places,
         }));
         self.filtered(Node { estimate, ..kind.over(arms) }, above)
     }
@@ -89,6 +102,27 @@ pub fn enter_partitions(program: &Program, table_locks: &mut Vec<TableLock>) {
         table_locks
             .extend(is_written.then(|| leaf.writers_lock()).into_iter().chain([leaf.table_lock()]));
     }
+}
+
+/// If the table is partitioned by ranges of just this key: the order in which those come.
+fn places_in(
+    partitions: &Partitions,
+    of: &TableSlots,
+    key: &SortKey,
+) -> Option<BTreeMap<ObjectId, usize>> {
+    let router = partitions.routers.get(&of.table.id)?;
+    let [Expr::Slot(column)] = router.key[..] else { return None };
+    if router.table.partitioning.as_ref()?.strategy != Strategy::Range
+        || key.expr != Expr::Slot(of.column(column.0))
+    {
+        return None;
+    }
+    let mut ranges = router.map.candidates(&[Restriction::default()]);
+    ranges.retain(|id| Some(*id) != router.map.default_partition());
+    if key.order.descending {
+        ranges.reverse();
+    }
+    Some(ranges.into_iter().zip(0..).collect())
 }
 
 impl KeyTest {

@@ -107,7 +107,7 @@ fn is_enforced(scan: &Scan, condition: &Expr) -> bool {
         })
     };
     is_equality
-        || predicate.contains(condition)
+        || super::implies(predicate, std::slice::from_ref(condition))
         || is_bound(&access.lower, [Comparison::Greater, Comparison::GreaterOrEqual])
         || is_bound(&access.upper, [Comparison::Less, Comparison::LessOrEqual])
 }

@@ -2,7 +2,8 @@
 //!
 //! Binding can't wait for other nodes, so a statement is first planned by guesses. If it only looks
 //! rows up by their keys, that plan is final. Otherwise each run asks for its tables' statistics,
-//! which are nearly always at hand, and the statement is planned again whenever they are new.
+//! which are nearly always at hand, and takes a plan that was made from those for values like its own
+//! (`assumptions.rs`).
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -12,6 +13,7 @@ use tidepool_catalog::{ObjectId, Statistics, Table};
 use tidepool_types::{Result, Value};
 
 use super::Evidence;
+use super::assumptions::{Assumptions, Values};
 use crate::node::{Kind, Program};
 use crate::{Host, Plan};
 
@@ -19,33 +21,71 @@ use crate::{Host, Plan};
 /// values of its parameters.
 const TAILORED_FROM_COST: f64 = 100_000.0;
 const MAX_SAMPLED_TABLES: usize = 32;
+/// Of each partitioned table.
+const MAX_SAMPLED_PARTITIONS: usize = 32;
+/// How many plans a statement keeps, and how large the older ones may be in all.
+const MAX_PLANS: usize = 16;
+const MAX_OLDER_BYTES: usize = 256 << 10;
 
 #[derive(Debug)]
 pub struct Refinement {
     /// As the binder left it.
     bound: Program,
+    /// The tables and the partitions that are sampled.
     tables: Vec<Arc<Table>>,
-    latest: RefCell<Option<(Known, Rc<Plan>)>>,
+    /// The partitioned tables, each with those of its partitions.
+    families: Vec<(ObjectId, Vec<ObjectId>)>,
+    is_join: bool,
+    latest: RefCell<Plans>,
 }
 
-type Known = Vec<(ObjectId, Rc<Statistics>)>;
+/// Those that were made from the same statistics, the oldest first.
+#[derive(Debug, Default)]
+struct Plans {
+    known: Vec<(ObjectId, Rc<Statistics>)>,
+    plans: Vec<(Rc<Plan>, Assumptions)>,
+}
 
 impl Refinement {
     /// `None` if statistics could not improve on `planned`.
     pub fn of(bound: Program, planned: &Program) -> Option<Refinement> {
-        let mut tables = Vec::<Arc<Table>>::new();
+        let (mut tables, mut is_by_keys) = (Vec::<Arc<Table>>::new(), true);
         bound.for_each(&mut |node| {
             if let Kind::Scan(scan) = &node.kind
-                && scan.of.partitions.is_none()
+                && scan.of.table.partitioning.is_none()
                 && !tables.iter().any(|table| table.id == scan.of.table.id)
             {
                 tables.push(scan.of.table.clone());
             }
         });
         tables.truncate(MAX_SAMPLED_TABLES);
-        (!reads_only_by_keys(planned) && !tables.is_empty()).then(|| Refinement {
+        let (mut sources, mut families) = (tables.len(), Vec::<(ObjectId, Vec<ObjectId>)>::new());
+        planned.for_each(&mut |node| match &node.kind {
+            Kind::Scan(scan) => is_by_keys &= scan.only_entry().is_some(),
+            Kind::Partitions(scan) if tables.len() < 2 * MAX_SAMPLED_TABLES => {
+                let Some(partitions) = &scan.of.partitions else { return };
+                // From the last back, since the newest partitions are read the most.
+                let step = scan.leaves.len().div_ceil(MAX_SAMPLED_PARTITIONS).max(1);
+                let chosen = Vec::from_iter(scan.leaves.iter().rev().step_by(step).copied());
+                let new = Vec::from_iter(
+                    chosen.iter().filter(|id| tables.iter().all(|it| it.id != **id)),
+                );
+                tables.extend(new.into_iter().map(|id| partitions.leaves[id].table.clone()));
+                match families.iter_mut().find(|it| it.0 == scan.of.table.id) {
+                    Some(known) => known.1.extend(Vec::from_iter(
+                        chosen.into_iter().filter(|id| !known.1.contains(id)),
+                    )),
+                    None => families.push((scan.of.table.id, chosen)),
+                }
+                sources += 1;
+            }
+            _ => {}
+        });
+        (!is_by_keys && !tables.is_empty()).then(|| Refinement {
             bound,
             tables,
+            families,
+            is_join: sources > 1,
             latest: RefCell::default(),
         })
     }
@@ -58,23 +98,45 @@ impl Refinement {
         host: &dyn Host,
     ) -> Result<Rc<Plan>> {
         let cache = host.catalog_session().cache();
-        let mut known = Known::with_capacity(self.tables.len());
+        let mut known = Vec::with_capacity(self.tables.len() + self.families.len());
         for table in &self.tables {
             known.extend(cache.statistics(table).await.map(|it| (table.id, it)));
         }
-        let is_same = |old: &Known| {
-            old.len() == known.len()
-                && old.iter().zip(&known).all(|(old, new)| Rc::ptr_eq(&old.1, &new.1))
+        let latest = &mut *self.latest.borrow_mut();
+        let is_same = latest.known.len() == known.len() + self.families.len()
+            && latest.known.iter().zip(&known).all(|(old, new)| Rc::ptr_eq(&old.1, &new.1));
+        if !is_same {
+            for (parent, partitions) in &self.families {
+                let samples =
+                    known.iter().filter(|it| partitions.contains(&it.0)).map(|it| it.1.clone());
+                known.push((*parent, cache.combined_statistics(samples.collect())));
+            }
+            *latest = Plans { known, plans: Vec::new() };
+        }
+        let (Plans { known, plans }, values) =
+            (latest, Values { parameters, context: host.context() });
+        let replan = |is_tailored| {
+            first.replanned(
+                &self.bound,
+                Evidence { statistics: known, values: Some(values), is_tailored },
+            )
         };
-        let replan =
-            |parameters| first.replanned(&self.bound, Evidence { statistics: &known, parameters });
-        let kept = self.latest.borrow().as_ref().filter(|it| is_same(&it.0)).map(|it| it.1.clone());
-        let plan = match kept {
-            Some(plan) => plan,
-            None => self.latest.borrow_mut().insert((known.clone(), replan(None)?)).1.clone(),
+        let plan = match plans.iter().find(|it| it.1.hold_for(values)) {
+            Some(kept) => kept.0.clone(),
+            None => {
+                let new = replan(false)?;
+                while plans.len() >= MAX_PLANS
+                    || plans.iter().map(|it| it.0.size_bytes()).sum::<usize>() > MAX_OLDER_BYTES
+                {
+                    plans.remove(0);
+                }
+                let plan = new.0.clone();
+                plans.push(new);
+                plan
+            }
         };
-        let is_costly = self.tables.len() > 1 && plan.program.cost() >= TAILORED_FROM_COST;
-        if is_costly && !parameters.is_empty() { replan(Some(parameters)) } else { Ok(plan) }
+        let is_costly = self.is_join && plan.program.cost() >= TAILORED_FROM_COST;
+        if is_costly && !parameters.is_empty() { Ok(replan(true)?.0) } else { Ok(plan) }
     }
 }
 

@@ -2,10 +2,15 @@
 
 use tidepool_types::{KeyOrder, Value};
 
+use super::assumptions::Question;
 use super::estimate::Estimator;
+use super::first_rows::{limited, reads_all_first, rows_read};
+use super::keys::list_length;
 use super::{Demand, prune, simplify};
 use crate::expr::{Expr, Operation, Slot, Slots};
-use crate::node::{Aggregate, Estimate, JoinKind, Kind, Node, SortKey, Subquery, SubqueryForm};
+use crate::node::{
+    Aggregate, Cte, Estimate, JoinKind, Kind, Node, SetCall, SortKey, Subquery, SubqueryForm,
+};
 use crate::parse::with_room;
 use crate::redo::Redo;
 
@@ -14,6 +19,10 @@ const MAX_JOINS_FROM_A_FILTER: usize = 64;
 
 /// A guess at the rows of a function, a CTE or a virtual table.
 const UNKNOWN_ROWS: f64 = 100.0;
+/// A guess at the rounds of a recursion, and at the rows of each.
+const LIKELY_ROUNDS: f64 = 10.0;
+/// A larger CTE is not planned twice.
+const MAX_ESTIMATED_NODES: usize = 32;
 /// Substituting into a condition must not make it grow without bound.
 const MAX_CONDITION_SIZE: usize = 400;
 
@@ -23,6 +32,8 @@ pub struct Planner<'a> {
     pub estimator: &'a Estimator<'a>,
     /// Whether any part of the statement does.
     pub locks_rows: bool,
+    /// For as many of the CTEs as have been estimated.
+    pub cte_rows: Vec<f64>,
 }
 
 impl Planner<'_> {
@@ -32,17 +43,64 @@ impl Planner<'_> {
         with_room(|| self.plan_node(node, conditions, demand))
     }
 
-    fn plan_node(&self, mut node: Node, conditions: Vec<Expr>, demand: &Demand) -> Node {
-        let plain = Demand::default();
+    /// Each in its turn, since one may read those before it.
+    pub(super) fn estimate_cte(&mut self, cte: &Cte) {
+        let mut nodes = 0;
+        cte.node.for_each(&mut |_| nodes += 1);
+        let rows = if cte.outputs.is_empty() {
+            // The last round of a recursion has no tree of its own.
+            LIKELY_ROUNDS
+        } else if nodes > MAX_ESTIMATED_NODES {
+            UNKNOWN_ROWS
+        } else {
+            let mut node = cte.node.clone();
+            prune::prune(&mut node, &cte.outputs.iter().copied().collect());
+            _ = simplify::simplify_tree(&mut node);
+            self.estimator.oracle.decide_tree(&mut node);
+            self.plan(node, Vec::new(), &Demand::default()).estimate.rows
+        };
+        self.cte_rows.push(rows);
+    }
+
+    fn rows_of_call(&self, call: &SetCall) -> f64 {
+        let oracle = &self.estimator.oracle;
+        let known = match (&call.call, call.call.arguments()) {
+            _ if !call.returns_set => Some(1.0),
+            (Expr::Apply(Operation::Function(it), _), [list]) if it.name == "unnest" => {
+                Some(list_length(list, oracle))
+            }
+            (Expr::Apply(Operation::Function(it), _), [from, to])
+                if it.name == "generate_series" =>
+            {
+                oracle.size(Question::Span(from.clone(), to.clone()))
+            }
+            _ => None,
+        };
+        known.unwrap_or(UNKNOWN_ROWS)
+    }
+
+    fn plan_node(&self, mut node: Node, mut conditions: Vec<Expr>, exact: &Demand) -> Node {
+        let (plain, demand) = (Demand::default(), &exact.open_ended());
+        let is_false = |it: &Expr| it.as_constant().is_some_and(|it| !it.is_true());
         match std::mem::take(&mut node.kind) {
+            scan @ Kind::Scan(_) if conditions.iter().any(is_false) => {
+                conditions.retain(|it| !is_false(it));
+                let none = Kind::Limit {
+                    count: Expr::Constant(Value::Int(0)),
+                    offset: Expr::NULL,
+                    ties: Vec::new(),
+                };
+                let estimate = Estimate { rows: 1.0, cost: 1.0, ordered: true };
+                Node { estimate, ..none.over([self.plan(scan.over([]), conditions, &plain)]) }
+            }
             Kind::Scan(scan) if let Some(partitions) = scan.of.partitions.clone() => {
                 self.plan_partitions(&scan, &partitions, conditions, demand)
             }
             Kind::Scan(scan) => self.plan_scan(*scan, conditions, demand),
-            Kind::Filter(own) => self.plan_filter(own, node.inputs.remove(0), conditions, demand),
+            Kind::Filter(own) => self.plan_filter(own, node.inputs.remove(0), conditions, exact),
             Kind::Join(join) => self.plan_join(join, node.inputs, conditions, demand),
             Kind::Aggregate(aggregate) => {
-                self.plan_aggregate(aggregate, node.inputs.remove(0), conditions)
+                self.plan_aggregate(aggregate, node.inputs.remove(0), conditions, exact)
             }
             Kind::Project(columns) => {
                 let (below, above) = substitute_all(conditions, &columns, &Slots::new());
@@ -56,44 +114,48 @@ impl Planner<'_> {
                     let input = self.plan(node.inputs.remove(0), below, &plain);
                     return self.filtered(unordered(passing(Kind::Project(columns), input)), above);
                 };
-                let input =
-                    self.plan(node.inputs.remove(0), below, &Demand { order, rows: demand.rows });
+                let may_stop = above.is_empty() && !columns.iter().any(|it| it.1.is_volatile());
+                let most = exact.most.clone().filter(|_| may_stop);
+                let input = self.plan(
+                    node.inputs.remove(0),
+                    below,
+                    &Demand { order, rows: demand.rows, most },
+                );
                 self.filtered(passing(Kind::Project(columns), input), above)
             }
             Kind::Sort { keys, keep } => {
-                let wanted = Demand { order: keys.clone(), rows: demand.unordered().rows };
-                let mut sorted = self.plan(node.inputs.remove(0), conditions, &wanted);
-                let ordered = keys.starts_with(&demand.order);
-                if !sorted.estimate.ordered {
-                    let cost = wanted.cost_of(sorted.estimate);
-                    sorted = passing(Kind::Sort { keys, keep }, sorted);
-                    sorted.estimate.cost = cost;
-                }
-                sorted.estimate.ordered = ordered;
-                sorted
+                self.plan_sort(keys, keep, node.inputs.remove(0), conditions, exact)
+            }
+            Kind::Window(window) => {
+                self.plan_window(window, node.inputs.remove(0), conditions, exact)
             }
             Kind::Limit { count, offset, ties } => {
-                let guess = |expr: &Expr| match expr {
-                    Expr::Constant(value) => value.as_int().ok().map(|rows| rows.max(1) as f64),
-                    _ => Some(10.0),
+                let guess = |expr: &Expr| {
+                    let known = || self.estimator.oracle.size(Question::Count(expr.clone()));
+                    (*expr != Expr::NULL).then(|| known().unwrap_or(10.0).max(1.0))
                 };
                 let wanted = Demand {
                     order: Vec::new(),
                     rows: guess(&count).map(|it| it + guess(&offset).unwrap_or(0.0)),
+                    most: rows_read(&count, &offset).filter(|_| ties.is_empty()),
                 };
                 let mut input = self.plan(node.inputs.remove(0), Vec::new(), &wanted);
                 if ties.is_empty() && count.is_plain() && offset.is_plain() {
                     bound_sort(&mut input, vec![count.clone(), offset.clone()]);
                 }
                 let rows = input.estimate.rows.min(guess(&count).unwrap_or(f64::MAX));
-                let cost = if reads_all_first(&input) {
-                    input.estimate.cost
-                } else {
-                    wanted.cost_of(input.estimate)
-                };
-                let mut limited = unordered(passing(Kind::Limit { count, offset, ties }, input));
-                (limited.estimate.rows, limited.estimate.cost) = (rows, cost);
+                let mut limited = limited(Kind::Limit { count, offset, ties }, input, &wanted);
+                limited.estimate.rows = rows;
                 self.filtered(limited, conditions)
+            }
+            // The arms have rows that the result lacks, on which a condition must not fail.
+            kind @ Kind::SetOperation { .. } => {
+                let filled = node.filled();
+                let (below, above): (Vec<_>, _) = conditions
+                    .into_iter()
+                    .partition(|it| it.is_plain() && is_leakproof(it, &filled));
+                let arms = node.inputs.into_iter().map(|arm| self.plan(arm, below.clone(), &plain));
+                self.filtered(summed(kind, arms.collect()), above)
             }
             Kind::Distinct(keys) => {
                 let keyed: Slots = keys.iter().filter_map(Expr::as_slot).collect();
@@ -109,20 +171,14 @@ impl Planner<'_> {
             }
             Kind::Barrier => {
                 let guarded = node.filled();
-                let (below, above) =
+                let (below, above): (_, Vec<_>) =
                     conditions.into_iter().partition(|it| is_leakproof(it, &guarded));
                 self.filtered(self.plan(node.inputs.remove(0), below, demand), above)
             }
             Kind::With(ids) => {
-                passing(Kind::With(ids), self.plan(node.inputs.remove(0), conditions, demand))
+                passing(Kind::With(ids), self.plan(node.inputs.remove(0), conditions, exact))
             }
-            Kind::Append => {
-                let arms = node
-                    .inputs
-                    .into_iter()
-                    .map(|arm| self.plan(arm, conditions.clone(), &demand.unordered()));
-                summed(Kind::Append, arms.collect())
-            }
+            Kind::Append => self.plan_append(node.inputs, conditions, exact),
             kind => {
                 let inputs =
                     node.inputs.into_iter().map(|input| self.plan(input, Vec::new(), &plain));
@@ -131,6 +187,12 @@ impl Planner<'_> {
                     let rows = match &node.kind {
                         Kind::Unit => 1.0,
                         Kind::Values { rows, .. } => rows.len() as f64,
+                        Kind::Functions { calls, .. } => {
+                            calls.iter().map(|it| self.rows_of_call(it)).fold(1.0, f64::max)
+                        }
+                        Kind::ReadCte { id, .. } => {
+                            self.cte_rows.get(*id).copied().unwrap_or(UNKNOWN_ROWS)
+                        }
                         _ => UNKNOWN_ROWS,
                     };
                     node.estimate =
@@ -177,6 +239,7 @@ impl Planner<'_> {
             }
         }
         pushed.extend(conditions);
+        let demand = if volatile.is_empty() { demand } else { &demand.open_ended() };
         self.filtered(self.plan(input, pushed, demand), volatile)
     }
 
@@ -193,12 +256,19 @@ impl Planner<'_> {
         let mut node = subquery.node.clone();
         prune::prune(&mut node, &Slots::new());
         simplify::simplify_tree(&mut node).ok()?;
+        self.estimator.oracle.decide_tree(&mut node);
         let Kind::Filter(on) = node.kind else { return None };
         let right = node.inputs.pop()?;
         right.outer_slots().is_empty().then_some((kind, right, on))
     }
 
-    fn plan_aggregate(&self, aggregate: Aggregate, input: Node, conditions: Vec<Expr>) -> Node {
+    fn plan_aggregate(
+        &self,
+        aggregate: Aggregate,
+        input: Node,
+        conditions: Vec<Expr>,
+        demand: &Demand,
+    ) -> Node {
         let (below, above) = if aggregate.sets.len() == 1 && !aggregate.keys.is_empty() {
             let calls = aggregate.calls.iter().map(|call| call.output);
             let computed = calls.chain(aggregate.groupings.iter().map(|it| it.0)).collect();
@@ -208,7 +278,18 @@ impl Planner<'_> {
         };
         let input = match self.extreme_rows(&aggregate, &input) {
             Some(few) => few,
-            None => self.plan(input, below, &Demand::default()),
+            None => {
+                let mut calls =
+                    aggregate.calls.iter().flat_map(|it| it.arguments.iter().chain(&it.filter));
+                let may_stop = above.is_empty()
+                    && !calls.any(Expr::is_volatile)
+                    && !aggregate.keys.iter().any(|it| it.1.is_volatile());
+                let few = may_stop
+                    .then(|| self.first_groups(&aggregate, &input, &below, demand))
+                    .flatten();
+                let all = self.plan(input, below, &Demand::default());
+                few.filter(|it| it.estimate.cost < all.estimate.cost).unwrap_or(all)
+            }
         };
         let groups = self.estimator.distinct(aggregate.keys.iter().map(|key| &key.1));
         let rows =
@@ -221,10 +302,18 @@ impl Planner<'_> {
     /// If there are only `min` and `max`, each of something that an index has in order, then one
     /// row for each is input enough.
     fn extreme_rows(&self, aggregate: &Aggregate, input: &Node) -> Option<Node> {
-        let scan = if let Kind::Filter(_) = input.kind { &input.inputs[0] } else { input };
+        let (mut nodes, mut is_simple) = (0, true);
+        input.for_each(&mut |it| {
+            nodes += 1;
+            is_simple &= matches!(
+                it.kind,
+                Kind::Scan(_) | Kind::Filter(_) | Kind::Project(_) | Kind::Append | Kind::Barrier
+            );
+        });
         if !aggregate.keys.is_empty()
             || aggregate.calls.is_empty()
-            || !matches!(scan.kind, Kind::Scan(_))
+            || !is_simple
+            || nodes > 8 * MAX_ESTIMATED_NODES
             || input.is_volatile()
         {
             return None;
@@ -237,15 +326,19 @@ impl Planner<'_> {
                 return None;
             };
             let order = KeyOrder { descending: call.function.name == "max", nulls_first: false };
-            let demand =
-                Demand { order: vec![SortKey { expr: argument.clone(), order }], rows: Some(1.0) };
+            let demand = Demand {
+                order: vec![SortKey { expr: argument.clone(), order }],
+                rows: Some(1.0),
+                most: Some(Expr::Constant(Value::Int(1))),
+            };
             if !argument.is_plain() {
                 return None;
             }
             let first =
                 self.plan(input.clone(), vec![argument.clone().null_test().negated()], &demand);
             if !first.estimate.ordered {
-                return None;
+                arms.push(Some(first).filter(takes_first_of_each)?);
+                continue;
             }
             let limit = Kind::Limit {
                 count: Expr::Constant(Value::Int(1)),
@@ -274,16 +367,16 @@ fn is_leakproof(expr: &Expr, guarded: &Slots) -> bool {
 }
 
 /// An operator that gives about its input's rows, in their order.
-fn passing(kind: Kind, input: Node) -> Node {
+pub(super) fn passing(kind: Kind, input: Node) -> Node {
     Node { estimate: input.estimate, ..kind.over([input]) }
 }
 
-fn unordered(mut node: Node) -> Node {
+pub(super) fn unordered(mut node: Node) -> Node {
     node.estimate.ordered = false;
     node
 }
 
-fn summed(kind: Kind, inputs: Vec<Node>) -> Node {
+pub(super) fn summed(kind: Kind, inputs: Vec<Node>) -> Node {
     let total = |part: fn(&Estimate) -> f64| inputs.iter().map(|input| part(&input.estimate)).sum();
     let estimate =
         Estimate { rows: total(|it| it.rows), cost: total(|it| it.cost), ordered: false };
@@ -300,10 +393,16 @@ fn common_parts(condition: &Expr) -> Vec<Expr> {
     common
 }
 
-/// Whether all of a plan's input is read before its first row comes out.
-fn reads_all_first(node: &Node) -> bool {
-    matches!(node.kind, Kind::Sort { .. } | Kind::Aggregate(_))
-        || node.inputs.iter().any(reads_all_first)
+/// Whether it is a UNION ALL that reads only the first rows of each arm.
+fn takes_first_of_each(node: &Node) -> bool {
+    match node.kind {
+        Kind::Project(_) => takes_first_of_each(&node.inputs[0]),
+        Kind::Append => node
+            .inputs
+            .iter()
+            .all(|arm| matches!(arm.kind, Kind::Limit { .. }) && !reads_all_first(arm)),
+        _ => false,
+    }
 }
 
 /// Tells a sort just under a LIMIT how few rows it need keep.
@@ -316,7 +415,7 @@ fn bound_sort(node: &mut Node, bound: Vec<Expr>) {
 }
 
 /// `expr` in terms of what `columns` are computed from, unless it reads any of `opaque`.
-fn substitute(expr: &Expr, columns: &[(Slot, Expr)], opaque: &Slots) -> Option<Expr> {
+pub(super) fn substitute(expr: &Expr, columns: &[(Slot, Expr)], opaque: &Slots) -> Option<Expr> {
     let source =
         |slot: Slot| columns.iter().find(|column| column.0 == slot).map(|column| &column.1);
     // A subquery reads slots itself, not through its arguments.

@@ -1,10 +1,11 @@
 //! The shapes of statement that are worth running without operators, or without a snapshot.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use tidepool_catalog::Table;
+use tidepool_catalog::{ObjectId, Table};
 use tidepool_txn::{IncrementHabit, LockMode};
 use tidepool_types::{Result, Value};
 
@@ -12,7 +13,7 @@ use super::increment::IncrementPlan;
 use crate::evaluate::Inputs;
 use crate::execute::{Location, evaluate_alone, locate};
 use crate::expr::Expr;
-use crate::node::{Action, Kind, Node, OnlyRow, Program};
+use crate::node::{Action, Kind, Lock, LockTarget, Modify, Node, OnlyRow, PartitionScan, Program};
 use crate::{Host, TableLayout, TableWriter};
 
 /// A whole statement that writes one row and returns nothing.
@@ -29,16 +30,25 @@ pub enum Shortcut {
         /// Only if it names its row by the primary key and nothing else.
         habit: Option<Rc<IncrementHabit>>,
     },
+    /// An increment of a partitioned table, as that of whichever partition its key is in.
+    Routed {
+        scan: Box<PartitionScan>,
+        /// Of the catalog that it was bound against.
+        stamp: u64,
+        increments: BTreeMap<ObjectId, Shortcut>,
+    },
 }
 
 impl Shortcut {
     pub fn find(program: &Program) -> Option<Shortcut> {
-        let (Kind::Modify(modify), [input]) = (&program.root.kind, &program.root.inputs[..]) else {
-            return None;
-        };
         if program.takes_snapshot_first || program.needs_snapshot_to_wait {
             return None;
         }
+        Shortcut::of(&program.root, program.subqueries.is_empty() && program.ctes.is_empty())
+    }
+
+    fn of(root: &Node, is_alone: bool) -> Option<Shortcut> {
+        let (Kind::Modify(modify), [input]) = (&root.kind, &root.inputs[..]) else { return None };
         let triggers = || modify.of.table.triggers.iter().filter(|trigger| trigger.may_fire());
         if !modify.policies.is_empty()
             || modify.layout.leaves.values().any(|leaf| !leaf.table.triggers.is_empty())
@@ -53,6 +63,23 @@ impl Shortcut {
                 Some(Shortcut::Insert { layout: modify.layout.clone(), values: values.clone() })
             }
             (Action::Update(_), Kind::Lock(lock)) if !triggers().any(|it| it.on_update) => {
+                if let Kind::Partitions(scan) = &input.inputs[0].kind {
+                    let increment = |(id, arm): (&ObjectId, &Node)| {
+                        Some((*id, Shortcut::of_partition(modify, lock, arm)?))
+                    };
+                    let increments: BTreeMap<_, _> = scan
+                        .leaves
+                        .iter()
+                        .zip(&input.inputs[0].inputs)
+                        .filter_map(increment)
+                        .collect();
+                    let stamp = modify.layout.stamp;
+                    return (is_alone && !increments.is_empty()).then(|| Shortcut::Routed {
+                        scan: scan.clone(),
+                        stamp,
+                        increments,
+                    });
+                }
                 let (row, plan) =
                     (lock.only_row.clone().filter(|it| it.is_alone)?, lock.forecast.clone()?);
                 let is_by_key_alone = row.index.is_none() && lock.recheck.len() == row.key.len();
@@ -65,6 +92,22 @@ impl Shortcut {
             }
             _ => None,
         }
+    }
+
+    /// As if the UPDATE had named the partition that `arm` reads, with that one's own checks and indexes.
+    fn of_partition(modify: &Modify, lock: &Lock, arm: &Node) -> Option<Shortcut> {
+        let (Kind::Scan(scan), [target]) = (&arm.kind, &lock.targets[..]) else { return None };
+        let partition = modify.of.partition();
+        if modify.action.assignments().iter().any(|it| it.1.reads(|slot| Some(slot) == partition)) {
+            return None;
+        }
+        let (of, layout) = (scan.of.clone(), modify.layout.leaves.get(&scan.of.table.id)?.clone());
+        let lock =
+            Lock { targets: vec![LockTarget { of: of.clone(), ..target.clone() }], ..lock.clone() };
+        let mut update = Kind::Modify(Box::new(Modify { of, layout, ..modify.clone() }))
+            .over([Kind::Lock(Box::new(lock)).over([arm.clone()])]);
+        skip_snapshot(&mut update, true);
+        Shortcut::of(&update, true)
     }
 
     /// Returns true if it wrote the row. If false it has done nothing, and the operators must.
@@ -85,6 +128,23 @@ impl Shortcut {
                     Err(error) if error.engine.is_some() => Err(error),
                     _ => Ok(false),
                 }
+            }
+            Shortcut::Routed { scan, stamp, increments } => {
+                let inputs = Inputs::new(&[], parameters, host.context());
+                let known = Vec::from_iter(
+                    scan.tests.iter().filter_map(|it| Some((it, inputs.value(&it.value).ok()?))),
+                );
+                let chosen = Vec::from_iter(
+                    scan.of.partitions.iter().flat_map(|all| all.prune(scan.of.table.id, &known)),
+                );
+                let ([id], true) = (&chosen[..], host.transaction().may_escrow()) else {
+                    return Ok(false);
+                };
+                let Some(increment) = increments.get(id) else { return Ok(false) };
+                // Until it is entered, DDL may have changed the partition, or moved the row to a new one.
+                let locks = [id.writers_lock(), id.table_lock()];
+                let catalog = host.catalog_session().enter(host.transaction(), &locks).await?;
+                Ok(catalog.stamp() == *stamp && Box::pin(increment.run(host, parameters)).await?)
             }
             Shortcut::Insert { layout, values } => {
                 let _current = host.transaction().view().make_current();

@@ -7,8 +7,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use tidepool_catalog::{ForeignKey, Index, IndexEntry, IndexSource, ObjectId, Table};
 use tidepool_types::{
-    Comparison, Context, RecordType, Result, SqlError, Text, Value, Volatility, quote_identifier,
-    sql_error,
+    Context, RecordType, Result, SqlError, Text, Value, Volatility, quote_identifier, sql_error,
 };
 
 use super::evaluate_for;
@@ -90,49 +89,8 @@ impl IndexShape {
 
     /// Whether every row that meets `conditions` has an entry, in the order of the parts.
     pub fn covers(&self, conditions: &[Expr]) -> bool {
-        !self.is_inverted && self.includes(conditions)
+        !self.is_inverted && !self.is_doubtful && crate::plan::implies(conditions, &self.predicate)
     }
-
-    /// Whether every row that meets `conditions` is known to have its entries.
-    pub fn includes(&self, conditions: &[Expr]) -> bool {
-        !self.is_doubtful
-            && self
-                .predicate
-                .iter()
-                .all(|wanted| conditions.iter().any(|known| implies(known, wanted)))
-    }
-}
-
-/// Finds only the plain cases: `x > 5` implies `x > 5`, `x >= 0` and `x IS NOT NULL`.
-fn implies(known: &Expr, wanted: &Expr) -> bool {
-    use Comparison::{Equal, Greater, GreaterOrEqual, Less, LessOrEqual, NotEqual};
-    if let (Expr::Apply(Operation::Not, _), [Expr::Apply(Operation::IsNull, value)]) =
-        (wanted, wanted.arguments())
-        && known.comparisons().any(|(side, ..)| *side == value[0])
-    {
-        return true;
-    }
-    let [known_bound, wanted_bound] = [known, wanted].map(|condition| {
-        let mut sides = condition.comparisons();
-        sides.find_map(|(side, test, other)| {
-            Some((side, test, other.as_constant().filter(|it| !it.is_null())?))
-        })
-    });
-    let (Some((side, have, at)), Some((other, want, limit))) = (known_bound, wanted_bound) else {
-        return known == wanted;
-    };
-    side == other
-        && match (have, want) {
-            (Equal, _) => want.holds(at.cmp(limit)),
-            (NotEqual, NotEqual) => at == limit,
-            (Greater, Greater | GreaterOrEqual | NotEqual) | (GreaterOrEqual, GreaterOrEqual) => {
-                at >= limit
-            }
-            (GreaterOrEqual, Greater | NotEqual) => at > limit,
-            (Less, Less | LessOrEqual | NotEqual) | (LessOrEqual, LessOrEqual) => at <= limit,
-            (LessOrEqual, Less | NotEqual) => at < limit,
-            _ => false,
-        }
 }
 
 impl TableLayout {

@@ -24,6 +24,7 @@ fn deep_statements_run_or_are_refused() {
         ("SELECT ", "(SELECT ", "a", ")", " FROM t"),
         ("SELECT ", "nullif(", "a", ", 0)", " FROM t"),
         ("SELECT ", "(", "(a > 0)", " BETWEEN false AND true)", " FROM t"),
+        ("SELECT t.a FROM t LEFT JOIN t u ON true WHERE ", "NOT (u.a > 1 OR ", "$1", ")", ""),
         ("SELECT ", "ROW(", "a", ")", " FROM t"),
         ("SELECT a FROM ", "(SELECT a + a - a AS a FROM ", "t", ") t WHERE a > 0", ""),
         ("SELECT a FROM ", "(SELECT a FROM ", "t", " JOIN t u USING (a) LIMIT 60) t", ""),

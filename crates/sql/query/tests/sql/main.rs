@@ -3,4 +3,5 @@
 mod connection;
 mod equivalence;
 mod limits;
+mod reads;
 mod scripts;

@@ -1,0 +1,241 @@
+//! Reading no more than a LIMIT needs, through sorts, windows, groups and UNION ALL.
+//!
+//! [`Demand::most`] says that only so many rows will be read, of those that meet the conditions, once they are
+//! in the demanded order. **A plan may then leave out the rows that can't be among those.** An operator passes
+//! that on only if it drops no row of its own.
+
+use tidepool_types::{Function, KeyOrder, Type, Value};
+
+use super::Demand;
+use super::rewrite::{Planner, passing, substitute, summed, unordered};
+use crate::expr::{Expr, Operation, Slots};
+use crate::node::{Aggregate, FrameEdge, Kind, Node, SortKey, Window, WindowCall, WindowFunction};
+
+/// A larger tree is not planned in several ways.
+const MAX_REPLANNED_NODES: usize = 32;
+const MAX_TRIED_PREFIXES: usize = 3;
+/// A guess at the rows that tie in the first keys of an order.
+const LIKELY_TIES: f64 = 10.0;
+
+impl Planner<'_> {
+    pub(super) fn plan_sort(
+        &self,
+        keys: Vec<SortKey>,
+        keep: Vec<Expr>,
+        input: Node,
+        conditions: Vec<Expr>,
+        demand: &Demand,
+    ) -> Node {
+        let ordered = keys.starts_with(&demand.order);
+        let (rows, most) = if ordered { (demand.rows, demand.most.clone()) } else { (None, None) };
+        let wanted = Demand { order: keys.clone(), rows, most };
+        let spare = (wanted.most.is_some() && keys.len() > 1 && may_replan(&input))
+            .then(|| (input.clone(), conditions.clone()));
+        let mut sorted = self.plan(input, conditions, &wanted);
+        if !sorted.estimate.ordered {
+            let partly =
+                spare.and_then(|(input, conditions)| self.first_ties(&input, &conditions, &wanted));
+            let cost = |node: &Node| wanted.cost_of(node.estimate);
+            if let Some(partly) = partly.filter(|it| cost(it) < cost(&sorted)) {
+                sorted = partly;
+            }
+            let cost = cost(&sorted);
+            sorted = passing(Kind::Sort { keys, keep }, sorted);
+            sorted.estimate.cost = cost;
+        }
+        sorted.estimate.ordered = ordered;
+        sorted
+    }
+
+    /// If an index has the first keys of the order: the first rows by those, and all that tie with the last.
+    fn first_ties(&self, input: &Node, conditions: &[Expr], demand: &Demand) -> Option<Node> {
+        (1..demand.order.len().min(1 + MAX_TRIED_PREFIXES)).rev().find_map(|length| {
+            let order = demand.order[..length].to_vec();
+            let ties = Vec::from_iter(order.iter().map(|key| key.expr.clone()));
+            let mut prefix = Demand { order, rows: demand.rows, most: None };
+            let planned = self.plan(input.clone(), conditions.to_vec(), &prefix);
+            if !planned.estimate.ordered || !ties.iter().all(Expr::is_plain) {
+                return None;
+            }
+            prefix.rows = Some(demand.rows? + self.rows_of_each(&ties, &planned));
+            Some(limited(
+                Kind::Limit { count: demand.most.clone()?, offset: Expr::NULL, ties },
+                planned,
+                &prefix,
+            ))
+        })
+    }
+
+    fn rows_of_each(&self, keys: &[Expr], planned: &Node) -> f64 {
+        self.estimator
+            .distinct(keys)
+            .map_or(LIKELY_TIES, |groups| (planned.estimate.rows / groups).max(1.0))
+    }
+
+    /// If an index has the groups in the demanded order: the rows of only the first few.
+    pub(super) fn first_groups(
+        &self,
+        aggregate: &Aggregate,
+        input: &Node,
+        conditions: &[Expr],
+        demand: &Demand,
+    ) -> Option<Node> {
+        let count =
+            demand.most.clone().filter(|_| aggregate.sets.len() == 1 && may_replan(input))?;
+        if aggregate.sets[0].len() != aggregate.keys.len() {
+            return None;
+        }
+        let as_key = |key: &SortKey| {
+            aggregate.keys.iter().find(|it| Some(it.0) == key.expr.as_slot())?;
+            Some(SortKey {
+                expr: substitute(&key.expr, &aggregate.keys, &Slots::new())?,
+                order: key.order,
+            })
+        };
+        let mut order = Vec::from_iter(demand.order.iter().map_while(as_key));
+        if demand.order.is_empty() {
+            let first = aggregate.keys.first().filter(|it| it.1.is_plain());
+            order
+                .extend(first.map(|it| SortKey { expr: it.1.clone(), order: KeyOrder::ASCENDING }));
+        }
+        (1..=order.len().min(MAX_TRIED_PREFIXES)).rev().find_map(|length| {
+            let keys = Vec::from_iter(order[..length].iter().map(|key| key.expr.clone()));
+            let mut prefix =
+                Demand { order: order[..length].to_vec(), rows: demand.rows, most: None };
+            let planned = self.plan(input.clone(), conditions.to_vec(), &prefix);
+            prefix.rows = Some(demand.rows? * self.rows_of_each(&keys, &planned));
+            planned.estimate.ordered.then(|| {
+                limited(Kind::FirstGroups { count: count.clone(), keys }, planned, &prefix)
+            })
+        })
+    }
+
+    /// Each arm gives its own first rows.
+    pub(super) fn plan_append(
+        &self,
+        arms: Vec<Node>,
+        conditions: Vec<Expr>,
+        demand: &Demand,
+    ) -> Node {
+        let is_plain = demand.order.iter().all(|key| key.expr.is_plain());
+        let plan_arm = |arm: Node| match &demand.most {
+            Some(most) if !demand.order.is_empty() && is_plain && !arm.is_volatile() => {
+                let keep = vec![most.clone(), Expr::NULL];
+                let sorted =
+                    self.plan_sort(demand.order.clone(), keep, arm, conditions.clone(), demand);
+                limited(
+                    Kind::Limit { count: most.clone(), offset: Expr::NULL, ties: Vec::new() },
+                    sorted,
+                    demand,
+                )
+            }
+            _ => self.plan(arm, conditions.clone(), &demand.unordered()),
+        };
+        summed(Kind::Append, arms.into_iter().map(plan_arm).collect())
+    }
+
+    /// A condition on the partition's keys keeps or drops whole partitions, so it may come first.
+    pub(super) fn plan_window(
+        &self,
+        window: Box<Window>,
+        input: Node,
+        conditions: Vec<Expr>,
+        demand: &Demand,
+    ) -> Node {
+        let (mut filled, mut is_volatile) = (input.filled(), input.is_volatile());
+        let kind = Kind::Window(window.clone());
+        kind.add_filled_to(&mut filled);
+        kind.each_expr(&mut |expr| is_volatile |= expr.is_volatile());
+        let is_of_partition = |condition: &Expr| {
+            let mut rest = condition.clone();
+            rest.replace(&mut |part| {
+                (window.partition.contains(part) && part.is_plain()).then_some(Expr::NULL)
+            });
+            !is_volatile && !rest.reads_any(&filled)
+        };
+        let (below, above): (Vec<_>, Vec<_>) = conditions.into_iter().partition(is_of_partition);
+        let Kind::Sort { keys, .. } = &input.kind else {
+            return self.filtered(
+                unordered(passing(kind, self.plan(input, below, &Demand::default()))),
+                above,
+            );
+        };
+        let (ordered, ties) = (
+            keys.starts_with(&demand.order),
+            Vec::from_iter(keys.iter().map(|it| it.expr.clone())),
+        );
+        let may_stop = ordered
+            && above.is_empty()
+            && !is_volatile
+            && ties.iter().all(Expr::is_plain)
+            && window.calls.iter().all(looks_back);
+        let mut planned = match demand.most.clone().filter(|_| may_stop) {
+            Some(count) => {
+                let first = Demand { order: Vec::new(), rows: demand.rows, most: None };
+                limited(
+                    Kind::Limit { count, offset: Expr::NULL, ties },
+                    self.plan(input, below, &first),
+                    &first,
+                )
+            }
+            None => self.plan(input, below, &Demand::default()),
+        };
+        planned.estimate.ordered = ordered && !demand.order.is_empty();
+        self.filtered(passing(kind, planned), above)
+    }
+}
+
+/// `count + offset`, where NULL is no limit and no offset, and without overflow.
+pub(super) fn rows_read(count: &Expr, offset: &Expr) -> Option<Expr> {
+    if *count == Expr::NULL || !count.is_plain() || !offset.is_plain() {
+        return None;
+    }
+    let number = |number| Expr::Constant(Value::Int(number));
+    let bounded = |expr: Expr| Operation::Least.of([expr, number(1 << 61)]);
+    if *offset == Expr::NULL {
+        return Some(count.clone());
+    }
+    let plus = Function::operator("+", Some(&Type::Int8), &Type::Int8).ok()?;
+    let offset = Operation::Coalesce.of([offset.clone(), number(0)]);
+    Some(Operation::Function(Box::new(plus)).of([bounded(count.clone()), bounded(offset)]))
+}
+
+/// An operator that stops reading `input` after about the demanded rows.
+pub(super) fn limited(kind: Kind, input: Node, demand: &Demand) -> Node {
+    let rows = input.estimate.rows.min(demand.rows.unwrap_or(f64::MAX));
+    let share = if reads_all_first(&input) { 1.0 } else { rows / input.estimate.rows };
+    let mut node = unordered(passing(kind, input));
+    node.estimate.rows = rows;
+    node.estimate.cost *= share.min(1.0);
+    node
+}
+
+/// Whether all of a plan's input is read before its first row comes out.
+pub(super) fn reads_all_first(node: &Node) -> bool {
+    matches!(node.kind, Kind::Sort { .. } | Kind::Aggregate(_) | Kind::Window(_))
+        || node.inputs.iter().any(reads_all_first)
+}
+
+/// Nested limits would each try their own ways, in exponential time.
+fn may_replan(node: &Node) -> bool {
+    let (mut nodes, mut has_choices) = (0, false);
+    node.for_each(&mut |node| {
+        nodes += 1;
+        has_choices |=
+            matches!(node.kind, Kind::Limit { .. } | Kind::Sort { .. } | Kind::Aggregate(_));
+    });
+    nodes <= MAX_REPLANNED_NODES && !has_choices && !node.is_volatile()
+}
+
+/// Whether its value depends on no row after the current one's peers.
+fn looks_back(call: &WindowCall) -> bool {
+    use WindowFunction::*;
+    match call.function {
+        RowNumber | Rank | DenseRank => true,
+        Lag => call.arguments.get(1).is_none_or(|it| matches!(it, Expr::Constant(Value::Int(0..)))),
+        PercentRank | CumeDist | Ntile | Lead => false,
+        FirstValue | LastValue | NthValue | Aggregate(_) => {
+            matches!(call.frame.end, FrameEdge::Current | FrameEdge::Offset { preceding: true, .. })
+        }
+    }
+}

@@ -1,0 +1,258 @@
+//! Queries that want a few rows of a large table read only a few. The answers are checked against PostgreSQL's
+//! by the differential script `plans.sql`.
+
+use crate::connection::{Connection, Database, block_on};
+
+const ROWS: usize = 40_000;
+/// With room for a sample or two. Reading the whole table takes several times as many.
+const FEW_REQUESTS: u64 = 12;
+
+struct Ledger {
+    database: Database,
+    connection: Connection,
+}
+
+impl Ledger {
+    /// Account 1 has a quarter of the entries, and only the last twenty are pending.
+    fn with(definitions: &[&str]) -> Ledger {
+        let database = Database::new();
+        let mut connection = database.connect();
+        connection.rows(
+            "CREATE TABLE entries (id int PRIMARY KEY, account int, status text, sent bool, day date, at timestamp, meta jsonb, reverses int)",
+        );
+        definitions.iter().for_each(|sql| drop(connection.rows(sql)));
+        connection.rows(&format!(
+            "INSERT INTO entries SELECT n, CASE WHEN n % 4 = 0 THEN 1 ELSE 2 + n * 7919 % 9973 END,
+               CASE WHEN n > {ROWS} - 20 THEN 'pending' ELSE 'done' END, n <= {ROWS} - 20, date '2020-01-01' + n / 10,
+               timestamp '2020-01-01' + n * interval '1 min', jsonb_build_object('order', n), CASE WHEN n % 5000 = 0 THEN n END
+             FROM generate_series(1, {ROWS}) n"
+        ));
+        let mut ledger = Ledger { database, connection };
+        assert!(ledger.run("SELECT id FROM entries WHERE id + 0 = 5", &[]).1 > 4 * FEW_REQUESTS);
+        ledger
+    }
+
+    fn run(&mut self, sql: &str, parameters: &[&str]) -> (usize, u64) {
+        let before = self.database.engine.requests();
+        let answer = block_on(self.connection.run(sql, parameters))
+            .unwrap_or_else(|error| panic!("{sql}: {error}"));
+        (answer.count as usize, self.database.engine.requests() - before)
+    }
+
+    #[track_caller]
+    fn reads_little(&mut self, sql: &str, parameters: &[&str], rows: usize) {
+        let (found, requests) = self.run(sql, parameters);
+        assert_eq!(found, rows, "{sql}");
+        let mut plan = || {
+            block_on(self.connection.run(&format!("EXPLAIN {sql}"), parameters))
+                .unwrap()
+                .rows
+                .concat()
+                .join("\n")
+        };
+        assert!(requests <= FEW_REQUESTS, "{requests} requests for {sql}\n{}", plan());
+    }
+}
+
+#[test]
+fn a_partial_index_serves_whatever_implies_its_condition() {
+    let mut ledger = Ledger::with(&[
+        "CREATE INDEX ON entries (id) WHERE status IN ('pending', 'failed')",
+        "CREATE INDEX ON entries (id) WHERE NOT sent",
+        "CREATE INDEX ON entries (reverses)",
+    ]);
+    for condition in [
+        "status = 'pending'",
+        "status IN ('failed', 'pending')",
+        "status = 'pending' OR status = 'failed'",
+        "sent = false",
+        "sent IS FALSE",
+        "sent <> true OR status = 'failed'",
+    ] {
+        ledger.reads_little(&format!("SELECT * FROM entries WHERE {condition}"), &[], 20);
+    }
+    ledger.reads_little("SELECT * FROM entries WHERE reverses IS NOT NULL", &[], 8);
+    ledger.reads_little(
+        "SELECT * FROM entries WHERE status = $1 ORDER BY id LIMIT 5",
+        &["pending"],
+        5,
+    );
+    ledger.reads_little("SELECT * FROM entries WHERE status = ANY ($1)", &["{failed,pending}"], 20);
+}
+
+#[test]
+fn a_foreign_key_finds_its_rows_by_an_index_that_leaves_out_nulls() {
+    let mut ledger = Ledger::with(&[
+        "CREATE INDEX ON entries (reverses) WHERE (reverses IS NOT NULL)",
+        "CREATE TABLE reversed (id int PRIMARY KEY)",
+        "INSERT INTO reversed SELECT generate_series(0, 40000, 2500)",
+        "ALTER TABLE entries ADD FOREIGN KEY (reverses) REFERENCES reversed",
+    ]);
+    ledger.reads_little("DELETE FROM reversed WHERE id = 2500", &[], 1);
+    let refused = block_on(ledger.connection.run("DELETE FROM reversed WHERE id = 5000", &[]));
+    assert_eq!(
+        refused.err().map(|it| it.state),
+        Some(tidepool_types::SqlState::FOREIGN_KEY_VIOLATION)
+    );
+}
+
+#[test]
+fn parameters_shape_the_plan() {
+    let mut ledger = Ledger::with(&[
+        "CREATE INDEX ON entries (day)",
+        "CREATE INDEX ON entries ((meta ->> 'order'))",
+    ]);
+    let optional =
+        "SELECT * FROM entries WHERE ($1::int IS NULL OR id = $1) AND day = coalesce($2, day)";
+    ledger.reads_little(optional, &["7", "NULL"], 1);
+    ledger.reads_little(optional, &["NULL", "2020-02-02"], 10);
+    ledger.reads_little(
+        "SELECT * FROM entries ORDER BY CASE WHEN $1 THEN id END DESC LIMIT 3",
+        &["t"],
+        3,
+    );
+    ledger.reads_little("SELECT * FROM entries WHERE meta ->> $1 = $2", &["order", "7"], 1);
+    ledger.reads_little("SELECT * FROM entries WHERE $1", &["f"], 0);
+}
+
+#[test]
+fn a_column_keeps_its_index_against_a_wider_type() {
+    let mut ledger =
+        Ledger::with(&["CREATE INDEX ON entries (day)", "CREATE INDEX ON entries (at)"]);
+    ledger.reads_little("SELECT * FROM entries WHERE day = $1::timestamp", &["2020-02-02"], 10);
+    ledger.reads_little(
+        "SELECT * FROM entries WHERE day < date '2020-01-03' - interval '1 day'",
+        &[],
+        9,
+    );
+    ledger.reads_little("SELECT * FROM entries WHERE at = $1::timestamptz", &["2020-01-02"], 1);
+    ledger.reads_little("SELECT * FROM entries WHERE at > now() + interval '100 years'", &[], 0);
+}
+
+#[test]
+fn rare_and_common_values_each_get_their_plan() {
+    let mut ledger = Ledger::with(&[
+        "CREATE INDEX ON entries (status)",
+        "CREATE INDEX ON entries (account, at)",
+    ]);
+    let oldest = "SELECT * FROM entries WHERE status = $1 ORDER BY at, id LIMIT 1";
+    ledger.reads_little(oldest, &["pending"], 1);
+    ledger.reads_little("SELECT min(id) FROM entries WHERE status = 'retry'", &[], 1);
+    let page = "SELECT * FROM entries WHERE account = $1 ORDER BY id DESC LIMIT 2";
+    ledger.reads_little(page, &["1"], 2);
+    ledger.reads_little(page, &["777"], 2);
+    ledger.reads_little(
+        "SELECT count(at) FROM unnest($1::int[]) v JOIN entries ON account = v",
+        &["{5,6}"],
+        1,
+    );
+    ledger.reads_little("WITH t AS MATERIALIZED (SELECT 777 AS a) SELECT max(day) FROM t JOIN entries ON account = a", &[], 1);
+    ledger.reads_little(
+        "UPDATE entries SET sent = true FROM unnest($1::int[]) v WHERE id = v",
+        &["{5,6}"],
+        2,
+    );
+    // Many of the rows are still intents, since one large transaction wrote them.
+    let common = ledger.connection.rows("SELECT most_common_vals, round(most_common_freqs[1]::numeric, 2) FROM pg_stats WHERE attname = 'account'");
+    assert_eq!(common, [["{1}", "0.25"]]);
+}
+
+#[test]
+fn conditions_pass_windows_and_set_operations() {
+    let mut ledger = Ledger::with(&["CREATE INDEX ON entries (day)"]);
+    ledger.reads_little("SELECT * FROM (SELECT day, rank() OVER (PARTITION BY day ORDER BY id) FROM entries) e WHERE day = '2020-02-02'", &[], 10);
+    ledger.reads_little(
+        "SELECT * FROM (SELECT id FROM entries INTERSECT SELECT id FROM entries) e WHERE id = 7",
+        &[],
+        1,
+    );
+    ledger.reads_little(
+        "SELECT * FROM entries a FULL JOIN entries b ON a.id = b.id WHERE b.id IN (7, 8)",
+        &[],
+        2,
+    );
+    ledger.reads_little("WITH e AS NOT MATERIALIZED (TABLE entries) SELECT * FROM e a JOIN e b ON b.id = a.account WHERE a.id = 7", &[], 1);
+}
+
+#[test]
+fn a_first_page_reads_a_pages_worth() {
+    let mut ledger = Ledger::with(&[
+        "CREATE INDEX ON entries (day)",
+        "CREATE VIEW twice AS TABLE entries UNION ALL TABLE entries",
+    ]);
+    ledger.reads_little("SELECT * FROM entries ORDER BY day DESC, account LIMIT 5", &[], 5);
+    ledger.reads_little(
+        "SELECT day, sum(account) FROM entries GROUP BY day ORDER BY day LIMIT $1 OFFSET $2",
+        &["3", "2"],
+        3,
+    );
+    ledger.reads_little("SELECT DISTINCT day FROM entries ORDER BY day DESC LIMIT 3", &[], 3);
+    ledger.reads_little(
+        "SELECT id, sum(account) OVER (ORDER BY id) FROM entries ORDER BY id LIMIT 5",
+        &[],
+        5,
+    );
+    ledger.reads_little("SELECT * FROM twice WHERE sent ORDER BY day LIMIT 5", &[], 5);
+    ledger.reads_little("SELECT max(id) FROM twice", &[], 1);
+}
+
+/// This host can call no function at all.
+#[test]
+fn simple_sql_functions_are_inlined() {
+    let mut ledger = Ledger::with(&[
+        "CREATE FUNCTION since(first int) RETURNS SETOF entries LANGUAGE sql STABLE AS 'SELECT * FROM entries WHERE id >= first'",
+        "CREATE FUNCTION fees() RETURNS int LANGUAGE sql AS 'SELECT 777'",
+        "CREATE FUNCTION is_fees(int) RETURNS bool LANGUAGE sql STRICT AS 'SELECT $1 = fees()'",
+    ]);
+    ledger.reads_little("SELECT * FROM since($1) ORDER BY id DESC LIMIT 3", &["5"], 3);
+    ledger.reads_little("SELECT * FROM (VALUES (1), (2)) v (n), since(n) WHERE id = 7", &[], 2);
+    ledger.reads_little("SELECT * FROM entries WHERE is_fees(id)", &[], 1);
+}
+
+/// A year of postings, ten a month for each account, and a month that is still empty.
+fn partitioned() -> Ledger {
+    let mut ledger = Ledger::with(&[
+        "CREATE TABLE postings (id int, month int, account int, amount int, PRIMARY KEY (month, id)) PARTITION BY RANGE (month)",
+    ]);
+    for month in 0..13 {
+        ledger.connection.rows(&format!("CREATE TABLE postings{month} PARTITION OF postings FOR VALUES FROM ({month}) TO ({month} + 1)"));
+    }
+    ledger.connection.rows("CREATE INDEX ON postings (account, month, id)");
+    for month in 0..12 {
+        ledger.connection.rows(&format!("INSERT INTO postings SELECT {month} * 2000 + n, {month}, n % 200, 1 FROM generate_series(0, 1999) n"));
+    }
+    ledger
+}
+
+#[test]
+fn partitions_are_sampled_and_probed_only_as_far_as_the_limit_needs() {
+    let mut ledger = partitioned();
+    let mut explain = |sql: &str| {
+        ledger.connection.rows(&format!("EXPLAIN (ANALYZE, SUMMARY) {sql}")).concat().join("\n")
+    };
+    let newest =
+        explain("SELECT * FROM postings WHERE account = 7 ORDER BY month DESC, id DESC LIMIT 20");
+    assert!(newest.matches("never executed").count() >= 7, "{newest}");
+    ledger.reads_little(
+        "SELECT * FROM postings WHERE account = 7 ORDER BY month DESC, id DESC LIMIT 1",
+        &[],
+        1,
+    );
+    let plan = ledger.connection.rows("EXPLAIN SELECT * FROM postings").concat();
+    assert!(plan[0].contains("rows=2400"), "{plan:?}");
+}
+
+#[test]
+fn an_increment_through_a_parent_is_an_increment() {
+    let mut ledger = partitioned();
+    ledger.connection.rows("ALTER TABLE postings3 ADD CHECK (amount < 5)");
+    let add =
+        |table| format!("UPDATE {table} SET amount = amount + $3 WHERE month = $1 AND id = $2");
+    let direct = ledger.run(&add("postings3"), &["3", "6001", "1"]);
+    assert_eq!(ledger.run(&add("postings"), &["3", "6001", "1"]), direct);
+    assert_eq!(ledger.run(&add("postings"), &["3", "1", "1"]).0, 0);
+    assert_eq!(ledger.run(&add("postings"), &["99", "1", "1"]).0, 0);
+    let refused = block_on(ledger.connection.run(&add("postings"), &["3", "6001", "2"]));
+    assert_eq!(refused.err().map(|it| it.state), Some(tidepool_types::SqlState::CHECK_VIOLATION));
+    assert_eq!(ledger.connection.rows("SELECT amount FROM postings WHERE id = 6001"), [["3"]]);
+}
