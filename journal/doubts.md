@@ -13,6 +13,10 @@
 - A long query string of nothing but SET or LISTEN may not heed a cancel.
 - Near the memory limit, very many prepared statements, portals or channels may slow each statement of their connection, as
   [savepoints did](bugs/savepoints-were-weighed-one-by-one.md).
+- A transaction that drops partitions in several statements, the newer first, may deadlock with a query that reads them all. One DROP TABLE closes them in the queries' order.
+- A query whose parameters choose a partition that is rewritten after the query has begun to answer may get 40001.
+- `LOCK TABLE ... IN SHARE MODE` keeps out a second such lock, which PostgreSQL admits.
+- REASSIGN OWNED passes over other connections' temporary objects.
 
 ## Seen once, and not reproduced
 
