@@ -114,6 +114,9 @@ impl Side {
         self.send(request, number, case.is_extended);
         let waits = self.comes_to_wait(server, 1);
         assert_eq!(waits, case.cause.rival().is_some(), "{case:?}");
+        if case.cause == Cause::NewDefinition && number % 4 < 2 {
+            std::thread::sleep(tidepool_txn::LONG_WAIT);
+        }
         if case.cause == Cause::Recovery {
             server.ask(MemoryEngine::recover);
         }
@@ -147,7 +150,20 @@ fn play(cause: Cause) -> Counts {
 
         let before = counts(&server);
         let answer = ours.meet(&server, case, &main, number);
-        let has_rerun = counts(&server).get(cause.mark()) > before.get(cause.mark());
+        let after = counts(&server);
+        let has_risen = |mark| after.get(mark) > before.get(mark);
+        let has_rerun = has_risen(cause.mark());
+        // A second run that inherits locks draws anew, so there the numbers in rows may differ.
+        let draws =
+            case.features.iter().any(|it| matches!(it.0, Feature::Sequence | Feature::Handler));
+        let leaves_gap = draws && has_risen("second_run_keeps_locks");
+        let blur = |lines: Vec<String>| -> Vec<String> {
+            let blur = |line: String| match leaves_gap && line.starts_with('(') {
+                true => line.replace(|it: char| it.is_ascii_digit(), ""),
+                false => line,
+            };
+            lines.into_iter().map(blur).collect()
+        };
         let is_refused =
             cause.error().is_some() && answer.last().map(String::as_str) == cause.error();
         let (first, then) = cause.rival().unwrap_or_default();
@@ -163,10 +179,11 @@ fn play(cause: Cause) -> Counts {
             let expected = theirs.send(&failing, number, case.is_extended).lines();
             assert_eq!(answer[..answer.len() - 1], expected[..expected.len() - 1], "{story}");
         } else {
-            assert_eq!(answer, theirs.send(&main, number, case.is_extended).lines(), "{story}");
+            let expected = theirs.send(&main, number, case.is_extended).lines();
+            assert_eq!(blur(answer), blur(expected), "{story}");
         }
         let [our_end, their_end] = [&mut ours, &mut theirs].map(Side::inspect);
-        assert_eq!(our_end, their_end, "{story}");
+        assert_eq!(blur(our_end), blur(their_end), "{story}");
 
         // A premise is found wrong later, so it meets what follows it too.
         if let ([(feature, _, place)], true) = (&case.features[..], has_rerun || is_refused)
