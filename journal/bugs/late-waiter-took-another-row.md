@@ -20,3 +20,11 @@ Tests: `cluster/replaced_rows.rs`, `racing/unique-key-changes-hands.txt`, `unlik
 
 Cost: a byte in each lock request, and no message. A request that asks again after a wait for another row costs its owner two lookups. A statement that was turned
 away pays two more round trips.
+
+**Two siblings, by a unique key that is not the primary one.** A second reader found the first, and the second was found in the code.
+
+- If the awaited row also got another primary key, the statement ran again, and took whichever row had the unique key by then. It now
+  runs again only if no row has that key, or one that differs in nothing but the primary key. A mark on the entry would be exact,
+  but every DELETE would pay for it. Test: `a_second_run_after_a_move_takes_no_other_row_by_a_unique_key`.
+- An eviction lost the waiter's place, so the change of the unique key turned no one away. Such an update now leaves a third mark,
+  at which the owner looks when the waiter asks again. The test in `survivors.rs` has that mark. No test takes it through SQL and an eviction together.

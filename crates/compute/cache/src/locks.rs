@@ -148,8 +148,8 @@ impl LockTable {
         Outcome::Granted(None)
     }
 
-    /// Whether the row that had the key at `since` may have left it. Its marks tell, unless they are yet to be
-    /// installed or swept, or have been forgotten, or lie on the next page.
+    /// Whether the row that had the key at `since` may have left it, or another of its keys. Its marks tell, unless
+    /// they are yet to be installed or swept, or have been forgotten, or lie on the next page.
     pub fn may_have_left(&self, key: &Key, since: Timestamp, page: &Page) -> bool {
         let leaf = page.leaf().expect("rows are on leaves");
         let (row, changed) = leaf.newest(key);
@@ -162,7 +162,7 @@ impl LockTable {
         };
         changed > since
             && (row.is_none_or(|row| is_intent(&row))
-                || [RowKey::MOVED, RowKey::DELETED].into_iter().any(is_marked))
+                || [RowKey::MOVED, RowKey::DELETED, RowKey::RENAMED].into_iter().any(is_marked))
     }
 
     /// Gives a lock request back, unless it has overtaken its transaction's predecessors.

@@ -19,6 +19,8 @@ impl RowKey {
     /// The marks of a row that has left its key: for another key, or for good.
     pub const MOVED: u8 = 1;
     pub const DELETED: u8 = 2;
+    /// The mark of a row that has stayed, but has given up a key of a unique index.
+    pub const RENAMED: u8 = 3;
 
     /// The key with one more byte: where `Transaction::delete_and_mark` leaves its mark.
     pub fn marked(&self, mark: u8) -> RowKey {

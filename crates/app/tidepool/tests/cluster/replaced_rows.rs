@@ -74,3 +74,30 @@ fn a_list_of_keys_means_the_rows_that_had_them_before_its_wait() {
         assert_eq!(waiter.lines(), [answer], "{held}: {change}");
     }
 }
+
+#[test]
+fn a_second_run_after_a_move_takes_no_other_row_by_a_unique_key() {
+    let cluster = start("--nodes 3");
+    let [mut holder, mut waiter, mut third] = [0, 1, 2].map(|node| connect(&cluster, node));
+    let tables = "DROP TABLE IF EXISTS account; CREATE TABLE account (id int PRIMARY KEY, iban text UNIQUE, name text, balance int);
+        INSERT INTO account VALUES (1, 'one', 'ann', 0)";
+    let (moving, renaming) = ("UPDATE account SET id = 20", "UPDATE account SET iban = 'old'");
+    let opening = |id| format!("INSERT INTO account VALUES ({id}, 'one', 'bob', 0)");
+    for condition in ["iban = 'one'", "iban IN ('one', 'two')"] {
+        for (change, answer) in [
+            (format!("{moving}, iban = 'old'; {}", opening(1)), "ERROR 40001"),
+            (format!("{renaming}; {moving}; {}", opening(5)), "ERROR 40001"),
+            (format!("{moving}; {renaming}; {}", opening(5)), "ERROR 40001"),
+            (format!("{moving}; DELETE FROM account; {}", opening(5)), "ERROR 40001"),
+            (format!("{moving}; {renaming}"), "UPDATE 0"),
+            (moving.to_owned(), "UPDATE 1"),
+        ] {
+            holder.query(tables).lines();
+            holder.query(&format!("BEGIN; {change}")).lines();
+            waiter.query(&format!("UPDATE account SET balance = balance + 1 WHERE {condition}")).send();
+            await_waiters(&mut third, 1);
+            holder.query("COMMIT").lines();
+            assert_eq!(waiter.lines(), [answer], "{condition}: {change}");
+        }
+    }
+}

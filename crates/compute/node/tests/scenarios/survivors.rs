@@ -115,7 +115,8 @@ fn no_one_waits_without_a_snapshot_for_a_lock_that_will_become_an_intent() {
 /// Whatever the owner had told it is lost with the era.
 #[test]
 fn a_waiter_that_asks_again_is_given_only_the_row_that_it_waited_for() {
-    for is_replaced in [true, false] {
+    for mark in [Some(RowKey::DELETED), Some(RowKey::RENAMED), None] {
+        let is_replaced = mark.is_some();
         let (mut cluster, [owner, own, other]) = start();
         let (holder, waiter) = (cluster.begin(own), cluster.begin(other));
         take(&mut cluster, holder, 0, LockMode::Update);
@@ -125,9 +126,9 @@ fn a_waiter_that_asks_again_is_given_only_the_row_that_it_waited_for() {
         cluster.commit(own, [delete(1)]);
         cluster.rest();
         cluster.deaf.push(other);
-        let mark = Write { row: key(0).marked(RowKey::DELETED), ..delete(0) };
+        let mark = mark.map(|mark| Write { row: key(0).marked(mark), ..delete(0) });
         let write = Write { claim: Premise::Held, ..put(0, 11) };
-        let writes = [write].into_iter().chain(is_replaced.then_some(mark));
+        let writes = [write].into_iter().chain(mark);
         assert_eq!(cluster.ask(holder, commit(writes)), Ok(Reply::Committed));
         cluster.start_replacing(&[owner], []);
         cluster.deaf.clear();

@@ -29,6 +29,15 @@ impl Transaction {
         self.state().has_awaited_in(tree)
     }
 
+    /// For a row that it has updated, and that gives up a key of a unique index. The lock turns away those who
+    /// wait for the row, and the mark those whose place in the queue has gone with an eviction.
+    pub async fn rename(&self, row: &RowKey) -> Result<()> {
+        self.lock_newest(row, LockMode::Delete).await?;
+        let buffer = &mut self.state().buffer;
+        buffer.mark(buffer.position(row).expect("it is locked"), RowKey::RENAMED);
+        Ok(())
+    }
+
     /// What a run that has failed must hand on to the next, by [`Self::set_awaited`].
     pub fn take_awaited(&self) -> Vec<Awaited> {
         std::mem::take(&mut self.state().awaited)

@@ -223,7 +223,7 @@ impl<'p> Operator<'p> for LockRows<'p> {
     }
 }
 
-/// [`Departure::check`]. If the conditions name the row by its key, a second run must not take another row there.
+/// [`Departure::check`]. If the conditions name the row by one of its keys, a second run must not take another row for it.
 pub async fn has_left(
     of: &TableSlots,
     at: &RowKey,
@@ -231,14 +231,41 @@ pub async fn has_left(
     run: &Run<'_>,
 ) -> Result<bool> {
     let table = run.holder(of);
-    let is_key = |slot| table.key_columns().iter().any(|&column| of.column(column) == slot);
-    Departure::check(&run.view, table, at).await.inspect_err(|error| {
-        if error.engine == Some(EngineError::RowMoved)
-            && conditions.iter().any(|it| it.reads(is_key))
-        {
+    let is_named_by = |columns: &[u16]| {
+        let is_one = |slot| columns.iter().any(|&column| of.column(column) == slot);
+        conditions.iter().any(|it| it.reads(is_one))
+    };
+    let outcome = Departure::check(&run.view, table, at).await;
+    if outcome.as_ref().is_err_and(|error| error.engine == Some(EngineError::RowMoved)) {
+        if is_named_by(table.key_columns()) {
             run.view.note_moved(at);
         }
-    })
+        for index in table.indexes.iter().filter(|it| it.unique && is_named_by(&it.reads)) {
+            if Box::pin(may_have_changed_hands(table, index, at, &run.view)).await? {
+                return Err(EngineError::ConcurrentUpdate.into());
+            }
+        }
+    }
+    outcome
+}
+
+/// For a row that has moved from `at`: whether another may now have its key in a unique index. Nothing tells
+/// where it went, so only one that differs in nothing but the primary key is taken for it.
+async fn may_have_changed_hands(table: &Table, index: &Index, at: &RowKey, view: &View) -> Result<bool> {
+    let (Some(columns), Some(seen)) = (index.plain_columns(), view.get(at).await?) else {
+        return Ok(true);
+    };
+    let (mut old, mut new) = (Vec::new(), Vec::new());
+    table.decode_row(&seen, &mut old)?;
+    let parts = Vec::from_iter(columns.iter().map(|&column| old[usize::from(column)].clone()));
+    let entry = RowKey { tree: index.tree, key: index.entry(table, &parts, &at.key)?.key };
+    let latest = view.transaction().latest_view();
+    let Some(found) = latest.get(&entry).await? else { return Ok(false) };
+    let holder = RowKey { tree: at.tree, key: Index::table_key_of(&entry.key, &found)?.into() };
+    let Some(row) = latest.get(&holder).await? else { return Ok(true) };
+    table.decode_row(&row, &mut new)?;
+    let mut others = table.live_columns().filter(|it| !table.key_columns().contains(&it.0));
+    Ok(others.any(|(column, _)| old[usize::from(column)] != new[usize::from(column)]))
 }
 
 /// Whether conditions still hold of rows that others have changed. A row's key serves as its `ctid`,

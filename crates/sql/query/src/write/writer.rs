@@ -459,9 +459,9 @@ impl TableWriter {
         if self.layout.table.indexes[index].upkeep == Upkeep::DeleteOnly {
             after.clear();
         }
-        if self.layout.table.indexes[index].unique {
+        if self.layout.table.indexes[index].unique && *new_key == *at.key {
             // A foreign key may refer to the value, and a statement may be waiting for the row that has it.
-            host.transaction().lock_newest(at, LockMode::Delete).await?;
+            host.transaction().rename(at).await?;
         }
         let lacks = |all: &[IndexEntry], entry: &IndexEntry| {
             !all.binary_search_by(|other| other.key.cmp(&entry.key))
