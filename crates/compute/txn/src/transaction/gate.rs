@@ -239,10 +239,15 @@ impl Transaction {
             && !planted!(sql_definitions_not_checked)
         {
             mark!(definitions_change_before_a_lock);
-            // Deferred increments wait in no queue. An insert that was left behind would be locked out of order.
-            state.attempt.premises.keeps_locks = since.elapsed() >= LONG_WAIT
+            // The wait of an earlier run counts too.
+            let has_waited = since.elapsed() >= LONG_WAIT || state.attempt.inherited.is_some();
+            // Deferred increments wait in no queue, but would in a run that has inherited locks.
+            let has_deferred = state.increments == Increments::Deferred
+                && state.buffer.slots().iter().any(|slot| slot.is_increment());
+            // An insert that was left behind would be locked out of order.
+            state.attempt.premises.keeps_locks = has_waited
                 && state.attempt.may_keep_locks()
-                && state.increments != Increments::Deferred
+                && !has_deferred
                 && state.attempt.premises.slots.is_empty();
             return Err(*state.failure.get_or_insert(EngineError::DefinitionsChanged));
         }

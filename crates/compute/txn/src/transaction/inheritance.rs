@@ -58,7 +58,7 @@ impl Transaction {
                 isolation, increments, allowance, awaited, attempt, buffer, snapshot, ..
             } = std::mem::take(state);
             *state = State { isolation, increments, allowance, awaited, ..State::default() };
-            state.attempt.gate = attempt.gate;
+            (state.attempt.gate, state.attempt.inherited) = (attempt.gate, attempt.inherited);
             // A commit has taken its slots along, but then the second run has its commit in hand too.
             state.attempt.inherit(buffer.slots());
             snapshot.into_iter().for_each(|it| self.0.engine.release_snapshot(self.0.id, it));
