@@ -52,3 +52,39 @@ The changes since `26ad91b` were each read by someone who did not write them:
 `moving/import_is_stuck_on_what_the_source_allowed.py` asks its source a question on a connection that the cutover must end, and gets
 57P01. Nothing writes to the source after its changes, so asking before the cutover is as strict. So corrected, all four cases show their
 bug on `01ec486` and are right now. No other file of the journal calls a script wrong.
+
+The changes since `0f2cabe1` were read by someone who wrote none of them, but for the last two lines:
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `format_3.rs`: the expected failure is two tests | It asked for what can't be told. | Yes, for a refusal, which replaces the answer. The forged batch is the same, but now lies in a reused file, where alone it can. One that ended exactly with its file would still pass for real, as the rule says. |
+| `last_release.rs`: old indexes | No, but the upgrade now rebuilds them. | No. It no longer tried REINDEX by hand, which is **restored**. Nor does it see the ICU index distrusted, and no client can: the first connection rebuilds it, and that archive can't be followed. Its rebuild shows that it is found doubtful. |
+| `last_release.rs`: three releases, and formats above 9 | Renumbered. | Stricter. |
+| `before.sql`: `upper(tags[1])` for `tags::text` | It could not make a later fixture. | Yes. The fixture of `01ec486` was not made again, and keeps the old column and its answers. |
+| `cursors_keep_what_functions_returned` is `kept_memory.rs` | No. | No: that checks what is counted, and not the process. **Restored** in `shortages.rs`, with the script's query, limit and 1,000 cursors. |
+| `clone_hides_the_last_segment` | No. | Stricter. Both the backup and the restore must refuse, and the original must keep its place. |
+| `old_disk_that_no_one_can_tell` is a test in `old_disks.rs` | It asked for what takes a witness. | No, on purpose: it now expects the loss, which is the stated limit of promise 6. It adds that one bad disk loses nothing. |
+| `oddities_are_not_followed` | It wanted three answers that are worse than ours. | Those three now expect ours, exactly, and are in `compatibility.md`. The fourth expects PostgreSQL's. |
+| `details_of_definitions_differ`, `statement_timestamp_advances…`, `index_of_a_function…`, `old_rows_keep_old_answers` | No. | Stricter. Each case is there. The last could pass by naming the table, and now needs the new answers. |
+| `object_ids.rs` | No. | Stricter. It demands the exact ids. |
+| `meanings.rs`: a temporary object that lost its ground | It expected the defect. | No test was left of the 55000. **Restored**, for a view that can't be mended yet. |
+| `importing.rs`: `--skip-unsupported` for odd tables | No. Its source has a setting that is now refused. | Yes. The table, the count and the function that it compares would fail if they were left out. |
+| `importing.rs`: GRANT CONNECT before the cutover | No. The target is now closed until then. | Yes. The later refusals don't come of that, since the clerk gets in with no grant. |
+| The tests' PostgreSQL has `LC_ALL=C.UTF-8` | It took the caller's locale. | The same, and now repeatable. |
+| `moving.rs`: a second key in an ORDER BY | Yes. Ties had no order. | Yes. The same rows are compared. |
+| `payday.rs` goes through `benchmarks/run` | No. | Yes. The same styles, clients and counts. The runner compares stored with acknowledged transfers, and `workload audit` has the other checks, and one more. |
+| The bank's audit: a FATAL other than 57P01 means "did not commit" | Too lax. | Stricter, and safe: it can only accuse the system. Of the rest of the port, only [its list](../one-auditor.md) was read. |
+| `upgrades.rs`, `refusals.txt` (SJIS for LATIN1), `inputs.rs` | Renumbered, now supported, and one case more. | The same. |
+| Recordings of stored forms | | `catalog.txt` has one label changed, and every byte kept. |
+| Simulator: `TurnedAway` is right after any deletion in its tree | Too lax: nearly every run has one. | Now only after a deletion since the wait began. The first seeds of all four modes pass so. |
+| `vanishing.rs`: a killed client no longer loses its locks in the middle of a statement | Yes. [PostgreSQL finishes that statement](../bugs/exited-client-loses-its-statement.md). | It is replaced by the opposite. **This has had no second reader.** |
+| `survivors.rs`: a third mark | No. | One case more. |
+
+These had never been seen to fail, so each fix was taken out:
+
+| Taken out | Fails |
+|---|---|
+| The refusal of files of format 3; or its exceptions | `they_are_refused_if…`; `they_are_opened_if…` |
+| Full stores take a backup's note | `a_cluster_is_not_taken_for_a_clone_because_its_disks_were_full` |
+| Converting a client's messages; its rows; COPY's lines | `a_client_speaks_its_own_encoding`, for the first two; `copy_reads_and_writes…` |
+| COPY's hints | `an_error_names_the_likely_fault_of_a_file`, `a_header_may_follow_a_byte_order_mark` |

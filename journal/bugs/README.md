@@ -99,6 +99,7 @@ Of 433: 406 fixed, 9 refused, 7 left, 11 no bug.
 | promise | [The clock was read ahead of an earlier insert's locks](clock-is-read-ahead-of-an-insert.md) | fixed |
 | promise | [`clock_timestamp()` under a row's lock ran backward](clock-runs-backward-on-a-hot-row.md) | fixed |
 | promise | [A transaction that had committed was answered with 57P01, if its session then lost an advisory lock](commit-reported-as-lost-advisory-locks.md) | fixed |
+| promise | [DDL on any table could still cost a waiter its place in the queue](ddl-costs-a-waiter-its-place.md) | fixed |
 | promise | [An INSERT draws for its later rows before it waits for an earlier one](insert-draws-for-rows-ahead.md) | left |
 | promise | [A listener on a node that was cut off stayed connected](listener-outlives-its-node.md) | fixed |
 | promise | [A function's own `lock_timeout` did not hold for its waits](lock-timeout-of-a-function-is-outrun.md) | fixed |
@@ -433,6 +434,7 @@ Of 433: 406 fixed, 9 refused, 7 left, 11 no bug.
 | stop | [Changes that are instant in PostgreSQL rewrote or read the table](instant-migration-rewrites-the-table.md) | fixed |
 | stop | [DDL on an old partition stopped all payments while a report was open](online-ddl-stops-payments.md) | fixed |
 | stop | [A refusal made a table of the last release unreadable](refused-pattern-closed-an-old-table.md) | fixed |
+| stop | [REINDEX did not let the upgrade try again, if the table had no index left](reindex-leaves-a-table-stuck.md) | fixed |
 | promise | [One ALTER TABLE could not add a foreign key before the key that it refers to](alter-table-in-the-order-written.md) | fixed |
 | promise | [ANALYZE of several tables deadlocked with migrations, and ignored SKIP_LOCKED](analyze-still-deadlocks-and-waits.md) | fixed |
 | promise | [A concurrent index on the live partition failed payments with 40P01](concurrent-index-deadlocks-payments.md) | fixed |

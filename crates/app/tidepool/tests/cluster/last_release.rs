@@ -167,6 +167,21 @@ fn its_indexes_on_expressions_that_have_changed_are_not_trusted_until_the_upgrad
     succeed(&mut cluster.tidepool(&["check"]));
 }
 
+#[test]
+fn such_indexes_can_be_rebuilt_by_hand() {
+    let (written, cluster) = (Written::named("old-indexes"), start("--nodes 2"));
+    let admin = &mut cluster.connect(1);
+    succeed(cluster.tidepool(&["restore", "--from"]).arg(written.0.path().join("archive")));
+    let question = r"SELECT count(*) FROM payees WHERE name !~ '^\w+$'";
+    rows(admin, "REINDEX TABLE payees");
+    assert_eq!(rows(admin, question), ["100"]);
+    assert!(rows(admin, &format!("EXPLAIN {question}")).concat().contains("by_predicate"));
+    let twin = "INSERT INTO logins VALUES ('Mller')";
+    assert_eq!(sqlstate(admin, twin), "55000");
+    rows(admin, "REINDEX INDEX one_login");
+    assert_eq!(sqlstate(admin, twin), "23505");
+}
+
 fn assert_has_new_answers(client: &mut Client) {
     assert_eq!(rows(client, "SELECT is_word FROM payees"), ["f"]);
     assert_eq!(rows(client, "SELECT tableoid::regclass FROM names"), ["others"]);

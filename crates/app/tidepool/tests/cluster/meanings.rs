@@ -136,3 +136,16 @@ fn a_field_of_extract_that_is_no_word_is_printed_in_quotes() {
         [format!("CHECK ((extract ({field} FROM d) > (0)::numeric))")]
     );
 }
+
+#[test]
+fn a_temporary_view_that_cannot_be_mended_yet_is_refused() {
+    let cluster = start("--nodes 2");
+    let (mut owner, mut stager) = (cluster.connect(0), cluster.connect(1));
+    rows(&mut owner, "CREATE TABLE t AS SELECT 1 AS k");
+    rows(&mut stager, "CREATE TEMP VIEW kept AS TABLE t; CREATE TEMP TABLE other ()");
+    rows(&mut stager, "BEGIN; ALTER TABLE other ADD n int");
+    rows(&mut owner, "ALTER TABLE t RENAME TO u; CREATE TABLE t AS SELECT 2 AS k");
+    assert_eq!(sqlstate(&mut stager, "TABLE kept"), "55000");
+    rows(&mut stager, "ROLLBACK");
+    assert_eq!(rows(&mut stager, "TABLE kept"), ["1"]);
+}

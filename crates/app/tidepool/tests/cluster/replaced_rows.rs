@@ -94,7 +94,9 @@ fn a_second_run_after_a_move_takes_no_other_row_by_a_unique_key() {
         ] {
             holder.query(tables).lines();
             holder.query(&format!("BEGIN; {change}")).lines();
-            waiter.query(&format!("UPDATE account SET balance = balance + 1 WHERE {condition}")).send();
+            waiter
+                .query(&format!("UPDATE account SET balance = balance + 1 WHERE {condition}"))
+                .send();
             await_waiters(&mut third, 1);
             holder.query("COMMIT").lines();
             assert_eq!(waiter.lines(), [answer], "{condition}: {change}");

@@ -251,7 +251,12 @@ pub async fn has_left(
 
 /// For a row that has moved from `at`: whether another may now have its key in a unique index. Nothing tells
 /// where it went, so only one that differs in nothing but the primary key is taken for it.
-async fn may_have_changed_hands(table: &Table, index: &Index, at: &RowKey, view: &View) -> Result<bool> {
+async fn may_have_changed_hands(
+    table: &Table,
+    index: &Index,
+    at: &RowKey,
+    view: &View,
+) -> Result<bool> {
     let (Some(columns), Some(seen)) = (index.plain_columns(), view.get(at).await?) else {
         return Ok(true);
     };

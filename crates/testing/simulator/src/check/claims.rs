@@ -1,7 +1,7 @@
 //! A commit's claims, guards and reads held at its timestamp, and a refusal had a reason.
 
 use tidepool_base::{Amount, Change, Edit, Guard, Increment, Row};
-use tidepool_txn::{Commit, LockMode, Premise, Reply, Request, RowKey};
+use tidepool_txn::{Awaited, Commit, LockMode, Premise, Reply, Request, RowKey};
 
 use super::oracle::{Committed, Window};
 use super::{Oracle, Verdict, require};
@@ -116,7 +116,7 @@ pub fn check_refusals(history: &History, oracle: &Oracle) -> Verdict {
         // A page that has forgotten a deletion can't tell whether it was of this row.
         let justified = justified
             || matches!(call.reply(), Some(Reply::TurnedAway(awaited))
-                if awaited.iter().any(|it| has_had_deleter(history, &it.row, call) || has_had_deletion(oracle, &it.row, call)));
+                if awaited.iter().any(|it| has_had_deleter(history, &it.row, call) || has_had_deletion(oracle, it, call)));
         let request = Brief(&call.request);
         require!(justified, "refusal", call.answered, "{} was refused {request}", attempt.id);
     }
@@ -129,10 +129,11 @@ fn has_had_deleter(history: &History, row: &RowKey, before: &Call) -> bool {
     })
 }
 
-fn has_had_deletion(oracle: &Oracle, beside: &RowKey, before: &Call) -> bool {
+fn has_had_deletion(oracle: &Oracle, beside: &Awaited, before: &Call) -> bool {
     let earlier = oracle.commits.iter().filter(|commit| commit.appended < before.answered);
-    let mut writes = earlier.flat_map(|commit| &commit.request.writes);
-    writes.any(|write| write.row.tree == beside.tree && write.change == Change::Delete)
+    let since = earlier.filter(|commit| commit.record.timestamp > beside.since);
+    let mut writes = since.flat_map(|commit| &commit.request.writes);
+    writes.any(|write| write.row.tree == beside.row.tree && write.change == Change::Delete)
 }
 
 fn commit_may_fail(oracle: &Oracle, commit: &Commit, call: &Call) -> bool {
