@@ -53,7 +53,7 @@ The changes since `26ad91b` were each read by someone who did not write them:
 57P01. Nothing writes to the source after its changes, so asking before the cutover is as strict. So corrected, all four cases show their
 bug on `01ec486` and are right now. No other file of the journal calls a script wrong.
 
-The changes since `0f2cabe1` were read by someone who wrote none of them, but for the last two lines:
+The changes since `0f2cabe1` were read by someone who wrote none of them, but for the last three lines:
 
 | Change | Was the old one wrong? | Is the new one as strict? |
 |---|---|---|
@@ -79,6 +79,7 @@ The changes since `0f2cabe1` were read by someone who wrote none of them, but fo
 | Simulator: `TurnedAway` is right after any deletion in its tree | Too lax: nearly every run has one. | Now only after a deletion since the wait began. The first seeds of all four modes pass so. |
 | `vanishing.rs`: a killed client no longer loses its locks in the middle of a statement | Yes. [PostgreSQL finishes that statement](../bugs/exited-client-loses-its-statement.md). | It is replaced by the opposite. **This has had no second reader.** |
 | `survivors.rs`: a third mark | No. | One case more. |
+| `reruns.rs`: a rewrite for CREATE INDEX, and LOCK for LOCK IN SHARE MODE | They needed a reader to wait for those, which it no longer does. | The same waits, new trees and answers. **This has had no second reader.** |
 
 These had never been seen to fail, so each fix was taken out:
 

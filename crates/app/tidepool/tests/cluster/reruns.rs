@@ -7,7 +7,7 @@ use crate::start;
 
 /// What rebuilds `rates`, so that a statement which has waited for it finds its snapshot too old.
 const REBUILDS: [(&str, &str); 2] = [
-    ("TABLE", "CREATE INDEX ON rates (percent)"),
+    ("TABLE", "ALTER TABLE rates ALTER percent TYPE int USING percent + 0"),
     ("MATERIALIZED VIEW", "REFRESH MATERIALIZED VIEW rates"),
 ];
 
@@ -98,7 +98,7 @@ fn no_handler_catches_a_deadlock_that_only_our_ddl_has_made() {
            'BEGIN RETURN (SELECT percent FROM rates); EXCEPTION WHEN others THEN RETURN 0; END'",
     );
     let gated = "SELECT balance + rate() FROM accounts WHERE pg_advisory_xact_lock(1)::text = ''";
-    let locking = "BEGIN; LOCK rates IN SHARE MODE; LOCK accounts IN SHARE MODE";
+    let locking = "BEGIN; LOCK rates; LOCK accounts";
     // The reader is the victim unless the search for deadlocks comes between those two locks.
     eventually("the reader steps back", || {
         run(&mut watcher, "SELECT pg_advisory_lock(1)");
