@@ -4,6 +4,9 @@
 
 ## Read in the code, and not reproduced
 
+- A segment that is stored while its note is only owed keeps the cluster's own next series out of its place, if the cluster or the backup dies before the note
+  commits. The backup then refuses, and nothing is lost. Eight full stops, most of them just after pausing a node or two stores, did not show it.
+- An import's rehearsal refuses a function whose `record` has one field with different types on two branches. That one was seen, and is left.
 - A commit waits a second at most for its installs. A split that takes longer could still let SKIP LOCKED
   [pass a free row](bugs/taker-passes-a-row-that-was-put-back.md).
 - If a failed writer's last batch commits after its note was swept, some rolled-back intents stay. That would waste space, and change no answer.
@@ -20,6 +23,8 @@
 
 ## Seen once, and not reproduced
 
+- The simulator gave a false 40P01 once (`--sql --stack full --seed 710362`, on a build that was not kept). After an eviction, a spill's locker asked without waiting for a row
+  that its principal held, had no answer for 2 s, and became a deadlock's victim. The suspect is the wait that `cache/src/locks.rs` forces on a spilled lock.
 - On full disks, a client that kept inserting 20,000 rows never got 53100. For 90 s each commit waited 10 s, and then its node gave up its incarnation
   ("the stores have no space for a commit"). The stores said "the disk has space again" and "the disk is full" in turn, ten times a second, so the
   node seems to have admitted each new commit while they had room. It was the drill `status-and-alerts` on `0f2cabe1`, in [one of seven runs](one-auditor.md#trials).

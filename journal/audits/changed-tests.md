@@ -79,7 +79,7 @@ The changes since `0f2cabe1` were read by someone who wrote none of them, but fo
 | Simulator: `TurnedAway` is right after any deletion in its tree | Too lax: nearly every run has one. | Now only after a deletion since the wait began. The first seeds of all four modes pass so. |
 | `vanishing.rs`: a killed client no longer loses its locks in the middle of a statement | Yes. [PostgreSQL finishes that statement](../bugs/exited-client-loses-its-statement.md). | It is replaced by the opposite. **This has had no second reader.** |
 | `survivors.rs`: a third mark | No. | One case more. |
-| `reruns.rs`: a rewrite for CREATE INDEX, and LOCK for LOCK IN SHARE MODE | They needed a reader to wait for those, which it no longer does. | The same waits, new trees and answers. **This has had no second reader.** |
+| `reruns.rs`, and pgwire's `reruns`: a rewrite for CREATE INDEX, and LOCK for LOCK IN SHARE MODE | They needed a reader to wait for those, which it no longer does. | The same waits, new trees and answers. **This has had no second reader.** |
 
 These had never been seen to fail, so each fix was taken out:
 

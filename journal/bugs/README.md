@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 433: 406 fixed, 9 refused, 7 left, 11 no bug.
+Of 435: 408 fixed, 9 refused, 7 left, 11 no bug.
 
 ## backups
 

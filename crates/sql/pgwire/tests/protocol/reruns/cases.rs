@@ -98,12 +98,12 @@ impl Cause {
                 HOLD,
                 "CREATE OR REPLACE FUNCTION fee() RETURNS int LANGUAGE sql AS 'SELECT 2'; COMMIT",
             ),
-            Cause::Rebuild => ("BEGIN; CREATE INDEX ON rates (percent)", "COMMIT"),
+            Cause::Rebuild => {
+                ("BEGIN; ALTER TABLE rates ALTER percent TYPE int USING percent + 0", "COMMIT")
+            }
             Cause::MovedRow => ("BEGIN; UPDATE accounts SET id = 3 WHERE id = 1", "COMMIT"),
             Cause::Recovery => (HOLD, "ROLLBACK"),
-            Cause::Deadlock => {
-                ("BEGIN; LOCK rates IN SHARE MODE", "LOCK accounts IN SHARE MODE; COMMIT")
-            }
+            Cause::Deadlock => ("BEGIN; LOCK rates", "LOCK accounts; COMMIT"),
             _ => return None,
         })
     }
