@@ -340,6 +340,22 @@ impl Leaf {
             || self.merged(range, false).any(|key| key.changed_through(through) > Some(after))
     }
 
+    /// The first write in `range` above `after` and at or below `through`, of those that it has not pruned.
+    pub fn first_change(
+        &self,
+        range: &KeyRange,
+        after: Timestamp,
+        through: Timestamp,
+    ) -> Option<Timestamp> {
+        let first = |key: Versions<'_>| {
+            let packed =
+                key.entry.map(|entry| Timestamp(entry.stamp)).filter(|&stamp| stamp > after);
+            let recent = key.history.and_then(|it| it.versions().get(it.count_through(after)));
+            packed.or(recent.map(|version| version.timestamp))
+        };
+        self.merged(range, false).filter_map(first).min().filter(|&first| first <= through)
+    }
+
     /// Every key, with the size of its entry and when it was last written.
     pub(crate) fn sizes(&self) -> impl Iterator<Item = (&[u8], usize, Timestamp)> {
         self.merged(&KeyRange::default(), false).map(|versions| {

@@ -360,7 +360,10 @@ fn read(page: &Page, action: &Action, programs: &mut Programs) -> Outcome {
         }
         Action::Validate { range, after, through } => {
             match leaf(page).changed_between(range, *after, *through) && !planted!(no_validation) {
-                true => Outcome::Changed,
+                true => Outcome::Changed {
+                    first: leaf(page).first_change(range, *after, *through),
+                    rest: to_the_right(range),
+                },
                 false => Outcome::Unchanged { rest: to_the_right(range) },
             }
         }

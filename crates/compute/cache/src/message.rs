@@ -409,7 +409,11 @@ pub enum Outcome {
     Unchanged {
         rest: Option<KeyRange>,
     },
-    Changed,
+    Changed {
+        /// `None` if the page has only forgotten a deletion, of whatever key.
+        first: Option<Timestamp>,
+        rest: Option<KeyRange>,
+    },
     WrongGuess,
     Sampled(Box<tidepool_protocol::SampledLeaf>),
     Granted(Option<LockedRow>),

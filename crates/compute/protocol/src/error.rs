@@ -7,7 +7,7 @@ pub enum EngineError {
     ReadsChanged,
     #[error("could not serialize access because the snapshot is too old")]
     SnapshotTooOld,
-    /// Only the request failed. Its statement starts again with a real snapshot, unseen.
+    /// Only the request failed. It is made again with a real snapshot, unseen.
     #[error("a row has changed since the timestamp that was guessed")]
     WrongGuess,
     /// Something that the transaction needs is gone, such as a borrowed snapshot or a batch of its

@@ -35,8 +35,15 @@ pub enum Request {
     /// A timestamp at or above every commit acknowledged so far, on any node. One round trip.
     /// The rows that it sees are kept until it is released or the transaction ends.
     Snapshot,
-    /// The newest timestamp that the node has heard of. It costs no message, and keeps no rows.
+    /// The newest timestamp that the shard has heard of. It costs no message. Every later version of every row is kept
+    /// until it is released like a snapshot, or the transaction makes another guess or ends.
     Guess,
+    /// Moves a snapshot of this transaction back to just before the first change to some ranges, which it had read at its
+    /// guess before it took that snapshot. The reply is `Snapshot`.
+    Rewind {
+        snapshot: Timestamp,
+        reads: ReadSet,
+    },
     /// Reads rows in parallel, as of a snapshot of this transaction.
     Read {
         rows: Vec<RowKey>,
@@ -341,7 +348,7 @@ pub struct Write {
     pub claim: Premise,
 }
 
-/// The commit fails if another transaction wrote in these ranges after the snapshot.
+/// What was read at a snapshot or a guess. A commit fails if another transaction has written there since.
 #[derive(Clone, Debug)]
 pub struct ReadSet {
     pub snapshot: Timestamp,

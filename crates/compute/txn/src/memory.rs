@@ -58,6 +58,7 @@ enum Hold {
 
 #[derive(Default)]
 struct Open {
+    guess: Option<Timestamp>,
     request: Option<Request>,
     /// How many requests the engine had had with this one.
     turn: u64,
@@ -256,7 +257,11 @@ impl Engine for MemoryEngine {
     }
 
     fn release_snapshot(&self, transaction: TransactionId, snapshot: Timestamp) {
-        self.0.borrow_mut().open(transaction).snapshots.retain(|held| *held != snapshot);
+        let database = &mut *self.0.borrow_mut();
+        let open = database.open(transaction);
+        if open.guess.take_if(|guess| *guess == snapshot).is_none() {
+            open.snapshots.retain(|held| *held != snapshot);
+        }
     }
 
     fn is_crowded(&self, _: &RowKey) -> bool {
@@ -312,7 +317,21 @@ impl Database {
                 self.open(id).snapshots.push(snapshot);
                 Reply::Snapshot(snapshot)
             }
-            Request::Guess => Reply::Guess(Timestamp(self.clock)),
+            Request::Guess => {
+                let guess = Timestamp(self.clock);
+                Reply::Guess(*self.open(id).guess.insert(guess))
+            }
+            Request::Rewind { snapshot, reads } => {
+                let mut rewound = *snapshot;
+                for (tree, range) in &reads.ranges {
+                    let changes = entries_in(self.tree(*tree)?, range).flat_map(|it| it.1);
+                    let changes = changes.filter(|it| it.0 > reads.snapshot);
+                    rewound = changes.map(|it| it.0.previous()).fold(rewound, Ord::min);
+                }
+                let held = self.open(id).snapshots.iter_mut().rfind(|held| *held == snapshot);
+                *held.expect("it has just been taken") = rewound;
+                Reply::Snapshot(rewound)
+            }
             Request::Sample { tree, leaves } => Reply::Sampled(self.sample(*tree, *leaves)?),
             Request::Read { rows, snapshot, is_guess }
             | Request::ReadSome { rows, snapshot, is_guess } => {
@@ -807,7 +826,8 @@ impl Database {
     }
 
     fn install(&mut self, commit: &Commit) {
-        let snapshots = self.transactions.values().flat_map(|open| &open.snapshots);
+        let snapshots =
+            self.transactions.values().flat_map(|open| open.snapshots.iter().chain(&open.guess));
         let oldest = snapshots.copied().min().unwrap_or(Timestamp::MAX);
         self.clock += 1;
         for write in &commit.writes {

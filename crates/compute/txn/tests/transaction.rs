@@ -159,7 +159,7 @@ fn reading_only_its_own_rows_settles_no_assumption() {
     let transaction = speculating(&bank());
     now(transaction.insert(&key(3), row(7))).unwrap();
     let view = transaction.view();
-    assert!(view.guess());
+    assert!(view.guess(&Rc::default()));
     assert_eq!(now(view.get(&key(3))), Ok(Some(row(7))));
     assert!(transaction.is_unverified());
     assert_eq!(now(view.get_all(&[key(1), key(3)])), Ok(vec![Some(row(100)), Some(row(7))]));
@@ -297,5 +297,54 @@ fn random_programs_see_what_a_map_would() {
         }
         now(transaction.commit()).unwrap();
         assert_eq!(committed(&engine), model.into_iter().collect::<Vec<_>>(), "{seed}");
+    }
+}
+
+fn set_balances(engine: &Rc<MemoryEngine>, balances: &[(u8, i64)]) {
+    let writer = Transaction::begin(engine.clone(), Isolation::ReadCommitted).unwrap();
+    for &(number, balance) in balances {
+        now(writer.view().lock(&key(number), LockMode::Update, WaitPolicy::Wait)).unwrap();
+        writer.put(&key(number), row(balance)).unwrap();
+    }
+    now(writer.commit()).unwrap();
+}
+
+/// A view that has read at a guess: row 1, and that there are no rows from 5 on.
+fn guessing(engine: &Rc<MemoryEngine>) -> View {
+    let view = Transaction::begin(engine.clone(), Isolation::ReadCommitted).unwrap().view();
+    assert!(view.guess(&Rc::default()));
+    assert_eq!(now(view.get(&key(1))), Ok(Some(row(100))));
+    let rest = KeyRange { start: key(5).key, end: None };
+    assert_eq!(now(view.scan(TREE, rest, false).next_batch(9)), Ok(None));
+    assert!(!view.has_snapshot());
+    view
+}
+
+#[test]
+fn a_guess_that_is_refused_goes_on_from_just_before_the_first_change_to_its_reads() {
+    for changed in [1, 7] {
+        let engine = bank();
+        let view = guessing(&engine);
+        set_balances(&engine, &[(2, 101)]);
+        set_balances(&engine, &[(changed, 0), (2, 102)]);
+        set_balances(&engine, &[(1, 0), (2, 103)]);
+        assert_eq!(now(view.get_all(&[key(1), key(2)])), Ok(vec![Some(row(100)), Some(row(101))]));
+    }
+}
+
+#[test]
+fn a_guess_is_settled_before_a_lock_an_output_another_view_and_long_work() {
+    let events: [fn(&Transaction); 4] = [
+        |it| drop(now(it.view().lock(&key(3), LockMode::Update, WaitPolicy::Wait)).unwrap()),
+        |it| _ = now(it.make_final()).unwrap(),
+        |it| drop(now(it.view().get_alone(&key(2))).unwrap()),
+        |it| (0..20_000).for_each(|_| now(it.breathe()).unwrap()),
+    ];
+    for event in events {
+        let engine = bank();
+        let view = guessing(&engine);
+        event(view.transaction());
+        set_balances(&engine, &[(2, 101)]);
+        assert_eq!(now(view.get(&key(2))), Ok(Some(row(100))));
     }
 }

@@ -176,6 +176,7 @@ impl CatalogSession {
             Some(committed) => self.overlay(committed),
             None => self.current().await?,
         };
+        transaction.observe(tidepool_txn::Source::Definitions).await?;
         if let Some(inherited) = transaction.inherited_snapshot()
             && !(planted!(sql_stable_function_misses_rows)
                 && transaction.isolation() == Isolation::ReadCommitted)

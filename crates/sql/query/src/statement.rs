@@ -10,7 +10,7 @@ use tidepool_types::{Context, Result, Text, Type, Value, Volatility};
 
 use crate::bind::{Binder, Needs};
 use crate::evaluate::Inputs;
-use crate::execute::{ExplainOptions, Guesses, run_at_once};
+use crate::execute::{ExplainOptions, guess_habit, run_at_once};
 use crate::expr::{Deferred, Expr, Operation};
 use crate::node::{Kind, Program};
 use crate::parse::{with_deep_stack, with_room};
@@ -55,7 +55,7 @@ pub struct Plan {
     pub(crate) shortcut: Option<Shortcut>,
     pub(crate) explain: Option<ExplainOptions>,
     pub(crate) refinement: Option<Refinement>,
-    pub(crate) guesses: Option<Guesses>,
+    pub(crate) guess_habit: Option<Rc<tidepool_txn::GuessHabit>>,
     foldable: Vec<Expr>,
 }
 
@@ -144,7 +144,7 @@ impl Plan {
             calls: Vec::new(),
             shortcut: Shortcut::find(&program),
             refinement: bound.and_then(|bound| Refinement::of(bound, &program)),
-            guesses: Guesses::of(&program),
+            guess_habit: guess_habit(&program),
             program,
             explain: None,
             foldable: Vec::new(),
@@ -169,7 +169,7 @@ impl Plan {
                 calls: Vec::new(),
                 shortcut: Shortcut::find(&program),
                 refinement: None,
-                guesses: Guesses::of(&program),
+                guess_habit: guess_habit(&program),
                 program,
                 explain: self.explain.clone(),
                 foldable: Vec::new(),

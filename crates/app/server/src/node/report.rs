@@ -87,7 +87,7 @@ impl Cause {
 
     pub fn of(request: &Request) -> Cause {
         match request {
-            Request::Snapshot => Cause::Snapshot,
+            Request::Snapshot | Request::Rewind { .. } => Cause::Snapshot,
             Request::Guess
             | Request::Sample { .. }
             | Request::Read { .. }

@@ -112,3 +112,28 @@ fn an_index_that_is_only_read_is_copied_and_still_shows_the_next_write() {
         clients.iter_mut().for_each(|client| assert!(rows(client, &lookup(id)).is_empty()));
     }
 }
+
+/// The function's second read is refused whenever a transfer has come since the reader's node last heard.
+#[test]
+fn a_stable_function_that_reads_at_a_guess_sees_whole_transfers_and_all_earlier_ones() {
+    let cluster = start("--nodes 3");
+    let (mut writer, mut reader) = (cluster.connect(0), cluster.connect(1));
+    writer.batch_execute(ACCOUNTS).unwrap();
+    writer
+        .batch_execute(
+            "CREATE FUNCTION balances() RETURNS text STABLE LANGUAGE plpgsql AS $$
+             DECLARE calm int := (SELECT balance FROM account WHERE id = 1500);
+                     low int := (SELECT balance FROM account WHERE number = 'n1');
+             BEGIN RETURN concat_ws(' ', calm, low, (SELECT sum(balance) FROM account WHERE id > 2890)); END $$",
+        )
+        .unwrap();
+    let transfer = "UPDATE account SET balance = balance + CASE id WHEN 1 THEN -1 ELSE 1 END WHERE id IN (1, 2900)";
+    let queries = ["SELECT balances()", "SELECT balances() FROM account WHERE id IN (700, 3001)"];
+    for round in 1..=60 {
+        writer.batch_execute(transfer).unwrap();
+        // Guesses that hold keep the query guessing.
+        for _ in 0..10 {
+            assert_eq!(rows(&mut reader, queries[round % 2]), [format!("0 -{round} {round}")]);
+        }
+    }
+}

@@ -25,7 +25,6 @@ use crate::transactions::{Transaction, Work, index_of, ticket_at};
 use crate::transport::message::Message;
 use crate::wal::record_bytes;
 
-const MAX_PAGES_PER_VALIDATION: usize = 64;
 /// Leaves room in a log entry for the rest of its batch.
 const MAX_RECORD_BYTES: usize = MAX_TRANSACTION_BYTES * 7 / 4;
 
@@ -123,16 +122,8 @@ impl Committing {
         range: KeyRange,
     ) {
         let after = self.reads.as_ref().expect("it has ranges").snapshot;
-        let mut parts = shard.cache.leaves(tree, &range, false, MAX_PAGES_PER_VALIDATION);
-        match parts.last_mut() {
-            Some(last) => last.end = range.end,
-            None => parts.push(range),
-        }
-        self.outstanding += parts.len();
-        for range in parts {
-            let action = Action::Validate { range, after, through: self.timestamp.previous() };
-            shard.cache.submit(id, ticket_at(self.first, index), tree, None, action);
-        }
+        let (ticket, between) = (ticket_at(self.first, index), (after, self.timestamp.previous()));
+        self.outstanding += super::rewind::validate(shard, (id, ticket), (tree, range), between);
     }
 }
 

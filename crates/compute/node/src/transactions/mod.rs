@@ -17,6 +17,7 @@ pub(crate) mod overdue;
 pub(crate) mod parting;
 pub(crate) mod queue;
 pub(crate) mod read;
+pub(crate) mod rewind;
 pub(crate) mod sample;
 pub(crate) mod stamping;
 pub(crate) mod surviving;
@@ -56,6 +57,7 @@ pub enum Work {
     Drawing(Call),
     Reading(Reading),
     Scanning(Scanning),
+    Rewinding(rewind::Rewinding),
     Sampling(sample::Sampling),
     Acquiring(Acquisition),
     /// An eviction has undone it, and it starts again when the shard opens.
@@ -100,6 +102,8 @@ pub struct Transaction {
     pub early_draw: Option<drawing::EarlyDraw>,
     pub scan_pace: read::ScanPace,
     pub snapshots: SmallVec<[(Timestamp, Moment); 1]>,
+    /// See [`Request::Guess`].
+    pub guess: Option<Timestamp>,
     /// See [`Self::pin_marks`].
     pub pinned_marks: Option<(Timestamp, Moment)>,
     pub entered: SmallVec<[TableLock; 4]>,
@@ -138,6 +142,7 @@ impl Transaction {
             early_draw: None,
             scan_pace: read::ScanPace::default(),
             snapshots: SmallVec::new(),
+            guess: None,
             pinned_marks: None,
             entered: SmallVec::new(),
             closed: Vec::new(),
@@ -222,7 +227,8 @@ impl Transaction {
         let Some(request) = self.admit_in_chain(shard, request) else { return };
         match request {
             Request::Snapshot => self.start_snapshot(shard, None),
-            Request::Guess => self.reply(shard, Ok(Reply::Guess(shard.stamps.guess()))),
+            Request::Guess => self.start_guess(shard),
+            Request::Rewind { snapshot, reads } => self.start_rewind(shard, snapshot, reads),
             request @ (Request::Read { .. } | Request::ReadSome { .. }) => {
                 self.start_reading(shard, request)
             }
@@ -289,6 +295,7 @@ impl Transaction {
         match &mut self.work {
             Work::Reading(_) => self.handle_read(shard, ticket, outcome),
             Work::Sampling(_) => self.handle_sampled(shard, ticket, outcome),
+            Work::Rewinding(_) => self.handle_validated(shard, ticket, outcome),
             Work::Scanning(_) => self.handle_scanned(shard, ticket, outcome),
             Work::Acquiring(_) => {
                 self.handle_lock_answer(shard, ticket, location, outcome, answer.floor)
@@ -363,6 +370,7 @@ impl Transaction {
             | Work::Stamping { .. }
             | Work::Drawing(_)
             | Work::Scanning(_)
+            | Work::Rewinding(_)
             | Work::Sampling(_)
             | Work::Entering { .. } => {}
         }
@@ -399,6 +407,7 @@ impl Transaction {
         self.failure.get_or_insert(COMMIT_IS_OVER);
         self.snapshots.clear();
         self.release_successors(shard);
+        self.guess = None;
         self.waste_early_draw(shard);
         (self.early, self.chains) = Default::default();
         for (row, Held { location, .. }) in self.held.drain() {
@@ -423,7 +432,9 @@ impl Transaction {
     }
 
     pub fn release_snapshot(&mut self, snapshot: Timestamp) {
-        if let Some(index) = self.snapshots.iter().position(|&(held, _)| held == snapshot) {
+        if self.guess.take_if(|guess| *guess == snapshot).is_none()
+            && let Some(index) = self.snapshots.iter().position(|&(held, _)| held == snapshot)
+        {
             self.snapshots.swap_remove(index);
         }
     }

@@ -130,7 +130,10 @@ impl Transactions {
         let Request::Scan(scan) = request else { return false };
         let holds_snapshot = |lender: TransactionId| {
             let lender = self.get(lender.number).filter(|it| it.id == lender);
-            lender.is_some_and(|it| it.snapshots.iter().any(|&(held, _)| held == scan.snapshot))
+            lender.is_some_and(|it| {
+                it.guess == Some(scan.snapshot)
+                    || it.snapshots.iter().any(|&(held, _)| held == scan.snapshot)
+            })
         };
         shard.standing.is_open() && !scan.lender.is_none_or(holds_snapshot)
     }
@@ -414,6 +417,9 @@ impl Transactions {
     pub fn report_horizon(&mut self, shard: &Services, limit: Timestamp) -> Horizon {
         self.snapshot_clock.count_round(shard.now, &shard.config);
         self.open.values_mut().for_each(|it| it.pin_marks(self.snapshot_clock.now()));
+        let guesses =
+            self.iter().filter_map(|it| it.guess.filter(|_| !planted!(guess_holds_no_versions)));
+        let limit = guesses.fold(limit, Ord::min);
         let held = self.iter().flat_map(|it| [&it.snapshots[..], it.pinned_marks.as_slice()]);
         self.snapshot_clock.horizon(&shard.config, limit, held)
     }

@@ -159,6 +159,13 @@ impl Transaction {
         }
     }
 
+    /// It lies at or above every horizon that this shard has reported, so no later version has been pruned.
+    pub fn start_guess(&mut self, shard: &mut Services) {
+        let guess = shard.stamps.guess().max(shard.known_issued());
+        self.guess = Some(guess);
+        self.reply(shard, Ok(Reply::Guess(guess)));
+    }
+
     pub fn start_read_latest(&mut self, shard: &mut Services, row: RowKey) {
         self.start_reading(shard, Request::ReadLatest(row));
     }
@@ -332,7 +339,7 @@ pub fn error_of(outcome: &Outcome) -> EngineError {
         Outcome::SnapshotTooOld => EngineError::SnapshotTooOld,
         Outcome::WrongGuess => EngineError::WrongGuess,
         Outcome::TreeDropped => EngineError::TreeDropped,
-        Outcome::Changed => EngineError::ReadsChanged,
+        Outcome::Changed { .. } => EngineError::ReadsChanged,
         Outcome::Cancelled => EngineError::Cancelled,
         other => unreachable!("{other:?} answers another kind of operation"),
     }

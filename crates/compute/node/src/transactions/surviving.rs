@@ -52,6 +52,7 @@ impl Transaction {
             Work::Drawing(call) => call.into_request(),
             Work::Reading(reading) => reading.into_request(self),
             Work::Scanning(scanning) => Request::Scan(scanning.scan),
+            Work::Rewinding(rewinding) => rewinding.into_request(),
             Work::Sampling(sampling) => sampling.into_request(),
             Work::Entering { table_lock, .. } => {
                 Request::TableLock { table_lock, mode: TableLockMode::Shared, wait: true }

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use super::buffer::Step;
 use super::draws::Draws;
+use super::guess::Guess;
 use super::habit::IncrementHabits;
 use super::rehearsal::Staging;
 use super::{Gate, Isolation, Result, Savepoint, State, Transaction};
@@ -31,6 +32,8 @@ pub(super) struct Attempt {
     /// Whether it may add premises about rows.
     pub is_speculating: bool,
     pub premises: Premises,
+    /// The one premise that never needs a second run.
+    pub guess: Option<Guess>,
     pub staging: Staging,
     pub midway: Option<Midway>,
     pub draws: Draws,

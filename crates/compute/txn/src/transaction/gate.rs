@@ -99,6 +99,11 @@ impl Transaction {
     /// The way in.
     #[inline]
     pub async fn observe(&self, source: Source) -> Result<()> {
+        if source != Source::Rows
+            && (source != Source::Definitions || self.has_guess_outlived_schema())
+        {
+            self.settle_guess().await?;
+        }
         match self.prerequisite(source) {
             Prerequisite::None => drop(self.usable_state()?),
             Prerequisite::Locks => Box::pin(self.lock_premises(Sequel::Read)).await?,
@@ -123,6 +128,7 @@ impl Transaction {
 
     /// The way out: it comes before anything that a rollback would not undo, and before any output is sent.
     pub async fn make_final(&self) -> Result<Verified> {
+        self.settle_guess().await?;
         self.discard_draws();
         if self.is_in_attempt() {
             self.observe(Source::Anything).await?;

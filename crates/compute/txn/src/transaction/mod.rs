@@ -37,6 +37,7 @@ use attempt::Attempt;
 use buffer::Buffer;
 pub use draws::DrawingHabit;
 pub use gate::{Gate, Source, Verified};
+pub use guess::GuessHabit;
 pub use habit::IncrementHabit;
 pub use interrupt::Interrupt;
 use interrupt::TimeSlice;
@@ -232,6 +233,9 @@ impl Transaction {
         }
         if self.state().attempt.is_overdue(is_slice_over) {
             Box::pin(self.verify()).await?;
+        }
+        if self.state().attempt.guess.as_mut().is_some_and(guess::Guess::is_overdue) {
+            self.settle_guess().await?;
         }
         if self.is_spill_urgent() {
             Box::pin(self.relieve()).await?;

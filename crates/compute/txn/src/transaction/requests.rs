@@ -49,6 +49,9 @@ impl Transaction {
 
     pub(super) async fn request_raw(&self, request: Request) -> Result<Reply> {
         let Shared { engine, id, interrupt, slice, .. } = &*self.0;
+        if self.state().attempt.guess.as_ref().is_some_and(|guess| !guess.admits(&request)) {
+            self.settle_guess().await?;
+        }
         if !self.usable_state()?.attempt.premises.slots.is_empty() && !may_go_ahead(&request) {
             Box::pin(self.observe(Source::Rows)).await?;
         }

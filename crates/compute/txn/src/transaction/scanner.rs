@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use tidepool_base::{KeyRange, Row, RowBatch, Timestamp, TransactionId, TreeId};
 
+use super::guess::shows_intent;
 use super::locks::own_row;
 use super::{Result, View};
 use crate::{Cost, Engine, Reply, Request, Scan};
@@ -82,7 +83,8 @@ impl Scanner {
                 engine.poll_reply(carrier.1, context)
             });
             // The transaction asks again itself, and so learns of any failure in the usual way.
-            scanner.ahead = reply.await.ok();
+            scanner.ahead = reply.await.ok().filter(|reply| !(snapshot.1 && shows_intent(reply)));
+            scanner.ahead.iter().for_each(|reply| scanner.note_guessed(reply));
             together = together.beside(engine.cost(carrier.1));
         }
         let carried = &mut transaction.state().carried_cost;
@@ -114,6 +116,17 @@ impl Scanner {
         Scan { tree, range, snapshot, is_guess, lender: None, reverse, wanted_rows, program }
     }
 
+    /// For the reply to its next request.
+    fn note_guessed(&self, reply: &Reply) {
+        if let (Some(range), Reply::Scanned { rest, .. }) = (&self.rest, reply)
+            && self.view.is_guessing()
+            && let Some(covered) = self.before(range, &rest.clone().filter(|rest| !rest.is_empty()))
+            && !covered.is_empty()
+        {
+            self.view.note_guessed(self.tree, || covered);
+        }
+    }
+
     /// The next rows, at least one and about `wanted_rows`, or `None` at the end.
     pub async fn next_batch(&mut self, mut wanted_rows: usize) -> Result<Option<RowBatch>> {
         while let Some(range) = self.rest.clone() {
@@ -127,9 +140,10 @@ impl Scanner {
                     if transaction.has_spilled() {
                         Box::pin(self.view.await_spilled(self.tree, &range)).await?;
                     }
-                    let snapshot = self.view.read_time().await?;
-                    let scan = self.scan(range.clone(), snapshot, wanted_rows);
-                    transaction.request(Request::Scan(scan)).await?
+                    let scan = |at, is_guess| {
+                        Request::Scan(self.scan(range.clone(), (at, is_guess), wanted_rows))
+                    };
+                    self.view.ask(scan).await.inspect(|reply| self.note_guessed(reply))?
                 }
             };
             let (rows, rest) = match reply {
@@ -137,11 +151,6 @@ impl Scanner {
                 reply => unreachable!("{reply:?} to a scan"),
             };
             let (snapshot, is_guess) = self.view.read_time().await?;
-            if is_guess
-                && rows.iter().any(|(key, row)| tidepool_base::is_intent(row) && !key.is_empty())
-            {
-                return Err(crate::EngineError::WrongGuess);
-            }
             let is_plain = self.program.is_none() && !is_guess;
             let at_hand = is_plain.then(|| self.view.spilled_among(&rows, snapshot)).flatten();
             let (mut rows, mut rest) = (transaction.resolve_batch(rows, snapshot).await?, rest);

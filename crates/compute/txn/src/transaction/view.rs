@@ -7,6 +7,7 @@ use std::rc::Rc;
 use tidepool_base::{KeyRange, Row, Timestamp, TreeId};
 
 use super::buffer::Step;
+use super::guess::GuessHabit;
 use super::locks::own_row;
 use super::{Increments, Isolation, Locked, Result, Scanner, Source, Transaction};
 use crate::{EngineError, LockMode, Reply, Request, RowKey, WaitPolicy};
@@ -27,9 +28,8 @@ pub(super) struct ViewState {
     /// Whether it has been lent, so that no statement knows all that is read through it.
     was_lent: bool,
     snapshot: Option<Timestamp>,
-    pub is_guessing: bool,
-    /// What it then reads at in place of a snapshot, from its first read on.
-    pub guess: Option<Timestamp>,
+    /// That of its statement, for as long as it reads at a guess or is going to.
+    pub guess_habit: Option<Rc<GuessHabit>>,
     memo: Option<Rc<dyn Any>>,
 }
 
@@ -60,6 +60,11 @@ impl ViewState {
 
     pub fn has_own_snapshot(&self) -> bool {
         self.snapshot.is_some()
+    }
+
+    pub fn settle_at(&mut self, snapshot: Timestamp) -> Option<Rc<GuessHabit>> {
+        self.snapshot = Some(snapshot);
+        self.guess_habit.take()
     }
 
     pub fn lies_within(&self, above: Step, through: Step) -> bool {
@@ -181,7 +186,7 @@ impl Transaction {
         ViewAge(self.state().buffer.take_step())
     }
 
-    async fn take_snapshot(&self) -> Result<Timestamp> {
+    pub(super) async fn take_snapshot(&self) -> Result<Timestamp> {
         match self.request(Request::Snapshot).await? {
             Reply::Snapshot(snapshot) => {
                 self.note_snapshot(snapshot);
@@ -257,18 +262,16 @@ impl View {
 
     /// Takes the snapshot now if there is none yet, as a cursor must when it opens.
     pub async fn snapshot(&self) -> Result<Timestamp> {
+        self.transaction.settle_guess().await?;
         self.transaction.observe(Source::Rows).await?;
         if let Some(snapshot) = self.known_snapshot() {
             return Ok(snapshot);
-        }
-        if self.own_state().is_guessing {
-            return Err(EngineError::WrongGuess);
         }
         let snapshot = self.transaction.take_snapshot().await?;
         let mut state = self.transaction.state();
         match &mut state.views[self.position] {
             ViewState { is_repeatable: true, .. } => state.snapshot = Some(snapshot),
-            view => view.snapshot = Some(snapshot),
+            view => drop(view.settle_at(snapshot)),
         }
         Ok(snapshot)
     }
@@ -279,6 +282,14 @@ impl View {
         if view.is_repeatable { state.snapshot } else { view.snapshot }
     }
 
+    pub(super) fn is_sole_handle(&self) -> bool {
+        self.own_state().handles == 1
+    }
+
+    pub(super) fn position(&self) -> usize {
+        self.position
+    }
+
     pub(super) fn own_state(&self) -> RefMut<'_, ViewState> {
         RefMut::map(self.transaction.state(), |state| &mut state.views[self.position])
     }
@@ -286,9 +297,7 @@ impl View {
     /// Whether it may do without a snapshot: it is one READ COMMITTED statement's alone, has none yet,
     /// and need not look for writes that its transaction has spilled.
     pub fn is_private(&self) -> bool {
-        let has_spilled = self.transaction.has_spilled();
-        let view = self.own_state();
-        !has_spilled && !view.was_lent && !view.is_repeatable && view.snapshot.is_none()
+        !self.transaction.has_spilled() && self.is_timeless() && !self.own_state().was_lent
     }
 
     pub fn has_snapshot(&self) -> bool {
@@ -366,16 +375,21 @@ impl View {
         if self.transaction.is_rehearsing() && self.is_timeless() && !are_own {
             fetched = Box::pin(self.transaction.glimpse(&missing)).await?.into_iter();
         } else if !missing.is_empty() {
-            let keys = self.transaction.has_spilled().then(|| missing.clone());
-            let (snapshot, is_guess) = self.read_time().await?;
-            let request = match may_stop {
-                true => Request::ReadSome { rows: missing, snapshot, is_guess },
-                false => Request::Read { rows: missing, snapshot, is_guess },
+            let request = |snapshot, is_guess| match may_stop {
+                true => Request::ReadSome { rows: missing.clone(), snapshot, is_guess },
+                false => Request::Read { rows: missing.clone(), snapshot, is_guess },
             };
-            let mut rows = self.transaction.read_rows(request).await?;
-            if let Some(mut keys) = keys {
-                keys.truncate(rows.len());
-                Box::pin(self.overlay_spilled_rows(keys, &mut rows)).await?;
+            let mut rows = match self.ask(request).await? {
+                Reply::Rows(rows) => rows,
+                reply => unreachable!("{reply:?} to a read"),
+            };
+            missing.truncate(rows.len());
+            if self.transaction.has_spilled() {
+                Box::pin(self.overlay_spilled_rows(missing, &mut rows)).await?;
+            } else {
+                missing
+                    .into_iter()
+                    .for_each(|at| self.note_guessed(at.tree, || KeyRange::only(at.key)));
             }
             fetched = rows.into_iter();
         }
@@ -387,8 +401,7 @@ impl View {
 
     /// Whether it has yet to choose the moment that it reads at.
     pub fn is_timeless(&self) -> bool {
-        let view = self.own_state();
-        !view.is_repeatable && view.snapshot.is_none() && view.guess.is_none()
+        !self.is_repeatable() && self.moment().is_none()
     }
 
     /// Comes before rows are read or locked. It may lock them: see `rehearsal/mod.rs`.
@@ -410,9 +423,11 @@ impl View {
     }
 
     /// Its snapshot or its guess, if it has either yet.
-    fn moment(&self) -> Option<Timestamp> {
-        let guess = self.own_state().guess;
-        self.known_snapshot().or(guess)
+    pub(super) fn moment(&self) -> Option<Timestamp> {
+        self.known_snapshot().or_else(|| {
+            let state = self.transaction.state();
+            state.attempt.guess.as_ref().filter(|it| it.view == self.position).map(|it| it.at)
+        })
     }
 
     /// The row as this view sees it, if a write or a lock tells.
@@ -567,10 +582,16 @@ impl View {
             self.transaction.state().attempt.increment_habits.note_read(tree);
         }
         self.transaction.lock_slots(&reserved, LockMode::NoKeyUpdate, WaitPolicy::Wait).await?;
-        let moment = self.moment();
-        let is_torn = (self.transaction.state().buffer.range(tree, range))
-            .any(|(_, slot)| slot.was_rebased_after(moment) && slot.visible_at(step).is_some());
-        if is_torn { Err(EngineError::ConcurrentUpdate) } else { Ok(()) }
+        let is_torn = || {
+            let moment = self.moment();
+            (self.transaction.state().buffer.range(tree, range))
+                .any(|(_, slot)| slot.was_rebased_after(moment) && slot.visible_at(step).is_some())
+        };
+        if !is_torn() {
+            return Ok(());
+        }
+        self.transaction.settle_guess().await?;
+        if is_torn() { Err(EngineError::ConcurrentUpdate) } else { Ok(()) }
     }
 
     pub(super) fn note_read(&self, tree: TreeId, range: impl FnOnce() -> KeyRange) {
@@ -594,13 +615,18 @@ impl Drop for View {
         let state = &mut *self.transaction.state();
         let view = &mut state.views[self.position];
         view.handles -= 1;
-        if let (0, Some(snapshot), false) = (view.handles, view.snapshot, state.ended) {
-            view.snapshot = None;
-            // Two snapshots may be one timestamp, which the engine would let go of for both.
-            let mut others = state.views.iter().map(|view| view.snapshot).chain([state.snapshot]);
-            if !others.any(|other| other == Some(snapshot)) {
-                self.transaction.0.engine.release_snapshot(self.transaction.id(), snapshot);
-            }
+        if view.handles > 0 {
+            return;
+        }
+        let guess =
+            state.attempt.guess.take_if(|guess| guess.view == self.position).map(|it| it.at);
+        // Two snapshots may be one timestamp, which the engine would let go of for both.
+        let snapshot = view.snapshot.take().filter(|&own| {
+            let others = [state.snapshot, state.attempt.guess.as_ref().map(|it| it.at)];
+            !state.views.iter().map(|view| view.snapshot).chain(others).any(|it| it == Some(own))
+        });
+        if let Some(moment) = guess.or(snapshot).filter(|_| !state.ended) {
+            self.transaction.0.engine.release_snapshot(self.transaction.id(), moment);
         }
     }
 }
@@ -611,15 +637,21 @@ impl Drop for Loan {
     }
 }
 
-/// The ranges that a SERIALIZABLE transaction has read, or wider ones.
-#[derive(Default)]
+/// The ranges that a SERIALIZABLE transaction has read, or a view at a guess.
+#[derive(Clone, Default)]
 pub(super) struct Reads(Vec<(TreeId, KeyRange)>);
 
 impl Reads {
     const MAX_RANGES: usize = 4096;
 
-    pub fn add(&mut self, tree: TreeId, range: KeyRange) {
+    /// [`Self::add`], which never widens them.
+    pub fn add_exactly(&mut self, tree: TreeId, range: KeyRange) {
         self.0.push((tree, range));
+    }
+
+    /// If there are too many, it also adds the gaps between them.
+    pub fn add(&mut self, tree: TreeId, range: KeyRange) {
+        self.add_exactly(tree, range);
         if self.0.len() >= 2 * Self::MAX_RANGES {
             self.merge(false);
             if self.0.len() > Self::MAX_RANGES {

@@ -1,73 +1,56 @@
-//! Running a short query without a snapshot. `txn/src/transaction/guess.rs` says why that is right.
+//! Running a query that has no snapshot yet. `txn/src/transaction/guess.rs` says why that is right.
 //!
-//! Any read may find the guess wrong, so the query runs to its end before it shows a row.
+//! It must have one before it shows a row and reads on. So it runs ahead of its caller, and usually ends with none.
 
-use std::cell::Cell;
 use std::collections::VecDeque;
+use std::rc::Rc;
 
+use tidepool_txn::GuessHabit;
 use tidepool_types::{Result, Value};
 
-use super::Operators;
-use super::run::Run;
+use super::rows::weigh;
+use super::{Operators, Running, Stage};
 use crate::node::{Kind, Program};
-use crate::{Host, Plan};
+use crate::{Host, Pending};
 
-/// A longer query has more to lose by starting again than a round trip can save it.
+/// A longer query would have to settle anyway.
 const MAX_COST: f64 = 10_000.0;
 const MAX_BYTES: usize = 256 << 10;
-/// A query stops guessing for as long as more than one run in this many would be in vain.
-const RUNS_PER_FAILURE: u8 = 8;
 
-/// How a plan's guesses have fared lately.
-#[derive(Debug, Default)]
-pub struct Guesses {
-    doubt: Cell<u8>,
+/// `None` unless the program is short, needs a moment to read at, and does nothing but read.
+pub fn guess_habit(program: &Program) -> Option<Rc<GuessHabit>> {
+    let mut has_effect = false;
+    program.for_each(&mut |node| {
+        has_effect |= matches!(node.kind, Kind::Lock(_) | Kind::Modify(_));
+        node.kind.each_expr(&mut |expr| has_effect |= expr.is_volatile() || expr.calls_volatile());
+    });
+    (program.needs_snapshot_to_wait && !has_effect && program.cost() <= MAX_COST).then(Rc::default)
 }
 
-impl Guesses {
-    /// `None` unless the program reads tables, is short, and does nothing but read.
-    pub fn of(program: &Program) -> Option<Guesses> {
-        let (mut needs_snapshot, mut has_effect) =
-            (false, program.calls_functions || program.takes_snapshot_first);
-        program.for_each(&mut |node| {
-            needs_snapshot |= matches!(&node.kind, Kind::Scan(scan) if !scan.alone);
-            has_effect |=
-                matches!(node.kind, Kind::Lock(_) | Kind::Modify(_) | Kind::Computed { .. });
-            node.kind.each_expr(&mut |expr| has_effect |= expr.is_volatile());
-        });
-        (needs_snapshot && !has_effect && program.cost() <= MAX_COST).then(Guesses::default)
-    }
+/// Makes rows until the query has ended or has a snapshot.
+pub(super) async fn run_ahead(mut running: Running, host: &mut dyn Host) -> Stage {
+    let mut rows = VecDeque::new();
+    let has_ended = running.with_dependent_mut(|_, operators| -> Pending<'_, bool> {
+        Box::pin(fill(operators, &mut rows, host))
+    });
+    let rest = has_ended.await.map(|has_ended| (!has_ended).then_some(running));
+    Stage::Ahead { rows, rest }
 }
 
-/// All the rows of a query. `None` if it must run in the ordinary way.
-pub async fn run(
-    plan: &Plan,
-    parameters: &[Value],
+async fn fill(
+    operators: &mut Operators<'_>,
+    rows: &mut VecDeque<Vec<Value>>,
     host: &mut dyn Host,
-) -> Result<Option<VecDeque<Vec<Value>>>> {
-    let Some(Guesses { doubt }) = &plan.guesses else { return Ok(None) };
-    if doubt.replace(doubt.get().saturating_sub(1)) > 2 * RUNS_PER_FAILURE {
-        return Ok(None);
-    }
-    let run = Run::new(&plan.program, parameters.to_vec(), None, host);
-    if !run.view.guess() {
-        return Ok(None);
-    }
-    let is_right = run.program.fix_moment(&run.view, host).await.is_ok();
-    let (mut operators, mut rows, mut bytes) = (Operators::open(run), VecDeque::new(), 0);
-    while is_right && bytes <= MAX_BYTES {
+) -> Result<bool> {
+    let mut bytes = 0;
+    while operators.run.view.is_guessing() && bytes <= MAX_BYTES {
         let mut row = Vec::new();
-        match operators.next_into(host, &mut row).await {
-            Ok(true) => {
-                bytes += size_of_val(&row) + row.iter().map(Value::size_bytes).sum::<usize>();
-                rows.push_back(row);
-            }
-            Ok(false) => return Ok(Some(rows)),
-            // A real failure comes again, and then only if the caller reads as far as its row.
-            Err(_) => break,
+        if !operators.next_into(host, &mut row).await? {
+            return Ok(true);
         }
+        bytes += size_of_val(&row) + weigh(&row);
+        rows.push_back(row);
     }
-    let failure = if bytes > MAX_BYTES { u8::MAX } else { RUNS_PER_FAILURE };
-    doubt.set(doubt.get().saturating_add(failure));
-    Ok(None)
+    operators.run.view.snapshot().await?;
+    Ok(false)
 }

@@ -53,7 +53,7 @@ pub(crate) use self::budget::out_of_memory;
 pub use self::budget::{Budget, Extent, WorkSpace};
 pub(crate) use self::deferred::evaluate_alone;
 pub(crate) use self::explain::ExplainOptions;
-pub(crate) use self::guess::Guesses;
+pub(crate) use self::guess::guess_habit;
 pub(crate) use self::lock_one::{Location, locate};
 use self::operator::{Cursor, Operator};
 pub(crate) use self::rows::KeyTable;
@@ -77,8 +77,11 @@ enum Stage {
         view: Option<View>,
     },
     Streaming(Running),
-    /// The rows of a query that has read without a snapshot.
-    Guessed(VecDeque<Vec<Value>>),
+    /// The rows that it made while it had no snapshot, and what comes after them.
+    Ahead {
+        rows: VecDeque<Vec<Value>>,
+        rest: Result<Option<Running>>,
+    },
     /// A statement that writes runs to its end before it shows a row.
     Complete {
         rows: VecDeque<Vec<Value>>,
@@ -98,6 +101,18 @@ self_cell::self_cell!(
         dependent: Operators,
     }
 );
+
+impl Running {
+    fn size_bytes(&self) -> usize {
+        /// What is too small to be counted piece by piece.
+        const SUNDRY_BYTES: usize = 16 << 10;
+        self.with_dependent(|plan, Operators { run, root }| {
+            // A plan that was refined for its arguments has no other owner to count it.
+            let own_plan = if Rc::strong_count(plan) == 1 { plan.size_bytes() } else { 0 };
+            SUNDRY_BYTES + own_plan + run.held_bytes() + root.held_bytes()
+        })
+    }
+}
 
 impl Stage {
     const DONE: Stage = Stage::Complete { rows: VecDeque::new(), _memory: None };
@@ -136,22 +151,16 @@ impl Execution {
 
     /// About how much memory it holds while it waits for the next row to be asked for.
     pub fn size_bytes(&self) -> usize {
-        /// What is too small to be counted piece by piece.
-        const SUNDRY_BYTES: usize = 16 << 10;
+        let weigh_all =
+            |rows: &VecDeque<Vec<Value>>| rows.iter().map(|row| weigh(row)).sum::<usize>();
         weigh(&self.row)
             + match &self.stage {
                 Stage::Ready { parameters, .. } => weigh(parameters),
-                Stage::Streaming(running) => {
-                    running.with_dependent(|plan, Operators { run, root }| {
-                        // A plan that was refined for its arguments has no other owner to count it.
-                        let own_plan =
-                            if Rc::strong_count(plan) == 1 { plan.size_bytes() } else { 0 };
-                        SUNDRY_BYTES + own_plan + run.held_bytes() + root.held_bytes()
-                    })
+                Stage::Streaming(running) => running.size_bytes(),
+                Stage::Ahead { rows, rest: Ok(Some(running)) } => {
+                    weigh_all(rows) + running.size_bytes()
                 }
-                Stage::Guessed(rows) | Stage::Complete { rows, .. } => {
-                    rows.iter().map(|row| weigh(row)).sum()
-                }
+                Stage::Ahead { rows, .. } | Stage::Complete { rows, .. } => weigh_all(rows),
             }
     }
 
@@ -177,12 +186,20 @@ impl Execution {
             Box::pin(self.begin(host)).await?;
         }
         let row = &mut self.row;
+        if let Stage::Ahead { rows, rest } = &mut self.stage {
+            if let Some(next) = rows.pop_front() {
+                (*row, self.row_count) = (next, self.row_count + 1);
+                return Ok(true);
+            }
+            self.stage = std::mem::replace(rest, Ok(None))?.map_or(Stage::DONE, Stage::Streaming);
+        }
         match &mut self.stage {
             Stage::Streaming(running) => {
                 let step = running.with_dependent_mut(|_, operators| -> Pending<'_, bool> {
                     Box::pin(async move {
                         let found = operators.next_into(host, row).await?;
-                        if found {
+                        // A view that still guesses is lent, and its owner holds the rows back.
+                        if found && !operators.run.view.is_guessing() {
                             operators.run.prepare_to_wait().await?;
                         }
                         Ok(found)
@@ -192,13 +209,8 @@ impl Execution {
                 self.row_count += u64::from(found);
                 Ok(found)
             }
-            Stage::Guessed(rows) => {
-                let found = rows.pop_front().map(|next| *row = next).is_some();
-                self.row_count += u64::from(found);
-                Ok(found)
-            }
             Stage::Complete { rows, .. } => Ok(rows.pop_front().map(|next| *row = next).is_some()),
-            Stage::Ready { .. } => Ok(false),
+            Stage::Ready { .. } | Stage::Ahead { .. } => Ok(false),
         }
     }
 
@@ -236,19 +248,24 @@ impl Execution {
             }
             operators.run.finish_writes(host).await?;
             self.stage = Stage::Complete { rows, _memory: memory };
-        } else if view.is_none()
-            && let Some(rows) = guess::run(&plan, &parameters, host).await?
-        {
-            self.stage = Stage::Guessed(rows);
         } else {
             let shares_view = view.is_some();
             let view = view.unwrap_or_else(|| host.transaction().view());
+            // A function that runs ahead of its turn could raise a notice for a row that no one asks for.
+            let may_run_ahead = !(shares_view || self.is_read_in_part && program.calls_functions);
+            let is_guessing =
+                may_run_ahead && plan.guess_habit.as_ref().is_some_and(|it| view.guess(it));
             program.fix_moment(&view, host).await?;
-            self.stage = Stage::Streaming(Running::new(plan, |plan| {
+            let running = Running::new(plan, |plan| {
                 let mut run = Run::new(&plan.program, parameters, Some(view), host);
                 (run.shares_view, run.is_read_in_part) = (shares_view, self.is_read_in_part);
                 Operators::open(run)
-            }));
+            });
+            self.stage = if is_guessing {
+                guess::run_ahead(running, host).await
+            } else {
+                Stage::Streaming(running)
+            };
         }
         Ok(())
     }
@@ -268,21 +285,17 @@ pub(crate) async fn run_at_once(
         Some(refinement) => refinement.plan(plan, parameters, host).await?,
         None => plan.clone(),
     };
-    let whole = if let Some(options) = &plan.explain {
+    if let Some(options) = &plan.explain {
         let explaining = explain::explain(&plan.program, options, parameters.to_vec(), None, host);
-        Some(Box::pin(explaining).await?.into())
-    } else if plan.guesses.is_some() && !plan.must_run_to_end() {
-        Box::pin(guess::run(&plan, parameters, host)).await?
-    } else {
-        None
-    };
-    if let Some(mut rows) = whole {
+        let rows = Box::pin(explaining).await?;
         let count = most_rows.min(rows.len() as u64);
-        first.extend(rows.pop_front().into_iter().flatten());
+        first.extend(rows.into_iter().take(1).flatten());
         return Ok(count);
     }
     let most_rows = if plan.must_run_to_end() { u64::MAX } else { most_rows };
-    let mut run = Run::start(&plan.program, parameters.to_vec(), None, host).await?;
+    let mut run = Run::new(&plan.program, parameters.to_vec(), None, host);
+    plan.guess_habit.iter().for_each(|habit| _ = run.view.guess(habit));
+    plan.program.fix_moment(&run.view, host).await?;
     run.is_read_in_part = most_rows < u64::MAX;
     let _current = run.view.make_current();
     let (mut root, mut rows) = (Cursor::open(&plan.program.root, &mut run), 0);

@@ -58,7 +58,7 @@ impl Program {
     pub(super) async fn fix_moment(&self, view: &View, host: &dyn Host) -> Result<()> {
         view.lock_deferred_increments(&self.scanned_trees).await?;
         if self.takes_snapshot_first {
-            Box::pin(view.snapshot()).await?;
+            Box::pin(view.fix_moment()).await?;
         }
         for table in &self.partitioned {
             Box::pin(host.catalog_session().check_partitions(view, table)).await?;

@@ -174,7 +174,9 @@ impl Session {
         // All statements of a STABLE function share one view: that of the statement which calls it.
         let transaction = self.transaction();
         let _loan = if routine.only_reads {
-            Some(transaction.current_view().lend())
+            let view = transaction.current_view();
+            view.guess(&routine.guess_habit);
+            Some(view.lend())
         } else {
             transaction.suspend_loan()
         };
@@ -507,6 +509,7 @@ impl Routine {
             result: Type::Void,
             returns_set: false,
             only_reads: false,
+            guess_habit: Rc::default(),
         }
     }
 }

@@ -52,6 +52,8 @@ pub(crate) struct Routine {
     pub(super) returns_set: bool,
     /// STABLE or IMMUTABLE.
     pub(super) only_reads: bool,
+    /// For the calls that are no part of a query.
+    pub(super) guess_habit: Rc<tidepool_txn::GuessHabit>,
 }
 
 pub(super) struct Variable {

@@ -1,7 +1,9 @@
 //! Every row that a client reads is exactly right, and was durable by then.
 
 use tidepool_base::{Edit, Field, KeyRange, Row, RowBatch, Timestamp, TreeId};
-use tidepool_txn::{LockMode, LockedRow, Premise, Reply, Request, RowKey, Scan, WaitPolicy};
+use tidepool_txn::{
+    LockMode, LockedRow, Premise, ReadSet, Reply, Request, RowKey, Scan, WaitPolicy,
+};
 
 use super::oracle::{Version, Window};
 use super::{Oracle, Verdict, require};
@@ -54,6 +56,9 @@ impl Read<'_, '_> {
             }
             (Request::ReadLatest(row), Reply::Rows(found)) if found.len() == 1 => {
                 self.latest(row, &found[0])
+            }
+            (Request::Rewind { snapshot, reads }, Reply::Snapshot(rewound)) => {
+                self.rewind(*snapshot, reads, *rewound)
             }
             (Request::Scan(scan), Reply::Scanned { rows, rest }) => self.scan(scan, rows, rest),
             (Request::Lock { rows, mode, wait }, Reply::Locked(found))
@@ -132,6 +137,38 @@ impl Read<'_, '_> {
                 self.oracle.describe(row, guess)
             );
         }
+        Ok(())
+    }
+
+    /// What was read at a guess holds at the snapshot that it settles on, which has every commit known at the guess.
+    fn rewind(&self, snapshot: Timestamp, reads: &ReadSet, rewound: Timestamp) -> Verdict {
+        let (id, at) = (self.attempt.id, self.call.answered);
+        let rows = reads.ranges.iter().flat_map(|(tree, range)| self.oracle.range(*tree, range));
+        for (row, _) in rows {
+            require!(
+                self.oracle.row_at(row, rewound) == self.oracle.row_at(row, reads.snapshot),
+                "rewind",
+                at,
+                "{id} read {row:?} at the guess {} and settled on {rewound}, but it held{}",
+                reads.snapshot,
+                self.oracle.describe(row, rewound)
+            );
+        }
+        let guess = self
+            .attempt
+            .calls
+            .iter()
+            .rfind(|it| matches!(it.request, Request::Guess) && it.asked < at);
+        let began = guess.expect("it has guessed").asked;
+        let missed =
+            self.oracle.commits.iter().find(|it| it.known < began && it.record.timestamp > rewound);
+        require!(
+            missed.is_none() && rewound <= snapshot,
+            "rewind",
+            at,
+            "{id} went from {snapshot} to {rewound}, past {:?}",
+            missed.map(|it| it.attempt.id)
+        );
         Ok(())
     }
 

@@ -33,7 +33,12 @@ pub fn check(history: &History, oracle: &Oracle) -> Verdict {
 
     let commits = Frontier::new(seen.clone());
     for (attempt, call) in history.calls() {
-        let Some(&Reply::Snapshot(snapshot)) = call.reply() else { continue };
+        // One that was rewound lies before its request. `reads.rs` checks those.
+        let (tidepool_txn::Request::Snapshot, Some(&Reply::Snapshot(snapshot))) =
+            (&call.request, call.reply())
+        else {
+            continue;
+        };
         seen.push((call.answered, snapshot, attempt.id));
         if let Some((timestamp, other)) = commits.before(call.asked) {
             require!(

@@ -385,25 +385,49 @@ impl Transaction<'_> {
         self.guess().await
     }
 
-    /// Reads without a snapshot, as a short query does, until an owner refuses.
+    /// Reads at a guess, as a query does, until an owner refuses. Then it settles, and reads on.
     async fn guess(&mut self) -> Result<(), Stop> {
-        let Reply::Guess(snapshot) = self.ask(Request::Guess).await? else { return Ok(()) };
+        let Reply::Guess(guess) = self.ask(Request::Guess).await? else { return Ok(()) };
+        let mut ranges = Vec::new();
         for _ in 0..self.random().between(1..=4) {
             let tree = self.random().pick(&TREES);
-            match self.random().below(8) {
-                0 => drop(self.ask(Request::Sample { tree, leaves: 3 }).await?),
+            let request = match self.random().below(8) {
+                0 => Request::Sample { tree, leaves: 3 },
                 1..=4 => {
                     let rows = self.distinct_rows(&[ACCOUNTS, ITEMS], 2);
-                    self.ask(Request::Read { rows, snapshot, is_guess: true }).await?;
+                    Request::Read { rows, snapshot: guess, is_guess: true }
                 }
                 _ => {
                     let range = self.any_range(tree);
-                    let scan = self.any_scan(tree, range, snapshot);
-                    self.scan(tidepool_txn::Scan { is_guess: true, ..scan }, 3).await?;
+                    Request::Scan(tidepool_txn::Scan {
+                        is_guess: true,
+                        ..self.any_scan(tree, range, guess)
+                    })
                 }
+            };
+            match (self.ask(request.clone()).await, request) {
+                (Err(Stop::Failed(EngineError::WrongGuess)), _) => break,
+                (Err(stop), _) => return Err(stop),
+                (_, Request::Read { rows, .. }) => {
+                    ranges.extend(rows.into_iter().map(|row| (row.tree, KeyRange::only(row.key))))
+                }
+                (Ok(Reply::Scanned { rest: None, .. }), Request::Scan(scan)) => {
+                    ranges.push((tree, scan.range))
+                }
+                _ => {}
             }
         }
-        Ok(())
+        if self.random().percent(25) {
+            let pause = self.client.world.with(|world| world.shape.node.round_interval * 4);
+            self.client.world.sleep(pause).await;
+        }
+        let (snapshot, reads) =
+            (self.snapshot().await?, tidepool_txn::ReadSet { snapshot: guess, ranges });
+        let Reply::Snapshot(snapshot) = self.ask(Request::Rewind { snapshot, reads }).await? else {
+            return Ok(());
+        };
+        let rows = self.distinct_rows(&[ACCOUNTS, ITEMS], 2);
+        self.ask(Request::Read { rows, snapshot, is_guess: false }).await.map(drop)
     }
 
     /// Takes, strengthens and gives up locks, and goes on after errors, as savepoints allow.

@@ -226,6 +226,7 @@ impl Transaction {
             Request::Acquire(needs) => needs.iter().map(fetching_lock).collect(),
             Request::Snapshot
             | Request::Guess
+            | Request::Rewind { .. }
             | Request::Read { .. }
             | Request::ReadSome { .. }
             | Request::ReadLatest(_)
