@@ -46,6 +46,7 @@ mod rounds;
 mod router;
 mod routes;
 mod row_locks;
+mod runs;
 mod sample;
 mod sharers;
 mod shrink;

@@ -24,12 +24,16 @@ use crate::handover::Moves;
 use crate::message::{Message, Operation};
 use crate::pool::{Cuts, Pool, Writing};
 use crate::relink::RecentLinks;
+use crate::runs::PageNumbers;
 use crate::sharers::Revoked;
 use crate::site::Site;
 use crate::tail::{Ahead, Tails};
 
 /// A split into this many pages is a bulk load, whose pages no node is about to use.
 const BULK_PIECES: usize = 16;
+
+/// Fewer come of rows in no order, unless they are the last.
+const ORDERED_PIECES: usize = 4;
 
 struct Split {
     pieces: Vec<Link>,
@@ -60,7 +64,7 @@ struct Piece {
 pub struct Splits {
     under_way: FxHashMap<PageId, Split>,
     pieces: FxHashMap<PageId, Piece>,
-    pages_made: u64,
+    numbers: PageNumbers,
     pub recent: RecentLinks,
     pub tails: Tails,
 }
@@ -116,10 +120,16 @@ impl Splits {
         if id.number == ROOT {
             starts.insert(0, Key::new());
         }
-        let numbers = (self.pages_made..).map(|counter| site.me.unique_number(counter));
-        self.pages_made += starts.len() as u64;
-        let pieces: Vec<_> =
-            starts.into_iter().zip(numbers).map(|(start, page)| Link { start, page }).collect();
+        // Leaves that are made ahead of their rows are to spread the load of a tail.
+        let is_ordered = page.leaf().is_some() && ahead.is_none() && (page.right.is_none() || starts.len() >= ORDERED_PIECES);
+        let (mut left, mut pieces) = (id, Vec::new());
+        for (start, offset) in starts.into_iter().zip(1..) {
+            left.number = match is_ordered {
+                true => self.numbers.after(site, left, owned.contents.usage.place.saturating_add(offset)),
+                false => self.numbers.any(site),
+            };
+            pieces.push(Link { start, page: left.number });
+        }
 
         let images: Vec<_> = cut(page, &pieces).map(|mut piece| piece.take_image()).collect();
         page.mark_saved(&KeyRange { start: pieces[0].start.clone(), end: None });
@@ -211,6 +221,9 @@ impl Splits {
                 ..Contents::new(page, Stored::after_image(version))
             })
             .collect();
+        for (contents, offset) in made.iter_mut().zip(1..) {
+            contents.usage.place = old.usage.place.saturating_add(offset);
+        }
         for (link, contents) in pieces.iter().zip(&mut made).rev() {
             contents.locks = old.locks.split_off(&link.start, link.page);
         }

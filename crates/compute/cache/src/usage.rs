@@ -46,6 +46,8 @@ pub struct Usage {
     pub expects_rows: bool,
     /// How many more splits must go by before it is split ahead again.
     pub splits_to_skip: u16,
+    /// About how many leaves lie before it, as far as the splits since it was loaded tell (`runs.rs`).
+    pub place: u32,
 }
 
 impl Usage {
