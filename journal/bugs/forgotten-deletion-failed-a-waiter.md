@@ -1,6 +1,6 @@
 # A statement that had waited for a row got 40001 for a deletion that came before it
 
-Area: snapshots. Kind: error. Outcome: fixed.
+Area: snapshots. Kind: promise. Outcome: fixed.
 
 Shown by the simulator with `--sql`, once in 400 seeds: "the snapshot is too old", in fair weather, for an increment that had
 been turned away by a large transaction's lock.

@@ -121,11 +121,17 @@ impl Splits {
             starts.insert(0, Key::new());
         }
         // Leaves that are made ahead of their rows are to spread the load of a tail.
-        let is_ordered = page.leaf().is_some() && ahead.is_none() && (page.right.is_none() || starts.len() >= ORDERED_PIECES);
+        let is_ordered = page.leaf().is_some()
+            && ahead.is_none()
+            && (page.right.is_none() || starts.len() >= ORDERED_PIECES);
         let (mut left, mut pieces) = (id, Vec::new());
         for (start, offset) in starts.into_iter().zip(1..) {
             left.number = match is_ordered {
-                true => self.numbers.after(site, left, owned.contents.usage.place.saturating_add(offset)),
+                true => self.numbers.after(
+                    site,
+                    left,
+                    owned.contents.usage.place.saturating_add(offset),
+                ),
                 false => self.numbers.any(site),
             };
             pieces.push(Link { start, page: left.number });

@@ -12,6 +12,7 @@ mod early_draws;
 mod early_timestamps;
 mod full_stores;
 mod handed_rows;
+mod guesses;
 mod handover;
 mod hollow;
 mod leases;

@@ -68,3 +68,38 @@ fn a_crash_at_any_step_of_a_split_loses_no_row() {
         assert_eq!(cluster.scan(3), [1; 30], "after {steps} steps");
     }
 }
+
+#[test]
+fn most_leaves_of_a_large_tree_that_was_filled_in_order_lie_with_their_neighbours() {
+    use tidepool_protocol::{Reply, Request};
+    let mut cluster = Cluster::start(3, |config| config.cache.page_bytes = 256);
+    cluster.spreads_homes = true;
+    cluster.replace(&[], []);
+    cluster.rest();
+    for batch in 0..20 {
+        cluster.commit(1, (0..300).map(|number| put(300 * batch + number, 1)));
+        cluster.rest();
+    }
+    let (reader, tree) = (cluster.begin(2), crate::cluster::key(0).tree);
+    let mut leaves = Vec::new();
+    let snapshot = cluster.snapshot(reader);
+    let mut rest = Some(tidepool_base::KeyRange::default());
+    while let Some(range) = rest {
+        let before = cluster.count(|it| it.remote_operations);
+        let scan = tidepool_protocol::Scan::plain(tree, range, snapshot, 1);
+        let Ok(Reply::Scanned { rest: next, .. }) = cluster.ask(reader, Request::Scan(scan)) else {
+            panic!("a scan")
+        };
+        leaves.push(cluster.count(|it| it.remote_operations) > before);
+        rest = next;
+    }
+    // With a home by lot for each leaf, four in nine would differ from the last in being the reader's own.
+    let changes = leaves.windows(2).filter(|pair| pair[0] != pair[1]).count();
+    let remote = leaves.iter().filter(|&&is_remote| is_remote).count();
+    assert!(changes * 6 < leaves.len(), "{changes} of {}", leaves.len());
+    assert!(
+        (leaves.len() / 2..leaves.len() * 4 / 5).contains(&remote),
+        "{remote} of {}",
+        leaves.len()
+    );
+}
