@@ -104,7 +104,9 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [A statement keeps a plan for each set of answers about its values](plans-for-values.md)
 - [Conditions and limits go down to the scans](limits-and-conditions-pushed-down.md)
 - [A short query takes no snapshot](reading-at-a-guess.md)
+- [A guess that is refused settles, and never starts again](settling-a-guess.md)
 - [Fewer hops for reads](fewer-hops-for-reads.md)
+- [Neighbouring leaves share a home](runs-of-leaves.md)
 - [PL/pgSQL compiles to jumps](plpgsql.md)
 - [The catalog is an immutable snapshot, reloaded whole](catalog-cache.md)
 - [Definitions keep what their names meant](stored-names.md)

@@ -57,6 +57,6 @@ follows clauses and brackets. The generated tests at once found 1,152 difference
 
 - sysbench's ranges of 100 rows lie on three or four leaves, each at another node, and its tables are written too often
   to copy. Giving neighbouring leaves one home would save about a third of its frames. Homes go by a hash of the
-  page's number, so that would change what two releases must agree on.
+  page's number, so that would change what two releases must agree on. [Choosing the numbers](runs-of-leaves.md) later did it without.
 - A statement that scans and then locks still takes a snapshot first: 0.8 round trips for each of TPC-C's commits.
 - A row that is locked by `FOR UPDATE` is passed on only when its writer begins to commit, not when it is written.

@@ -22,6 +22,8 @@ first batches and reading the row behind each index entry added more. Round trip
   (`txn/src/transaction/guess.rs`). The query runs to its end before it shows a row. A plan whose guesses fail more
   than one time in eight mostly stops guessing.
 
+It [no longer starts again](settling-a-guess.md).
+
 A big transaction commits without touching its keys, which breaks the argument. A guess that meets an intent fails.
 The simulator checks that no guess hides a commit that was known, and has three planted bugs, `guess-*`.
 
