@@ -23,8 +23,6 @@
 
 ## Seen once, and not reproduced
 
-- The simulator gave a false 40P01 once (`--sql --stack full --seed 710362`, on a build that was not kept). After an eviction, a spill's locker asked without waiting for a row
-  that its principal held, had no answer for 2 s, and became a deadlock's victim. The suspect is the wait that `cache/src/locks.rs` forces on a spilled lock.
 - The simulator with `--sql` gave a needless 40P01 in two of some 450 seeds, to a transaction that spills and locks its rows in order. Its locker asked with `Skip` for a row that
   the transaction had locked already, got no answer for two seconds, and was made a deadlock's victim. A `Skip` waits only if the key has the transaction's own intent
   (`spilled_lock` in `cache/src/locks.rs`), on the ground that whoever else has the key will let go at once. The seeds change with each change of the protocol.
