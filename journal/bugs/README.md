@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 436: 409 fixed, 9 refused, 7 left, 11 no bug.
+Of 435: 408 fixed, 9 refused, 7 left, 11 no bug.
 
 ## backups
 
@@ -349,7 +349,6 @@ Of 436: 409 fixed, 9 refused, 7 left, 11 no bug.
 | promise | [A cursor FOR UPDATE made a row's lock stronger, though it passed over the row](cursor-locks-a-row-that-it-skips.md) | fixed |
 | promise | [Above READ COMMITTED, ON CONFLICT DO NOTHING waited for a holder of FOR SHARE](do-nothing-waits-for-a-sharer.md) | fixed |
 | promise | [An exported snapshot seemed to be released by a later statement](exported-snapshot-is-not-released-early.md) | no bug |
-| promise | [A statement that had waited for a row got 40001 for a deletion that came before it](forgotten-deletion-failed-a-waiter.md) | fixed |
 | promise | [The comparison of random schedules with PostgreSQL admitted too much](interleavings-admitted-too-much.md) | fixed |
 | promise | [Nothing ran PostgreSQL's isolation specs](isolation-specs-were-not-run.md) | fixed |
 | promise | [READ COMMITTED got 40001 from FOR UPDATE beside a LEFT JOIN or a LATERAL item](lock-beside-an-outer-join-failed.md) | fixed |

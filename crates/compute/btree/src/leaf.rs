@@ -232,12 +232,6 @@ impl Leaf {
         (versions.newest_row(), versions.changed_through(Timestamp::MAX).unwrap_or(self.forgotten))
     }
 
-    /// A time that no change to the key lies above, and that every change which is still to be installed will. Nor does any
-    /// deletion that the leaf has forgotten so far, so none of those can be taken for such a change.
-    pub fn unchanged_since(&self, key: &[u8]) -> Timestamp {
-        self.newest(key).1.max(self.forgotten)
-    }
-
     pub fn read<'a>(
         &'a self,
         key: &'a [u8],

@@ -237,7 +237,7 @@ impl LockTable {
             });
         let busy = || match want.lacks_snapshot() {
             true if row.is_held_by_deleter() => refusal_of(want),
-            true => Outcome::Occupied(leaf.unchanged_since(key)),
+            true => Outcome::Occupied(leaf.newest(key).1),
             false => Outcome::Busy,
         };
         let Some(outcome) = outcome.or_else(|| (!wait).then(busy)) else {
@@ -252,7 +252,7 @@ impl LockTable {
             row.waiters.insert(place, Waiter { operation, is_upgrade, age: 0, absentees });
             row.has_had_queue = true;
             if row.has_had_deleter {
-                row.turn_away_behind_deleter(transaction, leaf.unchanged_since(&key), outbox);
+                row.turn_away_behind_deleter(transaction, leaf.newest(&key).1, outbox);
             }
             self.settle(&key, leaf, outbox);
             return true;
@@ -266,7 +266,7 @@ impl LockTable {
         );
         outbox.answer(caller, outcome);
         if want.may_take_row && !row.waiters.is_empty() {
-            row.turn_away_behind_deleter(transaction, leaf.unchanged_since(key), outbox);
+            row.turn_away_behind_deleter(transaction, leaf.newest(key).1, outbox);
         }
         if !is_granted || want.may_take_row || matches!(want.premise, Premise::Peek) {
             self.settle(key, leaf, outbox);

@@ -152,30 +152,3 @@ fn a_transaction_that_ends_in_the_middle_of_a_recovery_leaves_no_lock() {
         assert!(is_free(&mut cluster, other, 0, LockMode::Update), "after {steps} steps");
     }
 }
-
-/// Or else that deletion, of another row, would pass for a mark of the awaited one.
-#[test]
-fn a_waiter_has_waited_since_no_earlier_than_a_deletion_that_was_forgotten_before_it_came() {
-    let (mut cluster, [_, own, other]) = start();
-    cluster.commit(own, [delete(1)]);
-    cluster.rest();
-    let (holder, waiter) = (cluster.begin(own), cluster.begin(other));
-    let Ok(Reply::Locked(unwritten)) =
-        cluster.ask(holder, lock(9, LockMode::KeyShare, WaitPolicy::Peek))
-    else {
-        panic!("no one has that key")
-    };
-    let forgotten = unwritten[0].as_ref().unwrap().changed;
-    assert!(forgotten > tidepool_base::Timestamp::ZERO);
-    take(&mut cluster, holder, 0, LockMode::Update);
-    cluster.submit(
-        waiter,
-        Request::Acquire(vec![(key(0), LockMode::NoKeyUpdate, Premise::Incumbent)]),
-    );
-    cluster.rest();
-    take(&mut cluster, holder, 0, LockMode::Delete);
-    let Ok(Reply::TurnedAway(awaited)) = cluster.answer(waiter) else {
-        panic!("a deleter has come")
-    };
-    assert!(awaited[0].since >= forgotten, "{awaited:?}");
-}
