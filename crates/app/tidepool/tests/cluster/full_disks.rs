@@ -152,3 +152,25 @@ fn one_full_disk_beside_a_silent_store_refuses_commits() {
     client.batch_execute("DROP TABLE filler").unwrap();
     assert_eq!(rows(client, "SELECT sum(n) FROM kept"), ["500500"]);
 }
+
+#[test]
+fn a_commit_that_is_larger_than_what_is_left_is_refused_at_once() {
+    let disks = SmallDisks::start("--nodes 1 --threads 1");
+    let client = &mut disks.cluster.connect(0);
+    client.batch_execute("CREATE TABLE notes (note text)").unwrap();
+    disks.take_space();
+    for path in &disks.ballasts {
+        let ballast = File::options().write(true).open(path).unwrap();
+        ballast.set_len(ballast.metadata().unwrap().len() - (3 << 20)).unwrap();
+    }
+    // An idle node hears from the stores twice a second.
+    std::thread::sleep(Duration::from_secs(2));
+    let large = "INSERT INTO notes SELECT repeat(md5(n::text), 12) FROM generate_series(1, 20000) n";
+    for _ in 0..3 {
+        assert_eq!(sqlstate(client, large), "53100");
+        client.batch_execute("INSERT INTO notes VALUES ('small')").unwrap();
+    }
+    disks.free();
+    eventually("there is room", || client.batch_execute(large).is_ok());
+    assert_eq!(rows(client, "SELECT count(*) FROM notes"), ["20003"]);
+}

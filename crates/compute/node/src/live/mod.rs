@@ -278,6 +278,11 @@ impl LiveShard {
         self.services.cache.note_space(stores_have_space);
     }
 
+    /// A larger commit is refused as on full disks, since the stores would pass over its entry.
+    pub fn note_room(&mut self, bytes: usize) {
+        self.services.log.room = Some(bytes);
+    }
+
     /// Whether the stores have passed over an entry of its log for as long as anyone waits.
     pub fn is_log_stuck_for_space(&self) -> bool {
         self.services.log.stores_are_full && self.services.is_log_overdue()

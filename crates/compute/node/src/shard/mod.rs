@@ -17,7 +17,7 @@ use tidepool_base::control::{ControlEvent, View};
 use tidepool_base::storage::{Reach, StorageCommand, StorageEvent};
 use tidepool_base::{Incarnation, Moment, StoreId, TransactionId, planted};
 use tidepool_protocol::{EngineError, Pushdown, Reply, SchemaVersion};
-use tidepool_store_client::{Lane, QuorumClient, RangeSet, Sounding};
+use tidepool_store_client::{Heard, Lane, QuorumClient, RangeSet, Sounding};
 
 use crate::config::Config;
 use crate::live::LiveShard;
@@ -69,6 +69,8 @@ pub struct Shard {
     life: Option<Life>,
     /// Between two lives, if the first ended out of reach of the stores.
     sounding: Option<Sounding>,
+    /// What the last life had heard from the stores.
+    heard: Option<Heard>,
     is_leaving: bool,
     /// As last reported.
     reach: Reach,
@@ -103,6 +105,7 @@ impl Shard {
             make_pushdown,
             life: None,
             sounding: None,
+            heard: None,
             is_leaving: false,
             reach: Reach::Prompt,
             reports: VecDeque::new(),
@@ -203,6 +206,7 @@ impl Shard {
         if let Some(life) = &mut self.life {
             life.storage.handle_tick(now);
             life.live.note_space(!life.storage.is_out_of_space());
+            life.live.note_room(life.storage.room_in_log());
             life.live.handle_tick(now);
             // Its log would take no DROP either. The recovery leaves that entry out, and starts a new log.
             if life.live.is_log_stuck_for_space() && life.storage.reach(now) == Reach::Prompt {
@@ -329,10 +333,14 @@ impl Shard {
         let storage = QuorumClient::new(self.config.storage, incarnation, now);
         self.sounding = None;
         self.life = Some(Life { member, live, storage, asking: FxHashSet::default(), logs: None });
+        if let Some((life, heard)) = self.life.as_mut().zip(self.heard.take()) {
+            life.storage.inherit(heard);
+        }
     }
 
     fn end_life(&mut self, now: Moment) {
         let Some(Life { mut live, asking, storage, .. }) = self.life.take() else { return };
+        self.heard = Some(storage.heard());
         self.sounding = (storage.reach(now) == Reach::Lost).then(|| storage.into_sounding());
         self.report_reach(now);
         live.abandon();

@@ -135,7 +135,7 @@ impl Transaction {
         if bytes > MAX_RECORD_BYTES && !commit.is_history {
             self.turn_down(shard, &commit);
             return self.reply(shard, Err(EngineError::TooLarge));
-        } else if shard.log.stores_are_full
+        } else if (shard.log.stores_are_full || shard.log.room.is_some_and(|room| bytes > room))
             && !commit.writes.is_empty()
             && !self.frees_space(&commit)
             && !is_backup_note

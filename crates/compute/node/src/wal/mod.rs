@@ -115,6 +115,8 @@ pub struct Log {
     pub appended_bytes: u64,
     /// While they are, only changes to the schema commit, so that tables can be dropped.
     pub stores_are_full: bool,
+    /// The largest entry that they have space for, once that is known.
+    pub room: Option<usize>,
 }
 
 impl Log {
