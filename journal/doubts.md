@@ -29,9 +29,6 @@
 - The simulator with `--sql` gave a needless 40P01 in two of some 450 seeds, to a transaction that spills and locks its rows in order. Its locker asked with `Skip` for a row that
   the transaction had locked already, got no answer for two seconds, and was made a deadlock's victim. A `Skip` waits only if the key has the transaction's own intent
   (`spilled_lock` in `cache/src/locks.rs`), on the ground that whoever else has the key will let go at once. The seeds change with each change of the protocol.
-- On full disks, a client that kept inserting 20,000 rows never got 53100. For 90 s each commit waited 10 s, and then its node gave up its incarnation
-  ("the stores have no space for a commit"). The stores said "the disk has space again" and "the disk is full" in turn, ten times a second, so the
-  node seems to have admitted each new commit while they had room. It was the drill `status-and-alerts` on `0f2cabe1`, in [one of seven runs](one-auditor.md#trials).
 
 ## Seen, and judged harmless
 

@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 435: 408 fixed, 9 refused, 7 left, 11 no bug.
+Of 436: 409 fixed, 9 refused, 7 left, 11 no bug.
 
 ## backups
 
@@ -467,6 +467,7 @@ Of 435: 408 fixed, 9 refused, 7 left, 11 no bug.
 | loss | [One bad disk lost a commit while another store was dead](stand-in-vouches-for-itself.md) | fixed |
 | loss | [Two bad disks lost commits silently, though a survivor knew better](two-bad-disks.md) | fixed |
 | stop | [Over a slow link, a catch-up sent its data many times](catch-up-over-a-slow-link.md) | fixed |
+| stop | [A commit that was larger than the space left stalled its node, again and again](commit-larger-than-the-space-left.md) | fixed |
 | stop | [A cut between two of three zones stopped every node](cut-between-two-zones.md) | fixed |
 | stop | [A store that only the leader could not reach lost its vote, unseen](cut-store-loses-its-vote.md) | fixed |
 | stop | [On small full disks, DROP did not end the full state](drop-on-small-full-disks.md) | fixed |

@@ -165,7 +165,8 @@ fn a_commit_that_is_larger_than_what_is_left_is_refused_at_once() {
     }
     // An idle node hears from the stores twice a second.
     std::thread::sleep(Duration::from_secs(2));
-    let large = "INSERT INTO notes SELECT repeat(md5(n::text), 12) FROM generate_series(1, 20000) n";
+    let large =
+        "INSERT INTO notes SELECT repeat(md5(n::text), 12) FROM generate_series(1, 20000) n";
     for _ in 0..3 {
         assert_eq!(sqlstate(client, large), "53100");
         client.batch_execute("INSERT INTO notes VALUES ('small')").unwrap();
