@@ -1,6 +1,7 @@
-//! The directory: pages hash to buckets and buckets to nodes. A page's *home* knows who owns it,
-//! and is the only node that may read it from the stores.
+//! The directory: pages hash to buckets, buckets to nodes, and a node's pages to its shards. A page's
+//! *home* knows who owns it, and is the only shard that may read it from the stores.
 
+use std::cell::Cell;
 use std::hash::Hasher;
 
 use rustc_hash::{FxHashMap, FxHasher};
@@ -9,46 +10,74 @@ use tidepool_base::{Incarnation, PageId, TreeId};
 
 use crate::message::Operation;
 
-/// With 24 nodes, shares then differ by a few per cent.
-const BUCKETS: u64 = 8192;
+/// The fullest of 24 nodes then has a few per cent more than its share, and of 250 a fifth more.
+const BUCKETS: usize = 1 << 16;
 const MAX_OWNER_HINTS: usize = 1 << 18;
 
-/// Which node is home to which bucket, in one epoch.
+/// Which shard is home to which page, in one epoch.
+///
+/// Buckets go to nodes by rendezvous hashing on their names: a change of members moves only the
+/// buckets that it must, and a node that comes back gets its old ones. A bucket's node is worked out
+/// when it is first needed, so the cluster is not closed meanwhile.
 #[derive(Default)]
 pub struct Homes {
     everyone: Vec<Incarnation>,
     /// The shards of the members that are not leaving.
     staying: Vec<Incarnation>,
-    buckets: Vec<u16>,
+    nodes: Vec<Node>,
+    /// An index into `nodes`, from 1, or 0 until it is needed.
+    buckets: Vec<Cell<u16>>,
+}
+
+struct Node {
+    seed: TreeId,
+    first_shard: Incarnation,
+    shards: u16,
 }
 
 impl Homes {
-    /// Rendezvous hashing by name and thread: a change of members moves only the buckets
-    /// that it must, and a node that comes back gets its old ones.
     pub fn new(members: &[Member]) -> Homes {
         let staying = || members.iter().filter(|member| !member.leaving);
-        let seed = |member: &Member, index| {
+        let node = |member: &Member| {
             let mut hasher = FxHasher::default();
             hasher.write(member.name.as_bytes());
-            TreeId(hasher.finish().wrapping_add(u64::from(index)))
-        };
-        let seeds: Vec<_> =
-            staying().flat_map(|it| (0..it.shards).map(move |index| seed(it, index))).collect();
-        let winner = |number| {
-            (0..seeds.len() as u16).max_by_key(|&index| {
-                PageId { tree: seeds[usize::from(index)], number }.stable_hash()
-            })
+            let seed = TreeId(hasher.finish());
+            Node { seed, first_shard: member.incarnation, shards: member.shards }
         };
         Homes {
             everyone: members.iter().flat_map(Member::shards).collect(),
             staying: staying().flat_map(Member::shards).collect(),
-            buckets: (0..BUCKETS).filter_map(winner).collect(),
+            nodes: staying().map(node).collect(),
+            buckets: vec![Cell::new(0); BUCKETS],
         }
     }
 
     #[inline]
     pub fn of(&self, page: PageId) -> Incarnation {
-        self.staying[usize::from(self.buckets[(page.stable_hash() % BUCKETS) as usize])]
+        let hash = page.stable_hash();
+        let bucket = hash as usize % BUCKETS;
+        let node = match self.buckets[bucket].get() {
+            0 => self.assign(bucket),
+            known => known,
+        };
+        let node = &self.nodes[usize::from(node - 1)];
+        Incarnation(node.first_shard.0 + (((hash >> 32) * u64::from(node.shards)) >> 32) as u32)
+    }
+
+    /// Each node draws a lot, which is weighted by its shards unless all have as many.
+    #[cold]
+    fn assign(&self, bucket: usize) -> u16 {
+        let are_alike = self.nodes.iter().all(|node| node.shards == self.nodes[0].shards);
+        let lot = |node: &Node| {
+            let hash = PageId { tree: node.seed, number: bucket as u64 }.stable_hash();
+            let fraction = (hash >> 11) as f64 / (1u64 << 53) as f64;
+            // The standard library's logarithm may differ between machines.
+            if are_alike { fraction } else { libm::log(fraction) / f64::from(node.shards) }
+        };
+        let lots = (1..).zip(self.nodes.iter().map(lot));
+        let (winner, _) = lots.max_by(|a, b| a.1.total_cmp(&b.1)).expect("some node stays");
+        self.buckets[bucket].set(winner);
+        winner
     }
 
     pub fn is_staying(&self, node: Incarnation) -> bool {
@@ -142,5 +171,45 @@ impl Directory {
             Entry::Owner(_) => Vec::new(),
             Entry::Moving(operations) => operations,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn members(shards: impl IntoIterator<Item = u16>) -> Vec<Member> {
+        let mut next = 1;
+        let member = |(number, shards): (usize, u16)| {
+            let incarnation = Incarnation(next);
+            next += u32::from(shards);
+            Member { incarnation, shards, name: format!("node{number}"), ..Member::default() }
+        };
+        shards.into_iter().enumerate().map(member).collect()
+    }
+
+    fn pages(count: usize) -> impl Iterator<Item = PageId> {
+        (0..count as u64).map(|number| PageId { tree: TreeId(7), number })
+    }
+
+    #[test]
+    fn a_thousand_shards_get_even_shares() {
+        for shards in [vec![32; 32], vec![10; 100], vec![1, 24], vec![2, 4, 4, 8, 32]] {
+            let homes = Homes::new(&members(shards.clone()));
+            let mut shares = vec![0; homes.everyone().len()];
+            pages(4000 * shares.len()).for_each(|it| shares[homes.of(it).0 as usize - 1] += 1);
+            assert!(shares.iter().all(|share| (3300..4700).contains(share)), "{shards:?}");
+        }
+    }
+
+    #[test]
+    fn a_node_that_joins_takes_pages_and_no_others_move() {
+        for shards in [[4, 4, 4, 4], [4, 4, 4, 9], [1, 8, 3, 2]] {
+            let members = members(shards);
+            let (before, after) = (Homes::new(&members[..3]), Homes::new(&members));
+            for page in pages(100_000).filter(|&page| before.of(page) != after.of(page)) {
+                assert!(after.of(page) >= members[3].incarnation);
+            }
+        }
     }
 }
