@@ -1,6 +1,6 @@
 //! A compute node as state machines: transactions, timestamps, logs, and recovery.
 //!
-//! A node is a [`Supervisor`], and a [`Shard`] for each thread. While the node is a member, each shard
+//! A node is a [`Supervisor`], a [`Switch`], and a [`Shard`] for each thread. While the node is a member, each shard
 //! has a [`LiveShard`], which runs the protocols. `README.md` has a map of its parts, and the argument
 //! for why commits are atomic and survive.
 
@@ -30,8 +30,10 @@ pub use tidepool_cache::{
 pub use crate::config::Config;
 pub use crate::live::{LiveShard, Status};
 pub use crate::metrics::Metrics;
-pub use crate::shard::{Destination, Shard, ShardConfig, StorageRoute, Traffic};
+pub use crate::shard::{Shard, ShardConfig, StorageRoute, Traffic};
 pub use crate::supervisor::{Identity, Notice, Probe, Report, Supervisor};
 pub use crate::transactions::table_locks::TableLockUse;
-pub use crate::transport::channel::{Frame, ends_of, has_messages, is_routine, sign_of_life};
+pub use crate::transport::channel::{Frame, ends_of};
+pub use crate::transport::mailbox::Posted;
+pub use crate::transport::switch::Switch;
 pub use crate::wal::{LoggedWrite, LoggedWrites};

@@ -36,6 +36,7 @@ pub struct Metrics {
     /// Locks that open transactions took again after an eviction.
     pub retaken_locks: u64,
     pub log_appends: u64,
+    pub sibling_posts: u64,
     pub log_appended_bytes: u64,
     pub untrimmed_log_bytes: u64,
     /// 1 if its log has not been trimmed for a long time.

@@ -5,7 +5,8 @@ use tidepool_cache::Wait;
 
 use crate::services::Services;
 use crate::transactions::open::Transactions;
-use crate::transport::message::{Message, Report, Round};
+use crate::transport::merge::Part;
+use crate::transport::message::{Report, Round};
 use crate::wal::archive::Holds;
 
 #[derive(Default)]
@@ -54,6 +55,6 @@ impl Reporter {
             giving_back: transactions.giving_back(),
             companions: transactions.companions(),
         };
-        shard.send(coordinator, Message::Report(Box::new(report)));
+        shard.contribute(Part::Report { coordinator, report: Box::new(report) });
     }
 }

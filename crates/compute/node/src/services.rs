@@ -20,8 +20,9 @@ use crate::stamps::{DrawingCredit, Stamps};
 use crate::standing::{Departure, EVICTED, LEAVING, NO_LEASE, NO_LOG, Standing};
 use crate::table_locks::TableLocks;
 use crate::traffic::Traffic;
-use crate::transport::channel::Channels;
-use crate::transport::message::Message;
+use crate::transport::merge::Part;
+use crate::transport::message::{Barrier, Message};
+use crate::transport::outgoing::Outgoing;
 use crate::wal::Log;
 
 pub const LAST_RESERVED_NUMBER: u64 = 1;
@@ -37,7 +38,7 @@ pub struct Progress {
 
 /// Output that has yet to be collected.
 pub struct Outbox {
-    pub channels: Channels,
+    pub messages: Outgoing,
     /// Messages from this shard to itself.
     pub own: VecDeque<Message>,
     /// Transactions that have a reply.
@@ -68,6 +69,7 @@ impl Services {
     pub fn new(
         config: Config,
         me: Incarnation,
+        messages: Outgoing,
         pushdown: Box<dyn Pushdown>,
         now: Moment,
     ) -> Services {
@@ -86,7 +88,7 @@ impl Services {
             drawing_credit: DrawingCredit::default(),
             table_locks: TableLocks::default(),
             outbox: Outbox {
-                channels: Channels::new(me),
+                messages,
                 own: VecDeque::new(),
                 ready: VecDeque::new(),
                 storage: VecDeque::new(),
@@ -107,28 +109,40 @@ impl Services {
             self.outbox.own.push_back(message);
         } else {
             self.forward_cache_messages();
-            self.outbox.channels.send(to, &message);
+            self.outbox.messages.send(to, message);
         }
     }
 
-    pub fn broadcast(&mut self, message: impl Fn() -> Message) {
-        for shard in Vec::from_iter(self.standing.view.shards()) {
-            self.send(shard, message());
-        }
+    /// To every shard, this one included.
+    pub fn broadcast(&mut self, message: Message) {
+        self.forward_cache_messages();
+        self.outbox.messages.broadcast(&message);
+        self.outbox.own.push_back(message);
+    }
+
+    /// Every shard is told once all of this node's have reached the barrier.
+    pub fn reach(&mut self, barrier: Barrier) {
+        self.contribute(Part::Reached { barrier, has_recovered: false });
+    }
+
+    /// The part follows all that the cache has sent so far.
+    pub fn contribute(&mut self, part: Part) {
+        self.forward_cache_messages();
+        self.outbox.messages.contribute(part);
     }
 
     pub fn forward_cache_messages(&mut self) {
         for (to, message) in self.cache.outbox().messages.drain(..) {
             if message.passes_on_hot_row() {
-                self.outbox.channels.hurry(self.now);
+                self.outbox.messages.hurry(self.now);
             }
-            self.outbox.channels.send(to, &Message::Cache(message));
+            self.outbox.messages.send(to, Message::Cache(message));
         }
     }
 
     /// Others are queued behind this shard for a hot row.
     pub fn hurry(&mut self) {
-        self.outbox.channels.hurry(self.now);
+        self.outbox.messages.hurry(self.now);
     }
 
     pub fn request_stamps(&mut self) {
@@ -154,7 +168,7 @@ impl Services {
 
     /// The first shard of a node logs what is true of them all.
     pub fn speaks_for_node(&self) -> bool {
-        self.standing.view.members.iter().any(|member| member.incarnation == self.me)
+        self.outbox.messages.node == self.me
     }
 
     /// Why no transaction may begin. A short change of epochs is no reason: requests wait for it.

@@ -1,7 +1,5 @@
 //! A shard's standing in the cluster: which members it knows, and whether it may serve.
 
-use std::time::Duration;
-
 use tidepool_base::control::View;
 use tidepool_base::{Incarnation, Moment};
 
@@ -10,10 +8,6 @@ pub const EVICTED: &str = "it was evicted from the cluster";
 pub const LEAVING: &str = "it is shutting down";
 pub const NO_LOG: &str = "a quorum of stores is not syncing its log";
 pub const UNHEARD_PEER: &str = "it does not hear another node, and neither has been evicted";
-
-/// Complaints about a peer come this often at least, and end with an eviction before they have lasted that long.
-const COMPLAINT_GAP: Duration = Duration::from_millis(500);
-const LASTING_COMPLAINT: Duration = Duration::from_secs(2);
 
 /// How far the change to the newest epoch has got (`recovery/membership.rs`).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,8 +48,6 @@ pub struct Standing {
     pub lease_until: Moment,
     pub departure: Departure,
     pub is_abandoned: bool,
-    /// The first and the last of a run of complaints about peers.
-    complaints: Option<(Moment, Moment)>,
 }
 
 impl Standing {
@@ -67,7 +59,6 @@ impl Standing {
             lease_until: Moment::ZERO,
             departure: Departure::Staying,
             is_abandoned: false,
-            complaints: None,
         }
     }
 
@@ -76,18 +67,6 @@ impl Standing {
             self.closed_at = now;
         }
         (self.view, self.step) = (view, Step::Entering);
-    }
-
-    pub fn note_unheard_peer(&mut self, now: Moment) {
-        let run = self.complaints.filter(|(_, last)| now - *last < COMPLAINT_GAP);
-        self.complaints = Some((run.map_or(now, |(first, _)| first), now));
-    }
-
-    /// For operators: while this lasts, next to no transaction can finish.
-    pub fn misses_a_peer(&self, now: Moment) -> bool {
-        self.complaints.is_some_and(|(first, last)| {
-            now - last < COMPLAINT_GAP && last - first >= LASTING_COMPLAINT
-        })
     }
 
     pub fn is_open(&self) -> bool {

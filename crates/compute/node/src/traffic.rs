@@ -17,8 +17,8 @@ const MOST_SHARED_COMMITS: f32 = 300.0;
 pub struct Traffic {
     operations: Average,
     commits: Average,
-    /// Whether every peer can expect a frame within a tick.
-    pub is_busy: bool,
+    /// Whether every shard can expect an operation from it within a tick.
+    is_busy: bool,
     is_thin: bool,
     /// As the last round found. It may be the sequencer's.
     pub some_log_is_long: bool,
@@ -46,6 +46,11 @@ impl Traffic {
         self.is_busy = operations >= shards.max(LEAST_BUSY_OPERATIONS) as f32;
         self.is_thin = shards >= LEAST_SHARDS_TO_SHARE_A_LOG
             && commits <= MOST_THIN_COMMITS.min(MOST_SHARED_COMMITS / shards as f32);
+    }
+
+    /// Whether every node can expect a frame within a tick, if all `siblings` are as busy.
+    pub fn keeps_channels_busy(&self, siblings: usize, nodes: usize) -> bool {
+        self.operations.value * siblings as f32 >= nodes.max(LEAST_BUSY_OPERATIONS) as f32
     }
 
     /// Whether its commits would each make an append of their own, which the sequencer's log spares them.

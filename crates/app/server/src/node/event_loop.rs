@@ -60,7 +60,7 @@ pub(super) async fn start(
         if let Some(share) = process.options.core_share {
             share.enter(hub.index, process.hubs.len());
         }
-        match paced_event_loop(hub.clone()) {
+        match paced_event_loop(&process, hub.clone()) {
             Ok(event_loop) => {
                 event_loop.block_on(run(process, hub, main_loop, calls, clients, report));
             }
@@ -71,8 +71,8 @@ pub(super) async fn start(
     Ok((Inbox { sender, presence: Presence::default() }, links))
 }
 
-fn paced_event_loop(hub: Arc<Hub>) -> std::io::Result<LocalRuntime> {
-    let pace = Arc::new(Mutex::new(Pace::new()));
+fn paced_event_loop(process: &Process, hub: Arc<Hub>) -> std::io::Result<LocalRuntime> {
+    let pace = Arc::new(Mutex::new(Pace::new(process.hubs.clone(), process.options.relaying())));
     let (same_pace, same_hub) = (pace.clone(), hub.clone());
     Builder::new_current_thread()
         .enable_all()
@@ -114,7 +114,7 @@ async fn run(
 
     while let Some((arrival, presence)) = clients.recv().await {
         let serve = async move |worker: Rc<Worker>, hub: Arc<Hub>| {
-            hub.census.follow(pin!(worker.serve_arrival(arrival))).await;
+            hub.vitals.census.follow(pin!(worker.serve_arrival(arrival))).await;
             drop(presence);
         };
         spawn_local(serve(worker.clone(), hub.clone()));

@@ -10,16 +10,16 @@ use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tidepool_base::{Moment, TransactionId};
-use tidepool_net::now;
-use tidepool_node::Shard;
+use tidepool_net::{Receiver, now};
+use tidepool_node::{Posted, Report, Shard, Switch};
 use tidepool_txn::{EngineError, Reply, Request};
+use tokio::sync::mpsc;
 
-use super::mailbox::{Frames, Mailbox};
+use super::bell::Bell;
 use super::outbox::Outbox;
-use super::pace::Census;
-use super::report::{Cause, Tally};
-use super::switch::{Posted, Switch};
-use super::watchdog::Vitals;
+use super::ports::{Outlets, Route};
+use super::tally::{Cause, Tally};
+use super::vitals::Vitals;
 use crate::Relaying;
 
 pub(super) type Answer = Result<Reply, EngineError>;
@@ -28,24 +28,33 @@ type Wakers = SmallVec<[Waker; 8]>;
 /// How many sleeping siblings a thread serves in a row, before it wakes the rest.
 const MAX_BORROWED_ROUNDS: usize = 6;
 
+/// What the hubs of a node have in common.
+pub(super) struct Shared {
+    pub switch: Arc<Switch>,
+    pub outbox: Outbox,
+    pub bells: Box<[Bell]>,
+    /// To the supervisor, with the index of the shard. Shards report only changes.
+    reports: mpsc::UnboundedSender<(usize, Report)>,
+}
+
 #[repr(align(128))]
 pub(super) struct Hub {
     /// Among the node's threads.
     pub index: usize,
     /// Its own thread takes this lock. Others do only for reports, or while that thread is held up.
     pub core: Mutex<Core>,
-    pub switch: Arc<Switch>,
+    pub shared: Arc<Shared>,
     pub vitals: Vitals,
-    pub census: Census,
 }
 
 pub(super) struct Core {
     pub shard: Shard,
-    pub outbox: Outbox,
+    /// To the stores.
+    pub outlets: Outlets,
     pub tally: Tally,
+    pub writes: u64,
+    pub borrowed_rounds: u64,
     waiters: FxHashMap<TransactionId, Waiter>,
-    /// Kept for its memory.
-    frames: Frames,
 }
 
 /// A request whose reply has not been taken.
@@ -95,26 +104,37 @@ impl Core {
     }
 }
 
-impl Hub {
-    pub fn new(index: usize, shard: Shard, switch: Arc<Switch>, relaying: Relaying) -> Hub {
-        let core = Core {
-            shard,
-            outbox: Outbox::new(switch.clone(), relaying),
-            tally: Tally::default(),
-            waiters: FxHashMap::default(),
-            frames: Frames::default(),
-        };
-        Hub {
-            index,
-            core: Mutex::new(core),
-            switch,
-            vitals: Vitals::new(now()),
-            census: Census::default(),
-        }
+impl Shared {
+    pub fn new(
+        shards: usize,
+        relaying: Relaying,
+        reports: mpsc::UnboundedSender<(usize, Report)>,
+    ) -> Shared {
+        let switch = Arc::new(Switch::new(shards));
+        let bells = std::iter::repeat_with(Bell::default).take(shards).collect();
+        Shared { outbox: Outbox::new(switch.clone(), relaying), switch, bells, reports }
     }
 
-    pub fn mailbox(&self) -> &Mailbox {
-        &self.switch.mailboxes[self.index]
+    pub fn wake(&self, posted: Posted) {
+        posted.0.into_iter().for_each(|(index, _)| self.bells[index].request_round());
+    }
+}
+
+impl Hub {
+    pub fn new(index: usize, shard: Shard, shared: Arc<Shared>) -> Hub {
+        let core = Core {
+            shard,
+            outlets: Outlets::default(),
+            tally: Tally::default(),
+            writes: 0,
+            borrowed_rounds: 0,
+            waiters: FxHashMap::default(),
+        };
+        Hub { index, core: Mutex::new(core), shared, vitals: Vitals::new(now()) }
+    }
+
+    fn bell(&self) -> &Bell {
+        &self.shared.bells[self.index]
     }
 
     /// Gives the shard some input, and then wakes whoever that concerns.
@@ -132,79 +152,109 @@ impl Hub {
         input: impl FnOnce(&mut Core, Moment) -> T,
     ) -> T {
         let now = now();
-        for notice in self.mailbox().take_notices() {
+        for notice in self.bell().take_notices() {
             core.shard.handle_notice(now, notice);
         }
         let result = input(&mut core, now);
         let wakers = core.take_wakers();
-        let wants_round = !self.mailbox().is_round_due() && core.shard.wants_flush();
+        let wants_round = !self.bell().is_round_due() && core.shard.wants_flush();
         drop(core);
         wakers.into_iter().for_each(Waker::wake);
         if wants_round {
-            self.mailbox().request_round();
+            self.bell().request_round();
         }
         result
     }
 
-    /// Lets `end_batch` make the shard's frames, and sends them: one write for each link.
-    pub fn end_round(&self, end_batch: impl FnOnce(&mut Core, Moment)) {
-        self.input(|core, now| {
-            let posted = self.collect_output(core, now, end_batch);
-            self.switch.wake(posted);
-            core.outbox.write();
+    /// Makes a round that wakes the siblings it has mail for, for a thread that can't borrow them.
+    pub fn make_round(&self) {
+        self.end_round(|core, now| core.shard.flush(now));
+    }
+
+    pub fn tick(&self) {
+        if self.index == 0 {
+            self.shared.outbox.choose_relay(None);
+        }
+        self.end_round(|core, now| {
+            self.vitals.note_tick(now);
+            core.shard.handle_tick(now);
+            core.tally.collect(&mut core.shard);
         });
+    }
+
+    fn end_round(&self, end_batch: impl FnOnce(&mut Core, Moment)) {
+        self.input(|core, now| {
+            end_batch(core, now);
+            self.shared.wake(core.shard.take_posted());
+            self.send_own_output(core);
+        });
+        self.write_if_due();
     }
 
     /// `hubs` are all those of the node.
     pub async fn keep_making_rounds(&self, hubs: &[Arc<Hub>]) {
         loop {
-            self.mailbox().round_requested().await;
+            self.bell().round_requested().await;
             self.begin_round(hubs);
-            // The SQL that those frames have woken, and all input that has arrived, joins this round.
+            // The SQL that the mail has woken, and all input that has arrived, joins this round.
             tokio::task::yield_now().await;
-            self.mailbox().close_round();
-            self.deliver(self.flush(self.core.lock(), hubs), hubs);
+            self.bell().close_round();
+            self.flush_and_write(hubs);
             self.vitals.note_turn();
         }
     }
 
     fn begin_round(&self, hubs: &[Arc<Hub>]) {
-        let core = self.core.lock();
-        if core.outbox.choice.favours_answering_first() {
+        if self.shared.outbox.reaches_few_nodes() && !self.vitals.is_crowded() {
             // Others' operations are answered now, and don't wait for this thread's SQL.
-            self.deliver(self.flush(core, hubs), hubs);
+            self.flush_and_write(hubs);
         } else {
-            self.input_to(core, |core, now| self.take_in_frames(core, now));
+            self.input(|core, now| core.shard.take_mail(now));
         }
     }
 
+    fn flush_and_write(&self, hubs: &[Arc<Hub>]) {
+        self.borrow(self.flush(self.core.lock(), hubs), hubs);
+        self.write_if_due();
+    }
+
     /// Sees to it that each shard in `posted` makes a round.
-    ///
-    /// To wake a thread costs both threads more than a few operations do, and takes far longer. So if
-    /// a sibling sleeps and its frames are routine, this thread *borrows* its shard and makes the round
-    /// itself. The answers are then here within microseconds, and the sibling sleeps on.
     pub fn deliver(&self, posted: Posted, hubs: &[Arc<Hub>]) {
-        let (mut borrowed, mut done) = (self.wake_or_borrow(posted, hubs, MAX_BORROWED_ROUNDS), 0);
-        while let Some(&(index, _)) = borrowed.0.get(done) {
+        let sleeping = self.wake_or_borrow(posted, hubs, MAX_BORROWED_ROUNDS);
+        self.borrow(sleeping, hubs);
+        // This thread's own round, if one is due, will add to the write.
+        if !self.bell().is_round_due() {
+            self.write_if_due();
+        }
+    }
+
+    /// To wake a thread costs both threads more than a few operations do, and takes far longer. So if
+    /// a sibling sleeps and its mail is routine, this thread *borrows* its shard and makes the round
+    /// itself. The answers are then here within microseconds, and the sibling sleeps on.
+    fn borrow(&self, mut sleeping: Posted, hubs: &[Arc<Hub>]) {
+        let mut done = 0;
+        while let Some(&(index, _)) = sleeping.0.get(done) {
             done += 1;
             let Some(mut core) = hubs[index].core.try_lock() else {
-                hubs[index].mailbox().request_round();
+                hubs[index].bell().request_round();
                 continue;
             };
-            core.outbox.counters.borrowed_rounds += 1;
+            core.borrowed_rounds += 1;
             let more = hubs[index].flush(core, hubs);
-            let room = MAX_BORROWED_ROUNDS - borrowed.0.len();
-            borrowed.0.extend(self.wake_or_borrow(more, hubs, room).0);
+            let room = MAX_BORROWED_ROUNDS - sleeping.0.len();
+            sleeping.0.extend(self.wake_or_borrow(more, hubs, room).0);
         }
     }
 
     /// Returns at most `room` shards that are worth borrowing, and wakes the others.
     fn wake_or_borrow(&self, mut posted: Posted, hubs: &[Arc<Hub>], mut room: usize) -> Posted {
-        posted.0.retain(|&mut (index, are_routine)| {
-            let is_worth_it = are_routine && room > 0 && !hubs[index].vitals.is_awake();
+        posted.0.retain(|&mut (index, is_routine)| {
+            let hub = &hubs[index];
+            let is_worth_it =
+                is_routine && room > 0 && !hub.bell().is_round_due() && !hub.vitals.is_awake();
             match is_worth_it {
                 true => room -= 1,
-                false => hubs[index].mailbox().request_round(),
+                false => hub.bell().request_round(),
             }
             is_worth_it
         });
@@ -214,29 +264,56 @@ impl Hub {
     /// Ends a round. Siblings are woken before the writes, except for those that are returned.
     fn flush(&self, core: MutexGuard<Core>, hubs: &[Arc<Hub>]) -> Posted {
         self.input_to(core, |core, now| {
-            let posted = self.collect_output(core, now, |core, now| core.shard.flush(now));
-            let sleeping = self.wake_or_borrow(posted, hubs, MAX_BORROWED_ROUNDS);
-            core.outbox.write();
+            core.shard.flush(now);
+            let sleeping = self.wake_or_borrow(core.shard.take_posted(), hubs, MAX_BORROWED_ROUNDS);
+            self.send_own_output(core);
             sleeping
         })
     }
 
-    fn collect_output(
-        &self,
-        core: &mut Core,
-        now: Moment,
-        end_batch: impl FnOnce(&mut Core, Moment),
-    ) -> Posted {
-        self.take_in_frames(core, now);
-        end_batch(core, now);
+    /// What doesn't go through the switch.
+    fn send_own_output(&self, core: &mut Core) {
         while let Some(report) = core.shard.poll_report() {
-            self.switch.reports.send((self.index, report)).ok();
+            self.shared.reports.send((self.index, report)).ok();
         }
-        core.outbox.sort_frames_of(&mut core.shard)
+        while let Some((route, frame)) = core.shard.poll_storage_frame() {
+            core.outlets.hold(Route::Storage(route), frame);
+        }
+        core.writes += core.outlets.take_unsent().map(|port| port.write()).sum::<u64>();
     }
 
-    fn take_in_frames(&self, core: &mut Core, now: Moment) {
-        self.mailbox().take_frames(&mut core.frames);
-        core.shard.handle_peer_frames(now, core.frames.iter());
+    /// What it leaves is written by a sibling, or by this thread before it sleeps (`pace.rs`).
+    fn write_if_due(&self) {
+        if let Some(due) = self.shared.outbox.due(self.vitals.write_interval()) {
+            let now = now();
+            match due <= now || self.vitals.write_interval().is_zero() {
+                true => self.shared.outbox.write(now),
+                false => self.vitals.leave_output(now),
+            }
+        }
+    }
+
+    /// Passes on the frames that a link has after `read`. Those of other nodes need no shard's lock.
+    pub fn take_in(
+        &self,
+        route: Route,
+        receiver: &Mutex<Receiver>,
+        read: impl FnOnce(&mut Receiver),
+    ) -> Posted {
+        let mut posted = Posted::default();
+        match route {
+            Route::Peer { .. } | Route::Relay { .. } => {
+                let mut receiver = receiver.lock();
+                read(&mut receiver);
+                let now = now();
+                receiver.frames().for_each(|it| self.shared.switch.receive(now, it, &mut posted));
+            }
+            Route::Storage(route) => self.input(|core, now| {
+                let mut receiver = receiver.lock();
+                read(&mut receiver);
+                receiver.frames().for_each(|it| core.shard.handle_storage_frame(now, route, it));
+            }),
+        }
+        posted
     }
 }

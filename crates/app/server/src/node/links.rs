@@ -24,7 +24,7 @@ use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::MissedTickBehavior;
 
 use super::hub::Hub;
-use super::switch::{Posted, Route};
+use super::ports::Route;
 use super::{Process, relay};
 use crate::Relaying;
 
@@ -85,13 +85,9 @@ impl Links {
         if dialing.membership.replace(membership) == Some(membership) {
             return;
         }
-        let relay = relay::route(&core.shard);
-        core.outbox.retain(|route| match route {
-            Route::Peer { local, remote } => Some(local) == me && !view.has_lost(remote),
-            Route::Relay { .. } => Some(route) == relay,
-            Route::Storage(route) => Some(route.caller) == storage_caller,
-        });
-        core.outbox.sent_bytes.retain(|&node, _| view.member_with(node).is_some());
+        core.outlets
+            .retain(|it| matches!(it, Route::Storage(it) if Some(it.caller) == storage_caller));
+        self.hub.shared.outbox.follow_membership();
         let mut calls = self.calls(&core.shard);
         for (_, task) in dialing.tasks.extract_if(.., |route, _| calls.remove(route).is_none()) {
             task.abort();
@@ -121,10 +117,11 @@ impl Links {
         }
 
         let Some(local) = shard.member() else { return calls };
-        let relay = relay::route(shard).filter(|_| options.relaying() != Relaying::Never);
+        let relay =
+            relay::route(local, shard.view()).filter(|_| options.relaying() != Relaying::Never);
         for Member { incarnation: remote, peer_address, .. } in &shard.view().members {
             let remote = *remote;
-            if self.hub.switch.reader_of(remote) != self.hub.index {
+            if reader_of(remote, self.process.hubs.len()) != self.hub.index {
                 continue;
             }
             let to_node = |service| dialer(peer_address, service, local, Party::Node(remote));
@@ -151,22 +148,24 @@ impl Links {
     /// The main thread has checked that the call is for this node, and chosen this thread.
     pub fn answer(self: Arc<Self>, local: Incarnation, remote: Incarnation, link: Link) {
         spawn_blocking(move || {
-            if self.hub.input(|core, _| core.shard.member()) == Some(local) {
+            // A shard in a long step keeps no peer waiting, once a sibling has joined.
+            let joined = self.hub.shared.switch.membership().map(|(node, _)| node);
+            if joined.or_else(|| self.hub.input(|core, _| core.shard.member())) == Some(local) {
                 self.adopt(Route::Peer { local, remote }, link);
             }
         });
     }
 
-    /// Makes the link the thread's, without its help. It waits for the shard, which may be in a long step.
+    /// Makes the link the thread's, without its help. One to a store waits for the shard, which may be in a long step.
     fn adopt(self: Arc<Self>, route: Route, link: Link) -> Option<Sender> {
         let _on_own_loop = self.own_loop.enter();
         let link = link.move_here().ok()?;
-        if matches!(route, Route::Relay { .. }) {
-            relay::introduce(&link, self.hub.switch.mailboxes.len());
-        }
         let (sender, receiver) = (link.sender, Arc::new(Mutex::new(link.receiver)));
         self.hub.vitals.share(route, sender.clone(), &receiver);
-        self.hub.core.lock().outbox.port(route).attach(sender.clone());
+        match route {
+            Route::Storage(_) => self.hub.core.lock().outlets.port(route).attach(sender.clone()),
+            _ => self.hub.shared.outbox.port(route).attach(sender.clone()),
+        }
         tokio::spawn(self.clone().carry(route, receiver));
         Some(sender)
     }
@@ -183,35 +182,8 @@ impl Links {
     }
 }
 
-impl Hub {
-    pub fn tick(&self) {
-        self.end_round(|core, now| {
-            self.vitals.note_tick(now);
-            core.outbox.choose_relay(relay::route(&core.shard));
-            core.shard.handle_tick(now);
-            core.tally.collect(&mut core.shard);
-        });
-    }
-
-    /// Passes on the frames that a link has after `read`. Those of other nodes need no shard's lock.
-    pub fn take_in(
-        &self,
-        route: Route,
-        receiver: &Mutex<tidepool_net::Receiver>,
-        read: impl FnOnce(&mut tidepool_net::Receiver),
-    ) -> Posted {
-        match route {
-            Route::Peer { local, .. } | Route::Relay { local, .. } => {
-                let mut receiver = receiver.lock();
-                read(&mut receiver);
-                self.switch.distribute(local, receiver.frames())
-            }
-            Route::Storage(route) => self.input(|core, now| {
-                let mut receiver = receiver.lock();
-                read(&mut receiver);
-                receiver.frames().for_each(|it| core.shard.handle_storage_frame(now, route, it));
-                Posted::default()
-            }),
-        }
-    }
+/// The thread that reads the links with another node. Nodes like this one are numbered a node's shards
+/// apart, so their links go to one thread after another.
+pub(super) fn reader_of(node: Incarnation, threads: usize) -> usize {
+    node.0 as usize / threads % threads
 }

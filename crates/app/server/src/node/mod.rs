@@ -8,6 +8,7 @@
 //! | door | new clients until their startup packet, and cancel requests | `door` |
 //! | main | makes links, answers questions, handles signals | this one |
 
+mod bell;
 mod cores;
 mod courier;
 mod door;
@@ -16,16 +17,17 @@ mod event_loop;
 mod hub;
 mod leaving;
 mod links;
-mod mailbox;
 mod memory;
 mod outbox;
 mod pace;
+mod ports;
 mod relay;
 mod report;
 mod supervision;
-mod switch;
+mod tally;
 mod tasks;
 mod views;
+mod vitals;
 mod watchdog;
 
 use std::net::SocketAddr;
@@ -43,9 +45,8 @@ use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::sleep;
 
 pub use self::cores::CoreShare;
-use self::hub::Hub;
-use self::links::Links;
-use self::switch::Switch;
+use self::hub::{Hub, Shared};
+use self::links::{Links, reader_of};
 use crate::admin;
 use crate::http::Monitored;
 use crate::process::{self, StopSignals};
@@ -68,7 +69,7 @@ pub(crate) struct Process {
     /// What its watcher is to announce, should the process end.
     watched: watch::Sender<Option<Death>>,
     hubs: Vec<Arc<Hub>>,
-    switch: Arc<Switch>,
+    shared: Arc<Shared>,
     clients: Arc<tidepool_pgwire::Server>,
     drain_requested: Notify,
     is_draining: AtomicBool,
@@ -152,17 +153,18 @@ impl Process {
             http_address: reachable(&options.http, &peer_address),
             peer_address,
         };
-        let switch = Arc::new(Switch::new(threads.into(), reports));
+        let shared = Arc::new(Shared::new(threads.into(), options.relaying(), reports));
         let config = shard_config(&options, threads.into());
         let hub = |index: u16| {
-            let shard = Shard::new(config.clone(), index, Box::new(tidepool_pgwire::pushdown));
-            Arc::new(Hub::new(index.into(), shard, switch.clone(), options.relaying()))
+            let (switch, pushdown) = (shared.switch.clone(), Box::new(tidepool_pgwire::pushdown));
+            let shard = Shard::new(config.clone(), index, switch, pushdown);
+            Arc::new(Hub::new(index.into(), shard, shared.clone()))
         };
         Ok(Process {
             supervisor: Mutex::new(Supervisor::new(identity, stores, rand::random())),
             watched: watch::Sender::default(),
             hubs: (0..threads).map(hub).collect(),
-            switch,
+            shared,
             clients: tidepool_pgwire::Server::new(&memory::client_options(&options))?,
             options,
             secret,
@@ -196,12 +198,12 @@ impl Process {
             match (service, caller, callee) {
                 // If no shard has that incarnation, the first one refuses the task.
                 (Service::Admin, _, Party::Node(shard)) => {
-                    let index = me.and_then(|me| self.switch.index_of(me, shard));
-                    doors[index.unwrap_or(0)].try_send(link).ok();
+                    let door = me.and_then(|me| doors.get(shard.0.checked_sub(me.0)? as usize));
+                    door.unwrap_or(&doors[0]).try_send(link).ok();
                 }
                 (Service::Admin, ..) => drop(tokio::spawn(self.clone().answer(link))),
                 (Service::Peer, Party::Node(remote), Party::Node(local)) if is_for_me => {
-                    links[self.switch.reader_of(remote)].clone().answer(local, remote, link);
+                    links[reader_of(remote, links.len())].clone().answer(local, remote, link);
                 }
                 // A node that wants to join is finding out whether it can reach this one.
                 (Service::Peer, ..) if is_for_me || is_ours && callee == Party::Anyone => {

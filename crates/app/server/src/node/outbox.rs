@@ -1,124 +1,142 @@
-//! A round's frames, sorted by link so that each link gets one write.
+//! A node's frames for other nodes, sorted by link so that each link gets one write.
+//!
+//! A write costs several times what a message does. So while cores are short, the threads of a node
+//! *gather*: one that ends a round soon after the last write leaves its messages for the next.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
-use bytes::Bytes;
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tidepool_base::Incarnation;
-use tidepool_node::{Destination, Shard};
+use smallvec::SmallVec;
+use tidepool_base::control::View;
+use tidepool_base::{Incarnation, Moment};
+use tidepool_node::{Frame, Switch};
 
-use super::relay::Choice;
-use super::switch::{Port, Posted, Route, Switch};
+use super::ports::{Outlets, Port, Route};
+use super::relay::{self, Choice};
 use crate::Relaying;
 
 pub(super) struct Outbox {
     switch: Arc<Switch>,
-    outlets: FxHashMap<Route, Outlet>,
-    unsent: Vec<Route>,
-    pub choice: Choice,
-    /// The route to the relay, while this thread uses it.
-    relay: Option<Route>,
-    /// The nodes that this round has frames for.
-    addressees: Vec<Incarnation>,
-    /// To each node that is still a member.
-    pub sent_bytes: FxHashMap<Incarnation, u64>,
-    pub counters: Counters,
+    /// Held while frames are sorted, which keeps them in order, but not while they are written.
+    state: Mutex<State>,
+    last_write_nanos: AtomicU64,
+    writes: AtomicU64,
+    reaches_few_nodes: AtomicBool,
 }
 
-#[derive(Clone, Copy, Default)]
+struct State {
+    outlets: Outlets,
+    choice: Choice,
+    /// The route to the relay, while the node uses it.
+    relay: Option<Route>,
+    counters: Counters,
+}
+
+#[derive(Clone, Default)]
 pub(super) struct Counters {
     pub writes: u64,
     pub peer_bytes: u64,
     pub peer_frames: u64,
     pub relayed_frames: u64,
-    pub sibling_frames: u64,
-    pub borrowed_rounds: u64,
-}
-
-struct Outlet {
-    port: Arc<Port>,
-    frames: Vec<Bytes>,
+    /// To each node that is still a member.
+    pub sent_bytes: FxHashMap<Incarnation, u64>,
 }
 
 impl Outbox {
     pub fn new(switch: Arc<Switch>, relaying: Relaying) -> Outbox {
-        Outbox {
-            switch,
-            outlets: FxHashMap::default(),
-            unsent: Vec::new(),
+        let state = State {
+            outlets: Outlets::default(),
             choice: Choice::new(relaying),
             relay: None,
-            addressees: Vec::new(),
-            sent_bytes: FxHashMap::default(),
             counters: Counters::default(),
+        };
+        Outbox {
+            switch,
+            state: Mutex::new(state),
+            last_write_nanos: AtomicU64::new(0),
+            writes: AtomicU64::new(0),
+            reaches_few_nodes: AtomicBool::new(true),
         }
     }
 
-    /// The route's port, which now lasts until [`Outbox::retain`] lets it go.
-    pub fn port(&mut self, route: Route) -> &Arc<Port> {
-        &self.outlet(route).port
+    pub fn counters(&self) -> Counters {
+        Counters { writes: self.writes.load(Relaxed), ..self.state.lock().counters.clone() }
     }
 
-    /// A link is closed when the last thread has let its port go.
-    pub fn retain(&mut self, is_wanted: impl Fn(Route) -> bool) {
-        self.outlets.retain(|&route, _| is_wanted(route));
-        self.relay.take_if(|route| !is_wanted(*route));
+    /// The route's port, which now lasts until [`Outbox::follow_membership`] lets it go.
+    pub fn port(&self, route: Route) -> Arc<Port> {
+        self.state.lock().outlets.port(route).clone()
+    }
+
+    /// Closes the links that the node no longer has a use for.
+    pub fn follow_membership(&self) {
+        let State { outlets, relay, counters, .. } = &mut *self.state.lock();
+        let (me, view) = self.switch.membership().unzip();
+        let view: Arc<View> = view.unwrap_or_default();
+        let to_relay = me.and_then(|me| relay::route(me, &view));
+        outlets.retain(|route| match route {
+            Route::Peer { local, remote } => Some(local) == me && !view.has_lost(remote),
+            _ => Some(route) == to_relay,
+        });
+        relay.take_if(|route| Some(*route) != to_relay);
+        counters.sent_bytes.retain(|&node, _| view.member_with(node).is_some());
     }
 
     /// Takes the relay if it is open and worth taking, and otherwise leaves it.
-    pub fn choose_relay(&mut self, relay: Option<Route>) {
-        self.relay = relay.filter(|&route| self.choice.is_relay() && self.port(route).is_open());
+    pub fn choose_relay(&self, is_crowded: Option<bool>) {
+        let State { outlets, relay, choice, .. } = &mut *self.state.lock();
+        is_crowded.inspect(|&is_crowded| choice.note_crowd(is_crowded));
+        let membership = choice.is_relay().then(|| self.switch.membership()).flatten();
+        let route = membership.and_then(|(me, view)| relay::route(me, &view));
+        *relay = route.filter(|&route| outlets.port(route).is_open());
     }
 
-    /// Posts the frames for siblings, and keeps the others.
-    pub fn sort_frames_of(&mut self, shard: &mut Shard) -> Posted {
-        let mut posted = Posted::default();
-        while let Some((destination, frame)) = shard.poll_frame() {
-            let route = match (destination, shard.member()) {
-                (Destination::Sibling(index), _) => {
-                    self.counters.sibling_frames += 1;
-                    self.switch.post(index, &frame, &mut posted);
-                    continue;
-                }
-                (Destination::Storage(route), _) => Route::Storage(route),
-                (Destination::Node { node, may_relay }, Some(local)) => {
-                    let relay = self.relay.filter(|_| may_relay);
-                    self.count(node, &frame, relay.is_some());
-                    relay.unwrap_or(Route::Peer { local, remote: node })
-                }
-                (Destination::Node { .. }, None) => continue,
-            };
-            let frames = &mut self.outlet(route).frames;
-            frames.push(frame);
-            if frames.len() == 1 {
-                self.unsent.push(route);
-            }
+    /// Whether sending twice in a round would cost few writes.
+    pub fn reaches_few_nodes(&self) -> bool {
+        self.reaches_few_nodes.load(Relaxed)
+    }
+
+    /// When what is waiting must be written, if writes are to be `interval` apart.
+    pub fn due(&self, interval: Duration) -> Option<Moment> {
+        self.switch.wants_to_transmit().then(|| match self.switch.is_hurried() {
+            true => Moment::ZERO,
+            false => self.last_write() + interval,
+        })
+    }
+
+    pub fn last_write(&self) -> Moment {
+        Moment::from_nanos(self.last_write_nanos.load(Relaxed))
+    }
+
+    /// Sends all that the shards have handed over.
+    pub fn write(&self, now: Moment) {
+        if !self.switch.wants_to_transmit() {
+            return;
         }
-        posted
+        self.last_write_nanos.store(now.as_nanos(), Relaxed);
+        let unsent = self.sort(now);
+        self.writes.fetch_add(unsent.iter().map(|port| port.write()).sum(), Relaxed);
     }
 
-    /// Sends what [`Outbox::sort_frames_of`] has kept for links.
-    pub fn write(&mut self) {
-        self.choice.note_round(self.addressees.drain(..).count());
-        for route in self.unsent.drain(..) {
-            let Outlet { port, frames } = self.outlets.get_mut(&route).expect("it has frames");
-            self.counters.writes += port.send(frames);
-        }
-    }
-
-    fn outlet(&mut self, route: Route) -> &mut Outlet {
-        let open = || Outlet { port: self.switch.port(route), frames: Vec::new() };
-        self.outlets.entry(route).or_insert_with(open)
-    }
-
-    fn count(&mut self, node: Incarnation, frame: &[u8], is_relayed: bool) {
-        *self.sent_bytes.entry(node).or_default() += frame.len() as u64;
-        self.counters.peer_bytes += frame.len() as u64;
-        self.counters.peer_frames += 1;
-        self.counters.relayed_frames += u64::from(is_relayed);
-        // A shard's frames come in the order of their addressees.
-        if tidepool_node::has_messages(frame) && self.addressees.last() != Some(&node) {
-            self.addressees.push(node);
-        }
+    fn sort(&self, now: Moment) -> SmallVec<[Arc<Port>; 32]> {
+        let State { outlets, choice, relay, counters } = &mut *self.state.lock();
+        let (mut addressees, mut last) = (0, None);
+        self.switch.transmit(now, |frame| {
+            // The frames for one node come together.
+            addressees += usize::from(frame.has_messages() && last.replace(frame.to) != last);
+            let Frame { from: local, to: remote, bytes, may_relay } = frame;
+            let relay = relay.filter(|_| may_relay);
+            *counters.sent_bytes.entry(remote).or_default() += bytes.len() as u64;
+            counters.peer_bytes += bytes.len() as u64;
+            counters.peer_frames += 1;
+            counters.relayed_frames += u64::from(relay.is_some());
+            outlets.hold(relay.unwrap_or(Route::Peer { local, remote }), bytes);
+        });
+        choice.note_write(addressees);
+        self.reaches_few_nodes.store(choice.reaches_few_nodes(), Relaxed);
+        outlets.take_unsent().collect()
     }
 }

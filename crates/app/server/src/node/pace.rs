@@ -12,11 +12,18 @@
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::pin::Pin;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use tidepool_net::now;
+
 use super::hub::Hub;
+use super::vitals::Load;
+use crate::Relaying;
+
+fn knob(name: &str, default: f64) -> f64 {
+    std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(default)
+}
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
 /// A commit takes about five rounds in a row.
@@ -40,18 +47,12 @@ pub(super) struct Pace {
     /// The kernel's account of this thread. Without it, the loop never rests.
     account: Option<File>,
     last_review: (Instant, Usage),
-    /// These two are smoothed over a few reviews.
-    requests: f64,
-    clients: f64,
+    /// All those of the node.
+    hubs: Vec<Arc<Hub>>,
+    /// A crowd matters only on a machine that the nodes share.
+    shares_machine: bool,
     round: Duration,
     round_began: Instant,
-}
-
-/// Counts the clients of a thread that are active between two reviews.
-#[derive(Default)]
-pub(super) struct Census {
-    reviews: AtomicU32,
-    clients: AtomicU32,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -60,34 +61,15 @@ struct Usage {
     waited: Duration,
 }
 
-impl Census {
-    /// Runs a client's task.
-    pub async fn follow(&self, mut client: Pin<&mut impl Future<Output = ()>>) {
-        let mut counted_in = u32::MAX;
-        std::future::poll_fn(|context| {
-            if std::mem::replace(&mut counted_in, self.reviews.load(Relaxed)) != counted_in {
-                self.clients.fetch_add(1, Relaxed);
-            }
-            client.as_mut().poll(context)
-        })
-        .await;
-    }
-
-    fn take(&self) -> u32 {
-        self.reviews.fetch_add(1, Relaxed);
-        self.clients.swap(0, Relaxed)
-    }
-}
-
 impl Pace {
     /// For the calling thread.
-    pub fn new() -> Pace {
+    pub fn new(hubs: Vec<Arc<Hub>>, relaying: Relaying) -> Pace {
         let (account, now) = (File::open("/proc/thread-self/schedstat").ok(), Instant::now());
         Pace {
             account,
             last_review: (now, Usage::default()),
-            requests: 0.0,
-            clients: 0.0,
+            hubs,
+            shares_machine: relaying != Relaying::Never,
             round: Duration::ZERO,
             round_began: now,
         }
@@ -105,6 +87,15 @@ impl Pace {
             hub.vitals.note_turn();
             std::thread::sleep(end - now);
         }
+        Pace::write_what_is_left(hub);
+    }
+
+    /// No sibling is sure to write what this thread has left.
+    fn write_what_is_left(hub: &Hub) {
+        let outbox = &hub.shared.outbox;
+        if hub.vitals.left_output_at() >= outbox.last_write() {
+            outbox.write(now());
+        }
     }
 
     /// To be called when the loop has been woken.
@@ -115,25 +106,41 @@ impl Pace {
     fn review(&mut self, now: Instant, hub: &Hub) {
         let usage = self.usage().unwrap_or_default();
         let (then, before) = std::mem::replace(&mut self.last_review, (now, usage));
-        let ran = usage.ran.saturating_sub(before.ran);
-        let waited = usage.waited.saturating_sub(before.waited);
-        let share = ran.div_duration_f64(now - then);
+        let share =
+            |after: Duration, before| after.saturating_sub(before).div_duration_f64(now - then);
+        let (requests, clients) = (hub.core.lock().requests(), hub.vitals.census.take());
+        let mut own = *hub.vitals.load.lock();
+        own.requests += (requests as f64 - own.requests) / 4.0;
+        own.clients += (f64::from(clients) - own.clients) / 4.0;
+        (own.ran, own.waited) = (share(usage.ran, before.ran), share(usage.waited, before.waited));
+        *hub.vitals.load.lock() = own;
+        let node = self.hubs.iter().fold(Load::default(), |sum, it| sum + *it.vitals.load.lock());
+        let load = if knob("TP_NODE", 1.0) > 0.0 { node } else { own };
 
-        let core = &mut *hub.core.lock();
-        self.requests += (core.requests() as f64 - self.requests) / 4.0;
-        self.clients += (f64::from(hub.census.take()) - self.clients) / 4.0;
-        let choice = &mut core.outbox.choice;
+        // Threads that are far from busy count as the fewer threads that could do their work.
+        let threads = (load.ran / knob("TP_FULL", 0.7)).clamp(1.0, self.hubs.len() as f64);
+        let threads = if knob("TP_NODE", 1.0) > 0.0 { threads } else { 1.0 };
         let (clients, least_share) =
-            if choice.is_crowded() { TO_STAY_CROWDED } else { TO_BECOME_CROWDED };
-        choice.note_crowd(self.clients > clients && share > least_share);
-
-        let is_short = choice.is_crowded() || share > BUSY && waited > ran.mul_f64(SHORTAGE);
-        let longest = if choice.is_crowded() { LONGEST_CROWDED_ROUND } else { LONGEST_ROUND };
+            if hub.vitals.is_crowded() { TO_STAY_CROWDED } else { TO_BECOME_CROWDED };
+        let is_crowded =
+            self.shares_machine && load.clients / threads > clients && load.ran > least_share;
+        let is_short = is_crowded || load.ran > BUSY && load.waited > load.ran * SHORTAGE;
+        let longest = if is_crowded { LONGEST_CROWDED_ROUND } else { LONGEST_ROUND };
         self.round = match is_short {
             true => (self.round + LENGTHEN).min(longest),
             false => self.round.saturating_sub(SHORTEN),
         };
-        self.round = self.round.min(ROUND_PER_REQUEST.mul_f64(self.requests));
+        self.round = self
+            .round
+            .min(ROUND_PER_REQUEST.mul_f64(knob("TP_REQ", 1.0) * load.requests / threads));
+        let has_siblings = self.hubs.len() > 1;
+        hub.vitals.set_pace(
+            is_crowded,
+            if has_siblings { self.round.mul_f64(knob("TP_GATHER", 0.5)) } else { Duration::ZERO },
+        );
+        if hub.index == 0 {
+            hub.shared.outbox.choose_relay(Some(is_crowded));
+        }
     }
 
     fn usage(&self) -> Option<Usage> {

@@ -4,7 +4,7 @@
 //! is 552 writes and as many reads. By way of a relay it is 48 of each. The oldest node runs it.
 //! `compute/node/src/transport/channel.rs` says why it needs no trust.
 //!
-//! It costs a hop, so a thread uses it only while that saves it several writes a round, and only on
+//! It costs a hop, so a node uses it only while that saves it several writes a round, and only on
 //! one machine, where a hop is cheap. And only while it is crowded (`pace.rs`): a few clients wait for
 //! nothing but hops.
 
@@ -14,16 +14,17 @@ use std::rc::Rc;
 use std::thread;
 
 use tidepool_base::Incarnation;
+use tidepool_base::control::View;
 use tidepool_net::{Link, Party, Sender};
-use tidepool_node::{Shard, ends_of};
+use tidepool_node::ends_of;
 use tokio::runtime::{Builder, LocalOptions};
 use tokio::sync::{Notify, mpsc};
 use tokio::task::spawn_local;
 
-use super::switch::Route;
+use super::ports::Route;
 use crate::Relaying;
 
-/// How many other nodes an average round must reach for a thread to take the relay, and to keep it.
+/// How many other nodes an average round must reach for a node to take the relay, and to keep it.
 const NODES_TO_START: f64 = 3.0;
 const NODES_TO_GO_ON: f64 = 2.0;
 /// Below this, a second write in a round costs little.
@@ -36,7 +37,7 @@ const MAX_UNSENT_BYTES: usize = 1 << 20;
 /// Takes the links of those who call the relay to its thread.
 pub(super) type Callers = mpsc::Sender<Link>;
 
-/// A thread's own choice between the relay and its direct links.
+/// A node's choice between the relay and its direct links.
 pub(super) struct Choice {
     mode: Relaying,
     nodes_per_round: f64,
@@ -49,12 +50,11 @@ impl Choice {
         Choice { mode, nodes_per_round: 0.0, is_crowded: false, pays: false }
     }
 
-    /// A crowd matters only on a machine that the nodes share.
     pub fn note_crowd(&mut self, has_crowd: bool) {
         self.is_crowded = has_crowd && self.mode != Relaying::Never;
     }
 
-    pub fn note_round(&mut self, addressees: usize) {
+    pub fn note_write(&mut self, addressees: usize) {
         if addressees > 0 {
             self.nodes_per_round += (addressees as f64 - self.nodes_per_round) * WEIGHT;
             let least = if self.pays { NODES_TO_GO_ON } else { NODES_TO_START };
@@ -62,13 +62,8 @@ impl Choice {
         }
     }
 
-    pub fn is_crowded(&self) -> bool {
-        self.is_crowded
-    }
-
-    /// Whether sending twice in a round would cost few writes, and save anyone any time.
-    pub fn favours_answering_first(&self) -> bool {
-        self.nodes_per_round < FEW_NODES && !self.is_crowded
+    pub fn reaches_few_nodes(&self) -> bool {
+        self.nodes_per_round < FEW_NODES
     }
 
     pub fn is_relay(&self) -> bool {
@@ -83,20 +78,14 @@ struct Relay {
 }
 
 struct Outlet {
-    shards: u32,
     sender: Sender,
     /// As of the last flush.
     is_full: bool,
 }
 
-/// The shard's route to the relay that all are to use, if they use one.
-pub(super) fn route(shard: &Shard) -> Option<Route> {
-    Some(Route::Relay { local: shard.member()?, via: shard.view().staying_shards().next()? })
-}
-
-/// A caller's first frame says how many shards it has, so the relay needs no view.
-pub(super) fn introduce(link: &Link, shards: usize) {
-    link.sender.send_message(&(shards as u32));
+/// A node's route to the relay that all are to use, if they use one.
+pub(super) fn route(local: Incarnation, view: &View) -> Option<Route> {
+    Some(Route::Relay { local, via: view.staying_shards().next()? })
 }
 
 pub(super) fn start() -> std::io::Result<Callers> {
@@ -123,19 +112,14 @@ pub(super) fn start() -> std::io::Result<Callers> {
 impl Relay {
     async fn serve(self: Rc<Self>, Link { greeting, sender, mut receiver }: Link) {
         let Party::Node(caller) = greeting.caller else { return };
-        let Ok(shards) = receiver.message().await else { return };
-        let outlet = Outlet { shards, sender: sender.clone(), is_full: false };
+        let outlet = Outlet { sender: sender.clone(), is_full: false };
         if let Some(old) = self.outlets.borrow_mut().insert(caller, outlet) {
             old.sender.close();
         }
         while receiver.receive().await.is_ok() {
             let outlets = self.outlets.borrow();
-            let outlet_to = |(_, shard): (_, Incarnation)| {
-                let (node, outlet) = outlets.range(..=shard).next_back()?;
-                (shard.0 - node.0 < outlet.shards).then_some(outlet)
-            };
             while let Some(frame) = receiver.next_frame() {
-                match ends_of(frame).and_then(outlet_to) {
+                match ends_of(frame).and_then(|(_, to)| outlets.get(&to)) {
                     Some(outlet) if outlet.is_full => {}
                     Some(outlet) => outlet.sender.queue(frame),
                     // Sending it back tells the sender at once to go direct.
@@ -165,11 +149,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_relay_is_used_while_a_crowded_thread_writes_to_many_peers() {
+    fn the_relay_is_used_while_a_crowded_node_writes_to_many_peers() {
         let mut choice = Choice::new(Relaying::Auto);
         let mut after = |(nodes, has_crowd)| {
             choice.note_crowd(has_crowd);
-            (0..2000).for_each(|_| choice.note_round(nodes));
+            (0..2000).for_each(|_| choice.note_write(nodes));
             choice.is_relay()
         };
         let loads = [(12, false), (12, true), (3, true), (1, true), (3, true)];

@@ -1,155 +1,22 @@
 //! What a node says about itself: to monitoring, to tools and to other nodes.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
-use tidepool_base::Incarnation;
 use tidepool_net::{Link, now};
-use tidepool_node::Shard;
-use tidepool_node::{LiveShard, Metrics, Wait};
+use tidepool_node::{LiveShard, Wait};
 use tidepool_pgwire::{Activity, Delivery, Signal};
-use tidepool_txn::{EngineError, Request};
 
 use super::Process;
 use super::hub::Hub;
-use super::outbox::Counters;
+use super::tally::{COUNTERS, Cause, GAUGES, Metric, Tally};
 use crate::admin::{self, ForNode, Question};
 use crate::http::Monitored;
 use crate::metrics::Exposition;
-use crate::{Histogram, NodeStatus, process};
-
-type Metric = (&'static str, &'static str, fn(&Metrics) -> u64);
-
-#[rustfmt::skip]
-const COUNTERS: &[Metric] = &[
-    ("commits_total", "Transactions that wrote and committed.", |it| it.commits),
-    ("stamp_wait_microseconds_total", "Commits' waits for timestamps.", |it| it.stamping.as_micros() as u64),
-    ("log_wait_microseconds_total", "Commits' waits for the log.", |it| it.logging.as_micros() as u64),
-    ("deadlocks_total", "Transactions that lost a deadlock.", |it| it.deadlocks),
-    ("handovers_total", "Hot rows taken over as their holders began to commit.", |it| it.handovers),
-    ("early_commits_total", "Commits stamped beside their claims.", |it| it.early_commits),
-    ("early_draws_total", "Ordered values drawn beside their locks.", |it| it.early_draws),
-    ("withdrawals_total", "Commits that gave back their claims to wait.", |it| it.withdrawals),
-    ("glimpses_total", "Rows read by transactions that were rehearsed for a crowded row.", |it| it.glimpses),
-    ("followed_rows_total", "Rows taken from a writer that had yet to commit.", |it| it.followed_rows),
-    ("forwarded_commits_total", "Commits that the sequencer logged.", |it| it.forwarded_commits),
-    ("cascades_total", "Transactions that ran again because a predecessor failed.", |it| it.cascades),
-    ("stalled_offers_total", "Transactions that kept a chain waiting too long.", |it| it.stalled_offers),
-    ("local_operations_total", "Row operations that ran here.", |it| it.local_operations),
-    ("remote_operations_total", "Row operations that ran at a peer.", |it| it.remote_operations),
-    ("page_transfers_total", "Pages whose ownership went to a peer.", |it| it.cache.page_transfers),
-    ("page_copies_total", "Read rights granted to peers.", |it| it.cache.copies_granted),
-    ("page_reads_total", "Pages read from the stores.", |it| it.cache.store_reads),
-    ("page_reads_spared_total", "Leaves written without a read.", |it| it.cache.reads_spared),
-    ("page_evictions_total", "Pages dropped to make room.", |it| it.cache.evictions),
-    ("page_splits_total", "Pages split.", |it| it.cache.splits),
-    ("page_retirements_total", "Sparse leaves taken out of their trees.", |it| it.cache.leaves_retired),
-    ("page_detours_total", "Operations that came to a retired leaf.", |it| it.cache.detours),
-    ("page_images_total", "Whole pages written to the stores.", |it| it.cache.images_written),
-    ("page_deltas_total", "Deltas appended to stored pages.", |it| it.cache.deltas_written),
-    ("page_written_bytes_total", "Bytes of images and deltas.", |it| it.cache.page_bytes_written),
-    ("log_appends_total", "Log entries, each a group of commits.", |it| it.log_appends),
-    ("log_appended_bytes_total", "Bytes of log entries.", |it| it.log_appended_bytes),
-    ("recoveries_total", "Recoveries that this node took part in.", |it| it.recoveries),
-    ("replayed_writes_total", "Writes replayed from logs.", |it| it.replayed_writes),
-    ("retaken_locks_total", "Locks that open transactions took again after a recovery.", |it| it.retaken_locks),
-];
-
-#[rustfmt::skip]
-const GAUGES: &[Metric] = &[
-    ("open_transactions", "Transactions that have not ended.", |it| it.open_transactions),
-    ("untrimmed_log_bytes", "What a recovery would replay.", |it| it.untrimmed_log_bytes),
-    ("stuck_logs", "Threads whose log has not been trimmed for 15 s.", |it| it.stuck_logs),
-    ("owned_pages", "Pages that this node owns.", |it| it.cache.owned_pages),
-    ("copied_pages", "Pages that it holds a read right to.", |it| it.cache.copied_pages),
-    ("cache_bytes", "Memory taken by pages.", |it| it.cache.cache_bytes),
-];
-
-/// What SQL waits for the engine to do.
-#[derive(Clone, Copy)]
-pub(super) enum Cause {
-    Snapshot,
-    Read,
-    Scan,
-    Lock,
-    TableLock,
-    Commit,
-    Sequence,
-}
-
-impl Cause {
-    const NAMES: [&str; 7] =
-        ["snapshot", "read", "scan", "lock", "table_lock", "commit", "sequence"];
-
-    pub fn of(request: &Request) -> Cause {
-        match request {
-            Request::Snapshot | Request::Rewind { .. } => Cause::Snapshot,
-            Request::Guess
-            | Request::Sample { .. }
-            | Request::Read { .. }
-            | Request::ReadSome { .. }
-            | Request::ReadLatest(_)
-            | Request::Glance(_)
-            | Request::Glimpse(_) => Cause::Read,
-            Request::Scan(_) | Request::Attach(_) => Cause::Scan,
-            Request::Lock { .. }
-            | Request::LockFirst { .. }
-            | Request::Unlock(_)
-            | Request::Weaken(_)
-            | Request::Reserve { .. }
-            | Request::Acquire(_)
-            | Request::LeaveChains
-            | Request::Unfollow
-            | Request::LetGo
-            | Request::Accompany(_)
-            | Request::LockFor(_) => Cause::Lock,
-            Request::TableLock { .. } => Cause::TableLock,
-            Request::Commit(_) => Cause::Commit,
-            Request::DrawEarly(_) | Request::DiscardDraw | Request::Sequence(..) => Cause::Sequence,
-        }
-    }
-}
-
-/// What a shard counts across its incarnations.
-#[derive(Clone, Default)]
-pub(super) struct Tally {
-    waits: [Histogram; Cause::NAMES.len()],
-    errors: BTreeMap<&'static str, u64>,
-    /// The sums of `COUNTERS` over incarnations that have ended.
-    earlier: [u64; COUNTERS.len()],
-    removals: u64,
-}
-
-impl Tally {
-    pub fn record(&mut self, cause: Cause, waited: Duration, error: Option<&EngineError>) {
-        self.waits[cause as usize].record(waited);
-        if let Some(error) = error {
-            *self.errors.entry(error.sqlstate()).or_default() += 1;
-        }
-    }
-
-    fn add(&mut self, other: &Tally) {
-        self.waits.iter_mut().zip(&other.waits).for_each(|(waits, more)| waits.add(more));
-        for (code, count) in &other.errors {
-            *self.errors.entry(code).or_default() += count;
-        }
-        self.earlier.iter_mut().zip(other.earlier).for_each(|(sum, more)| *sum += more);
-        self.removals = self.removals.max(other.removals);
-    }
-
-    pub fn collect(&mut self, shard: &mut Shard) {
-        if let Some(metrics) = shard.poll_final_metrics() {
-            self.removals += 1;
-            for (sum, (_, _, read)) in self.earlier.iter_mut().zip(COUNTERS) {
-                *sum += read(&metrics);
-            }
-        }
-    }
-}
+use crate::{NodeStatus, process};
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Sessions {
@@ -239,13 +106,14 @@ impl Process {
     /// Summed over the shards.
     fn numbers(&self) -> (Numbers, Tally) {
         let (mut tally, mut all_metrics) = (Tally::default(), Vec::new());
-        let mut sent = Vec::new();
+        let (mut sent, mut borrowed_rounds) = (self.shared.outbox.counters(), 0);
         for hub in &self.hubs {
             let core = &mut *hub.core.lock();
             core.tally.collect(&mut core.shard);
             tally.add(&core.tally);
             all_metrics.extend(core.shard.live().map(LiveShard::metrics));
-            sent.push(core.outbox.counters);
+            sent.writes += core.writes;
+            borrowed_rounds += core.borrowed_rounds;
         }
         let earlier = tally.earlier.into_iter().chain(std::iter::repeat(0));
         let sum = |(&(name, help, read), earlier): (&Metric, u64)| {
@@ -253,22 +121,12 @@ impl Process {
         };
         let mut numbers: Numbers = COUNTERS.iter().chain(GAUGES).zip(earlier).map(sum).collect();
         let view = self.view();
-        let sent = |read: fn(&Counters) -> u64| sent.iter().map(read).sum();
         numbers.extend([
-            ("borrowed_rounds_total", "Rounds that siblings made.", sent(|it| it.borrowed_rounds)),
-            ("peer_sent_bytes_total", "Bytes sent to other nodes.", sent(|it| it.peer_bytes)),
-            ("peer_sent_frames_total", "Frames sent to other nodes.", sent(|it| it.peer_frames)),
-            ("sibling_frames_total", "Frames between its threads.", sent(|it| it.sibling_frames)),
-            (
-                "link_writes_total",
-                "Writes to peers and stores, each a batch.",
-                sent(|it| it.writes),
-            ),
-            (
-                "relayed_frames_total",
-                "Frames sent by way of the relay.",
-                sent(|it| it.relayed_frames),
-            ),
+            ("borrowed_rounds_total", "Rounds that siblings made.", borrowed_rounds),
+            ("peer_sent_bytes_total", "Bytes sent to other nodes.", sent.peer_bytes),
+            ("peer_sent_frames_total", "Frames sent to other nodes.", sent.peer_frames),
+            ("link_writes_total", "Writes to peers and stores, each a batch.", sent.writes),
+            ("relayed_frames_total", "Frames sent by way of the relay.", sent.relayed_frames),
             ("removals_total", "Incarnations of this process that have ended.", tally.removals),
             ("connections", "SQL clients.", self.clients.connections() as u64),
             (
@@ -286,6 +144,8 @@ impl Process {
 
     fn status(&self) -> NodeStatus {
         let ((numbers, tally), view) = (self.numbers(), self.view());
+        let mut sent_bytes = Vec::from_iter(self.shared.outbox.counters().sent_bytes);
+        sent_bytes.sort_unstable();
         let statuses = self.ask_each(|node| node.status(now()));
         NodeStatus {
             name: self.options.name.clone(),
@@ -303,17 +163,8 @@ impl Process {
             metrics: numbers.into_iter().map(|(name, _, value)| (name.to_owned(), value)).collect(),
             waits: Cause::NAMES.map(str::to_owned).into_iter().zip(tally.waits).collect(),
             lock_waits: self.ask_each(|node| node.waits().to_vec()).concat(),
-            sent_bytes: self.sent_bytes(),
+            sent_bytes,
         }
-    }
-
-    fn sent_bytes(&self) -> Vec<(Incarnation, u64)> {
-        let mut sent = BTreeMap::new();
-        for (to, bytes) in self.hubs.iter().flat_map(|it| it.core.lock().outbox.sent_bytes.clone())
-        {
-            *sent.entry(to).or_default() += bytes;
-        }
-        sent.into_iter().collect()
     }
 }
 

@@ -20,6 +20,7 @@ use tokio::task::spawn_local;
 use tokio::time::{MissedTickBehavior, sleep, timeout};
 
 use super::Process;
+use super::watchdog::outlast_a_long_step;
 use crate::StoreStatus;
 use crate::admin::{ForStore, ask_store};
 
@@ -89,10 +90,7 @@ impl Supervision {
                 return;
             }
             supervisor.handle_tick(now);
-            if let Some(local) = supervisor.incarnation() {
-                let view = &supervisor.cluster().view;
-                hubs.iter().for_each(|hub| hub.outlast_a_long_step(now, local, view));
-            }
+            hubs.iter().for_each(|hub| outlast_a_long_step(hub, now));
         });
     }
 
@@ -102,7 +100,7 @@ impl Supervision {
         let mut supervisor = process.supervisor.lock();
         input(&mut supervisor, now());
         while let Some(notice) = supervisor.poll_notice() {
-            process.switch.mailboxes.iter().for_each(|it| it.post_notice(notice.clone()));
+            process.shared.bells.iter().for_each(|it| it.post_notice(notice.clone()));
             has_notices = true;
         }
         process.secret.require_format(supervisor.cluster().format());
@@ -115,7 +113,7 @@ impl Supervision {
             if let Some(verifier) = &supervisor.cluster().verifier {
                 process.clients.set_first_verifier(verifier.clone());
             }
-            process.switch.mailboxes.iter().for_each(|mailbox| mailbox.request_round());
+            process.shared.bells.iter().for_each(|bell| bell.request_round());
         }
         while let Some((store, frame)) = supervisor.poll_frame() {
             match self.voters.borrow().get(&store) {

@@ -1,5 +1,5 @@
-//! Rounds: twenty times a second the coordinator asks every node how far it has got, and tells
-//! them what followed from the last answers.
+//! Rounds: twenty times a second the coordinator asks every shard how far it has got, and tells
+//! them what followed from the last answers. A node's shards answer with one report.
 //!
 //! - The **watermark** lies below every commit that is not installed everywhere.
 //! - Pages may **prune** through the watermark or the oldest young snapshot, keeping what the few
@@ -17,21 +17,6 @@ use crate::coordinator::deadlock;
 use crate::services::Services;
 use crate::transport::message::{Message, Report, Round, TableLockMessage};
 
-impl Report {
-    fn merge(mut self, other: Report) -> Report {
-        self.installed_through = self.installed_through.min(other.installed_through);
-        self.horizon.through = self.horizon.through.min(other.horizon.through);
-        self.horizon.pinned.extend(other.horizon.pinned);
-        self.saved_through = self.saved_through.min(other.saved_through);
-        self.has_long_log |= other.has_long_log;
-        self.has_full_log |= other.has_full_log;
-        self.waits.extend(other.waits);
-        self.giving_back.extend(other.giving_back);
-        self.companions.extend(other.companions);
-        self
-    }
-}
-
 #[derive(Default)]
 pub struct Rounds {
     findings: Round,
@@ -47,9 +32,9 @@ impl Rounds {
     pub fn start_if_due(&mut self, shard: &mut Services, issued: Timestamp) {
         if shard.standing.is_open() && self.reports_awaited == 0 && shard.now >= self.next_round {
             self.next_round = shard.now + shard.config.round_interval;
-            self.reports_awaited = shard.standing.view.shard_count();
+            self.reports_awaited = shard.standing.view.members.len();
             self.findings.issued = issued;
-            shard.broadcast(|| Message::Round(Box::new(self.findings.clone())));
+            shard.broadcast(Message::Round(Box::new(self.findings.clone())));
         }
     }
 

@@ -1,11 +1,13 @@
 //! One incarnation of one shard: it hands each input to the part that it is for.
 //!
-//! A [`LiveShard`] is handed requests, frames, storage and control events and the time, and does no
-//! I/O. Whoever drives it feeds it all the input there is, calls [`LiveShard::flush`], and carries out
-//! what the `poll_` methods return.
+//! A [`LiveShard`] is handed requests, storage and control events and the time, and does no I/O. Its
+//! messages come and go through its node's [`Switch`]. Whoever drives it feeds it all the input there is,
+//! calls [`LiveShard::flush`], and carries out what the `poll_` methods return.
 
 mod requests;
 mod status;
+
+use std::sync::Arc;
 
 use tidepool_base::control::{ControlCommand, ControlEvent, View};
 use tidepool_base::storage::{LogIndex, StorageCommand, StorageEvent};
@@ -22,8 +24,10 @@ use crate::services::Services;
 use crate::standing::{Departure, EVICTED};
 use crate::transactions::handover::handle_await_stamp;
 use crate::transactions::open::Transactions;
-use crate::transport::channel::{Frame, ends_of};
+use crate::transport::mailbox::{Mail, Posted};
 use crate::transport::message::Message;
+use crate::transport::outgoing::Outgoing;
+use crate::transport::switch::Switch;
 use crate::wal::Appended;
 
 pub struct LiveShard {
@@ -34,70 +38,64 @@ pub struct LiveShard {
     coordinator: Option<Coordinator>,
     /// Messages that are read, and are about to be handled together.
     inbox: Vec<(Incarnation, Epoch, Message)>,
-    last_tick: Moment,
+    /// Kept for its memory.
+    mail: Mail,
     trees_made: u64,
 }
 
 impl LiveShard {
+    /// The only shard of its node.
     pub fn new(
         config: Config,
         me: Incarnation,
         pushdown: Box<dyn Pushdown>,
         now: Moment,
     ) -> LiveShard {
+        LiveShard::of_node(config, Arc::new(Switch::new(1)), me, 0, pushdown, now)
+    }
+
+    pub fn of_node(
+        config: Config,
+        switch: Arc<Switch>,
+        node: Incarnation,
+        index: u16,
+        pushdown: Box<dyn Pushdown>,
+        now: Moment,
+    ) -> LiveShard {
+        let me = Incarnation(node.0 + u32::from(index));
         LiveShard {
-            services: Services::new(config, me, pushdown, now),
+            services: Services::new(config, me, Outgoing::new(switch, node, me), pushdown, now),
             transactions: Transactions::new(now),
             recovery: Recovery::default(),
             reporter: Reporter::default(),
             coordinator: None,
             inbox: Vec::new(),
-            last_tick: now,
+            mail: Mail::default(),
             trees_made: 0,
         }
     }
 
-    /// For frames from other shards, and for its own that a relay has sent back.
-    pub fn handle_frames<'a>(&mut self, now: Moment, frames: impl Iterator<Item = &'a [u8]>) {
-        let me = self.services.me;
-        for frame in frames {
-            match ends_of(frame) {
-                Some((from, to)) if to == me => self.take_in_frame(now, from, frame),
-                Some((from, to)) if from == me => {
-                    self.services.outbox.channels.handle_bounce(to, now)
-                }
-                _ => {}
-            }
-        }
-        self.handle_inbox();
+    pub fn switch(&self) -> &Switch {
+        &self.services.outbox.messages.switch
     }
 
-    fn take_in_frame(&mut self, now: Moment, from: Incarnation, frame: &[u8]) {
-        if self.services.standing.is_abandoned {
+    /// Handles the messages in its mailbox, as a flush does too. The more at once, the cheaper.
+    pub fn take_mail(&mut self, now: Moment) {
+        let messages = &self.services.outbox.messages;
+        if self.services.standing.is_abandoned || !messages.mailbox().has_mail() {
             return;
         }
+        let mut mail = std::mem::take(&mut self.mail);
+        messages.mailbox().take(messages.node, &mut mail);
         self.services.advance(now);
-        if let Some((epoch, messages)) = self.services.outbox.channels.receive(from, frame, now) {
-            self.take_in_messages(from, epoch, &messages);
-            while let Some((epoch, messages)) = self.services.outbox.channels.take_early(from) {
-                self.take_in_messages(from, epoch, &messages);
-            }
-        }
-    }
-
-    fn take_in_messages(&mut self, from: Incarnation, epoch: Epoch, mut messages: &[u8]) {
-        while !messages.is_empty() {
-            // Only a holder of the cluster's secret, of this release, can send a frame.
-            let (message, rest) = postcard::take_from_bytes(messages)
-                .unwrap_or_else(|why| panic!("node {from} sent a malformed message: {why}"));
-            messages = rest;
-            // It may end other shards' channels, and nothing more must be taken from those.
-            let is_entry = matches!(message, Message::Enter { .. });
+        mail.drain(|from, epoch, message| {
             self.inbox.push((from, epoch, message));
-            if is_entry || self.inbox.len() >= 2 * WARMING_BATCH {
+            if self.inbox.len() >= 2 * WARMING_BATCH {
                 self.handle_inbox();
             }
-        }
+        });
+        self.handle_inbox();
+        self.mail = mail;
     }
 
     fn handle_inbox(&mut self) {
@@ -121,7 +119,10 @@ impl LiveShard {
         let LiveShard { services: shard, transactions, recovery, reporter, coordinator, .. } = self;
         let is_current = epoch == shard.standing.view.epoch;
         match message {
-            Message::Enter { view, has_recovered } => self.handle_enter(from, *view, has_recovered),
+            Message::View(view) => self.enter(*view),
+            _ if !is_current && shard.standing.view.member_with(from).is_none() => {}
+            Message::Ping => shard.send(from, Message::Pong),
+            Message::Pong => shard.outbox.messages.note_pong(from),
             // The operations of an earlier era are over, and its pages in transit are lost.
             _ if epoch < shard.standing.view.era => {}
             Message::Cache(message) => shard.cache.handle_message(from, message, is_current),
@@ -162,16 +163,9 @@ impl LiveShard {
             // The rest are repeated in each epoch.
             _ if !is_current => {}
             Message::Custody(custody) => recovery.replay.note_custody(from, *custody),
-            Message::Holdings(pages) => {
-                recovery.note_holdings(shard, from, pages);
-                recovery.take_next_steps(shard, transactions);
-            }
-            Message::Replayed => {
-                recovery.note_replayed(from);
-                recovery.take_next_steps(shard, transactions);
-            }
-            Message::Relocked => {
-                recovery.note_relocked(from);
+            Message::Holdings(pages) => shard.cache.add_holdings(from, pages),
+            Message::Reached { barrier, has_recovered } => {
+                recovery.note_reached(barrier, has_recovered);
                 recovery.take_next_steps(shard, transactions);
             }
             Message::Stamps { last } => transactions.handle_stamps(shard, last),
@@ -187,15 +181,6 @@ impl LiveShard {
                     coordinator.as_mut().expect("all members agree on the coordinator");
                 coordinator.handle_message(shard, from, message);
             }
-        }
-    }
-
-    fn handle_enter(&mut self, from: Incarnation, view: View, has_recovered: bool) {
-        let epoch = view.epoch;
-        self.enter(view);
-        if epoch == self.services.standing.view.epoch {
-            self.recovery.note_entered(from, has_recovered);
-            self.recovery.take_next_steps(&mut self.services, &mut self.transactions);
         }
     }
 
@@ -290,14 +275,16 @@ impl LiveShard {
 
     /// To be called every 5 ms or so. It includes a flush.
     pub fn handle_tick(&mut self, now: Moment) {
+        self.take_mail(now);
         let shard = &mut self.services;
         if shard.standing.is_abandoned {
             return;
         }
         shard.advance(now);
-        let then = std::mem::replace(&mut self.last_tick, now);
-        shard.traffic.note_tick(&shard.metrics, shard.standing.view.shard_count());
-        shard.outbox.channels.is_busy = shard.traffic.is_busy;
+        let (view, messages) = (&shard.standing.view, &mut shard.outbox.messages);
+        shard.traffic.note_tick(&shard.metrics, view.shard_count());
+        messages.is_busy =
+            shard.traffic.keeps_channels_busy(messages.switch.shard_count(), view.members.len());
         self.transactions.review(shard);
         if let Some(coordinator) = &mut self.coordinator {
             coordinator.handle_tick(shard);
@@ -305,9 +292,8 @@ impl LiveShard {
         self.continue_leaving();
         self.flush(now);
         let outbox = &mut self.services.outbox;
-        for peer in outbox.channels.tick(now, now - then) {
+        for peer in outbox.messages.switch.tick(now) {
             outbox.control.push_back(ControlCommand::Suspect { peer });
-            self.services.standing.note_unheard_peer(now);
         }
     }
 
@@ -334,7 +320,7 @@ impl LiveShard {
         if holds_no_page
             && self.transactions.iter().len() == 0
             && shard.log.is_drained()
-            && shard.outbox.channels.are_settled()
+            && shard.outbox.messages.confirm_delivery(&shard.standing.view)
         {
             shard.standing.departure = Departure::Finished;
             shard.outbox.control.push_back(ControlCommand::FinishLeaving);
@@ -344,13 +330,15 @@ impl LiveShard {
     /// Fails all transactions, for good. Their replies can still be collected.
     pub fn abandon(&mut self) {
         self.services.standing.is_abandoned = true;
+        self.switch().quit(self.services.outbox.messages.node);
         self.transactions.fail_all(&mut self.services, EVICTED);
     }
 
     /// Whether [`LiveShard::flush`] has anything to do, or there is output to collect.
     pub fn wants_flush(&self) -> bool {
         let Services { outbox, stamps, standing, log, cache, .. } = &self.services;
-        outbox.channels.wants_flush()
+        outbox.messages.wants_flush()
+            || outbox.messages.mailbox().has_mail()
             || stamps.has_unsent() && standing.is_open()
             || log.can_append()
             || self.recovery.replay.can_continue()
@@ -362,14 +350,15 @@ impl LiveShard {
 
     /// Whether a queue for a hot row moves only as fast as this shard handles its input.
     pub fn is_hurried(&self) -> bool {
-        self.services.outbox.channels.is_hurried(self.services.now)
+        self.services.outbox.messages.is_hurried(self.services.now)
     }
 
-    /// Ends a batch of input: one request for timestamps, one log entry, one frame for each peer.
+    /// Ends a batch of input: one request for timestamps, one log entry, one visit to the switch.
     pub fn flush(&mut self, now: Moment) {
         if self.services.standing.is_abandoned {
             return;
         }
+        self.take_mail(now);
         self.services.advance(now);
         self.recovery.replay.proceed(&mut self.services);
         self.services.cache.maintain();
@@ -378,11 +367,12 @@ impl LiveShard {
         self.settle();
         let Services { outbox, log, .. } = &mut self.services;
         outbox.storage.extend(log.take_append(now));
-        outbox.channels.flush(now);
+        outbox.messages.flush(now);
     }
 
-    pub fn poll_frame(&mut self) -> Option<Frame> {
-        self.services.outbox.channels.poll_frame()
+    /// The shards of this node that it has given mail.
+    pub fn take_posted(&mut self) -> Posted {
+        std::mem::take(&mut self.services.outbox.messages.posted)
     }
 
     pub fn poll_storage(&mut self) -> Option<StorageCommand> {

@@ -14,7 +14,7 @@ use crate::metrics::Metrics;
 use crate::standing::{Departure, UNHEARD_PEER};
 use crate::transactions::table_locks::TableLockUse;
 use crate::transport::channel::HEADER_BYTES;
-use crate::transport::message::Message;
+use crate::transport::section::{decode, sections};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Status {
@@ -44,7 +44,7 @@ impl LiveShard {
                 .services
                 .refusal()
                 .or(standing.step.waiting_for())
-                .or(standing.misses_a_peer(now).then_some(UNHEARD_PEER)),
+                .or(self.switch().misses_a_peer(now).then_some(UNHEARD_PEER)),
             is_coordinator: self.coordinator.is_some(),
             lease_left: standing.lease_until - now,
         }
@@ -53,6 +53,7 @@ impl LiveShard {
     pub fn metrics(&self) -> Metrics {
         let log = &self.services.log;
         Metrics {
+            sibling_posts: self.services.outbox.messages.sibling_posts,
             log_appends: log.end(),
             log_appended_bytes: log.appended_bytes,
             untrimmed_log_bytes: log.size_bytes() as u64,
@@ -96,11 +97,9 @@ impl LiveShard {
 
     /// The messages in a frame, for a trace.
     pub fn describe_frame(frame: &[u8]) -> impl Iterator<Item = String> {
-        let mut payload = frame.get(HEADER_BYTES..).unwrap_or_default();
-        std::iter::from_fn(move || {
-            let message: Message;
-            (message, payload) = postcard::take_from_bytes(payload).ok()?;
-            Some(format!("{message:?}"))
+        sections(frame.get(HEADER_BYTES..).unwrap_or_default()).flat_map(|section| {
+            let (from, to) = (section.address.from, section.address.to);
+            decode(section.messages).flatten().map(move |it| format!("+{from} to +{to}: {it:?}"))
         })
     }
 

@@ -2,41 +2,40 @@
 //!
 //! | Step | Waits for | So that |
 //! |---|---|---|
-//! | `Entering` | `Enter` from all | no page is in transit, no old timestamp or read right is live |
+//! | `Entering` | `Entered` from all | no page is in transit, no old timestamp or read right is live |
 //! | `Sealing` | its share of the former members' logs | they are fenced before any page is read |
-//! | `Listing` | `Holdings` from all | the directory is complete |
+//! | `Listing` | `Listed` from all | the directory is complete |
 //! | `Replaying` | `Replayed` from all | every logged commit is installed |
 //! | `Relocking` | `Relocked` from all | open transactions hold their locks again |
+//!
+//! A node reaches each of those barriers with the last of its shards (`transport/merge.rs`).
 //!
 //! If some member has already opened in this era, nothing has been lost since, and sealing,
 //! replaying and relocking are skipped. That is all the difference between a node joining and a node dying.
 
-use std::collections::BTreeSet;
-
 use tidepool_base::control::View;
-use tidepool_base::{Incarnation, PageId, Timestamp, planted};
+use tidepool_base::{Timestamp, planted};
 
 use crate::recovery::relock::Relock;
 use crate::recovery::replay::{Replay, fence_former_members};
 use crate::services::Services;
 use crate::standing::Step;
 use crate::transactions::open::Transactions;
-use crate::transport::message::Message;
+use crate::transport::merge::Part;
+use crate::transport::message::{Barrier, Message};
 
-/// Who has got how far in this epoch.
+/// How far the members have got in this epoch.
 #[derive(Default)]
-struct Barrier {
+struct Progress {
     /// Whether any member has said that it has been open in this era.
     is_recovered: bool,
-    entered: BTreeSet<Incarnation>,
-    listed: BTreeSet<Incarnation>,
-    replayed: BTreeSet<Incarnation>,
-    relocked: BTreeSet<Incarnation>,
+    /// How many nodes have reached each barrier.
+    reached: [usize; Barrier::COUNT],
 }
 
 #[derive(Default)]
 pub struct Recovery {
-    barrier: Barrier,
+    progress: Progress,
     /// Whether this shard has been open in this era.
     has_recovered: bool,
     pub replay: Replay,
@@ -57,19 +56,19 @@ impl Recovery {
             shard.progress.watermark
         };
         let installed = Timestamp::start_of(old.era)..=last;
-        shard.outbox.channels.enter(&view);
+        shard.outbox.messages.enter(&view, shard.now);
         shard.cache.enter(&view, is_new_era);
-        shard.standing.enter(view.clone(), shard.now);
         if shard.speaks_for_node() {
             let members = view.members.len();
             tracing::info!(epoch = view.epoch.0, era = view.era.0, members, "entering an epoch");
         }
 
+        shard.standing.enter(view, shard.now);
         self.has_recovered &= !is_new_era;
-        self.barrier = Barrier::default();
+        self.progress = Progress::default();
         self.replay.stop(is_new_era.then_some(installed));
         let has_recovered = self.has_recovered;
-        shard.broadcast(|| Message::Enter { view: Box::new(view.clone()), has_recovered });
+        shard.contribute(Part::Reached { barrier: Barrier::Entered, has_recovered });
 
         if is_new_era {
             if !planted!(only_the_sealer_fences) {
@@ -82,45 +81,31 @@ impl Recovery {
         }
     }
 
-    pub fn note_entered(&mut self, from: Incarnation, has_recovered: bool) {
-        self.barrier.entered.insert(from);
-        self.barrier.is_recovered |= has_recovered;
-    }
-
-    pub fn note_holdings(&mut self, shard: &mut Services, from: Incarnation, pages: Vec<PageId>) {
-        shard.cache.add_holdings(from, pages);
-        self.barrier.listed.insert(from);
-    }
-
-    pub fn note_replayed(&mut self, from: Incarnation) {
-        self.barrier.replayed.insert(from);
-    }
-
-    pub fn note_relocked(&mut self, from: Incarnation) {
-        self.barrier.relocked.insert(from);
+    pub fn note_reached(&mut self, barrier: Barrier, has_recovered: bool) {
+        self.progress.reached[barrier as usize] += 1;
+        self.progress.is_recovered |= has_recovered;
     }
 
     /// To be called after anything that a step may be waiting for.
     pub fn take_next_steps(&mut self, shard: &mut Services, transactions: &mut Transactions) {
-        let all = shard.standing.view.shard_count();
+        let all = shard.standing.view.members.len();
         loop {
-            let barrier = &self.barrier;
+            let progress = &self.progress;
+            let is_passed = |barrier: Barrier| progress.reached[barrier as usize] == all;
             // With every member leaving, pages have no homes. The logs keep until a node joins.
             let has_homes = shard.standing.coordinator().is_some();
             let next = match shard.standing.step {
-                Step::Entering if barrier.entered.len() == all && has_homes => {
-                    if barrier.is_recovered { Step::Listing } else { Step::Sealing }
+                Step::Entering if is_passed(Barrier::Entered) && has_homes => {
+                    if progress.is_recovered { Step::Listing } else { Step::Sealing }
                 }
                 Step::Sealing if self.replay.has_sealed_share(shard) => Step::Listing,
-                Step::Listing if barrier.listed.len() == all => {
+                Step::Listing if is_passed(Barrier::Listed) => {
                     shard.cache.open();
-                    if barrier.is_recovered { Step::Open } else { Step::Replaying }
+                    if progress.is_recovered { Step::Open } else { Step::Replaying }
                 }
-                Step::Replaying if barrier.replayed.len() == all => Step::Relocking,
-                Step::Relocking if barrier.relocked.len() == all => Step::Open,
-                Step::Relocking
-                    if planted!(open_before_relocking) && barrier.relocked.contains(&shard.me) =>
-                {
+                Step::Replaying if is_passed(Barrier::Replayed) => Step::Relocking,
+                Step::Relocking if is_passed(Barrier::Relocked) => Step::Open,
+                Step::Relocking if planted!(open_before_relocking) && self.relock.is_done() => {
                     Step::Open
                 }
                 _ => return,
@@ -143,19 +128,19 @@ impl Recovery {
     }
 
     fn send_holdings(&self, shard: &mut Services) {
-        if !self.barrier.is_recovered {
+        if !self.progress.is_recovered {
             let custody = Box::new(shard.cache.custody());
-            shard.broadcast(|| Message::Custody(custody.clone()));
+            shard.broadcast(Message::Custody(custody));
         }
-        let mut holdings = shard.cache.holdings();
-        for home in Vec::from_iter(shard.standing.view.shards()) {
-            shard.send(home, Message::Holdings(holdings.remove(&home).unwrap_or_default()));
+        for (home, pages) in shard.cache.holdings() {
+            shard.send(home, Message::Holdings(pages));
         }
+        shard.reach(Barrier::Listed);
     }
 
     fn open(&mut self, shard: &mut Services, transactions: &mut Transactions) {
         if !std::mem::replace(&mut self.has_recovered, true) {
-            shard.metrics.recoveries += u64::from(!self.barrier.is_recovered);
+            shard.metrics.recoveries += u64::from(!self.progress.is_recovered);
             shard.table_locks.schema_version += 1;
             transactions.finish_recovery(shard);
         }

@@ -13,7 +13,7 @@ use crate::services::Services;
 use crate::standing::Step;
 use crate::transactions::Transaction;
 use crate::transactions::open::Transactions;
-use crate::transport::message::Message;
+use crate::transport::message::Barrier;
 
 /// It lasts for an era, as operations in flight do.
 #[derive(Default)]
@@ -102,9 +102,13 @@ impl Relock {
         self.finish(shard);
     }
 
+    pub fn is_done(&self) -> bool {
+        self.unanswered.is_empty()
+    }
+
     fn finish(&self, shard: &mut Services) {
-        if shard.standing.step == Step::Relocking && self.unanswered.is_empty() {
-            shard.broadcast(|| Message::Relocked);
+        if shard.standing.step == Step::Relocking && self.is_done() {
+            shard.reach(Barrier::Relocked);
         }
     }
 }

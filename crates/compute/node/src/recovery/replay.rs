@@ -18,7 +18,7 @@ use tidepool_base::{Incarnation, Timestamp, TransactionId, mark, planted};
 use tidepool_cache::{Action, Custody, REPLAY_NUMBER, Ticket};
 
 use crate::services::Services;
-use crate::transport::message::Message;
+use crate::transport::message::{Barrier, Message};
 use crate::wal::{Entry, LoggedWrite, LoggedWrites};
 
 const MAX_INSTALLS_IN_FLIGHT: usize = 65_536;
@@ -195,7 +195,7 @@ impl Replay {
             for (TransactionId { node, number }, timestamp) in std::mem::take(&mut self.found) {
                 shard.send(node, Message::Logged { transaction: number, timestamp });
             }
-            shard.broadcast(|| Message::Replayed);
+            shard.reach(Barrier::Replayed);
         }
     }
 }

@@ -10,6 +10,7 @@
 mod transactions;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
@@ -23,7 +24,8 @@ use crate::config::Config;
 use crate::live::LiveShard;
 use crate::metrics::Metrics;
 use crate::supervisor::{Notice, Report};
-use crate::transport::channel::Frame;
+use crate::transport::mailbox::Posted;
+use crate::transport::switch::Switch;
 
 #[derive(Clone)]
 pub struct ShardConfig {
@@ -39,19 +41,6 @@ pub struct StorageRoute {
     pub lane: Lane,
 }
 
-/// Where a frame goes.
-#[derive(Clone, Copy, Debug)]
-pub enum Destination {
-    /// The shard of this node that has this index.
-    Sibling(usize),
-    /// Another node, which finds the shard with [`crate::ends_of`].
-    Node {
-        node: Incarnation,
-        may_relay: bool,
-    },
-    Storage(StorageRoute),
-}
-
 /// What passes between a shard and its quorum client.
 #[derive(Debug)]
 pub enum Traffic {
@@ -65,6 +54,7 @@ pub struct Shard {
     config: ShardConfig,
     /// Among the shards of its node.
     index: u16,
+    switch: Arc<Switch>,
     make_pushdown: MakePushdown,
     life: Option<Life>,
     /// Between two lives, if the first ended out of reach of the stores.
@@ -98,10 +88,16 @@ struct Life {
 }
 
 impl Shard {
-    pub fn new(config: ShardConfig, index: u16, make_pushdown: MakePushdown) -> Shard {
+    pub fn new(
+        config: ShardConfig,
+        index: u16,
+        switch: Arc<Switch>,
+        make_pushdown: MakePushdown,
+    ) -> Shard {
         Shard {
             config,
             index,
+            switch,
             make_pushdown,
             life: None,
             sounding: None,
@@ -177,11 +173,16 @@ impl Shard {
         }
     }
 
-    /// For frames from other shards, on any node and by any way. The more at once, the cheaper.
-    pub fn handle_peer_frames<'a>(&mut self, now: Moment, frames: impl Iterator<Item = &'a [u8]>) {
+    /// See [`LiveShard::take_mail`].
+    pub fn take_mail(&mut self, now: Moment) {
         if let Some(live) = self.live_mut() {
-            live.handle_frames(now, frames);
+            live.take_mail(now);
         }
+    }
+
+    /// See [`LiveShard::take_posted`].
+    pub fn take_posted(&mut self) -> Posted {
+        self.live_mut().map(LiveShard::take_posted).unwrap_or_default()
     }
 
     pub fn handle_storage_frame(&mut self, now: Moment, route: StorageRoute, frame: &[u8]) {
@@ -234,27 +235,14 @@ impl Shard {
         self.pass_commands(now);
     }
 
-    /// Frames may be dropped. Those that arrive must be whole, and in order on each storage route.
-    pub fn poll_frame(&mut self) -> Option<(Destination, Bytes)> {
-        let to_storage = |caller, (store, lane, frame)| {
-            (Destination::Storage(StorageRoute { caller, store, lane }), frame)
+    /// Frames may be dropped. Those that arrive must be whole, and in order on each route.
+    pub fn poll_storage_frame(&mut self) -> Option<(StorageRoute, Bytes)> {
+        let caller = self.storage_caller()?;
+        let (store, lane, frame) = match &mut self.life {
+            Some(life) => life.storage.poll_frame()?,
+            None => self.sounding.as_mut()?.poll_frame()?,
         };
-        let Some(life) = &mut self.life else {
-            let sounding = self.sounding.as_mut()?;
-            return Some(to_storage(sounding.incarnation, sounding.poll_frame()?));
-        };
-        if let Some(frame) = life.storage.poll_frame() {
-            return Some(to_storage(life.live.incarnation(), frame));
-        }
-        loop {
-            let Frame { to, bytes, may_relay } = life.live.poll_frame()?;
-            let destination = match life.live.view().member_with(to).map(|it| it.incarnation) {
-                Some(node) if node == life.member => Destination::Sibling((to.0 - node.0) as usize),
-                Some(node) => Destination::Node { node, may_relay },
-                None => continue,
-            };
-            return Some((destination, bytes));
-        }
+        Some((StorageRoute { caller, store, lane }, frame))
     }
 
     pub fn poll_report(&mut self) -> Option<Report> {
@@ -324,13 +312,13 @@ impl Shard {
 
     fn begin_life(&mut self, now: Moment, member: Incarnation) {
         assert!(self.life.is_none());
-        let incarnation = Incarnation(member.0 + u32::from(self.index));
-        let pushdown = (self.make_pushdown)();
-        let mut live = LiveShard::new(self.config.node.clone(), incarnation, pushdown, now);
+        let (config, pushdown) = (self.config.node.clone(), (self.make_pushdown)());
+        let mut live =
+            LiveShard::of_node(config, self.switch.clone(), member, self.index, pushdown, now);
         if self.is_leaving {
             live.start_leaving(now);
         }
-        let storage = QuorumClient::new(self.config.storage, incarnation, now);
+        let storage = QuorumClient::new(self.config.storage, live.incarnation(), now);
         self.sounding = None;
         self.life = Some(Life { member, live, storage, asking: FxHashSet::default(), logs: None });
         if let Some((life, heard)) = self.life.as_mut().zip(self.heard.take()) {

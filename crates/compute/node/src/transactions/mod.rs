@@ -238,7 +238,7 @@ impl Transaction {
             Request::Scan(scan) => self.start_scan(shard, scan),
             Request::Attach(attachment) => {
                 let attachment = bytes::Bytes::from_owner(attachment);
-                shard.broadcast(|| Message::Attachment(attachment.clone()));
+                shard.broadcast(Message::Attachment(attachment));
                 self.reply(shard, Ok(Reply::Accompanied));
             }
             Request::Lock { rows, mode, wait } => self.start_lock(shard, rows, mode, wait),

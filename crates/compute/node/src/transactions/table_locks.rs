@@ -103,8 +103,8 @@ impl Transaction {
         if (closing.first_ticket.0..=closing.ticket.0).contains(&ticket.0) {
             let Closing { table_lock, first_ticket, grant, wait, .. } = *closing;
             let (closer, ticket, admitted) = (self.id.number, self.take_tickets(1), Some(waiter));
-            let close = || TableLockMessage::Close { table_lock, closer, ticket, wait, admitted };
-            shard.broadcast(|| Message::TableLock(close()));
+            let close = TableLockMessage::Close { table_lock, closer, ticket, wait, admitted };
+            shard.broadcast(Message::TableLock(close));
             let awaited = shard.standing.view.shards().collect();
             self.work =
                 Work::Closing(Closing { table_lock, ticket, first_ticket, grant, wait, awaited });
@@ -130,9 +130,8 @@ impl Transaction {
             }
             TableLockMode::Outwait => {
                 let (closer, ticket) = (self.id.number, self.take_tickets(1));
-                shard.broadcast(|| {
-                    Message::TableLock(TableLockMessage::Outwait { table_lock, closer, ticket })
-                });
+                let outwait = TableLockMessage::Outwait { table_lock, closer, ticket };
+                shard.broadcast(Message::TableLock(outwait));
                 let (awaited, first_ticket) = (shard.standing.view.shards().collect(), ticket);
                 self.work = Work::Closing(Closing {
                     table_lock,
@@ -161,15 +160,8 @@ impl Transaction {
     ) {
         let (closer, ticket) = (self.id.number, self.take_tickets(1));
         self.closed.push(table_lock);
-        shard.broadcast(|| {
-            Message::TableLock(TableLockMessage::Close {
-                table_lock,
-                closer,
-                ticket,
-                wait,
-                admitted: None,
-            })
-        });
+        let close = TableLockMessage::Close { table_lock, closer, ticket, wait, admitted: None };
+        shard.broadcast(Message::TableLock(close));
         let awaited = shard.standing.view.shards().collect();
         let (first_ticket, grant) = (ticket, Some(grant));
         self.work =
@@ -195,8 +187,8 @@ impl Transaction {
         let (closer, table_lock) = (self.id.number, closing.table_lock);
         self.closed.retain(|&closed| closed != table_lock);
         let open =
-            || TableLockMessage::Open { closer, table_lock: Some(table_lock), wants_answer: false };
-        shard.broadcast(|| Message::TableLock(open()));
+            TableLockMessage::Open { closer, table_lock: Some(table_lock), wants_answer: false };
+        shard.broadcast(Message::TableLock(open));
         let Some(grant) = closing.grant else { return };
         // Naming the grant keeps this from releasing a later one.
         let (row, locks) = (row_of(table_lock), Locks::One(grant));
@@ -213,20 +205,15 @@ impl Transaction {
         let committing = self.committing();
         committing.stage = Stage::Announcing;
         committing.awaited = shard.standing.view.shards().collect();
-        let open = || TableLockMessage::Open { closer, table_lock, wants_answer: true };
-        shard.broadcast(|| Message::TableLock(open()));
+        let open = TableLockMessage::Open { closer, table_lock, wants_answer: true };
+        shard.broadcast(Message::TableLock(open));
     }
 
     pub fn reopen_table_locks(&mut self, shard: &mut Services, wants_answer: bool) {
         if !std::mem::take(&mut self.closed).is_empty() {
             let closer = self.id.number;
-            shard.broadcast(|| {
-                Message::TableLock(TableLockMessage::Open {
-                    closer,
-                    table_lock: None,
-                    wants_answer,
-                })
-            });
+            let open = TableLockMessage::Open { closer, table_lock: None, wants_answer };
+            shard.broadcast(Message::TableLock(open));
         }
     }
 

@@ -1,4 +1,4 @@
-//! What nodes say to each other. The frame around a message tells its sender's epoch.
+//! What shards say to each other. The section around a message tells its sender's epoch.
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -60,20 +60,22 @@ pub enum Message {
         ticket: Ticket,
     },
 
-    /// A node's first message in an epoch. It carries the view, so that no node ever gets a
-    /// message from an epoch that it doesn't know.
-    Enter {
-        view: Box<View>,
+    /// A node's first message in an epoch, so that no shard ever gets a message from an epoch that it
+    /// doesn't know.
+    View(Box<View>),
+    /// From a whole node, after all that its shards had sent when they reached the barrier.
+    Reached {
+        barrier: Barrier,
+        /// Whether one of its shards has been open in this era.
         has_recovered: bool,
     },
-    /// Comes before `Holdings`, if logs are to be replayed.
+    /// Comes before [`Barrier::Listed`], if logs are to be replayed.
     Custody(Box<Custody>),
-    /// The sender's pages whose home is the receiver.
+    /// The sender's pages whose home is the receiver, if there are any.
     Holdings(Vec<PageId>),
-    /// All logs that the sender replays have been installed.
-    Replayed,
-    /// The sender's open transactions have their locks again.
-    Relocked,
+    /// From a shard that leaves. The answer shows that all its earlier messages have been handled.
+    Ping,
+    Pong,
 
     /// See [`Request::Attach`].
     Attachment(bytes::Bytes),
@@ -93,12 +95,13 @@ pub enum Message {
 }
 
 impl Message {
-    /// Whether a node must see it acknowledged before it leaves. Peers never stop asking for the
+    /// Whether a shard must know it handled before it leaves. Peers never stop asking for the
     /// others, and the epoch without the node does without them.
     pub fn is_vital(&self) -> bool {
         !matches!(
             self,
-            Message::Report(_)
+            Message::Ping
+                | Message::Pong
                 | Message::Attachment(_)
                 | Message::TableLock(
                     TableLockMessage::Closed { .. } | TableLockMessage::Opened { .. }
@@ -121,12 +124,38 @@ impl Message {
         }
     }
 
+    /// Encoding a page leaves out what only its last holder may use, so even a sibling gets it encoded.
+    pub fn has_page(&self) -> bool {
+        matches!(
+            self,
+            Message::Cache(
+                CacheMessage::Page { .. } | CacheMessage::Copy { .. } | CacheMessage::Route { .. }
+            )
+        )
+    }
+
     pub fn urgency(&self) -> Urgency {
         match self {
             Message::Cache(message) => message.urgency(),
             _ => Urgency::Now,
         }
     }
+}
+
+/// The points in a change of epochs at which all shards wait for each other (`recovery/membership.rs`).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Barrier {
+    Entered,
+    /// The shard has sent its holdings.
+    Listed,
+    /// All logs that it replays have been installed.
+    Replayed,
+    /// Its open transactions have their locks again.
+    Relocked,
+}
+
+impl Barrier {
+    pub const COUNT: usize = 4;
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -222,7 +251,7 @@ pub struct Round {
     pub some_log_is_full: bool,
 }
 
-/// One node's answer, or several merged.
+/// One shard's answer, or several merged.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Report {
     pub installed_through: Timestamp,
@@ -236,6 +265,21 @@ pub struct Report {
     pub giving_back: Vec<TransactionId>,
     /// Pairs of transactions that have one client.
     pub companions: Vec<(TransactionId, TransactionId)>,
+}
+
+impl Report {
+    pub fn merge(mut self, other: Report) -> Report {
+        self.installed_through = self.installed_through.min(other.installed_through);
+        self.horizon.through = self.horizon.through.min(other.horizon.through);
+        self.horizon.pinned.extend(other.horizon.pinned);
+        self.saved_through = self.saved_through.min(other.saved_through);
+        self.has_long_log |= other.has_long_log;
+        self.has_full_log |= other.has_full_log;
+        self.waits.extend(other.waits);
+        self.giving_back.extend(other.giving_back);
+        self.companions.extend(other.companions);
+        self
+    }
 }
 
 #[cfg(test)]

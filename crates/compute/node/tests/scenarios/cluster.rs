@@ -14,7 +14,7 @@ use tidepool_base::{
     TransactionId, TreeId,
 };
 use tidepool_btree::{FIRST_LEAF, Page};
-use tidepool_node::{Config, Frame, LiveShard, Metrics};
+use tidepool_node::{Config, Frame, LiveShard, Metrics, Posted};
 use tidepool_protocol::{
     Commit, EngineError, LockMode, Premise, Pushdown, Reply, Request, RowKey, Scan, WaitPolicy,
     Write,
@@ -168,7 +168,7 @@ impl Cluster {
         for (&from, node) in &mut self.nodes {
             node.note_space(!self.stores_are_full);
             node.handle_tick(self.now);
-            frames.extend(std::iter::from_fn(|| node.poll_frame()));
+            node.switch().transmit(self.now, |frame| frames.push(frame));
             commands.extend(std::iter::from_fn(|| Some((from, node.poll_storage()?))));
             while node.poll_ready().is_some() || node.poll_control().is_some() {}
         }
@@ -176,7 +176,8 @@ impl Cluster {
             if self.deaf.contains(&frame.to.0) {
                 self.held_frames.push(frame);
             } else if let Some(node) = self.nodes.get_mut(&frame.to) {
-                node.handle_frames(self.now, std::iter::once(&frame.bytes[..]));
+                node.switch().receive(self.now, &frame.bytes, &mut Posted::default());
+                node.take_mail(self.now);
             }
         }
         for (from, command) in commands {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tidepool_base::control::{ControlEvent, Member, View};
 use tidepool_base::storage::Urgency;
 use tidepool_base::{Change, ClusterId, Epoch, Incarnation, Moment, Row, TreeId};
-use tidepool_node::{Destination, Notice, Report, Shard, ShardConfig};
+use tidepool_node::{Notice, Report, Shard, ShardConfig, Switch};
 use tidepool_protocol::{EngineError, Reply, Request, RowKey, TableLock, TableLockMode, Write};
 use tidepool_store_client::protocol::{self, Call, Outcome, PageCopy, Response};
 use tidepool_store_client::{Layout, Spread};
@@ -98,8 +98,10 @@ fn reply_to(frame: &[u8]) -> Bytes {
 fn a_shard_whose_commit_finds_no_space_makes_way_for_one_that_can_read() {
     let storage = tidepool_store_client::Config::new(1);
     let config = ShardConfig { node: Default::default(), storage };
-    let (mut shard, mut now) =
-        (Shard::new(config, 0, Box::new(|| Box::new(NoPrograms))), Moment::ZERO);
+    let (mut shard, mut now) = (
+        Shard::new(config, 0, Switch::new(1).into(), Box::new(|| Box::new(NoPrograms))),
+        Moment::ZERO,
+    );
     let members = vec![Member { incarnation: Incarnation(1), ..Member::default() }];
     let view = View { epoch: Epoch(1), era: Epoch(1), members, former: Vec::new() };
     shard.handle_notice(now, Notice::Joined(Incarnation(1)));
@@ -110,7 +112,7 @@ fn a_shard_whose_commit_finds_no_space_makes_way_for_one_that_can_read() {
     for _ in 0..3000 {
         now += Duration::from_millis(5);
         shard.handle_tick(now);
-        while let Some((Destination::Storage(route), frame)) = shard.poll_frame() {
+        while let Some((route, frame)) = shard.poll_storage_frame() {
             shard.handle_storage_frame(now, route, &reply_to(&frame));
         }
     }

@@ -1,14 +1,15 @@
 //! A node's process on the full stack: the shipped supervisor and shards, with packets in place of
-//! sockets. Each shard has a mailbox, as its thread does, and now and then falls behind the others.
+//! sockets. Now and then a shard falls behind the others, and what they have handed to the switch gathers.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use tidepool_base::{Incarnation, Moment, StoreId, Timestamp, TransactionId, TreeId};
 use tidepool_membership::Death;
 use tidepool_node::{
-    Destination, Identity, LiveShard, Notice, Shard, ShardConfig, StorageRoute, Supervisor,
-    Traffic, ends_of,
+    Frame, Identity, LiveShard, Notice, Posted, Shard, ShardConfig, StorageRoute, Supervisor,
+    Switch, Traffic, ends_of,
 };
 use tidepool_txn::{EngineError, Reply, Request, SchemaVersion, TableLock};
 
@@ -20,6 +21,7 @@ use crate::world::Input;
 
 pub struct FullNode {
     supervisor: Supervisor,
+    switch: Arc<Switch>,
     threads: Vec<Thread>,
     /// Every number that this node has had, oldest first.
     incarnations: Vec<Incarnation>,
@@ -27,26 +29,24 @@ pub struct FullNode {
     relay: Option<Incarnation>,
     random: Random,
     outputs: VecDeque<Output>,
+    /// They follow what the shards have for the checkers.
+    frames: VecDeque<Output>,
 }
 
 struct Thread {
     shard: Shard,
     notices: VecDeque<Notice>,
-    frames: Vec<Bytes>,
     /// For so many more ticks it answers its clients, but takes no mail and makes no round.
     ticks_behind: usize,
 }
 
 impl Thread {
     fn has_work(&self) -> bool {
-        let has_mail = !self.notices.is_empty() || !self.frames.is_empty();
-        self.ticks_behind == 0 && (has_mail || self.shard.wants_flush())
+        self.ticks_behind == 0 && (!self.notices.is_empty() || self.shard.wants_flush())
     }
 
-    fn take_mail(&mut self, now: Moment) {
+    fn take_notices(&mut self, now: Moment) {
         self.notices.drain(..).for_each(|notice| self.shard.handle_notice(now, notice));
-        self.shard.handle_peer_frames(now, self.frames.iter().map(|frame| &frame[..]));
-        self.frames.clear();
     }
 }
 
@@ -56,20 +56,24 @@ impl FullNode {
         let shards = random.between(1..=shape.most_threads) as u16;
         let name = Place::Node(process).to_string();
         let config = ShardConfig { node: shape.node.clone(), storage: shape.quorum };
+        let switch = Arc::new(Switch::new(shards.into()));
         let thread = |index| {
-            let mut shard = Shard::new(config.clone(), index, Box::new(shape.pushdown()));
+            let mut shard =
+                Shard::new(config.clone(), index, switch.clone(), Box::new(shape.pushdown()));
             shard.record_traffic();
-            Thread { shard, notices: VecDeque::new(), frames: Vec::new(), ticks_behind: 0 }
+            Thread { shard, notices: VecDeque::new(), ticks_behind: 0 }
         };
         let identity = Identity { name, shards, ..Identity::default() };
         FullNode {
             supervisor: Supervisor::new(identity, shape.quorum.layout.store_count(), seed),
             threads: (0..shards).map(thread).collect(),
+            switch,
             incarnations: Vec::new(),
             relays: shape.relays,
             relay: None,
             random,
             outputs: VecDeque::new(),
+            frames: VecDeque::new(),
         }
     }
 
@@ -94,7 +98,9 @@ impl FullNode {
         let store = StoreId(number as u16);
         let me = self.supervisor.incarnation();
         match packet {
-            Packet::Peer { from, to, frame } if Some(to) == me => self.distribute(from, to, frame),
+            Packet::Peer { from, to, frame } if Some(to) == me => {
+                self.distribute(now, from, to, frame)
+            }
             Packet::Storage { node: caller, lane, frame } => {
                 if let Some(Thread { shard, .. }) = self.thread_of(caller) {
                     shard.handle_storage_frame(now, StorageRoute { caller, store, lane }, &frame);
@@ -110,12 +116,10 @@ impl FullNode {
     }
 
     /// Only the frame's own header tells whether it is for this node, or is to be relayed.
-    fn distribute(&mut self, from: Incarnation, me: Incarnation, frame: Bytes) {
+    fn distribute(&mut self, now: Moment, from: Incarnation, me: Incarnation, frame: Bytes) {
         let (sender, addressee) = ends_of(&frame).expect("every frame has a header");
-        let is_here =
-            |shard: &Incarnation| (me.0..me.0 + self.threads.len() as u32).contains(&shard.0);
-        if let Some(shard) = [addressee, sender].into_iter().find(is_here) {
-            return self.threads[(shard.0 - me.0) as usize].frames.push(frame);
+        if [addressee, sender].contains(&me) {
+            return self.switch.receive(now, &frame, &mut Posted::default());
         }
         let view = &self.supervisor.cluster().view;
         let to = view.member_with(addressee).map_or(from, |member| member.incarnation);
@@ -137,10 +141,11 @@ impl FullNode {
             } else if has_siblings && self.random.percent(1) {
                 thread.ticks_behind = self.random.between(1..=6);
             } else {
-                thread.take_mail(now);
+                thread.take_notices(now);
                 thread.shard.handle_tick(now);
             }
         }
+        self.transmit(now);
     }
 
     /// One thread makes a round, so the order among them varies.
@@ -148,9 +153,19 @@ impl FullNode {
         let mut ready: Vec<_> = self.threads.iter_mut().filter(|it| it.has_work()).collect();
         if !ready.is_empty() {
             let thread = ready.swap_remove(self.random.below(ready.len()));
-            thread.take_mail(now);
+            thread.take_notices(now);
             thread.shard.flush(now);
         }
+        if !self.threads.iter().any(Thread::has_work) || self.random.percent(60) {
+            self.transmit(now);
+        }
+    }
+
+    fn transmit(&mut self, now: Moment) {
+        self.switch.transmit(now, |Frame { from, to, bytes: frame, may_relay }| {
+            let to = self.relay.filter(|_| may_relay).unwrap_or(to);
+            self.frames.push_back(Output::ToPeer { from, to, frame });
+        });
     }
 
     fn pass_reports_and_notices(&mut self, now: Moment) {
@@ -169,29 +184,18 @@ impl FullNode {
     }
 
     fn poll_shard(&mut self, index: usize) -> Option<Output> {
-        loop {
-            let shard = &mut self.threads[index].shard;
-            if let Some(traffic) = shard.poll_traffic() {
-                return Some(match traffic {
-                    Traffic::Command(node, command) => Output::Command(node, command),
-                    Traffic::Event(node, event) => Output::Event(node, event),
-                });
-            }
-            let Some((destination, frame)) = shard.poll_frame() else {
-                return shard.poll_ready().map(Output::Ready);
-            };
-            match destination {
-                Destination::Sibling(sibling) => self.threads[sibling].frames.push(frame),
-                Destination::Node { node, may_relay } => {
-                    let to = self.relay.filter(|_| may_relay).unwrap_or(node);
-                    return Some(Output::ToPeer { from: shard.member()?, to, frame });
-                }
-                Destination::Storage(StorageRoute { caller: node, store, lane }) => {
-                    let packet = Packet::Storage { node, lane, frame };
-                    return Some(Output::Send(Place::Store(store.0.into()), packet));
-                }
-            }
+        let shard = &mut self.threads[index].shard;
+        if let Some(traffic) = shard.poll_traffic() {
+            return Some(match traffic {
+                Traffic::Command(node, command) => Output::Command(node, command),
+                Traffic::Event(node, event) => Output::Event(node, event),
+            });
         }
+        let Some((StorageRoute { caller: node, store, lane }, frame)) = shard.poll_storage_frame()
+        else {
+            return shard.poll_ready().map(Output::Ready);
+        };
+        Some(Output::Send(Place::Store(store.0.into()), Packet::Storage { node, lane, frame }))
     }
 
     fn poll_supervisor(&mut self) -> Option<Output> {
@@ -221,12 +225,13 @@ impl Program for FullNode {
     }
 
     fn wants_flush(&self) -> bool {
-        self.threads.iter().any(Thread::has_work)
+        self.threads.iter().any(Thread::has_work) || self.switch.wants_to_transmit()
     }
 
     fn poll_output(&mut self) -> Option<Output> {
         (self.outputs.pop_front())
             .or_else(|| (0..self.threads.len()).find_map(|index| self.poll_shard(index)))
+            .or_else(|| self.frames.pop_front())
             .or_else(|| self.poll_supervisor())
     }
 

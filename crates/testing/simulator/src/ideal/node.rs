@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidepool_base::control::{ControlCommand, ControlEvent};
 use tidepool_base::storage::StorageEvent;
 use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId, TreeId};
-use tidepool_node::{Config, LiveShard};
+use tidepool_node::{Config, Frame, LiveShard, Posted};
 use tidepool_txn::{EngineError, Pushdown, Reply, Request, SchemaVersion, TableLock};
 
 use super::{Answer, Renewal};
@@ -32,6 +32,7 @@ pub struct IdealNode {
     next_renewal: Moment,
     is_leaving: bool,
     outputs: VecDeque<Output>,
+    frames: VecDeque<Frame>,
 }
 
 impl IdealNode {
@@ -48,6 +49,7 @@ impl IdealNode {
             next_renewal: Moment::ZERO,
             is_leaving: false,
             outputs: VecDeque::new(),
+            frames: VecDeque::new(),
         }
     }
 
@@ -103,6 +105,7 @@ impl IdealNode {
 impl Program for IdealNode {
     fn handle(&mut self, now: Moment, input: Input) {
         let is_tick = matches!(input, Input::Tick);
+        let ends_round = is_tick || matches!(input, Input::Flush);
         self.is_leaving |= matches!(input, Input::Leave);
         match (input, &mut self.node) {
             (Input::Answer(to, answer), _) => self.handle_answer(now, to, answer),
@@ -112,9 +115,13 @@ impl Program for IdealNode {
             (Input::Packet(_, Packet::Peer { to, frame, .. }), Some(node))
                 if to == node.incarnation() =>
             {
-                node.handle_frames(now, std::iter::once(&frame[..]));
+                node.switch().receive(now, &frame, &mut Posted::default());
+                node.take_mail(now);
             }
             _ => {}
+        }
+        if let Some(node) = self.node.as_ref().filter(|_| ends_round) {
+            node.switch().transmit(now, |frame| self.frames.push_back(frame));
         }
         let wished = self.wishes.len();
         self.wishes.extend(std::iter::from_fn(|| self.node.as_mut()?.poll_control()));
@@ -124,7 +131,7 @@ impl Program for IdealNode {
     }
 
     fn wants_flush(&self) -> bool {
-        self.node.as_ref().is_some_and(LiveShard::wants_flush)
+        self.node.as_ref().is_some_and(|it| it.wants_flush() || it.switch().wants_to_transmit())
     }
 
     fn poll_output(&mut self) -> Option<Output> {
@@ -133,7 +140,8 @@ impl Program for IdealNode {
             let from = node.incarnation();
             (node.poll_storage().map(|command| Output::Command(from, command)))
                 .or_else(|| {
-                    node.poll_frame().map(|it| Output::ToPeer { from, to: it.to, frame: it.bytes })
+                    let Frame { from, to, bytes: frame, .. } = self.frames.pop_front()?;
+                    Some(Output::ToPeer { from, to, frame })
                 })
                 .or_else(|| node.poll_ready().map(Output::Ready))
         })
