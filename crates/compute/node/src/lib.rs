@@ -35,5 +35,6 @@ pub use crate::supervisor::{Identity, Notice, Probe, Report, Supervisor};
 pub use crate::transactions::table_locks::TableLockUse;
 pub use crate::transport::channel::{Frame, ends_of};
 pub use crate::transport::mailbox::Posted;
+pub use crate::transport::section::Kind;
 pub use crate::transport::switch::Switch;
 pub use crate::wal::{LoggedWrite, LoggedWrites};

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tidepool_base::{Moment, TransactionId};
 use tidepool_net::{Receiver, now};
-use tidepool_node::{Posted, Report, Shard, Switch};
+use tidepool_node::{Kind, Posted, Report, Shard, Switch};
 use tidepool_txn::{EngineError, Reply, Request};
 use tokio::sync::mpsc;
 
@@ -133,7 +133,7 @@ impl Hub {
         Hub { index, core: Mutex::new(core), shared, vitals: Vitals::new(now()) }
     }
 
-    fn bell(&self) -> &Bell {
+    pub fn bell(&self) -> &Bell {
         &self.shared.bells[self.index]
     }
 
@@ -248,10 +248,12 @@ impl Hub {
 
     /// Returns at most `room` shards that are worth borrowing, and wakes the others.
     fn wake_or_borrow(&self, mut posted: Posted, hubs: &[Arc<Hub>], mut room: usize) -> Posted {
-        posted.0.retain(|&mut (index, is_routine)| {
+        // Most answers are one step of a commit. But one that ends a request would wake its thread later.
+        let most = if self.vitals.write_interval().is_zero() || *super::pace::NO_BRIEF { Kind::Routine } else { Kind::Brief };
+        posted.0.retain(|&mut (index, kind)| {
             let hub = &hubs[index];
             let is_worth_it =
-                is_routine && room > 0 && !hub.bell().is_round_due() && !hub.vitals.is_awake();
+                kind <= most && room > 0 && !hub.bell().is_round_due() && !hub.vitals.is_awake();
             match is_worth_it {
                 true => room -= 1,
                 false => hub.bell().request_round(),
@@ -282,13 +284,13 @@ impl Hub {
         core.writes += core.outlets.take_unsent().map(|port| port.write()).sum::<u64>();
     }
 
-    /// What it leaves is written by a sibling, or by this thread before it sleeps (`pace.rs`).
+    /// What it leaves is written after a sibling's round, or else after a rest (`pace.rs`).
     fn write_if_due(&self) {
-        if let Some(due) = self.shared.outbox.due(self.vitals.write_interval()) {
+        let outbox = &self.shared.outbox;
+        if let Some(due) = outbox.due(self.vitals.write_interval()) {
             let now = now();
-            match due <= now || self.vitals.write_interval().is_zero() {
-                true => self.shared.outbox.write(now),
-                false => self.vitals.leave_output(now),
+            if due <= now || self.vitals.write_interval().is_zero() {
+                outbox.write(now);
             }
         }
     }

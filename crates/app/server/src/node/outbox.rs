@@ -23,6 +23,8 @@ pub(super) struct Outbox {
     /// Held while frames are sorted, which keeps them in order, but not while they are written.
     state: Mutex<State>,
     last_write_nanos: AtomicU64,
+    /// Held by a thread that rests until the next write is due, so that the others may sleep.
+    pub timekeeper: Mutex<()>,
     writes: AtomicU64,
     reaches_few_nodes: AtomicBool,
 }
@@ -57,6 +59,7 @@ impl Outbox {
             switch,
             state: Mutex::new(state),
             last_write_nanos: AtomicU64::new(0),
+            timekeeper: Mutex::new(()),
             writes: AtomicU64::new(0),
             reaches_few_nodes: AtomicBool::new(true),
         }
@@ -107,7 +110,7 @@ impl Outbox {
         })
     }
 
-    pub fn last_write(&self) -> Moment {
+    fn last_write(&self) -> Moment {
         Moment::from_nanos(self.last_write_nanos.load(Relaxed))
     }
 

@@ -15,12 +15,11 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidepool_net::now;
-
 use super::hub::Hub;
 use super::vitals::Load;
 use crate::Relaying;
 
+pub static NO_BRIEF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| knob("TP_BRIEF", 1.0) == 0.0);
 fn knob(name: &str, default: f64) -> f64 {
     std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(default)
 }
@@ -51,6 +50,8 @@ pub(super) struct Pace {
     hubs: Vec<Arc<Hub>>,
     /// A crowd matters only on a machine that the nodes share.
     shares_machine: bool,
+    /// Of the node, and of this thread, which is zero if it has little to gather.
+    node_round: Duration,
     round: Duration,
     round_began: Instant,
 }
@@ -70,6 +71,7 @@ impl Pace {
             last_review: (now, Usage::default()),
             hubs,
             shares_machine: relaying != Relaying::Never,
+            node_round: Duration::ZERO,
             round: Duration::ZERO,
             round_began: now,
         }
@@ -82,19 +84,19 @@ impl Pace {
         if now - self.last_review.0 >= REVIEW_INTERVAL {
             self.review(now, hub);
         }
-        let end = self.round_began + self.round;
-        if end > now && !hub.core.lock().shard.is_hurried() {
-            hub.vitals.note_turn();
-            std::thread::sleep(end - now);
-        }
-        Pace::write_what_is_left(hub);
-    }
-
-    /// No sibling is sure to write what this thread has left.
-    fn write_what_is_left(hub: &Hub) {
         let outbox = &hub.shared.outbox;
-        if hub.vitals.left_output_at() >= outbox.last_write() {
-            outbox.write(now());
+        let rest = (self.round_began + self.round).saturating_duration_since(now);
+        let rest = Some(rest).filter(|it| !it.is_zero() && !hub.core.lock().shard.is_hurried());
+        // Some thread must make a round when the output that has gathered is due.
+        let keeper = outbox.due(hub.vitals.write_interval()).and_then(|due| {
+            Some((outbox.timekeeper.try_lock()?, due - tidepool_net::now()))
+        });
+        if let Some(rest) = rest.max(keeper.as_ref().map(|(_, wait)| *wait)) {
+            hub.vitals.note_turn();
+            std::thread::sleep(rest);
+        }
+        if keeper.map(drop).is_some() && outbox.due(Duration::ZERO).is_some() {
+            hub.bell().request_round();
         }
     }
 
@@ -126,18 +128,14 @@ impl Pace {
             self.shares_machine && load.clients / threads > clients && load.ran > least_share;
         let is_short = is_crowded || load.ran > BUSY && load.waited > load.ran * SHORTAGE;
         let longest = if is_crowded { LONGEST_CROWDED_ROUND } else { LONGEST_ROUND };
-        self.round = match is_short {
-            true => (self.round + LENGTHEN).min(longest),
-            false => self.round.saturating_sub(SHORTEN),
+        let round = match is_short {
+            true => (self.node_round + LENGTHEN).min(longest),
+            false => self.node_round.saturating_sub(SHORTEN),
         };
-        self.round = self
-            .round
-            .min(ROUND_PER_REQUEST.mul_f64(knob("TP_REQ", 1.0) * load.requests / threads));
+        self.node_round = round.min(ROUND_PER_REQUEST.mul_f64(knob("TP_REQ", 1.0) * load.requests / threads));
         let has_siblings = self.hubs.len() > 1;
-        hub.vitals.set_pace(
-            is_crowded,
-            if has_siblings { self.round.mul_f64(knob("TP_GATHER", 0.5)) } else { Duration::ZERO },
-        );
+        self.round = if !has_siblings || own.ran > knob("TP_BUSY", BUSY) { self.node_round } else { Duration::ZERO };
+        hub.vitals.set_pace(is_crowded, if has_siblings { self.node_round.mul_f64(knob("TP_GATHER", 1.0)) } else { Duration::ZERO });
         if hub.index == 0 {
             hub.shared.outbox.choose_relay(Some(is_crowded));
         }

@@ -27,8 +27,6 @@ pub(super) struct Vitals {
     pub load: Mutex<Load>,
     is_crowded: AtomicBool,
     write_interval_nanos: AtomicU64,
-    /// When it last left output for a later write, or 0.
-    left_output_nanos: AtomicU64,
 }
 
 #[derive(Clone)]
@@ -121,14 +119,6 @@ impl Vitals {
     /// How soon after its node's last write the thread makes another.
     pub fn write_interval(&self) -> Duration {
         Duration::from_nanos(self.write_interval_nanos.load(Relaxed))
-    }
-
-    pub fn leave_output(&self, now: Moment) {
-        self.left_output_nanos.store(now.as_nanos(), Relaxed);
-    }
-
-    pub fn left_output_at(&self) -> Moment {
-        Moment::from_nanos(self.left_output_nanos.load(Relaxed))
     }
 
     pub fn set_pace(&self, is_crowded: bool, write_interval: Duration) {

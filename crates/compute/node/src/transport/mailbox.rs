@@ -13,22 +13,22 @@ use crate::transport::message::Message;
 use crate::transport::section::{Kind, Section, decode, encode};
 
 /// More mail than this takes more than a moment.
-const MAX_ROUTINE_LETTERS: usize = 32;
-const MAX_ROUTINE_BYTES: usize = 1024;
+const MAX_BRIEF_LETTERS: usize = 64;
+const MAX_BRIEF_BYTES: usize = 2048;
 const KEPT_LETTERS: usize = 1024;
 const KEPT_BYTES: usize = 1 << 20;
 
-/// The shards that have been given mail and are yet to be told, by index. Each comes with whether all
-/// its mail is routine: it takes only a moment, and wakes none of that shard's clients.
+/// The shards that have been given mail and are yet to be told, by index. Each comes with what all
+/// its mail asks of it.
 #[must_use]
 #[derive(Default)]
-pub struct Posted(pub SmallVec<[(usize, bool); 8]>);
+pub struct Posted(pub SmallVec<[(usize, Kind); 8]>);
 
 impl Posted {
-    fn note(&mut self, index: usize, is_routine: bool) {
+    pub fn note(&mut self, index: usize, kind: Kind) {
         match self.0.iter_mut().find(|(known, _)| *known == index) {
-            Some((_, was_routine)) => *was_routine &= is_routine,
-            None => self.0.push((index, is_routine)),
+            Some((_, known)) => *known = kind.max(*known),
+            None => self.0.push((index, kind)),
         }
     }
 }
@@ -98,10 +98,9 @@ impl Mail {
         self.kind = Kind::Quiet;
     }
 
-    fn is_routine(&self) -> bool {
-        self.kind <= Kind::Routine
-            && self.letters.len() <= MAX_ROUTINE_LETTERS
-            && self.bytes.len() <= MAX_ROUTINE_BYTES
+    fn kind(&self) -> Kind {
+        let is_brief = self.letters.len() <= MAX_BRIEF_LETTERS && self.bytes.len() <= MAX_BRIEF_BYTES;
+        if is_brief { self.kind } else { Kind::Demanding }
     }
 }
 
@@ -185,7 +184,7 @@ impl Mailbox {
             self.has_mail.store(true, SeqCst);
         }
         if kind > Kind::Quiet {
-            posted.note(self.index, contents.mail.is_routine());
+            posted.note(self.index, contents.mail.kind());
         }
     }
 

@@ -124,6 +124,18 @@ impl Message {
         }
     }
 
+    /// Whether it takes only a moment, though it may end a request of the receiver's clients.
+    pub fn is_brief(&self) -> bool {
+        matches!(
+            self,
+            Message::Cache(
+                CacheMessage::Answer(_) | CacheMessage::Probe(_) | CacheMessage::Verdict(_)
+            ) | Message::Stamps { .. }
+                | Message::Dispensed { .. }
+                | Message::Logged { .. }
+        )
+    }
+
     /// Encoding a page leaves out what only its last holder may use, so even a sibling gets it encoded.
     pub fn has_page(&self) -> bool {
         matches!(

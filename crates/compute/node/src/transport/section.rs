@@ -24,10 +24,12 @@ pub enum Kind {
     /// They can wait for its next round.
     #[default]
     Quiet,
-    /// They are all [routine](Message::is_routine).
+    /// They take only a moment, and end no request of its clients.
     Routine,
+    /// They take only a moment, but may end requests of its clients.
+    Brief,
     Demanding,
-    /// Only a [`Message::View`], which a shard needs once.
+    /// Only a view, which a shard needs once.
     View,
 }
 
@@ -37,6 +39,7 @@ impl Kind {
             Message::View(_) => Kind::View,
             _ if message.urgency() == Urgency::Whenever => Kind::Quiet,
             _ if message.is_routine() => Kind::Routine,
+            _ if message.is_brief() => Kind::Brief,
             _ => Kind::Demanding,
         }
     }
@@ -117,7 +120,7 @@ pub fn sections(mut bytes: &[u8]) -> impl Iterator<Item = Section<'_>> {
         let (mut header, rest) = bytes.split_at_checked(HEADER_BYTES)?;
         let (from, to) = (header.get_u16_le(), header.get_u16_le());
         let address = Address { from, to, epoch: Epoch(header.get_u32_le()) };
-        let kinds = [Kind::Quiet, Kind::Routine, Kind::Demanding, Kind::View];
+        let kinds = [Kind::Quiet, Kind::Routine, Kind::Brief, Kind::Demanding, Kind::View];
         let kind = *kinds.get(usize::from(header.get_u8()))?;
         let messages;
         (messages, bytes) = rest.split_at_checked(header.get_u32_le() as usize)?;
