@@ -47,6 +47,8 @@ pub enum Party {
     Store(StoreId),
     /// A tool, a node that has not joined yet, or whoever listens at an address.
     Anyone,
+    /// All the shards of this node. Each frame, either way, starts with the one that it concerns.
+    Shards(Incarnation),
 }
 
 /// Who calls whom, and why. It is for the callee to drop a link that is meant for another.

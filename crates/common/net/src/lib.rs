@@ -22,6 +22,6 @@ pub use clock::now;
 pub use connect::{Dialer, Listener, connect, room_for_strangers};
 pub use error::NetError;
 pub use handshake::{Greeting, Party, Service};
-pub use link::{Link, MAX_FRAME_BYTES, Receiver, Sender};
+pub use link::{Link, MAX_FRAME_BYTES, Receiver, Sender, shard_of};
 pub use names::resolve;
 pub use secret::{Secret, SecretError};

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use socket2::SockRef;
+use tidepool_base::Incarnation;
 use tokio::io::Interest;
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
@@ -131,15 +132,26 @@ impl Sender {
         self.0.queue_with(&mut self.0.output.lock(), encode);
     }
 
-    /// Queues the frames and flushes, but drops them all if `limit_bytes` are still unsent.
-    pub fn send_all_within(&self, limit_bytes: usize, frames: impl Iterator<Item: AsRef<[u8]>>) {
+    /// Queues a frame for one of the shards that share the link ([`Party::Shards`](crate::Party)), or
+    /// without one a plain frame.
+    pub fn queue_for(&self, shard: Option<Incarnation>, frame: &[u8]) {
+        self.queue_with(|buffer| put_frame(shard, frame, buffer));
+    }
+
+    /// Queues the frames as [`Sender::queue_for`] does, and flushes. It drops those that come when
+    /// `limit_bytes` are unsent.
+    pub fn send_all_within(
+        &self,
+        limit_bytes: usize,
+        frames: impl Iterator<Item = (Option<Incarnation>, impl AsRef<[u8]>)>,
+    ) {
         let output = &mut *self.0.output.lock();
-        if output.unsent_bytes() < limit_bytes {
-            for frame in frames {
-                self.0.queue_with(output, |buffer| buffer.extend_from_slice(frame.as_ref()));
+        for (shard, frame) in frames {
+            if output.unsent_bytes() < limit_bytes {
+                self.0.queue_with(output, |buffer| put_frame(shard, frame.as_ref(), buffer));
             }
-            self.0.flush(output);
         }
+        self.0.flush(output);
     }
 
     /// Queues a message as one frame, in postcard's encoding.
@@ -245,6 +257,17 @@ impl Output {
         }
         Ok(self.backlog.is_empty())
     }
+}
+
+fn put_frame(shard: Option<Incarnation>, frame: &[u8], buffer: &mut Vec<u8>) {
+    buffer.extend(shard.iter().flat_map(|shard| shard.0.to_le_bytes()));
+    buffer.extend_from_slice(frame);
+}
+
+/// Splits a frame of a link that shards share.
+pub fn shard_of(frame: &[u8]) -> Option<(Incarnation, &[u8])> {
+    let (shard, rest) = frame.split_first_chunk()?;
+    Some((Incarnation(u32::from_le_bytes(*shard)), rest))
 }
 
 fn empty(buffer: &mut Vec<u8>) {

@@ -1,10 +1,16 @@
-//! How a shard's thread is told, from outside, that it has notices or mail.
+//! How a shard's thread is told, from outside, that it has news or mail.
 
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use parking_lot::Mutex;
-use tidepool_node::Notice;
+use tidepool_node::{Notice, StorageRoute};
 use tokio::sync::Notify;
+
+pub(super) enum News {
+    Notice(Notice),
+    /// A store's answer, which has come by the node's link for logs.
+    Reply(StorageRoute, Box<[u8]>),
+}
 
 /// On a cache line of its own, since every thread of the node writes to it.
 #[derive(Default)]
@@ -14,21 +20,21 @@ pub(super) struct Bell {
     /// its siblings make no system call to reach it.
     round_is_due: AtomicBool,
     rung: Notify,
-    has_notices: AtomicBool,
-    notices: Mutex<Vec<Notice>>,
+    has_news: AtomicBool,
+    news: Mutex<Vec<News>>,
 }
 
 impl Bell {
     /// The caller sees to it that a round follows.
-    pub fn post_notice(&self, notice: Notice) {
-        self.notices.lock().push(notice);
-        self.has_notices.store(true, SeqCst);
+    pub fn post(&self, news: News) {
+        self.news.lock().push(news);
+        self.has_news.store(true, SeqCst);
     }
 
     #[inline]
-    pub fn take_notices(&self) -> Vec<Notice> {
-        match self.has_notices.load(SeqCst) && self.has_notices.swap(false, SeqCst) {
-            true => std::mem::take(&mut self.notices.lock()),
+    pub fn take_news(&self) -> Vec<News> {
+        match self.has_news.load(SeqCst) && self.has_news.swap(false, SeqCst) {
+            true => std::mem::take(&mut self.news.lock()),
             false => Vec::new(),
         }
     }

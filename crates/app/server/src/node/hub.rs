@@ -9,13 +9,14 @@ use std::task::Waker;
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use tidepool_base::{Moment, TransactionId};
-use tidepool_net::{Receiver, now};
-use tidepool_node::{Kind, Posted, Report, Shard, Switch};
+use tidepool_base::{Incarnation, Moment, TransactionId};
+use tidepool_net::{Receiver, now, shard_of};
+use tidepool_node::{Kind, Posted, Report, Shard, StorageRoute, Switch};
+use tidepool_store_client::Lane;
 use tidepool_txn::{EngineError, Reply, Request};
 use tokio::sync::mpsc;
 
-use super::bell::Bell;
+use super::bell::{Bell, News};
 use super::outbox::Outbox;
 use super::ports::{Outlets, Route};
 use super::tally::{Cause, Tally};
@@ -49,7 +50,7 @@ pub(super) struct Hub {
 
 pub(super) struct Core {
     pub shard: Shard,
-    /// To the stores.
+    /// For its pages.
     pub outlets: Outlets,
     pub tally: Tally,
     pub writes: u64,
@@ -152,8 +153,11 @@ impl Hub {
         input: impl FnOnce(&mut Core, Moment) -> T,
     ) -> T {
         let now = now();
-        for notice in self.bell().take_notices() {
-            core.shard.handle_notice(now, notice);
+        for news in self.bell().take_news() {
+            match news {
+                News::Notice(notice) => core.shard.handle_notice(now, notice),
+                News::Reply(route, frame) => core.shard.handle_storage_frame(now, route, &frame),
+            }
         }
         let result = input(&mut core, now);
         let wakers = core.take_wakers();
@@ -249,7 +253,11 @@ impl Hub {
     /// Returns at most `room` shards that are worth borrowing, and wakes the others.
     fn wake_or_borrow(&self, mut posted: Posted, hubs: &[Arc<Hub>], mut room: usize) -> Posted {
         // Most answers are one step of a commit. But one that ends a request would wake its thread later.
-        let most = if self.vitals.write_interval().is_zero() || *super::pace::NO_BRIEF { Kind::Routine } else { Kind::Brief };
+        let most = if self.vitals.write_interval().is_zero() || *super::pace::NO_BRIEF {
+            Kind::Routine
+        } else {
+            Kind::Brief
+        };
         posted.0.retain(|&mut (index, kind)| {
             let hub = &hubs[index];
             let is_worth_it =
@@ -278,8 +286,18 @@ impl Hub {
         while let Some(report) = core.shard.poll_report() {
             self.shared.reports.send((self.index, report)).ok();
         }
+        let mut for_logs = SmallVec::<[_; 3]>::new();
         while let Some((route, frame)) = core.shard.poll_storage_frame() {
-            core.outlets.hold(Route::Storage(route), frame);
+            match route.lane {
+                Lane::Log => {
+                    let local = Incarnation(route.caller.0 - self.index as u32);
+                    for_logs.push((Route::Logs { local, store: route.store }, route.caller, frame));
+                }
+                Lane::Page => core.outlets.hold(Route::Pages(route), (None, frame)),
+            }
+        }
+        if !for_logs.is_empty() {
+            self.shared.outbox.hold_for_logs(for_logs, core.shard.is_hurried());
         }
         core.writes += core.outlets.take_unsent().map(|port| port.write()).sum::<u64>();
     }
@@ -295,7 +313,7 @@ impl Hub {
         }
     }
 
-    /// Passes on the frames that a link has after `read`. Those of other nodes need no shard's lock.
+    /// Passes on the frames that a link has after `read`. Only those for pages need the shard's lock.
     pub fn take_in(
         &self,
         route: Route,
@@ -310,7 +328,21 @@ impl Hub {
                 let now = now();
                 receiver.frames().for_each(|it| self.shared.switch.receive(now, it, &mut posted));
             }
-            Route::Storage(route) => self.input(|core, now| {
+            Route::Logs { local, store } => {
+                let mut receiver = receiver.lock();
+                read(&mut receiver);
+                for (caller, frame) in receiver.frames().filter_map(shard_of) {
+                    let index = caller.0.wrapping_sub(local.0) as usize;
+                    let Some(bell) = self.shared.bells.get(index) else { continue };
+                    let route = StorageRoute { caller, store, lane: Lane::Log };
+                    bell.post(News::Reply(route, frame.into()));
+                    // The reader's own shard gets it with its next input, which needs no round.
+                    if index != self.index {
+                        posted.note(index, Kind::Routine);
+                    }
+                }
+            }
+            Route::Pages(route) => self.input(|core, now| {
                 let mut receiver = receiver.lock();
                 read(&mut receiver);
                 receiver.frames().for_each(|it| core.shard.handle_storage_frame(now, route, it));

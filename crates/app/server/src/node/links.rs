@@ -1,5 +1,5 @@
-//! A thread's duties besides SQL: its shard's clock, its links to the stores, and its share of the
-//! node's links to other nodes.
+//! A thread's duties besides SQL: its shard's clock, its links for pages, and its share of the
+//! node's links to other nodes and for logs.
 //!
 //! Of two nodes, the younger makes their link. A link names the incarnations that it is for, and
 //! ends with either.
@@ -51,7 +51,7 @@ impl Drop for HangUp {
 #[derive(Default)]
 struct Dialing {
     /// What `tasks` was last brought in line with.
-    membership: Option<([Option<Incarnation>; 2], Epoch)>,
+    membership: Option<([Option<Incarnation>; 3], Epoch)>,
     tasks: BTreeMap<Route, JoinHandle<()>>,
 }
 
@@ -81,12 +81,13 @@ impl Links {
         let (me, view) = (core.shard.member(), core.shard.view());
         let mut dialing = self.dialing.lock();
         let storage_caller = core.shard.storage_caller();
-        let membership = ([me, storage_caller], view.epoch);
+        let membership =
+            ([me, storage_caller, self.hub.shared.switch.latest_incarnation()], view.epoch);
         if dialing.membership.replace(membership) == Some(membership) {
             return;
         }
         core.outlets
-            .retain(|it| matches!(it, Route::Storage(it) if Some(it.caller) == storage_caller));
+            .retain(|it| matches!(it, Route::Pages(it) if Some(it.caller) == storage_caller));
         self.hub.shared.outbox.follow_membership();
         let mut calls = self.calls(&core.shard);
         for (_, task) in dialing.tasks.extract_if(.., |route, _| calls.remove(route).is_none()) {
@@ -104,15 +105,26 @@ impl Links {
         let (secret, options) = (&self.process.secret, &self.process.options);
         let cluster = self.process.supervisor.lock().cluster().cluster;
         let dialer = |address: &str, service, caller, callee| {
-            let greeting = Greeting { service, caller: Party::Node(caller), callee, cluster };
+            let greeting = Greeting { service, caller, callee, cluster };
             Dialer::new(address, secret.clone(), greeting)
         };
         let mut calls = BTreeMap::new();
-        let Some(caller) = shard.storage_caller() else { return calls };
+        let threads = self.process.hubs.len();
         for (store, address) in (0..).map(StoreId).zip(&options.cluster.stores) {
-            for (lane, service) in [(Lane::Log, Service::Log), (Lane::Page, Service::Page)] {
-                let route = Route::Storage(StorageRoute { caller, store, lane });
-                calls.insert(route, dialer(address, service, caller, Party::Store(store)));
+            let to_store = |service, caller| dialer(address, service, caller, Party::Store(store));
+            if let Some(caller) = shard.storage_caller() {
+                let route = Route::Pages(StorageRoute { caller, store, lane: Lane::Page });
+                calls.insert(route, to_store(Service::Page, Party::Node(caller)));
+            }
+            // It outlasts its incarnation, since any shard may then be looking for the stores. A
+            // quorum's links have different readers, so one that is held up delays no commit.
+            if let Some(local) = self.hub.shared.switch.latest_incarnation()
+                && usize::from(store.0) % threads == self.hub.index
+            {
+                calls.insert(
+                    Route::Logs { local, store },
+                    to_store(Service::Log, Party::Shards(local)),
+                );
             }
         }
 
@@ -121,10 +133,11 @@ impl Links {
             relay::route(local, shard.view()).filter(|_| options.relaying() != Relaying::Never);
         for Member { incarnation: remote, peer_address, .. } in &shard.view().members {
             let remote = *remote;
-            if reader_of(remote, self.process.hubs.len()) != self.hub.index {
+            if reader_of(remote, threads) != self.hub.index {
                 continue;
             }
-            let to_node = |service| dialer(peer_address, service, local, Party::Node(remote));
+            let to_node =
+                |service| dialer(peer_address, service, Party::Node(local), Party::Node(remote));
             if remote < local {
                 calls.insert(Route::Peer { local, remote }, to_node(Service::Peer));
             }
@@ -156,14 +169,14 @@ impl Links {
         });
     }
 
-    /// Makes the link the thread's, without its help. One to a store waits for the shard, which may be in a long step.
+    /// Makes the link the thread's, without its help. One for pages waits for the shard, which may be in a long step.
     fn adopt(self: Arc<Self>, route: Route, link: Link) -> Option<Sender> {
         let _on_own_loop = self.own_loop.enter();
         let link = link.move_here().ok()?;
         let (sender, receiver) = (link.sender, Arc::new(Mutex::new(link.receiver)));
         self.hub.vitals.share(route, sender.clone(), &receiver);
         match route {
-            Route::Storage(_) => self.hub.core.lock().outlets.port(route).attach(sender.clone()),
+            Route::Pages(_) => self.hub.core.lock().outlets.port(route).attach(sender.clone()),
             _ => self.hub.shared.outbox.port(route).attach(sender.clone()),
         }
         tokio::spawn(self.clone().carry(route, receiver));
@@ -176,7 +189,11 @@ impl Links {
             if let Err(error) = receiving.await {
                 break error;
             }
-            self.hub.deliver(self.hub.take_in(route, &receiver, |_| {}), &self.process.hubs);
+            let posted = self.hub.take_in(route, &receiver, |_| {});
+            if matches!(route, Route::Logs { .. }) {
+                self.hub.input(|_, _| ());
+            }
+            self.hub.deliver(posted, &self.process.hubs);
         };
         tracing::debug!(?route, %error, "a link ended");
     }

@@ -1,12 +1,13 @@
-//! A node's frames for other nodes, sorted by link so that each link gets one write.
+//! A node's frames for other nodes and for its logs, sorted by link so that each link gets one write.
 //!
 //! A write costs several times what a message does. So while cores are short, the threads of a node
 //! *gather*: one that ends a round soon after the last write leaves its messages for the next.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -22,6 +23,9 @@ pub(super) struct Outbox {
     switch: Arc<Switch>,
     /// Held while frames are sorted, which keeps them in order, but not while they are written.
     state: Mutex<State>,
+    has_log_frames: AtomicBool,
+    /// Whether a queue for a hot row waits for one of those.
+    is_log_hurried: AtomicBool,
     last_write_nanos: AtomicU64,
     /// Held by a thread that rests until the next write is due, so that the others may sleep.
     pub timekeeper: Mutex<()>,
@@ -58,6 +62,8 @@ impl Outbox {
         Outbox {
             switch,
             state: Mutex::new(state),
+            has_log_frames: AtomicBool::new(false),
+            is_log_hurried: AtomicBool::new(false),
             last_write_nanos: AtomicU64::new(0),
             timekeeper: Mutex::new(()),
             writes: AtomicU64::new(0),
@@ -80,8 +86,10 @@ impl Outbox {
         let (me, view) = self.switch.membership().unzip();
         let view: Arc<View> = view.unwrap_or_default();
         let to_relay = me.and_then(|me| relay::route(me, &view));
+        let latest = self.switch.latest_incarnation();
         outlets.retain(|route| match route {
             Route::Peer { local, remote } => Some(local) == me && !view.has_lost(remote),
+            Route::Logs { local, .. } => Some(local) == latest,
             _ => Some(route) == to_relay,
         });
         relay.take_if(|route| Some(*route) != to_relay);
@@ -102,11 +110,31 @@ impl Outbox {
         self.reaches_few_nodes.load(Relaxed)
     }
 
+    /// Keeps a shard's frames, so that they share a write, and a sync, with its siblings'.
+    pub fn hold_for_logs(
+        &self,
+        frames: impl IntoIterator<Item = (Route, Incarnation, Bytes)>,
+        is_hurried: bool,
+    ) {
+        let outlets = &mut self.state.lock().outlets;
+        frames
+            .into_iter()
+            .for_each(|(route, shard, frame)| outlets.hold(route, (Some(shard), frame)));
+        self.has_log_frames.store(true, SeqCst);
+        self.is_log_hurried.fetch_or(is_hurried, SeqCst);
+    }
+
+    fn has_output(&self) -> bool {
+        self.has_log_frames.load(SeqCst) || self.switch.wants_to_transmit()
+    }
+
     /// When what is waiting must be written, if writes are to be `interval` apart.
     pub fn due(&self, interval: Duration) -> Option<Moment> {
-        self.switch.wants_to_transmit().then(|| match self.switch.is_hurried() {
-            true => Moment::ZERO,
-            false => self.last_write() + interval,
+        self.has_output().then(|| {
+            match self.switch.is_hurried() || self.is_log_hurried.load(SeqCst) {
+                true => Moment::ZERO,
+                false => self.last_write() + interval,
+            }
         })
     }
 
@@ -116,7 +144,7 @@ impl Outbox {
 
     /// Sends all that the shards have handed over.
     pub fn write(&self, now: Moment) {
-        if !self.switch.wants_to_transmit() {
+        if !self.has_output() {
             return;
         }
         self.last_write_nanos.store(now.as_nanos(), Relaxed);
@@ -126,6 +154,8 @@ impl Outbox {
 
     fn sort(&self, now: Moment) -> SmallVec<[Arc<Port>; 32]> {
         let State { outlets, choice, relay, counters } = &mut *self.state.lock();
+        self.has_log_frames.store(false, SeqCst);
+        self.is_log_hurried.store(false, SeqCst);
         let (mut addressees, mut last) = (0, None);
         self.switch.transmit(now, |frame| {
             // The frames for one node come together.
@@ -136,7 +166,7 @@ impl Outbox {
             counters.peer_bytes += bytes.len() as u64;
             counters.peer_frames += 1;
             counters.relayed_frames += u64::from(relay.is_some());
-            outlets.hold(relay.unwrap_or(Route::Peer { local, remote }), bytes);
+            outlets.hold(relay.unwrap_or(Route::Peer { local, remote }), (None, bytes));
         });
         choice.note_write(addressees);
         self.reaches_few_nodes.store(choice.reaches_few_nodes(), Relaxed);

@@ -19,7 +19,8 @@ use super::hub::Hub;
 use super::vitals::Load;
 use crate::Relaying;
 
-pub static NO_BRIEF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| knob("TP_BRIEF", 1.0) == 0.0);
+pub static NO_BRIEF: std::sync::LazyLock<bool> =
+    std::sync::LazyLock::new(|| knob("TP_BRIEF", 1.0) == 0.0);
 fn knob(name: &str, default: f64) -> f64 {
     std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(default)
 }
@@ -88,9 +89,9 @@ impl Pace {
         let rest = (self.round_began + self.round).saturating_duration_since(now);
         let rest = Some(rest).filter(|it| !it.is_zero() && !hub.core.lock().shard.is_hurried());
         // Some thread must make a round when the output that has gathered is due.
-        let keeper = outbox.due(hub.vitals.write_interval()).and_then(|due| {
-            Some((outbox.timekeeper.try_lock()?, due - tidepool_net::now()))
-        });
+        let keeper = outbox
+            .due(hub.vitals.write_interval())
+            .and_then(|due| Some((outbox.timekeeper.try_lock()?, due - tidepool_net::now())));
         if let Some(rest) = rest.max(keeper.as_ref().map(|(_, wait)| *wait)) {
             hub.vitals.note_turn();
             std::thread::sleep(rest);
@@ -132,10 +133,22 @@ impl Pace {
             true => (self.node_round + LENGTHEN).min(longest),
             false => self.node_round.saturating_sub(SHORTEN),
         };
-        self.node_round = round.min(ROUND_PER_REQUEST.mul_f64(knob("TP_REQ", 1.0) * load.requests / threads));
+        self.node_round =
+            round.min(ROUND_PER_REQUEST.mul_f64(knob("TP_REQ", 1.0) * load.requests / threads));
         let has_siblings = self.hubs.len() > 1;
-        self.round = if !has_siblings || own.ran > knob("TP_BUSY", BUSY) { self.node_round } else { Duration::ZERO };
-        hub.vitals.set_pace(is_crowded, if has_siblings { self.node_round.mul_f64(knob("TP_GATHER", 1.0)) } else { Duration::ZERO });
+        self.round = if !has_siblings || own.ran > knob("TP_BUSY", BUSY) {
+            self.node_round
+        } else {
+            Duration::ZERO
+        };
+        hub.vitals.set_pace(
+            is_crowded,
+            if has_siblings {
+                self.node_round.mul_f64(knob("TP_GATHER", 1.0))
+            } else {
+                Duration::ZERO
+            },
+        );
         if hub.index == 0 {
             hub.shared.outbox.choose_relay(Some(is_crowded));
         }

@@ -1,13 +1,14 @@
 //! Where frames go: each route has a port, which outlasts its links.
 //!
-//! Two nodes have one link, however many threads they have. Any thread writes to it, and one reads it.
+//! Two nodes have one link, however many threads they have, and so has a node for its logs on a store.
+//! Any thread writes to it, and one reads it.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
-use tidepool_base::Incarnation;
+use tidepool_base::{Incarnation, StoreId};
 use tidepool_net::Sender;
 use tidepool_node::StorageRoute;
 
@@ -33,7 +34,13 @@ pub(super) enum Route {
         local: Incarnation,
         via: Incarnation,
     },
-    Storage(StorageRoute),
+    /// For the logs of all this node's shards.
+    Logs {
+        local: Incarnation,
+        store: StoreId,
+    },
+    /// For one shard's pages.
+    Pages(StorageRoute),
 }
 
 /// The ports of a node, or of one of its shards.
@@ -44,6 +51,9 @@ pub(super) struct Outlets {
     unsent: Vec<Route>,
 }
 
+/// With its shard, on a route for logs.
+type Frame = (Option<Incarnation>, Bytes);
+
 /// Where a route's frames go: into its link, if it has one.
 #[derive(Default)]
 pub(super) struct Port(Mutex<PortState>);
@@ -53,9 +63,9 @@ struct PortState {
     /// The newest link, which may have closed since.
     sender: Option<Sender>,
     /// Frames that wait for the first link, or for the next write.
-    waiting: Vec<Bytes>,
+    waiting: Vec<Frame>,
     /// Kept for its memory.
-    written: Vec<Bytes>,
+    written: Vec<Frame>,
     held_bytes: usize,
     is_writing: bool,
 }
@@ -72,7 +82,7 @@ impl Outlets {
     }
 
     /// Keeps the frame for its port's next write.
-    pub fn hold(&mut self, route: Route, frame: Bytes) {
+    pub fn hold(&mut self, route: Route, frame: Frame) {
         let (port, is_unsent) = self.entry(route);
         port.hold(frame);
         if !std::mem::replace(is_unsent, true) {
@@ -97,8 +107,7 @@ impl Outlets {
 impl Port {
     pub fn attach(&self, sender: Sender) {
         let mut port = self.0.lock();
-        std::mem::take(&mut port.waiting).iter().for_each(|frame| sender.queue(frame));
-        sender.flush();
+        sender.send_all_within(MAX_UNSENT_BYTES, port.waiting.drain(..));
         if let Some(old) = port.sender.replace(sender) {
             old.close();
         }
@@ -108,10 +117,10 @@ impl Port {
         self.0.lock().sender.as_ref().is_some_and(|sender| !sender.is_closed())
     }
 
-    fn hold(&self, frame: Bytes) {
+    fn hold(&self, frame: Frame) {
         let mut port = self.0.lock();
         if port.sender.is_none() {
-            port.held_bytes += frame.len();
+            port.held_bytes += frame.1.len();
         }
         if port.sender.is_some() || port.held_bytes <= MAX_HELD_BYTES {
             port.waiting.push(frame);

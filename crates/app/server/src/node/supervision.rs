@@ -20,6 +20,7 @@ use tokio::task::spawn_local;
 use tokio::time::{MissedTickBehavior, sleep, timeout};
 
 use super::Process;
+use super::bell::News;
 use super::watchdog::outlast_a_long_step;
 use crate::StoreStatus;
 use crate::admin::{ForStore, ask_store};
@@ -100,7 +101,7 @@ impl Supervision {
         let mut supervisor = process.supervisor.lock();
         input(&mut supervisor, now());
         while let Some(notice) = supervisor.poll_notice() {
-            process.shared.bells.iter().for_each(|it| it.post_notice(notice.clone()));
+            process.shared.bells.iter().for_each(|it| it.post(News::Notice(notice.clone())));
             has_notices = true;
         }
         process.secret.require_format(supervisor.cluster().format());

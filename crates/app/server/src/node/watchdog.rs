@@ -101,7 +101,7 @@ fn tend_links(hub: &Hub, may_read: impl Fn(Route) -> bool) {
 /// For the supervisor's thread, which must never wait for a shard.
 pub(super) fn outlast_a_long_step(hub: &Hub, now: Moment) {
     if hub.vitals.since_tick(now) >= LONG_STEP {
-        tend_links(hub, |route| !matches!(route, Route::Storage(_)));
+        tend_links(hub, |route| !matches!(route, Route::Pages(_)));
         hub.shared.switch.keep_alive(now);
         hub.shared.outbox.write(now);
     }

@@ -99,7 +99,8 @@ impl Mail {
     }
 
     fn kind(&self) -> Kind {
-        let is_brief = self.letters.len() <= MAX_BRIEF_LETTERS && self.bytes.len() <= MAX_BRIEF_BYTES;
+        let is_brief =
+            self.letters.len() <= MAX_BRIEF_LETTERS && self.bytes.len() <= MAX_BRIEF_BYTES;
         if is_brief { self.kind } else { Kind::Demanding }
     }
 }

@@ -107,6 +107,11 @@ impl Switch {
         membership.is_member.then(|| (membership.node, membership.view.clone()))
     }
 
+    /// The node's present incarnation, or else its last.
+    pub fn latest_incarnation(&self) -> Option<Incarnation> {
+        Some(self.membership.read().node).filter(|&node| node > Incarnation::default())
+    }
+
     /// For a frame from another node by any way, or one of this node's that a relay has sent back.
     pub fn receive(&self, now: Moment, frame: &[u8], posted: &mut Posted) {
         let Some((from, to)) = ends_of(frame) else { return };

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use tidepool_base::{ClusterId, Moment, StoreId, TreeId};
-use tidepool_net::{Dialer, Greeting, Link, Receiver, Secret, Sender, Service};
+use tidepool_base::{ClusterId, Incarnation, Moment, StoreId, TreeId};
+use tidepool_net::{Dialer, Greeting, Link, Receiver, Secret, Sender, Service, shard_of};
 use tidepool_store_client::{Lane, Spread};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::task::{LocalSet, spawn_local, yield_now};
@@ -62,10 +62,16 @@ impl Published {
 
 type Enrolment = oneshot::Sender<Result<(), StoreError>>;
 
+struct Route {
+    sender: Sender,
+    /// If it shares the link with its siblings.
+    shard: Option<Incarnation>,
+}
+
 struct Shared {
     replica: RefCell<Replica>,
     /// To those whom we call, the link that we made. To others, the link that they made last.
-    routes: RefCell<BTreeMap<Party, Sender>>,
+    routes: RefCell<BTreeMap<Party, Route>>,
     called: RefCell<BTreeSet<StoreId>>,
     has_input: Notify,
     has_room: Notify,
@@ -229,13 +235,13 @@ impl Shared {
         Published { status, busy_since: self.writing_since.get().or(Some(Instant::now())) }
     }
 
-    /// One system call for each party, however many frames it gets.
+    /// One system call for each link, however many frames it gets.
     fn send(&self) {
         let (routes, mut replica) = (self.routes.borrow(), self.replica.borrow_mut());
         let mut used = Vec::new();
         while let Some((to, frame)) = replica.poll_frame() {
-            if let Some(sender) = routes.get(&to) {
-                sender.queue(&frame);
+            if let Some(Route { sender, shard }) = routes.get(&to) {
+                sender.queue_for(*shard, &frame);
                 used.push(sender);
             }
         }
@@ -248,40 +254,57 @@ impl Shared {
                 |is_refused| self.replica.borrow_mut().handle_call_outcome(peer, is_refused);
             let Link { sender, receiver, .. } = dialer.dial_noting_refusals(|| report(true)).await;
             report(false);
-            self.routes.borrow_mut().insert(Party::Store(peer), sender);
-            self.read(Party::Store(peer), receiver).await;
+            self.routes.borrow_mut().insert(Party::Store(peer), Route { sender, shard: None });
+            self.read(receiver, |frame| Some((Party::Store(peer), frame))).await;
         }
     }
 
     async fn serve_link(self: Rc<Self>, link: Link) {
         let Link { greeting, sender, receiver } = link;
-        let from = match greeting.caller {
-            tidepool_net::Party::Node(node) => Party::Node(node),
-            tidepool_net::Party::Store(peer) => Party::Store(peer),
+        let route = |from, shard| {
+            if !matches!(from, Party::Store(store) if self.called.borrow().contains(&store)) {
+                let route = Route { sender: sender.clone(), shard };
+                self.routes.borrow_mut().insert(from, route).inspect(|old| old.sender.close());
+            }
+        };
+        let (from, first_shard) = match greeting.caller {
+            tidepool_net::Party::Node(node) => (Party::Node(node), None),
+            tidepool_net::Party::Shards(node) => (Party::Node(node), Some(node)),
+            tidepool_net::Party::Store(peer) => (Party::Store(peer), None),
             tidepool_net::Party::Anyone => return,
         };
-        if !matches!(from, Party::Store(store) if self.called.borrow().contains(&store)) {
-            let replaced = self.routes.borrow_mut().insert(from, sender);
-            replaced.inspect(Sender::close);
-        }
-        self.read(from, receiver).await;
-        self.routes.borrow_mut().retain(|_, sender| !sender.is_closed());
+        route(from, first_shard);
+        let mut shards = BTreeSet::from_iter(first_shard);
+        self.read(receiver, |frame| {
+            if first_shard.is_none() {
+                return Some((from, frame));
+            }
+            // A link that has been replaced must not take a route back.
+            let (shard, frame) = shard_of(frame)?;
+            if shards.insert(shard) && !sender.is_closed() {
+                route(Party::Node(shard), Some(shard));
+            }
+            Some((Party::Node(shard), frame))
+        })
+        .await;
+        self.routes.borrow_mut().retain(|_, route| !route.sender.is_closed());
     }
 
-    async fn read(&self, from: Party, mut receiver: Receiver) {
+    /// `open` says whom a frame is from, and what it holds.
+    async fn read(
+        &self,
+        mut receiver: Receiver,
+        mut open: impl FnMut(&[u8]) -> Option<(Party, &[u8])>,
+    ) {
         while receiver.receive().await.is_ok() {
-            self.handle_frames(from, &mut receiver);
+            let now = self.now();
+            for (from, frame) in receiver.frames().filter_map(&mut open) {
+                self.replica.borrow_mut().handle_frame(now, from, frame);
+            }
+            self.has_input.notify_one();
             while self.replica.borrow().is_batch_full() {
                 let _ = timeout(TICK, self.has_room.notified()).await;
             }
         }
-    }
-
-    fn handle_frames(&self, from: Party, receiver: &mut Receiver) {
-        let (mut replica, now) = (self.replica.borrow_mut(), self.now());
-        while let Some(frame) = receiver.next_frame() {
-            replica.handle_frame(now, from, frame);
-        }
-        self.has_input.notify_one();
     }
 }
