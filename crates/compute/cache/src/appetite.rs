@@ -30,14 +30,15 @@ struct Appetite {
 }
 
 impl Appetites {
-    /// Notes a read of a calm page, and says whether its tree is worth copying.
-    pub fn note_read(&mut self, tree: TreeId, is_own: bool, node_count: usize) -> bool {
+    /// Notes a read of a calm page, and says whether its tree is worth copying. `own_share` is the
+    /// node's count of shards if the owner itself reads, and otherwise zero.
+    pub fn note_read(&mut self, tree: TreeId, own_share: u32, node_count: usize) -> bool {
         if self.0.len() > MAX_TREES {
             self.0.clear();
         }
         let appetite = self.0.entry(tree).or_default();
-        // Copies hide the other nodes' reads, so the owner's own must then stand for them all.
-        let earned = if appetite.is_copied { f32::from(is_own) } else { 1.0 / node_count as f32 };
+        // Copies hide the other shards' reads, so the owner's own must then stand for them all.
+        let earned = if appetite.is_copied { own_share as f32 } else { 1.0 / node_count as f32 };
         appetite.credit = MAX_CREDIT.min(appetite.credit + earned);
         appetite.is_copied |= appetite.credit >= CREDIT_TO_START;
         appetite.is_copied
@@ -63,7 +64,7 @@ mod tests {
             if number.is_multiple_of(reads_per_write) {
                 appetites.note_write(TreeId(1));
             }
-            appetites.note_read(TreeId(1), number.is_multiple_of(24), 24)
+            appetites.note_read(TreeId(1), number.is_multiple_of(24).into(), 24)
         };
         (0..100 * reads_per_write).filter(read).count() > 50 * reads_per_write
     }

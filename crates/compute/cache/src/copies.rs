@@ -12,11 +12,14 @@ impl Pool {
         let (page, is_oversized) = (self.id(index), self.is_oversized(site, index));
         let owned = &mut self.owned[index];
         let is_settled = owned.may_share();
-        // A sharer that asks again has evicted its copy, or has several reads in one batch.
-        let is_repeat = owned.sharers.latest() == Some(to) && owned.last_copied == site.now;
+        let siblings = site.homes.siblings(to);
+        // A node that asks again has evicted its copy, or has several reads in one batch.
+        let is_repeat = owned.sharers.latest().is_some_and(|it| siblings.contains(&it))
+            && owned.last_copied == site.now;
         if !is_settled || is_repeat || is_oversized || !site.homes.is_staying(site.me) {
             return;
         }
+        let to = if siblings.contains(&site.me) { site.me } else { to };
         owned.sharers.add(to);
         owned.last_copied = site.now;
         site.counters.copies_granted += 1;

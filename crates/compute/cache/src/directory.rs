@@ -3,6 +3,7 @@
 
 use std::cell::Cell;
 use std::hash::Hasher;
+use std::ops::Range;
 
 use rustc_hash::{FxHashMap, FxHasher};
 use tidepool_base::control::Member;
@@ -92,8 +93,22 @@ impl Homes {
         &self.everyone
     }
 
-    pub fn node_count(&self) -> usize {
+    pub fn shard_count(&self) -> usize {
         self.staying.len()
+    }
+
+    pub fn node_count(&self) -> usize {
+        self.nodes.len()
+    }
+
+    /// The shards of the same node, this one included, if it is staying.
+    pub fn siblings(&self, shard: Incarnation) -> Range<Incarnation> {
+        let after = self.nodes.partition_point(|node| node.first_shard <= shard);
+        let range = |node: &Node| {
+            node.first_shard..Incarnation(node.first_shard.0 + u32::from(node.shards))
+        };
+        let siblings = self.nodes[..after].last().map(range).filter(|it| it.contains(&shard));
+        siblings.unwrap_or(shard..Incarnation(shard.0 + 1))
     }
 }
 

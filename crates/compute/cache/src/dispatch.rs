@@ -153,13 +153,13 @@ impl PageCache {
             };
         }
         if operation.action.only_reads()
-            && let Some(copy) = self.pool.use_copy(id)
+            && let Some(copy) = self.pool.use_copy(id, operation.transaction.node == self.site.me)
         {
-            return match next_page(copy, &operation.action) {
+            return match next_page(&copy.page, &operation.action) {
                 None if self.programs.must_postpone(&operation.action) => {
                     self.programs.postpone(operation)
                 }
-                None => self.execute_on_copy(operation),
+                None => self.execute_on_copy(&copy.page, operation),
                 Some(next) => self.step(operation, next),
             };
         }

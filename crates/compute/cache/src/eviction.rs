@@ -40,8 +40,8 @@ impl Pool {
             self.hand = (self.hand + 1) % (self.owned.len() + self.copies.len());
             let index = self.hand;
             if let Some(index) = index.checked_sub(self.owned.len()) {
-                let (&id, copy) = self.copies.get_index_mut(index).expect("the hand is in range");
-                if !std::mem::take(&mut copy.is_referenced) {
+                let (&id, copy) = self.copies.get_index(index).expect("the hand is in range");
+                if !copy.take_use() {
                     self.remove_copy(id);
                 }
                 continue;

@@ -250,8 +250,7 @@ impl PageCache {
 
     /// No lock that writes has been granted on the page since the copy was made, or it would have
     /// been revoked. So the copy has every commit that any snapshot can see.
-    pub(crate) fn execute_on_copy(&mut self, operation: Operation) {
-        let page = self.pool.use_copy(operation.page).expect("it was just found");
+    pub(crate) fn execute_on_copy(&mut self, page: &Page, operation: Operation) {
         let outcome = read(page, &operation.action, &mut self.programs);
         self.site.outbox.answer(operation.caller(), outcome);
     }

@@ -48,6 +48,7 @@ mod routes;
 mod row_locks;
 mod runs;
 mod sample;
+mod shared_copies;
 mod sharers;
 mod shrink;
 mod site;
@@ -68,3 +69,4 @@ pub use crate::message::{
 pub use crate::outbox::{Event, Outbox};
 pub use crate::page_cache::PageCache;
 pub use crate::report::{Counters, HeldPage, HotPage, Obstacle, QueuedRow, Wait};
+pub use crate::shared_copies::SharedCopies;

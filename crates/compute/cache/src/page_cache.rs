@@ -2,6 +2,7 @@
 //!
 //! No part calls back up. One that lets operations go on returns them, and they are dispatched here.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidepool_base::storage::StorageEvent;
@@ -18,6 +19,7 @@ use crate::pool::{Pool, Writing};
 use crate::programs::Programs;
 use crate::report::{Counters, HeldPage, HotPage, QueuedRow};
 use crate::router::Router;
+use crate::shared_copies::SharedCopies;
 use crate::site::Site;
 use crate::split::{Finished, Splits};
 
@@ -41,12 +43,13 @@ impl PageCache {
     pub fn new(
         config: Config,
         me: Incarnation,
+        shared_copies: Option<Arc<SharedCopies>>,
         pushdown: Box<dyn Pushdown>,
         now: Moment,
     ) -> PageCache {
         PageCache {
             site: Site::new(config, me, now),
-            pool: Pool { last_report: now, ..Pool::default() },
+            pool: Pool { last_report: now, shared_copies, ..Pool::default() },
             intake: Intake::default(),
             router: Router::default(),
             loads: Loads::default(),

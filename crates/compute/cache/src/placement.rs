@@ -50,7 +50,6 @@ impl Moves {
         // Such copies are worth only memory that is spare. The others are likely as full as this node.
         let has_room = pool.bytes < site.config.cache_bytes / 2;
         let owned = &mut pool.owned[index];
-        let may_copy = has_room && !owned.sharers.may_have_copy(origin);
         owned.note_use();
         let usage = &mut owned.contents.usage;
         usage.roll(site.now);
@@ -65,9 +64,12 @@ impl Moves {
             }
         } else if was_calm && !usage.was_last_visited_by(operation.transaction) {
             usage.quiet_readers = usage.quiet_readers.saturating_add(1);
-            is_quiet = self.appetites.note_read(tree, origin == site.me, site.homes.node_count())
-                && may_copy
-                && usage.quiet_readers >= READERS_BEFORE_COPY;
+            let readers = site.homes.siblings(origin);
+            let own_share = if origin == site.me { readers.end.0 - readers.start.0 } else { 0 };
+            is_quiet = self.appetites.note_read(tree, own_share, site.homes.node_count())
+                && has_room
+                && usage.quiet_readers >= READERS_BEFORE_COPY
+                && !owned.sharers.may_have_copy(readers);
         }
         if writes || !usage.is_written_often() {
             usage.visit(operation.transaction, site.now);
@@ -84,7 +86,7 @@ impl Moves {
             {
                 return if is_remote { Advice::CopyTo(origin) } else { Advice::Stay };
             }
-            Placement::Adaptive => usage.main_user(site.homes.node_count()),
+            Placement::Adaptive => usage.main_user(site.homes.shard_count()),
         };
         if let Some(node) = main_user {
             usage.turnovers = 0;

@@ -1,8 +1,10 @@
 //! The pages in this shard's memory: the buffer pool.
 
+use std::sync::Arc;
+
 use indexmap::IndexMap;
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
-use tidepool_base::{Incarnation, Key, KeyRange, Moment, PageId, Timestamp};
+use tidepool_base::{Incarnation, Key, KeyRange, Moment, PageId, Timestamp, mark, planted};
 use tidepool_btree::Page;
 
 use crate::chores::Chores;
@@ -10,6 +12,7 @@ use crate::contents::Contents;
 use crate::hollow::{Hollow, Outlines};
 use crate::marks::Checkpoints;
 use crate::message::Operation;
+use crate::shared_copies::{Copy, SharedCopies};
 use crate::sharers::Sharers;
 
 /// So that a stream of pages that are used once has to go round several times to displace others.
@@ -83,15 +86,12 @@ impl Owned {
     }
 }
 
-pub struct Copy {
-    page: Page,
-    pub is_referenced: bool,
-}
-
 #[derive(Default)]
 pub struct Pool {
     pub owned: IndexMap<PageId, Box<Owned>, FxBuildHasher>,
-    pub copies: IndexMap<PageId, Box<Copy>, FxBuildHasher>,
+    pub copies: IndexMap<PageId, Arc<Copy>, FxBuildHasher>,
+    /// If the shard has siblings.
+    pub shared_copies: Option<Arc<SharedCopies>>,
     /// Pages that are this node's but not here yet: being read, or being made by a split.
     pub awaited: FxHashMap<PageId, Vec<Operation>>,
     pub outlines: Outlines,
@@ -165,21 +165,33 @@ impl Pool {
     pub fn insert_copy(&mut self, id: PageId, page: Page) {
         self.remove_copy(id);
         self.bytes += page.memory_bytes();
-        self.copies.insert(id, Box::new(Copy { page, is_referenced: true }));
+        let copy = Arc::new(Copy::new(page));
+        self.shared_copies.iter().for_each(|shared| shared.list(id, &copy));
+        self.copies.insert(id, copy);
     }
 
     pub fn remove_copy(&mut self, id: PageId) {
-        self.bytes -= self.copies.swap_remove(&id).map_or(0, |copy| copy.page.memory_bytes());
+        let Some(copy) = self.copies.swap_remove(&id) else { return };
+        self.bytes -= copy.page.memory_bytes();
+        if let Some(shared) = self.shared_copies.as_ref().filter(|_| !planted!(copy_stays_listed)) {
+            shared.unlist(id, &copy);
+        }
     }
 
     pub fn remove_copies(&mut self) {
-        self.bytes -=
-            self.copies.drain(..).map(|(_, copy)| copy.page.memory_bytes()).sum::<usize>();
+        while let Some((&id, _)) = self.copies.last() {
+            self.remove_copy(id);
+        }
     }
 
-    pub fn use_copy(&mut self, id: PageId) -> Option<&Page> {
-        let copy = self.copies.get_mut(&id)?;
-        copy.is_referenced = true;
-        Some(&copy.page)
+    /// Its own copy, or for its own transactions a sibling's.
+    #[inline]
+    pub fn use_copy(&self, id: PageId, is_own: bool) -> Option<Arc<Copy>> {
+        let of_sibling = || {
+            let copy = self.shared_copies.as_ref().filter(|_| is_own)?.get(id)?;
+            mark!(read_meets_copy_of_sibling);
+            Some(copy)
+        };
+        self.copies.get(&id).cloned().or_else(of_sibling).inspect(|copy| copy.note_use())
     }
 }

@@ -1,5 +1,7 @@
 //! Who may hold a read right on a page: a copy of it, or a vacancy in its range (`queue.rs`).
 
+use std::ops::Range;
+
 use tidepool_base::Incarnation;
 
 #[derive(Default)]
@@ -42,8 +44,8 @@ impl Sharers {
         !self.is_empty() && (revoked == Revoked::All || self.rights != Rights::OnlyVacancies)
     }
 
-    pub fn may_have_copy(&self, shard: Incarnation) -> bool {
-        self.hold(Revoked::Copies) && self.shards.contains(&shard)
+    pub fn may_have_copy(&self, node: Range<Incarnation>) -> bool {
+        self.hold(Revoked::Copies) && self.shards.iter().any(|shard| node.contains(shard))
     }
 
     pub fn latest(&self) -> Option<Incarnation> {

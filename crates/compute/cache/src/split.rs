@@ -245,7 +245,7 @@ impl Splits {
             Placement::Adaptive => {
                 ahead.is_some()
                     || pieces.len() >= BULK_PIECES
-                    || old.usage.main_user(site.homes.node_count()).is_none()
+                    || old.usage.main_user(site.homes.shard_count()).is_none()
             }
         };
         pool.note_change(site, index, None);

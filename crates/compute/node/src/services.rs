@@ -74,7 +74,13 @@ impl Services {
         now: Moment,
     ) -> Services {
         Services {
-            cache: PageCache::new(config.cache.clone(), me, pushdown, now),
+            cache: PageCache::new(
+                config.cache.clone(),
+                me,
+                messages.switch.shared_copies(),
+                pushdown,
+                now,
+            ),
             config,
             crowds: Crowds::default(),
             traffic: Traffic::default(),

@@ -13,7 +13,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use tidepool_base::control::View;
 use tidepool_base::{Epoch, Incarnation, Moment, planted};
-use tidepool_cache::Urgency;
+use tidepool_cache::{SharedCopies, Urgency};
 
 use crate::transport::channel::{Channel, Frame, ends_of};
 use crate::transport::mailbox::{Mailbox, Posted};
@@ -42,6 +42,8 @@ pub struct Switch {
 struct Membership {
     node: Incarnation,
     is_member: bool,
+    /// If it has several shards.
+    copies: Option<Arc<SharedCopies>>,
     /// The newest that any shard has entered.
     view: Arc<View>,
     /// Any node above this that sends a frame has joined in a view still to be learnt.
@@ -198,11 +200,16 @@ impl Switch {
         &self.mailboxes[index]
     }
 
+    pub(crate) fn shared_copies(&self) -> Option<Arc<SharedCopies>> {
+        self.membership.read().copies.clone()
+    }
+
     /// Each shard calls it before it sends anything, so one that joins late finds its mail.
     pub(crate) fn join(&self, node: Incarnation) {
         let mut membership = self.membership.write();
         if node > membership.node {
-            *membership = Membership { node, is_member: true, ..Membership::default() };
+            let copies = (self.shard_count() > 1).then(Arc::default);
+            *membership = Membership { node, is_member: true, copies, ..Membership::default() };
             self.mailboxes.iter().for_each(|mailbox| mailbox.reset(Some(node)));
         }
     }
