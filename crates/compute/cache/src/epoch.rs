@@ -1,5 +1,8 @@
 //! The cache's part in a change of members. Each epoch's directory is made anew from the caches.
 //!
+//! Within an era no message is lost and no page, so copies and their revocations go on as if nothing
+//! had happened, and so do the outlines of pages that keep their home.
+//!
 //! A node calls these in order: [`PageCache::enter`], then [`PageCache::holdings`] once every member has
 //! entered, so that no page is still on its way here, and [`PageCache::open`] once every member's
 //! holdings have come.
@@ -7,13 +10,14 @@
 use std::collections::BTreeMap;
 
 use tidepool_base::control::View;
-use tidepool_base::{Incarnation, PageId, planted};
+use tidepool_base::{Incarnation, PageId, mark, planted};
 
 use crate::departures::Custody;
 use crate::directory::Homes;
 use crate::floor::Floors;
 use crate::locks::LockTable;
 use crate::page_cache::PageCache;
+use crate::site::Site;
 
 impl PageCache {
     /// Stops running operations and moving pages. In a new era all locks and operations are dropped,
@@ -27,16 +31,25 @@ impl PageCache {
         self.loads.listed = false;
         self.loads.vanished.clear();
         self.intake.held.extend(self.site.directory.clear());
-        // No operation runs until every member has been through here, so no copy outlives this.
-        self.pool.remove_copies();
-        // A page's new home may load it and change it.
-        if !planted!(outline_outlives_epoch) {
-            self.pool.outlines = Default::default();
+        if is_new_era {
+            // No operation runs until every member has been through here, so no copy outlives this.
+            self.pool.remove_copies();
         }
+        // A page's new home may load it and change it. With every member leaving, it has none.
+        let Site { homes, me, .. } = &self.site;
+        let may_keep = !is_new_era && homes.is_staying(*me);
+        if !planted!(outline_outlives_epoch) {
+            self.pool.outlines.retain(|page| may_keep && homes.of(page) == *me);
+        }
+        mark!(copy_meets_epoch, !self.pool.copies.is_empty());
+        // An heir revokes the vacancies only of those that stay (`queue.rs`).
         self.router.vacancies = Default::default();
         for owned in self.pool.owned.values_mut() {
             self.moves.in_flight -= usize::from(owned.departing_to.take().is_some());
-            owned.sharers = Default::default();
+            match is_new_era || planted!(epoch_forgets_sharers) {
+                true => owned.sharers = Default::default(),
+                false => owned.sharers.forget_former_members(&self.site.homes),
+            }
             self.intake.held.extend(owned.deferred.drain(..));
         }
         if is_new_era {
@@ -68,9 +81,11 @@ impl PageCache {
         self.loads.listed = true;
         let mut by_home = BTreeMap::<_, Vec<_>>::new();
         for &page in self.pool.owned.keys().chain(self.pool.awaited.keys()) {
-            by_home.entry(self.site.homes.of(page)).or_default().push(page);
+            let home = self.site.homes.of(page);
+            if home != self.site.me {
+                by_home.entry(home).or_default().push(page);
+            }
         }
-        by_home.remove(&self.site.me);
         by_home
     }
 

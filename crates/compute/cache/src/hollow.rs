@@ -61,6 +61,14 @@ impl Outlines {
         self.take(id).is_some()
     }
 
+    pub fn retain(&mut self, is_kept: impl Fn(PageId) -> bool) {
+        self.by_page.retain(|&id, outline| {
+            let is_kept = is_kept(id);
+            self.bytes -= if is_kept { 0 } else { outline.memory_bytes() };
+            is_kept
+        });
+    }
+
     fn take(&mut self, id: PageId) -> Option<Outline> {
         self.by_page.swap_remove(&id).inspect(|outline| self.bytes -= outline.memory_bytes())
     }

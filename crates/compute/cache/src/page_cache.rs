@@ -115,7 +115,17 @@ impl PageCache {
             }
             Message::PageReceived { mark } => self.moves.handle_page_received(&mut self.pool, mark),
             Message::TreeDropped { tree } => self.pool.give_up_tree(&mut self.site, tree),
-            // The rest is about the directory and read rights, which each epoch makes anew.
+            Message::Copy { page, copy } => self.pool.insert_copy(page, *copy),
+            Message::Revoke { page, vacancies } => {
+                vacancies.into_iter().for_each(|it| self.router.vacancies.remove(page.tree, it));
+                self.pool.remove_copy(page);
+                self.site.outbox.send(from, Message::Revoked { page });
+            }
+            Message::Revoked { page } => {
+                let deferred = self.pool.handle_revoked(&self.site, from, page);
+                self.dispatch_all(deferred);
+            }
+            // The rest is about the directory and vacancies, which each epoch makes anew.
             _ if !is_current => {}
             Message::MayMove { page } => {
                 self.site.directory.start_move(page, from);
@@ -135,17 +145,7 @@ impl PageCache {
             Message::Registered { page } => {
                 self.splits.handle_registered(&mut self.site, &mut self.pool, page)
             }
-            Message::Copy { page, copy } => self.pool.insert_copy(page, *copy),
             Message::Vacancy { page, range } => self.router.vacancies.insert(page.tree, range),
-            Message::Revoke { page, vacancies } => {
-                vacancies.into_iter().for_each(|it| self.router.vacancies.remove(page.tree, it));
-                self.pool.remove_copy(page);
-                self.site.outbox.send(from, Message::Revoked { page });
-            }
-            Message::Revoked { page } => {
-                let deferred = self.pool.handle_revoked(&self.site, from, page);
-                self.dispatch_all(deferred);
-            }
         }
     }
 

@@ -4,6 +4,8 @@ use std::ops::Range;
 
 use tidepool_base::Incarnation;
 
+use crate::directory::Homes;
+
 #[derive(Default)]
 pub struct Sharers {
     /// During a revocation, those that have yet to answer.
@@ -70,6 +72,14 @@ impl Sharers {
         }
         self.rights = Rights::Revoking(revoked);
         &self.shards
+    }
+
+    /// A node that has left in good order reads no more, so it has as good as answered.
+    pub fn forget_former_members(&mut self, homes: &Homes) {
+        let has_left = |shard: &&Incarnation| homes.everyone().binary_search(shard).is_err();
+        while let Some(&shard) = self.shards.iter().find(has_left) {
+            self.note_revoked(shard, homes.staying());
+        }
     }
 
     /// Takes in one answer, and says whether it was the last.
