@@ -264,6 +264,15 @@ impl PageCache {
         self.pool.held_pages()
     }
 
+    pub fn is_open(&self) -> bool {
+        self.site.is_open
+    }
+
+    /// The copies that it can read while it is open, whichever shard of its node holds them.
+    pub fn listed_copies(&self) -> impl Iterator<Item = PageId> {
+        self.pool.shared_copies.iter().flat_map(|shared| shared.pages())
+    }
+
     /// The ranges that this shard's takers skip.
     pub fn vacancies(&self) -> impl Iterator<Item = (TreeId, KeyRange)> {
         self.router.vacancies.iter()

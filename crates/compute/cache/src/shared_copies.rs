@@ -16,7 +16,7 @@ use tidepool_base::PageId;
 use tidepool_btree::Page;
 
 /// Enough that two threads seldom want the same.
-const STRIPES: usize = 256;
+const STRIPES: usize = 64;
 
 pub struct Copy {
     pub page: Page,
@@ -71,6 +71,10 @@ impl SharedCopies {
         if stripe.get(&id).is_some_and(|listed| Arc::ptr_eq(listed, copy)) {
             stripe.remove(&id);
         }
+    }
+
+    pub(crate) fn pages(&self) -> impl Iterator<Item = PageId> {
+        self.0.iter().flat_map(|stripe| Vec::from_iter(stripe.0.read().keys().copied()))
     }
 
     #[inline]

@@ -76,12 +76,15 @@ fn a_reverse_scan_soon_notices_that_the_last_inner_page_has_become_a_hundred() {
 
 #[test]
 fn the_links_to_new_leaves_outlive_both_their_maker_and_their_parent() {
-    let mut cluster = Cluster::start(5, |config| config.cache.page_bytes = 128);
-    cluster.spreads_homes = true;
-    cluster.replace(&[], []);
-    cluster.commit(1, [put(0, 1)]);
-    let (maker, parent) = (cluster.owner_of_first_leaf(), cluster.owner_of(ROOT).unwrap());
-    assert_ne!(maker, parent);
+    let with_two_owners = |nodes| {
+        let mut cluster = Cluster::start(nodes, |config| config.cache.page_bytes = 128);
+        cluster.spreads_homes = true;
+        cluster.replace(&[], []);
+        cluster.commit(1, [put(0, 1)]);
+        let (maker, parent) = (cluster.owner_of_first_leaf(), cluster.owner_of(ROOT).unwrap());
+        (maker != parent).then_some((cluster, maker, parent, nodes + 1))
+    };
+    let (mut cluster, maker, parent, newcomer) = (5..30).find_map(with_two_owners).unwrap();
     cluster.commit(maker, (1..ROWS).map(|number| put(number, 1)));
     cluster.step_until(|cluster| cluster.count(|it| it.cache.splits) > 0);
     let leaves = cluster.count(|it| it.cache.owned_pages + it.cache.page_transfers);
@@ -89,8 +92,8 @@ fn the_links_to_new_leaves_outlive_both_their_maker_and_their_parent() {
     cluster.step();
 
     let start = cluster.steps;
-    cluster.replace(&[maker, parent], [6]);
-    assert_eq!(cluster.scan(6).len(), ROWS as usize);
+    cluster.replace(&[maker, parent], [newcomer]);
+    assert_eq!(cluster.scan(newcomer).len(), ROWS as usize);
     let hops = cluster.steps - start;
     assert!(hops < leaves / 3, "{hops} hops in a row for {leaves} pages");
 }

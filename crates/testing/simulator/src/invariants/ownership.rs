@@ -34,15 +34,19 @@ impl World {
                 held.page
             );
         }
-        for (node, held) in holdings().filter(|(_, held)| held.is_copy) {
-            let owner = owners.get(&held.page);
+        let copies =
+            holdings().filter(|(_, held)| held.is_copy).map(|(node, held)| (node, held.page));
+        let listed = members.iter().filter(|node| node.cache().is_open());
+        let listed = listed.flat_map(|node| node.cache().listed_copies().map(move |it| (node, it)));
+        for (node, page) in copies.chain(listed) {
+            let owner = owners.get(&page);
             require!(
                 owner.is_none_or(|&(_, has_writers)| !has_writers),
                 "ownership",
                 self.now(),
                 "{} has a copy of page {}, which {owner:?} has locked for writing",
                 node.incarnation(),
-                held.page
+                page
             );
         }
         for (tree, range) in members.iter().flat_map(|node| node.cache().vacancies()) {
