@@ -177,7 +177,7 @@ impl Hub {
 
     pub fn tick(&self) {
         if self.index == 0 {
-            self.shared.outbox.choose_relay(None);
+            self.shared.outbox.choose_relay();
         }
         self.end_round(|core, now| {
             self.vitals.note_tick(now);
@@ -252,12 +252,9 @@ impl Hub {
 
     /// Returns at most `room` shards that are worth borrowing, and wakes the others.
     fn wake_or_borrow(&self, mut posted: Posted, hubs: &[Arc<Hub>], mut room: usize) -> Posted {
-        // Most answers are one step of a commit. But one that ends a request would wake its thread later.
-        let most = if self.vitals.write_interval().is_zero() || *super::pace::NO_BRIEF {
-            Kind::Routine
-        } else {
-            Kind::Brief
-        };
+        // Most answers are only a step of a commit. One that ends a request then wakes its thread a
+        // little later, which is worth it only while cores are short.
+        let most = if self.vitals.write_interval().is_zero() { Kind::Routine } else { Kind::Brief };
         posted.0.retain(|&mut (index, kind)| {
             let hub = &hubs[index];
             let is_worth_it =

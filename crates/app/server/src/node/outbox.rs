@@ -96,10 +96,13 @@ impl Outbox {
         counters.sent_bytes.retain(|&node, _| view.member_with(node).is_some());
     }
 
+    pub fn note_crowd(&self, is_crowded: bool) {
+        self.state.lock().choice.note_crowd(is_crowded);
+    }
+
     /// Takes the relay if it is open and worth taking, and otherwise leaves it.
-    pub fn choose_relay(&self, is_crowded: Option<bool>) {
+    pub fn choose_relay(&self) {
         let State { outlets, relay, choice, .. } = &mut *self.state.lock();
-        is_crowded.inspect(|&is_crowded| choice.note_crowd(is_crowded));
         let membership = choice.is_relay().then(|| self.switch.membership()).flatten();
         let route = membership.and_then(|(me, view)| relay::route(me, &view));
         *relay = route.filter(|&route| outlets.port(route).is_open());

@@ -9,6 +9,8 @@
 //! A thread with a core of its own never waits for one, but on a shared machine its clients and the
 //! stores may. So it also rests, more briefly, while it is *crowded*: busy with so many clients that
 //! most of their time is spent in some queue, and not on their hops.
+//!
+//! Both are judged for the whole node, whose threads then also gather their output for a round (`outbox.rs`).
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -18,12 +20,6 @@ use std::time::{Duration, Instant};
 use super::hub::Hub;
 use super::vitals::Load;
 use crate::Relaying;
-
-pub static NO_BRIEF: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| knob("TP_BRIEF", 1.0) == 0.0);
-fn knob(name: &str, default: f64) -> f64 {
-    std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(default)
-}
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
 /// A commit takes about five rounds in a row.
@@ -39,6 +35,9 @@ const ROUND_PER_REQUEST: Duration = Duration::from_micros(15);
 const SHORTAGE: f64 = 0.25;
 /// A loop that runs for less than this share of the time has little to save.
 const BUSY: f64 = 0.2;
+/// A loop that runs for this share of the time has little to spare. It gathers even with a core of its own.
+const FULL: f64 = 0.7;
+const FULL_WRITE_INTERVAL: Duration = Duration::from_micros(200);
 /// How many active clients, and what share of its time, make a thread crowded and keep it so.
 const TO_BECOME_CROWDED: (f64, f64) = (15.0, 0.4);
 const TO_STAY_CROWDED: (f64, f64) = (13.0, 0.15);
@@ -87,11 +86,16 @@ impl Pace {
         }
         let outbox = &hub.shared.outbox;
         let rest = (self.round_began + self.round).saturating_duration_since(now);
-        let rest = Some(rest).filter(|it| !it.is_zero() && !hub.core.lock().shard.is_hurried());
+        let rest = Some(rest).filter(|it| !it.is_zero());
+        let due = outbox.due(hub.vitals.write_interval());
+        if rest.is_none() && due.is_none() {
+            return;
+        } else if hub.core.lock().shard.is_hurried() {
+            return outbox.write(tidepool_net::now());
+        }
         // Some thread must make a round when the output that has gathered is due.
-        let keeper = outbox
-            .due(hub.vitals.write_interval())
-            .and_then(|due| Some((outbox.timekeeper.try_lock()?, due - tidepool_net::now())));
+        let keeper =
+            due.and_then(|due| Some((outbox.timekeeper.try_lock()?, due - tidepool_net::now())));
         if let Some(rest) = rest.max(keeper.as_ref().map(|(_, wait)| *wait)) {
             hub.vitals.note_turn();
             std::thread::sleep(rest);
@@ -118,39 +122,32 @@ impl Pace {
         (own.ran, own.waited) = (share(usage.ran, before.ran), share(usage.waited, before.waited));
         *hub.vitals.load.lock() = own;
         let node = self.hubs.iter().fold(Load::default(), |sum, it| sum + *it.vitals.load.lock());
-        let load = if knob("TP_NODE", 1.0) > 0.0 { node } else { own };
 
         // Threads that are far from busy count as the fewer threads that could do their work.
-        let threads = (load.ran / knob("TP_FULL", 0.7)).clamp(1.0, self.hubs.len() as f64);
-        let threads = if knob("TP_NODE", 1.0) > 0.0 { threads } else { 1.0 };
+        let threads = (node.ran / FULL).clamp(1.0, self.hubs.len() as f64);
         let (clients, least_share) =
             if hub.vitals.is_crowded() { TO_STAY_CROWDED } else { TO_BECOME_CROWDED };
         let is_crowded =
-            self.shares_machine && load.clients / threads > clients && load.ran > least_share;
-        let is_short = is_crowded || load.ran > BUSY && load.waited > load.ran * SHORTAGE;
+            self.shares_machine && node.clients / threads > clients && node.ran > least_share;
+        let is_short = is_crowded || node.ran > BUSY && node.waited > node.ran * SHORTAGE;
         let longest = if is_crowded { LONGEST_CROWDED_ROUND } else { LONGEST_ROUND };
         let round = match is_short {
             true => (self.node_round + LENGTHEN).min(longest),
             false => self.node_round.saturating_sub(SHORTEN),
         };
-        self.node_round =
-            round.min(ROUND_PER_REQUEST.mul_f64(knob("TP_REQ", 1.0) * load.requests / threads));
-        let has_siblings = self.hubs.len() > 1;
-        self.round = if !has_siblings || own.ran > knob("TP_BUSY", BUSY) {
-            self.node_round
-        } else {
-            Duration::ZERO
+        let worthwhile = ROUND_PER_REQUEST.mul_f64(node.requests / threads);
+        self.node_round = round.min(worthwhile);
+
+        let is_alone = self.hubs.len() == 1;
+        self.round = if is_alone || own.ran > BUSY { self.node_round } else { Duration::ZERO };
+        let write_interval = match own.ran > FULL {
+            _ if is_alone => Duration::ZERO,
+            true => self.node_round.max(FULL_WRITE_INTERVAL.min(worthwhile)),
+            false => self.node_round,
         };
-        hub.vitals.set_pace(
-            is_crowded,
-            if has_siblings {
-                self.node_round.mul_f64(knob("TP_GATHER", 1.0))
-            } else {
-                Duration::ZERO
-            },
-        );
+        hub.vitals.set_pace(is_crowded, write_interval);
         if hub.index == 0 {
-            hub.shared.outbox.choose_relay(Some(is_crowded));
+            hub.shared.outbox.note_crowd(is_crowded);
         }
     }
 

@@ -24,12 +24,12 @@ use tokio::task::spawn_local;
 use super::ports::Route;
 use crate::Relaying;
 
-/// How many other nodes an average round must reach for a node to take the relay, and to keep it.
+/// How many other nodes an average write must reach for a node to take the relay, and to keep it.
 const NODES_TO_START: f64 = 3.0;
 const NODES_TO_GO_ON: f64 = 2.0;
 /// Below this, a second write in a round costs little.
 const FEW_NODES: f64 = 2.5;
-/// How much of the average each round makes up.
+/// How much of the average each write makes up.
 const WEIGHT: f64 = 1.0 / 256.0;
 /// Beyond this, frames for a node that has stopped reading are dropped.
 const MAX_UNSENT_BYTES: usize = 1 << 20;
@@ -40,14 +40,14 @@ pub(super) type Callers = mpsc::Sender<Link>;
 /// A node's choice between the relay and its direct links.
 pub(super) struct Choice {
     mode: Relaying,
-    nodes_per_round: f64,
+    nodes_per_write: f64,
     is_crowded: bool,
     pays: bool,
 }
 
 impl Choice {
     pub fn new(mode: Relaying) -> Choice {
-        Choice { mode, nodes_per_round: 0.0, is_crowded: false, pays: false }
+        Choice { mode, nodes_per_write: 0.0, is_crowded: false, pays: false }
     }
 
     pub fn note_crowd(&mut self, has_crowd: bool) {
@@ -56,14 +56,14 @@ impl Choice {
 
     pub fn note_write(&mut self, addressees: usize) {
         if addressees > 0 {
-            self.nodes_per_round += (addressees as f64 - self.nodes_per_round) * WEIGHT;
+            self.nodes_per_write += (addressees as f64 - self.nodes_per_write) * WEIGHT;
             let least = if self.pays { NODES_TO_GO_ON } else { NODES_TO_START };
-            self.pays = self.is_crowded && self.nodes_per_round > least;
+            self.pays = self.is_crowded && self.nodes_per_write > least;
         }
     }
 
     pub fn reaches_few_nodes(&self) -> bool {
-        self.nodes_per_round < FEW_NODES
+        self.nodes_per_write < FEW_NODES
     }
 
     pub fn is_relay(&self) -> bool {

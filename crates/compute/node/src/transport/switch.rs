@@ -330,3 +330,142 @@ impl Switch {
         result
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidepool_base::control::Member;
+    use tidepool_base::{Timestamp, switches::Planted};
+
+    use super::*;
+    use crate::transport::mailbox::Mail;
+    use crate::transport::message::Barrier;
+    use crate::transport::outgoing::Outgoing;
+
+    const NOW: Moment = Moment::ZERO;
+    const NODES: [Incarnation; 2] = [Incarnation(1), Incarnation(4)];
+
+    /// Two nodes of three shards each, which have entered their first epoch.
+    fn shards() -> Vec<Outgoing> {
+        let member = |incarnation| Member { incarnation, shards: 3, ..Member::default() };
+        let view = View { epoch: Epoch(1), members: NODES.map(member).into(), ..View::default() };
+        let mut shards = Vec::new();
+        for member in &view.members {
+            let switch = Arc::new(Switch::new(3));
+            shards.extend(
+                member.shards().map(|me| Outgoing::new(switch.clone(), member.incarnation, me)),
+            );
+        }
+        shards.iter_mut().for_each(|shard| shard.enter(&view, NOW));
+        shards
+    }
+
+    fn frames(from: &Outgoing, now: Moment) -> Vec<Frame> {
+        let mut frames = Vec::new();
+        from.switch.transmit(now, |frame| frames.push(frame));
+        frames
+    }
+
+    fn deliver(frames: impl IntoIterator<Item = Frame>, to: &Outgoing, now: Moment) {
+        frames.into_iter().for_each(|it| to.switch.receive(now, &it.bytes, &mut Posted::default()));
+    }
+
+    fn stamps(number: u64) -> Message {
+        Message::Stamps { last: Timestamp(number) }
+    }
+
+    fn mail_of(shard: &Outgoing) -> Vec<String> {
+        let (mut mail, mut lines) = (Mail::default(), Vec::new());
+        shard.mailbox().take(shard.node, &mut mail);
+        mail.drain(|_, _, message| {
+            lines.push(match message {
+                Message::Stamps { last } => last.0.to_string(),
+                Message::View(_) => "view".to_owned(),
+                Message::Reached { .. } => "reached".to_owned(),
+                other => format!("{other:?}"),
+            })
+        });
+        lines
+    }
+
+    #[test]
+    fn all_shards_share_one_frame_and_a_broadcast_keeps_its_place() {
+        let mut shards = shards();
+        for to in [2, 5].map(Incarnation) {
+            shards[0].send(to, stamps(1));
+        }
+        shards[0].broadcast(&stamps(2));
+        for to in [2, 5].map(Incarnation) {
+            shards[0].send(to, stamps(3));
+        }
+        shards[2].send(Incarnation(6), stamps(4));
+        shards.iter_mut().for_each(|shard| shard.flush(NOW));
+        let sent = frames(&shards[0], NOW);
+        assert_eq!(sent.len(), 1);
+        deliver(sent, &shards[3], NOW);
+        let mail = Vec::from_iter(shards.iter().map(|shard| mail_of(shard).join(" ")));
+        assert_eq!(mail, ["view", "view 1 2 3", "view 2", "view 2", "view 1 2 3", "view 2 4"]);
+    }
+
+    /// What the other node has heard when two shards have reached a barrier, and when the third has.
+    fn heard_of_a_barrier() -> [String; 2] {
+        let mut shards = shards();
+        [0..2, 2..3].map(|reaching| {
+            for index in reaching {
+                shards[index].send(Incarnation(4), stamps(index as u64));
+                let barrier = Barrier::Entered;
+                shards[index].contribute(Part::Reached { barrier, has_recovered: false });
+                shards[index].flush(NOW);
+            }
+            deliver(frames(&shards[0], NOW), &shards[3], NOW);
+            mail_of(&shards[3]).join(" ")
+        })
+    }
+
+    #[test]
+    fn a_node_reaches_a_barrier_after_all_that_its_shards_sent_before() {
+        let right = ["view 0 1", "2 reached"];
+        assert_eq!(heard_of_a_barrier(), right);
+        for bug in ["barrier_with_the_first_shard", "barrier_overtakes_messages"] {
+            let _bug = Planted::new(bug);
+            assert_ne!(heard_of_a_barrier(), right);
+        }
+    }
+
+    #[test]
+    fn a_shard_that_lags_an_epoch_behind_counts_for_nothing() {
+        let mut merge = Merge::default();
+        let mut reach = |epoch| {
+            let part = Part::Reached { barrier: Barrier::Entered, has_recovered: false };
+            merge.add(2, Epoch(epoch), part).is_some()
+        };
+        assert_eq!([1, 2, 1, 2].map(&mut reach), [false, false, false, true]);
+    }
+
+    #[test]
+    fn a_node_is_heard_and_mends_losses_while_none_of_its_shards_runs() {
+        let mut shards = shards();
+        shards[0].send(Incarnation(4), stamps(1));
+        shards[0].flush(NOW);
+        drop(frames(&shards[0], NOW));
+        for tick in 1..=250 {
+            let now = NOW + Duration::from_millis(20 * tick);
+            shards[0].switch.keep_alive(now);
+            deliver(frames(&shards[0], now), &shards[3], now);
+            assert_eq!(shards[3].switch.tick(now), []);
+            deliver(frames(&shards[3], now), &shards[0], now);
+        }
+        assert_eq!(mail_of(&shards[3]), ["view", "1"]);
+    }
+
+    #[test]
+    fn a_node_that_has_quit_neither_sends_nor_takes_anything() {
+        let mut shards = shards();
+        shards[0].switch.quit(NODES[0]);
+        shards[3].send(Incarnation(2), stamps(1));
+        shards[1].broadcast(&stamps(2));
+        shards.iter_mut().for_each(|shard| shard.flush(NOW));
+        deliver(frames(&shards[3], NOW), &shards[0], NOW);
+        assert!(frames(&shards[0], NOW).is_empty());
+        assert!(shards[..3].iter().all(|shard| mail_of(shard).is_empty()));
+    }
+}
