@@ -140,10 +140,12 @@ impl Pace {
 
         let is_alone = self.hubs.len() == 1;
         self.round = if is_alone || own.ran > BUSY { self.node_round } else { Duration::ZERO };
+        // A hop already waits for the rests of busy threads, so the more there are, the sooner they write.
+        let interval = self.node_round.div_f64(threads);
         let write_interval = match own.ran > FULL {
             _ if is_alone => Duration::ZERO,
-            true => self.node_round.max(FULL_WRITE_INTERVAL.min(worthwhile)),
-            false => self.node_round,
+            true => interval.max(FULL_WRITE_INTERVAL.min(worthwhile)),
+            false => interval,
         };
         hub.vitals.set_pace(is_crowded, write_interval);
         if hub.index == 0 {

@@ -35,7 +35,7 @@ impl Merge {
         mark!(part_meets_later_epoch, epoch < self.epoch);
         if epoch > self.epoch {
             *self = Merge { epoch, ..Merge::default() };
-        } else if epoch < self.epoch && !planted!(barrier_counts_old_epoch) {
+        } else if epoch < self.epoch {
             return None;
         }
         match part {

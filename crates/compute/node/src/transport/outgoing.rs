@@ -143,11 +143,6 @@ impl Outgoing {
 
     /// Says this shard's part of what its node says once.
     pub fn contribute(&mut self, part: Part) {
-        if let Part::Report { coordinator, .. } = part
-            && planted!(leaver_waits_for_reports)
-        {
-            self.note_vital(coordinator);
-        }
         self.parts.push((self.epoch, part));
         self.has_urgent = true;
     }
@@ -203,7 +198,7 @@ impl Outgoing {
             self.send(shard, Message::Ping);
         }
         self.unconfirmed = Some(unconfirmed);
-        self.pinged.is_empty() || planted!(leaver_awaits_no_pong)
+        self.pinged.is_empty()
     }
 
     pub fn note_pong(&mut self, from: Incarnation) {

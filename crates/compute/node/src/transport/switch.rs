@@ -458,6 +458,28 @@ mod tests {
     }
 
     #[test]
+    fn a_shard_leaves_only_when_what_it_last_sent_has_been_handled() {
+        let leaver = &mut shards()[0];
+        let (_, view) = leaver.switch.membership().unwrap();
+        for other in (2..=6).map(Incarnation) {
+            assert!(!leaver.confirm_delivery(&view));
+            leaver.note_pong(other);
+        }
+        leaver.send(Incarnation(5), Message::Pong);
+        assert!(leaver.confirm_delivery(&view));
+
+        // The answer to the first ping says nothing of a message that followed it.
+        for _ in 0..2 {
+            leaver.send(Incarnation(5), stamps(1));
+            assert!(!leaver.confirm_delivery(&view));
+        }
+        leaver.note_pong(Incarnation(5));
+        assert!(!leaver.confirm_delivery(&view));
+        leaver.note_pong(Incarnation(5));
+        assert!(leaver.confirm_delivery(&view));
+    }
+
+    #[test]
     fn a_node_that_has_quit_neither_sends_nor_takes_anything() {
         let mut shards = shards();
         shards[0].switch.quit(NODES[0]);
