@@ -91,6 +91,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [One host, many threads](one-host-many-threads.md)
 - [Several members in one node](several-members-in-a-node.md)
 - [One node, one runtime](one-runtime.md)
+- [The node is the unit](the-node-is-the-unit.md)
 - [What helped on separate machines, and what did not](separate-machines.md)
 
 ## SQL

@@ -77,3 +77,14 @@ fn two_nodes_have_one_link_and_one_lease_each() {
     };
     eventually("only their link and each one's to the relay are open", || links() <= 3);
 }
+
+#[test]
+fn hundreds_of_shards_start_and_take_in_a_node_without_an_eviction() {
+    let cluster = start("--nodes 6 --threads 64 --cache-mib 256");
+    succeed(&mut cluster.tidepool(&["drain", "node5"]));
+    cluster.up();
+    let mut client = cluster.connect(5);
+    client.batch_execute("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)").unwrap();
+    assert_eq!(rows(&mut cluster.connect(0), "SELECT id FROM t"), ["1"]);
+    assert_eq!(status(&cluster)["era"], 1);
+}
