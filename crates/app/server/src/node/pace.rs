@@ -139,7 +139,13 @@ impl Pace {
         self.node_round = round.min(worthwhile);
 
         let is_alone = self.hubs.len() == 1;
-        self.round = if is_alone || own.ran > BUSY { self.node_round } else { Duration::ZERO };
+        self.round = match own.ran > BUSY {
+            _ if is_alone => self.node_round,
+            false => Duration::ZERO,
+            true if hub.shared.outbox.reaches_few_nodes() => self.node_round,
+            // What comes from another node waits for two threads: its link's reader, and its shard's.
+            true => self.node_round / 2,
+        };
         // A hop already waits for the rests of busy threads, so the more there are, the sooner they write.
         let interval = self.node_round.div_f64(threads);
         let write_interval = match own.ran > FULL {
