@@ -25,7 +25,7 @@ wake at least twice for a transfer: for its client, and for its commit. At the 5
 
 32 cores, plain release builds, `benchmarks/run CASE --shape SHAPE --with 'seconds=2 warmup=1 accounts=200000 clients=N'`. Before and after took turns three times.
 A cell has the median and, in brackets, the worse run. The machine's cores waited for its host for 13.7, 1.3 and 2.0 s in the runs before, and 7.3, 0.9 and 1.2 s in those after,
-of about 1,500 s of CPU each. The first pair was the worse in most rows. Nodes wrote once a round then; the next section has what followed.
+of about 1,500 s of CPU each. The first pair was the worse in most rows. Nodes wrote once a round then, and thin commits did not yet go to the sequencer's log; the next section has what followed.
 
 | Case, clients, shape | Nodes' µs | Frames | Socket writes | A second |
 |---|---|---|---|---|
@@ -42,6 +42,35 @@ of about 1,500 s of CPU each. The first pair was the worse in most rows. Nodes w
 | `journal-hot` 288, 6x4 | 604 (620) → 549 (557) | 16.2 → 6.9 | 8.8 → 3.3 | 30,300 (28,900) → 28,400 (28,100) |
 
 Between siblings a "frame" is one visit to a mailbox. Those no longer wait for a ride, so there are more of them, and they cost less.
+
+## The pace, again
+
+6x4 had lost a fifth of its rate at 600 clients, with cores idle: a hop waited for the write, for the reader's rest and for the owner's. Now a node
+writes once a round for each core that it keeps busy, and threads that pass frames on rest half as long. The host took 10 to 33% of the time in most of
+these runs (the cores waited 121, 264 and 402 s for it), so only one run of each counts, and the choice is not well founded. Measure it again.
+
+| `payday`, 600 clients, 6x4 | Stolen | A second | Nodes' µs | Writes | The runs with much stolen |
+|---|---|---|---|---|---|
+| Before any of this | 11% | 60,300 | 227 | 1.4 | 56,700; 55,100 |
+| A write for each busy core | 3% | 69,500 | 210 | 0.91 | 55,700; 51,100 |
+| **And half the rest** (kept) | 0 | 89,000 | 186 | 0.93 | 44,200; 35,000 |
+| Whole rests, no gathering | 1% | 74,000 | 210 | 1.2 | 40,500; 39,300 |
+| A quarter of the rest, twice the gathering | 0 | 74,300 | 214 | 0.79 | 35,100; 34,400 |
+| Borrowing threads that rest | 13% | 51,200 | 230 | 0.81 | 36,700; 34,700 |
+
+Writing sooner also took 1x24 from 0.14 writes to 0.44.
+
+## Epochs
+
+24 idle nodes, in the same three noisy runs. Times are in ms, and for an epoch the longest that any node was closed.
+
+| | `tidepool up` | A leave's two epochs | A join |
+|---|---|---|---|
+| 96 shards, before | 617, 375, 341 | 31 + 34, 26 + 31, 31 + 29 | 106, 42, 34 |
+| 96 shards | 345, 306, 322 | 12 + 8, 5 + 5, 5 + 5 | 20, 16, 17 |
+| 384 shards | 560, 498, 439 | 35 + 27, 39 + 35, 34 + 20 | 53, 48, 47 |
+
+No one was evicted. Clients' waits under load were not measured.
 
 ## Each change by itself
 
