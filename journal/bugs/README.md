@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 436: 409 fixed, 9 refused, 7 left, 11 no bug.
+Of 437: 410 fixed, 9 refused, 7 left, 11 no bug.
 
 ## backups
 
@@ -129,6 +129,7 @@ Of 436: 409 fixed, 9 refused, 7 left, 11 no bug.
 | stop | [A long expression overflowed the stack, and aborted the node](long-expression-aborted-the-node.md) | fixed |
 | stop | [Long lists in a statement ran far past the timeout](long-lists-ignored-the-timeout.md) | fixed |
 | stop | [Several functions and statements ran far past their timeout](loops-ignored-the-timeout.md) | fixed |
+| stop | [A cluster of 384 shards never started](many-shards-never-start.md) | fixed |
 | stop | [One moment without a free descriptor ended the memory guard](memory-guard-ended-without-a-descriptor.md) | fixed |
 | stop | [A notice was held back while its statement waited for a lock](notice-waited-for-its-statement.md) | fixed |
 | stop | [Object ids ended at 2^31, and were never used again](object-ids-come-to-an-end.md) | fixed |
