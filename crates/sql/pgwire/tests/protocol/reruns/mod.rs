@@ -76,13 +76,18 @@ impl Side {
         }
     }
 
-    fn inspect(&mut self) -> Vec<String> {
+    /// What does not depend on the values of sequences, and what does.
+    fn inspect(&mut self) -> (Vec<String>, Vec<String>) {
         let mut lines = self.teller.query("COMMIT").lines();
         // It may have had to wait for that.
         self.rival.lines();
         lines.retain(|line| !line.starts_with("WARNING"));
-        lines.extend(INSPECTION.iter().flat_map(|sql| self.teller.query(sql).lines()));
-        lines
+        let mut drawn = Vec::new();
+        for sql in INSPECTION {
+            let shows_drawn = sql.contains("FROM log") || sql.contains("nextval");
+            if shows_drawn { &mut drawn } else { &mut lines }.extend(self.teller.query(sql).lines());
+        }
+        (lines, drawn)
     }
 
     /// Whether so many transactions have come to wait, and not the teller to its answer.
@@ -183,7 +188,8 @@ fn play(cause: Cause) -> Counts {
             assert_eq!(blur(answer), blur(expected), "{story}");
         }
         let [our_end, their_end] = [&mut ours, &mut theirs].map(Side::inspect);
-        assert_eq!(blur(our_end), blur(their_end), "{story}");
+        assert_eq!(our_end.0, their_end.0, "{story}");
+        assert_eq!(blur(our_end.1), blur(their_end.1), "{story}");
 
         // A premise is found wrong later, so it meets what follows it too.
         if let ([(feature, _, place)], true) = (&case.features[..], has_rerun || is_refused)
