@@ -32,6 +32,7 @@
 
 ## Seen, and judged harmless
 
+- `lastval()` answers after only a `setval`, where PostgreSQL fails.
 - A timeout of 1 s came after 2.0 s for a view with an IN list of 120,000 items, and after 2.7 s for a literal array of two million timestamps.
   A CHECK with such a list got 53200 at `--memory-mib 500`.
 - A duplicate INSERT does not wait for a holder of FOR UPDATE that has changed only other columns.

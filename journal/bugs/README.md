@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 437: 410 fixed, 9 refused, 7 left, 11 no bug.
+Of 438: 411 fixed, 9 refused, 7 left, 11 no bug.
 
 ## backups
 
@@ -324,6 +324,7 @@ Of 437: 410 fixed, 9 refused, 7 left, 11 no bug.
 | wrong | [FOR KEY SHARE showed half a transfer](key-share-tears-the-snapshot.md) | fixed |
 | wrong | [A read by key that called a function saw two moments](keyed-read-is-torn.md) | fixed |
 | wrong | [A statement that had waited for a row wrote to another that had taken its key](late-waiter-took-another-row.md) | fixed |
+| wrong | [FOR UPDATE beside a lateral union mixed a row's new values with its old ones](lateral-union-keeps-old-values.md) | fixed |
 | wrong | [LOCK TABLE left out children, and partitions that were made meanwhile](lock-table-misses-children.md) | fixed |
 | wrong | [A cursor, SELECT INTO or an SQL function locked rows that it never returned](locks-rows-that-it-never-returns.md) | fixed |
 | wrong | [SKIP LOCKED took rows that the query around it never asked for](queue-takes-rows-that-no-one-asks-for.md) | fixed |

@@ -16,6 +16,8 @@ pub enum Redo {
     Keep(Vec<Slot>),
     Compute(Slot, Expr),
     Check(Expr),
+    /// Ends the statement with 40001: this was read by a lateral union, and no one knows which arm gave the row.
+    Conflict(Expr),
     /// The nullable side of an outer join, with its conditions. If a step fails, the slots become NULL.
     Outer {
         steps: Vec<Redo>,
@@ -30,7 +32,7 @@ macro_rules! each_expr {
             for step in steps {
                 match step {
                     Redo::Keep(_) => {}
-                    Redo::Compute(_, expr) | Redo::Check(expr) => visit(expr),
+                    Redo::Compute(_, expr) | Redo::Check(expr) | Redo::Conflict(expr) => visit(expr),
                     Redo::Outer { steps, .. } => Redo::$name(steps, visit),
                 }
             }
@@ -66,7 +68,9 @@ impl Redo {
             let is_needed = step.filled().iter().any(|slot| needed.contains(slot));
             match step {
                 Redo::Compute(..) | Redo::Outer { .. } if !is_needed => return false,
-                Redo::Compute(_, expr) | Redo::Check(expr) => expr.add_slots_to(needed),
+                Redo::Compute(_, expr) | Redo::Check(expr) | Redo::Conflict(expr) => {
+                    expr.add_slots_to(needed)
+                }
                 Redo::Outer { steps, .. } => Redo::prune(steps, needed),
                 Redo::Keep(slots) => needed.extend(&*slots),
             }
@@ -152,7 +156,16 @@ fn gather(node: &Node, locked: &Slots, steps: &mut Vec<Redo>) -> Result<()> {
             right.extend(checks(&join.conditions));
             steps.push(Redo::Outer { steps: right, slots: Vec::from_iter(nullable) });
         }
-        _ => steps.push(Redo::Keep(signs_of_a_row(node))),
+        _ => {
+            steps.push(Redo::Keep(signs_of_a_row(node)));
+            let mut has_union = false;
+            node.for_each(&mut |it| has_union |= matches!(it.kind, Kind::Append));
+            if has_union {
+                steps.extend(
+                    node.outer_slots().into_iter().map(|it| Redo::Conflict(Expr::Slot(it))),
+                );
+            }
+        }
     }
     Ok(())
 }

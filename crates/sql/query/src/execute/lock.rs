@@ -301,6 +301,7 @@ async fn redo(steps: &[Redo], run: &mut Run<'_>, host: &mut dyn Host) -> Result<
             Redo::Check(condition) if !run.evaluate(host, condition).await?.is_true() => {
                 return Ok(false);
             }
+            Redo::Conflict(_) => return Err(EngineError::ConcurrentUpdate.into()),
             Redo::Compute(slot, expr) => run.slots[slot.0] = run.evaluate(host, expr).await?,
             Redo::Outer { steps, slots } if !Box::pin(redo(steps, run, host)).await? => {
                 run.clear(slots)

@@ -85,7 +85,8 @@ impl Side {
         let mut drawn = Vec::new();
         for sql in INSPECTION {
             let shows_drawn = sql.contains("FROM log") || sql.contains("nextval");
-            if shows_drawn { &mut drawn } else { &mut lines }.extend(self.teller.query(sql).lines());
+            if shows_drawn { &mut drawn } else { &mut lines }
+                .extend(self.teller.query(sql).lines());
         }
         (lines, drawn)
     }
