@@ -57,5 +57,19 @@ log is still many times longer to read. An interactive commit with claims gives 
 | The id's lock by way of the coordinator | One frame in 16, for a coordinator that must know how keys are made |
 | io_uring | It hides system calls, and [saves no time](crowded-threads.md) |
 
+## Together
+
+`f5bba8be` against `6ef308a0`, in turn, on 24 nodes: three runs of 2 s each, of plain release builds. The host kept up to 18% of the time, so rates and CPU say little.
+The whole machine's wait for processors was 6, 54 and 41 s before, and 43, 45 and 60 s after.
+
+| | A second | Frames | Log appends | System calls | Nodes' and stores' µs |
+|---|---|---|---|---|---|
+| `orm`, 96 clients, before | 15,134; 7,188; 9,043 | 20.6; 21.1; 20.0 | 0.93; 0.91; 0.88 | 95; 96; 94 | 1,464; 2,333; 1,957 |
+| after | 8,404; 11,857; 13,666 | 19.4; 17.2; 16.4 | 0.70; 0.19; 0.13 | 86; 90; 78 | 2,034; 1,607; 1,433 |
+| Interactive payday, 192, before | 22,983; 13,425; 15,546 | 13.2; 13.3; 13.0 | 0.68; 0.61; 0.60 | 58; 60; 60 | 894; 1,189; 1,090 |
+| after | 25,102; 24,309; 18,000 | 11.0; 10.3; 11.8 | 0.11; 0.11; 0.24 | 53; 50; 56 | 781; 764; 952 |
+
+So frames end within a tenth or so of their floor once a shard counts as busy, which in `orm`'s slowest run it mostly did not. CPU is far from halved. The time of a recovery under a shared log was not measured.
+
 **What limits `orm` is not frames.** From 144 clients to 240 its rate stayed at 14,000 and its p99 went to 300 ms, with a quarter of the machine idle. We take that to be its
 hottest fee account, which `UPDATE ... RETURNING` holds until the commit is durable.

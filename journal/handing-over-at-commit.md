@@ -28,3 +28,15 @@ detector, though only commits whose remaining claims are index entries hand over
 
 The hottest row takes 37% of those: 510 a second, or 1.96 ms for four hops. The delay accounts for 0.88 ms of that. We guess that the rest is the waking
 of idle cores, for the server and for the processes that delay each packet. It costs three frames more for each handover.
+
+**Three later pairs of runs disagree.** They set `f5bba8be` against this and [the savings of frames](fewer-frames.md) together, in turn, for 2 s each, with `hot=100` and 48 clients.
+The delay added 135 to 288 µs to an idle round trip.
+
+| | Transfers a second | Time that the host kept |
+|---|---|---|
+| Before | 2,010; 1,703; 1,995 | under 1% |
+| After | 1,628; 1,360; 1,324 | 4%; 7%; 11% |
+| After, with both tables of totals declared to defer their increments (`6ef308a0`, not merged) | 3,507; 3,943; 4,125 | 4%; 3%; 6% |
+
+The median rose too, from 8 ms to 13 or more, though most transfers don't touch the hottest row. That points to the host, but we have not shown it, and **a loss is not ruled out**.
+Either way the hottest row took 490 to 740 updates a second, where 1,400 are wanted. The next step is the switch of `0c161b1c` on a quiet host, with a delay that needs no process.
