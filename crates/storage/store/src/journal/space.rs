@@ -86,8 +86,9 @@ impl Journal {
         if !(wanted..=2 * wanted.max(self.committed_reserve())).contains(&self.reserve_bytes) {
             self.reserve_bytes = self.disk.reserve(wanted);
         }
-        self.is_short = self.reserve_bytes < wanted;
         self.free_bytes = self.disk.free_bytes();
+        // Nodes refuse large commits by `room`, so no write may ever come to find the disk full.
+        self.is_short = self.reserve_bytes < wanted || self.free_bytes < self.segment_bytes() / 256;
         self.close_head_if_due();
     }
 
