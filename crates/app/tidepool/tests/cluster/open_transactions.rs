@@ -128,6 +128,11 @@ fn a_stable_function_does_not_read_trees_that_are_newer_than_its_caller() {
 
     reader.batch_execute(&declare).unwrap();
     migrator.batch_execute("BEGIN; CREATE INDEX by_account ON entries (account); COMMIT").unwrap();
+    // The new index has no entries at the cursor's snapshot, so it is passed over.
+    assert_eq!(rows(&mut reader, "FETCH report"), ["60000"]);
+
+    reader.batch_execute(&format!("ROLLBACK; {declare}")).unwrap();
+    migrator.batch_execute("ALTER TABLE entries ALTER memo TYPE int USING 0").unwrap();
     assert_eq!(sqlstate(&mut reader, "FETCH report"), "40001");
 
     reader.batch_execute(&format!("ROLLBACK; {declare}; REINDEX TABLE entries")).unwrap();
