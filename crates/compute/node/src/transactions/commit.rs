@@ -356,7 +356,10 @@ impl Transaction {
         shard.metrics.commits += 1;
         shard.metrics.logging += shard.now - self.committing().since;
         if !self.committing().is_from_before(shard.standing.view.era) {
-            return match self.closed.is_empty() || planted!(sql_rows_go_before_definitions) {
+            return match self.closed.is_empty()
+                || planted!(sql_rows_go_before_definitions)
+                || planted!(schema_version_stays)
+            {
                 true => self.install(shard),
                 false => self.announce_definitions(shard),
             };
