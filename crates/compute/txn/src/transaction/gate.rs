@@ -243,6 +243,7 @@ impl Transaction {
             state.attempt.premises.keeps_locks = since.elapsed() >= LONG_WAIT
                 && state.attempt.may_keep_locks()
                 && state.increments != Increments::Deferred
+                && state.deferred_trees.is_empty()
                 && state.attempt.premises.slots.is_empty();
             return Err(*state.failure.get_or_insert(EngineError::DefinitionsChanged));
         }
