@@ -135,6 +135,9 @@ impl PageCache {
                 locks.cancel(&key, (transaction, waiting), leaf(page), outbox);
             }
             Action::Stamped { key } => locks.note_stamped(&key, transaction, leaf(page), outbox),
+            Action::Committing { key } => {
+                locks.note_committing(&key, transaction, leaf(page), outbox)
+            }
             Action::Offer { key, version, draft } => {
                 locks.offer(&key, OfferId { transaction, version }, draft, leaf(page), outbox);
             }

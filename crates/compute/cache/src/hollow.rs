@@ -107,7 +107,7 @@ impl Owned {
             Action::Install { key, change: Change::Put(row), .. } => {
                 has_room(Leaf::size_of_row(key, row))
             }
-            Action::Release { .. } | Action::Stamped { .. } => true,
+            Action::Release { .. } | Action::Stamped { .. } | Action::Committing { .. } => true,
             Action::Read { .. } if planted!(hollow_page_is_read) => true,
             _ => false,
         }

@@ -61,7 +61,7 @@ pub use crate::batch::BATCH as WARMING_BATCH;
 pub use crate::config::{Config, Placement};
 pub use crate::departures::Custody;
 pub use crate::message::{
-    Action, Answer, Draft, Location, Locks, Message, OfferId, Operation, Outcome, Probe,
+    Action, Answer, Draft, Handover, Location, Locks, Message, OfferId, Operation, Outcome, Probe,
     REPLAY_NUMBER, Sight, Ticket, Urgency, Verdict, Want,
 };
 pub use crate::outbox::{Event, Outbox};

@@ -253,7 +253,10 @@ impl LockTable {
         };
         let is_granted = matches!(
             outcome,
-            Outcome::Granted(_) | Outcome::GrantedInDemand | Outcome::Chained { .. }
+            Outcome::Granted(_)
+                | Outcome::GrantedInDemand
+                | Outcome::HandedOver(_)
+                | Outcome::Chained { .. }
         );
         outbox.answer(caller, outcome);
         if want.may_take_row && !row.waiters.is_empty() {
@@ -282,6 +285,19 @@ impl LockTable {
             outbox.answer(waiter.operation.caller(), Outcome::Cancelled);
             self.settle(key, leaf, outbox);
         }
+    }
+
+    /// Lets a successor in, without waiting for the timestamp.
+    pub fn note_committing(
+        &mut self,
+        key: &Key,
+        transaction: TransactionId,
+        leaf: &Leaf,
+        outbox: &mut Outbox,
+    ) {
+        let Some(row) = self.locks.rows.get_mut(key) else { return };
+        row.note_committing(transaction);
+        row.wake(key, leaf, outbox);
     }
 
     /// Lets the next reservation in, without waiting for the log.

@@ -160,6 +160,10 @@ pub enum Action {
         /// The heir has stored its rows, so it may drop them.
         is_absorbed_for_good: bool,
     },
+    /// The transaction's commit has begun, so one that [`Handover::Takes`] may reserve the key.
+    Committing {
+        key: Key,
+    },
 }
 
 impl Action {
@@ -174,6 +178,7 @@ impl Action {
             | Action::Cancel { key, .. }
             | Action::Release { key, .. }
             | Action::Stamped { key }
+            | Action::Committing { key }
             | Action::Offer { key, .. }
             | Action::Install { key, .. }
             | Action::Fill { key, .. }
@@ -203,6 +208,7 @@ impl Action {
             | Action::Lock { key, .. }
             | Action::Cancel { key, .. }
             | Action::Release { key, .. }
+            | Action::Committing { key }
             | Action::Stamped { key } => key.shorten(),
             Action::Scan { range, .. } | Action::Validate { range, .. } => {
                 range.start.shorten();
@@ -363,6 +369,17 @@ pub struct Want {
     pub principal: Option<TransactionId>,
     /// For one that asks again after an eviction, or a wait for another row: only the row that had the key at this time will do.
     pub incumbent_at: Option<Timestamp>,
+    pub handover: Handover,
+}
+
+/// An exclusive reservation's part in a handover (`compute/node/src/transactions/handover.rs`).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Handover {
+    None,
+    /// It need not wait for a holder that is [`Action::Committing`].
+    Takes,
+    /// It was committing when an eviction ended all locks. Its successor may have come back first.
+    Gives,
 }
 
 impl Want {
@@ -421,6 +438,8 @@ pub enum Outcome {
     Occupied(Timestamp),
     /// `Refused`, to one that has waited for a row which may leave its key after this time, or has.
     TurnedAway(Timestamp),
+    /// `GrantedInDemand`, beside this holder, which may have no timestamp yet.
+    HandedOver(TransactionId),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -585,11 +604,13 @@ impl Message {
     pub fn passes_on_hot_row(&self) -> bool {
         matches!(
             self,
-            Message::Answer(Answer { outcome: Outcome::GrantedInDemand, .. })
-                | Message::Operation(Operation {
-                    action: Action::Stamped { .. } | Action::Offer { draft: Draft::Row(_), .. },
-                    ..
-                })
+            Message::Answer(Answer {
+                outcome: Outcome::GrantedInDemand | Outcome::HandedOver(_),
+                ..
+            }) | Message::Operation(Operation {
+                action: Action::Stamped { .. } | Action::Offer { draft: Draft::Row(_), .. },
+                ..
+            })
         )
     }
 

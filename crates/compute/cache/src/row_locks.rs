@@ -11,7 +11,7 @@ use tidepool_protocol::{LockMode, LockedRow, Premise};
 
 use crate::chain::{Chain, Tail};
 use crate::escrow::Terms;
-use crate::message::{Action, OfferId, Operation, Outcome, Ticket, Want};
+use crate::message::{Action, Handover, OfferId, Operation, Outcome, Ticket, Want};
 use crate::outbox::{Caller, Outbox};
 use crate::report::Obstacle;
 
@@ -47,6 +47,8 @@ pub enum Turn {
     Shared,
     /// No one: whoever reserves now commits later, and sees this commit in any snapshot.
     Stamped,
+    /// Everyone but a successor, which will itself wait for the timestamp.
+    Committing,
 }
 
 impl Holder {
@@ -69,8 +71,14 @@ impl Holder {
 
     pub fn blocks(&self, transaction: TransactionId, want: &Want) -> bool {
         let overlaps = match want.premise {
-            Premise::Allows { is_exclusive: true, .. } => self.turn == Turn::Stamped,
-            Premise::Allows { is_exclusive: false, .. } => self.turn != Turn::Exclusive,
+            Premise::Allows { is_exclusive: true, .. } => match want.handover {
+                Handover::None => self.turn == Turn::Stamped,
+                Handover::Takes => matches!(self.turn, Turn::Stamped | Turn::Committing),
+                Handover::Gives => self.reservation.is_some(),
+            },
+            Premise::Allows { is_exclusive: false, .. } => {
+                matches!(self.turn, Turn::Shared | Turn::Stamped)
+            }
             Premise::Successor { may_follow, .. } => may_follow && self.is_chained,
             Premise::Entry => self.is_entry,
             _ => false,
@@ -209,14 +217,38 @@ impl RowLocks {
                 holder.reservation = Some(terms);
                 if !is_exclusive {
                     holder.turn = Turn::Shared;
+                } else if want.handover == Handover::Gives {
+                    holder.turn = Turn::Committing;
                 }
-                if self.has_had_queue || *is_exclusive && self.writers().next().is_some() {
+                let is_predecessor =
+                    |it: &&Holder| it.turn == Turn::Committing && it.transaction != transaction;
+                if let Some(predecessor) = self.holders.iter().find(is_predecessor) {
+                    outcome = Outcome::HandedOver(predecessor.transaction);
+                } else if self.has_had_queue || *is_exclusive && self.writers().next().is_some() {
                     outcome = Outcome::GrantedInDemand;
                 }
             }
         }
         self.holders.push(holder);
         Some(outcome)
+    }
+
+    /// A transaction commits only once its predecessor is stamped, though word of that may still be on its
+    /// way here. So a successor need wait only for the last.
+    pub fn note_committing(&mut self, transaction: TransactionId) {
+        let is_handed_over = |it: &Holder| {
+            it.transaction == transaction && it.reservation.is_some() && it.turn == Turn::Exclusive
+        };
+        if !self.holders.iter().any(is_handed_over) {
+            return;
+        }
+        for holder in &mut self.holders {
+            if is_handed_over(holder) {
+                holder.turn = Turn::Committing;
+            } else if holder.turn == Turn::Committing && holder.transaction != transaction {
+                holder.turn = Turn::Stamped;
+            }
+        }
     }
 
     /// Besides a writer that is about to be granted the row.

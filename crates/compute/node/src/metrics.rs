@@ -10,6 +10,8 @@ pub struct Metrics {
     pub commits: u64,
     /// Commits that kept the timestamp which they asked for beside their claims.
     pub early_commits: u64,
+    /// Reservations that were granted before the last holder had its timestamp.
+    pub handovers: u64,
     pub early_draws: u64,
     /// How long commits have waited for timestamps and validation, and for the log.
     pub stamping: Duration,

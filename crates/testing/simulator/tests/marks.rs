@@ -12,3 +12,8 @@ fn assert_reached(mark: &str, shape_of: impl Fn(u64) -> Shape) {
 fn a_merge_meets_a_split() {
     assert_reached("merge_waits_for_split", |seed| Shape::draw(seed, None));
 }
+
+#[test]
+fn a_handover_meets_an_eviction() {
+    assert_reached("handover_meets_eviction", |seed| Shape::draw(seed, None));
+}

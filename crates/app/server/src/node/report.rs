@@ -30,6 +30,7 @@ const COUNTERS: &[Metric] = &[
     ("stamp_wait_microseconds_total", "Commits' waits for timestamps.", |it| it.stamping.as_micros() as u64),
     ("log_wait_microseconds_total", "Commits' waits for the log.", |it| it.logging.as_micros() as u64),
     ("deadlocks_total", "Transactions that lost a deadlock.", |it| it.deadlocks),
+    ("handovers_total", "Hot rows taken over as their holders began to commit.", |it| it.handovers),
     ("early_commits_total", "Commits stamped beside their claims.", |it| it.early_commits),
     ("early_draws_total", "Ordered values drawn beside their locks.", |it| it.early_draws),
     ("withdrawals_total", "Commits that gave back their claims to wait.", |it| it.withdrawals),

@@ -20,6 +20,7 @@ use crate::recovery::membership::Recovery;
 use crate::reporter::Reporter;
 use crate::services::Services;
 use crate::standing::{Departure, EVICTED};
+use crate::transactions::handover::handle_await_stamp;
 use crate::transactions::open::Transactions;
 use crate::transport::channel::{Frame, ends_of};
 use crate::transport::message::Message;
@@ -131,6 +132,14 @@ impl LiveShard {
             }
             Message::Victim { transaction, ticket } => {
                 transactions.with(transaction, |it| it.handle_victim(shard, ticket))
+            }
+            Message::AwaitStamp { transaction, successor } => {
+                let successor = TransactionId { node: from, number: successor };
+                handle_await_stamp(shard, transactions.get_mut(transaction), transaction, successor)
+            }
+            Message::StampTaken { transaction, predecessor } => {
+                let predecessor = TransactionId { node: from, number: predecessor };
+                transactions.handle_stamp_taken(shard, transaction, predecessor)
             }
             Message::Durable(verdict) => {
                 transactions.with(verdict.follower, |it| it.handle_verdict(shard, verdict))

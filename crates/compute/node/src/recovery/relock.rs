@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use tidepool_base::{Incarnation, TransactionId, planted};
-use tidepool_cache::{Action, Answer, Location, Locks, Outcome, Ticket, Want};
+use tidepool_cache::{Action, Answer, Handover, Location, Locks, Outcome, Ticket, Want};
 use tidepool_protocol::{EngineError, LockMode, RowKey};
 
 use crate::services::Services;
@@ -42,6 +42,8 @@ impl Relock {
         // One page's locks then arrive together.
         grants.sort_by(|left, right| left.0.cmp(&right.0));
         shard.metrics.retaken_locks += grants.len() as u64;
+        let gives = transaction.handover.is_under_way() && !planted!(predecessor_relocks_alone);
+        let handover = if gives { Handover::Gives } else { Handover::Takes };
         for (row, location, (mode, premise)) in grants {
             let may_take_row = mode == LockMode::Delete || transaction.writes_intents;
             let want = Want {
@@ -53,6 +55,7 @@ impl Relock {
                 is_bulk: true,
                 principal: transaction.principal(),
                 incumbent_at: None,
+                handover,
             };
             let lock = Action::Lock { key: row.key.clone(), want, wait: false };
             let (id, ticket) = (transaction.id, transaction.take_tickets(1));
@@ -78,7 +81,10 @@ impl Relock {
         match (transactions.get_mut(number).and_then(|it| it.held.get_mut(&row)), outcome) {
             (_, Outcome::TreeDropped) => {}
             (None, _) if planted!(relock_outlives_transaction) => {}
-            (Some(held), Outcome::Granted(_) | Outcome::GrantedInDemand) => {
+            (
+                Some(held),
+                Outcome::Granted(_) | Outcome::GrantedInDemand | Outcome::HandedOver(_),
+            ) => {
                 held.location = location;
             }
             (Some(_), outcome) => {

@@ -13,7 +13,7 @@
 use std::ops::Range;
 
 use tidepool_base::{Increment, Moment, Timestamp, TransactionId, is_intent, planted};
-use tidepool_cache::{Action, Location, Locks, Outcome, Ticket, Want};
+use tidepool_cache::{Action, Handover, Location, Locks, Outcome, Ticket, Want};
 use tidepool_protocol::{
     Awaited, Commit, EngineError, KeyLock, LockMode, LockedRow, Premise, Reply, RowKey, TableLock,
     WaitPolicy,
@@ -77,6 +77,7 @@ impl Item {
                 is_bulk: false,
                 principal: None,
                 incumbent_at: None,
+                handover: Handover::None,
             },
             since: None,
             is_behind: false,
@@ -111,6 +112,8 @@ pub struct Acquisition {
     waiting_since: Option<Moment>,
     /// The newest timestamp that the shard had heard of when it first asked.
     began: Option<Timestamp>,
+    /// Who has handed over the last item, if it has been granted so.
+    predecessor: Option<TransactionId>,
     /// How the request ends, once the wave has.
     stop: Option<Result<Reply, EngineError>>,
 }
@@ -133,6 +136,7 @@ impl Acquisition {
             outstanding: 0,
             waiting_since: None,
             began: None,
+            predecessor: None,
             stop: None,
         }
     }
@@ -280,6 +284,7 @@ impl Acquisition {
     }
 
     fn ask(&mut self, shard: &mut Services, asker: &Transaction, index: usize, waits: bool) {
+        let is_last = index + 1 == self.items.len();
         let item = &mut self.items[index];
         if matches!(item.state, State::Unasked) {
             item.state = State::Asked { waits };
@@ -291,6 +296,9 @@ impl Acquisition {
             }
             let is_claim = matches!(self.purpose, Purpose::Commit(_));
             let mut want = Want { is_claim, principal: asker.principal(), ..item.want.clone() };
+            if is_last && !is_claim {
+                (want.handover, self.predecessor) = (Handover::Takes, None);
+            }
             if let Premise::Successor { may_follow, after, .. } = &mut want.premise {
                 *may_follow = waits;
                 if !waits {
@@ -445,8 +453,13 @@ impl Transaction {
         }
         self.raise_floor_of_draw(shard, floor.filter(|_| matches!(outcome, Outcome::Granted(_))));
         let Work::Acquiring(acquisition) = &mut self.work else { unreachable!() };
-        self.cost.contended_locks +=
-            u64::from(matches!(outcome, Outcome::Chained { .. } | Outcome::GrantedInDemand));
+        self.cost.contended_locks += u64::from(matches!(
+            outcome,
+            Outcome::Chained { .. } | Outcome::GrantedInDemand | Outcome::HandedOver(_)
+        ));
+        if let Outcome::HandedOver(predecessor) = outcome {
+            acquisition.predecessor = Some(predecessor);
+        }
         let Item { row, want, .. } = &acquisition.items[index];
         let forecast = match &want.premise {
             Premise::Successor { forecast, .. } => forecast.as_deref(),
@@ -487,7 +500,7 @@ impl Transaction {
                 shard.metrics.followed_rows += u64::from(predecessor.is_some());
                 State::Granted { grant: ticket, location, fetched: Some(found) }
             }
-            Outcome::GrantedInDemand => {
+            Outcome::GrantedInDemand | Outcome::HandedOver(_) => {
                 shard.hurry();
                 self.in_demand.push((acquisition.items[index].row.clone(), location));
                 State::Granted { grant: ticket, location, fetched: None }
@@ -645,7 +658,10 @@ impl Transaction {
     }
 
     fn finish_acquiring(&mut self, shard: &mut Services, acquisition: Acquisition) {
-        let Acquisition { purpose, items, .. } = acquisition;
+        let Acquisition { purpose, items, predecessor, .. } = acquisition;
+        if let Some(predecessor) = predecessor {
+            self.succeed(shard, predecessor);
+        }
         if let Purpose::Commit(commit) = purpose {
             return self.handle_claimed(shard, commit, items);
         }

@@ -154,6 +154,7 @@ impl Transaction {
             && self.closed.is_empty()
             && !crate::wal::is_bulk(&commit.writes);
         self.offer_writes(shard, &commit);
+        self.hand_over(shard, &commit);
         // A validation may wait for other transactions, and so may a follower.
         let is_brief = commit.reads.is_none() && !self.chains.is_following();
         let terms = Terms { is_brief, is_chained: commit.may_pass_on, began: self.began };
@@ -344,6 +345,7 @@ impl Transaction {
             let stamped = Action::Stamped { key };
             shard.cache.submit(self.id, Ticket::NONE, tree, Some(location), stamped);
         }
+        self.release_successors(shard);
         shard.append_if_full();
     }
 

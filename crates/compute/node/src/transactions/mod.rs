@@ -9,6 +9,7 @@ pub(crate) mod commit;
 pub(crate) mod drawing;
 pub(crate) mod following;
 pub(crate) mod forwarding;
+pub(crate) mod handover;
 pub(crate) mod held;
 pub(crate) mod horizon;
 pub(crate) mod open;
@@ -43,7 +44,7 @@ const LEAST_BULK_OPERATIONS: u64 = 2048;
 pub enum Work {
     #[default]
     Idle,
-    /// Until the shard opens, has its lease, or has room in its log.
+    /// Until the shard opens, has its lease, or has room in its log; or until its predecessor is stamped.
     Parked(Request),
     /// Until its predecessors in all chains are durable.
     Following(Request),
@@ -90,6 +91,7 @@ pub struct Transaction {
     pub held: FxHashMap<RowKey, Held>,
     /// Its reservations that others are likely to be waiting for.
     pub in_demand: Vec<(RowKey, Location)>,
+    pub handover: handover::Handover,
     pub chains: following::Chains,
     pub parting: parting::Parting,
     pub early: Option<Early>,
@@ -124,6 +126,7 @@ impl Transaction {
             is_queued: false,
             held: FxHashMap::default(),
             in_demand: Vec::new(),
+            handover: Default::default(),
             chains: Default::default(),
             parting: Default::default(),
             early: None,
@@ -201,7 +204,8 @@ impl Transaction {
         let lacks_lease = matches!(&request, Request::Commit(it) if !it.writes.is_empty())
             && shard.now >= shard.standing.lease_until
             && !planted!(commit_without_lease);
-        if !shard.standing.is_open() || lacks_lease || self.lacks_log_room(shard, &request) {
+        let must_wait = lacks_lease || self.handover.predecessor.is_some();
+        if !shard.standing.is_open() || must_wait || self.lacks_log_room(shard, &request) {
             self.work = Work::Parked(request);
             return;
         }
@@ -388,6 +392,7 @@ impl Transaction {
     pub fn release_rows(&mut self, shard: &mut Services) {
         self.failure.get_or_insert(COMMIT_IS_OVER);
         self.snapshots.clear();
+        self.release_successors(shard);
         self.waste_early_draw(shard);
         (self.early, self.chains) = Default::default();
         for (row, Held { location, .. }) in self.held.drain() {

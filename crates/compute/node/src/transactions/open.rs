@@ -6,7 +6,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId, planted};
 use tidepool_btree::Horizon;
-use tidepool_cache::{Probe, Ticket};
+use tidepool_cache::{Probe, Ticket, Wait};
 use tidepool_protocol::{Dispensed, EngineError, Reply, Request, SchemaVersion, TableLock};
 
 use crate::services::{LAST_RESERVED_NUMBER, Services};
@@ -244,6 +244,19 @@ impl Transactions {
         }
     }
 
+    pub fn handle_stamp_taken(
+        &mut self,
+        shard: &mut Services,
+        number: u64,
+        predecessor: TransactionId,
+    ) {
+        let Some(successor) = self.get_mut(number) else { return };
+        successor.handover.predecessor.take_if(|it| *it == predecessor);
+        if matches!(successor.work, Work::Parked(_)) {
+            self.unpark(shard);
+        }
+    }
+
     pub fn handle_probe(&mut self, shard: &mut Services, probe: Probe) {
         match self.get_mut(probe.transaction.number) {
             Some(transaction) => transaction.handle_probe(shard, probe),
@@ -318,6 +331,7 @@ impl Transactions {
                 transaction.work = Work::Parked(call.into_request());
             },
         );
+        self.with_each(|it| it.handover.predecessor.is_some(), |it| it.ask_predecessor(shard));
         let era = shard.standing.view.era;
         let joined = if planted!(joiner_ignores_gates) { &[] } else { joined };
         self.with_each(|it| it.is_closer(era), |it| it.update_table_locks(shard, joined));
@@ -389,6 +403,14 @@ impl Transactions {
         self.iter().filter_map(|transaction| match transaction.work {
             Work::Entering { table_lock, ticket } => Some((transaction.id, table_lock, ticket)),
             _ => None,
+        })
+    }
+
+    /// The successors that wait for a predecessor. In a cycle, that one waits for a lock, and is the better victim.
+    pub fn successions(&self) -> impl Iterator<Item = Wait> {
+        self.iter().filter(|it| matches!(it.work, Work::Parked(_))).filter_map(|it| {
+            let blocker = it.handover.predecessor?;
+            Some(Wait { waiter: it.id, ticket: Ticket::NONE, blocker, age: u32::MAX })
         })
     }
 

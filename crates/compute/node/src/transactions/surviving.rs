@@ -19,6 +19,7 @@ impl Transaction {
         }
         self.early = self.early.filter(|_| planted!(survivor_keeps_early_timestamp));
         self.in_demand = Vec::new();
+        self.carry_handover_into_era(shard);
         if planted!(survivor_forgets_snapshots) {
             self.snapshots.clear();
         }

@@ -77,6 +77,17 @@ pub enum Message {
 
     /// See [`Request::Attach`].
     Attachment(bytes::Bytes),
+
+    /// Your transaction has handed a row to mine. Say when it has its timestamp, or has failed.
+    AwaitStamp {
+        transaction: u64,
+        successor: u64,
+    },
+    /// Answers `AwaitStamp`.
+    StampTaken {
+        transaction: u64,
+        predecessor: u64,
+    },
 }
 
 impl Message {
@@ -100,7 +111,7 @@ impl Message {
                 !matches!(operation.action, Action::Scan { is_bulk: true, .. })
             }
             Message::Cache(message) => message.urgency() == Urgency::Whenever,
-            Message::WantStamps { .. } | Message::Sequence(_) => true,
+            Message::WantStamps { .. } | Message::Sequence(_) | Message::AwaitStamp { .. } => true,
             _ => false,
         }
     }

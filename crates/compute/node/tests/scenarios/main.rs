@@ -10,6 +10,7 @@ mod dropped_trees;
 mod early_draws;
 mod early_timestamps;
 mod full_stores;
+mod handed_rows;
 mod handover;
 mod hollow;
 mod leases;

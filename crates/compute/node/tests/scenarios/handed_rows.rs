@@ -1,0 +1,146 @@
+//! A hot row goes to its next increment when the holder's commit begins.
+
+use tidepool_base::{Change, Edit, Increment, TransactionId};
+use tidepool_protocol::{
+    Commit, EngineError, LockMode, Premise, Reply, Request, RowKey, WaitPolicy, Write,
+};
+
+use crate::cluster::{Cluster, commit, key, lock, put, value_of};
+
+const HOT: u32 = 0;
+const COORDINATOR: u32 = 1;
+
+fn one_more() -> Increment {
+    Increment { edits: [Edit::Add { column: 0, amount: 1.into() }].into(), guards: Vec::new() }
+}
+
+fn reserve() -> Request {
+    Request::Reserve { row: key(HOT), increment: one_more(), is_exclusive: true }
+}
+
+fn hot_need() -> (RowKey, LockMode, Premise) {
+    let reservation = Premise::Allows { increment: one_more().into(), is_exclusive: true };
+    (key(HOT), LockMode::NoKeyUpdate, reservation)
+}
+
+fn added() -> Write {
+    Write { row: key(HOT), change: Change::Edit(one_more().edits), claim: Premise::Held }
+}
+
+/// Node 2's transaction holds the hot row, and knows that it is in demand. Node 3's has asked for it with `request`.
+fn start(request: Request) -> (Cluster, [TransactionId; 2]) {
+    let mut cluster = Cluster::start(5, |_| {});
+    cluster.commit(COORDINATOR, [put(HOT, 0), put(1, 0)]);
+    cluster.rest();
+    assert_eq!(cluster.owner_of_first_leaf(), 5);
+    let [first, holder, next] = [4, 2, 3].map(|node| cluster.begin(node));
+    assert_eq!(cluster.ask(first, reserve()), Ok(Reply::Reserved));
+    cluster.submit(holder, reserve());
+    assert!(is_kept_waiting(&mut cluster, holder));
+    cluster.end(first);
+    assert_eq!(cluster.answer(holder), Ok(Reply::Reserved));
+    cluster.submit(next, request);
+    assert!(is_kept_waiting(&mut cluster, next));
+    (cluster, [holder, next])
+}
+
+fn is_kept_waiting(cluster: &mut Cluster, transaction: TransactionId) -> bool {
+    (0..30).for_each(|_| cluster.step());
+    let now = cluster.now;
+    cluster.node(transaction.node.0).take_reply(now, transaction).is_none()
+}
+
+#[test]
+fn the_next_writer_has_the_row_two_hops_after_commit() {
+    let (mut cluster, [holder, next]) = start(reserve());
+    let before = cluster.steps;
+    cluster.submit(holder, commit([added(), put(7, 7)]));
+    assert_eq!(cluster.answer(next), Ok(Reply::Reserved));
+    assert_eq!(cluster.steps - before, 2);
+    assert_eq!(cluster.ask(next, commit([added()])), Ok(Reply::Committed));
+    assert_eq!(cluster.answer(holder), Ok(Reply::Committed));
+    assert_eq!(cluster.scan(4), [2, 0, 7]);
+}
+
+#[test]
+fn a_successor_reads_nothing_until_its_predecessor_is_stamped() {
+    let (mut cluster, [holder, next]) = start(reserve());
+    cluster.deaf = vec![COORDINATOR];
+    cluster.submit(holder, commit([added(), put(7, 7)]));
+    assert_eq!(cluster.answer(next), Ok(Reply::Reserved));
+    cluster.submit(next, lock(1, LockMode::Share, WaitPolicy::Wait));
+    assert!(is_kept_waiting(&mut cluster, next));
+    cluster.deaf.clear();
+    assert!(matches!(cluster.answer(next), Ok(Reply::Locked(_))));
+    let snapshot = cluster.snapshot(next);
+    assert_eq!(cluster.read(next, 7, snapshot), Ok(Some(7)));
+}
+
+#[test]
+fn a_lock_that_follows_in_the_same_request_sees_what_the_holder_wrote() {
+    let needs = vec![hot_need(), (key(7), LockMode::NoKeyUpdate, Premise::Fetch)];
+    let (mut cluster, [holder, next]) = start(Request::Acquire(needs));
+    cluster.deaf = vec![COORDINATOR];
+    cluster.submit(holder, commit([added(), put(7, 7)]));
+    assert!(is_kept_waiting(&mut cluster, next));
+    cluster.deaf.clear();
+    let Ok(Reply::Locked(rows)) = cluster.answer(next) else { panic!("it has no locks") };
+    assert_eq!(rows[1].as_ref().and_then(|it| it.row.as_deref()).map(value_of), Some(7));
+    assert_eq!(cluster.count(|metrics| metrics.handovers), 0);
+}
+
+#[test]
+fn a_commit_that_may_be_refused_or_taken_back_keeps_its_row() {
+    let absent = Write { claim: Premise::Absent, ..put(7, 7) };
+    let tentative = Commit { writes: vec![added()], is_tentative: true, ..Commit::default() };
+    for request in [commit([added(), absent]), Request::Commit(tentative)] {
+        let (mut cluster, [holder, next]) = start(reserve());
+        cluster.deaf = vec![COORDINATOR];
+        cluster.submit(holder, request);
+        assert!(is_kept_waiting(&mut cluster, next));
+        cluster.deaf.clear();
+        assert_eq!(cluster.answer(next), Ok(Reply::Reserved));
+    }
+}
+
+#[test]
+fn a_deadlock_through_a_handover_ends() {
+    let needs = vec![(key(1), LockMode::Share, Premise::Fetch), hot_need()];
+    let (mut cluster, [holder, next]) = start(Request::Acquire(needs));
+    cluster.submit(holder, commit([added(), put(1, 7)]));
+    assert!(matches!(cluster.answer(next), Ok(Reply::Locked(_))));
+    assert_eq!(cluster.ask(next, commit([added()])), Ok(Reply::Committed));
+    assert_eq!(cluster.answer(holder), Err(EngineError::Deadlock));
+    assert_eq!(cluster.scan(4), [1, 0]);
+}
+
+#[test]
+fn the_order_outlives_any_other_node() {
+    for (dead, steps) in [1, 4, 5].into_iter().flat_map(|dead| (0..7).map(move |it| (dead, it))) {
+        let (mut cluster, [holder, next]) = start(reserve());
+        cluster.deaf = vec![COORDINATOR];
+        cluster.submit(holder, commit([added(), put(7, 7)]));
+        (0..steps).for_each(|_| cluster.step());
+        cluster.deaf.clear();
+        cluster.replace(&[dead], []);
+        assert_eq!(cluster.answer(next), Ok(Reply::Reserved));
+        let snapshot = cluster.snapshot(next);
+        assert_eq!(cluster.read(next, 7, snapshot), Ok(Some(7)), "node {dead}, step {steps}");
+        assert_eq!(cluster.ask(next, commit([added()])), Ok(Reply::Committed));
+        assert_eq!(cluster.answer(holder), Ok(Reply::Committed));
+        assert_eq!(cluster.scan(3), [2, 0, 7]);
+    }
+}
+
+#[test]
+fn a_successor_outlives_its_predecessor() {
+    let (mut cluster, [holder, next]) = start(reserve());
+    cluster.deaf = vec![COORDINATOR];
+    cluster.submit(holder, commit([added()]));
+    assert_eq!(cluster.answer(next), Ok(Reply::Reserved));
+    cluster.submit(next, commit([added()]));
+    cluster.deaf.clear();
+    cluster.replace(&[holder.node.0], []);
+    assert_eq!(cluster.answer(next), Ok(Reply::Committed));
+    assert_eq!(cluster.scan(3), [1, 0]);
+}
