@@ -34,3 +34,11 @@ pub use crate::supervisor::{Identity, Notice, Probe, Report, Supervisor};
 pub use crate::transactions::table_locks::TableLockUse;
 pub use crate::transport::channel::{Frame, ends_of, has_messages, is_routine, sign_of_life};
 pub use crate::wal::{LoggedWrite, LoggedWrites};
+
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::OnceLock<u32> = std::sync::OnceLock::new();
+        *VALUE.get_or_init(|| std::env::var($name).ok().and_then(|it| it.parse().ok()).unwrap_or($default))
+    }};
+}

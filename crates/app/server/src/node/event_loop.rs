@@ -76,6 +76,7 @@ fn paced_event_loop(hub: Arc<Hub>) -> std::io::Result<LocalRuntime> {
     let (same_pace, same_hub) = (pace.clone(), hub.clone());
     Builder::new_current_thread()
         .enable_all()
+        .event_interval(if tidepool_node::knob!("K_YIELD", 0) == 0 { 61 } else { 251 })
         .on_thread_park(move || {
             pace.lock().rest(&hub);
             hub.vitals.set_awake(false);

@@ -161,7 +161,19 @@ impl Hub {
             self.mailbox().round_requested().await;
             self.begin_round(hubs);
             // The SQL that those frames have woken, and all input that has arrived, joins this round.
-            tokio::task::yield_now().await;
+            if tidepool_node::knob!("K_YIELD", 0) == 0 {
+                tokio::task::yield_now().await;
+            } else {
+                let mut has_yielded = false;
+                std::future::poll_fn(|context| {
+                    if std::mem::replace(&mut has_yielded, true) {
+                        return std::task::Poll::Ready(());
+                    }
+                    context.waker().wake_by_ref();
+                    std::task::Poll::Pending
+                })
+                .await;
+            }
             self.mailbox().close_round();
             self.deliver(self.flush(self.core.lock(), hubs), hubs);
             self.vitals.note_turn();

@@ -101,7 +101,7 @@ impl Pace {
             self.review(now, hub);
         }
         let end = self.round_began + self.round;
-        if end > now && !hub.core.lock().shard.is_hurried() {
+        if end > now && (tidepool_node::knob!("K_HURRY", 1) == 0 || !hub.core.lock().shard.is_hurried()) {
             hub.vitals.note_turn();
             std::thread::sleep(end - now);
         }
@@ -125,7 +125,7 @@ impl Pace {
         let choice = &mut core.outbox.choice;
         let (clients, least_share) =
             if choice.is_crowded() { TO_STAY_CROWDED } else { TO_BECOME_CROWDED };
-        choice.note_crowd(self.clients > clients && share > least_share);
+        choice.note_crowd(self.clients > clients * f64::from(tidepool_node::knob!("K_CROWD", 15)) / 15.0 && share > least_share);
 
         let is_short = choice.is_crowded() || share > BUSY && waited > ran.mul_f64(SHORTAGE);
         let longest = if choice.is_crowded() { LONGEST_CROWDED_ROUND } else { LONGEST_ROUND };
@@ -133,7 +133,7 @@ impl Pace {
             true => (self.round + LENGTHEN).min(longest),
             false => self.round.saturating_sub(SHORTEN),
         };
-        self.round = self.round.min(ROUND_PER_REQUEST.mul_f64(self.requests));
+        self.round = self.round.min(ROUND_PER_REQUEST.mul_f64(self.requests * f64::from(tidepool_node::knob!("K_ROUND", 15)) / 15.0));
     }
 
     fn usage(&self) -> Option<Usage> {

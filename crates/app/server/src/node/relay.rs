@@ -58,7 +58,7 @@ impl Choice {
         if addressees > 0 {
             self.nodes_per_round += (addressees as f64 - self.nodes_per_round) * WEIGHT;
             let least = if self.pays { NODES_TO_GO_ON } else { NODES_TO_START };
-            self.pays = self.is_crowded && self.nodes_per_round > least;
+            self.pays = match tidepool_node::knob!("K_RELAY", 1) { 0 => false, 1 => self.is_crowded && self.nodes_per_round > least, _ => self.is_crowded };
         }
     }
 
@@ -68,7 +68,7 @@ impl Choice {
 
     /// Whether sending twice in a round would cost few writes, and save anyone any time.
     pub fn favours_answering_first(&self) -> bool {
-        self.nodes_per_round < FEW_NODES && !self.is_crowded
+        tidepool_node::knob!("K_FIRST", 1) == 1 && self.nodes_per_round < FEW_NODES && !self.is_crowded
     }
 
     pub fn is_relay(&self) -> bool {

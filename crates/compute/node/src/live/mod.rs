@@ -294,7 +294,7 @@ impl LiveShard {
             std::mem::replace(&mut self.last_tick, (now, shard.metrics.commits));
         // At three operations a commit, every peer then gets one in about every tick.
         let operations = 3 * (shard.metrics.commits - commits_then) as usize;
-        shard.outbox.channels.is_busy = operations >= shard.standing.view.shard_count().max(12);
+        shard.outbox.channels.is_busy = crate::knob!("K_LINGER", 0) == 1 || operations >= shard.standing.view.shard_count().max(12);
         self.transactions.review(shard);
         if let Some(coordinator) = &mut self.coordinator {
             coordinator.handle_tick(shard);

@@ -165,6 +165,7 @@ impl Transaction {
         };
         let has_claims = !items.is_empty() && !commit.writes.is_empty();
         if has_claims
+            && (crate::knob!("K_EARLY", 1) == 1 || !self.in_demand.is_empty())
             && is_brief
             && !commit.may_pass_on
             && (!commit.writes.iter().any(claims_deletion) || planted!(early_deletion))
@@ -226,7 +227,9 @@ impl Transaction {
         };
         self.work = Work::Committing(committing);
         let is_serving = shard.standing.is_open() && shard.now < shard.standing.lease_until;
-        if may_pass_on && is_serving && !self.chains.is_doomed() {
+        let c = self.committing();
+        let is_thin = crate::knob!("K_FORWARD", 0) == 1 && !c.writes.is_empty() && c.reads.is_none() && !crate::wal::is_bulk(&c.writes) && self.closed.is_empty() && self.in_demand.is_empty() && self.early.is_none();
+        if (may_pass_on || is_thin) && is_serving && !self.chains.is_doomed() {
             return self.forward(shard);
         }
         self.continue_following(shard);

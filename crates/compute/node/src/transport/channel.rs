@@ -402,6 +402,7 @@ impl Channels {
     }
 
     pub fn hurry(&mut self, now: Moment) {
+        if crate::knob!("K_HURRY", 1) == 0 { return; }
         self.hurried_until = now + HURRY;
     }
 

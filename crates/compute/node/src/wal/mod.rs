@@ -157,7 +157,7 @@ impl Log {
     }
 
     pub fn can_append(&self) -> bool {
-        !self.batch.is_empty() && self.in_flight.len() < MAX_APPENDS_IN_FLIGHT
+        !self.batch.is_empty() && self.in_flight.len() < crate::knob!("K_FLIGHT", MAX_APPENDS_IN_FLIGHT as u32) as usize
             || self.is_batch_full()
     }
 
