@@ -9,6 +9,7 @@ import fcntl
 import multiprocessing
 import os
 import select
+import signal
 import socket
 import struct
 import sys
@@ -39,7 +40,7 @@ def add_round_trip(microseconds: int) -> int:
         name, value = setting.split("=")
         Path("/proc/sys/net/ipv4/conf", name).write_text(value)
     for line in (
-        f"ip link set delay mtu {MTU} txqueuelen 100000 up",
+        f"ip link set delay mtu {MTU} txqueuelen 10000 up",
         "tc qdisc add dev lo clsact",
         "tc filter add dev lo egress protocol ip u32 match u32 0 0 action mirred egress redirect dev delay",
     ):
@@ -57,6 +58,7 @@ def open_queue() -> int:
 
 
 def hold(queue: int, seconds: float) -> None:
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
     os.setpgid(0, 0)  # so that it outlives a Ctrl-C, while the servers stop
     with suppress(OSError):  # a network's delay does not grow when the machines are busy
         os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
