@@ -11,7 +11,7 @@ none of them, and were not run for it. Changes that only add cases or follow a s
 | `partitions.sql`: a NOT VALID foreign key on a partitioned table is gone | It compared with a refusal that PostgreSQL 18 no longer makes. | Yes. `instant-changes.txt` has the statement, and checks that the key is enforced and validated. That answer is written down, and not compared. |
 | `interleavings.rs`: two admissions become one | They excused waits that are gone. | Stricter for waits. It newly excuses *not* waiting behind a DETACH, as `connections.md` says, for any statement that names `ledger`. That includes those that reach the detached partition, which must wait, so **it is wider than its quotation.** |
 | `standby.rs`: a reader also outlives an index build, ANALYZE, COMMENT and GRANT | No. | Stricter. |
-| Cluster `reruns.rs`: a rewrite for CREATE INDEX, and LOCK for LOCK IN SHARE MODE | Yes. They needed a reader to wait where PostgreSQL lets it go on. | Yes. The waits, limits and answers are the same. |
+| Cluster `reruns.rs` and pgwire's `reruns/cases.rs`: a rewrite for CREATE INDEX, and LOCK for LOCK IN SHARE MODE | Yes. They needed a reader to wait where PostgreSQL lets it go on. | Yes. The waits, limits and answers are the same. |
 | pgwire's `reruns/mod.rs`: a pause in half of the cases of a new definition, and digits are ignored after a second run that kept its locks and drew | Yes. It failed under load on a gap in a sequence, which is allowed. | **No.** It drops every digit of every row, in the answers and in the tables afterwards, so an amount that was added twice would pass in those cases. Cases that don't draw, and those without the pause, are still exact. It should ignore only the drawn columns. The test is new since `0f2cabe1`. |
 | `vanishing.rs`: an exited client's statement runs to its end | Yes. PostgreSQL and `0f2cabe1` finish it. | Yes. It demands both commits, and that the third client's locks go. The vanished clients keep their limit. |
 | `audit.rs`: the shape comes from defaults | No. | The same load, seed and faults. |
