@@ -12,7 +12,7 @@ none of them, and were not run for it. Changes that only add cases or follow a s
 | `interleavings.rs`: two admissions become one | They excused waits that are gone. | Stricter for waits. It newly excuses *not* waiting behind a DETACH, as `connections.md` says, for any statement that names `ledger`. That includes those that reach the detached partition, which must wait, so **it is wider than its quotation.** |
 | `standby.rs`: a reader also outlives an index build, ANALYZE, COMMENT and GRANT | No. | Stricter. |
 | Cluster `reruns.rs` and pgwire's `reruns/cases.rs`: a rewrite for CREATE INDEX, and LOCK for LOCK IN SHARE MODE | Yes. They needed a reader to wait where PostgreSQL lets it go on. | Yes. The waits, limits and answers are the same. |
-| pgwire's `reruns/mod.rs`: a pause in half of the cases of a new definition, and digits are ignored after a second run that kept its locks and drew | Yes. It failed under load on a gap in a sequence, which is allowed. | **No.** It drops every digit of every row, in the answers and in the tables afterwards, so an amount that was added twice would pass in those cases. Cases that don't draw, and those without the pause, are still exact. It should ignore only the drawn columns. The test is new since `0f2cabe1`. |
+| pgwire's `reruns/mod.rs`: a pause in half of the cases of a new definition, and digits are ignored after a second run that kept its locks and drew | Yes. It failed under load on a gap in a sequence, which is allowed. | It was not: it dropped every digit of every row, so an amount that was added twice would have passed. **Restored** for the balances. Digits are still ignored in those cases' answers and in `log`. The test is new since `0f2cabe1`. |
 | `vanishing.rs`: an exited client's statement runs to its end | Yes. PostgreSQL and `0f2cabe1` finish it. | Yes. It demands both commits, and that the third client's locks go. The vanished clients keep their limit. |
 | `audit.rs`: the shape comes from defaults | No. | The same load, seed and faults. |
 | The planted `sql_index_build_hides_deadlock` is removed | The step that it changed is gone. | Nearly. Its guard lives on in `Ddl::step`, with no planted bug. `schema.rs` still demands the 40P01 of that very deadlock. |
@@ -25,3 +25,6 @@ none of them, and were not run for it. Changes that only add cases or follow a s
 | Simulator: `real_time.rs` leaves out rewound snapshots | They are new. | Yes. `reads.rs` demands that one has every commit known at its guess, and agrees with what was read. It is not compared with what *other readers* had seen by then, as a real snapshot is. |
 | Simulator: the job that guesses goes on to settle | No. | Stricter, except that its scans read one batch, where they went on to the third row. |
 | Simulator: `ownership.rs` also checks siblings' copies; `claims.rs`, `errors.rs` and `reads.rs` name premises | No. | Stricter; the same, but for `TurnedAway`, which the first list has. |
+| The mailbox's test of many senders is now `bell.rs`'s | No. | For wake-ups, yes, with the same four senders of 20,000. **Not for order:** it no longer checks that each sender's mail arrives whole and in order. `switch.rs` checks order on one thread only. |
+| `threads.rs`: hundreds of shards is new, failed on four cores, and is ignored | | It is unchanged, and a known issue. Unlike the other known issues, CI does not run it. |
+| `survivors.rs`: a test of a forgotten deletion came and went | Yes. It passed without its fix, which was taken back. | Nothing is lost, but the needless 40001 that it aimed at has no test. |
