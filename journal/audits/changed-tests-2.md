@@ -28,3 +28,4 @@ none of them, and were not run for it. Changes that only add cases or follow a s
 | The mailbox's test of many senders is now `bell.rs`'s | No. | For wake-ups, yes, with the same four senders of 20,000. **Not for order:** it no longer checks that each sender's mail arrives whole and in order. `switch.rs` checks order on one thread only. |
 | `threads.rs`: hundreds of shards is new, failed on four cores, and is ignored | | It is unchanged, and a known issue. Unlike the other known issues, CI does not run it. |
 | `survivors.rs`: a test of a forgotten deletion came and went | Yes. It passed without its fix, which was taken back. | Nothing is lost, but the needless 40001 that it aimed at has no test. |
+| `open_transactions.rs`: a cursor gives its rows after CREATE INDEX | It expected a refusal that is no longer needed. | Yes. It demands the right count, which the new index would not give, and the 40001 after a rewrite. |
