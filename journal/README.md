@@ -84,6 +84,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [What the protocol and the session cost](protocol-cost.md)
 - [Links between processes](links.md)
 - [Fewer frames for a transfer that is sent a statement at a time](fewer-frames.md)
+- [The fixes and the transport, measured against the last release](fixes-and-transport-measured.md)
 - [A relay for small frames](relay.md)
 - [When a thread rests and relays](crowded-threads.md)
 - [Event loops rest while CPU is short](resting-event-loops.md)
