@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 438: 411 fixed, 9 refused, 7 left, 11 no bug.
+Of 439: 412 fixed, 9 refused, 7 left, 11 no bug.
 
 ## backups
 
@@ -492,6 +492,7 @@ Of 438: 411 fixed, 9 refused, 7 left, 11 no bug.
 | promise | [During a long statement, a join or a restart of the stores evicted healthy nodes](busy-thread-makes-no-links.md) | fixed |
 | promise | [The last fix for the simulator's seed 430 had no scripted test](detour-resumes-without-a-test.md) | fixed |
 | promise | [An encrypted store refused a fresh disk for its logs](encrypted-log-disk.md) | fixed |
+| promise | [A store with no free byte said that it had space, while commits got 53100](full-store-says-it-has-space.md) | fixed |
 | promise | [On full disks, only the first abandoned tree was freed](garbage-stays-on-full-disks.md) | fixed |
 | promise | [A store whose disk hung was shown as serving](hanging-disk-shows-as-serving.md) | fixed |
 | promise | [Spaces in a list of stores made a healthy cluster look down](list-of-stores-with-spaces.md) | fixed |
