@@ -15,7 +15,10 @@ use tidepool_types::{Result, Value};
 
 use crate::sequence::Supplies;
 use crate::weight::Budget;
-use crate::{Catalog, Errand, Object, ObjectId, Table, VirtualTable, stored};
+use crate::{
+    Catalog, Errand, Object, ObjectId, PendingRows, Table, Viewer, VirtualSource, VirtualTable,
+    stored,
+};
 
 /// What all SQL threads of one node share.
 #[derive(Default)]
@@ -42,7 +45,7 @@ pub struct CatalogCache {
     pub(crate) engine: Rc<dyn Engine>,
     pub(crate) node: Arc<NodeCatalog>,
     pub(crate) spawner: Option<Rc<Spawner>>,
-    catalog: RefCell<Rc<Catalog>>,
+    catalog: RefCell<Arc<Catalog>>,
     /// The schema version that was current before `catalog` was read.
     version: Cell<Option<SchemaVersion>>,
     /// For each table, its count of rebuilds and the oldest snapshot known to show that count.
@@ -50,6 +53,7 @@ pub struct CatalogCache {
     loading: tokio::sync::Mutex<()>,
     /// Shared with the thread's other databases, since they share its plans.
     last_stamp: Rc<Cell<u64>>,
+    sources: Rc<[VirtualSource]>,
     pub(crate) samples: crate::statistics::Samples,
     pub(crate) taken_ids: RefCell<crate::ids::Taken>,
 }
@@ -63,12 +67,19 @@ impl CatalogCache {
         engine: Rc<dyn Engine>,
         node: Arc<NodeCatalog>,
         spawner: Option<Spawner>,
-        views: Vec<VirtualTable>,
+        views: Vec<VirtualSource>,
     ) -> Rc<CatalogCache> {
-        let virtual_tables =
-            crate::system::tables(engine.clone()).chain(views).map(Rc::new).collect();
+        let sources: Rc<[_]> = crate::system::tables(engine.clone()).chain(views).collect();
+        let virtual_tables = sources.iter().map(|it| it.table.clone()).collect();
         let empty = Catalog::new(ObjectId::FIRST_DATABASE, 0, BTreeMap::new(), virtual_tables);
-        CatalogCache::starting_from(empty, engine, node, spawner.map(Rc::new), Rc::default())
+        CatalogCache::starting_from(
+            empty,
+            engine,
+            node,
+            spawner.map(Rc::new),
+            Rc::default(),
+            sources,
+        )
     }
 
     /// For another database, on the same thread.
@@ -81,6 +92,7 @@ impl CatalogCache {
             self.node.clone(),
             self.spawner.clone(),
             self.last_stamp.clone(),
+            self.sources.clone(),
         )
     }
 
@@ -90,17 +102,19 @@ impl CatalogCache {
         node: Arc<NodeCatalog>,
         spawner: Option<Rc<Spawner>>,
         last_stamp: Rc<Cell<u64>>,
+        sources: Rc<[VirtualSource]>,
     ) -> Rc<CatalogCache> {
         Rc::new(CatalogCache {
             database: empty.own_database(),
             engine,
             node,
             spawner,
-            catalog: RefCell::new(Rc::new(empty)),
+            catalog: RefCell::new(Arc::new(empty)),
             version: Cell::new(None),
             settled: RefCell::default(),
             loading: tokio::sync::Mutex::default(),
             last_stamp,
+            sources,
             samples: Default::default(),
             taken_ids: Default::default(),
         })
@@ -119,6 +133,11 @@ impl CatalogCache {
         Ok(stored::load(&errand, errand.snapshot().await?, database).await?.into_values().collect())
     }
 
+    pub fn rows_of(&self, table: &VirtualTable, viewer: Viewer) -> PendingRows {
+        let source = self.sources.iter().find(|it| it.table.id == table.id);
+        (source.expect("a node's threads have the same virtual tables").rows)(viewer)
+    }
+
     pub fn database(&self) -> ObjectId {
         self.database
     }
@@ -129,12 +148,12 @@ impl CatalogCache {
 
     /// The committed catalog, if it is known to be as new as schema version `version`.
     #[inline]
-    pub fn cached_at(&self, version: SchemaVersion) -> Option<Rc<Catalog>> {
+    pub fn cached_at(&self, version: SchemaVersion) -> Option<Arc<Catalog>> {
         (self.version.get() >= Some(version)).then(|| self.catalog.borrow().clone())
     }
 
     /// The committed catalog as it was last read.
-    pub fn last_seen(&self) -> Rc<Catalog> {
+    pub fn last_seen(&self) -> Arc<Catalog> {
         self.catalog.borrow().clone()
     }
 
@@ -148,7 +167,7 @@ impl CatalogCache {
     }
 
     /// The committed catalog, with all DDL that has been acknowledged on any node.
-    pub async fn current(&self) -> Result<Rc<Catalog>> {
+    pub async fn current(&self) -> Result<Arc<Catalog>> {
         let version = self.engine.schema_version();
         match self.cached_at(version) {
             Some(catalog) => Ok(catalog),
@@ -156,7 +175,7 @@ impl CatalogCache {
         }
     }
 
-    async fn load(&self, wanted: SchemaVersion) -> Result<Rc<Catalog>> {
+    async fn load(&self, wanted: SchemaVersion) -> Result<Arc<Catalog>> {
         let _turn = crate::unless_interrupted(self.loading.lock()).await?;
         if let Some(catalog) = self.cached_at(wanted) {
             return Ok(catalog);
@@ -197,13 +216,13 @@ impl CatalogCache {
         &self,
         objects: BTreeMap<ObjectId, Object>,
         stale: BTreeSet<ObjectId>,
-    ) -> Rc<Catalog> {
+    ) -> Arc<Catalog> {
         self.last_stamp.set(self.last_stamp.get() + 1);
         let virtual_tables = self.catalog.borrow().virtual_tables().clone();
         let mut catalog =
             Catalog::new(self.database, self.last_stamp.get(), objects, virtual_tables);
         catalog.stale = stale;
-        Rc::new(catalog)
+        Arc::new(catalog)
     }
 
     /// If a committed table has been rebuilt since `snapshot`, which the caller holds: what it was then. To that

@@ -95,7 +95,7 @@ pub use table_locks::hashed_lock;
 pub use temporary::Mender;
 pub use type_links::{linked, row_type};
 pub use verifier::{Verifier, VerifierParts};
-pub use virtual_table::{PendingRows, Viewer, VirtualTable};
+pub use virtual_table::{PendingRows, Viewer, VirtualSource, VirtualTable};
 
 /// The name of the database that a cluster starts with, and that its tools connect to.
 pub const DATABASE: &str = "tidepool";

@@ -9,7 +9,7 @@
 //! DDL has closed one of those, or has committed and then [outwaited](CatalogSession::outwait) it, no
 //! such user is left with an older definition.
 
-use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidepool_txn::{EngineError, Instant, TableLock, TableLockMode, Transaction};
@@ -41,7 +41,7 @@ impl CatalogSession {
         transaction: &Transaction,
         object: ObjectId,
         excluded: Excluded,
-    ) -> Result<Rc<Catalog>> {
+    ) -> Result<Arc<Catalog>> {
         let (mut family, mut next) = (vec![object], 0);
         loop {
             if excluded > Excluded::OtherDdl {
@@ -58,7 +58,7 @@ impl CatalogSession {
         }
     }
 
-    pub async fn close(&self, transaction: &Transaction, object: ObjectId) -> Result<Rc<Catalog>> {
+    pub async fn close(&self, transaction: &Transaction, object: ObjectId) -> Result<Arc<Catalog>> {
         self.lock(transaction, object, Excluded::Everyone).await
     }
 
@@ -69,7 +69,7 @@ impl CatalogSession {
         object: ObjectId,
         excluded: Excluded,
         waits: bool,
-    ) -> Result<Rc<Catalog>> {
+    ) -> Result<Arc<Catalog>> {
         // A loop over a long list of objects comes by here, and may never wait.
         tidepool_types::check_interrupt()?;
         if self.has_to_itself(transaction, object) {
@@ -102,7 +102,7 @@ impl CatalogSession {
         &self,
         transaction: &Transaction,
         object: ObjectId,
-    ) -> Result<Rc<Catalog>> {
+    ) -> Result<Arc<Catalog>> {
         tidepool_types::check_interrupt()?;
         if !self.is_own(object) {
             let lock = object.definition_lock();

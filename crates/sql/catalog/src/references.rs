@@ -5,7 +5,6 @@
 //! and then look for children among the newest rows, whatever their own snapshot. A child that has waited
 //! for its parent does not accept another row under the same key.
 
-use std::rc::Rc;
 use std::sync::Arc;
 
 use tidepool_base::{Key, KeyRange, RowBatch};
@@ -40,7 +39,7 @@ pub struct Link {
     pub child: Arc<Table>,
     pub parent: Arc<Table>,
     position: usize,
-    catalog: Rc<Catalog>,
+    catalog: Arc<Catalog>,
 }
 
 impl Link {

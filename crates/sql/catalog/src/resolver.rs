@@ -3,7 +3,6 @@
 //! Nothing is found in a schema that the path's role may not use. The path passes such a schema
 //! over, and a name that spells it out is denied.
 
-use std::rc::Rc;
 use std::sync::Arc;
 
 use tidepool_types::{Result, SqlError, Type, bail, sql_error};
@@ -13,7 +12,7 @@ use crate::{Catalog, Extension, Function, Object, ObjectId, Privileges, Relation
 /// The schemas in which to look for a name that has none, in order. Some may not exist.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct SearchPath {
-    names: Rc<[String]>,
+    names: Arc<[String]>,
     /// Who looks. `None` for stored SQL, whose author's rights were checked when it was written.
     role: Option<ObjectId>,
 }
@@ -27,7 +26,7 @@ impl SearchPath {
 
     /// For SQL that the catalog keeps. A name without a schema is a built-in, whoever reads it.
     pub fn stored() -> SearchPath {
-        SearchPath { names: Rc::default(), role: None }
+        SearchPath { names: Arc::default(), role: None }
     }
 
     pub fn starting_with(&self, schema: &str) -> SearchPath {

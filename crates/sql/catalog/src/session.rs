@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::sync::Arc;
 
 use tidepool_base::{Change, Key, Row, TreeId, planted};
 use tidepool_txn::{EngineError, Isolation, TableLock, TableLockMode, Transaction, ViewAge};
@@ -84,7 +85,7 @@ pub(crate) struct Draft {
     /// The listed trees that no savepoint has seen, and that may therefore be filled further.
     open_trees: Vec<TreeId>,
     /// The stamp of a committed catalog, and that catalog with the steps applied.
-    pub overlaid: Option<(u64, Rc<Catalog>)>,
+    pub overlaid: Option<(u64, Arc<Catalog>)>,
 }
 
 pub(crate) enum Step {
@@ -144,12 +145,12 @@ impl CatalogSession {
 
     /// All DDL that has been acknowledged, and this transaction's. A definition in it can change
     /// at any moment, unless the transaction has entered its table lock.
-    pub async fn current(&self) -> Result<Rc<Catalog>> {
+    pub async fn current(&self) -> Result<Arc<Catalog>> {
         Ok(self.overlay(self.cache.current().await?))
     }
 
     /// The catalog that [`Self::current`] or [`Self::enter`] last saw on this thread, or a newer.
-    pub fn last_seen(&self) -> Rc<Catalog> {
+    pub fn last_seen(&self) -> Arc<Catalog> {
         self.overlay(self.cache.last_seen())
     }
 
@@ -159,7 +160,7 @@ impl CatalogSession {
         &self,
         transaction: &Transaction,
         table_locks: &[TableLock],
-    ) -> Result<Rc<Catalog>> {
+    ) -> Result<Arc<Catalog>> {
         self.check_temporary(transaction)?;
         if let Some(scanned) = self.scanned.borrow().iter().find(|it| table_locks.contains(it)) {
             return Err(self.being_scanned(*scanned));
@@ -205,7 +206,7 @@ impl CatalogSession {
         self.temporary.borrow().check(transaction)
     }
 
-    fn overlay(&self, committed: Rc<Catalog>) -> Rc<Catalog> {
+    fn overlay(&self, committed: Arc<Catalog>) -> Arc<Catalog> {
         let committed = self.with_temporary(committed);
         let draft = &mut *self.draft.borrow_mut();
         if draft.steps.is_empty() && draft.too_new.is_empty() {
@@ -217,13 +218,13 @@ impl CatalogSession {
             return overlaid.clone();
         }
         let mut overlaid = self.with_steps(&committed, &draft.steps);
-        Rc::get_mut(&mut overlaid).expect("it is new").too_new.clone_from(&draft.too_new);
+        Arc::get_mut(&mut overlaid).expect("it is new").too_new.clone_from(&draft.too_new);
         draft.overlaid = Some((committed.stamp(), overlaid.clone()));
         overlaid
     }
 
     #[inline]
-    fn with_temporary(&self, committed: Rc<Catalog>) -> Rc<Catalog> {
+    fn with_temporary(&self, committed: Arc<Catalog>) -> Arc<Catalog> {
         let temporary = &mut *self.temporary.borrow_mut();
         if temporary.objects.is_empty() {
             return committed;
@@ -235,12 +236,12 @@ impl CatalogSession {
             && self
                 .cache
                 .cached_at(temporary.version)
-                .is_some_and(|it| Rc::ptr_eq(&it, &committed))
+                .is_some_and(|it| Arc::ptr_eq(&it, &committed))
             && !self.draft.borrow().steps.iter().any(is_drafted);
         temporary.lay_over(committed, &self.cache, may_mend)
     }
 
-    fn with_steps(&self, committed: &Catalog, steps: &[Step]) -> Rc<Catalog> {
+    fn with_steps(&self, committed: &Catalog, steps: &[Step]) -> Arc<Catalog> {
         let mut objects = committed.by_id().clone();
         for (id, object) in net_changes(steps) {
             match object {
@@ -273,7 +274,7 @@ impl CatalogSession {
     }
 
     /// [`Self::last_seen`], with only the first of the transaction's own steps.
-    pub fn as_of_step(&self, steps: usize) -> Rc<Catalog> {
+    pub fn as_of_step(&self, steps: usize) -> Arc<Catalog> {
         let committed = self.with_temporary(self.cache.last_seen());
         self.with_steps(&committed, &self.draft.borrow().steps[..steps])
     }
@@ -538,7 +539,7 @@ impl CatalogSession {
         transaction: &Transaction,
         schema: ObjectId,
         name: &str,
-    ) -> Result<Rc<Catalog>> {
+    ) -> Result<Arc<Catalog>> {
         if schema != ObjectId::TEMPORARY_SCHEMA {
             transaction
                 .hold_table_lock(

@@ -1,7 +1,6 @@
 //! [`Catalog`]: all definitions as of one moment.
 
 use std::collections::BTreeMap;
-use std::rc::Rc;
 use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -20,7 +19,7 @@ pub enum Relation<'catalog> {
     Sequence(&'catalog Arc<Sequence>),
     /// The primary key or a secondary index of this table.
     Index(&'catalog Arc<Table>, ObjectId),
-    Virtual(&'catalog Rc<VirtualTable>),
+    Virtual(&'catalog Arc<VirtualTable>),
 }
 
 impl<'catalog> Relation<'catalog> {
@@ -72,7 +71,7 @@ pub struct Catalog {
     database: ObjectId,
     stamp: u64,
     objects: BTreeMap<ObjectId, Object>,
-    virtual_tables: Rc<[Rc<VirtualTable>]>,
+    virtual_tables: Arc<[Arc<VirtualTable>]>,
     schemas: FxHashMap<String, ObjectId>,
     roles: FxHashMap<String, ObjectId>,
     names: FxHashMap<ObjectId, Names>,
@@ -86,10 +85,15 @@ pub struct Catalog {
     /// See [`Self::is_too_new`].
     pub(crate) too_new: std::collections::BTreeSet<ObjectId>,
     /// Made when a foreign key first needs one.
-    pub(crate) partition_maps: std::cell::RefCell<FxHashMap<ObjectId, Rc<crate::PartitionMap>>>,
+    pub(crate) partition_maps: parking_lot::Mutex<FxHashMap<ObjectId, Arc<crate::PartitionMap>>>,
     /// Gathered when first asked for, since ORMs ask for each table's in turn.
-    pub(crate) comments: std::cell::OnceCell<Vec<crate::system::Comment>>,
+    pub(crate) comments: std::sync::OnceLock<Vec<crate::system::Comment>>,
 }
+
+const _: () = {
+    const fn is_shareable<T: Send + Sync>() {}
+    is_shareable::<(Catalog, crate::Statistics, crate::Viewer)>()
+};
 
 /// The names within one schema.
 #[derive(Debug, Default)]
@@ -104,7 +108,7 @@ impl Catalog {
         database: ObjectId,
         stamp: u64,
         objects: BTreeMap<ObjectId, Object>,
-        virtual_tables: Rc<[Rc<VirtualTable>]>,
+        virtual_tables: Arc<[Arc<VirtualTable>]>,
     ) -> Catalog {
         let mut schemas = FxHashMap::default();
         let mut roles = FxHashMap::default();
@@ -179,7 +183,7 @@ impl Catalog {
     pub fn with(
         &self,
         changes: impl IntoIterator<Item = (ObjectId, Option<Object>)>,
-    ) -> Rc<Catalog> {
+    ) -> Arc<Catalog> {
         let mut objects = self.objects.clone();
         for (id, object) in changes {
             match object {
@@ -188,11 +192,11 @@ impl Catalog {
             };
         }
         crate::type_links::link_again(&mut objects);
-        Rc::new(Catalog::new(self.database, 0, objects, self.virtual_tables.clone()))
+        Arc::new(Catalog::new(self.database, 0, objects, self.virtual_tables.clone()))
     }
 
-    pub fn emptied(&self) -> Rc<Catalog> {
-        Rc::new(Catalog::new(self.database, 0, BTreeMap::new(), Rc::new([])))
+    pub fn emptied(&self) -> Arc<Catalog> {
+        Arc::new(Catalog::new(self.database, 0, BTreeMap::new(), Arc::new([])))
     }
 
     /// Two catalogs of one thread with the same stamp hold the same definitions, so what was
@@ -243,7 +247,7 @@ impl Catalog {
         self.objects.get(&id)
     }
 
-    pub fn virtual_tables(&self) -> &Rc<[Rc<VirtualTable>]> {
+    pub fn virtual_tables(&self) -> &Arc<[Arc<VirtualTable>]> {
         &self.virtual_tables
     }
 

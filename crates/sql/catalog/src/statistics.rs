@@ -4,9 +4,10 @@
 //! and again when that has grown old. So a table that was just loaded needs no ANALYZE.
 
 use std::cell::RefCell;
-use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tidepool_base::{Fields, Key, RowBatch, TreeId, is_intent};
 use tidepool_txn::intent::Intent;
@@ -28,8 +29,8 @@ const MAX_FAMILIES: usize = 8;
 pub struct Statistics {
     pub rows: f64,
     /// Each with the number of the table's rows that one of its rows stands for.
-    leaves: Vec<(Rc<SampledLeaf>, f64)>,
-    distributions: RefCell<FxHashMap<Vec<u16>, Rc<Distribution>>>,
+    leaves: Vec<(Arc<SampledLeaf>, f64)>,
+    distributions: Mutex<FxHashMap<Vec<u16>, Arc<Distribution>>>,
 }
 
 impl Statistics {
@@ -47,17 +48,17 @@ impl Statistics {
         let scale = rows / leaves.iter().map(stands_for).sum::<f64>();
         let weighed = |leaf: SampledLeaf| {
             let weight = scale * stands_for(&leaf) / leaf.rows.len() as f64;
-            (Rc::new(leaf), weight)
+            (Arc::new(leaf), weight)
         };
         Statistics {
             rows,
             leaves: leaves.into_iter().map(weighed).collect(),
-            distributions: RefCell::default(),
+            distributions: Mutex::default(),
         }
     }
 
     /// Of all the partitions together, from a few leaves of each.
-    fn of_partitions(partitions: &[Rc<Statistics>]) -> Statistics {
+    fn of_partitions(partitions: &[Arc<Statistics>]) -> Statistics {
         let count: usize = partitions.iter().map(|it| it.leaves.len()).sum();
         let (step, mut leaves) = (count.div_ceil(2 * SAMPLED_LEAVES as usize).max(1), Vec::new());
         for partition in partitions {
@@ -70,7 +71,7 @@ impl Statistics {
         Statistics {
             rows: partitions.iter().map(|it| it.rows).sum(),
             leaves,
-            distributions: RefCell::default(),
+            distributions: Mutex::default(),
         }
     }
 
@@ -108,8 +109,8 @@ impl Statistics {
     }
 
     /// That of several columns has one value for each row, which is NULL if any of theirs is.
-    pub fn distribution(&self, table: &Table, columns: &[u16]) -> Rc<Distribution> {
-        if let Some(known) = self.distributions.borrow().get(columns) {
+    pub fn distribution(&self, table: &Table, columns: &[u16]) -> Arc<Distribution> {
+        if let Some(known) = self.distributions.lock().get(columns) {
             return known.clone();
         }
         let mut sample = Vec::new();
@@ -125,8 +126,8 @@ impl Statistics {
             };
             sample.push(Observation { leaf, weight, value });
         });
-        let distribution = Rc::new(Distribution::of(&sample));
-        self.distributions.borrow_mut().insert(columns.to_vec(), distribution.clone());
+        let distribution = Arc::new(Distribution::of(&sample));
+        self.distributions.lock().insert(columns.to_vec(), distribution.clone());
         distribution
     }
 
@@ -172,19 +173,19 @@ pub(crate) struct Samples {
 }
 
 /// The samples of some partitions, and what they come to together.
-type Family = (Vec<Rc<Statistics>>, Rc<Statistics>);
+type Family = (Vec<Arc<Statistics>>, Arc<Statistics>);
 
 struct Kept {
-    statistics: Rc<Statistics>,
+    statistics: Arc<Statistics>,
     analyses: u32,
     taken_at: Instant,
     lifetime: Duration,
 }
 
 impl CatalogCache {
-    /// A table's statistics. They stay the same `Rc` while the
+    /// A table's statistics. They stay the same `Arc` while the
     /// table stays about the same size and is not analyzed, so that plans can be kept as long.
-    pub async fn statistics(&self, table: &Table) -> Option<Rc<Statistics>> {
+    pub async fn statistics(&self, table: &Table) -> Option<Arc<Statistics>> {
         let (analyses, now) = (table.annotations.analyses, Instant::now());
         let old = match self.samples.of_tables.borrow_mut().get_mut(&table.tree) {
             Some(kept) if kept.analyses != analyses => None,
@@ -198,7 +199,7 @@ impl CatalogCache {
             }
             None => None,
         };
-        let new = Rc::new(Box::pin(self.sample(table)).await.ok()?);
+        let new = Arc::new(Box::pin(self.sample(table)).await.ok()?);
         let (statistics, lifetime) = match old {
             Some((old, lifetime)) if old.is_like(&new) => {
                 // The values may have changed although their number has not.
@@ -223,17 +224,17 @@ impl CatalogCache {
     }
 
     /// The statistics of a partitioned table, given those of its partitions.
-    pub fn combined_statistics(&self, partitions: Vec<Rc<Statistics>>) -> Rc<Statistics> {
+    pub fn combined_statistics(&self, partitions: Vec<Arc<Statistics>>) -> Arc<Statistics> {
         let mut families = self.samples.of_families.borrow_mut();
         let is_same =
-            |it: &&Family| it.0.iter().map(Rc::as_ptr).eq(partitions.iter().map(Rc::as_ptr));
+            |it: &&Family| it.0.iter().map(Arc::as_ptr).eq(partitions.iter().map(Arc::as_ptr));
         if let Some(known) = families.iter().find(is_same) {
             return known.1.clone();
         }
         if families.len() == MAX_FAMILIES {
             families.remove(0);
         }
-        let combined = Rc::new(Statistics::of_partitions(&partitions));
+        let combined = Arc::new(Statistics::of_partitions(&partitions));
         families.push((partitions, combined.clone()));
         combined
     }

@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::pin::Pin;
-use std::rc::Rc;
+use std::sync::Arc;
 
 use tidepool_types::{Result, Value};
 
@@ -11,7 +11,7 @@ use crate::{Catalog, Column, ObjectId, SearchPath};
 /// Who reads a virtual table or calls a catalog function.
 #[derive(Clone, Debug)]
 pub struct Viewer {
-    pub catalog: Rc<Catalog>,
+    pub catalog: Arc<Catalog>,
     pub role: ObjectId,
     pub path: SearchPath,
     /// The setting `row_security`. If it is off, a query that policies would limit fails instead.
@@ -36,8 +36,19 @@ pub struct VirtualTable {
     pub columns: Vec<Column>,
     /// Whether its rows come from the node's copy of the catalog.
     pub shows_catalog: bool,
-    /// Gives a value for each column of each row.
-    pub rows: Box<dyn Fn(Viewer) -> PendingRows>,
+}
+
+/// A virtual table, and how one thread computes its rows.
+pub struct VirtualSource {
+    pub(crate) table: Arc<VirtualTable>,
+    pub(crate) rows: Box<dyn Fn(Viewer) -> PendingRows>,
+}
+
+impl VirtualTable {
+    /// `rows` gives a value for each column of each row.
+    pub fn with_rows(self, rows: impl Fn(Viewer) -> PendingRows + 'static) -> VirtualSource {
+        VirtualSource { table: Arc::new(self), rows: Box::new(rows) }
+    }
 }
 
 impl fmt::Debug for VirtualTable {

@@ -67,7 +67,7 @@ impl<'a> Ddl<'a> {
     }
 
     /// True of every object whose table lock the transaction holds.
-    pub fn catalog(&self) -> Rc<Catalog> {
+    pub fn catalog(&self) -> Arc<Catalog> {
         self.session.last_seen()
     }
 
@@ -582,12 +582,12 @@ impl<'a> Ddl<'a> {
     }
 
     /// Keeps others from taking a name until the commit.
-    pub async fn close_name(&self, schema: ObjectId, name: &str) -> Result<Rc<Catalog>> {
+    pub async fn close_name(&self, schema: ObjectId, name: &str) -> Result<Arc<Catalog>> {
         self.session.close_name(&self.transaction, schema, name).await
     }
 
     /// To own a table is not enough for putting an index or a sequence beside it.
-    async fn close_relation_name(&self, schema: ObjectId, name: &str) -> Result<Rc<Catalog>> {
+    async fn close_relation_name(&self, schema: ObjectId, name: &str) -> Result<Arc<Catalog>> {
         if schema != ObjectId::TEMPORARY_SCHEMA && !self.is_rearranging {
             self.catalog().require(self.role, schema, Privileges::CREATE)?;
         }

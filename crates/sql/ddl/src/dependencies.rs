@@ -1,6 +1,5 @@
 //! What depends on what, in one catalog.
 
-use std::rc::Rc;
 use std::sync::Arc;
 
 use tidepool_catalog::{
@@ -36,13 +35,13 @@ impl Ddl<'_> {
 }
 
 impl Dependencies {
-    pub fn within(&self, catalog: Rc<Catalog>) -> Dependencies {
+    pub fn within(&self, catalog: Arc<Catalog>) -> Dependencies {
         let mut other = self.clone();
         other.environment.viewer.catalog = catalog;
         other
     }
 
-    pub fn catalog(&self) -> Rc<Catalog> {
+    pub fn catalog(&self) -> Arc<Catalog> {
         self.environment.viewer.catalog.clone()
     }
 

@@ -7,7 +7,6 @@
 //! So a text is always right for the present catalog, and a dump can print it as it is.
 
 use std::collections::BTreeSet;
-use std::rc::Rc;
 use std::sync::Arc;
 
 use tidepool_catalog::{Catalog, Object, ObjectId, Place};
@@ -59,7 +58,7 @@ impl Ddl<'_> {
         Ok(())
     }
 
-    fn environment_with(&self, catalog: Rc<Catalog>) -> Environment {
+    fn environment_with(&self, catalog: Arc<Catalog>) -> Environment {
         let mut environment = self.trusted_environment();
         environment.viewer.catalog = catalog;
         environment

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use tidepool_catalog::{Catalog, Mender, Object, ObjectId, Privileges};
 use tidepool_types::Result;
@@ -49,7 +50,7 @@ fn temporary_dependents(dependencies: &Dependencies, part: Part) -> Result<Vec<P
 /// Does to the `stale` temporary objects what others' DDL would have done, had it been this connection's.
 fn mend(
     before: &Dependencies,
-    after: Rc<Catalog>,
+    after: Arc<Catalog>,
     stale: &[ObjectId],
 ) -> Result<BTreeMap<ObjectId, Option<Object>>> {
     let (old, mut doomed) = (before.catalog(), Vec::new());

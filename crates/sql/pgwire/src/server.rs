@@ -12,7 +12,7 @@ use std::time::{Duration, SystemTime};
 use parking_lot::Mutex;
 use ring::rand::{SystemRandom, generate};
 use tidepool_base::prefetch;
-use tidepool_catalog::{NodeCatalog, ObjectId, Role, Verifier, VirtualTable};
+use tidepool_catalog::{NodeCatalog, ObjectId, Role, Verifier, VirtualSource};
 use tidepool_session::{NodeSessions, Session, ThreadSessions};
 use tidepool_txn::panics::{Critical, Panic, contain_future};
 use tidepool_txn::{Engine, EngineError};
@@ -253,7 +253,7 @@ impl Worker {
         server: Arc<Server>,
         engine: Rc<dyn Engine>,
         catalog: Arc<NodeCatalog>,
-        views: Vec<VirtualTable>,
+        views: Vec<VirtualSource>,
         courier: Option<Rc<dyn crate::Courier>>,
     ) -> Rc<Worker> {
         let engine = Rc::new(Critical(engine));

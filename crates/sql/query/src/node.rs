@@ -284,7 +284,7 @@ pub enum KeyTerm {
 
 #[derive(Clone, Debug)]
 pub enum Computed {
-    Virtual(Rc<VirtualTable>),
+    Virtual(Arc<VirtualTable>),
     Sequence(Arc<Sequence>),
 }
 

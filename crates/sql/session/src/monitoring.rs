@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidepool_base::{KeyRange, TreeId};
-use tidepool_catalog::{Column, Object, ObjectId, Relation, Viewer, VirtualTable};
+use tidepool_catalog::{Column, Object, ObjectId, Relation, Viewer, VirtualSource, VirtualTable};
 use tidepool_query::Host;
 use tidepool_types::{Result, Type, Value, bail, sql_error};
 
@@ -38,7 +38,7 @@ const UNKNOWN_TIMES: [&str; 4] =
 pub(crate) fn statements_view(
     node: Arc<NodeSessions>,
     courier: Option<Rc<dyn Courier>>,
-) -> VirtualTable {
+) -> VirtualSource {
     let known = [
         ("userid", Type::Oid),
         ("dbid", Type::Oid),
@@ -62,14 +62,14 @@ pub(crate) fn statements_view(
         name: "pg_stat_statements".to_owned(),
         columns: columns.map(|(name, of)| Column::new(name.to_owned(), of)).collect(),
         shows_catalog: false,
-        rows: Box::new(move |viewer| {
-            let findings = node.inquire(courier.as_deref(), Inquiry::Statements);
-            Box::pin(async move {
-                let all = findings.await.into_iter().flat_map(|finding| finding.statements);
-                Ok(StatementUsage::sum(all).into_iter().map(|it| row_of(&viewer, it)).collect())
-            })
-        }),
     }
+    .with_rows(move |viewer| {
+        let findings = node.inquire(courier.as_deref(), Inquiry::Statements);
+        Box::pin(async move {
+            let all = findings.await.into_iter().flat_map(|finding| finding.statements);
+            Ok(StatementUsage::sum(all).into_iter().map(|it| row_of(&viewer, it)).collect())
+        })
+    })
 }
 
 fn row_of(viewer: &Viewer, statement: StatementUsage) -> Vec<Value> {

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tidepool_catalog::{CatalogCache, NodeCatalog, VirtualTable};
+use tidepool_catalog::{CatalogCache, NodeCatalog, VirtualSource};
 use tidepool_txn::Engine;
 
 use crate::cluster::Courier;
@@ -17,7 +17,7 @@ impl ThreadSessions {
         node: Arc<NodeSessions>,
         engine: Rc<dyn Engine>,
         catalog: Arc<NodeCatalog>,
-        mut views: Vec<VirtualTable>,
+        mut views: Vec<VirtualSource>,
         courier: Option<Rc<dyn Courier>>,
     ) -> Rc<ThreadSessions> {
         views.extend(crate::views::declare());

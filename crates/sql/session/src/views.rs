@@ -1,6 +1,6 @@
 //! Views of `pg_catalog` that describe the session which reads them.
 
-use tidepool_catalog::{Column, ObjectId, VirtualTable};
+use tidepool_catalog::{Column, ObjectId, VirtualSource, VirtualTable};
 use tidepool_types::{Type, Value};
 
 use crate::Session;
@@ -10,17 +10,19 @@ const PREPARED_STATEMENTS: ObjectId = ObjectId(15901);
 const CURSORS: ObjectId = ObjectId(15902);
 
 /// Their rows come from [`Session::view_rows`].
-pub(crate) fn declare() -> [VirtualTable; 3] {
-    let view = |id, name: &str, columns: &[(&str, Type)]| VirtualTable {
-        id,
-        schema: ObjectId::SYSTEM_SCHEMA,
-        shows_catalog: false,
-        name: name.to_owned(),
-        columns: columns
-            .iter()
-            .map(|(name, of)| Column::new((*name).to_owned(), of.clone()))
-            .collect(),
-        rows: Box::new(|_| Box::pin(async { Ok(Vec::new()) })),
+pub(crate) fn declare() -> [VirtualSource; 3] {
+    let view = |id, name: &str, columns: &[(&str, Type)]| {
+        VirtualTable {
+            id,
+            schema: ObjectId::SYSTEM_SCHEMA,
+            shows_catalog: false,
+            name: name.to_owned(),
+            columns: columns
+                .iter()
+                .map(|(name, of)| Column::new((*name).to_owned(), of.clone()))
+                .collect(),
+        }
+        .with_rows(|_| Box::pin(async { Ok(Vec::new()) }))
     };
     let settings = ["name", "setting", "unit", "context", "vartype", "source", "boot_val"];
     let cursors = [

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidepool_base::TreeId;
 use tidepool_base::control::Member;
-use tidepool_catalog::{Catalog, Column, ObjectId, Viewer, VirtualTable};
+use tidepool_catalog::{Catalog, Column, ObjectId, Viewer, VirtualSource, VirtualTable};
 use tidepool_node::{HotPage, QueuedRow};
 use tidepool_pgwire::Activity;
 use tidepool_types::{Context, KeyOrder, Type, Value};
@@ -48,7 +48,7 @@ struct Definition {
     rows: fn(Arc<Process>, Viewer) -> tidepool_catalog::PendingRows,
 }
 
-pub(super) fn all(process: &Arc<Process>) -> Vec<VirtualTable> {
+pub(super) fn all(process: &Arc<Process>) -> Vec<VirtualSource> {
     let definitions = [
         view!("tidepool_members", members, name: Text, incarnation: Int8, epoch: Int8, state: Text,
             serves_timestamps: Bool, lease_left_ms: Float8, connections: Int8, commits: Int8,
@@ -86,9 +86,10 @@ pub(super) fn all(process: &Arc<Process>) -> Vec<VirtualTable> {
     ];
     let define = |(id, Definition { name, columns, rows })| {
         let process = process.clone();
-        let rows = Box::new(move |viewer| rows(process.clone(), viewer));
+        let rows = move |viewer| rows(process.clone(), viewer);
         let (id, schema) = (ObjectId(id), ObjectId::SYSTEM_SCHEMA);
-        VirtualTable { id, schema, name: name.to_owned(), columns, shows_catalog: false, rows }
+        VirtualTable { id, schema, name: name.to_owned(), columns, shows_catalog: false }
+            .with_rows(rows)
     };
     (FIRST_ID..).zip(definitions).map(define).collect()
 }

@@ -10,7 +10,6 @@
 
 mod map;
 
-use std::rc::Rc;
 use std::sync::Arc;
 
 pub use map::{PartitionMap, Restriction};
@@ -201,9 +200,9 @@ impl Catalog {
         &self,
         table: ObjectId,
         partitioning: &Partitioning,
-    ) -> Rc<PartitionMap> {
-        let make = || Rc::new(PartitionMap::new(partitioning, self.partitions_of(table)));
-        self.partition_maps.borrow_mut().entry(table).or_insert_with(make).clone()
+    ) -> Arc<PartitionMap> {
+        let make = || Arc::new(PartitionMap::new(partitioning, self.partitions_of(table)));
+        self.partition_maps.lock().entry(table).or_insert_with(make).clone()
     }
 
     /// The foreign keys that refer to a table's rows: its own, and those to its ancestors.

@@ -23,7 +23,7 @@ use tidepool_types::{Type, Typmod, Value, quote_identifier};
 
 use crate::{
     Access, Catalog, Column, Grantable, Object, ObjectId, PendingRows, Privileges, Viewer,
-    VirtualTable,
+    VirtualSource, VirtualTable,
 };
 
 const VARCHAR_3: Typmod = Typmod(7);
@@ -140,7 +140,7 @@ pub fn view_query(table: &VirtualTable) -> Option<&'static str> {
     })
 }
 
-pub(crate) fn tables(engine: Rc<dyn Engine>) -> impl Iterator<Item = VirtualTable> {
+pub(crate) fn tables(engine: Rc<dyn Engine>) -> impl Iterator<Item = VirtualSource> {
     include_str!("columns.txt").split("\n\n").skip(1).map(move |entry| {
         let mut words = entry.split_whitespace();
         let id = words
@@ -176,7 +176,8 @@ pub(crate) fn tables(engine: Rc<dyn Engine>) -> impl Iterator<Item = VirtualTabl
             }),
             _ => Box::new(move |viewer| Box::pin(ready(Ok(make(&viewer))))),
         };
-        VirtualTable { id, schema, name: name.to_owned(), columns, shows_catalog: true, rows }
+        VirtualTable { id, schema, name: name.to_owned(), columns, shows_catalog: true }
+            .with_rows(rows)
     })
 }
 

@@ -18,8 +18,9 @@ use crate::{
 
 /// Given the catalog as some stale temporary objects knew it, the present one, and their ids: says what
 /// becomes of them, and of those that go with them. It takes the binder, which lies above this crate.
-pub type Mender =
-    Rc<dyn Fn(Rc<Catalog>, Rc<Catalog>, &[ObjectId]) -> Option<BTreeMap<ObjectId, Option<Object>>>>;
+pub type Mender = Rc<
+    dyn Fn(Arc<Catalog>, Arc<Catalog>, &[ObjectId]) -> Option<BTreeMap<ObjectId, Option<Object>>>,
+>;
 
 /// A connection's temporary objects, as of its last commit.
 #[derive(Default)]
@@ -40,7 +41,7 @@ pub(crate) struct Temporary {
     /// Their trees last as long as this incarnation of the node does.
     keeper: Option<Incarnation>,
     /// The stamp of a committed catalog, and that catalog with the objects added.
-    overlaid: Option<(u64, Rc<Catalog>)>,
+    overlaid: Option<(u64, Arc<Catalog>)>,
     has_tried_mending: bool,
 }
 
@@ -50,7 +51,7 @@ impl Temporary {
     }
 
     pub fn may_be_stale_in(&self, committed: &Catalog) -> bool {
-        let is_known = |it: &&(u64, Rc<Catalog>)| it.0 == committed.stamp();
+        let is_known = |it: &&(u64, Arc<Catalog>)| it.0 == committed.stamp();
         self.overlaid
             .as_ref()
             .filter(is_known)
@@ -59,10 +60,10 @@ impl Temporary {
 
     pub fn lay_over(
         &mut self,
-        committed: Rc<Catalog>,
+        committed: Arc<Catalog>,
         cache: &CatalogCache,
         may_mend: bool,
-    ) -> Rc<Catalog> {
+    ) -> Arc<Catalog> {
         if may_mend {
             self.mend(&committed);
         }
@@ -155,7 +156,7 @@ fn with_old_grounds<'a>(
     present: &Catalog,
     grounds: impl Iterator<Item = &'a Object> + Clone,
     temporary: impl IntoIterator<Item = &'a Object>,
-) -> Rc<Catalog> {
+) -> Arc<Catalog> {
     // Another object may have taken a ground's old name.
     let names = BTreeSet::from_iter(grounds.clone().map(|it| (it.schema(), it.name())));
     let usurpers = present.objects().filter(|object| {

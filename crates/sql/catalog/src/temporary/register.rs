@@ -14,6 +14,7 @@
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidepool_base::{Change, Field, Incarnation, Key, KeyRange, Row, TreeId};
@@ -225,7 +226,7 @@ impl CatalogSession {
         &self,
         transaction: &Transaction,
         ids: &[ObjectId],
-    ) -> Result<Vec<(ObjectId, Rc<Catalog>)>> {
+    ) -> Result<Vec<(ObjectId, Arc<Catalog>)>> {
         if ids.is_empty() {
             return Ok(Vec::new());
         }

@@ -35,7 +35,7 @@ pub struct Loader {
     table: Arc<Table>,
     layout: Rc<TableLayout>,
     /// What the rows are checked against.
-    catalog: Rc<Catalog>,
+    catalog: Arc<Catalog>,
     runs: Runs,
     rows: u64,
     /// The most that `runs` may hold while the load is not private.

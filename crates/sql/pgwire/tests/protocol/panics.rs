@@ -10,14 +10,16 @@ use crate::server::TestServer;
 /// A server on which reading the view `bug` panics.
 fn buggy_server() -> TestServer {
     let mut server = TestServer::with_views(ClientOptions::default(), || {
-        vec![VirtualTable {
-            id: ObjectId(15999),
-            schema: ObjectId::SYSTEM_SCHEMA,
-            name: "bug".to_owned(),
-            columns: vec![Column::new("n".to_owned(), Type::Int4)],
-            shows_catalog: false,
-            rows: Box::new(|_| Box::pin(async { panic!("a planted bug") })),
-        }]
+        vec![
+            VirtualTable {
+                id: ObjectId(15999),
+                schema: ObjectId::SYSTEM_SCHEMA,
+                name: "bug".to_owned(),
+                columns: vec![Column::new("n".to_owned(), Type::Int4)],
+                shows_catalog: false,
+            }
+            .with_rows(|_| Box::pin(async { panic!("a planted bug") })),
+        ]
     });
     server.expected_panics = 1;
     let mut client = server.connect();

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use tidepool_catalog::VirtualTable;
+use tidepool_catalog::VirtualSource;
 use tidepool_pgwire::{ClientOptions, Server, Worker, pushdown, scram_verifier};
 use tidepool_session::Shortage;
 use tidepool_testbed::RawClient;
@@ -35,7 +35,7 @@ impl TestServer {
         TestServer::with_views(options, Vec::new)
     }
 
-    pub fn with_views(options: ClientOptions, views: fn() -> Vec<VirtualTable>) -> TestServer {
+    pub fn with_views(options: ClientOptions, views: fn() -> Vec<VirtualSource>) -> TestServer {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         listener.set_nonblocking(true).unwrap();
         let server = Server::new(&options).unwrap();

@@ -52,7 +52,8 @@ impl<'p> Virtual<'p> {
             Computed::Virtual(table) => match host.own_rows(table) {
                 Some(rows) => Ok(rows),
                 None => {
-                    let mut rows = (table.rows)(host.environment().viewer).await?;
+                    let viewer = host.environment().viewer;
+                    let mut rows = host.catalog_session().cache().rows_of(table, viewer).await?;
                     super::updatable::mark_views(table, &mut rows, host).await.map(|()| rows)
                 }
             },

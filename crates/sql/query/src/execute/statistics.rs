@@ -1,6 +1,6 @@
 //! `pg_stats`: what the planner's samples show.
 
-use std::rc::Rc;
+use std::sync::Arc;
 
 use tidepool_catalog::{Privileges, Statistics, Table};
 use tidepool_types::{Result, Value};
@@ -20,7 +20,7 @@ pub async fn rows(host: &dyn Host) -> Result<Vec<Vec<Value>>> {
         if columns.is_empty() {
             continue;
         }
-        let mut samples = Vec::<Rc<Statistics>>::new();
+        let mut samples = Vec::<Arc<Statistics>>::new();
         for each in catalog.descendants_of(table.id).into_iter().chain([table]) {
             if each.partitioning.is_none() {
                 samples.extend(cache.statistics(each).await);

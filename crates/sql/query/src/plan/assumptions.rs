@@ -5,7 +5,7 @@
 //! the same. So `$1 IS NULL OR account = $1` is planned twice, and not once for each account.
 
 use std::cell::RefCell;
-use std::rc::Rc;
+use std::sync::Arc;
 
 use tidepool_catalog::Distribution;
 use tidepool_types::{Category, Context, Value, Volatility};
@@ -44,7 +44,7 @@ pub enum Question {
     /// How many integers lie from one to the other.
     Span(Expr, Expr),
     /// How many of so many rows have such a value.
-    Rows(Rc<Distribution>, f64, Selection),
+    Rows(Arc<Distribution>, f64, Selection),
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -226,7 +226,7 @@ impl Question {
     fn is_same(&self, other: &Question) -> bool {
         match (self, other) {
             (Question::Rows(these, _, left), Question::Rows(those, _, right)) => {
-                Rc::ptr_eq(these, those) && left == right
+                Arc::ptr_eq(these, those) && left == right
             }
             (Question::Implies { known: left, .. }, Question::Implies { known: right, .. })
                 if left.len() != right.len() =>

@@ -2,7 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
-use std::rc::Rc;
+use std::sync::Arc;
 
 use tidepool_catalog::{Distribution, ObjectId, Statistics};
 use tidepool_types::{Comparison, Context, Value};
@@ -26,7 +26,7 @@ const COMMON_SHARE: f64 = 0.05;
 /// What the planner may go by, beside the statement itself.
 #[derive(Clone, Copy, Default)]
 pub struct Evidence<'a> {
-    pub statistics: &'a [(ObjectId, Rc<Statistics>)],
+    pub statistics: &'a [(ObjectId, Arc<Statistics>)],
     /// Those of one run. See `assumptions.rs`.
     pub values: Option<Values<'a>>,
     /// The plan is for this run alone, and worth trying any condition on the samples.
@@ -315,7 +315,7 @@ impl<'a> Estimator<'a> {
         sides.find_map(|(own, _, other)| Some((self.origin(own)?, self.origin(other), 1.0)))
     }
 
-    fn distribution(&self, table: usize, mut columns: Vec<u16>) -> Option<Rc<Distribution>> {
+    fn distribution(&self, table: usize, mut columns: Vec<u16>) -> Option<Arc<Distribution>> {
         columns.sort_unstable();
         columns.dedup();
         Some(self.sample(table)?.distribution(&self.tables[table].0.table, &columns))

@@ -42,7 +42,7 @@ pub struct Refinement {
 /// Those that were made from the same statistics, the oldest first.
 #[derive(Debug, Default)]
 struct Plans {
-    known: Vec<(ObjectId, Rc<Statistics>)>,
+    known: Vec<(ObjectId, Arc<Statistics>)>,
     plans: Vec<(Rc<Plan>, Assumptions)>,
 }
 
@@ -104,7 +104,7 @@ impl Refinement {
         }
         let latest = &mut *self.latest.borrow_mut();
         let is_same = latest.known.len() == known.len() + self.families.len()
-            && latest.known.iter().zip(&known).all(|(old, new)| Rc::ptr_eq(&old.1, &new.1));
+            && latest.known.iter().zip(&known).all(|(old, new)| Arc::ptr_eq(&old.1, &new.1));
         if !is_same {
             for (parent, partitions) in &self.families {
                 let samples =
