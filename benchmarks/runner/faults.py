@@ -1,6 +1,7 @@
-"""Events on a schedule, from a case's `at`: SECOND:ACTION:TARGET, separated by commas. README.md lists them."""
+"""Events on a schedule, from a case's `at`: SECOND:ACTION:TARGET[:ARGUMENT], with commas. README.md lists them."""
 
 import itertools
+import json
 import os
 import re
 import shutil
@@ -11,25 +12,66 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from typing import Any
+from typing import Any, NamedTuple
 
-from . import processes
+from . import links, neighbours, processes
 from .cases import BenchmarkError, Case
 from .costs import Meter
 from .servers import Tidepool
 from .trial import Trial
 
+Process = dict[str, Any]
+
 SIGNALS = {"kill": signal.SIGKILL, "term": signal.SIGTERM, "pause": signal.SIGSTOP, "resume": signal.SIGCONT}
-ACTIONS = [*SIGNALS, "wipe", "swap", "restart", "roll", "churn", "login", "backup", "add", "forget"]
+OF_LINKS = ["delay", "lose", "cut", "flap", "silence"]
+OF_PROCESSES = [*SIGNALS, *OF_LINKS, "stutter", "crashloop", "wipe", "swap", "restart"]
+OF_NEIGHBOURS = ["login", "flood", "hog"]
+ACTIONS = [*OF_PROCESSES, *OF_NEIGHBOURS, "heal", "roll", "churn", "backup", "add", "forget"]
+COUNT, DUTY_CYCLE = r"[1-9]\d*", r"[1-9]\d*/[1-9]\d*"
+# What must follow these actions, as a pattern and as an example. The others take only a target.
+FORMS = {
+    "delay": (rf"[\w+]+:{COUNT}", "node1:55"),
+    "lose": (r"[\w+]+:\d\d?(\.\d+)?", "node1:5"),
+    "flap": (rf"[\w+]+:{DUTY_CYCLE}", "node1:1500/3000"),
+    "stutter": (rf"[\w+]+:{DUTY_CYCLE}", "node1:90/100"),
+    "crashloop": (rf"[\w+]+:{DUTY_CYCLE}", "node1:500/3000"),
+    "hog": (rf"cores:{DUTY_CYCLE}", "cores:20/60"),
+    "login": (rf"{COUNT}(:tls)?", "5000:tls"),
+    "flood": (rf"{COUNT}:{COUNT}", "3000:10"),
+}
 
 
-def read_schedule(case: Case) -> list[tuple[float, str, str]]:
+class Event(NamedTuple):
+    second: float
+    action: str
+    target: str
+    argument: str
+
+    def duty_cycle(self) -> tuple[float, float]:
+        """For how many seconds the fault lasts, and in how many it repeats."""
+        lasts, period = self.argument.split("/")
+        return int(lasts) / 1000, int(period) / 1000
+
+
+def read_schedule(case: Case) -> list[Event]:
     schedule = []
-    for event in filter(None, case.text("at").split(",")):
-        if not (found := re.fullmatch(rf"(\d+(?:\.\d+)?):({'|'.join(ACTIONS)}):(\w+)", event)):
-            raise BenchmarkError(f"an event is SECOND:ACTION:TARGET, not '{event}'; actions: {', '.join(ACTIONS)}")
-        schedule.append((float(found[1]), found[2], found[3]))
-    return sorted(schedule, key=lambda event: event[0])
+    for text in filter(None, case.text("at").split(",")):
+        if not (found := re.fullmatch(rf"(\d+(?:\.\d+)?):({'|'.join(ACTIONS)}):(.+)", text)):
+            raise BenchmarkError(f"an event is SECOND:ACTION:TARGET, not '{text}'; actions: {', '.join(ACTIONS)}")
+        pattern, example = FORMS.get(found[2], (r"[\w+]+", "TARGET"))
+        if not re.fullmatch(pattern, found[3]):
+            raise BenchmarkError(f"'{text}' should be like {found[1]}:{found[2]}:{example}")
+        target, _, argument = found[3].partition(":")
+        schedule.append(event := Event(float(found[1]), found[2], target, argument))
+        if "/" in argument and event.duty_cycle()[0] >= event.duty_cycle()[1]:
+            raise BenchmarkError(f"in '{text}', the fault must be shorter than its period")
+    return sorted(schedule, key=lambda event: event.second)
+
+
+def prepare(trial: Trial) -> None:
+    """Comes before the load."""
+    if isinstance(trial.server, Tidepool) and any(it.action in OF_LINKS for it in read_schedule(trial.case)):
+        links.tell_apart(trial.server)
 
 
 class Faults:
@@ -37,24 +79,65 @@ class Faults:
 
     def __init__(self, trial: Trial) -> None:
         self.trial, self.schedule, self.is_over = trial, read_schedule(trial.case), threading.Event()
+        self.is_healed = threading.Event()
         self.threads: list[threading.Thread] = []
         self.notes: list[str] = []
         self.errors: list[str] = []
         self.backups: list[subprocess.Popen[str]] = []
-        if not self.schedule:
-            return
-        if not isinstance(trial.server, Tidepool):
-            raise BenchmarkError("events need a cluster that the runner has started")
-        self.cluster = trial.server
-        if any(action == "add" for _, action, _ in self.schedule):
+        self.victims: dict[str, list[Process]] = {}
+        """By target. Roles are looked up once, before the clients start."""
+        actions = {event.action for event in self.schedule}
+        if "flood" in actions:
+            neighbours.prepare_flood(trial)
+        if isinstance(trial.server, Tidepool):
+            self.cluster = trial.server
+            self.eras_before = self.eras() if actions else set()
+        elif actions - {*OF_NEIGHBOURS, "heal"}:
+            raise BenchmarkError("these events need a cluster that the runner has started")
+        if "add" in actions:
             self.list_more_stores()
+        for event in self.schedule:
+            if event.target == "all" and event.action in ("delay", "lose"):
+                self.victims["all"] = []
+            elif event.action in OF_PROCESSES and not self.victims.get(event.target):
+                self.victims[event.target] = [it for name in event.target.split("+") for it in self.find(name)]
+        if actions & set(OF_LINKS):
+            everyone = {victim["name"]: victim for victims in self.victims.values() for victim in victims}
+            self.links = links.Links(self.cluster, list(everyone.values()))
+
+    def find(self, name: str) -> list[Process]:
+        if name in self.cluster.processes:
+            return [self.cluster.processes[name]]
+        if name not in ("coordinator", "worker", "leader", "zone"):
+            raise BenchmarkError(f"there is no {name}; name a process, or coordinator, worker, leader or zone")
+        status, nodes = json.loads(self.cluster.command("status", "--json")), self.cluster.having_role("node")
+        coordinator = next(self.cluster.processes[it["name"]] for it in status["nodes"] if it["serves_timestamps"])
+        leader = next(self.cluster.processes[f"store{n}"] for n, it in enumerate(status["stores"]) if it["leads"])
+        return {
+            "coordinator": [coordinator],
+            "worker": [next((node for node in nodes if node is not coordinator), coordinator)],
+            "leader": [leader],
+            "zone": [leader, *nodes[nodes.index(coordinator) % 3 :: 3]],
+        }[name]
+
+    def harmed_endpoints(self) -> list[int]:
+        harmed = {victim.get("sql") for victims in self.victims.values() for victim in victims}
+        return [number for number, it in enumerate(self.trial.server.endpoints) if f"{it[0]}:{it[1]}" in harmed]
+
+    def eras(self) -> set[str]:
+        logs = (processes.read(store["log"]) for store in self.cluster.having_role("store"))
+        return {era for log in logs for era in re.findall(r"new epoch.* era=(\d+)", log)}
 
     def start(self, meter: Meter) -> None:
         def follow() -> None:
-            for second, action, target in self.schedule:
-                if self.is_over.wait(max(0, meter.began + second - time.time())):
-                    raise BenchmarkError(f"the run ended before {second:g}:{action}:{target}")
-                self.act(action, target)
+            try:
+                for event in self.schedule:
+                    if self.is_over.wait(max(0, meter.began + event.second - time.time())):
+                        raise BenchmarkError(f"the run ended before {event.second:g}:{event.action}:{event.target}")
+                    self.act(event)
+                self.is_over.wait()
+            finally:
+                self.is_healed.set()
 
         self.meter = meter
         self.in_background("", follow)
@@ -66,6 +149,8 @@ class Faults:
         for backup in self.backups:
             backup.terminate()
             backup.wait()
+        if self.schedule and isinstance(self.trial.server, Tidepool):
+            self.notes.append(f"evictions {len(self.eras() - self.eras_before)}")
 
     def in_background(self, what: str, work: Callable[[], object]) -> None:
         def timed() -> None:
@@ -80,36 +165,78 @@ class Faults:
         thread.start()
         self.threads.append(thread)
 
-    def act(self, action: str, target: str) -> None:
+    def act(self, event: Event) -> None:
+        action, target, is_healed = event.action, event.target, self.is_healed
         whole: dict[str, tuple[str, Callable[[], object]]] = {
             "roll": ("all restarted", self.roll),
             "churn": ("", self.churn),
             "forget": ("", self.forget_pages),
-            "login": (f"{target} logins", lambda: self.log_in(target)),
+            "login": (f"{target} logins", lambda: neighbours.log_in(self.trial, int(target), bool(event.argument))),
+            "flood": ("", lambda: self.flood(int(target), int(event.argument))),
+            "hog": ("", lambda: neighbours.hog_cores(*event.duty_cycle(), is_healed)),
             "backup": ("backup complete", lambda: self.back_up(target == "follow")),
             "add": ("stores added", self.add_stores),
         }
         if action in whole:
             self.in_background(*whole[action])
-        elif not (process := self.cluster.processes.get(target)) or (
-            action in ("wipe", "swap") and "dir" not in process
-        ):
-            raise BenchmarkError(f"there is no {target} to {action}")
-        elif action == "wipe":
+        elif action == "heal":
+            self.is_healed = threading.Event()
+            is_healed.set()
+        elif action in (*OF_LINKS, "stutter", "crashloop"):
+            self.in_background("", lambda: self.afflict(event, is_healed))
+        else:
+            if action in SIGNALS:
+                self.meter.sample()
+            for process in self.victims[target]:
+                self.strike(action, process)
+
+    def strike(self, action: str, process: Process) -> None:
+        if action in ("wipe", "swap") and "dir" not in process:
+            raise BenchmarkError(f"{process['name']} has no directory to {action}")
+        if action == "wipe":
             shutil.rmtree(process["dir"])
         elif action == "swap":
             os.rename(process["dir"], tempfile.mkdtemp(dir=self.trial.scratch))
         elif action == "restart":
             self.cluster.spawn(process)
-            self.in_background(f"{target} ready", lambda: self.cluster.await_ready(process))
+            self.in_background(f"{process['name']} ready", lambda: self.cluster.await_ready(process))
         else:
-            self.meter.sample()
             os.kill(process["pid"], SIGNALS[action])
 
-    def restart(self, process: dict[str, Any], how: signal.Signals, rest: float = 0) -> None:
+    def afflict(self, event: Event, is_healed: threading.Event) -> None:
+        """A fault that lasts, or comes and goes, until it is healed."""
+        lasts, period = event.duty_cycle() if "/" in event.argument else (threading.TIMEOUT_MAX / 2, 0)
+        for began in itertools.count(time.monotonic(), period):
+            if is_healed.wait(max(0, began - time.monotonic())):
+                return
+            self.switch(event, is_on=True)
+            is_healed.wait(max(0, began + lasts - time.monotonic()))
+            self.switch(event, is_on=False)
+
+    def switch(self, event: Event, is_on: bool) -> None:
+        victims = self.victims[event.target]
+        if event.action == "delay":
+            self.links.delay(victims, int(event.argument) * is_on)
+        elif event.action in OF_LINKS:
+            self.links.lose(victims, float(event.argument or 100) * is_on)
+        for victim in victims:
+            if event.action in ("stutter", "silence"):
+                os.kill(victim["pid"], signal.SIGSTOP if is_on else signal.SIGCONT)
+            elif event.action == "crashloop" and is_on:
+                self.end(victim, signal.SIGKILL)
+            elif event.action == "crashloop":
+                self.cluster.spawn(victim)
+
+    def flood(self, clients: int, seconds: int) -> None:
+        self.notes.append(f"the flood's seconds: {neighbours.flood(self.trial, clients, seconds)}")
+
+    def end(self, process: Process, how: signal.Signals) -> None:
         os.kill(process["pid"], how)
         while not processes.has_ended(process["pid"]):
             time.sleep(0.02)
+
+    def restart(self, process: Process, how: signal.Signals, rest: float = 0) -> None:
+        self.end(process, how)
         time.sleep(rest)
         self.cluster.spawn(process)
         self.cluster.await_ready(process)
@@ -132,22 +259,6 @@ class Faults:
             for path in self.cluster.folder.glob("store*/pages/*.segment"):
                 with suppress(OSError), path.open() as file:
                     os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-
-    def log_in(self, clients: str) -> None:
-        """They stand for other machines, so their own work has the lowest priority."""
-        if not clients.isdigit():
-            raise BenchmarkError(f"login takes a count of clients, not '{clients}'")
-        script = self.trial.scratch / "login.sql"
-        script.write_text("SELECT balance FROM accounts WHERE id = 1")
-        command = ["nice", "-n19", "pgbench", "-n", "-t1", f"--file={script}"]
-        crowd = [
-            subprocess.Popen(
-                [*command, f"-c{count}", f"-j{count}"], env=self.trial.environment(node), stdout=subprocess.DEVNULL
-            )
-            for node, count in enumerate(self.trial.clients_by_endpoint(int(clients)))
-        ]
-        if sum(abs(pgbench.wait()) for pgbench in crowd):
-            raise BenchmarkError("a client failed")
 
     def back_up(self, follows: bool) -> None:
         archive = tempfile.mkdtemp(dir=self.trial.scratch)

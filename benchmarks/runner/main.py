@@ -8,6 +8,7 @@ It exits with 1 if a client or an audit fails. benchmarks/README.md has the sett
 """
 
 import argparse
+import os
 import resource
 import signal
 import sys
@@ -68,14 +69,20 @@ def list_cases(chosen: list[cases.Case]) -> None:
 
 
 def measure(chosen: list[cases.Case], options: argparse.Namespace) -> list[Result]:
-    for case in chosen:
-        faults.read_schedule(case)  # so that a mistake shows before the load
+    events = [event for case in chosen for event in faults.read_schedule(case)]
     rivals = servers.choose(options.on or ["tidepool"], options.shape or ["3"])
     programs = (server.program for server in rivals if isinstance(server, servers.Tidepool))
     options.generator = (options.generator or next(programs, servers.DEFAULT_PROGRAM)).absolute()
-    if options.round_trip_us:
+    harms_links = any(event.action in faults.OF_LINKS for event in events)
+    if harms_links and os.geteuid() != 0:
+        raise BenchmarkError(f"these events need root: {', '.join(faults.OF_LINKS)}")
+    if options.round_trip_us or harms_links:
         if any(type(server) is servers.Server for server in rivals):
-            raise BenchmarkError("--round-trip-us needs servers that the runner starts")
+            raise BenchmarkError("--round-trip-us and faults of links need servers that the runner starts")
+        network.enter_namespace()
+    for milliseconds in {int(event.argument) for event in events if event.action == "delay"}:
+        network.prepare_delay(milliseconds)
+    if options.round_trip_us:
         print(f"an idle round trip takes {network.add_round_trip(options.round_trip_us)} µs more", flush=True)
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))

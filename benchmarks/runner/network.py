@@ -24,36 +24,51 @@ from . import processes
 IS_INSIDE = "TIDEPOOL_BENCHMARK_NAMESPACE"
 TUNSETIFF, IFF_TUN, IFF_MULTI_QUEUE, IFF_NO_PI = 0x400454CA, 0x1, 0x100, 0x1000
 MTU, BATCH = 60_000, 16
+MARKS = {0: 0}
+"""How to mark a packet so that its round trip takes so many milliseconds more."""
 
 
-def add_round_trip(microseconds: int) -> int:
-    """Starts the program again, inside the namespace. Returns the microseconds that an idle round trip has gained."""
+def enter_namespace() -> None:
+    """Starts the program again, inside the namespace."""
     # Only a process that has left its parent's namespace may touch loopback.
     if os.environ.get(IS_INSIDE) != str(os.getpid()):
         as_user = ["--map-current-user", "--keep-caps"] * (os.geteuid() != 0)
         command = ["unshare", "--net", *as_user, sys.executable, *sys.argv]
         os.execvpe(command[0], command, os.environ | {IS_INSIDE: str(os.getpid())})
     processes.run(f"ip link set lo mtu {MTU} up".split())
+    processes.run("tc qdisc add dev lo clsact".split())
+
+
+def add_round_trip(microseconds: int) -> int:
+    """Returns the microseconds that an idle round trip has gained."""
     before = time_round_trip()
-    queues = [open_queue() for _ in range(max(1, len(os.sched_getaffinity(0)) // 4))]
-    for setting in "delay/route_localnet=1", "delay/accept_local=1", "delay/rp_filter=0", "all/rp_filter=0":
-        name, value = setting.split("=")
-        Path("/proc/sys/net/ipv4/conf", name).write_text(value)
-    for line in (
-        f"ip link set delay mtu {MTU} txqueuelen 10000 up",
-        "tc qdisc add dev lo clsact",
-        "tc filter add dev lo egress protocol ip u32 match u32 0 0 action mirred egress redirect dev delay",
-    ):
-        processes.run(line.split())
-    for queue in queues:
-        multiprocessing.get_context("fork").Process(target=hold, args=(queue, microseconds / 2e6), daemon=True).start()
+    add_delay_line(microseconds)
     return round((time_round_trip() - before) * 1e6)
 
 
-def open_queue() -> int:
+def prepare_delay(round_trip_ms: int) -> None:
+    if round_trip_ms not in MARKS:
+        add_delay_line(1000 * round_trip_ms, MARKS.setdefault(round_trip_ms, len(MARKS)))
+
+
+def add_delay_line(round_trip_us: float, mark: int = 0) -> None:
+    """For the packets whose DSCP field is `mark`, or else for all others."""
+    device = f"delay{mark}"
+    queues = [open_queue(device) for _ in range(max(1, len(os.sched_getaffinity(0)) // 4))]
+    for setting in "route_localnet=1", "accept_local=1", "rp_filter=0", "../all/rp_filter=0":
+        name, value = setting.split("=")
+        Path("/proc/sys/net/ipv4/conf", device, name).write_text(value)
+    which = f"pref 1 u32 match ip tos {mark << 2:#x} 0xfc" if mark else "pref 2 u32 match u32 0 0"
+    processes.run(f"ip link set {device} mtu {MTU} txqueuelen 10000 up".split())
+    processes.run(f"tc filter add dev lo egress protocol ip {which} action mirred egress redirect dev {device}".split())
+    for queue in queues:
+        multiprocessing.get_context("fork").Process(target=hold, args=(queue, round_trip_us / 2e6), daemon=True).start()
+
+
+def open_queue(device: str) -> int:
     """The kernel keeps each connection to one queue, so its packets stay in order."""
     queue = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
-    fcntl.ioctl(queue, TUNSETIFF, struct.pack("16sH22x", b"delay", IFF_TUN | IFF_MULTI_QUEUE | IFF_NO_PI))
+    fcntl.ioctl(queue, TUNSETIFF, struct.pack("16sH22x", device.encode(), IFF_TUN | IFF_MULTI_QUEUE | IFF_NO_PI))
     return queue
 
 

@@ -99,7 +99,9 @@ class Tidepool(Server):
 
     def spawn(self, process: dict[str, Any]) -> None:
         with open(process["log"], "a") as log:
-            child = subprocess.Popen(process["argv"], stdout=log, stderr=log, start_new_session=True, text=True)
+            child = subprocess.Popen(
+                process["argv"], stdout=log, stderr=log, start_new_session=True, text=True, group=process.get("group")
+            )
         process["pid"] = child.pid
         self.strangers.append(("", child))
 

@@ -13,7 +13,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from . import processes, show
+from . import faults, processes, show
 from .cases import BenchmarkError, Case
 from .drivers.backup import Backup
 from .drivers.driver import Driver
@@ -81,6 +81,7 @@ def new_result(trial: Trial, options: Namespace) -> Result:
 def measure(trial: Trial, result: Result, options: Namespace, needs_load: bool) -> None:
     case, server, driver = trial.case, trial.server, DRIVERS[trial.case.text("driver")](trial)
     if needs_load:
+        faults.prepare(trial)
         began = time.monotonic()
         driver.load()
         result.load_seconds = round(time.monotonic() - began, 1)

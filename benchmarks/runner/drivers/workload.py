@@ -16,10 +16,11 @@ MISHAPS = ("slowest_second", "retries", "refused", "unknown", "failed", "errors"
 
 
 class Workload(Ladder):
-    def command(self, clients: int) -> list[str]:
+    def command(self, clients: int, unmeasured: list[int]) -> list[str]:
         flags = {key.replace("_", "-"): self.case.text(key) for key in self.case.steps("flags")}
         flags |= {"endpoints": self.trial.variables()["endpoints"], "clients": str(clients)}
         flags |= {"seconds": self.case.text("seconds"), "warmup-seconds": str(max(1, int(self.case.number("warmup"))))}
+        flags["unmeasured"] = ",".join(map(str, unmeasured))
         words = (f"--{name}" if value == "yes" else f"--{name}={value}" for name, value in flags.items() if value)
         return [str(self.trial.generator), "workload", "run", *words]
 
@@ -28,7 +29,9 @@ class Workload(Ladder):
             raise BenchmarkError("`tidepool workload` does not speak TLS; use the case payday")
         window, said, is_warm = Window(self.trial), [], threading.Event()
         environment, pipe = self.trial.environment(), subprocess.PIPE
-        with processes.running(self.command(clients), env=environment, stdout=pipe, stderr=pipe) as generator:
+        unmeasured = window.faults.harmed_endpoints() if self.case.text("healthy_only") else []
+        command = self.command(clients, unmeasured)
+        with processes.running(command, env=environment, stdout=pipe, stderr=pipe) as generator:
 
             def listen() -> None:
                 for line in generator.stderr or []:
@@ -51,7 +54,11 @@ class Workload(Ladder):
         step.timeline = [{"tps": it["transfers"], "p99_ms": it["p99_ms"]} for it in summary["timeline"]]
         step.notes = [f"{key} p99 {summary[key]['p99_ms']}" for key in OTHER_WORK if key in summary]
         step.notes += [f"{key} {summary[key]}" for key in MISHAPS if summary.get(key)]
+        step.tps += round(summary.get("unmeasured", 0) / self.case.number("seconds"))
         if self.case.text("at"):
+            limit = self.case.number("p99_limit_ms")
+            late = [it["second"] for it in summary["timeline"] if it["p99_ms"] > limit or not it["transfers"]]
+            step.notes.append(f"seconds with a p99 over {limit:g} ms: {late}")
             step.notes.append(f"longest wait by node, ms: {[round(ms) for ms in summary['longest_wait_ms']]}")
         if generator.returncode:
             step.errors.append(f"audit {summary['audit']}, {summary['failed']} failed")

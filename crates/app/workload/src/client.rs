@@ -104,7 +104,8 @@ impl Client {
             let outcome = self.perform(&work, end).await;
             let wait = due.elapsed();
             self.crew.tally().waited(first_endpoint, wait);
-            self.record(&work, outcome, wait);
+            let is_measured = !self.crew.options.unmeasured.contains(&first_endpoint);
+            self.record(&work, outcome, is_measured.then_some(wait));
         }
     }
 
@@ -119,7 +120,7 @@ impl Client {
             let began = Instant::now();
             let work = draw(&self.crew.bank, &mut self.random);
             let outcome = self.perform(&work, end).await;
-            self.record(&work, outcome, began.elapsed());
+            self.record(&work, outcome, Some(began.elapsed()));
             sleep_until(end.min(began + period)).await;
         }
     }
@@ -197,11 +198,14 @@ impl Client {
         self.homecoming = Instant::now() + HOMESICKNESS;
     }
 
-    fn record(&self, work: &Work, outcome: Outcome, wait: Duration) {
+    fn record(&self, work: &Work, outcome: Outcome, wait: Option<Duration>) {
         let (mut tally, mut receipts) = (self.crew.tally(), self.crew.receipts.borrow_mut());
         match outcome {
             Outcome::Succeeded => {
-                tally.succeeded(work, wait);
+                match wait {
+                    Some(wait) => tally.succeeded(work, wait),
+                    None => tally.unmeasured += 1,
+                }
                 receipts.acknowledged(work.transfers());
             }
             Outcome::Refused => {

@@ -10,6 +10,7 @@ mod client;
 mod connection;
 mod endpoints;
 mod error;
+mod freshness;
 mod load;
 mod machines;
 mod receipts;

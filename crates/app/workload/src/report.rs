@@ -91,6 +91,8 @@ pub struct Summary {
     pub other_work: BTreeMap<&'static str, Percentiles>,
     /// For each endpoint in order, of the requests that were first sent there.
     pub longest_wait_ms: Vec<f64>,
+    /// Requests that succeeded, and that `--unmeasured` left out.
+    pub unmeasured: u64,
     pub retries: u64,
     /// For lack of funds.
     pub refused: u64,
@@ -127,6 +129,7 @@ impl Summary {
             hot_transfers: Percentiles::of(&tally.hot_transfers),
             other_work: others.map(|(name, waits)| (name, Percentiles::of(waits))).collect(),
             longest_wait_ms: tally.longest_waits.into_iter().map(milliseconds).collect(),
+            unmeasured: tally.unmeasured,
             retries: tally.retries,
             refused: tally.refused,
             unknown: tally.unknown,

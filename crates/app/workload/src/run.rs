@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::ops::Range;
 use std::rc::Rc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Barrier, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -18,7 +19,7 @@ use crate::scenario::Bank;
 use crate::session::Protocol;
 use crate::tally::Tally;
 use crate::work::Style;
-use crate::{Check, Error, Scenario, Second, Summary, Target, block_on, cores};
+use crate::{Check, Error, Scenario, Second, Summary, Target, block_on, cores, freshness};
 
 const TRANSFER_FUNCTION: &str = include_str!("../../../../benchmarks/payday/function.sql");
 const REQUESTS_TABLE: &str = "CREATE TABLE IF NOT EXISTS transfer_requests (key uuid PRIMARY KEY)";
@@ -78,6 +79,12 @@ pub struct RunOptions {
     /// Audit only the transfers, for a bank whose accounts take minutes to read
     #[arg(long, env = "TIDEPOOL_BRIEF_AUDIT")]
     brief_audit: bool,
+    /// Also look for stale reads, with a small table and three more connections for each endpoint
+    #[arg(long, env = "TIDEPOOL_CHECK_READS")]
+    check_reads: bool,
+    /// Leave out of the rate and the waits what is first sent to these endpoints, counted from 0
+    #[arg(long, env = "TIDEPOOL_UNMEASURED", value_delimiter = ',', value_name = "N,...")]
+    pub(crate) unmeasured: Vec<usize>,
     /// Threads that share the connections [default: a quarter of the cores]
     #[arg(long, env = "TIDEPOOL_JOBS", value_parser = value_parser!(u16).range(1..))]
     pub(crate) jobs: Option<u16>,
@@ -102,8 +109,13 @@ pub fn run(
     let (bank, mut others) = (Arc::new(bank), options.machines.await_others()?);
     others.iter_mut().try_for_each(|other| other.send(&(bank.accounts, bank.salt)))?;
 
+    let is_over = Arc::new(AtomicBool::new(false));
+    let watcher = options.check_reads.then(|| {
+        let (target, is_over) = (target.clone(), is_over.clone());
+        std::thread::spawn(move || block_on(freshness::watch(&target, || is_over.load(Relaxed))))
+    });
     let (mut timeline, mut total) = (Vec::new(), Tally::default());
-    let (rest, new_receipts) = drive_all(options, &bank, |event| match event {
+    let driven = drive_all(options, &bank, |event| match event {
         Event::Connected => {
             others.iter_mut().try_for_each(Line::receive::<()>)?;
             others.iter_mut().try_for_each(|other| other.send(&()))
@@ -122,7 +134,9 @@ pub fn run(
             }
             Ok(())
         }
-    })?;
+    });
+    is_over.store(true, Relaxed);
+    let (rest, new_receipts) = driven?;
     let theirs: Result<Vec<_>, _> = others.iter_mut().map(Line::receive).collect();
     for (rest, new_receipts) in theirs?.into_iter().chain([(rest, new_receipts)]) {
         total.add(&rest);
@@ -132,7 +146,9 @@ pub fn run(
     let last = target.endpoints().len() - 1;
     let audit =
         async |connection: &mut Connection| finish(options, &bank, &receipts, connection).await;
-    Ok(Some(Summary::new(options, timeline, total, block_on(target.persist(last, audit))?)))
+    let mut checks = block_on(target.persist(last, audit))?;
+    checks.extend(watcher.map(|watcher| watcher.join().expect("a reader panicked")));
+    Ok(Some(Summary::new(options, timeline, total, checks)))
 }
 
 /// The part of any machine but the first.
@@ -220,6 +236,9 @@ async fn prepare(
     }
     if options.style == Style::Function {
         connection.execute(TRANSFER_FUNCTION).await?;
+    }
+    if options.check_reads {
+        freshness::create_counters(&options.target, connection).await?;
     }
     if options.scenario == Scenario::Day {
         connection.execute(REQUESTS_TABLE).await?;

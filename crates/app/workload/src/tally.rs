@@ -72,6 +72,8 @@ pub(crate) struct Tally {
     pub totals: Waits,
     /// By the endpoint that a transfer or read was first sent to, whatever its outcome.
     pub longest_waits: Vec<Duration>,
+    /// Requests that succeeded, and whose waits are left out.
+    pub unmeasured: u64,
     pub retries: u64,
     pub refused: u64,
     pub unknown: u64,
@@ -119,6 +121,7 @@ impl Tally {
         for (endpoint, &wait) in other.longest_waits.iter().enumerate() {
             self.waited(endpoint, wait);
         }
+        self.unmeasured += other.unmeasured;
         self.add_mishaps(other);
     }
 
