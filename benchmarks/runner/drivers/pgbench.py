@@ -8,7 +8,8 @@ import tempfile
 import time
 from collections import defaultdict
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, nullcontext
+from dataclasses import replace
 from pathlib import Path
 
 from .. import processes
@@ -20,6 +21,7 @@ from ..window import Window
 from .driver import Ladder
 
 CLIENTS_FOR_A_THREAD = 16
+MODEST_RATE_EACH = 10
 
 
 class Stream:
@@ -125,7 +127,8 @@ class Pgbench(Ladder):
     def run_once(self, clients: int) -> Step:
         window, stream = Window(self.trial), Stream(self.trial, clients)
         is_counted, began = bool(self.case.text("transactions")), time.time()
-        with stream.flowing() as pids:
+        modest = self.modest_stream()
+        with modest.flowing() if modest else nullcontext(), stream.flowing() as pids:
             with window.open(pids) as meter:
                 if is_counted:
                     for run in stream.runs:
@@ -135,4 +138,14 @@ class Pgbench(Ladder):
             calls = SystemCalls(self.trial.server, self.trial.counts_system_calls and not is_counted)
         step = stream.describe(began if is_counted else meter.began, meter.ended)
         calls.charge(step, stream.count_between)
+        if modest:
+            theirs = modest.describe(meter.began, meter.ended)
+            step.waits_ms |= {f"modest {name}": theirs.waits_ms.get(name, 0) for name in ("p50", "p99")}
+            step.committed += theirs.committed
+            step.errors += theirs.errors + ["the modest clients got nothing done"] * (not theirs.tps)
         return window.charge(step)
+
+    def modest_stream(self) -> Stream | None:
+        clients = int(self.case.number("modest"))
+        settings = self.case.settings | {"rate": clients * MODEST_RATE_EACH, "sample": 1, "transactions": ""}
+        return Stream(replace(self.trial, case=replace(self.case, settings=settings)), clients) if clients else None

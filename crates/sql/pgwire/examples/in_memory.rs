@@ -30,7 +30,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
             None,
         );
         loop {
-            spawn_local(worker.clone().serve(listener.accept().await?.0));
+            spawn_local(worker.clone().serve(listener.accept().await?.0, None));
         }
     };
     LocalSet::new().run_until(serve).await

@@ -18,6 +18,7 @@ use crate::Server;
 use crate::backend::{Output, Signal, lost};
 use crate::frontend::{self, Arguments, Message, Target};
 use crate::socket::Input;
+use crate::turnstile::{Turnstile, wait_for_turn};
 
 /// A transaction with more input than this stops speculating, rather than have it all kept.
 const MAX_REPLAY_BYTES: u64 = 256 << 10;
@@ -27,6 +28,7 @@ pub struct Connection<'a> {
     session: Session,
     input: Input,
     output: &'a Output,
+    pub turnstile: Option<&'a dyn Turnstile>,
     /// Where the session's rerun point lies. It means nothing unless the session can rerun.
     rerun_point: RerunPoint,
     /// How many statements of the next query ran before the rerun point, if it is being replayed.
@@ -67,6 +69,7 @@ impl<'a> Connection<'a> {
             session,
             input,
             output,
+            turnstile: None,
             rerun_point: RerunPoint::default(),
             statements_to_skip: 0,
             owes_output: false,
@@ -124,6 +127,13 @@ impl<'a> Connection<'a> {
         // which may have committed. That statement was vouched for, and so is any commit at a Sync.
         let only_ends_request = !self.is_ready && matches!(kind, b'S' | b'H');
         if kind != b'X' && !only_ends_request {
+            if let Some(turnstile) = self.turnstile
+                && self.is_ready
+                && self.session.holds_nothing()
+                && !turnstile.try_enter()
+            {
+                wait_for_turn(turnstile, self.session.interrupt()).await;
+            }
             self.session.vouch_for_locks()?;
             if self.is_ready && self.session.awaits_notifications() {
                 Box::pin(self.catch_up()).await?;
@@ -238,6 +248,9 @@ impl<'a> Connection<'a> {
         self.session.report_settings(|name, value| self.output.setting(name, value));
         self.session.show_resting();
         self.output.ready(self.session.status());
+        if let Some(turnstile) = self.turnstile.filter(|_| self.session.status() == Status::Idle) {
+            turnstile.leave();
+        }
         (self.is_skipping, self.is_ready, self.owes_output) = (false, true, true);
     }
 

@@ -16,6 +16,7 @@ mod server;
 mod socket;
 mod throttle;
 mod tls;
+mod turnstile;
 
 pub use door::Arrival;
 pub use scram::scram_verifier;
@@ -26,6 +27,7 @@ pub use tidepool_session::{
 };
 pub use tidepool_types::load_time_zones;
 pub use tls::self_signed_tls;
+pub use turnstile::Turnstile;
 
 /// What the engine needs in order to run the filters and partial sums of SQL's scans.
 pub fn pushdown() -> Box<dyn tidepool_txn::Pushdown> {

@@ -31,6 +31,7 @@ use crate::login::Login;
 use crate::socket::{Input, InputBudget, Socket, Stream};
 use crate::throttle::Throttle;
 use crate::tls::Tls;
+use crate::turnstile::Turnstile;
 
 /// How a node treats SQL clients.
 #[derive(Clone, Debug, clap::Args)]
@@ -263,14 +264,18 @@ impl Worker {
     }
 
     /// Serves one client until either side ends the connection, all on this thread.
-    pub async fn serve(self: Rc<Self>, stream: TcpStream) {
+    pub async fn serve(self: Rc<Self>, stream: TcpStream, turnstile: Option<&dyn Turnstile>) {
         if let Some(arrival) = self.server.greet(stream, None).await {
-            self.serve_arrival(arrival).await;
+            self.serve_arrival(arrival, turnstile).await;
         }
     }
 
     /// The same for a client that [`Server::greet`] has met on any thread.
-    pub async fn serve_arrival(self: Rc<Self>, arrival: Arrival) {
+    pub async fn serve_arrival(
+        self: Rc<Self>,
+        arrival: Arrival,
+        turnstile: Option<&dyn Turnstile>,
+    ) {
         let Arrival { socket, mut input, startup_packet, address, place, deadline } = arrival;
         let output = match socket.attach() {
             Ok(socket) => Rc::new(Output::new(socket, self.server.sessions.clone())),
@@ -286,7 +291,7 @@ impl Worker {
         drop(login);
         drop(startup_packet);
         place.settle();
-        self.converse(outcome, input, output).await;
+        self.converse(outcome, input, output, turnstile).await;
     }
 
     /// Serves a client in this process, as the first role and without a login. The simulator uses
@@ -296,7 +301,7 @@ impl Worker {
         let output =
             Rc::new(Output::new(Socket::new(Stream::Right(stream)), self.server.sessions.clone()));
         let session = Session::start(&self.sessions, output.clone(), first_role(seed), &[]).await;
-        self.converse(session.map(Some), input, output).await;
+        self.converse(session.map(Some), input, output, None).await;
     }
 
     async fn converse(
@@ -304,11 +309,13 @@ impl Worker {
         login: Result<Option<Session>, SqlError>,
         input: Input,
         output: Rc<Output>,
+        turnstile: Option<&dyn Turnstile>,
     ) {
         let farewell = match login {
             Ok(Some(session)) => {
                 let _watch = Watch::start(&output, session.interrupt());
-                let connection = Connection::new(&self.server, session, input, &output);
+                let mut connection = Connection::new(&self.server, session, input, &output);
+                connection.turnstile = turnstile;
                 let mut running = pin!(connection.serve());
                 let outcome = poll_fn(|context| {
                     prefetch(&*output);

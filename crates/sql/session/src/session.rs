@@ -190,6 +190,11 @@ impl Session {
         self.block.status()
     }
 
+    /// Whether no one can be waiting for it: it is between transactions, and has no advisory lock.
+    pub fn holds_nothing(&self) -> bool {
+        self.status() == Status::Idle && !self.advisory.holds_any()
+    }
+
     /// How long the client may now stay silent.
     pub fn idle_limit(&self) -> Option<Duration> {
         match self.status() {

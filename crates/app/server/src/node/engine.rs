@@ -1,15 +1,18 @@
 //! The [`Engine`] of a thread's SQL, which calls that thread's shard directly.
 
+use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use tidepool_base::{Incarnation, Timestamp, TransactionId, TreeId};
 use tidepool_txn::{Cost, Engine, EngineError, Request, SchemaVersion, TableLock};
 
+use super::admission::Admission;
 use super::hub::{Answer, Hub};
 
 pub(super) struct LocalEngine {
     pub hub: Arc<Hub>,
+    pub admission: Rc<Admission>,
 }
 
 impl Engine for LocalEngine {
@@ -27,10 +30,12 @@ impl Engine for LocalEngine {
 
     fn poll_reply(&self, transaction: TransactionId, context: &mut Context<'_>) -> Poll<Answer> {
         self.hub.input(|core, now| {
-            core.take_reply(now, transaction).map(Poll::Ready).unwrap_or_else(|| {
+            let Some(answer) = core.take_reply(now, transaction) else {
                 core.wake_on_reply(transaction, context.waker());
-                Poll::Pending
-            })
+                return Poll::Pending;
+            };
+            self.admission.note_reply(transaction, answer.is_ok());
+            Poll::Ready(answer)
         })
     }
 

@@ -14,6 +14,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_local;
 
 use super::Process;
+use super::admission::{Admission, Seat};
 use super::engine::LocalEngine;
 use super::hub::Hub;
 use super::links::Links;
@@ -82,7 +83,7 @@ fn paced_event_loop(process: &Process, hub: Arc<Hub>) -> std::io::Result<LocalRu
         })
         .on_thread_unpark(move || {
             same_hub.vitals.set_awake(true);
-            same_pace.lock().begin_round();
+            same_pace.lock().begin_round(&same_hub);
         })
         .build_local(LocalOptions::default())
 }
@@ -97,7 +98,8 @@ async fn run(
 ) {
     let views = super::views::all(&process);
     let courier: Option<Rc<dyn Courier>> = Some(Rc::new(super::courier::Calls(process.clone())));
-    let engine = Rc::new(LocalEngine { hub: hub.clone() });
+    let admission = Admission::new(hub.clone());
+    let engine = Rc::new(LocalEngine { hub: hub.clone(), admission: admission.clone() });
     // Each shard has its own copy of the catalog. It draws its own blocks of ids, and so fills its
     // own leaves.
     let catalog =
@@ -107,17 +109,21 @@ async fn run(
         spawn_local(keep_collecting_garbage(engine.clone()));
     }
     let links = Links::start(process.clone(), hub.clone(), main_loop);
+    spawn_local(links.clone().keep_time(admission.clone()));
     spawn_local(perform_tasks(process.clone(), engine, worker.clone(), calls));
-    let same_hub = hub.clone();
-    spawn_local(async move { same_hub.keep_making_rounds(&process.hubs).await });
+    let (same_hub, same_admission) = (hub.clone(), admission.clone());
+    spawn_local(async move {
+        same_hub.keep_making_rounds(&process.hubs, || same_admission.end_round()).await
+    });
     report.send(Ok(links)).ok();
 
     while let Some((arrival, presence)) = clients.recv().await {
-        let serve = async move |worker: Rc<Worker>, hub: Arc<Hub>| {
-            hub.vitals.census.follow(pin!(worker.serve_arrival(arrival))).await;
+        let serve = async move |worker: Rc<Worker>, hub: Arc<Hub>, seat: Seat| {
+            let task = pin!(worker.serve_arrival(arrival, Some(&seat)));
+            hub.vitals.census.follow(pin!(seat.follow(task))).await;
             drop(presence);
         };
-        spawn_local(serve(worker.clone(), hub.clone()));
+        spawn_local(serve(worker.clone(), hub.clone(), admission.seat()));
     }
     // The loop has other work, until the process ends.
     std::future::pending().await

@@ -16,6 +16,7 @@ use tidepool_store_client::Lane;
 use tidepool_txn::{EngineError, Reply, Request};
 use tokio::sync::mpsc;
 
+use super::admission::{LONG_WAIT, LongWaits};
 use super::bell::{Bell, News};
 use super::outbox::Outbox;
 use super::ports::{Outlets, Route};
@@ -74,6 +75,15 @@ impl Core {
     /// What the transaction has asked for, and when.
     pub fn request_of(&self, transaction: TransactionId) -> Option<(Cause, Moment)> {
         self.waiters.get(&transaction).map(|waiter| (waiter.cause, waiter.since))
+    }
+
+    pub fn long_waits(&self, now: Moment) -> LongWaits {
+        let old = self.waiters.iter().filter(|(_, waiter)| now - waiter.since >= LONG_WAIT);
+        let waits = old.filter_map(|(&transaction, _)| {
+            let waited = self.shard.lock_wait(transaction).filter(|it| *it >= LONG_WAIT)?;
+            Some((transaction, (self.shard.live()?.awaited_row(transaction)?.clone(), waited)))
+        });
+        waits.collect()
     }
 
     pub fn submit(&mut self, now: Moment, transaction: TransactionId, request: Request) {
@@ -196,7 +206,7 @@ impl Hub {
     }
 
     /// `hubs` are all those of the node.
-    pub async fn keep_making_rounds(&self, hubs: &[Arc<Hub>]) {
+    pub async fn keep_making_rounds(&self, hubs: &[Arc<Hub>], after_each: impl Fn()) {
         loop {
             self.bell().round_requested().await;
             self.begin_round(hubs);
@@ -205,6 +215,7 @@ impl Hub {
             self.bell().close_round();
             self.flush_and_write(hubs);
             self.vitals.note_turn();
+            after_each();
         }
     }
 

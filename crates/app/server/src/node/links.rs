@@ -10,6 +10,7 @@
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::pin;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,6 +24,7 @@ use tokio::runtime::Handle;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::MissedTickBehavior;
 
+use super::admission::Admission;
 use super::hub::Hub;
 use super::ports::Route;
 use super::{Process, relay};
@@ -59,12 +61,10 @@ impl Links {
     /// On the shard's own thread.
     pub fn start(process: Arc<Process>, hub: Arc<Hub>, main_loop: Handle) -> Arc<Links> {
         let (own_loop, dialing) = (Handle::current(), Mutex::default());
-        let links = Arc::new(Links { process, hub, own_loop, main_loop, dialing });
-        tokio::spawn(links.clone().keep_time());
-        links
+        Arc::new(Links { process, hub, own_loop, main_loop, dialing })
     }
 
-    async fn keep_time(self: Arc<Self>) {
+    pub async fn keep_time(self: Arc<Self>, admission: Rc<Admission>) {
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -72,6 +72,7 @@ impl Links {
             self.hub.tick();
             self.hub.vitals.note_turn();
             self.follow_membership();
+            admission.review();
         }
     }
 

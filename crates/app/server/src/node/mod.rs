@@ -2,12 +2,13 @@
 //!
 //! | Thread | Runs | Files |
 //! |---|---|---|
-//! | one for each shard | the shard, its clients' SQL, its links | `event_loop`, `hub`, `links` |
+//! | one for each shard | the shard, its clients' SQL, its links | `event_loop`, `hub`, `links`, `admission` |
 //! | supervisor | the node's membership and lease | `supervision` |
 //! | watchdog | any shard whose thread is held up | `watchdog` |
 //! | door | new clients until their startup packet, and cancel requests | `door` |
 //! | main | makes links, answers questions, handles signals | this one |
 
+mod admission;
 mod bell;
 mod cores;
 mod courier;

@@ -54,6 +54,7 @@ pub(super) struct Pace {
     node_round: Duration,
     round: Duration,
     round_began: Instant,
+    round_ended: Instant,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -74,6 +75,7 @@ impl Pace {
             node_round: Duration::ZERO,
             round: Duration::ZERO,
             round_began: now,
+            round_ended: now,
         }
     }
 
@@ -81,6 +83,7 @@ impl Pace {
     /// counts as awake, so that siblings leave their frames for its next round.
     pub fn rest(&mut self, hub: &Hub) {
         let now = Instant::now();
+        self.round_ended = now;
         if now - self.last_review.0 >= REVIEW_INTERVAL {
             self.review(now, hub);
         }
@@ -106,8 +109,9 @@ impl Pace {
     }
 
     /// To be called when the loop has been woken.
-    pub fn begin_round(&mut self) {
+    pub fn begin_round(&mut self, hub: &Hub) {
         self.round_began = Instant::now();
+        hub.vitals.note_sleep(self.round_began - self.round_ended);
     }
 
     fn review(&mut self, now: Instant, hub: &Hub) {

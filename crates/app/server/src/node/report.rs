@@ -121,7 +121,12 @@ impl Process {
         };
         let mut numbers: Numbers = COUNTERS.iter().chain(GAUGES).zip(earlier).map(sum).collect();
         let view = self.view();
+        let admissions = self.hubs.iter().map(|hub| hub.vitals.admission());
+        let (queued, queueing) = admissions
+            .fold((0, 0), |sum, it| (sum.0 + it.0 as u64, sum.1 + it.1.as_micros() as u64));
         numbers.extend([
+            ("queued_transactions", "Transactions that overload keeps from beginning.", queued),
+            ("admission_wait_microseconds_total", "Transactions' waits to begin.", queueing),
             ("borrowed_rounds_total", "Rounds that siblings made.", borrowed_rounds),
             ("peer_sent_bytes_total", "Bytes sent to other nodes.", sent.peer_bytes),
             ("peer_sent_frames_total", "Frames sent to other nodes.", sent.peer_frames),

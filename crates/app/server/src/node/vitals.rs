@@ -27,6 +27,9 @@ pub(super) struct Vitals {
     pub load: Mutex<Load>,
     is_crowded: AtomicBool,
     write_interval_nanos: AtomicU64,
+    asleep_nanos: AtomicU64,
+    /// How many transactions wait to begin, and how long all have waited together (`admission/`).
+    admission: Mutex<(usize, Duration)>,
 }
 
 #[derive(Clone)]
@@ -129,6 +132,23 @@ impl Vitals {
     pub fn set_awake(&self, is_awake: bool) {
         self.note_turn();
         self.is_awake.store(is_awake, Relaxed);
+    }
+
+    /// All the time for which the thread has rested or had nothing to do.
+    pub fn time_asleep(&self) -> Duration {
+        Duration::from_nanos(self.asleep_nanos.load(Relaxed))
+    }
+
+    pub fn note_sleep(&self, length: Duration) {
+        self.asleep_nanos.store((self.time_asleep() + length).as_nanos() as u64, Relaxed);
+    }
+
+    pub fn admission(&self) -> (usize, Duration) {
+        *self.admission.lock()
+    }
+
+    pub fn set_admission(&self, waiting: usize, waited: Duration) {
+        *self.admission.lock() = (waiting, waited);
     }
 
     pub fn note_tick(&self, now: Moment) {

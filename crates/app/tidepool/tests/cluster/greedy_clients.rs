@@ -220,3 +220,29 @@ fn the_superuser_always_has_a_way_in() {
     assert_eq!(log_in().err().unwrap(), "FATAL 53300");
     assert_eq!(rows(&mut cluster.connect(0), count), [(leaked.len() + 2).to_string()]);
 }
+
+#[test]
+fn transactions_that_wait_or_compute_leave_room_for_new_ones() {
+    let cluster = start("--nodes 1 --threads 1");
+    let mut clients = Vec::from_iter((0..400).map(|_| raw(&cluster, 0)));
+    let (mut holder, mut last) = (raw(&cluster, 0), raw(&cluster, 0));
+    holder.query("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)").lines();
+    holder.query("BEGIN; SELECT FROM t FOR UPDATE").lines();
+    let (reports, others) = clients.split_at_mut(10);
+    let (blocked, idle) = others.split_at_mut(200);
+    for report in &mut *reports {
+        report.query("DO $$ BEGIN LOOP END LOOP; END $$").send();
+    }
+    blocked.iter_mut().for_each(|it| _ = it.query("UPDATE t SET n = n + 1 WHERE id = 1").send());
+    idle.iter_mut().for_each(|it| _ = it.query("BEGIN").send());
+    assert!(idle.iter_mut().all(|it| it.lines() == ["BEGIN"]));
+    assert_eq!(promptly(&mut last, "INSERT INTO t VALUES (2, 0)"), "INSERT 0 1");
+
+    assert_eq!(promptly(&mut holder, "COMMIT"), "COMMIT");
+    assert!(blocked.iter_mut().all(|it| it.lines() == ["UPDATE 1"]));
+    assert_eq!(rows(&mut cluster.connect(0), "SELECT sum(n) FROM t"), ["200"]);
+    for report in reports {
+        report.cancel();
+        assert_eq!(report.lines(), ["ERROR 57014"]);
+    }
+}

@@ -68,6 +68,10 @@ impl LiveShard {
         Some(self.services.now - self.transactions.get(id.number)?.waiting_since()?)
     }
 
+    pub fn awaited_row(&self, id: TransactionId) -> Option<&tidepool_protocol::RowKey> {
+        self.transactions.get(id.number)?.awaited_row()
+    }
+
     pub fn cost(&self, id: TransactionId) -> Cost {
         self.transactions.get(id.number).map_or(Cost::default(), |transaction| transaction.cost)
     }

@@ -340,6 +340,13 @@ impl Transaction {
         }
     }
 
+    pub fn awaited_row(&self) -> Option<&RowKey> {
+        match &self.work {
+            Work::Acquiring(acquisition) => acquisition.awaited_row(),
+            _ => None,
+        }
+    }
+
     /// For each report. A wait without a snapshot holds pruning back as a snapshot would.
     pub fn pin_marks(&mut self, now: Moment) {
         let since = match &self.work {

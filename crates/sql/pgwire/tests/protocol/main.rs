@@ -16,4 +16,5 @@ mod reruns;
 mod scenarios;
 mod server;
 mod sessions;
+mod turnstile;
 mod vanishing;

@@ -14,6 +14,8 @@ use tokio::net::TcpListener;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::{LocalSet, spawn_local};
 
+use crate::turnstile::Barrier;
+
 pub const PASSWORD: &str = "a password for tests";
 
 type Errand = Box<dyn FnOnce(&Rc<MemoryEngine>) + Send>;
@@ -24,6 +26,7 @@ pub struct TestServer {
     errands: UnboundedSender<Errand>,
     has_panicked: Arc<AtomicBool>,
     pub expected_panics: u64,
+    pub barrier: Arc<Barrier>,
 }
 
 impl TestServer {
@@ -49,7 +52,9 @@ impl TestServer {
             errands,
             has_panicked: has_panicked.clone(),
             expected_panics: 0,
+            barrier: Arc::default(),
         };
+        let barrier = handle.barrier.clone();
         let serve = async move || {
             let (listener, engine) =
                 (TcpListener::from_std(listener).unwrap(), MemoryEngine::with_pushdown(pushdown()));
@@ -57,8 +62,10 @@ impl TestServer {
             let worker = Worker::new(server, engine.clone(), Arc::default(), views(), None);
             spawn_local(async move {
                 loop {
+                    let (stream, _) = listener.accept().await.unwrap();
+                    let (worker, barrier) = (worker.clone(), barrier.clone());
                     let connection =
-                        spawn_local(worker.clone().serve(listener.accept().await.unwrap().0));
+                        spawn_local(async move { worker.serve(stream, Some(&*barrier)).await });
                     let has_panicked = has_panicked.clone();
                     spawn_local(async move {
                         has_panicked.fetch_or(connection.await.is_err(), Ordering::Relaxed)

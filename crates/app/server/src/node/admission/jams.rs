@@ -1,0 +1,57 @@
+//! Notices when a hot row is what limits the work.
+//!
+//! More transactions then only lengthen its queue, in which they hold their other locks. Two things look
+//! alike, and must not hold anyone back: a queue that stands still behind an idle holder, and waits that are
+//! spread over many rows, where more transactions do get more done.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tidepool_base::{Moment, TransactionId};
+use tidepool_txn::RowKey;
+
+pub(in crate::node) const LONG_WAIT: Duration = Duration::from_millis(10);
+/// How many long waits are remembered once they have been served, and for how long.
+const REMEMBERED: (usize, Duration) = (16, Duration::from_secs(1));
+/// With so many of those, a row's queue is known to move.
+const MOVING: usize = 3;
+/// The share of the running transactions that must be in the one queue.
+const SHARE_IN_QUEUE: f64 = 1.0 / 8.0;
+
+/// The transactions that have waited long for a row, and for how long so far.
+pub(in crate::node) type LongWaits = FxHashMap<TransactionId, (RowKey, Duration)>;
+
+#[derive(Default)]
+pub(super) struct Jams {
+    waiting: LongWaits,
+    served: VecDeque<(RowKey, Moment)>,
+    now: Moment,
+}
+
+impl Jams {
+    /// Says whether the request had waited long for a row, and got it.
+    pub fn note_reply(&mut self, transaction: TransactionId, is_success: bool) -> bool {
+        let Some((row, _)) = self.waiting.remove(&transaction).filter(|_| is_success) else {
+            return false;
+        };
+        self.served.push_front((row, self.now));
+        self.served.truncate(REMEMBERED.0);
+        true
+    }
+
+    /// Says whether there is a jam.
+    pub fn review(&mut self, now: Moment, waiting: LongWaits, usually_running: f64) -> bool {
+        (self.now, self.waiting) = (now, waiting);
+        self.served.retain(|(_, at)| now - *at < REMEMBERED.1);
+        self.served.iter().any(|(row, _)| self.is_jammed(row, usually_running))
+    }
+
+    fn is_jammed(&self, row: &RowKey, usually_running: f64) -> bool {
+        let served = self.served.iter().filter(|(other, _)| other == row).count();
+        // The less this one row accounts for, the longer its queue may be.
+        let patience = LONG_WAIT.mul_f64((self.served.len() as f64 / served as f64).powi(2));
+        let overdue = self.waiting.values().filter(|it| it.1 >= patience && it.0 == *row);
+        served >= MOVING && overdue.count() >= ((usually_running * SHARE_IN_QUEUE) as usize).max(1)
+    }
+}

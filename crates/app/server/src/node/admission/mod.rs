@@ -1,0 +1,270 @@
+//! Admission control: which of a thread's clients get its time, when they want more than it has.
+//!
+//! New transactions wait in a [`Queue`], where they hold nothing. Logins and long statements are *background*
+//! work, and share one slice in each round. `README.md` has the reasoning.
+
+mod jams;
+mod queue;
+#[cfg(test)]
+mod tests;
+mod window;
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use tidepool_base::{Moment, TransactionId};
+use tidepool_net::now;
+use tidepool_pgwire::Turnstile;
+
+use self::jams::Jams;
+pub(super) use self::jams::{LONG_WAIT, LongWaits};
+use self::queue::{Client, Queue, Strain};
+use super::hub::Hub;
+
+/// Once clients have had this much of a round, new transactions wait for the next.
+const LONG_ROUND: Duration = Duration::from_millis(2);
+/// A transaction that has computed for this long goes on in the background.
+const LONG_WORK: Duration = Duration::from_millis(10);
+/// No further background step begins in a round that has had this much.
+const BACKGROUND_SLICE: Duration = Duration::from_micros(200);
+const SHORTEST_REVIEW: Duration = Duration::from_millis(2);
+/// The shares of its time for which a thread must be awake to count as busy, and as saturated.
+const BUSY: f64 = 0.4;
+const SATURATED: f64 = 0.85;
+/// On a saturated thread, an average step comes after so many others in its round, which took this long.
+const STEPS_AHEAD: (f64, Duration) = (3.0, Duration::from_micros(200));
+
+pub(super) struct Admission {
+    hub: Arc<Hub>,
+    state: RefCell<State>,
+}
+
+#[derive(Default)]
+struct State {
+    queue: Queue,
+    jams: Jams,
+    /// When the step that is running began.
+    now: Moment,
+    /// Whether that step has got a row for which it had waited long.
+    ended_long_wait: bool,
+    round: Round,
+    lately: Lately,
+    last_review: (Moment, Duration),
+    /// Those that wait for a background slice.
+    background: VecDeque<(Rc<Cell<Turn>>, Waker)>,
+}
+
+/// What clients have had since the thread last slept, or did its shard's work. A *step* is one poll of a client.
+#[derive(Default)]
+struct Round {
+    turn: u64,
+    steps: u32,
+    foreground: Duration,
+    background: Duration,
+}
+
+/// Sums that decay with each review.
+#[derive(Default)]
+struct Lately {
+    steps: f64,
+    steps_ahead: f64,
+    time_ahead: Duration,
+    elapsed: Duration,
+    asleep: Duration,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Turn {
+    Unasked,
+    Awaited,
+    Given,
+}
+
+/// One connection's standing with its thread.
+pub(super) struct Seat {
+    admission: Rc<Admission>,
+    client: Rc<Client>,
+    /// How long its transaction has computed.
+    worked: Cell<Duration>,
+    turn: Rc<Cell<Turn>>,
+}
+
+impl Admission {
+    pub fn new(hub: Arc<Hub>) -> Rc<Admission> {
+        let state = State { last_review: (now(), Duration::ZERO), ..State::default() };
+        Rc::new(Admission { hub, state: RefCell::new(state) })
+    }
+
+    /// For a new connection, which is in the background until it has logged in.
+    pub fn seat(self: &Rc<Self>) -> Seat {
+        let (client, turn) = (Rc::default(), Rc::new(Cell::new(Turn::Unasked)));
+        Seat { admission: self.clone(), client, worked: Cell::new(LONG_WORK), turn }
+    }
+
+    pub fn note_reply(&self, transaction: TransactionId, is_success: bool) {
+        let state = &mut *self.state.borrow_mut();
+        state.ended_long_wait |= state.jams.note_reply(transaction, is_success);
+    }
+
+    pub fn end_round(&self) {
+        let state = &mut *self.state.borrow_mut();
+        state.give_background_turn();
+        if state.queue.waiting() > 0 {
+            state.queue.admit(now());
+        }
+    }
+
+    /// To be called on each tick.
+    pub fn review(&self) {
+        let (state, vitals) = (&mut *self.state.borrow_mut(), &self.hub.vitals);
+        let (now, asleep) = (now(), vitals.time_asleep());
+        let elapsed = now - state.last_review.0;
+        if elapsed < SHORTEST_REVIEW {
+            return;
+        }
+        let strain = state.lately.review(elapsed, asleep - state.last_review.1);
+        state.last_review = (now, asleep);
+        let long_waits = self.hub.core.lock().long_waits(now);
+        let is_jammed = state.jams.review(now, long_waits, state.queue.usually_running());
+        state.queue.review(now, elapsed, strain, is_jammed);
+        vitals.set_admission(state.queue.waiting(), state.queue.waited);
+    }
+}
+
+impl State {
+    fn give_background_turn(&mut self) {
+        if let Some((turn, waker)) = self.background.pop_front() {
+            turn.set(Turn::Given);
+            waker.wake();
+        }
+    }
+
+    /// Without foreground work, the background has the whole thread.
+    fn has_time_for_background(&self) -> bool {
+        self.round.background < BACKGROUND_SLICE || self.lately.steps < 0.01
+    }
+}
+
+impl Lately {
+    fn review(&mut self, elapsed: Duration, asleep: Duration) -> Strain {
+        let Lately { steps, steps_ahead, time_ahead, .. } = *self;
+        let (elapsed, asleep) = (self.elapsed + elapsed, self.asleep + asleep);
+        *self = Lately {
+            steps: steps * 0.75,
+            steps_ahead: steps_ahead * 0.75,
+            time_ahead: time_ahead * 3 / 4,
+            elapsed: elapsed * 3 / 4,
+            asleep: asleep * 3 / 4,
+        };
+        let is_queueing =
+            steps_ahead > steps * STEPS_AHEAD.0 && time_ahead > STEPS_AHEAD.1.mul_f64(steps);
+        match 1.0 - asleep.div_duration_f64(elapsed) {
+            SATURATED.. if is_queueing => Strain::Saturated,
+            BUSY.. => Strain::Busy,
+            _ => Strain::Light,
+        }
+    }
+}
+
+impl Seat {
+    /// Runs the connection's task.
+    pub async fn follow(&self, mut task: Pin<&mut impl Future<Output = ()>>) {
+        poll_fn(|context| {
+            let is_background = self.worked.get() >= LONG_WORK;
+            if !self.begin_step(is_background, context.waker()) {
+                return Poll::Pending;
+            }
+            let progress = task.as_mut().poll(context);
+            self.end_step(is_background);
+            progress
+        })
+        .await;
+    }
+
+    fn begin_step(&self, is_background: bool, waker: &Waker) -> bool {
+        let Admission { hub, state } = &*self.admission;
+        let (state, turn) = (&mut *state.borrow_mut(), hub.vitals.turns());
+        if state.round.turn != turn {
+            state.round = Round { turn, ..Round::default() };
+        }
+        match self.turn.get() {
+            Turn::Awaited => return false,
+            Turn::Given => self.turn.set(Turn::Unasked),
+            Turn::Unasked if !is_background => {}
+            Turn::Unasked if state.background.is_empty() && state.has_time_for_background() => {}
+            Turn::Unasked => {
+                self.turn.set(Turn::Awaited);
+                state.background.push_back((self.turn.clone(), waker.clone()));
+                hub.bell().request_round();
+                return false;
+            }
+        }
+        state.now = now();
+        true
+    }
+
+    fn end_step(&self, is_background: bool) {
+        let Admission { hub, state } = &*self.admission;
+        let state = &mut *state.borrow_mut();
+        let took = now() - state.now;
+        if !self.client.is_outside() {
+            self.worked.set(self.worked.get() + took);
+        }
+        if std::mem::take(&mut state.ended_long_wait) {
+            state.queue.note_long_wait(&self.client);
+        }
+        let State { round, lately, .. } = state;
+        if !is_background {
+            lately.steps += 1.0;
+            lately.steps_ahead += f64::from(round.steps);
+            lately.time_ahead += round.foreground;
+            (round.steps, round.foreground) = (round.steps + 1, round.foreground + took);
+            return;
+        }
+        round.background += took;
+        if state.has_time_for_background() {
+            state.give_background_turn();
+        } else if !state.background.is_empty() {
+            hub.bell().request_round();
+        }
+    }
+}
+
+impl Turnstile for Seat {
+    fn try_enter(&self) -> bool {
+        let Admission { hub, state } = &*self.admission;
+        let state = &mut *state.borrow_mut();
+        let round_is_long = state.round.foreground >= LONG_ROUND;
+        if round_is_long {
+            hub.bell().request_round();
+        }
+        state.queue.arrive(state.now, &self.client, round_is_long);
+        !self.client.is_queued()
+    }
+
+    fn poll_turn(&self, context: &mut Context<'_>) -> Poll<()> {
+        if !self.client.is_queued() {
+            return Poll::Ready(());
+        }
+        self.client.waker.set(Some(context.waker().clone()));
+        Poll::Pending
+    }
+
+    fn leave(&self) {
+        let state = &mut *self.admission.state.borrow_mut();
+        state.queue.leave(state.now, &self.client);
+        self.worked.set(Duration::ZERO);
+    }
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        self.leave();
+    }
+}

@@ -1,0 +1,268 @@
+//! Who may begin a transaction now, and whose turn is next. `README.md` has the reasoning.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::task::Waker;
+use std::time::Duration;
+
+use tidepool_base::Moment;
+
+use super::window::{Place, Window};
+
+/// A saturated thread lets in as many transactions as it ends in this time. Fewer would make thinner batches.
+const RESIDENCE: Duration = Duration::from_millis(15);
+const LEAST_LIMIT: f64 = 8.0;
+/// How many may arrive at once on a calm thread.
+const BURST: f64 = 64.0;
+/// No jam holds a connection back for longer.
+pub(super) const LONGEST_HOLD: Duration = Duration::from_secs(2);
+/// How many more than the greedy ones may run during a jam.
+const MODEST_HEADROOM: f64 = 4.0;
+/// A connection is taken not to use a jammed row after this many times the usual run without a long wait.
+const RUNS_TO_CLEAR: f64 = 4.0;
+
+/// Seconds of credit. A connection spends them while it waits or works, and earns them twice as fast while idle.
+const MOST_CREDIT: f64 = 2.0;
+const MODEST_CREDIT: f64 = 1.0;
+const FIRST_CREDIT: f64 = 0.05;
+/// One long pause says little about what follows it.
+const MOST_CREDIT_FOR_A_PAUSE: f64 = 0.5;
+
+/// How busy the thread has been since the last review.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Strain {
+    Light,
+    Busy,
+    /// It has no time to spare, and its clients' work waits behind each other's.
+    Saturated,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Appetite {
+    Modest,
+    Unproven,
+    Greedy,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Lane {
+    appetite: Appetite,
+    /// Whether its transactions may well join the queue of a jammed row.
+    is_suspect: bool,
+}
+
+const LANES: [Lane; 6] = [
+    Lane { appetite: Appetite::Modest, is_suspect: false },
+    Lane { appetite: Appetite::Modest, is_suspect: true },
+    Lane { appetite: Appetite::Unproven, is_suspect: false },
+    Lane { appetite: Appetite::Unproven, is_suspect: true },
+    Lane { appetite: Appetite::Greedy, is_suspect: false },
+    Lane { appetite: Appetite::Greedy, is_suspect: true },
+];
+
+/// What the queue knows of a connection.
+#[derive(Default)]
+pub(super) struct Client {
+    state: Cell<State>,
+    pub waker: Cell<Option<Waker>>,
+    /// Its credit as of some moment, from its first transaction on.
+    credit: Cell<Option<(f64, Moment)>>,
+    /// Its transactions since one waited long for a row.
+    run: Cell<u32>,
+}
+
+#[derive(Clone, Copy, Default)]
+enum State {
+    #[default]
+    Outside,
+    Queued {
+        lane: usize,
+    },
+    Inside {
+        place: Place,
+        as_suspect: Option<Place>,
+    },
+}
+
+impl Client {
+    pub fn is_queued(&self) -> bool {
+        matches!(self.state.get(), State::Queued { .. })
+    }
+
+    pub fn is_outside(&self) -> bool {
+        matches!(self.state.get(), State::Outside)
+    }
+
+    fn end_pause(&self, now: Moment) -> Appetite {
+        let (credit, since) = self.credit.get().unwrap_or((FIRST_CREDIT, now));
+        let earned = (2.0 * (now - since).as_secs_f64()).min(MOST_CREDIT_FOR_A_PAUSE);
+        let credit = (credit + earned).min(MOST_CREDIT);
+        self.credit.set(Some((credit, now)));
+        match credit {
+            MODEST_CREDIT.. => Appetite::Modest,
+            0.0.. => Appetite::Unproven,
+            _ => Appetite::Greedy,
+        }
+    }
+
+    fn begin_pause(&self, now: Moment) {
+        let spend = |(credit, since): (f64, Moment)| {
+            ((credit - (now - since).as_secs_f64()).max(-MOST_CREDIT_FOR_A_PAUSE), now)
+        };
+        self.credit.set(self.credit.get().map(spend));
+    }
+}
+
+pub(super) struct Queue {
+    /// Each waiter with its arrival, for each of `LANES`.
+    lanes: [VecDeque<(Rc<Client>, Moment)>; LANES.len()],
+    last_lane: usize,
+    waiting: usize,
+    all: Window,
+    suspects: Window,
+    /// Zero during one.
+    reviews_since_jam: u32,
+    /// How many transactions a connection that meets long waits runs between two.
+    usual_run: f64,
+    usually_running: f64,
+    begun_a_second: f64,
+    begun_since_review: u32,
+    /// Of all waiters together.
+    pub waited: Duration,
+}
+
+impl Default for Queue {
+    fn default() -> Queue {
+        Queue {
+            lanes: Default::default(),
+            last_lane: 0,
+            waiting: 0,
+            all: Window::new(BURST),
+            suspects: Window::new(f64::INFINITY),
+            reviews_since_jam: u32::MAX,
+            usual_run: 64.0,
+            usually_running: 0.0,
+            begun_a_second: 0.0,
+            begun_since_review: 0,
+            waited: Duration::ZERO,
+        }
+    }
+}
+
+impl Queue {
+    pub fn waiting(&self) -> usize {
+        self.waiting
+    }
+
+    pub fn usually_running(&self) -> f64 {
+        self.usually_running
+    }
+
+    /// Lets the client in, or queues it. If the `round_is_long`, it waits at least for the next [`Queue::admit`].
+    pub fn arrive(&mut self, now: Moment, client: &Rc<Client>, round_is_long: bool) {
+        let run = client.run.replace(client.run.get().saturating_add(1));
+        let is_suspect = f64::from(run) <= RUNS_TO_CLEAR * self.usual_run;
+        let lane = Lane { appetite: client.end_pause(now), is_suspect };
+        if self.waiting == 0 && !round_is_long && self.has_room() && !self.is_held(lane) {
+            return self.let_in(client, lane);
+        }
+        let lane = LANES.iter().position(|it| *it == lane).expect("all lanes are listed");
+        client.state.set(State::Queued { lane });
+        self.lanes[lane].push_back((client.clone(), now));
+        self.waiting += 1;
+        if !round_is_long {
+            self.admit(now);
+        }
+    }
+
+    pub fn leave(&mut self, now: Moment, client: &Rc<Client>) {
+        match client.state.take() {
+            State::Outside => return,
+            State::Queued { lane } => {
+                let place = self.lanes[lane].iter().position(|it| Rc::ptr_eq(&it.0, client));
+                self.lanes[lane].remove(place.expect("it is in its lane"));
+                self.waiting -= 1;
+            }
+            State::Inside { place, as_suspect } => {
+                self.all.leave(place);
+                as_suspect.into_iter().for_each(|place| self.suspects.leave(place));
+                self.admit(now);
+            }
+        }
+        client.begin_pause(now);
+    }
+
+    pub fn note_long_wait(&mut self, client: &Client) {
+        self.usual_run += (f64::from(client.run.take()) - self.usual_run) / 4.0;
+    }
+
+    /// Fills the room that there is. The lanes take turns, so a short one is quick and none starves.
+    pub fn admit(&mut self, now: Moment) {
+        while self.waiting > 0 && self.has_room() {
+            let is_open = |&lane: &usize| {
+                let first = self.lanes[lane].front();
+                first.is_some_and(|it| !self.is_held(LANES[lane]) || now - it.1 >= LONGEST_HOLD)
+            };
+            let mut in_turn = (1..=LANES.len()).map(|step| (self.last_lane + step) % LANES.len());
+            let Some(lane) = in_turn.find(is_open) else { return };
+            let (client, arrival) = self.lanes[lane].pop_front().expect("it has a first");
+            (self.last_lane, self.waiting) = (lane, self.waiting - 1);
+            self.waited += now - arrival;
+            self.let_in(&client, LANES[lane]);
+            client.waker.take().into_iter().for_each(Waker::wake);
+        }
+    }
+
+    fn has_room(&self) -> bool {
+        self.all.running() < self.all.limit
+    }
+
+    fn is_held(&self, lane: Lane) -> bool {
+        let limit = if self.reviews_since_jam == 0 { 0.0 } else { self.suspects.limit };
+        let headroom = if lane.appetite == Appetite::Greedy { 0.0 } else { MODEST_HEADROOM };
+        lane.is_suspect && self.suspects.running() >= limit + headroom
+    }
+
+    fn let_in(&mut self, client: &Client, lane: Lane) {
+        let as_suspect = lane.is_suspect.then(|| self.suspects.enter());
+        client.state.set(State::Inside { place: self.all.enter(), as_suspect });
+        self.begun_since_review += 1;
+    }
+
+    /// Adjusts the limits. To be called every few milliseconds, `elapsed` after the last time.
+    pub fn review(&mut self, now: Moment, elapsed: Duration, strain: Strain, is_jammed: bool) {
+        let (begun, seconds) =
+            (std::mem::take(&mut self.begun_since_review), elapsed.as_secs_f64());
+        let weight = (seconds / 0.1).min(1.0);
+        self.begun_a_second += (f64::from(begun) / seconds - self.begun_a_second) * weight;
+        self.usually_running += (self.all.running() - self.usually_running) * weight;
+        self.follow_strain(strain);
+        self.follow_jam(is_jammed);
+        self.all.note_review();
+        self.suspects.note_review();
+        self.admit(now);
+    }
+
+    fn follow_strain(&mut self, strain: Strain) {
+        let (limit, running) = (self.all.limit, self.all.running());
+        let enough = (self.begun_a_second * RESIDENCE.as_secs_f64()).max(LEAST_LIMIT);
+        self.all.limit = enough.max(match strain {
+            Strain::Saturated => limit.min(running) * 0.95,
+            _ if self.has_room() => (limit + 1.0).min(BURST.max(2.0 * running)),
+            Strain::Busy => limit * 1.03 + 0.5,
+            Strain::Light => limit * 1.5,
+        });
+    }
+
+    /// As in TCP's CUBIC, the limit falls once for each jam, and grows faster the longer there is none.
+    fn follow_jam(&mut self, is_jammed: bool) {
+        let (limit, calm) = (self.suspects.limit, self.reviews_since_jam);
+        self.suspects.limit = match is_jammed {
+            true if calm == 0 => limit,
+            true => (limit.min(self.suspects.running()) * 0.75).max(2.0),
+            false => limit * (1.0 + f64::from(calm) / 2000.0) + 0.03,
+        };
+        self.reviews_since_jam = if is_jammed { 0 } else { calm.saturating_add(1) };
+    }
+}

@@ -1,0 +1,130 @@
+use std::rc::Rc;
+use std::time::Duration;
+
+use tidepool_base::{Incarnation, Moment, TransactionId, TreeId};
+use tidepool_txn::RowKey;
+
+use super::Lately;
+use super::jams::{Jams, LongWaits};
+use super::queue::{Client, LONGEST_HOLD, Queue, Strain};
+use super::window::COUNTED_REVIEWS;
+
+const TICK: Duration = Duration::from_millis(5);
+
+#[derive(Default)]
+struct Thread {
+    queue: Queue,
+    now: Moment,
+}
+
+impl Thread {
+    fn tick(&mut self, strain: Strain, is_jammed: bool) {
+        self.now += TICK;
+        self.queue.review(self.now, TICK, strain, is_jammed);
+    }
+
+    fn arrive(&mut self, client: &Rc<Client>) {
+        self.queue.arrive(self.now, client, false);
+    }
+
+    fn crowd(&mut self, count: usize) -> Vec<Rc<Client>> {
+        let crowd = Vec::from_iter(std::iter::repeat_with(Rc::default).take(count));
+        crowd.iter().for_each(|client| self.arrive(client));
+        crowd
+    }
+
+    /// Each that is running ends its transaction, and asks for the next at once. Returns those.
+    fn turn_over(&mut self, crowd: &[Rc<Client>]) -> Vec<usize> {
+        let running = Vec::from_iter((0..crowd.len()).filter(|&it| !crowd[it].is_queued()));
+        for &index in &running {
+            self.queue.leave(self.now, &crowd[index]);
+            self.arrive(&crowd[index]);
+        }
+        running
+    }
+}
+
+#[test]
+fn greedy_connections_take_turns_and_one_that_pauses_passes_them() {
+    let mut thread = Thread::default();
+    let modest = Rc::<Client>::default();
+    for _ in 0..10 {
+        thread.arrive(&modest);
+        thread.queue.leave(thread.now, &modest);
+        (0..20).for_each(|_| thread.tick(Strain::Light, false));
+    }
+    let crowd = thread.crowd(1000);
+    let mut served = vec![0; crowd.len()];
+    for _ in 0..2000 {
+        // A transaction takes four ticks, which is too long for the limit to grow.
+        (0..4).for_each(|_| thread.tick(Strain::Saturated, false));
+        thread.arrive(&modest);
+        let running = thread.turn_over(&crowd);
+        assert!(running.len() <= 64 && !modest.is_queued());
+        thread.queue.leave(thread.now, &modest);
+        running.into_iter().for_each(|index| served[index] += 1);
+    }
+    assert!(served.iter().all(|count| (14..=24).contains(count)), "{served:?}");
+}
+
+#[test]
+fn transactions_that_never_end_keep_no_one_out() {
+    for (strain, is_jammed, most_ticks) in [
+        (Strain::Light, false, 8),
+        (Strain::Saturated, false, 1000 / 8 * COUNTED_REVIEWS),
+        (Strain::Light, true, LONGEST_HOLD.div_duration_f64(TICK) as usize + 8),
+    ] {
+        let mut thread = Thread::default();
+        thread.tick(strain, is_jammed);
+        let crowd = thread.crowd(1000);
+        assert!(crowd[999].is_queued());
+        (0..most_ticks).for_each(|_| thread.tick(strain, is_jammed));
+        assert_eq!(thread.queue.waiting(), 0, "{strain:?}, {is_jammed}");
+        crowd.iter().for_each(|client| thread.queue.leave(thread.now, client));
+    }
+}
+
+#[test]
+fn a_jam_holds_back_only_the_connections_that_meet_it() {
+    let mut thread = Thread::default();
+    let pair = thread.crowd(2);
+    for _ in 0..50 {
+        thread.tick(Strain::Light, false);
+        thread.queue.note_long_wait(&pair[0]);
+        thread.turn_over(&pair);
+    }
+    thread.tick(Strain::Light, true);
+    thread.turn_over(&pair);
+    assert_eq!(thread.turn_over(&pair), [1]);
+    thread.tick(Strain::Light, false);
+    assert_eq!(thread.turn_over(&pair), [0, 1]);
+}
+
+#[test]
+fn only_one_row_with_a_queue_that_moves_is_a_jam() {
+    let is_jam = |rows: u64, is_served: bool| {
+        let (mut jams, mut now) = (Jams::default(), Moment::ZERO);
+        let mut verdicts = (0..40).map(|number| {
+            let transaction = TransactionId { node: Incarnation(1), number };
+            let row = RowKey { tree: TreeId(1), key: (&[(number % rows) as u8][..]).into() };
+            now += TICK;
+            let verdict =
+                jams.review(now, LongWaits::from_iter([(transaction, (row, 6 * TICK))]), 8.0);
+            jams.note_reply(transaction, is_served);
+            verdict
+        });
+        verdicts.any(|verdict| verdict)
+    };
+    assert_eq!([is_jam(1, true), is_jam(1, false), is_jam(5, true)], [true, false, false]);
+}
+
+#[test]
+fn a_thread_that_a_report_keeps_busy_is_not_saturated() {
+    let strain = |steps_ahead: f64, asleep| {
+        let time_ahead = Duration::from_micros(50).mul_f64(steps_ahead);
+        Lately { steps: 10.0, steps_ahead, time_ahead, ..Lately::default() }.review(TICK, asleep)
+    };
+    assert_eq!(strain(10.0, Duration::ZERO), Strain::Busy);
+    assert_eq!(strain(100.0, Duration::ZERO), Strain::Saturated);
+    assert_eq!(strain(100.0, TICK / 2), Strain::Busy);
+}
