@@ -32,6 +32,11 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} is not serving."}
 
+      - alert: TidepoolNodeDemoted
+        expr: max_over_time(tidepool_demoted[5m]) == 1
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} is slow or flapping. It was demoted, and the other nodes took over its share."}
+
       - alert: TidepoolRepeatedRecoveries
         expr: max(changes(tidepool_era[15m])) > 2
         labels: {severity: ticket}

@@ -62,7 +62,7 @@ pub async fn drain(options: &ClusterOptions, name: &str) -> Result<bool, ServerE
     let Some(member) = members.first() else {
         return Err(ServerError::Refused(format!("no member of the cluster is named {name}")));
     };
-    if others.iter().all(|other| other.leaving) {
+    if others.iter().all(|other| other.is_leaving()) {
         let reason = format!("{name} is the last node, so there is no one to hand over to");
         return Err(ServerError::Refused(reason));
     }

@@ -5,9 +5,9 @@ use std::time::{Duration, SystemTime};
 
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
-use tidepool_base::control::{Member, View};
+use tidepool_base::control::{Duty, Member, View};
 use tidepool_base::{ClusterId, Epoch, Format, Incarnation, StoreId};
-use tidepool_membership::{LeaseReport, State};
+use tidepool_membership::{LeaseReport, PeerReport, ProbationReport, State};
 use tidepool_net::Secret;
 use tidepool_node::Wait;
 use tidepool_raft::ControlStatus;
@@ -26,6 +26,8 @@ pub struct ClusterStatus {
     pub view: View,
     /// Evicted, and not back yet.
     pub dead: Vec<Member>,
+    /// Those of them that are running, and have failed too often to be taken back at once.
+    pub on_probation: Vec<ProbationReport>,
     pub leader: Option<StoreId>,
     pub leases: Vec<LeaseReport>,
     /// In the order of `--stores`.
@@ -126,6 +128,8 @@ pub struct NodeStatus {
     pub lock_waits: Vec<Wait>,
     /// To each of the view's members, since the two have both been members.
     pub sent_bytes: Vec<(Incarnation, u64)>,
+    /// How it hears each of them.
+    pub peers: Vec<PeerReport>,
 }
 
 impl StoreStatus {
@@ -164,10 +168,12 @@ pub async fn cluster_status(options: &ClusterOptions) -> Result<ClusterStatus, S
     let view = state.map(|state| state.view.clone()).unwrap_or_default();
     let leading = controls().filter(|control| control.leases.is_some()).max_by_key(|it| it.term);
     let nodes = ask_nodes(&view.members, &secret, || ForNode::Status).await;
+    let on_probation = leading.map(|control| control.on_probation.clone()).unwrap_or_default();
     Ok(ClusterStatus {
         cluster: state.and_then(|state| state.cluster),
         format: state.map(State::format),
-        health: Health::of(state, &stores, &nodes),
+        health: Health::of(state, &on_probation, &stores, &nodes),
+        on_probation,
         leader: leading.and_then(|control| control.leader),
         leases: leading.and_then(|control| control.leases.clone()).unwrap_or_default(),
         view,
@@ -269,6 +275,22 @@ fn cuts_between_voters(statuses: &[(StoreId, Option<&StoreStatus>)]) -> Vec<Stri
     cuts
 }
 
+fn about_demotion(Member { name, duty, .. }: &Member) -> Option<String> {
+    let Duty::Demoted { round_trip_ms } = duty else { return None };
+    Some(format!(
+        "{name} is slow, and was demoted: its answers took {round_trip_ms} ms. The others have taken over its \
+         pages and roles, and it turns clients away until it is prompt again"
+    ))
+}
+
+fn about_probation(ProbationReport { name, failures, time_left }: &ProbationReport) -> String {
+    let seconds = time_left.as_secs() + 1;
+    format!(
+        "{name} is flapping, and was demoted: it has failed {failures} times in a row. It gets its share back \
+         if it stays up for {seconds} s more"
+    )
+}
+
 impl Health {
     /// For a command, which must know of every store.
     pub fn check_list(&self) -> Result<(), ServerError> {
@@ -277,6 +299,7 @@ impl Health {
 
     fn of(
         state: Option<&State>,
+        on_probation: &[ProbationReport],
         stores: &[Reached<StoreStatus>],
         nodes: &[Reached<NodeStatus>],
     ) -> Health {
@@ -291,13 +314,18 @@ impl Health {
         let groups = of_stores.chunks(layout.seats().len()).take(in_use);
         let weakest_group = groups.map(healthy).min().unwrap_or(0);
         let store_names = layout.stores().map(|store| format!("store {store}"));
-        let node_names =
-            state.into_iter().flat_map(|it| &it.view.members).map(|it| it.name.clone());
-        let named = store_names.zip(&of_stores).chain(node_names.zip(&of_nodes));
+        let members = || state.into_iter().flat_map(|it| &it.view.members);
+        let others = members().zip(&of_nodes).filter(|(it, _)| !it.is_demoted());
+        let named = store_names.zip(&of_stores).chain(others.map(|(it, of)| (it.name.clone(), of)));
+        let demoted = members().filter_map(about_demotion);
+        let demoted = demoted.chain(on_probation.iter().map(about_probation));
+        let is_down = |dead: &&Member| on_probation.iter().all(|it| it.name != dead.name);
         let problems = named.filter_map(|(name, it)| Some(format!("{name} {}", it.as_ref()?)));
-        let dead = state.into_iter().flat_map(State::dead).map(|Member { name, .. }| {
-            format!("{name} was evicted; start it, or give it up with `tidepool drain {name}`")
-        });
+        let dead = state.into_iter().flat_map(State::dead).filter(is_down).map(
+            |Member { name, .. }| {
+                format!("{name} was evicted; start it, or give it up with `tidepool drain {name}`")
+            },
+        );
         let no_node = nodes.is_empty().then(|| "no node has joined".to_owned());
         let statuses: Vec<_> =
             layout.stores().zip(stores.iter().map(|store| store.status.as_ref().ok())).collect();
@@ -342,6 +370,7 @@ impl Health {
                 .unwrap_or(0),
             spare_nodes: healthy(&of_nodes).saturating_sub(1),
             problems: problems
+                .chain(demoted)
                 .chain(dead)
                 .chain(full)
                 .chain(damaged)

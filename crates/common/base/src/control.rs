@@ -17,8 +17,19 @@ pub struct Member {
     pub peer_address: String,
     pub sql_address: String,
     pub http_address: String,
+    pub duty: Duty,
+}
+
+/// How much of the cluster's work a member has. Older formats stored the first two as a boolean.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Duty {
+    Full,
     /// It is handing over its pages, and takes no new work.
-    pub leaving: bool,
+    Leaving,
+    /// Its peers took this long to get its answers. It keeps only its lease and its open transactions.
+    Demoted {
+        round_trip_ms: u16,
+    },
 }
 
 impl Default for Member {
@@ -31,12 +42,25 @@ impl Default for Member {
             peer_address,
             sql_address,
             http_address,
-            leaving: false,
+            duty: Duty::Full,
         }
     }
 }
 
 impl Member {
+    /// Only such a member has homes, copies and roles.
+    pub fn is_staying(&self) -> bool {
+        self.duty == Duty::Full
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        self.duty == Duty::Leaving
+    }
+
+    pub fn is_demoted(&self) -> bool {
+        matches!(self.duty, Duty::Demoted { .. })
+    }
+
     pub fn shards(&self) -> impl Iterator<Item = Incarnation> + Clone + use<> {
         let first = self.incarnation.0;
         (0..self.shards).map(move |index| Incarnation(first + u32::from(index)))
@@ -61,9 +85,9 @@ impl View {
         self.members.iter().flat_map(Member::shards)
     }
 
-    /// The shards of the members that are not leaving.
+    /// The shards of the members that are neither leaving nor demoted.
     pub fn staying_shards(&self) -> impl Iterator<Item = Incarnation> {
-        self.members.iter().filter(|member| !member.leaving).flat_map(Member::shards)
+        self.members.iter().filter(|member| member.is_staying()).flat_map(Member::shards)
     }
 
     pub fn shard_count(&self) -> usize {

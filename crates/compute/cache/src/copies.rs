@@ -28,7 +28,7 @@ impl Pool {
 
     pub fn revoke(&mut self, site: &mut Site, index: usize, revoked: Revoked) {
         let (page, owned) = (self.id(index), &mut self.owned[index]);
-        for &to in owned.sharers.start_revoking(revoked) {
+        for &to in owned.sharers.start_revoking(site, revoked) {
             let vacancies = (revoked == Revoked::All).then(|| owned.contents.page.range.clone());
             site.outbox.send(to, Message::Revoke { page, vacancies });
         }

@@ -23,7 +23,7 @@ const MAX_OWNER_HINTS: usize = 1 << 18;
 #[derive(Default)]
 pub struct Homes {
     everyone: Vec<Incarnation>,
-    /// The shards of the members that are not leaving.
+    /// The shards of the members that are neither leaving nor demoted.
     staying: Vec<Incarnation>,
     nodes: Vec<Node>,
     /// An index into `nodes`, from 1, or 0 until it is needed.
@@ -38,7 +38,7 @@ struct Node {
 
 impl Homes {
     pub fn new(members: &[Member]) -> Homes {
-        let staying = || members.iter().filter(|member| !member.leaving);
+        let staying = || members.iter().filter(|member| member.is_staying());
         let node = |member: &Member| {
             let mut hasher = FxHasher::default();
             hasher.write(member.name.as_bytes());

@@ -31,13 +31,15 @@ impl PageCache {
         self.loads.listed = false;
         self.loads.vanished.clear();
         self.intake.held.extend(self.site.directory.clear());
-        if is_new_era {
+        let is_staying = self.site.homes.is_staying(self.site.me);
+        self.site.is_staying = is_staying;
+        if is_new_era || !is_staying && !planted!(demoted_node_keeps_copies) {
             // No operation runs until every member has been through here, so no copy outlives this.
             self.pool.remove_copies();
         }
         // A page's new home may load it and change it. With every member leaving, it has none.
         let Site { homes, me, .. } = &self.site;
-        let may_keep = !is_new_era && homes.is_staying(*me);
+        let may_keep = !is_new_era && is_staying;
         if !planted!(outline_outlives_epoch) {
             self.pool.outlines.retain(|page| may_keep && homes.of(page) == *me);
         }
@@ -46,9 +48,8 @@ impl PageCache {
         self.router.vacancies = Default::default();
         for owned in self.pool.owned.values_mut() {
             self.moves.in_flight -= usize::from(owned.departing_to.take().is_some());
-            match is_new_era || planted!(epoch_forgets_sharers) {
-                true => owned.sharers = Default::default(),
-                false => owned.sharers.forget_former_members(&self.site.homes),
+            if is_new_era || planted!(epoch_forgets_sharers) {
+                owned.sharers = Default::default();
             }
             self.intake.held.extend(owned.deferred.drain(..));
         }

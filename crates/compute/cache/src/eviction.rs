@@ -47,22 +47,27 @@ impl Pool {
                 continue;
             }
             let owned = &mut self.owned[index];
-            let is_in_use = !owned.can_move() || !owned.contents.locks.is_empty();
-            if owned.uses > 1 || is_in_use {
+            if owned.uses > 1 || owned.is_in_use() {
                 owned.uses -= u8::from(owned.uses > 1);
                 continue;
             }
-            if owned.contents.unsaved.is_some() {
-                self.write_if_there_is_room(site, index);
-            } else if !owned.sharers.is_empty() {
-                self.revoke(site, index, Revoked::All);
-            } else {
-                let (id, owned) = self.remove_owned(index);
-                self.keep_outline(site, id, owned);
-                self.last_eviction = Some(site.now);
-                site.counters.evictions += 1;
-                site.tell_home_of_eviction(id);
-            }
+            self.work_toward_eviction(site, index);
+        }
+    }
+
+    /// Takes the next step for a page that is not in use. It may be gone when this returns.
+    pub fn work_toward_eviction(&mut self, site: &mut Site, index: usize) {
+        let owned = &self.owned[index];
+        if owned.contents.unsaved.is_some() {
+            self.write_if_there_is_room(site, index);
+        } else if !owned.sharers.is_empty() {
+            self.revoke(site, index, Revoked::All);
+        } else {
+            let (id, owned) = self.remove_owned(index);
+            self.keep_outline(site, id, owned);
+            self.last_eviction = Some(site.now);
+            site.counters.evictions += 1;
+            site.tell_home_of_eviction(id);
         }
     }
 }

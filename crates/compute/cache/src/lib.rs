@@ -50,6 +50,7 @@ mod runs;
 mod sample;
 mod shared_copies;
 mod sharers;
+mod shedding;
 mod shrink;
 mod site;
 mod split;

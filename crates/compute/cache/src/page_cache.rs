@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidepool_base::storage::StorageEvent;
-use tidepool_base::{Incarnation, KeyRange, Moment, PageId, Timestamp, TreeId};
+use tidepool_base::{Incarnation, KeyRange, Moment, PageId, Timestamp, TreeId, planted};
 use tidepool_protocol::Pushdown;
 
 use crate::config::Config;
@@ -115,6 +115,9 @@ impl PageCache {
             }
             Message::PageReceived { mark } => self.moves.handle_page_received(&mut self.pool, mark),
             Message::TreeDropped { tree } => self.pool.give_up_tree(&mut self.site, tree),
+            // It was granted in an earlier epoch, and no one would revoke it.
+            Message::Copy { .. }
+                if !self.site.is_staying && !planted!(demoted_node_takes_late_copy) => {}
             Message::Copy { page, copy } => self.pool.insert_copy(page, *copy),
             Message::Revoke { page, vacancies } => {
                 vacancies.into_iter().for_each(|it| self.router.vacancies.remove(page.tree, it));
@@ -239,7 +242,7 @@ impl PageCache {
 
     /// For a node that is leaving: sends some more pages home. Returns whether it holds nothing.
     pub fn evacuate(&mut self) -> bool {
-        assert!(self.site.is_open && !self.site.homes.is_staying(self.site.me));
+        assert!(self.site.is_open && !self.site.is_staying);
         self.moves.send_some_home(&mut self.site, &mut self.pool);
         self.deliver_own_messages();
         self.pool.owned.is_empty()

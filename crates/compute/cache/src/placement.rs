@@ -46,6 +46,10 @@ impl Moves {
             Action::Scan { is_bulk: false, .. } => false,
             _ => return Advice::Stay,
         };
+        // The pages that are in demand go first.
+        if !site.is_staying {
+            return Advice::MoveTo(site.homes.of(operation.page));
+        }
         let origin = operation.transaction.node;
         // Such copies are worth only memory that is spare. The others are likely as full as this node.
         let has_room = pool.bytes < site.config.cache_bytes / 2;

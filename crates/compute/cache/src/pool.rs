@@ -71,6 +71,10 @@ impl Owned {
             && !self.is_filling()
     }
 
+    pub fn is_in_use(&self) -> bool {
+        !self.can_move() || !self.contents.locks.is_empty()
+    }
+
     pub fn is_filling(&self) -> bool {
         self.hollow.as_ref().is_some_and(|hollow| hollow.is_filling)
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use tidepool_base::Incarnation;
 
-use crate::directory::Homes;
+use crate::site::Site;
 
 #[derive(Default)]
 pub struct Sharers {
@@ -66,20 +66,20 @@ impl Sharers {
     }
 
     /// Returns whom to tell: no one, if a revocation is under way already.
-    pub fn start_revoking(&mut self, revoked: Revoked) -> &[Incarnation] {
+    ///
+    /// A shard that is not staying gave up its rights before the epoch opened (`epoch.rs`). It may be slow
+    /// or gone, so the owner answers in its place.
+    pub fn start_revoking(&mut self, site: &Site, revoked: Revoked) -> &[Incarnation] {
+        assert!(site.is_open);
         if self.is_revoking() {
             return &[];
         }
+        self.shards.retain(|&sharer| site.homes.is_staying(sharer));
+        if self.shards.is_empty() {
+            self.shards.push(site.me);
+        }
         self.rights = Rights::Revoking(revoked);
         &self.shards
-    }
-
-    /// A node that has left in good order reads no more, so it has as good as answered.
-    pub fn forget_former_members(&mut self, homes: &Homes) {
-        let has_left = |shard: &&Incarnation| homes.everyone().binary_search(shard).is_err();
-        while let Some(&shard) = self.shards.iter().find(has_left) {
-            self.note_revoked(shard, homes.staying());
-        }
     }
 
     /// Takes in one answer, and says whether it was the last.

@@ -20,6 +20,8 @@ pub struct Site {
     pub directory: Directory,
     /// Whether this epoch's directory is complete. Until then, no operation runs.
     pub is_open: bool,
+    /// Whether it is neither leaving nor demoted.
+    pub is_staying: bool,
     pub stores_are_full: bool,
     pub owner_hints: OwnerHints,
     pub floors: Floors,
@@ -50,6 +52,7 @@ impl Site {
             homes: Homes::default(),
             directory: Directory::default(),
             is_open: false,
+            is_staying: false,
             stores_are_full: false,
             owner_hints: OwnerHints::default(),
             floors: Floors::default(),

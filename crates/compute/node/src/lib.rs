@@ -31,7 +31,7 @@ pub use crate::config::Config;
 pub use crate::live::{LiveShard, Status};
 pub use crate::metrics::Metrics;
 pub use crate::shard::{Shard, ShardConfig, StorageRoute, Traffic};
-pub use crate::supervisor::{Identity, Notice, Probe, Report, Supervisor};
+pub use crate::supervisor::{Identity, Notice, Observations, Probe, Report, Strain, Supervisor};
 pub use crate::transactions::table_locks::TableLockUse;
 pub use crate::transport::channel::{Frame, ends_of};
 pub use crate::transport::mailbox::Posted;

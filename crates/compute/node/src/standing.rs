@@ -47,6 +47,7 @@ pub struct Standing {
     pub closed_at: Moment,
     pub lease_until: Moment,
     pub departure: Departure,
+    pub is_demoted: bool,
     pub is_abandoned: bool,
 }
 
@@ -58,11 +59,13 @@ impl Standing {
             closed_at: now,
             lease_until: Moment::ZERO,
             departure: Departure::Staying,
+            is_demoted: false,
             is_abandoned: false,
         }
     }
 
-    pub fn enter(&mut self, view: View, now: Moment) {
+    pub fn enter(&mut self, me: Incarnation, view: View, now: Moment) {
+        self.is_demoted = view.member_with(me).is_some_and(|it| it.is_demoted());
         if self.is_open() {
             self.closed_at = now;
         }

@@ -16,11 +16,11 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use tidepool_base::control::{ControlCommand, ControlEvent, View};
+use tidepool_base::control::{ControlCommand, ControlEvent, Duty, Member, View};
 use tidepool_base::storage::Reach;
 use tidepool_base::{Incarnation, Moment, StoreId, planted};
 use tidepool_membership::{Death, LeaseClient, LeaseEvent, State};
-pub use tidepool_membership::{Identity, Probe};
+pub use tidepool_membership::{Identity, Observations, Probe, Strain};
 
 /// From the supervisor to every shard.
 #[derive(Clone, Debug)]
@@ -135,6 +135,25 @@ impl Supervisor {
             }
         }
         self.pass_lease_events();
+    }
+
+    /// The newest go with the next renewal.
+    pub fn handle_observations(&mut self, observations: Observations) {
+        self.lease.handle_observations(observations);
+    }
+
+    /// For operators: why a node with a lease takes no new clients, if it doesn't.
+    pub fn demotion(&self) -> Option<String> {
+        let Duty::Demoted { round_trip_ms } = self.cluster().member(self.incarnation?)?.duty else {
+            return None;
+        };
+        Some(format!("it was demoted, because its answers took {round_trip_ms} ms"))
+    }
+
+    /// Whether it has been denied its share, for being slow or for flapping.
+    pub fn is_demoted(&self, now: Moment) -> bool {
+        let me = self.incarnation.and_then(|me| self.cluster().member(me));
+        me.is_some_and(Member::is_demoted) || self.lease.is_on_probation(now)
     }
 
     /// To be called every 20 ms or so.

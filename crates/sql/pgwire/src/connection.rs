@@ -135,6 +135,9 @@ impl<'a> Connection<'a> {
                 wait_for_turn(turnstile, self.session.interrupt()).await;
             }
             self.session.vouch_for_locks()?;
+            if self.is_ready && self.session.status() == Status::Idle {
+                self.server.refuse_if_demoted().map_err(SqlError::from)?;
+            }
             if self.is_ready && self.session.awaits_notifications() {
                 Box::pin(self.catch_up()).await?;
             }

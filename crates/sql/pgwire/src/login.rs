@@ -98,6 +98,7 @@ impl Login<'_> {
         if server.is_draining() {
             bail!(CANNOT_CONNECT_NOW, "the database system is shutting down");
         }
+        server.refuse_if_demoted()?;
         let Some(first_verifier) = server.first_verifier.lock().clone() else {
             bail!(CANNOT_CONNECT_NOW, "the database system is starting up");
         };

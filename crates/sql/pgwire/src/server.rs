@@ -146,6 +146,7 @@ pub struct Server {
     pub(crate) lobby: Arc<Lobby>,
     pub(crate) input_budget: Arc<InputBudget>,
     draining: AtomicBool,
+    demoted: AtomicBool,
     panics: AtomicU64,
 }
 
@@ -161,6 +162,7 @@ impl Server {
             lobby,
             input_budget: InputBudget::new(options.input_memory_mib.saturating_mul(1 << 20)),
             draining: AtomicBool::new(false),
+            demoted: AtomicBool::new(false),
             panics: AtomicU64::new(0),
         }))
     }
@@ -216,6 +218,21 @@ impl Server {
             sleep(Duration::from_millis(100)).await;
             let now = Instant::now();
             self.sessions.each_interrupt(|interrupt| interrupt.expire(now));
+        }
+    }
+
+    /// While the node is demoted, no one logs in or begins a transaction.
+    pub fn set_demoted(&self, is_demoted: bool) {
+        if self.demoted.load(Ordering::Relaxed) != is_demoted {
+            self.demoted.store(is_demoted, Ordering::Relaxed);
+        }
+    }
+
+    /// Its clients would hold rows that others need for as long as it takes.
+    pub(crate) fn refuse_if_demoted(&self) -> Result<(), EngineError> {
+        match self.demoted.load(Ordering::Relaxed) {
+            true => Err(EngineError::NotServing("it was demoted for being slow or unreliable")),
+            false => Ok(()),
         }
     }
 

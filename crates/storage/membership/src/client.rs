@@ -11,8 +11,8 @@ use tidepool_base::{Epoch, Incarnation, Moment, StoreId, planted};
 
 use crate::message::{Appeal, Departure, Renewal, Request, Response, encode};
 use crate::probes::{Probe, Probes};
-use crate::timing::{LEASE, RENEWAL_INTERVAL};
-use crate::{Application, Identity, State, voters};
+use crate::timing::{LEASE, LONGEST_PROBATION, RENEWAL_INTERVAL};
+use crate::{Application, Identity, Observations, State, voters};
 
 /// With no grant for this long, followers are asked to relay.
 const RELAY_AFTER: Duration = Duration::from_millis(300);
@@ -46,6 +46,7 @@ pub struct LeaseClient {
     backoff: Duration,
     may_join: bool,
     reach: Reach,
+    observations: Observations,
     next_request: Moment,
     heard_another_cluster: bool,
     events: VecDeque<LeaseEvent>,
@@ -67,6 +68,8 @@ struct Outside {
     first_applied: Option<Moment>,
     /// Of the last application, while that may yet be granted.
     pending_since: Option<Moment>,
+    /// As the leader last told.
+    on_probation_until: Moment,
 }
 
 impl Outside {
@@ -99,6 +102,7 @@ impl LeaseClient {
             backoff: Duration::ZERO,
             may_join: true,
             reach: Reach::Prompt,
+            observations: Observations::default(),
             next_request: Moment::ZERO,
             heard_another_cluster: false,
             events: VecDeque::new(),
@@ -143,6 +147,11 @@ impl LeaseClient {
         self.reach = reach;
     }
 
+    /// A member reports these with its renewals.
+    pub fn handle_observations(&mut self, observations: Observations) {
+        self.observations = observations;
+    }
+
     pub fn handle_tick(&mut self, now: Moment) {
         if let Phase::Outside(outside) = &mut self.phase {
             outside.pending_since.take_if(|since| now - *since > LEASE);
@@ -175,6 +184,10 @@ impl LeaseClient {
                 self.surrender(now)
             }
             (Ok(Response::Appellants(all)), Phase::Outside(outside)) => outside.appellants = all,
+            (Ok(Response::Probation { time_left }), Phase::Outside(outside)) => {
+                outside.on_probation_until = now + time_left.min(LONGEST_PROBATION);
+                outside.probes.is_strict = true;
+            }
             (Ok(_), _) => {}
             (Err(_), _) => tracing::warn!("ignored a malformed answer from the control plane"),
         }
@@ -228,6 +241,10 @@ impl LeaseClient {
         matches!(&self.phase, Phase::Outside(outside) if outside.pending_since.is_some())
     }
 
+    pub fn is_on_probation(&self, now: Moment) -> bool {
+        matches!(&self.phase, Phase::Outside(outside) if now < outside.on_probation_until)
+    }
+
     pub fn lease_until(&self) -> Moment {
         match &self.phase {
             Phase::Member(me) => me.lease_until,
@@ -244,6 +261,9 @@ impl LeaseClient {
                 Some("a restart, because the stores now hold a different cluster".to_owned())
             }
             Phase::Member(_) => Some(leader()),
+            _ if self.is_on_probation(now) => {
+                Some("its share, since it was demoted for failing again and again".to_owned())
+            }
             Phase::Outside(_) => Some(self.obstacle(now).unwrap_or_else(leader)),
         }
     }
@@ -386,6 +406,7 @@ impl LeaseClient {
                     suspects: std::mem::take(&mut me.suspects),
                     reach: self.reach,
                     spent: me.spent,
+                    observations: self.observations.clone(),
                 });
             }
             Phase::Outside(outside) => {

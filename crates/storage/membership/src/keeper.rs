@@ -14,8 +14,11 @@ use tidepool_base::storage::Reach;
 use tidepool_base::{Epoch, Incarnation, Moment, planted};
 
 use crate::appeals::Appeals;
+use crate::demotion::Demotions;
 use crate::message::{Appeal, Departure, Renewal, Request, Response, encode};
+use crate::probation::{Probation, ProbationReport};
 use crate::ration::JoinRation;
+use crate::reports::Reports;
 use crate::suspicion::Suspicions;
 use crate::timing::{
     APPEAL_STANDING, EXPIRY_SPREAD, LEASE, LOSS_STANDING, LOSS_STANDING_AFTER_OUTAGE,
@@ -71,6 +74,7 @@ pub struct Keeper {
     /// A leap that must be committed before anything else is done.
     leap: Option<u64>,
     ration: JoinRation,
+    probation: Probation,
     last_tick: Moment,
     outputs: VecDeque<KeeperOutput>,
 }
@@ -91,6 +95,8 @@ struct Reign {
     next_proposal_at: Moment,
     suspicions: Suspicions,
     appeals: Appeals,
+    reports: Reports,
+    demotions: Demotions,
 }
 
 struct Lease {
@@ -149,6 +155,11 @@ impl Keeper {
         Some(leases.map(report).collect())
     }
 
+    /// Empty unless this keeper leads.
+    pub fn on_probation(&self, now: Moment) -> Vec<ProbationReport> {
+        self.probation.reports(now).collect()
+    }
+
     pub fn poll_output(&mut self) -> Option<KeeperOutput> {
         self.outputs.pop_front()
     }
@@ -171,6 +182,7 @@ impl Keeper {
         for member in state.view.members.iter().filter(is_new) {
             self.ration.charge(now, &member.name);
         }
+        self.probation.follow(now, &self.state, state);
         self.state = state.clone();
         self.leap.take_if(|id| *id == state.last_leap);
         self.track_members(now);
@@ -206,7 +218,15 @@ impl Keeper {
             && self.ration.allows(now, &application.identity.name)
             && reign.appeals.allows(&application.identity.name)
         {
-            reign.wishes.join.insert(application.identity.name.clone(), application);
+            match self.probation.hear(now, &self.state, &application) {
+                Some(time_left) => {
+                    let wait = encode(&Response::Probation { time_left });
+                    self.outputs.push_back(KeeperOutput::Send(caller, wait));
+                }
+                None => {
+                    _ = reign.wishes.join.insert(application.identity.name.clone(), application)
+                }
+            }
         }
         if let Ok(appeal) = postcard::from_bytes::<Appeal>(rest)
             && !appeal.unreached.is_empty()
@@ -255,7 +275,9 @@ impl Keeper {
                 || now - reign.confirmed_at > UNCONFIRMED && !planted!(deposed_leader_condemns)
             {
                 reign.forgive(now, gap);
+                self.probation.forgive(now, gap);
             }
+            reign.reports.forget_old(now);
             reign.condemn_culprits(now);
             reign.condemn_the_lost(now);
             reign.hear_appeals(now, &self.state);
@@ -280,8 +302,16 @@ impl Keeper {
     }
 
     fn handle_renewal(&mut self, now: Moment, caller: Caller, renewal: Renewal) {
-        let Renewal { incarnation, sent_nanos, departure, retire, suspects, reach, spent } =
-            renewal;
+        let Renewal {
+            incarnation,
+            sent_nanos,
+            departure,
+            retire,
+            suspects,
+            reach,
+            spent,
+            observations,
+        } = renewal;
         let (Some(reign), Some(member)) = (&mut self.reign, self.state.member(incarnation)) else {
             return;
         };
@@ -307,9 +337,12 @@ impl Keeper {
         if reach != Reach::Lost {
             lease.reached = now;
         }
+        reign.reports.record(now, incarnation, observations);
         reign.spent = reign.spent.max(spent);
         match departure {
-            Departure::Leaving if !member.leaving => reign.wishes.start_leaving.insert(incarnation),
+            Departure::Leaving if !member.is_leaving() => {
+                reign.wishes.start_leaving.insert(incarnation)
+            }
             Departure::Finished => reign.wishes.finish_leaving.insert(incarnation),
             Departure::Staying | Departure::Leaving => false,
         };
@@ -342,10 +375,7 @@ impl Keeper {
         if now >= reign.next_proposal_at {
             let command = match self.leap {
                 Some(id) => reign.all_leases_are_over(now).then_some(Command::Leap { id }),
-                None => reign.take_changes().map(Command::Change).or_else(|| {
-                    let spent = reign.spent.filter(|spent| *spent == self.state.view.epoch)?;
-                    Some(Command::NextEpoch { spent })
-                }),
+                None => reign.next_command(now, &self.state),
             };
             if let Some(command) = command {
                 self.outputs.push_back(KeeperOutput::Propose(Proposal { term, command }));
@@ -424,6 +454,13 @@ impl Reign {
     fn all_leases_are_over(&self, now: Moment) -> bool {
         now >= self.began + lease_wait()
             && self.leases.values().all(|lease| lease.standing == Standing::Ended)
+    }
+
+    fn next_command(&mut self, now: Moment, state: &State) -> Option<Command> {
+        let spent = self.spent.filter(|spent| *spent == state.view.epoch);
+        (self.take_changes().map(Command::Change))
+            .or(spent.map(|spent| Command::NextEpoch { spent }))
+            .or_else(|| self.demotions.review(now, state, &self.reports))
     }
 
     fn take_changes(&mut self) -> Option<Changes> {

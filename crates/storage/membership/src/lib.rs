@@ -9,10 +9,13 @@
 mod appeals;
 mod client;
 mod death;
+mod demotion;
 mod keeper;
 mod message;
+mod probation;
 mod probes;
 mod ration;
+mod reports;
 mod standalone;
 mod state;
 mod suspicion;
@@ -22,7 +25,9 @@ pub use client::{LeaseClient, LeaseEvent};
 pub use death::Death;
 pub use keeper::{Caller, Keeper, KeeperOutput, LeaseReport, Round};
 pub use message::{is_condemnation, wants_relay};
+pub use probation::ProbationReport;
 pub use probes::Probe;
+pub use reports::{Observations, PeerReport, Strain};
 pub use standalone::Standalone;
 pub use state::{Application, Changes, Command, Identity, Proposal, State, Term};
 

@@ -1,13 +1,14 @@
 //! What nodes and keepers say to each other. Any message may be lost, repeated or late.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidepool_base::storage::Reach;
 use tidepool_base::{ClusterId, Epoch, Incarnation};
 
-use crate::{Application, Identity, State};
+use crate::{Application, Identity, Observations, State};
 
 /// Goes to every keeper, so a node never has to find out which one leads. It restates all that the
 /// node still wants, and the node sees in the state when a wish has been met.
@@ -45,6 +46,7 @@ pub(crate) struct Renewal {
     pub reach: Reach,
     /// An epoch that is running out of timestamps.
     pub spent: Option<Epoch>,
+    pub observations: Observations,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -66,6 +68,8 @@ pub(crate) enum Response {
     Condemned { cluster: ClusterId, incarnation: Incarnation },
     /// Answers an appeal: these nodes are kept out too.
     Appellants(Vec<Identity>),
+    /// Answers an application from a node that has been flapping.
+    Probation { time_left: Duration },
 }
 
 /// Whether a follower that received this frame from a node should pass it on to the leader.

@@ -8,6 +8,8 @@ use tidepool_base::{Incarnation, Moment};
 const INTERVAL: Duration = Duration::from_millis(500);
 /// How long an answer counts.
 const LIFE: Duration = Duration::from_secs(2);
+/// On probation both are so many times shorter, so that a link which drops for a moment is noticed.
+const STRICTNESS: u32 = 4;
 
 /// A call to make, as one would to open a link.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,6 +24,7 @@ pub struct Probe {
 pub(crate) struct Probes {
     calls: BTreeMap<(String, Option<Incarnation>), Calls>,
     due: VecDeque<Probe>,
+    pub is_strict: bool,
 }
 
 #[derive(Default)]
@@ -40,9 +43,10 @@ impl Probes {
         member: Option<Incarnation>,
     ) {
         self.calls.retain(|_, calls| now < calls.next + LIFE);
+        let interval = self.scaled(INTERVAL);
         let calls = self.calls.entry((name.to_owned(), member)).or_default();
         if now >= calls.next {
-            calls.next = now + INTERVAL;
+            calls.next = now + interval;
             self.due.push_back(Probe {
                 name: name.to_owned(),
                 address: address.to_owned(),
@@ -65,6 +69,10 @@ impl Probes {
 
     pub fn has_reached(&self, now: Moment, name: &str, member: Option<Incarnation>) -> bool {
         let answered = self.calls.get(&(name.to_owned(), member)).and_then(|it| it.answered);
-        answered.is_some_and(|at| now - at < LIFE)
+        answered.is_some_and(|at| now - at < self.scaled(LIFE))
+    }
+
+    fn scaled(&self, time: Duration) -> Duration {
+        if self.is_strict { time / STRICTNESS } else { time }
     }
 }

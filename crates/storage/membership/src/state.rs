@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tidepool_base::control::{Member, View};
-use tidepool_base::{ClusterId, Epoch, Format, Incarnation};
+use tidepool_base::control::{Duty, Member, View};
+use tidepool_base::{ClusterId, Epoch, Format, Incarnation, planted};
 
 /// Numbers the leaderships of one store. Consensus supplies it.
 pub type Term = u64;
@@ -107,6 +107,13 @@ pub enum Command {
     NextEpoch {
         spent: Epoch,
     },
+    /// Demotes a member, or gives it its share back.
+    Assign {
+        member: Incarnation,
+        duty: Duty,
+        /// In which that was decided. In any other it is void.
+        epoch: Epoch,
+    },
 }
 
 /// Changes that make one epoch between them. Any that no longer applies is skipped.
@@ -160,6 +167,8 @@ impl State {
             Command::NextEpoch { spent } => {
                 self.view.epoch = self.view.epoch.max(Epoch(spent.0 + 1))
             }
+            Command::Assign { epoch, .. } if *epoch != self.view.epoch => {}
+            Command::Assign { member, duty, .. } => self.assign(*member, *duty),
         }
         if *self != before {
             self.revision += 1;
@@ -241,7 +250,9 @@ impl State {
 
         self.view.former.retain(|log| !changes.retire.contains(log));
         for member in &mut self.view.members {
-            member.leaving |= changes.start_leaving.contains(&member.incarnation);
+            if changes.start_leaving.contains(&member.incarnation) {
+                member.duty = Duty::Leaving;
+            }
         }
         changes.join.values().for_each(|application| self.admit(application));
         for &incarnation in &changes.finish_leaving {
@@ -253,9 +264,36 @@ impl State {
                 self.view.era = epoch;
             }
         }
+        self.keep_the_demoted_a_minority();
         if self.view.members != members_before {
             self.view.epoch = epoch;
             self.view.era = self.view.era.max(Epoch(1));
+        }
+    }
+
+    fn assign(&mut self, incarnation: Incarnation, duty: Duty) {
+        let members_before = self.view.members.clone();
+        let is_it = |it: &&mut Member| it.incarnation == incarnation && !it.is_leaving();
+        self.view.members.iter_mut().filter(is_it).for_each(|member| member.duty = duty);
+        self.keep_the_demoted_a_minority();
+        self.view.epoch.0 += u32::from(self.view.members != members_before);
+    }
+
+    /// Whether the nodes without a share would be a minority, with so many kept outside, and so many
+    /// more members demoted.
+    pub(crate) fn can_spare(&self, outsiders: usize, members: usize) -> bool {
+        let count =
+            |test: fn(&Member) -> bool| self.view.members.iter().filter(|it| test(it)).count();
+        count(Member::is_demoted) + outsiders + 2 * members < count(Member::is_staying)
+    }
+
+    /// A slow node is better than too few.
+    fn keep_the_demoted_a_minority(&mut self) {
+        while !self.can_spare(0, 0)
+            && !planted!(last_nodes_stay_demoted)
+            && let Some(member) = self.view.members.iter_mut().find(|it| it.is_demoted())
+        {
+            member.duty = Duty::Full;
         }
     }
 
@@ -269,9 +307,9 @@ impl State {
         let Identity { name, shards, peer_address, sql_address, http_address } =
             application.identity.clone();
         self.forget(&name);
-        let leaving = false;
+        let duty = Duty::Full;
         let member =
-            Member { incarnation, shards, name, peer_address, sql_address, http_address, leaving };
+            Member { incarnation, shards, name, peer_address, sql_address, http_address, duty };
         self.view.members.push(member);
     }
 
@@ -296,5 +334,29 @@ impl State {
         (self.view.epoch, self.view.era, self.last_departure) = (epoch, epoch, epoch);
         self.last_incarnation.0 += LEAP;
         self.revision += u64::from(LEAP).pow(2);
+    }
+}
+
+#[cfg(test)]
+impl State {
+    pub(crate) fn of_nodes(count: u64) -> State {
+        let mut state = State::opened(ClusterId(1), String::new());
+        (1..=count).for_each(|node| state.join(state.application(node, node)));
+        state
+    }
+
+    pub(crate) fn application(&self, node: u64, token: u64) -> Application {
+        let identity = Identity { name: node.to_string(), ..Identity::default() };
+        Application { identity, token, epoch: self.view.epoch }
+    }
+
+    pub(crate) fn join(&mut self, application: Application) {
+        self.change(&Changes { join: [(String::new(), application)].into(), ..Changes::default() });
+    }
+
+    pub(crate) fn evict(&mut self, node: u64) {
+        let evict =
+            self.member_named(&node.to_string()).map(|it| it.incarnation).into_iter().collect();
+        self.change(&Changes { evict, ..Changes::default() });
     }
 }

@@ -46,3 +46,29 @@ pub const LOSS_STANDING: Duration = Duration::from_millis(500);
 
 /// The same after an outage for all, which ends for some nodes sooner than for others.
 pub const LOSS_STANDING_AFTER_OUTAGE: Duration = Duration::from_secs(2);
+
+/// How long what a member has observed counts after it arrived.
+pub const REPORT_LIFE: Duration = Duration::from_millis(500);
+
+/// How long a member must be an outlier before it is demoted. One stall shows in the reports for half as long.
+pub const SLOW_STANDING: Duration = Duration::from_millis(1000);
+
+/// How long after the start of an epoch no one's pace is judged.
+pub const SETTLING: Duration = Duration::from_millis(500);
+
+/// How long a demoted member must be prompt to get its share back. That doubles each time that it
+/// loses its share again within the last of these.
+pub const FIRST_DEMOTION: Duration = Duration::from_secs(4);
+pub const LONGEST_DEMOTION: Duration = Duration::from_secs(512);
+pub const RELAPSE_MEMORY: Duration = Duration::from_secs(60);
+
+/// A node that is evicted again before it has been back for this long is flapping.
+pub const STEADY_LIFE: Duration = Duration::from_secs(15);
+
+/// How long it must then apply without a break, and what each further failure adds.
+pub const FIRST_PROBATION: Duration = Duration::from_secs(5);
+pub const PROBATION_STEP: Duration = Duration::from_secs(1);
+pub const LONGEST_PROBATION: Duration = Duration::from_secs(20);
+
+/// A longer gap between two applications is a break.
+pub const APPLICATION_GAP: Duration = Duration::from_millis(400);

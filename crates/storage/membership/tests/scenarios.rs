@@ -399,7 +399,7 @@ fn leaving_starts_epochs_but_no_era_and_retiring_starts_neither() {
     let (before, leaver) = (cluster.state.view.clone(), cluster.nodes[1].incarnation.unwrap());
     cluster.nodes[1].client.stop_joining();
     cluster.command(1, ControlCommand::StartLeaving);
-    cluster.run_until(100, |cluster| cluster.state.member(leaver).unwrap().leaving);
+    cluster.run_until(100, |cluster| cluster.state.member(leaver).unwrap().is_leaving());
     cluster.command(1, ControlCommand::FinishLeaving);
     cluster.nodes[1].lease_until = Moment::ZERO;
     cluster.nodes[1].deaf = true;

@@ -13,7 +13,7 @@ use openraft::{ReadPolicy, SnapshotPolicy};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidepool_base::StoreId;
-use tidepool_membership::{Command, LeaseReport, Proposal, State, Term, voters};
+use tidepool_membership::{Command, LeaseReport, ProbationReport, Proposal, State, Term, voters};
 use tidepool_net::{Dialer, Greeting, Link, Party, Secret, Service, now};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -58,6 +58,7 @@ pub struct ControlStatus {
     pub state: State,
     /// Only the leader has these.
     pub leases: Option<Vec<LeaseReport>>,
+    pub on_probation: Vec<ProbationReport>,
 }
 
 pub(crate) struct Plane {
@@ -116,6 +117,8 @@ impl ControlPlane {
         let raft = self.0.raft.get();
         let (me, settled) = (self.0.config.me, raft.and_then(settled_voters));
         let is_out = |store: &StoreId| settled.as_ref().is_some_and(|it| !it.contains(&store.0));
+        let leases = self.0.leases.lock().keeper.leases(now());
+        let on_probation = self.0.leases.lock().keeper.on_probation(now());
         ControlStatus {
             waiting_for: match raft {
                 None => Some(self.0.waiting_for.lock().clone()),
@@ -130,7 +133,8 @@ impl ControlPlane {
             term: raft.map_or(0, |raft| raft.metrics().borrow_watched().current_term),
             leader: self.0.leader(),
             state: self.0.state.borrow().clone(),
-            leases: self.0.leases.lock().keeper.leases(now()),
+            leases,
+            on_probation,
         }
     }
 

@@ -20,6 +20,8 @@ pub enum Fault {
     Leave,
     BreakConnections,
     SlowLinks,
+    /// For long enough to be demoted.
+    SlowNode,
     /// Too short to cost the lease.
     Hiccup,
     Drift,
@@ -63,13 +65,15 @@ pub enum Reach {
 
 impl Fault {
     /// These may cost time, but no client of a node that stays may see an error.
-    pub const GENTLE: [Fault; 8] = [
+    pub const GENTLE: [Fault; 10] = [
         Fault::Join,
         Fault::Join,
         Fault::Leave,
         Fault::Leave,
         Fault::BreakConnections,
         Fault::SlowLinks,
+        Fault::SlowNode,
+        Fault::SlowNode,
         Fault::Hiccup,
         Fault::Drift,
     ];
@@ -118,6 +122,7 @@ impl Saboteur {
             Fault::Leave => self.leave(victim).await,
             Fault::BreakConnections => self.break_connections(victim).await,
             Fault::SlowLinks => self.slow_links(victim).await,
+            Fault::SlowNode => self.slow_node(victim).await,
             Fault::Hiccup => self.pause(victim, millis(100)).await,
             Fault::Drift => {
                 let rate =

@@ -15,6 +15,7 @@ pub mod planted;
 mod program;
 mod random;
 mod shape;
+mod slow_nodes;
 mod sql;
 mod sweep;
 mod tasks;

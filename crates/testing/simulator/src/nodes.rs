@@ -309,7 +309,7 @@ impl World {
 
     /// The process of the member that serves timestamps.
     pub fn oldest_node(&self) -> Option<usize> {
-        let oldest = self.membership.view.members.iter().find(|member| !member.leaving)?;
+        let oldest = self.membership.view.members.iter().find(|member| member.is_staying())?;
         Some(self.membership.process_of(oldest.incarnation))
     }
 

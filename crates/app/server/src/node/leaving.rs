@@ -32,7 +32,7 @@ impl Process {
     /// Goes on for as long as it gets anywhere. The error says why it didn't.
     async fn hand_over(&self) -> Result<(), &'static str> {
         self.supervisor.lock().start_leaving();
-        let is_heir = |member: &Member| member.name != self.options.name && !member.leaving;
+        let is_heir = |member: &Member| member.name != self.options.name && !member.is_leaving();
         let (mut fewest_pages, mut progressed, mut leased) = (u64::MAX, now(), now());
         loop {
             sleep(POLL).await;

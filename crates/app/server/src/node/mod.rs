@@ -24,6 +24,7 @@ mod pace;
 mod ports;
 mod relay;
 mod report;
+mod strain;
 mod supervision;
 mod tally;
 mod tasks;

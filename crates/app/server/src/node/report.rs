@@ -124,6 +124,7 @@ impl Process {
         let admissions = self.hubs.iter().map(|hub| hub.vitals.admission());
         let (queued, queueing) = admissions
             .fold((0, 0), |sum, it| (sum.0 + it.0 as u64, sum.1 + it.1.as_micros() as u64));
+        let is_demoted = self.supervisor.lock().is_demoted(now());
         numbers.extend([
             ("queued_transactions", "Transactions that overload keeps from beginning.", queued),
             ("admission_wait_microseconds_total", "Transactions' waits to begin.", queueing),
@@ -142,6 +143,11 @@ impl Process {
             ("cache_limit_bytes", "--cache-mib.", (self.options.cache_mib.get() as u64) << 20),
             ("epoch", "Rises with each change of members.", view.epoch.0.into()),
             ("era", "The last epoch that evicted a node.", view.era.0.into()),
+            (
+                "demoted",
+                "Whether it has lost its share, for being slow or for flapping.",
+                is_demoted.into(),
+            ),
             ("members", "Nodes in the cluster.", view.members.len() as u64),
         ]);
         (numbers, tally)
@@ -154,6 +160,7 @@ impl Process {
         let statuses = self.ask_each(|node| node.status(now()));
         NodeStatus {
             name: self.options.name.clone(),
+            peers: self.shared.switch.peer_reports(),
             newest_format: *self.secret.formats().end(),
             incarnation: self.ask_each(|node| node.incarnation()).into_iter().min(),
             epoch: view.epoch,
@@ -180,7 +187,8 @@ impl Monitored for Process {
         }
         let of_lease = self.supervisor.lock().obstacle(now());
         let of_shard = |hub: &Arc<Hub>| hub.input(|core, now| core.shard.obstacle(now));
-        of_lease.or_else(|| self.hubs.iter().find_map(of_shard))
+        let demotion = self.supervisor.lock().demotion();
+        of_lease.or(demotion).or_else(|| self.hubs.iter().find_map(of_shard))
     }
 
     fn export(&self, metrics: &mut Exposition) {

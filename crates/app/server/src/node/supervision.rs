@@ -13,7 +13,7 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use tidepool_base::{Moment, StoreId};
 use tidepool_membership::voters;
 use tidepool_net::{Dialer, Greeting, Link, Party, Sender, Service, now};
-use tidepool_node::{Probe, Report, Supervisor};
+use tidepool_node::{Observations, Probe, Report, Supervisor};
 use tokio::runtime::{Builder, LocalOptions};
 use tokio::sync::mpsc;
 use tokio::task::spawn_local;
@@ -21,6 +21,7 @@ use tokio::time::{MissedTickBehavior, sleep, timeout};
 
 use super::Process;
 use super::bell::News;
+use super::strain::StrainGauge;
 use super::watchdog::outlast_a_long_step;
 use crate::StoreStatus;
 use crate::admin::{ForStore, ask_store};
@@ -48,6 +49,7 @@ struct Supervision {
     /// The newest request for each voter that has had no link yet.
     held: RefCell<BTreeMap<StoreId, Bytes>>,
     breakdown: Breakdown,
+    gauge: RefCell<StrainGauge>,
 }
 
 pub(super) fn start(
@@ -57,8 +59,8 @@ pub(super) fn start(
     thread::Builder::new().name("supervisor".to_owned()).spawn(move || {
         let event_loop =
             Builder::new_current_thread().enable_all().build_local(LocalOptions::default());
-        let (voters, held, breakdown) = Default::default();
-        let supervision = Rc::new(Supervision { process, voters, held, breakdown });
+        let (voters, held, breakdown, gauge) = Default::default();
+        let supervision = Rc::new(Supervision { process, voters, held, breakdown, gauge });
         event_loop.expect("the supervisor needs an event loop").block_on(supervision.run(reports));
     })?;
     Ok(())
@@ -82,6 +84,7 @@ impl Supervision {
 
     fn tick(self: &Rc<Self>) {
         let hubs = &self.process.hubs;
+        let peers = self.process.shared.switch.peer_reports();
         self.input(|supervisor, now| {
             let is_broken = hubs.iter().any(|hub| hub.vitals.is_broken(now));
             if self.breakdown.is_final(is_broken) {
@@ -90,6 +93,8 @@ impl Supervision {
             } else if is_broken {
                 return;
             }
+            let strain = self.gauge.borrow_mut().read(now, TICK, hubs);
+            supervisor.handle_observations(Observations { peers, strain });
             supervisor.handle_tick(now);
             hubs.iter().for_each(|hub| outlast_a_long_step(hub, now));
         });
@@ -105,6 +110,7 @@ impl Supervision {
             has_notices = true;
         }
         process.secret.require_format(supervisor.cluster().format());
+        process.clients.set_demoted(supervisor.is_demoted(now()));
         if has_notices {
             if let Some(me) = supervisor.incarnation() {
                 process.clients.sessions().set_incarnation(me);

@@ -75,7 +75,7 @@ impl<'a> Commits<'a> {
     fn check_witnesses(&self, still: &BTreeSet<Witness>, members: &[Member]) -> Result<(), Error> {
         // One that is only slow to answer, or short of a lease, may yet vouch for us.
         let may_vouch = |witness: &Witness| {
-            members.iter().any(|member| member.incarnation == witness.node && !member.leaving)
+            members.iter().any(|member| member.incarnation == witness.node && !member.is_leaving())
                 && still.iter().all(|other| other.node != witness.node)
         };
         match still.is_disjoint(&self.witnesses) {

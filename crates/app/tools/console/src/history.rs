@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tidepool_server::{ClusterOptions, Operator, Recorder, ServerError, cluster_status};
 
 use crate::Overview;
-use crate::overview::{DEAD, Node};
+use crate::overview::{DEMOTED, Node};
 
 const INTERVAL: Duration = Duration::from_secs(5);
 const MOST_SAMPLES: usize = 720;
@@ -58,20 +58,31 @@ impl History {
         let mut note = |text, is_recovery| self.events.push_back(Event { time, text, is_recovery });
 
         let lives = |node: &Node, then: &Overview| {
-            then.nodes.iter().any(|it| it.incarnation == node.incarnation && it.state != DEAD)
+            then.nodes.iter().any(|it| it.incarnation == node.incarnation && !it.is_evicted)
         };
         let is_known =
             |node: &Node| before.nodes.iter().any(|it| it.incarnation == node.incarnation);
-        let gone = before.nodes.iter().filter(|node| node.state != DEAD && !lives(node, after));
-        let short_lived = after.nodes.iter().filter(|node| node.state == DEAD && !is_known(node));
+        let gone = before.nodes.iter().filter(|node| !node.is_evicted && !lives(node, after));
+        let short_lived = after.nodes.iter().filter(|node| node.is_evicted && !is_known(node));
         for Node { name, .. } in gone.chain(short_lived) {
             match after.era > before.era {
                 true => note(format!("{name} was evicted, and its log replayed"), true),
                 false => note(format!("{name} left in good order"), false),
             }
         }
-        for node in after.nodes.iter().filter(|node| node.state != DEAD && !is_known(node)) {
+        for node in after.nodes.iter().filter(|node| !node.is_evicted && !is_known(node)) {
             note(format!("{} joined as incarnation {}", node.name, node.incarnation), false);
+        }
+        for node @ Node { name, .. } in &after.nodes {
+            let was_demoted = before.nodes.iter().any(|it| it.name == *name && it.state == DEMOTED);
+            match (was_demoted, node.state) {
+                (false, DEMOTED) if node.is_evicted => {
+                    note(format!("{name} was demoted for flapping"), false)
+                }
+                (false, DEMOTED) => note(format!("{name} was demoted for being slow"), false),
+                (true, "serving") => note(format!("{name} has its share back"), false),
+                _ => {}
+            }
         }
         for (was, store) in before.stores.iter().zip(&after.stores) {
             if was.state != store.state {

@@ -10,13 +10,18 @@ use tidepool_server::{
     StoreStatus, cluster_status,
 };
 
-pub(crate) const DEAD: &str = "dead";
+const DEAD: &str = "dead";
+pub(crate) const DEMOTED: &str = "demoted";
 const INTERVAL: Duration = Duration::from_secs(1);
 /// A node that uses this share of its threads' time has no more to give.
 const BUSY: f64 = 0.85;
 const CROWDED: f64 = 0.15;
 /// Several times what a sync and a round trip should take.
 const SLOW_LOG_MS: f64 = 8.0;
+
+/// A node is named as the limit if its answers take this long, and so many times as long as the fastest one's.
+const SLOW_NODE_MS: f64 = 10.0;
+const SLOW_NODE_RATIO: f64 = 4.0;
 
 /// All rates are for a second.
 #[derive(Debug, Serialize)]
@@ -55,10 +60,14 @@ pub struct Node {
     pub sql: String,
     pub http: String,
     pub state: &'static str,
+    #[serde(skip)]
+    pub(crate) is_evicted: bool,
     pub serves_timestamps: bool,
     pub connections: u64,
     pub commits: f64,
     pub commit_p99_ms: f64,
+    /// How long most other nodes wait for its answers.
+    pub round_trip_ms: f64,
     /// How many of its commits were waiting for the stores to sync them, on average.
     pub waiting_for_log: f64,
     /// The share of its threads' time.
@@ -159,11 +168,13 @@ impl Overview {
         for (member, reached) in after.view.members.iter().zip(&after.nodes) {
             let mut node = Node {
                 state: match &reached.status {
+                    _ if member.is_demoted() => DEMOTED,
                     Err(_) => "unreachable",
-                    Ok(_) if member.leaving => "leaving",
+                    Ok(_) if member.is_leaving() => "leaving",
                     Ok(status) if status.obstacle.is_some() => "not serving",
                     Ok(_) => "serving",
                 },
+                round_trip_ms: round_trip_ms(member, after),
                 ..Node::of(member)
             };
             if let Some(readings) = Readings::of(&before.nodes, reached, |status| status.uptime) {
@@ -177,7 +188,14 @@ impl Overview {
             }
             nodes.push(node);
         }
-        nodes.extend(after.dead.iter().map(|member| Node { state: DEAD, ..Node::of(member) }));
+        nodes.extend(after.dead.iter().map(|member| {
+            let is_running = after.on_probation.iter().any(|it| it.name == member.name);
+            Node {
+                state: if is_running { DEMOTED } else { DEAD },
+                is_evicted: true,
+                ..Node::of(member)
+            }
+        }));
         let mut overview = Overview {
             time: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
             cluster: after.cluster.map(|cluster| cluster.to_string()),
@@ -231,6 +249,12 @@ impl Overview {
         let (reads, transfers) = (sum(|it| it.store_reads), sum(|it| it.page_transfers));
         let waiting_for_log = sum(|it| it.waiting_for_log);
         let log_ms = 1e3 * waiting_for_log / self.commits.max(1.0);
+        let timed = || self.nodes.iter().filter(|it| it.state != DEMOTED && it.round_trip_ms > 0.0);
+        let fastest_ms = timed().map(|it| it.round_trip_ms).fold(f64::MAX, f64::min);
+        let slow =
+            timed().filter(|it| it.round_trip_ms >= SLOW_NODE_MS.max(SLOW_NODE_RATIO * fastest_ms));
+        let slow =
+            Vec::from_iter(slow.map(|it| format!("{} ({:.0} ms)", it.name, it.round_trip_ms)));
         match (busiest, longest) {
             _ if self.health.is_read_only => "the stores are full".into(),
             _ if !self.health.is_up => "it is not serving".into(),
@@ -253,6 +277,7 @@ impl Overview {
                     node.name
                 )
             }
+            _ if !slow.is_empty() => format!("the slow answers of {}", slow.join(" and ")),
             _ if log_ms >= SLOW_LOG_MS && waiting_for_log > waiting / 2.0 => {
                 format!("the stores' disks or network: a commit waits {log_ms:.0} ms for its log")
             }
@@ -274,6 +299,14 @@ impl Overview {
             (_, None) => unreachable!("some are waiting"),
         }
     }
+}
+
+fn round_trip_ms(member: &Member, cluster: &ClusterStatus) -> f64 {
+    let reports = cluster.nodes.iter().flat_map(|it| &it.status).flat_map(|it| &it.peers);
+    let about_it = reports.filter(|it| it.peer == member.incarnation);
+    let mut times = Vec::from_iter(about_it.filter_map(|it| it.round_trip));
+    times.sort_unstable();
+    times.get(times.len().saturating_sub(1) / 2).map_or(0.0, |it| it.as_secs_f64() * 1e3)
 }
 
 impl Node {

@@ -13,7 +13,7 @@ use crate::coordinator::sequencer::Sequencer;
 use crate::services::Services;
 use crate::transport::message::{Message, Submission};
 
-/// The part of the oldest member that is not leaving, for one epoch.
+/// The part of the oldest member that is staying, for one epoch.
 pub struct Coordinator {
     numbers: Numbers,
     sequencer: Sequencer,

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use tidepool_base::control::{ControlCommand, ControlEvent, View};
 use tidepool_base::storage::{LogIndex, StorageCommand, StorageEvent};
-use tidepool_base::{Epoch, Incarnation, Moment, TransactionId, prefetch};
+use tidepool_base::{Epoch, Incarnation, Moment, TransactionId, planted, prefetch};
 use tidepool_cache::{Event, Message as CacheMessage, REPLAY_NUMBER, WARMING_BATCH};
 use tidepool_protocol::Pushdown;
 
@@ -289,6 +289,12 @@ impl LiveShard {
         if let Some(coordinator) = &mut self.coordinator {
             coordinator.handle_tick(shard);
         }
+        if shard.standing.is_demoted
+            && shard.standing.is_open()
+            && !planted!(demoted_node_keeps_pages)
+        {
+            shard.cache.shed(now - shard.standing.closed_at);
+        }
         self.continue_leaving();
         self.flush(now);
         let outbox = &mut self.services.outbox;
@@ -310,7 +316,8 @@ impl LiveShard {
     /// Once the shard is open in an epoch that shows it leaving, no peer sends it anything new.
     fn continue_leaving(&mut self) {
         let standing = &self.services.standing;
-        let is_known = standing.view.member_with(self.services.me).is_some_and(|it| it.leaving);
+        let is_known =
+            standing.view.member_with(self.services.me).is_some_and(|it| it.is_leaving());
         if standing.departure != Departure::HandingOver || !is_known || !standing.is_open() {
             return;
         }

@@ -63,7 +63,7 @@ impl Recovery {
             tracing::info!(epoch = view.epoch.0, era = view.era.0, members, "entering an epoch");
         }
 
-        shard.standing.enter(view, shard.now);
+        shard.standing.enter(shard.me, view, shard.now);
         self.has_recovered &= !is_new_era;
         self.progress = Progress::default();
         self.replay.stop(is_new_era.then_some(installed));

@@ -205,7 +205,7 @@ impl Replay {
 fn is_left_to_its_node(shard: &Services, write: &LoggedWrite) -> bool {
     let member = shard.standing.view.member_with(write.transaction.node);
     (write.timestamp <= shard.progress.watermark || planted!(unheard_record_left_to_its_node))
-        && member.is_some_and(|member| !member.leaving)
+        && member.is_some_and(|member| !member.is_leaving())
 }
 
 /// A log's reader depends only on its own name. Members may differ on which logs are retired.

@@ -309,7 +309,8 @@ impl Acquisition {
                 (want.handover, self.predecessor) = (Handover::Takes, None);
             }
             if let Premise::Successor { may_follow, after, .. } = &mut want.premise {
-                *may_follow = waits;
+                // All who came after it in a chain would go at a demoted node's pace.
+                *may_follow = waits && !shard.standing.is_demoted;
                 if !waits {
                     *after = Box::default();
                 }

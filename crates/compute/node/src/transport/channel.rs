@@ -2,14 +2,14 @@
 //! transport that may lose frames. So a broken connection costs a resend and not a recovery.
 //!
 //! ```text
-//! frame = from:u32 to:u32 number:u64 acknowledged:u64 flags:u8 section*
+//! frame = from:u32 to:u32 number:u64 acknowledged:u64 flags:u8 (section* | stamps)
 //! ```
 //!
 //! A long section is cut into several frames, so there is no limit to its length.
 //!
 //! A frame with no sections repeats the number of the last one sent. That is how a receiver finds
 //! that it has missed some, and nothing is ever resent on a mere timeout, when the peer may only
-//! be slow.
+//! be slow. A *heartbeat* is such a frame with stamps (`stopwatch.rs`), and goes however busy the channel is.
 //!
 //! A small frame may go by way of a *relay*, and be overtaken by later ones. So frames that come
 //! early are kept for a while. The relay is trusted with nothing: a channel that makes no progress
@@ -24,12 +24,16 @@ use std::time::Duration;
 use bytes::{Buf, BufMut, Bytes};
 use tidepool_base::{Incarnation, Moment};
 use tidepool_cache::Urgency;
+use tidepool_membership::PeerReport;
+
+use crate::transport::stopwatch::Stopwatch;
 
 pub const HEADER_BYTES: usize = 25;
 const IS_MISSING: u8 = 1;
 const IS_HURRIED: u8 = 2;
 /// Its last section goes on in the next frame.
 const IS_CONTINUED: u8 = 4;
+const IS_HEARTBEAT: u8 = 8;
 const FULL_FRAME_BYTES: usize = 256 << 10;
 /// The most that may be sent and not acknowledged, unless it is a single frame.
 const WINDOW_BYTES: usize = 4 << 20;
@@ -37,7 +41,6 @@ const WINDOW_BYTES: usize = 4 << 20;
 const LINGER: Duration = Duration::from_millis(10);
 const BRIEF_LINGER: Duration = Duration::from_millis(3);
 const PROMPT_AFTER: Duration = Duration::from_millis(40);
-const HEARTBEAT_AFTER: Duration = Duration::from_millis(200);
 const RESEND_INTERVAL: Duration = Duration::from_millis(100);
 const SUSPECT_AFTER: Duration = Duration::from_secs(1);
 const SUSPECT_AGAIN_AFTER: Duration = Duration::from_millis(200);
@@ -69,7 +72,7 @@ pub fn ends_of(mut frame: &[u8]) -> Option<(Incarnation, Incarnation)> {
 
 impl Frame {
     pub fn has_messages(&self) -> bool {
-        self.bytes.len() > HEADER_BYTES
+        self.bytes.len() > HEADER_BYTES && self.bytes[HEADER_BYTES - 1] & IS_HEARTBEAT == 0
     }
 }
 
@@ -106,6 +109,9 @@ pub struct Channel {
     unfinished: Vec<u8>,
     bytes_to_acknowledge: usize,
     silence: Duration,
+    /// The silence at which it last complained.
+    complained_at: Duration,
+    stopwatch: Stopwatch,
 }
 
 impl Channel {
@@ -197,13 +203,20 @@ impl Channel {
         {
             self.transmitted += 1;
             self.transmitted_bytes += frame.len();
+            self.stopwatch.count_frame(frame.len());
             let may_relay =
                 frame.len() <= MAX_RELAYED_BYTES && now >= self.direct_until && !self.is_hurried();
             send(Frame { from: self.me, to: self.peer, bytes: frame.clone(), may_relay });
         }
-        if !carries_fresh_header || self.transmitted < self.unacknowledged.len() {
-            let header = self.header(self.acknowledged + self.transmitted as u64, now);
-            let bytes = Bytes::copy_from_slice(&header);
+        let is_heartbeat = self.stopwatch.is_due(now);
+        if is_heartbeat || !carries_fresh_header || self.transmitted < self.unacknowledged.len() {
+            let mut header = self.header(self.acknowledged + self.transmitted as u64, now);
+            let bytes = if is_heartbeat {
+                header[HEADER_BYTES - 1] |= IS_HEARTBEAT;
+                [&header[..], &self.stopwatch.stamps(now)].concat().into()
+            } else {
+                Bytes::copy_from_slice(&header)
+            };
             send(Frame { from: self.me, to: self.peer, bytes, may_relay: false });
         }
         (self.has_lingering, self.is_hurried, self.peer_is_hurried) = (false, false, false);
@@ -220,12 +233,18 @@ impl Channel {
 
     /// Gives `deliver` the sections that are next in order, if there are any.
     pub fn receive(&mut self, frame: &[u8], now: Moment, mut deliver: impl FnMut(&[u8])) {
-        let Some((header, sections)) = frame.split_at_checked(HEADER_BYTES) else { return };
+        let Some((header, mut sections)) = frame.split_at_checked(HEADER_BYTES) else { return };
         let mut header = &header[2 * size_of::<Incarnation>()..];
         let (number, acknowledged, flags) =
             (header.get_u64_le(), header.get_u64_le(), header.get_u8());
         self.peer_is_hurried |= flags & IS_HURRIED != 0;
-        self.silence = Duration::ZERO;
+        (self.silence, self.complained_at) = (Duration::ZERO, Duration::ZERO);
+        self.stopwatch.count_frame(frame.len());
+        if flags & IS_HEARTBEAT != 0
+            && let Ok(stamps) = std::mem::take(&mut sections).try_into()
+        {
+            self.stopwatch.handle_stamps(stamps, now);
+        }
         while self.acknowledged < acknowledged
             && let Some(done) = self.unacknowledged.pop_front()
         {
@@ -283,17 +302,26 @@ impl Channel {
         if self.transmitted > 0 && now - self.awaiting_since >= RELAY_PATIENCE {
             self.direct_until = now + DIRECT_AFTER_TROUBLE;
         }
-        self.is_urgent |= self.is_due(now);
+        self.is_urgent |= self.stopwatch.is_due(now) || self.is_due(now);
     }
 
     /// Says whether it is time to complain of the peer's silence.
     pub fn count_silence(&mut self, elapsed: Duration) -> bool {
         self.silence += elapsed.min(MAX_TICK);
-        let is_suspect = self.silence >= SUSPECT_AFTER;
+        let is_suspect =
+            self.silence >= SUSPECT_AFTER.max(self.complained_at + SUSPECT_AGAIN_AFTER);
         if is_suspect {
-            self.silence -= SUSPECT_AGAIN_AFTER;
+            self.complained_at = self.silence;
         }
         is_suspect
+    }
+
+    pub fn report(&self) -> PeerReport {
+        PeerReport {
+            peer: self.peer,
+            silence: self.silence,
+            round_trip: self.stopwatch.round_trip(),
+        }
     }
 
     fn is_due(&self, now: Moment) -> bool {
@@ -304,7 +332,7 @@ impl Channel {
         } else if !self.is_settled() || self.bytes_to_acknowledge > 0 {
             PROMPT_AFTER
         } else {
-            HEARTBEAT_AFTER
+            return false;
         };
         now - self.last_sent >= patience
     }

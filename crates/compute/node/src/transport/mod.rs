@@ -14,4 +14,5 @@ pub(crate) mod merge;
 pub(crate) mod message;
 pub(crate) mod outgoing;
 pub(crate) mod section;
+mod stopwatch;
 pub(crate) mod switch;

@@ -14,6 +14,7 @@ use parking_lot::{Mutex, RwLock};
 use tidepool_base::control::View;
 use tidepool_base::{Epoch, Incarnation, Moment, planted};
 use tidepool_cache::{SharedCopies, Urgency};
+use tidepool_membership::PeerReport;
 
 use crate::transport::channel::{Channel, Frame, ends_of};
 use crate::transport::mailbox::{Mailbox, Posted};
@@ -165,6 +166,11 @@ impl Switch {
     pub fn keep_alive(&self, now: Moment) {
         let membership = self.membership.read();
         membership.members().for_each(|peer| self.with_channel(peer, |it| it.review(now)));
+    }
+
+    /// How the node hears each other member, in order.
+    pub fn peer_reports(&self) -> Vec<PeerReport> {
+        self.membership.read().members().map(|peer| peer.channel.lock().report()).collect()
     }
 
     /// Includes [`Switch::keep_alive`]. Returns the nodes that have been silent too long.
@@ -400,7 +406,7 @@ mod tests {
         shards[2].send(Incarnation(6), stamps(4));
         shards.iter_mut().for_each(|shard| shard.flush(NOW));
         let sent = frames(&shards[0], NOW);
-        assert_eq!(sent.len(), 1);
+        assert_eq!(sent.iter().filter(|frame| frame.has_messages()).count(), 1);
         deliver(sent, &shards[3], NOW);
         let mail = Vec::from_iter(shards.iter().map(|shard| mail_of(shard).join(" ")));
         assert_eq!(mail, ["view", "view 1 2 3", "view 2", "view 2", "view 1 2 3", "view 2 4"]);

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidepool_base::control::{ControlEvent, Member, View};
+use tidepool_base::control::{ControlEvent, Duty, Member, View};
 use tidepool_base::storage::{
     PageVersion, PageWrite, StorageCommand, StorageEvent, StoredPage, Urgency,
 };
@@ -391,7 +391,7 @@ fn member(incarnation: Incarnation) -> Member {
         peer_address: none(),
         sql_address: none(),
         http_address: none(),
-        leaving: false,
+        duty: Duty::Full,
     }
 }
 

@@ -76,7 +76,7 @@ fn a_node_has_left_only_when_every_shard_has_handed_its_pages_over() {
     story.supervisor.start_leaving();
     story.report(&[0, 1, 2], Report::Command(ControlCommand::StartLeaving));
     story.report(&[0, 2], Report::Command(ControlCommand::FinishLeaving));
-    assert!(story.view().members[0].leaving);
+    assert!(story.view().members[0].is_leaving());
 
     story.report(&[1], Report::Command(ControlCommand::FinishLeaving));
     assert!(story.view().members.is_empty());

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use tidepool_base::{Incarnation, Moment, StoreId, Timestamp, TransactionId, TreeId};
 use tidepool_membership::Death;
 use tidepool_node::{
-    Frame, Identity, LiveShard, Notice, Posted, Shard, ShardConfig, StorageRoute, Supervisor,
-    Switch, Traffic, ends_of,
+    Frame, Identity, LiveShard, Notice, Observations, Posted, Shard, ShardConfig, StorageRoute,
+    Supervisor, Switch, Traffic, ends_of,
 };
 use tidepool_txn::{EngineError, Reply, Request, SchemaVersion, TableLock};
 
@@ -133,6 +133,8 @@ impl FullNode {
             let is_used = self.random.percent(70) && via != self.supervisor.incarnation();
             self.relay = via.filter(|_| is_used);
         }
+        let peers = self.switch.peer_reports();
+        self.supervisor.handle_observations(Observations { peers, ..Observations::default() });
         self.supervisor.handle_tick(now);
         let has_siblings = self.threads.len() > 1;
         for thread in &mut self.threads {

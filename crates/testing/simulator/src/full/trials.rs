@@ -23,11 +23,19 @@ pub enum Trial {
     CutBetweenZones,
     /// The last recovery and the last audit are on full disks.
     FullDisks,
+    /// All nodes are slow, and then only one. That one must be demoted, and no other.
+    SlowNodes,
 }
 
 impl Trial {
     pub fn draw(random: &mut Random) -> Vec<Trial> {
-        let all = [Trial::OneBadDisk, Trial::TwoBadDisks, Trial::CutBetweenZones, Trial::FullDisks];
+        let all = [
+            Trial::OneBadDisk,
+            Trial::TwoBadDisks,
+            Trial::CutBetweenZones,
+            Trial::FullDisks,
+            Trial::SlowNodes,
+        ];
         all.into_iter().filter(|_| random.percent(20)).collect()
     }
 }
@@ -84,6 +92,7 @@ impl Director {
         self.random.shuffle(&mut seats);
         match trial {
             Trial::CutBetweenZones => self.cut_between_zones(seats).await,
+            Trial::SlowNodes => self.try_slow_nodes().await,
             _ if !self.world.with(|world| world.has_good_disks()) => Ok(()),
             Trial::OneBadDisk => self.damage_files(seats[0]).await,
             Trial::TwoBadDisks => self.lose_two_disks(seats).await,

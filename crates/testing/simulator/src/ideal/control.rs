@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidepool_base::control::{ControlCommand, ControlEvent, Member, View};
+use tidepool_base::control::{ControlCommand, ControlEvent, Duty, Member, View};
 use tidepool_base::{Epoch, Incarnation, Moment};
 
 use super::{Answer, Caller, IdealEvent, route_from};
@@ -80,7 +80,7 @@ impl World {
             peer_address: String::new(),
             sql_address: String::new(),
             http_address: String::new(),
-            leaving: false,
+            duty: Duty::Full,
         });
         self.start_epoch(false);
         incarnation
@@ -97,7 +97,7 @@ impl World {
                 control.complaints.push((now, [caller.incarnation, peer]))
             }
             ControlCommand::StartLeaving => {
-                if !std::mem::replace(&mut member.leaving, true) {
+                if std::mem::replace(&mut member.duty, Duty::Leaving) != Duty::Leaving {
                     self.start_epoch(false);
                 }
             }
@@ -163,10 +163,27 @@ impl World {
         self.start_epoch(evicts);
     }
 
+    /// It may demote anyone at any time, so long as someone stays.
+    pub fn assign_ideal_duty(&mut self, process: usize, duty: Duty) {
+        let Control { view, leases, .. } = &mut self.ideal_control;
+        let is_it =
+            |it: &&mut Member| leases[&it.incarnation].process == process && !it.is_leaving();
+        if let Some(member) = view.members.iter_mut().rfind(is_it) {
+            member.duty = duty;
+            self.start_epoch(false);
+        }
+    }
+
     /// Most members are told at once. The rest find out when they renew, and may skip the view.
     fn start_epoch(&mut self, evicts: bool) {
         let view = &mut self.ideal_control.view;
         view.epoch = Epoch(view.epoch.0 + 1);
+        if view.staying_shards().next().is_none() {
+            view.members
+                .iter_mut()
+                .filter(|it| it.is_demoted())
+                .for_each(|it| it.duty = Duty::Full);
+        }
         if evicts || view.era == Epoch(0) {
             view.era = view.epoch;
         }

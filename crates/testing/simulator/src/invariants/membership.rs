@@ -58,8 +58,9 @@ impl fmt::Display for Membership {
         let View { epoch, era, members, former } = &self.view;
         write!(formatter, "epoch {epoch} of era {era}:")?;
         for member in members {
-            let leaving = if member.leaving { " (leaving)" } else { "" };
-            write!(formatter, " {}={}{leaving}", member.incarnation, member.name)?;
+            let duty =
+                if member.is_staying() { String::new() } else { format!(" ({:?})", member.duty) };
+            write!(formatter, " {}={}{duty}", member.incarnation, member.name)?;
         }
         write!(formatter, ", former {:?}", former.iter().map(|log| log.0).collect::<Vec<_>>())
     }
@@ -88,6 +89,10 @@ impl World {
             }
         }
         if view.epoch > before.epoch {
+            let verdict = self.check_demotions();
+            self.judge(verdict);
+            let has_demoted = view.members.iter().any(|it| it.is_demoted());
+            self.count("epochs with a demoted node", has_demoted.into());
             self.count("epochs", 1);
             self.start_rush();
         }

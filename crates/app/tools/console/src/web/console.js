@@ -137,6 +137,7 @@ function draw(overview) {
     Clients: (node) => whole(node.connections),
     "Commits/s": (node) => whole(node.commits),
     p99: (node) => milliseconds(node.commit_p99_ms),
+    "Round trip": (node) => milliseconds(node.round_trip_ms),
     Cache: (node) => withBar(size(node.cache_bytes), node.cache_bytes / node.cache_limit_bytes),
     "Pages out/s": (node) => whole(node.page_transfers),
     "Store reads/s": (node) => whole(node.store_reads),
