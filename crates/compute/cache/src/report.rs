@@ -73,7 +73,10 @@ impl Obstacle {
             Self::BoundInDoubt => {
                 "a CHECK or WHERE could fail, depending on how the holders' increments end"
             }
-            Self::OpenIncrement => "an increment is in a transaction that is open to its client",
+            Self::OpenIncrement => {
+                "an increment is in a transaction that is open to its client; they would overlap if \
+                 the table had SET (increments = deferred)"
+            }
             Self::HolderReads => "the waiter only increments it, but a holder has read it",
             Self::WaiterReads => "the holders only increment it, but the waiter reads it",
             Self::ForecastsFail => {

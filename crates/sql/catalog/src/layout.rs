@@ -31,6 +31,11 @@ impl Column {
 }
 
 impl Table {
+    /// Whether open transactions may add to one of its rows without waiting for each other.
+    pub fn defers_increments(&self) -> bool {
+        self.options.iter().any(|option| option == "increments=deferred")
+    }
+
     /// `values` has one for every column, null for those that were dropped.
     pub fn encode_row(&self, values: &[Value]) -> Result<Row> {
         debug_assert_eq!(values.len(), self.columns.len());

@@ -43,7 +43,7 @@ pub struct Table {
     /// Those that inherit from it. Some may have been dropped: see [`crate::Catalog::children_of`].
     pub children: Vec<ObjectId>,
     pub on_commit: OnCommit,
-    /// Storage parameters, as `name=value`. They are kept for dumps, and change nothing.
+    /// Storage parameters, as `name=value`. They are kept for dumps, and only `increments` changes anything.
     pub options: Vec<String>,
     /// Declared UNLOGGED. It is logged all the same.
     pub unlogged: bool,

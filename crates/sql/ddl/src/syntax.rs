@@ -171,7 +171,7 @@ pub fn cascades(behavior: ast::DropBehavior) -> bool {
 }
 
 /// PostgreSQL's storage parameters tune things that don't exist here, and change no result.
-/// They are kept as `name=value`, for the catalogs and for dumps.
+/// They are kept as `name=value`, for the catalogs and for dumps. Only `increments` is our own.
 pub fn storage_parameters(list: &[ast::Node]) -> Result<Vec<String>> {
     const KNOWN: [&str; 14] = [
         "buffering",
@@ -193,7 +193,8 @@ pub fn storage_parameters(list: &[ast::Node]) -> Result<Vec<String>> {
     for option in each!(list, DefElem) {
         let name = &option.defname;
         refuse(name == "oids" && option_boolean(option)?, "a table WITH OIDS")?;
-        if !KNOWN.iter().any(|known| name.starts_with(known)) {
+        let is_own = name == "increments" && option.defnamespace.is_empty();
+        if !is_own && !KNOWN.iter().any(|known| name.starts_with(known)) {
             bail!(INVALID_PARAMETER_VALUE, "unrecognized parameter \"{name}\"");
         }
         check_parameter_value(option)?;
@@ -225,6 +226,14 @@ pub fn storage_parameters(list: &[ast::Node]) -> Result<Vec<String>> {
 fn check_parameter_value(option: &ast::DefElem) -> Result<()> {
     let name = option.defname.as_str();
     let bounds = match name {
+        "increments" => {
+            if option_text(option).is_ok_and(|it| ["committing", "deferred"].contains(&it.as_str()))
+            {
+                return Ok(());
+            }
+            let error = sql_error!(INVALID_PARAMETER_VALUE, "invalid value for option \"{name}\"");
+            return Err(error.with_hint("Valid values are \"committing\" and \"deferred\"."));
+        }
         // ALTER TABLE ... RESET gives no values.
         _ if option.arg.is_none() && name != "fillfactor" => return Ok(()),
         "fillfactor" => 10.0..=100.0,

@@ -339,6 +339,14 @@ impl Transaction {
         self.state().may_escrow()
     }
 
+    /// For a table that is declared `WITH (increments = deferred)`, before each increment of a row in `tree`.
+    pub fn defer_increments_in(&self, tree: TreeId) {
+        let state = &mut *self.state();
+        if !state.defers_increments_in(tree) {
+            state.deferred_trees.push(tree);
+        }
+    }
+
     /// Adds to a row without locking or reading it, if the transaction may. If this returns true
     /// the statement has updated one row. If false nothing was done: use an ordinary lock.
     pub async fn increment(&self, row: &RowKey, increment: Increment) -> Result<bool> {
@@ -363,7 +371,7 @@ impl Transaction {
             position
         };
         let edits = increment.edits.clone();
-        let is_exclusive = self.state().increments != Increments::Deferred;
+        let is_exclusive = !self.state().defers_increments_in(row.tree);
         let reserve = Request::Reserve { row: row.clone(), increment, is_exclusive };
         match Box::pin(self.request(reserve)).await? {
             Reply::Reserved => {
@@ -633,6 +641,10 @@ impl State {
         self.attempt.is_speculating && self.isolation == Isolation::ReadCommitted
     }
 
+    pub(super) fn defers_increments_in(&self, tree: TreeId) -> bool {
+        self.increments == Increments::Deferred || self.deferred_trees.contains(&tree)
+    }
+
     pub(super) fn may_escrow(&self) -> bool {
         self.increments != Increments::Locked
             && !self.has_spilled
@@ -675,9 +687,8 @@ impl State {
     fn needs(&mut self, sequel: Sequel) -> (SmallVec<[usize; 8]>, Vec<KeyLock>) {
         // A reservation is passed on sooner than a lock, but must become one before it is read. A
         // place in a chain is passed on sooner still.
-        let is_exclusive = self.increments != Increments::Deferred;
         let follows = self.may_follow() && sequel != Sequel::Unknown;
-        let reserves = !is_exclusive || sequel != Sequel::Read && !follows;
+        let reserves = sequel != Sequel::Read && !follows;
         let wanted = if let Sequel::Lock(wanted) = sequel { wanted } else { SmallVec::new() };
         let is_successor = follows
             && !wanted.is_empty()
@@ -688,11 +699,12 @@ impl State {
         let is_ahead = is_successor && has_locks && self.leave_inserts_behind();
         let need_of = |&position: &usize| {
             let slot = &self.buffer.slots()[position];
+            let is_exclusive = !self.defers_increments_in(slot.row.tree);
             let premise = match &slot.premise {
                 Some(Premise::Present) => {
                     return (slot.row.clone(), LockMode::KeyShare, Premise::Present);
                 }
-                Some(Premise::Allows { increment, .. }) if reserves => {
+                Some(Premise::Allows { increment, .. }) if reserves || !is_exclusive => {
                     match is_exclusive && self.attempt.increment_habits.expects_read(slot.row.tree)
                     {
                         true => Premise::Incumbent,

@@ -94,6 +94,8 @@ struct Shared {
 struct State {
     isolation: Isolation,
     increments: Increments,
+    /// The trees whose increments are deferred whatever that says, since their tables are declared so.
+    deferred_trees: smallvec::SmallVec<[TreeId; 2]>,
     attempt: Attempt,
     buffer: Buffer,
     savepoints: Savepoints,

@@ -147,6 +147,7 @@ impl Transaction {
                 locking_paces: _,
                 table_locks: _,
                 has_reserved: _,
+                deferred_trees: _,
                 has_taken: _,
                 has_spilled: _,
                 carried_cost: _,

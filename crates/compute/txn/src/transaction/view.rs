@@ -9,7 +9,7 @@ use tidepool_base::{KeyRange, Row, Timestamp, TreeId};
 use super::buffer::Step;
 use super::guess::GuessHabit;
 use super::locks::own_row;
-use super::{Increments, Isolation, Locked, Result, Scanner, Source, Transaction};
+use super::{Isolation, Locked, Result, Scanner, Source, Transaction};
 use crate::{EngineError, LockMode, Reply, Request, RowKey, WaitPolicy};
 
 /// Its snapshot is taken at the first read that needs one. Clones share it.
@@ -560,10 +560,12 @@ impl View {
     /// For a statement that is about to take its snapshot, and may then come to any row of these
     /// trees. Others' increments overlap with deferred ones, so those must become locks first.
     pub async fn lock_deferred_increments(&self, trees: &[TreeId]) -> Result<()> {
-        if self.transaction.state().increments != Increments::Deferred || self.has_snapshot() {
+        if self.has_snapshot() {
             return Ok(());
         }
-        for &tree in trees.iter().filter(|&&tree| self.transaction.has_touched(tree)) {
+        let is_deferred = |tree| self.transaction.state().defers_increments_in(tree);
+        for &tree in trees.iter().filter(|&&it| is_deferred(it) && self.transaction.has_touched(it))
+        {
             self.transaction.observe(Source::Rows).await?;
             Box::pin(self.lock_reserved(tree, &KeyRange::default())).await?;
         }

@@ -124,7 +124,12 @@ impl Shortcut {
                 habit.iter().for_each(|habit| transaction.note_habit(table.tree, habit));
                 let inputs = Inputs::new(&[], parameters, host.context());
                 match locate(table, row, &inputs, transaction).await {
-                    Ok(Location::At(row)) => Ok(transaction.increment(&row, increment).await?),
+                    Ok(Location::At(row)) => {
+                        if table.defers_increments() {
+                            transaction.defer_increments_in(row.tree);
+                        }
+                        Ok(transaction.increment(&row, increment).await?)
+                    }
                     Err(error) if error.engine.is_some() => Err(error),
                     _ => Ok(false),
                 }
