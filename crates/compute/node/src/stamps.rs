@@ -17,7 +17,6 @@ pub struct Batch {
 pub struct Stamps {
     /// The newest timestamp when the last round began.
     pub last_issued: Timestamp,
-    /// The last that the coordinator has sent.
     newest: Timestamp,
     unsent: Batch,
     in_flight: VecDeque<Batch>,
@@ -70,8 +69,13 @@ impl Stamps {
 
     /// The batch whose timestamps end at `last`.
     pub fn take_answered(&mut self, last: Timestamp) -> Batch {
-        self.newest = self.newest.max(last);
+        self.note_issued(last);
         self.in_flight.pop_front().expect("they were asked for")
+    }
+
+    /// For every timestamp that the shard hears of. A guess below a client's own commit would be refused.
+    pub fn note_issued(&mut self, timestamp: Timestamp) {
+        self.newest = self.newest.max(timestamp);
     }
 
     /// The newest timestamp that this shard has heard of.

@@ -73,6 +73,7 @@ impl Transaction {
                 self.chains.has_been_refuted() || !is_replayed && self.chains.is_doomed();
             assert!(!has_failed, "{} followed a failed offer", self.id);
             shard.metrics.forwarded_commits += 1;
+            shard.stamps.note_issued(timestamp);
             shard.patience.note_commit(shard.now - self.committing().since);
             let (id, committing) = (self.id, self.committing());
             (committing.stage, committing.timestamp) = (Stage::Logging, timestamp);

@@ -248,7 +248,8 @@ impl Transaction {
             // The wait of an earlier run counts too.
             let has_waited = since.elapsed() >= LONG_WAIT || state.attempt.inherited.is_some();
             // Deferred increments wait in no queue, but would in a run that has inherited locks.
-            let has_deferred = (state.buffer.slots().iter()).any(|slot| slot.is_increment() && state.defers_increments_in(slot.row.tree));
+            let has_deferred = (state.buffer.slots().iter())
+                .any(|slot| slot.is_increment() && state.defers_increments_in(slot.row.tree));
             // An insert that was left behind would be locked out of order.
             state.attempt.premises.keeps_locks = has_waited
                 && state.attempt.may_keep_locks()
