@@ -16,7 +16,7 @@ use tidepool_base::{
 use tidepool_catalog::{ObjectId, Verifier};
 use tidepool_membership::{Command, State, voters};
 use tidepool_net::{Dialer, Greeting, Party, Secret, Service};
-use tidepool_node::HotPage;
+use tidepool_node::{HotPage, QueuedRow};
 use tidepool_store_client::{Lane, Layout, Spread};
 use tidepool_txn::RowKey;
 use tokio::time::{Instant, sleep};
@@ -308,6 +308,15 @@ impl Operator {
             answer.status.into_iter().flatten().map(|page| (member.name.clone(), page))
         });
         Ok(owned.collect())
+    }
+
+    /// The row for which the most transactions are waiting.
+    pub async fn longest_queue(&self) -> Result<Option<QueuedRow>, ServerError> {
+        let members = self.view_of_nodes().await?.members;
+        let answers =
+            ask_nodes::<Vec<QueuedRow>>(&members, &self.secret, || ForNode::QueuedRows).await;
+        let rows = answers.into_iter().flat_map(|answer| answer.status).flatten();
+        Ok(rows.max_by_key(|row| row.waiters))
     }
 
     /// Returns once all members are numbered above `past`, and serve. Open transactions abort.

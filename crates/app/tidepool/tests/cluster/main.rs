@@ -18,6 +18,7 @@ mod control;
 mod copies;
 mod crashes;
 mod databases;
+mod declared_increments;
 mod differential;
 mod dumps;
 mod encryption;

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use serde::Serialize;
 use tidepool_base::control::Member;
 use tidepool_server::{
-    ClusterOptions, ClusterStatus, Health, Milestone, NodeStatus, Reached, ServerError,
+    ClusterOptions, ClusterStatus, Health, Milestone, NodeStatus, Operator, Reached, ServerError,
     StoreStatus, cluster_status,
 };
 
@@ -18,6 +18,8 @@ const BUSY: f64 = 0.85;
 const CROWDED: f64 = 0.15;
 /// Several times what a sync and a round trip should take.
 const SLOW_LOG_MS: f64 = 8.0;
+/// A row is the limit if so many wait for it, and they are this share of all who wait for anything.
+const LONG_QUEUE: (u32, f64) = (3, 0.25);
 
 /// A node is named as the limit if its answers take this long, and so many times as long as the fastest one's.
 const SLOW_NODE_MS: f64 = 10.0;
@@ -159,7 +161,49 @@ impl Overview {
             cluster_status(options).await
         };
         let (before, after) = tokio::try_join!(cluster_status(options), later)?;
-        Ok(Overview::between(&before, &after))
+        let mut overview = Overview::between(&before, &after);
+        // Each of these makes queues for rows too.
+        let is_ailing = overview.has_stuck_log()
+            || overview.has_slow_log()
+            || !overview.slow_nodes().is_empty();
+        if overview.health.is_up && !is_ailing {
+            // It takes a read of the catalog, and the rest of the report must not depend on that.
+            let found = tokio::time::timeout(INTERVAL, overview.find_hot_row(options)).await;
+            overview.limit = found.ok().flatten().unwrap_or(overview.limit);
+        }
+        Ok(overview)
+    }
+
+    async fn find_hot_row(&self, options: &ClusterOptions) -> Option<String> {
+        let (operator, (least, share)) = (Operator::new(options.clone()).ok()?, LONG_QUEUE);
+        let least = least.max((share * self.waiting.values().sum::<f64>()) as u32);
+        let row = operator.longest_queue().await.ok()?.filter(|row| row.waiters >= least)?;
+        let (_, names) = operator.inventory().await.ok()?;
+        let (name, why) = (names.get(&row.tree)?.escape_debug(), row.obstacle.describe());
+        Some(format!("a hot row of {name}, for which {} transactions wait: {why}", row.waiters))
+    }
+
+    fn slow_nodes(&self) -> Vec<String> {
+        let timed = || self.nodes.iter().filter(|it| it.state != DEMOTED && it.round_trip_ms > 0.0);
+        let fastest_ms = timed().map(|it| it.round_trip_ms).fold(f64::MAX, f64::min);
+        let slow =
+            timed().filter(|it| it.round_trip_ms >= SLOW_NODE_MS.max(SLOW_NODE_RATIO * fastest_ms));
+        Vec::from_iter(slow.map(|it| format!("{} ({:.0} ms)", it.name, it.round_trip_ms)))
+    }
+
+    fn has_stuck_log(&self) -> bool {
+        self.nodes.iter().any(|it| it.has_stuck_log)
+    }
+
+    /// How many commits were waiting for the log, and how many milliseconds each did.
+    fn waits_for_log(&self) -> (f64, f64) {
+        let count = self.nodes.iter().map(|node| node.waiting_for_log).sum::<f64>();
+        (count, 1e3 * count / self.commits.max(1.0))
+    }
+
+    fn has_slow_log(&self) -> bool {
+        let (count, log_ms) = self.waits_for_log();
+        log_ms >= SLOW_LOG_MS && count > self.waiting.values().sum::<f64>() / 2.0
     }
 
     pub(crate) fn between(before: &ClusterStatus, after: &ClusterStatus) -> Overview {
@@ -247,18 +291,11 @@ impl Overview {
         let (waiting, locked) =
             (self.waiting.values().sum::<f64>(), sum(|it| it.lock_waits as f64));
         let (reads, transfers) = (sum(|it| it.store_reads), sum(|it| it.page_transfers));
-        let waiting_for_log = sum(|it| it.waiting_for_log);
-        let log_ms = 1e3 * waiting_for_log / self.commits.max(1.0);
-        let timed = || self.nodes.iter().filter(|it| it.state != DEMOTED && it.round_trip_ms > 0.0);
-        let fastest_ms = timed().map(|it| it.round_trip_ms).fold(f64::MAX, f64::min);
-        let slow =
-            timed().filter(|it| it.round_trip_ms >= SLOW_NODE_MS.max(SLOW_NODE_RATIO * fastest_ms));
-        let slow =
-            Vec::from_iter(slow.map(|it| format!("{} ({:.0} ms)", it.name, it.round_trip_ms)));
+        let slow = self.slow_nodes();
         match (busiest, longest) {
             _ if self.health.is_read_only => "the stores are full".into(),
             _ if !self.health.is_up => "it is not serving".into(),
-            _ if self.nodes.iter().any(|node| node.has_stuck_log) => {
+            _ if self.has_stuck_log() => {
                 "logs that are not being trimmed, and stop commits when they are full: a page is \
                  not being written, or a backup is not moving on"
                     .into()
@@ -278,7 +315,10 @@ impl Overview {
                 )
             }
             _ if !slow.is_empty() => format!("the slow answers of {}", slow.join(" and ")),
-            _ if log_ms >= SLOW_LOG_MS && waiting_for_log > waiting / 2.0 => {
+
+            _ if self.has_slow_log() => {
+                let (_, log_ms) = self.waits_for_log();
+
                 format!("the stores' disks or network: a commit waits {log_ms:.0} ms for its log")
             }
             _ if locked > waiting / 4.0 => {

@@ -18,7 +18,7 @@ use tidepool_base::{mark, planted};
 use tokio::time::Instant;
 
 use super::locks::Sequel;
-use super::{Increments, Result, Shared, Transaction};
+use super::{Result, Shared, Transaction};
 use crate::{EngineError, LONG_WAIT, Reply, Request};
 
 /// What SQL is about to learn from.

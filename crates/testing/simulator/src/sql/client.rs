@@ -107,7 +107,11 @@ impl Client {
     async fn connect(&mut self) -> Result {
         let protocol = self.random.pick(&[Protocol::Simple, Protocol::Unnamed, Protocol::Prepared]);
         self.connection = Some(Connection::open(&self.world, self.process, protocol).await?);
-        let increments = self.workload.increments;
+        let increments = if self.workload.declares_increments() {
+            "committing"
+        } else {
+            self.workload.increments
+        };
         self.has_timeouts = false;
         self.query(format!("set tidepool.increments = {increments}")).await?;
         if !self.is_patient && self.random.percent(self.workload.impatient_percent) {

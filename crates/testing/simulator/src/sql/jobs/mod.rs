@@ -158,6 +158,11 @@ impl Workload {
         }
     }
 
+    /// Whether it is the tables that defer increments, and not the sessions.
+    pub fn declares_increments(&self) -> bool {
+        self.increments == "deferred" && self.accounts.is_multiple_of(2)
+    }
+
     pub fn with_batches(self, random: &mut Random) -> Workload {
         let jobs = [Job::Batch, Job::Batch, Job::CheckShelves, Job::WatchGauge, Job::TouchStock];
         Workload {
@@ -171,7 +176,9 @@ impl Workload {
 
 /// The statements that make the tables, which blank lines keep apart.
 pub fn schema(workload: &Workload) -> Vec<String> {
+    let increments = if workload.declares_increments() { "deferred" } else { "committing" };
     let text = include_str!("schema.sql")
+        .replace(":increments", increments)
         .replace(":amount", workload.amount_type)
         .replace(":opening", &workload.opening_balance.to_string())
         .replace(":accounts", &workload.accounts.to_string())

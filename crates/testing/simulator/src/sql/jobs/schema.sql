@@ -9,7 +9,7 @@ CREATE TABLE accounts (
     points     :amount NOT NULL CHECK (points >= 0),
     version    bigint NOT NULL DEFAULT 0,
     updated_at timestamptz NOT NULL DEFAULT now()
-);
+) WITH (increments = :increments);
 
 INSERT INTO accounts SELECT id, 1000 + id, :opening, :opening FROM generate_series(1, :accounts) id;
 
