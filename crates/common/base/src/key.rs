@@ -14,14 +14,21 @@ pub struct Key(SmallVec<[u8; 24]>);
 impl Key {
     pub const MAX_BYTES: usize = 2704;
 
+    #[inline]
     pub fn new() -> Key {
         Key::default()
     }
 
+    pub fn clear(&mut self) {
+        self.0.clear();
+    }
+
+    #[inline]
     pub fn push(&mut self, byte: u8) {
         self.0.push(byte);
     }
 
+    #[inline]
     pub fn extend_from_slice(&mut self, bytes: &[u8]) {
         self.0.extend_from_slice(bytes);
     }
@@ -61,6 +68,7 @@ impl From<&[u8]> for Key {
 impl Deref for Key {
     type Target = [u8];
 
+    #[inline]
     fn deref(&self) -> &[u8] {
         &self.0
     }

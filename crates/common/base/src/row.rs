@@ -213,10 +213,20 @@ impl RowBatch {
         RowBatch { count: 0, packed: Row::with_capacity(bytes) }
     }
 
+    #[inline]
     pub fn push(&mut self, key: &[u8], row: &[u8]) {
         self.count += 1;
         put_bytes(&mut self.packed.0, key);
         put_bytes(&mut self.packed.0, row);
+    }
+
+    pub fn clear(&mut self) {
+        self.count = 0;
+        self.packed.clear();
+    }
+
+    pub fn capacity_bytes(&self) -> usize {
+        self.packed.0.capacity()
     }
 
     pub fn append(&mut self, other: RowBatch) {
@@ -246,6 +256,7 @@ impl RowBatch {
     }
 
     /// For readers that keep their place between calls. `offset` starts at 0.
+    #[inline]
     pub fn next_from(&self, offset: &mut usize) -> Option<(&[u8], &[u8])> {
         let mut input = self.packed.get(*offset..)?;
         let entry = (take_bytes(&mut input)?, take_bytes(&mut input)?);

@@ -28,6 +28,15 @@ impl Column {
             _ => Ok(Value::Null),
         }
     }
+
+    /// The same, in place of an older value.
+    #[inline(always)]
+    pub fn decode_into(&self, field: Option<Field<'_>>, place: &mut Value) -> Result<()> {
+        match field {
+            Some(field) if !self.dropped => place.set_from_field(field, &self.data_type),
+            _ => self.decode(None).map(|value| *place = value),
+        }
+    }
 }
 
 impl Table {

@@ -28,7 +28,7 @@ pub struct Inputs<'a> {
 pub struct Answers {
     known: SmallVec<[(usize, Value); 1]>,
     /// Of the operation at which the last pass stopped.
-    arguments: Vec<Value>,
+    arguments: SmallVec<[Value; 2]>,
 }
 
 pub enum Stop<'e> {
@@ -44,9 +44,31 @@ impl From<SqlError> for Stop<'_> {
     }
 }
 
+impl Stop<'_> {
+    /// Where nothing can wait.
+    #[cold]
+    fn into_error(self) -> SqlError {
+        match self {
+            Stop::Failed(error) => error,
+            Stop::Needs(_) => SqlError::unsupported("a user-defined function in this place"),
+        }
+    }
+}
+
 impl Answers {
     pub fn take_arguments(&mut self) -> Vec<Value> {
-        std::mem::take(&mut self.arguments)
+        std::mem::take(&mut self.arguments).into_vec()
+    }
+
+    pub fn arguments(&self) -> &[Value] {
+        &self.arguments
+    }
+
+    #[inline]
+    pub fn clear(&mut self) {
+        if !self.known.is_empty() {
+            self.known.clear();
+        }
     }
 
     pub fn record<T>(&mut self, operation: &T, answer: Value) {
@@ -73,10 +95,7 @@ impl<'a> Inputs<'a> {
     /// For an expression that is known not to wait.
     #[inline]
     pub fn value(&self, expr: &Expr) -> Result<Value> {
-        self.evaluate(expr).map_err(|stop| match stop {
-            Stop::Failed(error) => error,
-            Stop::Needs(_) => SqlError::unsupported("a user-defined function in this place"),
-        })
+        self.evaluate(expr).map_err(Stop::into_error)
     }
 
     /// Replaces what `values` holds.
@@ -89,7 +108,7 @@ impl<'a> Inputs<'a> {
     #[inline]
     pub fn all_hold(&self, conditions: &[Expr]) -> Result<bool> {
         for condition in conditions {
-            if !self.value(condition)?.is_true() {
+            if self.truth(condition).map_err(Stop::into_error)? != Some(true) {
                 return Ok(false);
             }
         }
@@ -99,6 +118,47 @@ impl<'a> Inputs<'a> {
     #[inline]
     pub fn evaluate<'e>(&self, expr: &'e Expr) -> Outcome<'e> {
         self.borrow(expr).map(Cow::into_owned)
+    }
+
+    /// A condition, with no value made of it. `None` is NULL.
+    pub fn truth<'e>(&self, expr: &'e Expr) -> Outcome<'e, Option<bool>> {
+        match expr {
+            Expr::Apply(
+                operation @ (Operation::Compare(_) | Operation::And | Operation::Or),
+                arguments,
+            ) => self.decide(operation, arguments),
+            _ => Ok(if let Value::Bool(truth) = *self.borrow(expr)? { Some(truth) } else { None }),
+        }
+    }
+
+    /// A comparison, AND or OR.
+    #[inline]
+    fn decide<'e>(
+        &self,
+        operation: &Operation,
+        arguments: &'e [Expr],
+    ) -> Outcome<'e, Option<bool>> {
+        if let (Operation::Compare(comparison), [left, right]) = (operation, arguments) {
+            let ordering = match (self.leaf(left), self.leaf(right)) {
+                (Some(left), Some(right)) => left.compare_unless_null(right),
+                _ => self.borrow(left)?.compare_unless_null(&*self.borrow(right)?),
+            };
+            return Ok(ordering.map(|ordering| comparison.holds(ordering)));
+        }
+        let decisive = matches!(operation, Operation::Or);
+        quantify(decisive, arguments.iter().map(|argument| self.truth(argument)))
+    }
+
+    /// The value, if it is at hand.
+    #[inline(always)]
+    fn leaf<'v>(&'v self, expr: &'v Expr) -> Option<&'v Value> {
+        match expr {
+            Expr::Slot(slot) => Some(&self.slots[slot.0]),
+            Expr::Constant(value) => Some(value),
+            Expr::Parameter(index) => Some(&self.parameters[*index]),
+            Expr::Operand => Some(self.operand),
+            Expr::Apply(..) => None,
+        }
     }
 
     #[inline]
@@ -151,8 +211,8 @@ impl<'a> Inputs<'a> {
     /// The common operations. The others are kept apart so that this frame stays small.
     fn apply<'e>(&self, operation: &'e Operation, arguments: &'e [Expr]) -> Outcome<'e> {
         match (operation, arguments) {
-            (Operation::Compare(_), [left, right]) => {
-                Ok(self.test(operation, &*self.borrow(left)?, &*self.borrow(right)?)?)
+            (Operation::Compare(_) | Operation::And | Operation::Or, _) => {
+                Ok(self.decide(operation, arguments)?.into())
             }
             (Operation::Function(function) | Operation::Integer(_, function), _) => {
                 let log = self.answers.filter(|_| function.volatility == Volatility::Volatile);
@@ -166,6 +226,11 @@ impl<'a> Inputs<'a> {
                     [left, right] => {
                         function.call(&[self.evaluate(left)?, self.evaluate(right)?], self.context)
                     }
+                    [first, second, third] => {
+                        let values =
+                            [self.evaluate(first)?, self.evaluate(second)?, self.evaluate(third)?];
+                        function.call(&values, self.context)
+                    }
                     _ => function.call(&self.evaluate_all(arguments)?, self.context),
                 }?;
                 if let Some(log) = log {
@@ -177,10 +242,6 @@ impl<'a> Inputs<'a> {
                 let value = self.evaluate(argument)?;
                 self.context.admit_call(std::slice::from_ref(&value))?;
                 Ok(cast.apply(value, self.context)?.not_too_long()?)
-            }
-            (Operation::And | Operation::Or, _) => {
-                let decisive = matches!(operation, Operation::Or);
-                quantify(decisive, arguments.iter().map(|argument| self.evaluate(argument)))
             }
             _ => self.apply_other(operation, arguments),
         }
@@ -199,7 +260,7 @@ impl<'a> Inputs<'a> {
             }
             (Operation::Case, [arms @ .., otherwise]) => {
                 for arm in arms.chunks_exact(2) {
-                    if self.borrow(&arm[0])?.is_true() {
+                    if self.truth(&arm[0])? == Some(true) {
                         return self.evaluate(&arm[1]);
                     }
                 }
@@ -212,12 +273,12 @@ impl<'a> Inputs<'a> {
             (Operation::Quantified { test, all }, [value, array]) => {
                 let (value, array) = (self.borrow(value)?, self.borrow(array)?);
                 let Value::Array(array) = &*array else { return Ok(Value::Null) };
-                quantify(
-                    !all,
-                    array.elements.iter().map(|element| {
-                        self.context.admit_call(&[]).and_then(|()| self.test(test, &value, element))
-                    }),
-                )?
+                let truths = array.elements.iter().map(|element| {
+                    self.context.admit_call(&[])?;
+                    let truth = self.test(test, &value, element)?;
+                    Ok::<_, SqlError>((!truth.is_null()).then(|| truth.is_true()))
+                });
+                quantify(!all, truths)?.into()
             }
             (Operation::InSorted, [value, array]) => {
                 is_in_sorted(&*self.borrow(value)?, &self.borrow(array)?.as_array()?.elements)
@@ -231,7 +292,8 @@ impl<'a> Inputs<'a> {
                 if let Some(known) = known {
                     return Ok(known);
                 }
-                let arguments = self.evaluate_all(arguments)?;
+                let arguments =
+                    arguments.iter().map(|it| self.evaluate(it)).collect::<Outcome<_>>()?;
                 answers.borrow_mut().arguments = arguments;
                 return Err(Stop::Needs(deferred));
             }
@@ -293,16 +355,19 @@ impl<'a> Inputs<'a> {
 
 /// OR if `decisive` is true, and AND if it is false, in SQL's three-valued logic.
 #[inline]
-fn quantify<E>(decisive: bool, truths: impl Iterator<Item = Result<Value, E>>) -> Result<Value, E> {
-    let mut unknown = false;
+fn quantify<E>(
+    decisive: bool,
+    truths: impl Iterator<Item = Result<Option<bool>, E>>,
+) -> Result<Option<bool>, E> {
+    let mut undecided = Some(!decisive);
     for truth in truths {
         match truth? {
-            Value::Bool(truth) if truth == decisive => return Ok(Value::Bool(decisive)),
-            Value::Bool(_) => {}
-            _ => unknown = true,
+            Some(truth) if truth == decisive => return Ok(Some(decisive)),
+            Some(_) => {}
+            None => undecided = None,
         }
     }
-    Ok(if unknown { Value::Null } else { Value::Bool(!decisive) })
+    Ok(undecided)
 }
 
 /// `value = ANY (elements)`. NULLs sort last.

@@ -282,8 +282,10 @@ impl Expression {
             return evaluate_alone(&self.expr, inputs, inputs, host).await;
         };
         Box::pin(async {
-            let mut execution = Execution::new(query.clone(), inputs.to_vec());
-            Ok(execution.next(host).await?.and_then(<[Value]>::first).cloned().into())
+            let mut execution = Execution::new(query.clone(), inputs.iter().cloned());
+            let value = execution.next(host).await?.and_then(<[Value]>::first).cloned();
+            execution.close(host);
+            Ok(value.into())
         })
         .await
     }

@@ -11,7 +11,7 @@ use tidepool_catalog::{
 use tidepool_txn::Transaction;
 use tidepool_types::{Context, Result, Type, Value, Volatility};
 
-use crate::{Reading, WorkSpace};
+use crate::{IdleRuns, Reading, WorkSpace};
 
 pub type Pending<'a, T> = Pin<Box<dyn Future<Output = Result<T>> + 'a>>;
 
@@ -162,6 +162,8 @@ pub trait Host {
     fn memory_limit_bytes(&self) -> usize;
 
     fn work_space(&self) -> &Arc<WorkSpace>;
+
+    fn idle_runs(&self) -> &IdleRuns;
 
     fn call_host_function<'a>(
         &'a mut self,

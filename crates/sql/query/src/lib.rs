@@ -37,7 +37,7 @@ pub use bind::{
     row_type_of,
 };
 pub use deparse::{deparse, deparse_expression};
-pub use execute::{Budget, Execution, Extent, WorkSpace};
+pub use execute::{Budget, Execution, Extent, IdleRuns, WorkSpace};
 pub use expression::{Expression, Purpose};
 pub use host::{
     Acting, CURRENT_OF, Environment, Host, HostFunction, INSTEAD_OF, IndexProgress, Pending,

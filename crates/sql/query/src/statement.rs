@@ -288,7 +288,7 @@ impl Plan {
         {
             return Ok(1);
         }
-        self.run_for_first_row(host, parameters, u64::MAX, &mut Vec::new()).await
+        run_at_once(self, host, parameters, u64::MAX, None).await
     }
 
     /// Runs the statement, and appends its first row to `first`. Returns the number of rows. A query
@@ -300,7 +300,7 @@ impl Plan {
         most_rows: u64,
         first: &mut Vec<Value>,
     ) -> Result<u64> {
-        Box::pin(run_at_once(self, host, parameters, most_rows, first)).await
+        run_at_once(self, host, parameters, most_rows, Some(first)).await
     }
 
     /// Whether it writes rows, and so runs to its end before it shows one.

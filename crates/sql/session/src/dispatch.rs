@@ -31,7 +31,7 @@ impl Session {
                         plan.run(self, arguments).await?
                     }
                     (Some(columns), []) => {
-                        let execution = Execution::new(plan.clone(), arguments.to_vec());
+                        let execution = Execution::new(plan.clone(), arguments.iter().cloned());
                         Box::pin(self.stream(execution, columns, sink)).await?
                     }
                     (Some(columns), calls) => {
@@ -71,7 +71,7 @@ impl Session {
         };
         self.block.has_writer |= plan.writes();
         self.check_writes(plan)?;
-        let execution = Execution::new(plan.clone(), arguments.to_vec()).with_view(view);
+        let execution = Execution::new(plan.clone(), arguments.iter().cloned()).with_view(view);
         Ok(outcome_of(plan, self.stream(execution, columns, sink).await?))
     }
 

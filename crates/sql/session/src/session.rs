@@ -359,6 +359,10 @@ impl Host for Session {
         &self.context
     }
 
+    fn idle_runs(&self) -> &tidepool_query::IdleRuns {
+        &self.thread.idle_runs
+    }
+
     fn work_space(&self) -> &Arc<tidepool_query::WorkSpace> {
         &self.thread.work_space
     }

@@ -38,6 +38,7 @@ impl ThreadSessions {
             courier,
             statistics,
             purges: Default::default(),
+            idle_runs: Default::default(),
             scopes: RefCell::default(),
         })
     }

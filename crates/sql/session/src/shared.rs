@@ -148,6 +148,7 @@ pub struct ThreadSessions {
     pub(crate) scopes: RefCell<Scopes>,
     /// The node's count of them when this thread last dropped its cached plans.
     pub(crate) purges: Cell<u64>,
+    pub(crate) idle_runs: tidepool_query::IdleRuns,
 }
 
 #[derive(Default)]
@@ -188,6 +189,7 @@ impl ThreadSessions {
     pub(crate) fn drop_cached_plans(&self) {
         self.statements.take();
         self.routines.take();
+        self.idle_runs.clear();
         self.scopes.borrow_mut().known.clear();
     }
 

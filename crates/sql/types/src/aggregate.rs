@@ -175,14 +175,14 @@ impl Accumulator {
         }
     }
 
-    pub fn merge(&mut self, other: Accumulator) -> Result<()> {
-        match (&mut self.state, other.state) {
+    pub fn merge(&mut self, other: &Accumulator) -> Result<()> {
+        match (&mut self.state, &other.state) {
             (State::Count, State::Count) => {}
             (State::IntegerSum(sum, _), State::IntegerSum(more, _)) => *sum += more,
-            (State::Fold(fold, state), State::Fold(_, value)) => fold.combine(state, &value)?,
+            (State::Fold(fold, state), State::Fold(_, value)) => fold.combine(state, value)?,
             (State::ExactSpread(_, sum, squares), State::ExactSpread(_, more, more_squares)) => {
-                *sum = sum.add(&more)?;
-                *squares = squares.add(&more_squares)?;
+                *sum = sum.add(more)?;
+                *squares = squares.add(more_squares)?;
             }
             _ => return Err(SqlError::internal("these aggregates cannot be merged")),
         }

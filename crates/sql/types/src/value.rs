@@ -108,6 +108,36 @@ impl Value {
         matches!(self, Value::Null)
     }
 
+    /// A clone, with no call for the commonest kinds.
+    #[inline(always)]
+    pub fn copied(&self) -> Value {
+        match self {
+            Value::Int(number) => Value::Int(*number),
+            Value::Numeric(number) => Value::Numeric(number.clone()),
+            _ => self.clone(),
+        }
+    }
+
+    /// An assignment, with no call to drop the commonest kinds.
+    #[inline(always)]
+    pub fn set(&mut self, value: Value) {
+        if self.is_surely_flat() {
+            std::mem::forget(std::mem::replace(self, value));
+        } else {
+            *self = value;
+        }
+    }
+
+    /// True only if it owns no memory.
+    #[inline(always)]
+    fn is_surely_flat(&self) -> bool {
+        use Value::{Bool, Date, Float8, Int, Null, Timestamp, TimestampTz};
+        matches!(
+            self,
+            Null | Bool(_) | Int(_) | Float8(_) | Date(_) | Timestamp(_) | TimestampTz(_)
+        ) || matches!(self, Value::Numeric(number) if number.small().is_some())
+    }
+
     /// Whether it passes a WHERE.
     #[inline]
     pub fn is_true(&self) -> bool {
@@ -237,7 +267,12 @@ impl Value {
     }
 
     /// About how much memory it holds, for budgets.
+    #[inline]
     pub fn size_bytes(&self) -> usize {
+        if self.is_surely_flat() { size_of::<Value>() } else { self.weigh() }
+    }
+
+    fn weigh(&self) -> usize {
         let total = |values: &[Value]| 48 + values.iter().map(Value::size_bytes).sum::<usize>();
         size_of::<Value>()
             + match self {
@@ -251,6 +286,16 @@ impl Value {
                 Value::Boxed(boxed) => boxed.size_bytes(),
                 _ => 0,
             }
+    }
+
+    #[inline(always)]
+    pub fn compare_unless_null(&self, other: &Value) -> Option<Ordering> {
+        match (self, other) {
+            (Value::Int(left), Value::Int(right)) => Some(left.cmp(right)),
+            (Value::Date(left), Value::Date(right)) => Some(left.cmp(right)),
+            (Value::Null, _) | (_, Value::Null) => None,
+            _ => Some(self.compare_slowly(other)),
+        }
     }
 
     fn compare_slowly(&self, other: &Value) -> Ordering {

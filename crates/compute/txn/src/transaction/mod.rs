@@ -227,13 +227,31 @@ impl Transaction {
     /// now and then lets the rest of the node use the thread.
     #[inline]
     pub async fn breathe(&self) -> Result<()> {
-        let is_slice_over = self.0.slice.step();
+        if self.is_out_of_breath() { Box::pin(self.catch_breath()).await } else { Ok(()) }
+    }
+
+    /// The first half of [`Self::breathe`], for a caller that can't wait: it counts one step of work.
+    #[inline]
+    pub fn is_out_of_breath(&self) -> bool {
+        let is_overdue = |attempt: &mut attempt::Attempt| {
+            attempt.is_overdue(false)
+                || attempt.guess.as_mut().is_some_and(guess::Guess::is_overdue)
+        };
+        self.0.slice.step()
+            || is_overdue(&mut self.state().attempt)
+            || self.is_spill_urgent()
+            || self.0.interrupt.check().is_err()
+    }
+
+    /// The second half, if the first has returned true.
+    pub async fn catch_breath(&self) -> Result<()> {
+        let is_slice_over = self.0.slice.is_over();
         if is_slice_over {
             self.yield_thread().await;
             self.nudge_batches()?;
             self.limit_rehearsal()?;
         }
-        if self.state().attempt.is_overdue(is_slice_over) {
+        if self.state().attempt.is_overdue(true) {
             Box::pin(self.verify()).await?;
         }
         if self.state().attempt.guess.as_mut().is_some_and(guess::Guess::is_overdue) {

@@ -9,87 +9,116 @@
 use tidepool_types::Result;
 
 use super::join::MAX_SAVED_BYTES;
+use super::keys_ahead::KeysAhead;
 use super::operator::{Cursor, Operator};
 use super::rows::Rows;
 use super::run::Run;
 use super::scan::{MAX_RANGES_AT_ONCE, TableScan};
+use super::wait::{Errand, Halt, Step};
 use crate::Host;
-use crate::node::{Kind, Node, Scan};
+use crate::node::{Kind, Node};
 
 pub struct ReadAhead<'p> {
     input: Cursor<'p>,
     carried: &'p [crate::expr::Slot],
     /// The scans to start, and about how many rows of each will be read.
-    targets: Vec<(&'p Node, &'p Scan, usize)>,
+    targets: Vec<(&'p Node, usize)>,
     saved: Rows,
     /// For each target, the scans of those of `saved` whose turn is still to come.
     started: Vec<std::vec::IntoIter<TableScan<'p>>>,
-    position: usize,
+    /// The next of `saved` to give. `None` while they are gathered.
+    position: Option<usize>,
     batch_rows: usize,
 }
 
 impl<'p> ReadAhead<'p> {
     /// The first input of `node`, which reads ahead for it if that helps.
-    pub fn below(node: &'p Node, run: &mut Run<'p>) -> Cursor<'p> {
-        let input = super::keys_ahead::KeysAhead::below(node, run);
+    pub fn below(node: &'p Node) -> Cursor<'p> {
+        match node.read_ahead.is_empty() {
+            true => KeysAhead::below(node),
+            false => Cursor::hidden(node, |node, run| Box::new(ReadAhead::new(node, run))),
+        }
+    }
+
+    fn new(node: &'p Node, run: &Run<'p>) -> Self {
         let target = |&(subquery, rows): &(Option<usize>, usize)| {
             let tree =
                 subquery.map_or_else(|| &node.inputs[1], |id| &run.program.subqueries[id].node);
-            let first = tree.first_source();
-            let Kind::Scan(scan) = &first.kind else { return None };
-            Some((first, &**scan, rows))
+            Some((tree.first_source(), rows)).filter(|it| matches!(it.0.kind, Kind::Scan(_)))
         };
-        let targets: Vec<_> = node.read_ahead.iter().filter_map(target).collect();
-        if targets.is_empty() {
-            return input;
-        }
         let carried = &node.inputs[0].carried;
-        let saved = Rows::new(carried.len(), run.reservation());
-        let (started, position, batch_rows) = (Vec::new(), 0, MAX_RANGES_AT_ONCE);
-        Cursor::around(ReadAhead { input, carried, targets, saved, started, position, batch_rows })
+        ReadAhead {
+            input: KeysAhead::below(node),
+            carried,
+            targets: node.read_ahead.iter().filter_map(target).collect(),
+            saved: Rows::new(carried.len(), run.reservation()),
+            started: Vec::new(),
+            position: None,
+            batch_rows: 0,
+        }
     }
 
-    async fn refill(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
-        let mut scans: Vec<Vec<TableScan<'p>>> = self.targets.iter().map(|_| Vec::new()).collect();
-        self.saved.clear();
-        while self.saved.len() < self.batch_rows
-            && self.saved.size_bytes() < MAX_SAVED_BYTES
-            && self.input.next(run, host).await?
-        {
-            self.saved.push(run.read(self.carried))?;
-            for (&(node, scan, _), scans) in self.targets.iter().zip(&mut scans) {
-                scans.push(TableScan::aimed(node, scan, run, host).await);
+    pub async fn start_scans(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
+        self.started.clear();
+        for &(node, rows) in &self.targets {
+            let mut scans = Vec::with_capacity(self.saved.len());
+            for row in 0..self.saved.len() {
+                run.write(self.carried, self.saved.row(row));
+                scans.push(TableScan::aimed(node, run, host).await);
             }
+            TableScan::start_all(&mut scans, rows, run).await?;
+            self.started.push(scans.into_iter());
         }
-        for (scans, &(.., rows)) in scans.iter_mut().zip(&self.targets) {
-            TableScan::start_all(scans, rows, run).await?;
-        }
-        self.started = scans.into_iter().map(Vec::into_iter).collect();
-        (self.position, self.batch_rows) = (0, (self.batch_rows * 4).min(MAX_RANGES_AT_ONCE));
+        (self.position, self.batch_rows) = (Some(0), (self.batch_rows * 4).min(MAX_RANGES_AT_ONCE));
         Ok(())
     }
 }
 
 impl<'p> Operator<'p> for ReadAhead<'p> {
+    fn open(&mut self, run: &mut Run<'p>) {
+        (self.position, self.batch_rows) = (None, MAX_RANGES_AT_ONCE);
+        self.input.open(run);
+    }
+
+    fn next(&mut self, run: &mut Run<'p>, host: &dyn Host) -> Step {
+        if self.targets.is_empty() {
+            return self.input.next(run, host);
+        }
+        for (node, _) in &self.targets {
+            run.take_started_scan(node);
+        }
+        if self.position.take_if(|position| *position == self.saved.len()).is_some() {
+            self.saved.clear();
+        }
+        let Some(position) = &mut self.position else {
+            while self.saved.len() < self.batch_rows
+                && self.saved.size_bytes() < MAX_SAVED_BYTES
+                && self.input.next(run, host)?
+            {
+                self.saved.push(run.read(self.carried))?;
+            }
+            return if self.saved.len() == 0 { Ok(false) } else { Err(Halt::Errand) };
+        };
+        run.write(self.carried, self.saved.row(*position));
+        run.started_scans.extend(self.started.iter_mut().filter_map(Iterator::next));
+        *position += 1;
+        Ok(true)
+    }
+
+    fn errand(&mut self) -> Errand<'_, 'p> {
+        Errand::ReadAhead(self)
+    }
+
+    fn close(&mut self) -> bool {
+        self.input.close();
+        self.saved.recycle();
+        self.started.clear();
+        true
+    }
+
     fn held_bytes(&self) -> usize {
         let started = self.started.iter().flat_map(|scans| scans.as_slice());
         self.input.held_bytes() + started.map(TableScan::held_bytes).sum::<usize>()
-    }
-
-    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
-        for (node, ..) in &self.targets {
-            run.take_started_scan(node);
-        }
-        if self.position == self.saved.len() {
-            Box::pin(self.refill(run, host)).await?;
-        }
-        if self.position == self.saved.len() {
-            return Ok(false);
-        }
-        run.write(self.carried, self.saved.row(self.position));
-        run.started_scans.extend(self.started.iter_mut().filter_map(Iterator::next));
-        self.position += 1;
-        Ok(true)
     }
 
     fn expect_rows(&mut self, count: usize) {

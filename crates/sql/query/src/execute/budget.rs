@@ -1,6 +1,6 @@
 //! How much memory and temporary disk a statement may use, and all statements of a node together.
 
-use std::cell::{Cell, OnceCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::rc::Rc;
@@ -14,8 +14,12 @@ use ring::rand::SystemRandom;
 use rustix::io::{ReadWriteFlags, preadv2};
 use tidepool_types::{Result, SqlError, Value, sql_error};
 
+use super::wait::{Halt, Step};
+
 /// A statement tells the node of its memory in steps of this size, so small ones never do.
 const STEP_BYTES: usize = 256 << 10;
+/// What is appended to the temporary file is written in pieces of this size.
+const WRITE_BYTES: usize = 256 << 10;
 
 /// What the statements of one node share, so that many that are each within their own limit still
 /// can't take it down. A clone counts against the same limits.
@@ -34,12 +38,18 @@ struct Pool {
 /// Of one statement.
 pub struct Budget {
     space: Arc<WorkSpace>,
-    limit_bytes: usize,
+    limit_bytes: Cell<usize>,
     used_bytes: Cell<usize>,
     /// What the node counts for it.
     drawn_bytes: Cell<usize>,
     file: OnceCell<Arc<Spill>>,
     file_bytes: Cell<usize>,
+    /// The last of those bytes, which are not in the file yet.
+    unwritten: RefCell<Vec<u8>>,
+    /// What an operator has halted for, and then its bytes.
+    wanted: Cell<Option<Extent>>,
+    fetched: Cell<Option<(Extent, Vec<u8>)>>,
+    needs_attention: Cell<bool>,
 }
 
 /// A statement's temporary file. It has no name, so it vanishes with the statement or the process.
@@ -56,7 +66,7 @@ pub struct Reservation {
 }
 
 /// Where some bytes lie in a statement's temporary file.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Extent {
     offset: u64,
     length: usize,
@@ -112,20 +122,49 @@ impl Pool {
 
 impl Budget {
     pub fn new(space: Arc<WorkSpace>, limit_bytes: usize) -> Rc<Budget> {
-        let (used_bytes, drawn_bytes, file, file_bytes) = Default::default();
-        Rc::new(Budget { space, limit_bytes, used_bytes, drawn_bytes, file, file_bytes })
+        Rc::new(Budget {
+            space,
+            limit_bytes: Cell::new(limit_bytes),
+            used_bytes: Cell::new(0),
+            drawn_bytes: Cell::new(0),
+            file: OnceCell::new(),
+            file_bytes: Cell::new(0),
+            unwritten: RefCell::default(),
+            wanted: Cell::new(None),
+            fetched: Cell::new(None),
+            needs_attention: Cell::new(false),
+        })
+    }
+
+    pub(super) fn draws_on(&self, space: &Arc<WorkSpace>) -> bool {
+        Arc::ptr_eq(&self.space, space)
+    }
+
+    pub(super) fn set_limit(&self, limit_bytes: usize) {
+        self.limit_bytes.set(limit_bytes);
+    }
+
+    pub(super) fn has_spilled(&self) -> bool {
+        self.file_bytes.get() > 0
     }
 
     pub fn limit_bytes(&self) -> usize {
-        self.limit_bytes
+        self.limit_bytes.get()
     }
 
-    pub fn used_bytes(&self) -> usize {
-        self.used_bytes.get()
+    pub(super) fn held_bytes(&self) -> usize {
+        self.used_bytes.get() + self.unwritten.borrow().capacity()
     }
 
+    #[inline]
     fn set_used(&self, used: usize) -> Result<()> {
         self.used_bytes.set(used);
+        let is_drawn = used / STEP_BYTES * STEP_BYTES == self.drawn_bytes.get();
+        if is_drawn && used <= self.limit_bytes() { Ok(()) } else { self.draw(used) }
+    }
+
+    #[cold]
+    fn draw(&self, used: usize) -> Result<()> {
         let wanted = used / STEP_BYTES * STEP_BYTES;
         let (drawn, memory) = (self.drawn_bytes.replace(wanted), &self.space.memory);
         if wanted <= drawn {
@@ -136,12 +175,15 @@ impl Budget {
                 "The statements of a node may hold {megabytes} MB of rows in all."
             )));
         }
-        if used > self.limit_bytes { Err(out_of_memory(self.limit_bytes)) } else { Ok(()) }
+        if used > self.limit_bytes() { Err(out_of_memory(self.limit_bytes())) } else { Ok(()) }
     }
 
-    /// Files are written and read on other threads, since a busy disk can block for seconds.
-    pub async fn write(&self, bytes: Vec<u8>) -> Result<Extent> {
-        let (length, disk) = (bytes.len(), &self.space.disk);
+    /// Adds to the file, which is really written at the statement's next pause.
+    pub(super) fn append(&self, encode: impl FnOnce(Vec<u8>) -> Result<Vec<u8>>) -> Result<Extent> {
+        let (unwritten, disk) = (&mut *self.unwritten.borrow_mut(), &self.space.disk);
+        let before = unwritten.len();
+        *unwritten = encode(std::mem::take(unwritten))?;
+        let length = unwritten.len() - before;
         let offset = self.file_bytes.replace(self.file_bytes.get() + length) as u64;
         if !disk.draw(length) {
             let megabytes = disk.limit_bytes >> 20;
@@ -150,23 +192,80 @@ impl Budget {
                 "temporary files exceed a node's limit of {megabytes} MB"
             ));
         }
-        let spill = self.file().await?;
-        let write = move || spill.file.write_all_at(&spill.apply(offset, bytes), offset);
-        blocking::unblock(write).await.map_err(file_error)?;
+        if unwritten.len() >= WRITE_BYTES.min(self.limit_bytes() / 4) {
+            self.needs_attention.set(true);
+        }
         Ok(Extent { offset, length })
     }
 
-    pub async fn read(&self, Extent { offset, length }: Extent) -> Result<Vec<u8>> {
-        let (spill, mut bytes) = (self.file().await?, vec![0; length]);
-        // What the kernel has in memory is not worth a trip to another thread.
-        let buffers = &mut [std::io::IoSliceMut::new(&mut bytes)];
-        if preadv2(&spill.file, buffers, offset, ReadWriteFlags::NOWAIT) == Ok(length) {
-            return Ok(spill.apply(offset, bytes));
+    /// Halts unless the bytes are in memory, ours or the kernel's.
+    pub(super) fn try_read(&self, extent: Extent) -> Step<Vec<u8>> {
+        let (Extent { offset, length }, unwritten) = (extent, self.unwritten.borrow());
+        if let Some(at) = (offset as usize).checked_sub(self.file_bytes.get() - unwritten.len()) {
+            return Ok(unwritten[at..][..length].to_vec());
+        } else if let Some((_, bytes)) = self.fetched.take().filter(|it| it.0 == extent) {
+            return Ok(bytes);
         }
-        let read = move || {
-            spill.file.read_exact_at(&mut bytes, offset).map(|()| spill.apply(offset, bytes))
+        // So that tests see reads that wait.
+        let stumbles = cfg!(debug_assertions) && offset.is_multiple_of(16);
+        if let Some(spill) = self.file.get().filter(|_| !stumbles) {
+            let mut bytes = vec![0; length];
+            let buffers = &mut [std::io::IoSliceMut::new(&mut bytes)];
+            if preadv2(&spill.file, buffers, offset, ReadWriteFlags::NOWAIT) == Ok(length) {
+                return Ok(spill.apply(offset, bytes));
+            }
+        }
+        self.wanted.set(Some(extent));
+        self.needs_attention.set(true);
+        Err(Halt::Wait)
+    }
+
+    #[inline]
+    pub(super) fn needs_attention(&self) -> bool {
+        self.needs_attention.get()
+    }
+
+    pub(super) async fn attend(&self) -> Result<()> {
+        if self.needs_attention.take() { Box::pin(self.use_file()).await } else { Ok(()) }
+    }
+
+    /// Files are written and read on other threads, since a busy disk can block for seconds.
+    async fn use_file(&self) -> Result<()> {
+        let spill = self.file().await?;
+        let (unwritten, wanted) = (self.unwritten.take(), self.wanted.take());
+        let end = (self.file_bytes.get() - unwritten.len()) as u64;
+        let work = move || {
+            spill.file.write_all_at(&spill.apply(end, unwritten), end)?;
+            let Some(extent @ Extent { offset, length }) = wanted else { return Ok(None) };
+            let mut bytes = vec![0; length];
+            spill.file.read_exact_at(&mut bytes, offset)?;
+            Ok(Some((extent, spill.apply(offset, bytes))))
         };
-        blocking::unblock(read).await.map_err(file_error)
+        self.fetched.set(blocking::unblock(work).await.map_err(file_error)?);
+        Ok(())
+    }
+
+    /// Takes a step that can wait only for the file, until it no longer does.
+    pub(super) async fn complete<T>(&self, mut step: impl FnMut() -> Step<T>) -> Result<T> {
+        loop {
+            match step() {
+                Ok(value) => return Ok(value),
+                Err(Halt::Failed(error)) => return Err(error),
+                Err(_) => self.attend().await?,
+            }
+        }
+    }
+
+    pub async fn write(&self, bytes: Vec<u8>) -> Result<Extent> {
+        let extent = self.append(|mut unwritten| {
+            unwritten.extend(bytes);
+            Ok(unwritten)
+        })?;
+        self.attend().await.map(|()| extent)
+    }
+
+    pub async fn read(&self, extent: Extent) -> Result<Vec<u8>> {
+        self.complete(|| self.try_read(extent)).await
     }
 
     async fn file(&self) -> Result<Arc<Spill>> {
@@ -206,28 +305,40 @@ impl Reservation {
         self.bytes
     }
 
+    #[inline]
     pub fn add(&mut self, bytes: usize) -> Result<()> {
         self.bytes += bytes;
         self.budget.set_used(self.budget.used_bytes.get() + bytes)
     }
 
     /// Counts a row, and the word or two that refer to it.
+    #[inline]
     pub fn add_values(&mut self, values: &[Value]) -> Result<()> {
         self.add(16 + values.iter().map(Value::size_bytes).sum::<usize>())
     }
 
     /// Whether its holder should spill: the statement or the node has used half of its memory, and
     /// this share is large enough to matter.
+    #[inline]
     pub fn is_crowded(&self) -> bool {
-        let Budget { space, limit_bytes, used_bytes, .. } = &*self.budget;
+        let (Budget { space, used_bytes, .. }, limit_bytes) =
+            (&*self.budget, self.budget.limit_bytes());
         let is_node_short = || space.memory.used_bytes.load(Relaxed) > space.memory.limit_bytes / 2;
         (used_bytes.get() > limit_bytes / 2 && self.bytes > limit_bytes / 16)
             || (self.bytes > 8 * STEP_BYTES && is_node_short())
     }
 
+    #[inline]
     pub fn release(&mut self) {
+        self.give_back(self.bytes);
+    }
+
+    #[inline]
+    pub fn give_back(&mut self, bytes: usize) {
+        let bytes = bytes.min(self.bytes);
+        self.bytes -= bytes;
         // It can only report an excess that has been reported before.
-        _ = self.budget.set_used(self.budget.used_bytes.get() - std::mem::take(&mut self.bytes));
+        _ = self.budget.set_used(self.budget.used_bytes.get() - bytes);
     }
 }
 
@@ -258,7 +369,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_temporary_file_is_not_legible() {
-        let budget = Budget::new(Arc::default(), 1 << 20);
+        let budget = Budget::new(Arc::default(), 100);
         let secret = b"said in confidence".repeat(3);
 
         let mut stored = Vec::new();

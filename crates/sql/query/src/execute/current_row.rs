@@ -15,10 +15,13 @@ impl Execution {
     /// A column of the row of `table` that it has locked last, or NULL if that row has been
     /// deleted. Fails unless it stands on such a row.
     pub async fn locked_value(&self, table: ObjectId, position: u16) -> Result<Value> {
-        let Stage::Streaming(running) = &self.stage else {
-            bail!(INVALID_CURSOR_STATE, "the cursor is not positioned on a row")
+        let run = match &self.stage {
+            Stage::Running { instance, given: 0, .. } if !instance.run().has_ended() => {
+                instance.run()
+            }
+            _ => bail!(INVALID_CURSOR_STATE, "the cursor is not positioned on a row"),
         };
-        let mut node = &running.borrow_owner().program.root;
+        let mut node = &run.program.root;
         while let Kind::Project(_) | Kind::Limit { .. } = node.kind {
             node = &node.inputs[0];
         }
@@ -32,16 +35,13 @@ impl Execution {
                 "the cursor does not have one FOR UPDATE reference to the table"
             )
         };
-        let (view, at, holder, value) = running.with_dependent(|_, operators| {
-            let (run, of) = (&operators.run, &target.of);
-            let value = run.slots[of.column(position).0].clone();
-            (run.view.clone(), current_key(of, run), run.holder(of).clone(), value)
-        });
-        let at = at?;
+        let (view, of) = (run.view(), &target.of);
+        let (at, holder) = (current_key(of, run)?, run.holder(of));
+        let value = run.slots[of.column(position).0].clone();
         // ROLLBACK TO may have given up the lock, and let others at the row.
         let locked = view.lock(&at, target.mode, WaitPolicy::Wait).await?;
         let Some(Locked { row, changed, rewritten }) = locked else { return Ok(Value::Null) };
-        if changed && view.has_snapshot() && Departure::check(&view, &holder, &at).await? {
+        if changed && view.has_snapshot() && Departure::check(view, holder, &at).await? {
             return Ok(Value::Null);
         }
         let has_left = |way: Departure| rewritten && way.is_own(view.transaction(), &at);

@@ -1,16 +1,15 @@
 //! EXPLAIN, and with ANALYZE, what each operator gave and where its rows came from.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pg_query::{NodeEnum, protobuf as ast};
 use rustc_hash::FxHashMap;
 use tidepool_txn::View;
 use tidepool_types::{Comparison, Context, Result, Type, Value, bail, quote_literal};
 
-use super::Operators;
 use super::document::{Field, Fields};
-use super::run::Run;
+use super::instance::Operators;
 use crate::bind::syntax::{each, optional};
 use crate::expr::{Deferred, Expr, Operation};
 use crate::node::{
@@ -50,9 +49,19 @@ pub struct Counts {
     pub total: Duration,
     /// Whether the present loop has yet to give a row.
     pub is_starting: bool,
+    /// When it was asked for the row that it is working on.
+    pub asked: Option<Instant>,
 }
 
 impl Counts {
+    pub fn note_answer(&mut self, is_row: bool) {
+        let taken = self.asked.take().map_or(Duration::ZERO, |asked| asked.elapsed());
+        (self.rows, self.total) = (self.rows + u64::from(is_row), self.total + taken);
+        if std::mem::take(&mut self.is_starting) {
+            self.startup += taken;
+        }
+    }
+
     /// For each loop, as PostgreSQL gives them.
     fn milliseconds(&self) -> [f64; 2] {
         [self.startup, self.total].map(|time| time.as_secs_f64() * 1e3 / self.loops.max(1) as f64)
@@ -121,23 +130,26 @@ impl ExplainOptions {
 pub async fn explain(
     program: &Program,
     options: &ExplainOptions,
-    parameters: Vec<Value>,
+    parameters: &[Value],
     view: Option<View>,
     host: &mut dyn Host,
-) -> Result<Vec<Vec<Value>>> {
+) -> Result<Vec<Value>> {
     let (mut profile, mut summary) = (None, Vec::new());
     if options.analyze {
         // A write that is only assumed would cost nothing until the commit.
         host.transaction().observe(tidepool_txn::Source::Anything).await?;
         let now = |host: &dyn Host| host.context().clock.map_or(0, |clock| clock());
         let (started, before) = (now(host), host.transaction().cost());
-        let mut run = Run::start(program, parameters, view, host).await?;
-        run.profile = Some(Profile::default());
-        let mut operators = Operators::open(run);
-        while operators.next_into(host, &mut Vec::new()).await? {}
+        let mut operators = Operators::new(program, host);
+        operators.run.parameters = parameters.to_vec();
+        operators.run.shares_view = view.is_some();
+        operators.run.profile = Some(Profile::default());
+        operators.begin(view.unwrap_or_else(|| host.transaction().view()), host).await?;
+        let _current = operators.run.view().make_current();
+        operators.drive(host, |_, _| Ok(true)).await?;
         operators.run.finish_writes(host).await?;
         let after = host.transaction().cost();
-        profile = operators.run.profile;
+        profile = operators.run.profile.take();
         if options.summary {
             summary = vec![
                 ("Local Hits", (after.local_hits - before.local_hits).to_string(), ""),
@@ -170,7 +182,7 @@ pub async fn explain(
         let figures = summary.into_iter().map(|(label, figure, _)| (label, Field::Number(figure)));
         let query =
             Fields([("Plan", Field::One(plan.fields()))].into_iter().chain(figures).collect());
-        return Ok(vec![vec![match options.format {
+        return Ok(vec![match options.format {
             Format::Json => Value::Json(format!("[{}]", query.to_json()).into()),
             Format::Yaml => query.to_yaml().join("\n").into(),
             _ => format!(
@@ -178,12 +190,12 @@ pub async fn explain(
                 query.to_xml("Query")
             )
             .into(),
-        }]]);
+        }]);
     }
     let mut lines = Vec::new();
     plan.write(0, &mut lines);
     lines.extend(summary.iter().map(|(label, figure, unit)| format!("{label}: {figure}{unit}")));
-    Ok(lines.into_iter().map(|line| vec![line.into()]).collect())
+    Ok(lines.into_iter().map(Value::from).collect())
 }
 
 /// One operator, in words.

@@ -2,16 +2,16 @@
 //!
 //! It must have one before it shows a row and reads on. So it runs ahead of its caller, and usually ends with none.
 
-use std::collections::VecDeque;
 use std::rc::Rc;
 
 use tidepool_txn::GuessHabit;
 use tidepool_types::{Result, Value};
 
-use super::rows::weigh;
-use super::{Operators, Running, Stage};
+use super::instance::Operators;
+use super::run::Run;
+use super::shelf::Shelf;
+use crate::Host;
 use crate::node::{Kind, Program};
-use crate::{Host, Pending};
 
 /// A longer query would have to settle anyway.
 const MAX_COST: f64 = 10_000.0;
@@ -27,30 +27,20 @@ pub fn guess_habit(program: &Program) -> Option<Rc<GuessHabit>> {
     (program.needs_snapshot_to_wait && !has_effect && program.cost() <= MAX_COST).then(Rc::default)
 }
 
-/// Makes rows until the query has ended or has a snapshot.
-pub(super) async fn run_ahead(mut running: Running, host: &mut dyn Host) -> Stage {
-    let mut rows = VecDeque::new();
-    let has_ended = running.with_dependent_mut(|_, operators| -> Pending<'_, bool> {
-        Box::pin(fill(operators, &mut rows, host))
-    });
-    let rest = has_ended.await.map(|has_ended| (!has_ended).then_some(running));
-    Stage::Ahead { rows, rest }
-}
-
-async fn fill(
-    operators: &mut Operators<'_>,
-    rows: &mut VecDeque<Vec<Value>>,
-    host: &mut dyn Host,
-) -> Result<bool> {
-    let mut bytes = 0;
-    while operators.run.view.is_guessing() && bytes <= MAX_BYTES {
-        let mut row = Vec::new();
-        if !operators.next_into(host, &mut row).await? {
-            return Ok(true);
-        }
-        bytes += size_of_val(&row) + weigh(&row);
-        rows.push_back(row);
+/// Makes rows, and holds them back, until the query has ended or has a snapshot.
+pub(super) async fn run_ahead(operators: &mut Operators<'_>, host: &mut dyn Host) -> Result<()> {
+    let (current, mut bytes) = (operators.run.view().make_current(), 0);
+    let is_guessing = operators.run.view().is_guessing();
+    let hold = |run: &Run<'_>, held: &mut Shelf| {
+        let row = run.read(&run.program.outputs).inspect(|value| bytes += value.size_bytes());
+        held.push(row)?;
+        Ok(run.view().is_guessing() && bytes + held.len() * size_of::<Value>() <= MAX_BYTES)
+    };
+    let has_ended = is_guessing && !operators.drive(host, hold).await?;
+    drop(current);
+    match has_ended {
+        true => operators.end(),
+        false => _ = Box::pin(operators.run.view().snapshot()).await?,
     }
-    operators.run.view.snapshot().await?;
-    Ok(false)
+    Ok(())
 }

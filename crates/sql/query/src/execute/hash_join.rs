@@ -1,245 +1,372 @@
 //! The join that keeps its right side in a hash table.
 //!
-//! If the right side doesn't fit, it is taken a part at a time. The left rows are then put on a
-//! tape as they first pass, and pass again for each later part. That loses their order, so a join
-//! whose order the plan relies on fails instead.
+//! If that doesn't fit, both sides are dealt onto tapes by a hash of their keys, as in the Grace join, and
+//! each pair of tapes is joined in its turn. Where a few keys have too many rows, no hash can part them. Their
+//! right rows are then taken a part at a time, and the left ones pass each part.
+//!
+//! Dealing loses the order of the left rows. If the plan relies on that, they are numbered, and the result is sorted.
 
-use tidepool_types::{Result, Value};
+use tidepool_types::{KeyOrder, Result, Value};
 
-use super::budget::Reservation;
+use super::join_table::JoinTable;
 use super::operator::{Cursor, Operator};
-use super::rows::weigh;
-use super::rows::{KeyTable, Rows};
+use super::permutation::Order;
+use super::rows::{KeyTable, blank, recycle, weigh};
 use super::run::Run;
-use super::tape::Tape;
+use super::sorter::Sorter;
+use super::tape::{Split, Tape};
+use super::wait::{Errand, Halt, Step};
 use crate::Host;
 use crate::expr::{Expr, Slot};
 use crate::node::{Join, JoinKind, JoinMethod, Node};
+
+const MAX_DEPTH: usize = 8;
 
 pub struct HashJoin<'p> {
     node: &'p Node,
     join: &'p Join,
     keys: &'p [(Expr, Expr)],
-    may_reorder: bool,
-    /// Until it has read its right side for that.
-    will_filter: bool,
-    left: Side<'p>,
-    right: Side<'p>,
-    part: Option<Part>,
-    passes: Option<Passes>,
-    /// The next right row to try, and whether any has matched, while there is a left row.
+    left: Cursor<'p>,
+    right: Cursor<'p>,
+    stage: Stage,
+    table: JoinTable,
+    /// Whether no more right rows follow those in the table.
+    is_last_part: bool,
+    /// For a FULL join, which of those have matched.
+    matched: Vec<bool>,
+    /// While there is a left row: the next right row to try, and whether any has matched.
     probe: Option<(Option<usize>, bool)>,
     key: Vec<Value>,
+    spill: Option<Box<Spill>>,
 }
 
-struct Side<'p> {
-    cursor: Cursor<'p>,
-    carried: &'p [Slot],
+enum Stage {
+    Beginning,
+    Building,
+    /// The left and the right tapes, and the key and the row of the table that go next.
+    Dealing(Box<[Split; 2]>, usize, Option<usize>),
+    Probing,
+    /// A FULL join looks for right rows that nothing has matched, from this one on.
+    Sweeping(usize),
+    /// With both sides, or with a pair of tapes.
+    Done,
 }
 
-/// Right rows, by their keys.
-struct Part {
-    rows: Rows,
-    keys: KeyTable,
-    /// The first and last row of each key.
-    ends: Vec<(usize, usize)>,
-    /// For each row, the next with its key.
-    links: Vec<Option<usize>>,
-    matched: Vec<bool>,
-    /// How far a FULL join has looked for rows that nothing matched.
-    swept: usize,
-    is_last: bool,
-    memory: Reservation,
-}
-
-struct Passes {
-    left_rows: Tape,
-    is_first: bool,
-    /// For each left row, whether it has matched in any part so far.
+struct Spill {
+    /// Each left and right tape, with how often their rows have been dealt.
+    pairs: Vec<([Tape; 2], usize)>,
+    /// Of the present pair.
+    depth: usize,
+    left_tape: Option<Tape>,
+    /// If it takes several parts: which of its left rows have matched so far, and the next of them.
     matched: Vec<bool>,
     position: usize,
+    /// The left side's, after one for the row's number if the result is to be sorted.
+    left_slots: Vec<Slot>,
+    numbered: i64,
+    sorter: Option<Sorter>,
 }
 
 impl<'p> HashJoin<'p> {
-    pub fn new(
-        node: &'p Node,
-        join: &'p Join,
-        keys: &'p [(Expr, Expr)],
-        run: &mut Run<'p>,
-    ) -> Self {
-        let mut side =
-            |input: &'p Node| Side { cursor: Cursor::open(input, run), carried: &input.carried };
-        let (left, right) = (side(&node.inputs[0]), side(&node.inputs[1]));
-        let may_reorder = matches!(join.method, JoinMethod::Hash { keeps_order: false, .. });
-        run.drop_filters(node);
+    pub fn new(node: &'p Node, join: &'p Join, keys: &'p [(Expr, Expr)], run: &Run<'p>) -> Self {
+        let width = node.inputs[1].carried.len();
         HashJoin {
             node,
-            will_filter: matches!(join.method, JoinMethod::Hash { filters_left: true, .. }),
             join,
             keys,
-            may_reorder,
-            left,
-            right,
-            part: None,
-            passes: None,
+            left: Cursor::new(&node.inputs[0]),
+            right: Cursor::new(&node.inputs[1]),
+            stage: Stage::Done,
+            table: JoinTable::new(KeyTable::new(keys.len()), width, run.reservation()),
+            is_last_part: true,
+            matched: Vec::new(),
             probe: None,
-            key: Vec::new(),
+            key: vec![Value::Null; keys.len()],
+            spill: None,
         }
     }
 
-    async fn build(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<Part> {
+    fn right_slots(&self) -> &'p [Slot] {
+        &self.node.inputs[1].carried
+    }
+
+    fn filters_left(&self) -> bool {
+        self.spill.is_none()
+            && matches!(self.join.method, JoinMethod::Hash { filters_left: true, .. })
+    }
+
+    pub async fn filter_left(&mut self, run: &mut Run<'p>) -> Result<()> {
+        let key = self.keys.iter().map(|pair| &pair.0);
+        run.add_filters(self.node, &self.node.inputs[0], key, &self.table.keys).await
+    }
+
+    /// Fills the table. Returns whether the right side has ended.
+    fn build(&mut self, run: &mut Run<'p>, host: &dyn Host) -> Step {
         let one_is_enough = !self.join.kind.wants_every_match() && self.join.conditions.is_empty();
-        let (mut rows, mut memory) =
-            (Rows::new(self.right.carried.len(), run.reservation()), run.reservation());
-        let (mut keys, mut ends, mut links) =
-            (KeyTable::new(self.keys.len()), Vec::new(), Vec::new());
-        let mut is_last = true;
-        while is_last && self.right.cursor.next(run, host).await? {
-            self.key.clear();
-            run.evaluate_all(host, self.keys.iter().map(|pair| &pair.1), &mut self.key).await?;
-            let row = rows.len();
-            match keys.intern_within(&self.key, &mut memory)? {
-                (_, true) => ends.push((row, row)),
-                _ if one_is_enough => continue,
-                (number, false) => links[std::mem::replace(&mut ends[number].1, row)] = Some(row),
+        while self.right.peek(run, host)? {
+            run.evaluate_each(host, self.keys.iter().map(|pair| &pair.1), &mut self.key)?;
+            self.right.consume();
+            let (key, is_new) = self.table.intern(&self.key)?;
+            if is_new || !one_is_enough {
+                self.table.push(key, run.read(self.right_slots()))?;
+                if self.table.rows.is_crowded() {
+                    return Ok(false);
+                }
             }
-            rows.push(run.read(self.right.carried))?;
-            links.push(None);
-            is_last = !(self.may_reorder && (rows.is_crowded() || memory.is_crowded()));
         }
-        if !is_last && self.passes.is_none() {
-            let left_rows = Tape::new(self.left.carried.len(), run.reservation());
-            self.passes =
-                Some(Passes { left_rows, is_first: true, matched: Vec::new(), position: 0 });
-        }
-        Ok(Part {
-            matched: vec![false; rows.len()],
-            rows,
-            keys,
-            ends,
-            links,
-            swept: 0,
-            is_last,
-            memory,
-        })
-    }
-
-    async fn filter_left(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
-        let part = self.build(run, host).await?;
-        if part.is_last {
-            let key = self.keys.iter().map(|pair| &pair.0);
-            run.add_filters(self.node, &self.node.inputs[0], key, &part.keys).await?;
-        }
-        self.part = Some(part);
-        Ok(())
-    }
-
-    async fn next_left(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
-        let Some(passes) = self.passes.as_mut().filter(|passes| !passes.is_first) else {
-            return self.left.cursor.next(run, host).await;
-        };
-        run.breathe().await?;
-        Ok(passes.left_rows.next().await?.map(|row| run.write(self.left.carried, row)).is_some())
-    }
-
-    /// Starts the probe of a new left row. Returns false at the end of a pass.
-    async fn start_probe(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
-        if std::mem::take(&mut self.will_filter) {
-            Box::pin(self.filter_left(run, host)).await?;
-        }
-        // Otherwise the left goes first, so that an empty one saves reading the right.
-        let (found, kind) = (self.next_left(run, host).await?, self.join.kind);
-        if self.part.is_none() && (found || kind == JoinKind::Full) {
-            self.part = Some(Box::pin(self.build(run, host)).await?);
-        }
-        let is_worthwhile =
-            |part: &&mut Part| found && (part.rows.len() > 0 || kind.keeps_unmatched());
-        let Some(part) = self.part.as_mut().filter(is_worthwhile) else { return Ok(false) };
-        let mut matched = false;
-        if let Some(passes) = &mut self.passes {
-            if passes.is_first {
-                passes.left_rows.push(run.read(self.left.carried)).await?;
-                passes.matched.push(false);
-                part.memory.add(1)?;
-            }
-            matched = passes.matched[passes.position];
-        }
-        self.key.clear();
-        run.evaluate_all(host, self.keys.iter().map(|pair| &pair.0), &mut self.key).await?;
-        let may_match = !self.key.contains(&Value::Null) && (!matched || kind.wants_every_match());
-        let number = part.keys.find(&self.key).filter(|_| may_match);
-        self.probe = Some((number.map(|number| part.ends[number].0), matched));
         Ok(true)
     }
 
-    /// The next right row that a FULL join has found no match for.
-    fn sweep(&mut self, run: &mut Run<'p>) -> bool {
-        let Some(part) = self.part.as_mut().filter(|_| self.join.kind == JoinKind::Full) else {
-            return false;
-        };
-        let Some(row) = (part.swept..part.rows.len()).find(|&row| !part.matched[row]) else {
-            return false;
-        };
-        part.swept = row + 1;
-        run.clear(self.left.carried);
-        run.write(self.right.carried, part.rows.row(row));
-        true
+    /// Finds the next row of the result, until the left side ends.
+    #[inline]
+    fn probe(&mut self, run: &mut Run<'p>, host: &dyn Host) -> Step {
+        let (Join { kind, conditions, .. }, right_slots) = (self.join, self.right_slots());
+        loop {
+            let (next, matched) = match &mut self.probe {
+                Some(probe) => probe,
+                unbegun => {
+                    if !self.left.peek(run, host)? {
+                        return Ok(false);
+                    }
+                    run.evaluate_each(host, self.keys.iter().map(|pair| &pair.0), &mut self.key)?;
+                    self.left.consume();
+                    let matched = (self.spill.as_ref())
+                        .is_some_and(|spill| spill.matched.get(spill.position) == Some(&true));
+                    let may_match = !self.key.iter().any(Value::is_null)
+                        && (!matched || kind.wants_every_match());
+                    let key = self.table.keys.find(&self.key).filter(|_| may_match);
+                    unbegun.insert((key.and_then(|key| self.table.first_of(key)), matched))
+                }
+            };
+            while let Some(row) = *next {
+                run.write(right_slots, self.table.rows.row(row));
+                let matches = run.all_hold(host, conditions)?;
+                *next = self.table.after(row).filter(|_| !matches || kind.wants_every_match());
+                *matched |= matches;
+                if let Some(noted) = self.matched.get_mut(row) {
+                    *noted |= matches;
+                }
+                if matches && *kind != JoinKind::Anti {
+                    return Ok(true);
+                }
+                run.breathe()?;
+            }
+            let matched = *matched;
+            self.probe = None;
+            if let Some(spill) = &mut self.spill {
+                match spill.matched.get_mut(spill.position) {
+                    Some(noted) => *noted = matched,
+                    None if self.is_last_part => {}
+                    None => spill.matched.push(matched),
+                }
+                spill.position += 1;
+            }
+            if !matched && kind.keeps_unmatched() && self.is_last_part {
+                run.clear(right_slots);
+                return Ok(true);
+            }
+        }
     }
 
-    async fn start_pass(&mut self, run: &mut Run<'p>) -> Result<bool> {
-        let (Some(Part { rows, is_last: false, .. }), Some(passes)) =
-            (self.part.take(), &mut self.passes)
+    fn begin_dealing(&mut self, run: &mut Run<'p>) -> Stage {
+        let right_width = self.right_slots().len();
+        let spill = self.spill.get_or_insert_with(|| {
+            let keeps_order =
+                matches!(self.join.method, JoinMethod::Hash { keeps_order: true, .. });
+            let mut left_slots = Vec::from_iter(keeps_order.then(|| run.new_slot()));
+            left_slots.extend(&self.node.inputs[0].carried);
+            let (order, width) =
+                (Order::from_iter([KeyOrder::ASCENDING]), left_slots.len() + right_width);
+            let sorter = keeps_order.then(|| Sorter::new(order, width, run.reservation()));
+            let (pairs, depth, left_tape, matched, position, numbered) = Default::default();
+            Box::new(Spill {
+                pairs,
+                depth,
+                left_tape,
+                matched,
+                position,
+                left_slots,
+                numbered,
+                sorter,
+            })
+        });
+        let split = |width| Split::new(width, spill.depth, &self.table.rows.memory);
+        Stage::Dealing(Box::new([spill.left_slots.len(), right_width].map(split)), 0, Some(0))
+    }
+
+    /// Puts the table's rows on tapes, and then the rest of both sides.
+    fn deal(&mut self, run: &mut Run<'p>, host: &dyn Host) -> Step<()> {
+        let right_slots = self.right_slots();
+        let (Stage::Dealing(splits, key, next), Some(spill)) = (&mut self.stage, &mut self.spill)
         else {
-            return Ok(false);
+            unreachable!("it has begun to deal")
         };
-        run.write(self.right.carried, rows.row(rows.len() - 1));
-        (passes.is_first, passes.position) = (false, 0);
-        passes.left_rows.rewind().await.map(|()| true)
+        let ([left, right], table) = (&mut **splits, &mut self.table);
+        while let Some(row) = *next {
+            right.tape_for(table.keys.key(*key)).push(table.rows.row(row).iter().cloned())?;
+            *next = table.after(row).or_else(|| {
+                *key += 1;
+                table.first_of(Some(*key).filter(|key| *key < table.keys.len())?)
+            });
+            run.breathe()?;
+        }
+        table.recycle();
+        while self.right.peek(run, host)? {
+            run.evaluate_each(host, self.keys.iter().map(|pair| &pair.1), &mut self.key)?;
+            self.right.consume();
+            right.tape_for(&self.key).push(run.read(right_slots))?;
+        }
+        while self.left.peek(run, host)? {
+            run.evaluate_each(host, self.keys.iter().map(|pair| &pair.0), &mut self.key)?;
+            self.left.consume();
+            if spill.sorter.is_some() && spill.depth == 0 {
+                spill.numbered += 1;
+                run.slots[spill.left_slots[0].0] = Value::Int(spill.numbered);
+            }
+            left.tape_for(&self.key).push(run.read(&spill.left_slots))?;
+        }
+        if let Stage::Dealing(splits, ..) = std::mem::replace(&mut self.stage, Stage::Done) {
+            let [left, right] = splits.map(Split::finish);
+            let pairs = left?.into_iter().zip(right?);
+            spill.pairs.extend(pairs.map(|pair| (pair.into(), spill.depth + 1)));
+        }
+        Ok(())
+    }
+
+    /// The next row of the result, in no order if it has spilled.
+    fn join(&mut self, run: &mut Run<'p>, host: &dyn Host) -> Step {
+        let kind = self.join.kind;
+        loop {
+            self.stage = match self.stage {
+                Stage::Probing => match self.probe(run, host)? {
+                    true => return Ok(true),
+                    false => Stage::Sweeping(0),
+                },
+                // The left goes first if it can, so that an empty one saves reading the right.
+                Stage::Beginning => {
+                    match self.filters_left()
+                        || self.left.peek(run, host)?
+                        || kind == JoinKind::Full
+                    {
+                        true => Stage::Building,
+                        false => Stage::Done,
+                    }
+                }
+                Stage::Building => {
+                    self.is_last_part = self.build(run, host)?;
+                    self.after_building(run)?
+                }
+                Stage::Dealing(..) => self.deal(run, host).map(|()| Stage::Done)?,
+                Stage::Sweeping(first) => {
+                    match (first..self.matched.len()).find(|&row| !self.matched[row]) {
+                        Some(row) => {
+                            run.clear(
+                                self.spill
+                                    .as_ref()
+                                    .map_or(&self.node.inputs[0].carried, |it| &it.left_slots),
+                            );
+                            run.write(self.right_slots(), self.table.rows.row(row));
+                            self.stage = Stage::Sweeping(row + 1);
+                            return Ok(true);
+                        }
+                        None => self.after_part(),
+                    }
+                }
+                Stage::Done => {
+                    let Some(spill) = &mut self.spill else { return Ok(false) };
+                    self.table.recycle();
+                    let Some(([left, right], depth)) = spill.pairs.pop() else { return Ok(false) };
+                    self.left = left.play(&spill.left_slots);
+                    (spill.left_tape, spill.depth) = (Some(left), depth);
+                    (spill.matched, spill.position) = (Vec::new(), 0);
+                    self.right = right.play(self.right_slots());
+                    Stage::Beginning
+                }
+            };
+        }
+    }
+
+    fn after_building(&mut self, run: &mut Run<'p>) -> Step<Stage> {
+        let may_deal = self.spill.as_ref().is_none_or(|spill| {
+            spill.matched.is_empty()
+                && spill.depth < MAX_DEPTH
+                && self.table.keys.len() > Split::TAPES
+        });
+        if !self.is_last_part && may_deal {
+            return Ok(self.begin_dealing(run));
+        }
+        let (kind, count) = (self.join.kind, self.table.rows.len());
+        self.matched.clear();
+        self.matched.resize(if kind == JoinKind::Full { count } else { 0 }, false);
+        if count == 0 && !kind.keeps_unmatched() {
+            Ok(Stage::Done)
+        } else if self.filters_left() {
+            self.stage = Stage::Probing;
+            Err(Halt::Errand)
+        } else {
+            Ok(Stage::Probing)
+        }
+    }
+
+    fn after_part(&mut self) -> Stage {
+        match self.spill.as_deref_mut() {
+            Some(Spill { left_tape: Some(tape), left_slots, position, .. })
+                if !self.is_last_part =>
+            {
+                (self.left, *position) = (tape.play(left_slots), 0);
+                self.table.recycle();
+                Stage::Building
+            }
+            _ => Stage::Done,
+        }
+    }
+
+    fn sorter(&mut self) -> Option<(&mut Sorter, &[Slot])> {
+        let spill = self.spill.as_deref_mut()?;
+        Some((spill.sorter.as_mut()?, &spill.left_slots))
     }
 }
 
 impl<'p> Operator<'p> for HashJoin<'p> {
-    fn held_bytes(&self) -> usize {
-        self.left.cursor.held_bytes() + self.right.cursor.held_bytes() + weigh(&self.key)
+    fn open(&mut self, run: &mut Run<'p>) {
+        run.drop_filters(self.node);
+        self.left.open(run);
+        self.right.open(run);
+        (self.stage, self.probe) = (Stage::Beginning, None);
     }
 
-    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
-        let Join { kind, conditions, .. } = self.join;
+    fn next(&mut self, run: &mut Run<'p>, host: &dyn Host) -> Step {
+        let right_slots = self.right_slots();
         loop {
-            match (self.probe.take(), &mut self.part) {
-                (Some((Some(row), matched)), Some(part)) => {
-                    run.breathe().await?;
-                    run.write(self.right.carried, part.rows.row(row));
-                    let matches = run.all_hold(host, conditions).await?;
-                    part.matched[row] |= matches;
-                    let next = part.links[row].filter(|_| !matches || kind.wants_every_match());
-                    self.probe = Some((next, matched || matches));
-                    if matches && *kind != JoinKind::Anti {
-                        return Ok(true);
-                    }
-                }
-                (Some((None, matched)), Some(part)) => {
-                    if let Some(passes) = &mut self.passes {
-                        passes.matched[passes.position] = matched;
-                        passes.position += 1;
-                    }
-                    if part.is_last && !matched && kind.keeps_unmatched() {
-                        run.clear(self.right.carried);
-                        return Ok(true);
-                    }
-                }
-                _ => {
-                    if self.start_probe(run, host).await? {
-                        continue;
-                    }
-                    if self.sweep(run) {
-                        return Ok(true);
-                    }
-                    if !Box::pin(self.start_pass(run)).await? {
-                        return Ok(false);
-                    }
-                }
+            self.sorter().map_or(Ok(()), |(sorter, _)| sorter.make_room(run))?;
+            let is_found = self.join(run, host)?;
+            let Some((sorter, left_slots)) = self.sorter() else { return Ok(is_found) };
+            if is_found {
+                sorter.push(run.read(left_slots).chain(run.read(right_slots)))?;
+            } else if sorter.next(run)? {
+                run.write(left_slots, sorter.current());
+                run.write(right_slots, &sorter.current()[left_slots.len()..]);
+                return Ok(true);
+            } else {
+                return Ok(false);
             }
         }
+    }
+
+    fn errand(&mut self) -> Errand<'_, 'p> {
+        Errand::JoinFilters(self)
+    }
+
+    fn close(&mut self) -> bool {
+        self.left.close();
+        self.right.close();
+        self.table.recycle();
+        recycle(&mut self.matched);
+        blank(&mut self.key);
+        self.spill.is_none()
+    }
+
+    fn held_bytes(&self) -> usize {
+        self.left.held_bytes() + self.right.held_bytes() + weigh(&self.key)
     }
 }

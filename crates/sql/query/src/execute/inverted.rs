@@ -27,9 +27,9 @@ struct Candidates {
 }
 
 /// The keys, in order, of all rows that may pass the scan's filter, unless they are too many.
-pub(super) async fn narrow(
-    scan: &Scan,
-    run: &mut Run<'_>,
+pub(super) async fn narrow<'p>(
+    scan: &'p Scan,
+    run: &mut Run<'p>,
     host: &mut dyn Host,
 ) -> Result<Option<Vec<Key>>> {
     let mut lists = Vec::new();
@@ -37,7 +37,7 @@ pub(super) async fn narrow(
         let value = run.evaluate(host, &search.value).await?;
         let tree = scan.of.table.indexes[search.index].tree;
         let scanner =
-            |term| run.view.scan(tree, KeyRange::with_prefix(Index::term_prefix(term)), false);
+            |term| run.view().scan(tree, KeyRange::with_prefix(Index::term_prefix(term)), false);
         let list = |unread| Candidates { unread, keys: BTreeSet::new() };
         match Search::new(search.operator, &value, search.part) {
             Some(Search::All(terms)) => lists
@@ -56,7 +56,7 @@ pub(super) async fn narrow(
         )
         .await?;
         for list in &mut lists {
-            run.breathe().await?;
+            run.rest().await?;
             list.read(wanted).await?;
         }
         let complete = lists

@@ -4,10 +4,12 @@ use tidepool_types::{Result, Value};
 
 use super::ahead::ReadAhead;
 use super::operator::{Cursor, Operator};
-use super::rows::{KeyTable, Rows};
+use super::rows::{KeyTable, Rows, blank, recycle};
 use super::run::Run;
 use super::scan::{self, Fetched};
+use super::wait::{Errand, Halt, Step};
 use crate::Host;
+use crate::expr::Expr;
 use crate::node::{Join, JoinKind, Node, Scan};
 
 const FIRST_LOOKUP_ROWS: usize = 256;
@@ -29,56 +31,56 @@ impl JoinKind {
 }
 
 pub struct Nested<'p> {
+    node: &'p Node,
     join: &'p Join,
     left: Cursor<'p>,
-    reads_ahead: bool,
-    right: &'p Node,
-    /// The right side's rows for the current left row.
-    current: Option<Cursor<'p>>,
-    matched: bool,
+    right: Cursor<'p>,
+    /// While there is a left row: whether it has matched.
+    matched: Option<bool>,
 }
 
 impl<'p> Nested<'p> {
-    pub fn new(node: &'p Node, join: &'p Join, run: &mut Run<'p>) -> Self {
-        Nested {
-            join,
-            left: ReadAhead::below(node, run),
-            reads_ahead: !node.read_ahead.is_empty(),
-            right: &node.inputs[1],
-            current: None,
-            matched: false,
-        }
+    pub fn new(node: &'p Node, join: &'p Join) -> Self {
+        let (left, right) = (ReadAhead::below(node), Cursor::new(&node.inputs[1]));
+        Nested { node, join, left, right, matched: None }
     }
 }
 
 impl<'p> Operator<'p> for Nested<'p> {
-    fn held_bytes(&self) -> usize {
-        self.left.held_bytes() + self.current.as_ref().map_or(0, Cursor::held_bytes)
+    fn open(&mut self, run: &mut Run<'p>) {
+        self.matched = None;
+        self.left.open(run);
     }
 
-    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
+    fn next(&mut self, run: &mut Run<'p>, host: &dyn Host) -> Step {
         let Join { kind, conditions, .. } = self.join;
         loop {
-            let Some(right) = &mut self.current else {
-                if !self.left.next(run, host).await? {
+            let Some(matched) = self.matched else {
+                if !self.left.next(run, host)? {
                     return Ok(false);
                 }
-                let right = self.current.insert(Cursor::open(self.right, run));
+                self.right.open(run);
                 if !kind.wants_every_match() {
-                    right.expect_rows(1);
+                    self.right.expect_rows(1);
                 }
-                self.matched = false;
+                self.matched = Some(false);
                 continue;
             };
-            if !right.next(run, host).await? {
-                self.current = None;
-                if !self.matched && kind.keeps_unmatched() {
-                    run.clear(&self.right.carried);
+            if !self.right.peek(run, host)? {
+                self.matched = None;
+                if !matched && kind.keeps_unmatched() {
+                    run.clear(&self.node.inputs[1].carried);
                     return Ok(true);
                 }
-            } else if run.all_hold(host, conditions).await? {
-                self.matched = true;
-                self.current.take_if(|_| !kind.wants_every_match());
+                continue;
+            }
+            let matches = run.all_hold(host, conditions)?;
+            self.right.consume();
+            if matches {
+                self.matched = kind.wants_every_match().then_some(true);
+                if self.matched.is_none() {
+                    self.right.close();
+                }
                 if *kind != JoinKind::Anti {
                     return Ok(true);
                 }
@@ -86,9 +88,19 @@ impl<'p> Operator<'p> for Nested<'p> {
         }
     }
 
+    fn close(&mut self) -> bool {
+        self.left.close();
+        self.right.close();
+        true
+    }
+
+    fn held_bytes(&self) -> usize {
+        self.left.held_bytes() + self.right.held_bytes()
+    }
+
     /// One left row may have all the matches, so this is not for a left side that locks its rows.
     fn expect_rows(&mut self, count: usize) {
-        if self.reads_ahead {
+        if !self.node.read_ahead.is_empty() {
             self.left.expect_rows(count);
         }
     }
@@ -100,106 +112,155 @@ pub struct Lookup<'p> {
     join: &'p Join,
     scan: &'p Scan,
     left: Cursor<'p>,
+    /// The parts of the right key, and their values for the last left row.
+    parts: Vec<&'p Expr>,
+    key: Vec<Value>,
     saved: Rows,
-    /// For each of `saved` that is still to be given, where in `right` its match would be.
-    matches: std::vec::IntoIter<Option<usize>>,
+    /// The distinct right keys of those.
+    keys: KeyTable,
+    /// For each of `saved`, the number of its key, and then where in `right` its match would be.
+    matches: Vec<Option<usize>>,
+    /// The next of `saved` to give. `None` while they are gathered.
+    position: Option<usize>,
     right: Fetched,
+    /// Large rows are left out of the batch. This is the present one, once it has been read.
+    large: Option<Option<tidepool_base::Row>>,
     batch_rows: usize,
 }
 
 impl<'p> Lookup<'p> {
-    pub fn new(node: &'p Node, join: &'p Join, scan: &'p Scan, run: &mut Run<'p>) -> Self {
-        let saved = Rows::new(node.inputs[0].carried.len(), run.reservation());
+    pub fn new(node: &'p Node, join: &'p Join, scan: &'p Scan, run: &Run<'p>) -> Self {
+        let parts = scan.only_entry().unwrap_or_default();
         Lookup {
             node,
             join,
             scan,
-            left: Cursor::below(node, run),
-            saved,
-            matches: Default::default(),
-            right: Fetched { keys: Vec::new(), rows: Vec::new() },
-            batch_rows: FIRST_LOOKUP_ROWS,
+            left: Cursor::below(node),
+            key: vec![Value::Null; parts.len()],
+            keys: KeyTable::new(parts.len()),
+            parts,
+            saved: Rows::new(node.inputs[0].carried.len(), run.reservation()),
+            matches: Vec::new(),
+            position: None,
+            right: Fetched::default(),
+            large: None,
+            batch_rows: 0,
         }
     }
 
-    async fn refill(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
-        let parts = self.scan.only_entry().unwrap_or_default();
-        let (mut keys, mut numbers, mut key) = (KeyTable::new(parts.len()), Vec::new(), Vec::new());
-        self.saved.clear();
+    fn gather(&mut self, run: &mut Run<'p>, host: &dyn Host) -> Step<()> {
         while self.saved.len() < self.batch_rows
             && self.saved.size_bytes() < MAX_SAVED_BYTES
-            && self.left.next(run, host).await?
+            && self.left.peek(run, host)?
         {
+            run.evaluate_each(host, self.parts.iter().copied(), &mut self.key)?;
+            self.left.consume();
             self.saved.push(run.read(&self.node.inputs[0].carried))?;
-            key.clear();
-            run.evaluate_all(host, parts.iter().copied(), &mut key).await?;
-            numbers.push((!key.iter().any(Value::is_null)).then(|| keys.intern(&key).0));
+            let is_whole = !self.key.iter().any(Value::is_null);
+            self.matches.push(is_whole.then(|| self.keys.intern(&self.key).0));
         }
-        let at = |number| scan::entry_at(self.scan, keys.key(number));
-        let wanted: Vec<_> = (0..keys.len()).map(at).collect();
-        if self.scan.access.index.is_some() {
-            let entries = run.view.get_all(&wanted).await?;
-            let mut places = 0..;
-            let places =
-                Vec::from_iter(entries.iter().map(|it| it.as_ref().and_then(|_| places.next())));
-            numbers.iter_mut().for_each(|number| *number = number.and_then(|it| places[it]));
-            let entries = wanted.iter().zip(&entries);
-            let entries = entries.filter_map(|(at, entry)| Some((&at.key[..], entry.as_deref()?)));
-            self.right = scan::rows_behind(self.scan, entries, run).await?;
-        } else {
-            self.right = Fetched::of(wanted, run).await?;
+        Ok(())
+    }
+
+    pub async fn fetch(&mut self, run: &mut Run<'p>) -> Result<()> {
+        if let Some(at) = self.position.and_then(|position| self.matches[position]) {
+            self.large = Some(Box::pin(run.view().get(&self.right.keys[at])).await?);
+            return Ok(());
         }
-        let right_bytes: usize = self.right.rows.iter().flatten().map(|it| it.len()).sum();
-        let bytes = self.saved.size_bytes() + right_bytes;
+        let at = |number| scan::entry_at(self.scan, self.keys.key(number));
+        self.right.aim((0..self.keys.len()).map(at));
+        match self.scan.access.index {
+            Some(index) => Box::pin(self.fetch_through(index, run)).await?,
+            None => self.right.read(run).await?,
+        }
+        let bytes = self.saved.size_bytes() + self.right.size_bytes();
         let fitting = MAX_LOOKUP_BYTES * self.saved.len() / bytes.max(1);
         self.batch_rows =
             (self.batch_rows * 4).min(fitting.clamp(FIRST_LOOKUP_ROWS, MAX_LOOKUP_ROWS));
         if let Some(profile) = &mut run.profile {
             let is_found = |at: &&usize| !matches!(self.right.rows.get(**at), Some(None));
             let counts = profile.of(&self.node.inputs[1]);
-            counts.loops += numbers.len() as u64;
-            counts.rows += numbers.iter().flatten().filter(is_found).count() as u64;
+            counts.loops += self.matches.len() as u64;
+            counts.rows += self.matches.iter().flatten().filter(is_found).count() as u64;
         }
-        self.matches = numbers.into_iter();
+        self.position = Some(0);
         Ok(())
+    }
+
+    /// Leaves the index's entries in `right` if they have all the columns, and else their rows.
+    async fn fetch_through(&mut self, index: usize, run: &Run<'p>) -> Result<()> {
+        self.right.rows = run.view().get_all(&self.right.keys).await?;
+        if self.scan.is_covered_by(index) {
+            return Ok(());
+        }
+        let (entries, mut places) = (std::mem::take(&mut self.right), 0..);
+        let places =
+            Vec::from_iter(entries.rows.iter().map(|it| it.as_ref().and_then(|_| places.next())));
+        self.matches.iter_mut().for_each(|number| *number = number.and_then(|it| places[it]));
+        for (key, entry) in entries.found() {
+            self.right.keys.push(scan::row_behind(self.scan, key, entry)?);
+        }
+        self.right.read(run).await
+    }
+
+    /// Whether the right row at this place matches the left row in the slots. It leaves it there too.
+    fn matches(&self, at: usize, run: &mut Run<'p>, host: &dyn Host) -> Step {
+        let row = self.right.rows.get(at).or(self.large.as_ref()).ok_or(Halt::Errand)?;
+        let (Some(row), key) = (row, &self.right.keys[at].key) else { return Ok(false) };
+        match self.scan.access.index.is_some_and(|index| self.scan.is_covered_by(index)) {
+            true => scan::load_entry(&self.node.inputs[1], self.scan, key, row, run)?,
+            false => scan::load(&self.node.inputs[1], self.scan, key, row, run)?,
+        }
+        Ok(run.all_hold(host, &self.scan.filter)? && run.all_hold(host, &self.join.conditions)?)
     }
 }
 
 impl<'p> Operator<'p> for Lookup<'p> {
-    fn held_bytes(&self) -> usize {
-        self.left.held_bytes() + self.right.size_bytes()
+    fn open(&mut self, run: &mut Run<'p>) {
+        (self.position, self.batch_rows) = (None, FIRST_LOOKUP_ROWS);
+        self.left.open(run);
     }
 
-    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
-        let (Join { kind, conditions, .. }, right) = (self.join, &self.node.inputs[1]);
-        loop {
-            if self.matches.len() == 0 {
-                Box::pin(self.refill(run, host)).await?;
-            }
-            let position = self.saved.len() - self.matches.len();
-            let Some(place) = self.matches.next() else { return Ok(false) };
+    fn next(&mut self, run: &mut Run<'p>, host: &dyn Host) -> Step {
+        let kind = self.join.kind;
+        while let Some(position) = self.position.filter(|position| *position < self.saved.len()) {
             run.write(&self.node.inputs[0].carried, self.saved.row(position));
-            let mut matched = false;
-            // Large rows are left out of the batch, and read one at a time.
-            let large = match place.filter(|&at| at >= self.right.rows.len()) {
-                Some(at) => Box::pin(run.view.get(&self.right.keys[at])).await?,
-                None => None,
-            };
-            if let Some(at) = place
-                && let Some(row) = self.right.rows.get(at).unwrap_or(&large)
-            {
-                scan::load(right, self.scan, &self.right.keys[at].key, row, run)?;
-                matched = run.all_hold(host, &self.scan.filter).await?
-                    && run.all_hold(host, conditions).await?;
-            }
+            let matched =
+                self.matches[position].map_or(Ok(false), |at| self.matches(at, run, host))?;
+            (self.position, self.large) = (Some(position + 1), None);
             if !matched && kind.keeps_unmatched() {
-                run.clear(&right.carried);
+                run.clear(&self.node.inputs[1].carried);
+                return Ok(true);
+            } else if matched && kind != JoinKind::Anti {
                 return Ok(true);
             }
-            if matched && *kind != JoinKind::Anti {
-                return Ok(true);
-            }
+            run.breathe()?;
         }
+        if self.position.take().is_some() {
+            self.saved.clear();
+            self.keys.clear();
+            self.matches.clear();
+        }
+        self.gather(run, host)?;
+        if self.saved.len() == 0 { Ok(false) } else { Err(Halt::Errand) }
+    }
+
+    fn errand(&mut self) -> Errand<'_, 'p> {
+        Errand::Lookup(self)
+    }
+
+    fn close(&mut self) -> bool {
+        self.left.close();
+        self.saved.recycle();
+        self.keys.recycle();
+        self.right.recycle();
+        recycle(&mut self.matches);
+        blank(&mut self.key);
+        true
+    }
+
+    fn held_bytes(&self) -> usize {
+        self.left.held_bytes() + self.right.size_bytes() + self.keys.size_bytes()
     }
 
     fn expect_rows(&mut self, count: usize) {

@@ -45,7 +45,7 @@ impl Run<'_> {
             let Some((scan, slot)) = expr.as_slot().and_then(|slot| input.scan_behind(slot)) else {
                 continue;
             };
-            let transaction = self.view.transaction();
+            let transaction = self.view().transaction();
             let values = (0..wanted.len()).map(|number| &wanted.key(number)[part]);
             let Some(filter) = BloomFilter::of(transaction.new_tree()?.0, values) else {
                 continue;

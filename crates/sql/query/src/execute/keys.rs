@@ -12,26 +12,34 @@ use crate::Host;
 use crate::node::{Access, KeyTerm, Scan};
 
 /// The whole keys of a scan that [reads only such](Scan::reads_whole_keys), in key order.
-pub async fn whole_keys(scan: &Scan, run: &mut Run<'_>, host: &mut dyn Host) -> Result<Vec<Key>> {
+pub async fn whole_keys<'p>(
+    scan: &'p Scan,
+    run: &mut Run<'p>,
+    host: &mut dyn Host,
+) -> Result<Vec<Key>> {
     if scan.access.choices.is_empty() {
         return prefixes(scan, &scan.access, run, host).await;
     }
     let mut keys = BTreeSet::new();
     for choice in &scan.access.choices {
-        run.breathe().await?;
+        run.rest().await?;
         keys.extend(prefixes(scan, choice, run, host).await?);
     }
     Ok(keys.into_iter().collect())
 }
 
 /// The ranges of keys that the scan must visit, in key order. No two of them overlap.
-pub async fn ranges(scan: &Scan, run: &mut Run<'_>, host: &mut dyn Host) -> Result<Vec<KeyRange>> {
+pub async fn ranges<'p>(
+    scan: &'p Scan,
+    run: &mut Run<'p>,
+    host: &mut dyn Host,
+) -> Result<Vec<KeyRange>> {
     if scan.access.choices.is_empty() {
         return ranges_of(scan, &scan.access, run, host).await;
     }
     let mut all = BTreeSet::new();
     for choice in &scan.access.choices {
-        run.breathe().await?;
+        run.rest().await?;
         let ranges = ranges_of(scan, choice, run, host).await?.into_iter();
         all.extend(ranges.filter(|it| !it.is_empty()).map(|it| (it.start, it.end)));
     }
@@ -45,15 +53,15 @@ pub async fn ranges(scan: &Scan, run: &mut Run<'_>, host: &mut dyn Host) -> Resu
     Ok(merged)
 }
 
-fn order_of(scan: &Scan, part: usize) -> KeyOrder {
+pub fn order_of(scan: &Scan, part: usize) -> KeyOrder {
     scan.index().map_or(KeyOrder::ASCENDING, |index| index.parts[part].order())
 }
 
 /// The distinct prefixes that some equalities allow, in key order.
-async fn prefixes(
-    scan: &Scan,
-    access: &Access,
-    run: &mut Run<'_>,
+async fn prefixes<'p>(
+    scan: &'p Scan,
+    access: &'p Access,
+    run: &mut Run<'p>,
     host: &mut dyn Host,
 ) -> Result<Vec<Key>> {
     // The columns of a subquery go together, so each of its rows starts a prefix of its own.
@@ -63,7 +71,7 @@ async fn prefixes(
             listed = Some(Box::pin(run.subquery_rows(host, *id)).await?);
         }
     }
-    let (count, mut memory) = (listed.as_ref().map_or(1, |it| it.whole_count()), run.reservation());
+    let (count, mut memory) = (listed.as_ref().map_or(1, |it| it.whole.len()), run.reservation());
     memory.add(count * size_of::<Key>())?;
     let mut prefixes: Vec<(usize, Key)> = (0..count).map(|row| (row, Key::new())).collect();
     let mut is_in_order = listed.is_none();
@@ -80,9 +88,9 @@ async fn prefixes(
             (KeyTerm::AnyOfSubquery { column, .. }, listed) => {
                 let listed = listed.as_ref().expect("it has just run");
                 for (row, key) in &mut prefixes {
-                    run.breathe().await?;
+                    run.rest().await?;
                     let before = key.len();
-                    listed.with_row(*row, |row| row[*column].write_key(order, key)).await?;
+                    run.budget.complete(|| listed.row(*row)).await?[*column].write_key(order, key);
                     memory.add(key.len() - before)?;
                 }
             }
@@ -92,7 +100,7 @@ async fn prefixes(
                 };
                 let shorter = std::mem::take(&mut prefixes);
                 for value in array.elements.iter().filter(|value| !value.is_null()) {
-                    run.breathe().await?;
+                    run.rest().await?;
                     for (row, mut key) in shorter.iter().cloned() {
                         value.write_key(order, &mut key);
                         prefixes.push((row, key));
@@ -108,27 +116,27 @@ async fn prefixes(
     // A set keeps this from being one long sort that nothing can interrupt.
     let mut sorted = BTreeSet::new();
     for (_, key) in prefixes {
-        run.breathe().await?;
+        run.rest().await?;
         sorted.insert(key);
     }
     Ok(sorted.into_iter().collect())
 }
 
-async fn ranges_of(
-    scan: &Scan,
-    access: &Access,
-    run: &mut Run<'_>,
+async fn ranges_of<'p>(
+    scan: &'p Scan,
+    access: &'p Access,
+    run: &mut Run<'p>,
     host: &mut dyn Host,
 ) -> Result<Vec<KeyRange>> {
     let prefixes = prefixes(scan, access, run, host).await?;
     ranges_after(prefixes, scan, access, run, host).await
 }
 
-pub async fn ranges_after(
+pub async fn ranges_after<'p>(
     prefixes: Vec<Key>,
-    scan: &Scan,
-    access: &Access,
-    run: &mut Run<'_>,
+    scan: &'p Scan,
+    access: &'p Access,
+    run: &mut Run<'p>,
     host: &mut dyn Host,
 ) -> Result<Vec<KeyRange>> {
     if !access.is_bounded() && !access.not_null {
@@ -186,7 +194,11 @@ pub struct LongList {
 impl LongList {
     const PART: usize = 4096;
 
-    pub async fn of(scan: &Scan, run: &mut Run<'_>, host: &mut dyn Host) -> Result<Option<Self>> {
+    pub async fn of<'p>(
+        scan: &'p Scan,
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Result<Option<Self>> {
         let Access { equal, choices, searches, .. } = &scan.access;
         let ([KeyTerm::AnyOfSubquery { id, .. }], [], []) =
             (&equal[..], &choices[..], &searches[..])
@@ -194,8 +206,8 @@ impl LongList {
             return Ok(None);
         };
         let values = Box::pin(run.subquery_rows(host, *id)).await?;
-        let is_long = values.is_sorted() && run.program.subqueries[*id].outputs.len() == 1;
-        Ok(is_long.then(|| LongList { unread: 0..values.whole_count(), values }))
+        let is_long = values.whole.is_sorted() && run.program.subqueries[*id].outputs.len() == 1;
+        Ok(is_long.then(|| LongList { unread: 0..values.whole.len(), values }))
     }
 
     pub fn is_read(&self) -> bool {
@@ -203,14 +215,14 @@ impl LongList {
     }
 
     /// The prefixes that the scan comes to next, in key order.
-    pub async fn next_part(&mut self, scan: &Scan) -> Result<Vec<Key>> {
+    pub async fn next_part(&mut self, scan: &Scan, run: &Run<'_>) -> Result<Vec<Key>> {
         let (order, mut keys) = (order_of(scan, 0), Vec::new());
         let is_upward = order.descending == scan.access.reverse;
         while keys.len() < Self::PART
             && let Some(row) = if is_upward { self.unread.next() } else { self.unread.next_back() }
         {
             let mut key = Key::new();
-            self.values.with_row(row, |row| row[0].write_key(order, &mut key)).await?;
+            run.budget.complete(|| self.values.row(row)).await?[0].write_key(order, &mut key);
             keys.push(key);
         }
         if scan.access.reverse {

@@ -10,6 +10,7 @@ use super::operator::{Cursor, Operator};
 use super::repeated::collect_matches;
 use super::rows::{KeyTable, Rows};
 use super::run::Run;
+use super::wait::{Errand, Halt, Step};
 use crate::Host;
 use crate::node::{Kind, Node};
 
@@ -21,6 +22,7 @@ pub struct KeysAhead<'p> {
     node: &'p Node,
     input: Cursor<'p>,
     saved: Rows,
+    is_gathering: bool,
     position: usize,
     /// The matches of the saved rows before this one have been collected.
     collected: usize,
@@ -31,47 +33,45 @@ pub struct KeysAhead<'p> {
 
 impl<'p> KeysAhead<'p> {
     /// The first input of `node`.
-    pub fn below(node: &'p Node, run: &mut Run<'p>) -> Cursor<'p> {
-        let input = Cursor::below(node, run);
+    pub fn below(node: &'p Node) -> Cursor<'p> {
         if node.keys_ahead.is_empty() {
-            return input;
+            return Cursor::below(node);
         }
-        let saved = Rows::new(node.inputs[0].carried.len(), run.reservation());
-        let (batch_rows, rows_per_scan) = (MAX_BATCH_ROWS, MAX_BATCH_ROWS);
-        let (position, collected) = (0, 0);
-        Cursor::around(KeysAhead {
-            node,
-            input,
-            saved,
-            position,
-            collected,
-            batch_rows,
-            rows_per_scan,
+        Cursor::hidden(node, |node, run| {
+            Box::new(KeysAhead {
+                node,
+                input: Cursor::below(node),
+                saved: Rows::new(node.inputs[0].carried.len(), run.reservation()),
+                is_gathering: false,
+                position: 0,
+                collected: 0,
+                batch_rows: MAX_BATCH_ROWS,
+                rows_per_scan: MAX_BATCH_ROWS,
+            })
         })
     }
 
-    async fn refill(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
-        self.saved.clear();
-        while self.saved.len() < self.batch_rows
-            && !self.saved.is_crowded()
-            && self.input.next(run, host).await?
-        {
+    fn gather(&mut self, run: &mut Run<'p>, host: &dyn Host) -> Step<()> {
+        while self.input.next(run, host)? {
             self.saved.push(run.read(&self.node.inputs[0].carried))?;
+            if self.saved.len() >= self.batch_rows || self.saved.is_crowded() {
+                break;
+            }
         }
-        (self.position, self.collected) = (0, 0);
+        (self.is_gathering, self.position, self.collected) = (false, 0, 0);
         self.batch_rows = (self.batch_rows * 16).min(MAX_BATCH_ROWS);
         Ok(())
     }
 
-    /// For the next of the saved rows. Returns false if their matches don't fit.
-    async fn collect(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
+    /// For the next of the saved rows. If their matches don't fit, the next try is for fewer.
+    pub async fn collect(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
         let rows = self.position..self.saved.len().min(self.position + self.rows_per_scan);
         for &id in self.node.keys_ahead.iter().filter(|_| rows.len() >= LEAST_BATCH_ROWS) {
             let scan = run.program.subqueries[id].node.first_source();
             let Kind::Repeated(repeated) = &scan.kind else { unreachable!("the planner saw one") };
             let mut wanted = KeyTable::new(repeated.keys.len());
             for row in rows.clone() {
-                run.breathe().await?;
+                run.rest().await?;
                 run.write(&self.node.inputs[0].carried, self.saved.row(row));
                 // An error comes again if the subquery is really run for this row.
                 let key = repeated.keys.iter().map(|pair| run.inputs(host).value(&pair.1));
@@ -81,11 +81,11 @@ impl<'p> KeysAhead<'p> {
             }
             if !collect_matches(scan, repeated, wanted, run, host).await {
                 self.rows_per_scan = rows.len().div_ceil(4);
-                return Ok(false);
+                return Ok(());
             }
         }
         self.collected = rows.end;
-        Ok(true)
+        Ok(())
     }
 }
 
@@ -94,14 +94,27 @@ impl<'p> Operator<'p> for KeysAhead<'p> {
         self.input.held_bytes()
     }
 
-    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
-        if self.position == self.saved.len() {
-            Box::pin(self.refill(run, host)).await?;
+    fn open(&mut self, run: &mut Run<'p>) {
+        self.input.open(run);
+    }
+
+    fn errand(&mut self) -> Errand<'_, 'p> {
+        Errand::KeysAhead(self)
+    }
+
+    fn next(&mut self, run: &mut Run<'p>, host: &dyn Host) -> Step {
+        if !self.is_gathering && self.position == self.saved.len() {
+            self.saved.clear();
+            self.is_gathering = true;
+        }
+        if self.is_gathering {
+            self.gather(run, host)?;
         }
         if self.position == self.saved.len() {
             return Ok(false);
+        } else if self.position == self.collected {
+            return Err(Halt::Errand);
         }
-        while self.position == self.collected && !Box::pin(self.collect(run, host)).await? {}
         run.write(&self.node.inputs[0].carried, self.saved.row(self.position));
         self.position += 1;
         Ok(true)

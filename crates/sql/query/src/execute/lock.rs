@@ -5,19 +5,20 @@
 //! and must pass the statement's conditions again. It must be the same row, though: see
 //! [`Departure`].
 
-use tidepool_base::{Fields, Key};
+use tidepool_base::Key;
 use tidepool_catalog::{Departure, Index, Table};
 use tidepool_txn::{EngineError, Isolation, LockMode, Locked, RowKey, View, WaitPolicy};
 use tidepool_types::{Result, SqlError, Value, sql_error};
 
 use super::lock_listed::{MAX_LISTED_KEYS, lock_listed};
 use super::operator::{Cursor, Operator};
-use super::rows::Rows;
-use super::rows::weigh;
+use super::rows::{Rows, recycle, weigh};
 use super::run::Run;
+use super::scan::decode;
+use super::wait::{Errand, Halt, Step};
 use crate::Host;
-use crate::expr::{Expr, Slot};
-use crate::node::{Lock, LockTarget, Node, TableSlots};
+use crate::expr::{Expr, Slot, Slots};
+use crate::node::{Kind, Lock, LockTarget, Node, TableSlots};
 use crate::redo::Redo;
 
 const MAX_BATCH_ROWS: usize = MAX_LISTED_KEYS;
@@ -26,8 +27,14 @@ const MAX_SPILLING_BATCH_ROWS: usize = 2048;
 const MISSES_BEFORE_PEEKING: usize = 2;
 
 pub struct LockRows<'p> {
-    /// Until its first rows are read, if it may lock them ahead of that.
-    unstarted: Option<&'p Node>,
+    node: &'p Node,
+    stage: Stage,
+    is_unstarted: bool,
+    /// For each target, the columns to load, and the keys of the saved rows.
+    columns: Vec<Vec<usize>>,
+    keys: Vec<Vec<RowKey>>,
+    /// What it has locked ahead of reading.
+    listed: Vec<RowKey>,
     lock: &'p Lock,
     input: Cursor<'p>,
     carried: &'p [Slot],
@@ -48,56 +55,114 @@ pub struct LockRows<'p> {
     may_peek: bool,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    /// It may lock its keys before it reads them.
+    Listing,
+    Gathering,
+    /// The saved rows are yet to be locked together.
+    Gathered,
+    Locking,
+    /// A row that counts is in the slots.
+    Found,
+}
+
 impl<'p> LockRows<'p> {
-    pub fn new(node: &'p Node, lock: &'p Lock, run: &mut Run<'p>) -> Self {
+    pub fn new(node: &'p Node, run: &Run<'p>) -> Self {
+        let Kind::Lock(lock) = &node.kind else { unreachable!("it is a lock") };
         let carried = &node.inputs[0].carried;
         let targets = lock.targets.iter().flat_map(|target| target.of.all());
         let derived = lock.redo.iter().flat_map(Redo::filled);
-        let is_batched = lock.batched && !run.is_read_in_part;
         LockRows {
-            unstarted: Some(node).filter(|_| is_batched),
-            is_batched,
+            node,
+            stage: Stage::Gathering,
+            is_unstarted: true,
+            columns: lock
+                .targets
+                .iter()
+                .map(|target| needed_columns(node, lock, &target.of))
+                .collect(),
+            keys: vec![Vec::new(); lock.targets.len()],
+            listed: Vec::new(),
+            is_batched: false,
             lock,
-            input: Cursor::below(node, run),
+            input: Cursor::below(node),
             carried,
             saved: Rows::new(carried.len(), run.reservation()),
             position: 0,
             overwritten: targets.chain(carried.iter().chain(derived).copied()).collect(),
             newest: Vec::new(),
-            batch_rows: if is_batched { MAX_BATCH_ROWS } else { 1 },
+            batch_rows: 1,
             ruled_out: Vec::new(),
             free: Vec::new(),
             misses: 0,
-            may_peek: matches!(&lock.targets[..], [only] if only.wait == WaitPolicy::Skip)
-                && run.view.transaction().isolation() == Isolation::ReadCommitted
-                && !run.program.calls_functions
-                && !lock.input_has_effects,
+            may_peek: false,
         }
     }
 
-    async fn refill(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
+    fn peeks(&self) -> bool {
+        self.may_peek && self.misses >= MISSES_BEFORE_PEEKING
+    }
+
+    fn begin_batch(&mut self, run: &mut Run<'p>) {
+        if self.may_peek {
+            self.batch_rows =
+                if self.peeks() { (self.batch_rows * 4).min(MAX_BATCH_ROWS) } else { 1 };
+        }
         run.write(&self.overwritten, &self.newest);
         self.saved.clear();
+        self.keys.iter_mut().for_each(Vec::clear);
         self.ruled_out.clear();
-        self.position = 0;
-        if self.lock.targets.iter().any(|target| target.wait != WaitPolicy::Wait) {
-            host.transaction().refuse_to_wait()?;
-        }
-        let mut listed = match self.unstarted.take() {
-            Some(node) => lock_listed(node, self.lock, run, host).await?,
-            None => Vec::new(),
-        };
-        let mut keys = vec![Vec::new(); self.lock.targets.len()];
-        while self.saved.len() < self.batch_rows
-            && !self.saved.is_crowded()
-            && self.input.next(run, host).await?
-        {
+        self.free.clear();
+        (self.position, self.stage) = (0, Stage::Gathering);
+    }
+
+    fn gather(&mut self, run: &mut Run<'p>, host: &dyn Host) -> Step<()> {
+        while self.input.next(run, host)? {
             self.saved.push(run.read(self.carried))?;
-            for (target, keys) in self.lock.targets.iter().zip(&mut keys) {
+            for (target, keys) in self.lock.targets.iter().zip(&mut self.keys) {
                 keys.push(current_key(&target.of, run)?);
             }
+            if self.saved.len() >= self.batch_rows || self.saved.is_crowded() {
+                break;
+            }
         }
-        self.newest = run.read(&self.overwritten).collect();
+        self.newest.clear();
+        self.newest.extend(run.read(&self.overwritten));
+        self.stage = Stage::Gathered;
+        Ok(())
+    }
+
+    /// Locks saved rows until one counts, or none is left.
+    pub async fn lock(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
+        if self.stage == Stage::Listing {
+            self.listed = Box::pin(lock_listed(self.node, self.lock, run, host)).await?;
+            self.stage = Stage::Gathering;
+            return Ok(());
+        } else if std::mem::replace(&mut self.stage, Stage::Locking) == Stage::Gathered {
+            Box::pin(self.lock_batch(run, host)).await?;
+        }
+        while self.position < self.saved.len() {
+            if self.peeks() && self.free.is_empty() {
+                Box::pin(self.peek(run)).await?;
+            }
+            run.write(self.carried, self.saved.row(self.position));
+            self.position += 1;
+            if self.free.get(self.position - 1) == Some(&false) {
+                continue;
+            }
+            self.free.clear();
+            if self.lock_current(run, host).await? {
+                (self.misses, self.stage) = (0, Stage::Found);
+                break;
+            }
+            self.misses += 1;
+        }
+        Ok(())
+    }
+
+    async fn lock_batch(&mut self, run: &Run<'p>, host: &dyn Host) -> Result<()> {
+        let (keys, mut listed) = (&self.keys, std::mem::take(&mut self.listed));
         // The head of a queue is taken without a wait, and only by a statement with no snapshot yet.
         let may_wait = |target: &LockTarget| target.wait == WaitPolicy::Wait;
         if self.saved.len() > 0 && self.lock.targets.iter().any(may_wait) {
@@ -109,14 +174,14 @@ impl<'p> LockRows<'p> {
             let transaction = host.transaction();
             self.batch_rows =
                 if transaction.has_spilled() { MAX_SPILLING_BATCH_ROWS } else { MAX_BATCH_ROWS };
-            for (target, keys) in self.lock.targets.iter().zip(&keys) {
-                run.view.clear_doubts(keys).await?;
+            for (target, keys) in self.lock.targets.iter().zip(keys) {
+                run.view().clear_doubts(keys).await?;
                 transaction.lock_ahead(keys, target.mode).await?;
                 // It keeps fewer if the rows are wide.
                 let kept = keys.iter().take_while(|at| transaction.lock_held(at).is_some()).count();
                 let fit = if kept < keys.len() { kept } else { 4 * kept };
                 self.batch_rows = self.batch_rows.min(fit.max(2));
-                self.ruled_out.push(Departure::rule_out(&run.view, keys).await?);
+                self.ruled_out.push(Departure::rule_out(run.view(), keys).await?);
             }
         }
         Ok(())
@@ -131,7 +196,7 @@ impl<'p> LockRows<'p> {
             keys.push(current_key(&target.of, run)?);
         }
         self.free = vec![false; self.position];
-        self.free.extend(run.view.are_free(keys, target.mode).await?);
+        self.free.extend(run.view().are_free(keys, target.mode).await?);
         Ok(())
     }
 
@@ -158,12 +223,12 @@ impl<'p> LockRows<'p> {
                 }
             }
             if target.mode == LockMode::KeyShare {
-                Box::pin(keep_to_snapshot(&mut locked, &at, run.holder(&target.of), &run.view))
+                Box::pin(keep_to_snapshot(&mut locked, &at, run.holder(&target.of), run.view()))
                     .await?;
             }
             match locked {
                 Locked { row: Some(row), changed: is_newer, rewritten: false } => {
-                    load(&target.of, &row, run)?;
+                    load(&target.of, self.columns[number].iter().copied(), &row, run)?;
                     changed.extend(is_newer.then_some(target.of.key()));
                 }
                 // To skip it would lose this statement's change.
@@ -187,35 +252,53 @@ impl<'p> Operator<'p> for LockRows<'p> {
         self.input.held_bytes() + weigh(&self.newest)
     }
 
-    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
-        loop {
-            let peeks = self.may_peek && self.misses >= MISSES_BEFORE_PEEKING;
-            if self.position == self.saved.len() {
-                if self.may_peek {
-                    self.batch_rows =
-                        if peeks { (self.batch_rows * 4).min(MAX_BATCH_ROWS) } else { 1 };
-                }
-                Box::pin(self.refill(run, host)).await?;
-                self.free.clear();
+    fn open(&mut self, run: &mut Run<'p>) {
+        self.is_batched = self.lock.batched && !run.is_read_in_part;
+        (self.batch_rows, self.misses) = (if self.is_batched { MAX_BATCH_ROWS } else { 1 }, 0);
+        self.may_peek = matches!(&self.lock.targets[..], [only] if only.wait == WaitPolicy::Skip)
+            && run.view().transaction().isolation() == Isolation::ReadCommitted
+            && !run.program.calls_functions
+            && !self.lock.input_has_effects;
+        (self.position, self.stage, self.is_unstarted) = (0, Stage::Locking, true);
+        self.input.open(run);
+    }
+
+    fn next(&mut self, run: &mut Run<'p>, host: &dyn Host) -> Step {
+        if self.stage == Stage::Found {
+            self.stage = Stage::Locking;
+            return Ok(true);
+        } else if self.stage == Stage::Locking && self.position == self.saved.len() {
+            self.begin_batch(run);
+            if self.lock.targets.iter().any(|target| target.wait != WaitPolicy::Wait) {
+                host.transaction().refuse_to_wait()?;
             }
-            if self.saved.len() == 0 {
+            if std::mem::take(&mut self.is_unstarted)
+                && self.is_batched
+                && self.lock.listed.is_some()
+            {
+                self.stage = Stage::Listing;
+            }
+        }
+        if self.stage == Stage::Gathering {
+            self.gather(run, host)?;
+            if self.saved.len() == 0 && self.listed.is_empty() {
                 return Ok(false);
             }
-            if peeks && self.free.is_empty() {
-                Box::pin(self.peek(run)).await?;
-            }
-            run.write(self.carried, self.saved.row(self.position));
-            self.position += 1;
-            if self.free.get(self.position - 1) == Some(&false) {
-                continue;
-            }
-            self.free.clear();
-            if self.lock_current(run, host).await? {
-                self.misses = 0;
-                return Ok(true);
-            }
-            self.misses += 1;
         }
+        Err(Halt::Errand)
+    }
+
+    fn errand(&mut self) -> Errand<'_, 'p> {
+        Errand::Lock(self)
+    }
+
+    fn close(&mut self) -> bool {
+        self.input.close();
+        self.saved.recycle();
+        self.keys.iter_mut().for_each(recycle);
+        self.newest.clear();
+        self.ruled_out.clear();
+        true
     }
 
     fn expect_rows(&mut self, count: usize) {
@@ -235,13 +318,13 @@ pub async fn has_left(
         let is_one = |slot| columns.iter().any(|&column| of.column(column) == slot);
         conditions.iter().any(|it| it.reads(is_one))
     };
-    let outcome = Departure::check(&run.view, table, at).await;
+    let outcome = Departure::check(run.view(), table, at).await;
     if outcome.as_ref().is_err_and(|error| error.engine == Some(EngineError::RowMoved)) {
         if is_named_by(table.key_columns()) {
-            run.view.note_moved(at);
+            run.view().note_moved(at);
         }
         for index in table.indexes.iter().filter(|it| it.unique && is_named_by(&it.reads)) {
-            if Box::pin(may_have_changed_hands(table, index, at, &run.view)).await? {
+            if Box::pin(may_have_changed_hands(table, index, at, run.view())).await? {
                 return Err(EngineError::ConcurrentUpdate.into());
             }
         }
@@ -276,8 +359,8 @@ async fn may_have_changed_hands(
 /// Whether conditions still hold of rows that others have changed. A row's key serves as its `ctid`,
 /// but as in PostgreSQL a newer version has another: none that the statement can have read.
 pub async fn recheck<'p>(
-    conditions: &[Expr],
-    steps: &[Redo],
+    conditions: &'p [Expr],
+    steps: &'p [Redo],
     changed_keys: &[Slot],
     run: &mut Run<'p>,
     host: &mut dyn Host,
@@ -288,13 +371,13 @@ pub async fn recheck<'p>(
         run.slots[slot.0] = Value::Bytea(after_all[..].into());
     }
     let holds =
-        async { Ok(run.all_hold(host, conditions).await? && redo(steps, run, host).await?) }.await;
+        async { Ok(run.check(host, conditions).await? && redo(steps, run, host).await?) }.await;
     run.write(changed_keys, &keys);
     holds
 }
 
 /// Returns whether no step has failed.
-async fn redo(steps: &[Redo], run: &mut Run<'_>, host: &mut dyn Host) -> Result<bool> {
+async fn redo<'p>(steps: &'p [Redo], run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
     for step in steps {
         match step {
             Redo::Keep(slots) if run.read(slots).all(|value| value.is_null()) => return Ok(false),
@@ -341,7 +424,7 @@ pub fn current_key(of: &TableSlots, run: &Run<'_>) -> Result<RowKey> {
 }
 
 async fn lock_row(target: &LockTarget, at: &RowKey, run: &Run<'_>) -> Result<Option<Locked>> {
-    run.view.lock(at, target.mode, target.wait).await.map_err(|error| match error {
+    run.view().lock(at, target.mode, target.wait).await.map_err(|error| match error {
         EngineError::WouldWait => {
             let name = &target.of.table.name;
             sql_error!(LOCK_NOT_AVAILABLE, "could not obtain lock on row in relation \"{name}\"")
@@ -350,11 +433,25 @@ async fn lock_row(target: &LockTarget, at: &RowKey, run: &Run<'_>) -> Result<Opt
     })
 }
 
-/// Puts every column of a stored row in the table's slots.
-pub fn load(of: &TableSlots, row: &[u8], run: &mut Run<'_>) -> Result<()> {
-    let (mut fields, table) = (Fields::of(row), run.holder(of));
-    for (slot, column) in run.slots[of.columns()].iter_mut().zip(&table.columns) {
-        *slot = column.decode(fields.next())?;
+/// The columns of a lock's target that anything reads. WHERE CURRENT OF reads those of the key.
+pub fn needed_columns(node: &Node, lock: &Lock, of: &TableSlots) -> Vec<usize> {
+    let mut columns = Vec::from_iter(0..of.table.columns.len());
+    if !lock.is_for_writing {
+        let mut read = Slots::from_iter(node.carried.iter().copied());
+        read.extend(of.table.key_columns().iter().map(|&column| of.column(column)));
+        node.kind.add_read_to(&mut read);
+        columns.retain(|&column| read.contains(&of.column(column)));
     }
-    Ok(())
+    columns
+}
+
+/// Puts these columns of a stored row in the table's slots.
+pub fn load(
+    of: &TableSlots,
+    columns: impl Iterator<Item = usize>,
+    row: &[u8],
+    run: &mut Run<'_>,
+) -> Result<()> {
+    let stored = &run.holder(of).columns;
+    decode(columns.map_while(|at| Some((at, stored.get(at)?))), row, &mut run.slots[of.columns()])
 }

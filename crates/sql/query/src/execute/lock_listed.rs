@@ -20,17 +20,17 @@ pub const MAX_LISTED_KEYS: usize = 256;
 const RUNS_PER_FAILURE: u8 = 3;
 
 /// Returns the keys that it has newly locked. Those that turn out not to match must be unlocked.
-pub async fn lock_listed(
-    node: &Node,
-    lock: &Lock,
-    run: &mut Run<'_>,
+pub async fn lock_listed<'p>(
+    node: &'p Node,
+    lock: &'p Lock,
+    run: &mut Run<'p>,
     host: &mut dyn Host,
 ) -> Result<Vec<RowKey>> {
     let (Some(doubt), Kind::Scan(scan)) = (&lock.listed, &node.inputs[0].kind) else {
         return Ok(Vec::new());
     };
     let is_doubted = doubt.replace(doubt.get().saturating_sub(1)) > 2 * RUNS_PER_FAILURE;
-    if is_doubted || run.shares_view || run.program.calls_functions || !run.view.is_private() {
+    if is_doubted || run.shares_view || run.program.calls_functions || !run.view().is_private() {
         return Ok(Vec::new());
     }
     if LongList::of(scan, run, host).await?.is_some() {
@@ -43,7 +43,7 @@ pub async fn lock_listed(
         return Ok(Vec::new());
     }
     let keys: Vec<_> = keys.into_iter().map(|key| RowKey { tree, key }).collect();
-    run.view.approach(&keys).await?;
+    run.view().approach(&keys).await?;
     let transaction = host.transaction();
     let is_held = |row: &RowKey| transaction.lock_held(row) >= Some(mode);
     let rows: Vec<_> = keys.into_iter().filter(|row| !is_held(row)).collect();

@@ -9,17 +9,18 @@ use tidepool_catalog::{Index, Table};
 use tidepool_txn::{Isolation, LockMode, Locked, RowKey, Transaction, WaitPolicy};
 use tidepool_types::{KeyOrder, Result, Value};
 
-use super::lock::{LockRows, keep_to_snapshot, load};
-use super::operator::Operator;
+use super::lock::{LockRows, keep_to_snapshot, load, needed_columns};
+use super::operator::{Cursor, Operator};
 use super::run::Run;
+use super::wait::{Errand, Halt, Step};
 use crate::Host;
 use crate::evaluate::Inputs;
 use crate::node::{Lock, Node, OnlyRow};
 
 /// Above READ COMMITTED, locking first could fail for a change to a row that the statement doesn't
 /// match.
-pub fn may_skip_reading(lock: &Lock, row: &OnlyRow, run: &Run<'_>) -> bool {
-    let is_read_committed = run.view.transaction().isolation() == Isolation::ReadCommitted;
+fn may_skip_reading(lock: &Lock, row: &OnlyRow, run: &Run<'_>) -> bool {
+    let is_read_committed = run.view().transaction().isolation() == Isolation::ReadCommitted;
     let is_by_key_alone = row.index.is_none() && lock.recheck.len() == row.key.len();
     !run.shares_view && (is_read_committed || is_by_key_alone && row.is_alone)
 }
@@ -71,28 +72,55 @@ fn row_of(table: &Table, at: &RowKey, entry: &[u8]) -> Result<RowKey> {
 }
 
 pub struct LockOne<'p> {
-    node: &'p Node,
     lock: &'p Lock,
-    row: Option<&'p OnlyRow>,
+    row: &'p OnlyRow,
+    columns: Vec<usize>,
+    stage: Stage,
+    /// Reads at a snapshot, and then locks.
+    ordinary: Cursor<'p>,
+}
+
+enum Stage {
+    Due,
+    /// With whether the row counts, and has yet to be given.
+    Tried(bool),
+    Ordinary,
 }
 
 impl<'p> LockOne<'p> {
     pub fn new(node: &'p Node, lock: &'p Lock, row: &'p OnlyRow) -> Self {
-        LockOne { node, lock, row: Some(row) }
+        let columns = needed_columns(node, lock, &lock.targets[0].of);
+        let ordinary = Cursor::hidden(node, |node, run| Box::new(LockRows::new(node, run)));
+        LockOne { lock, row, columns, stage: Stage::Due, ordinary }
+    }
+
+    pub async fn lock(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
+        match self.lock_without_snapshot(run, host).await? {
+            Some(is_found) => self.stage = Stage::Tried(is_found),
+            None => {
+                Box::pin(self.expect_same_holder(run, host)).await?;
+                self.go_the_ordinary_way(run);
+            }
+        }
+        Ok(())
+    }
+
+    fn go_the_ordinary_way(&mut self, run: &mut Run<'p>) {
+        self.ordinary.open(run);
+        self.stage = Stage::Ordinary;
     }
 
     /// Whether the row counts. `None` if that takes a snapshot.
-    async fn lock(
+    async fn lock_without_snapshot(
         &self,
-        row: &OnlyRow,
         run: &mut Run<'p>,
         host: &mut dyn Host,
     ) -> Result<Option<bool>> {
-        let (target, transaction) = (&self.lock.targets[0], host.transaction());
+        let (target, row, transaction) = (&self.lock.targets[0], self.row, host.transaction());
         if target.wait != WaitPolicy::Wait {
             transaction.refuse_to_wait()?;
         }
-        if !row.is_alone && (run.view.has_snapshot() || run.program.needs_snapshot_to_wait)
+        if !row.is_alone && (run.view().has_snapshot() || run.program.needs_snapshot_to_wait)
             || transaction.has_awaited_in(target.of.table.tree)
         {
             return Ok(None);
@@ -111,11 +139,11 @@ impl<'p> LockOne<'p> {
         // A forecast's guards tell the owner not to wait for a row that doesn't match.
         let is_sure = self.lock.recheck.len() == row.key.len() || forecast.is_some();
         let mut locked = match may_wait && is_sure {
-            true => run.view.lock_incumbent(&at, target.mode, forecast).await?,
-            false => run.view.lock(&at, target.mode, WaitPolicy::Skip).await?,
+            true => run.view().lock_incumbent(&at, target.mode, forecast).await?,
+            false => run.view().lock(&at, target.mode, WaitPolicy::Skip).await?,
         };
         if let Some(locked) = locked.as_mut().filter(|_| target.mode == LockMode::KeyShare) {
-            Box::pin(keep_to_snapshot(locked, &at, &target.of.table, &run.view)).await?;
+            Box::pin(keep_to_snapshot(locked, &at, &target.of.table, run.view())).await?;
         }
         let found = match locked {
             Some(Locked { rewritten: true, .. }) if !row.is_alone => None,
@@ -131,22 +159,17 @@ impl<'p> LockOne<'p> {
         Ok(found.filter(|&is_found| is_found || row.index.is_none() && row.is_alone))
     }
 
-    /// The ordinary way. It may follow a wait, during which another row has taken the unique key.
-    async fn lock_by_snapshot(
-        &self,
-        row: &OnlyRow,
-        run: &mut Run<'p>,
-        host: &mut dyn Host,
-    ) -> Result<bool> {
-        let table = &self.lock.targets[0].of.table;
+    /// Comes before the ordinary way. That may follow a wait, during which another row has taken the unique key.
+    async fn expect_same_holder(&self, run: &Run<'p>, host: &dyn Host) -> Result<()> {
+        let (table, row) = (&self.lock.targets[0].of.table, self.row);
         if row.index.is_some()
             && host.transaction().has_awaited_in(table.tree)
             && let Some(at) = named_key(table, row, &run.inputs(host))?
-            && let Some(entry) = run.view.get(&at).await?
+            && let Some(entry) = run.view().get(&at).await?
         {
-            run.view.expect_same_entry(&at, &row_of(table, &at, &entry)?).await?;
+            run.view().expect_same_entry(&at, &row_of(table, &at, &entry)?).await?;
         }
-        LockRows::new(self.node, self.lock, run).next(run, host).await
+        Ok(())
     }
 
     /// Also leaves the row in the slots.
@@ -158,9 +181,9 @@ impl<'p> LockOne<'p> {
         host: &mut dyn Host,
     ) -> Result<bool> {
         let (Some(row), of) = (row, &self.lock.targets[0].of) else { return Ok(false) };
-        load(of, row, run)?;
-        run.slots[of.key().0] = Value::Bytea(at.key[..].into());
-        run.all_hold(host, &self.lock.recheck).await
+        load(of, self.columns.iter().copied(), row, run)?;
+        run.note_key(of, &at.key);
+        run.check(host, &self.lock.recheck).await
     }
 
     /// For a key that another transaction holds.
@@ -171,15 +194,14 @@ impl<'p> LockOne<'p> {
         host: &mut dyn Host,
     ) -> Result<Option<bool>> {
         // A function or another part could read other rows, and so give the statement a snapshot.
-        if run.program.calls_functions || !self.lock.only_row.as_ref().is_some_and(|it| it.is_alone)
-        {
+        if run.program.calls_functions || !self.row.is_alone {
             return Ok(None);
         }
-        let seen = run.view.get_alone(at).await?;
+        let seen = run.view().get_alone(at).await?;
         if !self.matches(at, seen.as_ref(), run, host).await? {
             return Ok(Some(false));
         }
-        match run.view.lock_incumbent(at, self.lock.targets[0].mode, None).await? {
+        match run.view().lock_incumbent(at, self.lock.targets[0].mode, None).await? {
             Some(Locked { row, .. }) if row == seen => Ok(Some(true)),
             Some(Locked { row, .. }) => self.matches(at, row.as_ref(), run, host).await.map(Some),
             None => Ok(None),
@@ -188,19 +210,33 @@ impl<'p> LockOne<'p> {
 }
 
 impl<'p> Operator<'p> for LockOne<'p> {
-    fn held_bytes(&self) -> usize {
-        0
-    }
-
-    fn try_end(&mut self, _: &mut Run<'p>) -> bool {
-        self.row.is_none()
-    }
-
-    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
-        let Some(row) = self.row.take() else { return Ok(false) };
-        match self.lock(row, run, host).await? {
-            Some(is_found) => Ok(is_found),
-            None => Box::pin(self.lock_by_snapshot(row, run, host)).await,
+    fn open(&mut self, run: &mut Run<'p>) {
+        self.stage = Stage::Due;
+        if !may_skip_reading(self.lock, self.row, run) {
+            self.go_the_ordinary_way(run);
         }
+    }
+
+    fn next(&mut self, run: &mut Run<'p>, host: &dyn Host) -> Step {
+        let is_found = match self.stage {
+            Stage::Due => return Err(Halt::Errand),
+            Stage::Tried(is_found) => is_found,
+            Stage::Ordinary => self.ordinary.next(run, host)?,
+        };
+        self.stage = Stage::Tried(false);
+        Ok(is_found)
+    }
+
+    fn errand(&mut self) -> Errand<'_, 'p> {
+        Errand::LockOne(self)
+    }
+
+    fn close(&mut self) -> bool {
+        self.ordinary.close();
+        true
+    }
+
+    fn held_bytes(&self) -> usize {
+        self.ordinary.held_bytes()
     }
 }

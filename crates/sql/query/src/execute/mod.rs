@@ -1,4 +1,4 @@
-//! The executor: a tree of operators, each of which leaves one row at a time in its slots.
+//! The executor: a tree of synchronous operators, each of which leaves one row at a time in its slots.
 //!
 //! Between two rows an [`Execution`] holds no borrow of the connection, so a portal or a cursor
 //! can keep it for as long as it likes.
@@ -9,13 +9,19 @@ mod budget;
 mod cte;
 mod current_row;
 mod deferred;
+mod distinct;
 mod document;
+mod evaluation;
 mod explain;
+mod frame;
+mod groups;
 mod guess;
 mod hash_join;
+mod instance;
 mod inverted;
 mod join;
 mod join_filters;
+mod join_table;
 mod keys;
 mod keys_ahead;
 mod lock;
@@ -23,7 +29,9 @@ mod lock_listed;
 mod lock_one;
 mod modify;
 mod operator;
+mod partials;
 mod partitions;
+mod permutation;
 mod queue;
 mod repeated;
 mod row_set;
@@ -37,34 +45,36 @@ mod sort;
 mod sorter;
 mod sources;
 mod statistics;
+mod subquery;
 mod tape;
 mod updatable;
+mod wait;
 mod window;
 
-use std::collections::VecDeque;
 use std::rc::Rc;
 
+use smallvec::SmallVec;
 use tidepool_catalog::InUse;
 use tidepool_txn::View;
-use tidepool_types::{Result, Value};
+use tidepool_types::{Result, SqlError, Value};
 
-use self::budget::Reservation;
 pub(crate) use self::budget::out_of_memory;
 pub use self::budget::{Budget, Extent, WorkSpace};
 pub(crate) use self::deferred::evaluate_alone;
 pub(crate) use self::explain::ExplainOptions;
 pub(crate) use self::guess::guess_habit;
+pub use self::instance::IdleRuns;
+use self::instance::{Instance, Operators};
 pub(crate) use self::lock_one::{Location, locate};
-use self::operator::{Cursor, Operator};
 pub(crate) use self::rows::KeyTable;
 use self::rows::weigh;
-use self::run::Run;
-use crate::{Host, Pending, Plan};
+use crate::{Host, Plan};
 
 /// One run of a [`Plan`].
 pub struct Execution {
     stage: Stage,
-    row: Vec<Value>,
+    /// Until it begins.
+    parameters: SmallVec<[Value; 8]>,
     row_count: u64,
     in_use: Option<InUse>,
     is_read_in_part: bool,
@@ -73,56 +83,33 @@ pub struct Execution {
 enum Stage {
     Ready {
         plan: Rc<Plan>,
-        parameters: Vec<Value>,
         view: Option<View>,
     },
-    Streaming(Running),
-    /// The rows that it made while it had no snapshot, and what comes after them.
-    Ahead {
-        rows: VecDeque<Vec<Value>>,
-        rest: Result<Option<Running>>,
+    Running {
+        instance: Instance,
+        /// How many of the rows that it has held back were given. A statement that writes holds back all,
+        /// and a query those that it makes while it has no snapshot.
+        given: usize,
+        /// Whether they are in the count of rows already.
+        is_counted: bool,
+        /// What comes after them, if not more rows.
+        failure: Option<SqlError>,
     },
-    /// A statement that writes runs to its end before it shows a row.
-    Complete {
-        rows: VecDeque<Vec<Value>>,
-        _memory: Option<Reservation>,
-    },
-}
-
-struct Operators<'p> {
-    run: Run<'p>,
-    root: Cursor<'p>,
-}
-
-self_cell::self_cell!(
-    struct Running {
-        owner: Rc<Plan>,
-        #[not_covariant]
-        dependent: Operators,
-    }
-);
-
-impl Running {
-    fn size_bytes(&self) -> usize {
-        /// What is too small to be counted piece by piece.
-        const SUNDRY_BYTES: usize = 16 << 10;
-        self.with_dependent(|plan, Operators { run, root }| {
-            // A plan that was refined for its arguments has no other owner to count it.
-            let own_plan = if Rc::strong_count(plan) == 1 { plan.size_bytes() } else { 0 };
-            SUNDRY_BYTES + own_plan + run.held_bytes() + root.held_bytes()
-        })
-    }
-}
-
-impl Stage {
-    const DONE: Stage = Stage::Complete { rows: VecDeque::new(), _memory: None };
+    /// The lines of an EXPLAIN, and how many were given.
+    Listed(Vec<Value>, usize),
+    Done,
 }
 
 impl Execution {
     /// There must be a value of the right type for each of the plan's parameters.
-    pub fn new(plan: Rc<Plan>, parameters: Vec<Value>) -> Execution {
-        let stage = Stage::Ready { plan, parameters, view: None };
-        Execution { stage, row: Vec::new(), row_count: 0, in_use: None, is_read_in_part: false }
+    pub fn new(plan: Rc<Plan>, parameters: impl IntoIterator<Item = Value>) -> Execution {
+        Execution {
+            stage: Stage::Ready { plan, view: None },
+            parameters: parameters.into_iter().collect(),
+            row_count: 0,
+            in_use: None,
+            is_read_in_part: false,
+        }
     }
 
     /// For a cursor and its like, which must lock no row before it is asked for.
@@ -140,7 +127,7 @@ impl Execution {
 
     /// Fixes what it will see now, rather than at its first row, as opening a cursor must.
     pub async fn start(&mut self, host: &mut dyn Host) -> Result<()> {
-        if let Stage::Ready { view, plan, .. } = &mut self.stage {
+        if let Stage::Ready { view, plan } = &mut self.stage {
             self.in_use = Some(host.catalog_session().start_using(&plan.shared_table_locks));
             let view = view.get_or_insert_with(|| host.transaction().view());
             plan.program.fix_moment(view, host).await?;
@@ -151,17 +138,11 @@ impl Execution {
 
     /// About how much memory it holds while it waits for the next row to be asked for.
     pub fn size_bytes(&self) -> usize {
-        let weigh_all =
-            |rows: &VecDeque<Vec<Value>>| rows.iter().map(|row| weigh(row)).sum::<usize>();
-        weigh(&self.row)
-            + match &self.stage {
-                Stage::Ready { parameters, .. } => weigh(parameters),
-                Stage::Streaming(running) => running.size_bytes(),
-                Stage::Ahead { rows, rest: Ok(Some(running)) } => {
-                    weigh_all(rows) + running.size_bytes()
-                }
-                Stage::Ahead { rows, .. } | Stage::Complete { rows, .. } => weigh_all(rows),
-            }
+        match &self.stage {
+            Stage::Ready { .. } | Stage::Done => weigh(&self.parameters),
+            Stage::Running { instance, .. } => instance.size_bytes(),
+            Stage::Listed(lines, _) => weigh(lines),
+        }
     }
 
     /// The rows returned so far, or once it has started, all that a write has affected.
@@ -171,102 +152,109 @@ impl Execution {
 
     /// The next row. After an error there are no more.
     pub async fn next(&mut self, host: &mut dyn Host) -> Result<Option<&[Value]>> {
-        let outcome = self.advance(host).await;
-        if !matches!(outcome, Ok(true)) {
-            self.stage = Stage::DONE;
+        match self.advance(host).await {
+            Ok(true) => {}
+            Ok(false) => self.close(host),
+            Err(error) => {
+                (self.stage, self.in_use) = (Stage::Done, None);
+                return Err(error);
+            }
         }
-        if let Stage::Complete { .. } = self.stage {
-            self.in_use = None;
+        Ok(match &mut self.stage {
+            Stage::Running { instance, .. } => Some(&instance.operators().row),
+            Stage::Listed(lines, given) => Some(&lines[*given - 1..*given]),
+            Stage::Ready { .. } | Stage::Done => None,
+        })
+    }
+
+    /// Gives up the remaining rows. Dropping it does too, but leaves nothing for the plan's next execution.
+    pub fn close(&mut self, host: &dyn Host) {
+        if let Stage::Running { instance, failure: None, .. } =
+            std::mem::replace(&mut self.stage, Stage::Done)
+        {
+            instance.release(host);
         }
-        Ok(outcome?.then_some(&self.row))
+        self.in_use = None;
     }
 
     async fn advance(&mut self, host: &mut dyn Host) -> Result<bool> {
         if let Stage::Ready { .. } = self.stage {
-            Box::pin(self.begin(host)).await?;
+            self.begin(host).await?;
         }
-        let row = &mut self.row;
-        if let Stage::Ahead { rows, rest } = &mut self.stage {
-            if let Some(next) = rows.pop_front() {
-                (*row, self.row_count) = (next, self.row_count + 1);
-                return Ok(true);
+        let (operators, given, is_counted, failure) = match &mut self.stage {
+            Stage::Running { instance, given, is_counted, failure } => {
+                (instance.operators(), given, *is_counted, failure)
             }
-            self.stage = std::mem::replace(rest, Ok(None))?.map_or(Stage::DONE, Stage::Streaming);
-        }
-        match &mut self.stage {
-            Stage::Streaming(running) => {
-                let step = running.with_dependent_mut(|_, operators| -> Pending<'_, bool> {
-                    Box::pin(async move {
-                        let found = operators.next_into(host, row).await?;
-                        // A view that still guesses is lent, and its owner holds the rows back.
-                        if found && !operators.run.view.is_guessing() {
-                            operators.run.prepare_to_wait().await?;
-                        }
-                        Ok(found)
-                    })
-                });
-                let found = step.await?;
-                self.row_count += u64::from(found);
-                Ok(found)
+            Stage::Listed(lines, given) => {
+                *given += 1;
+                return Ok(*given <= lines.len());
             }
-            Stage::Complete { rows, .. } => Ok(rows.pop_front().map(|next| *row = next).is_some()),
-            Stage::Ready { .. } | Stage::Ahead { .. } => Ok(false),
+            Stage::Ready { .. } | Stage::Done => return Ok(false),
+        };
+        operators.row.clear();
+        if *given < operators.held.len() {
+            let Operators { run, row, held, .. } = operators;
+            row.extend_from_slice(&run.budget.complete(|| held.row(*given)).await?);
+            *given += 1;
+        } else if let Some(error) = failure.take() {
+            return Err(error);
+        } else if operators.run.has_ended() || !operators.stream(host).await? {
+            return Ok(false);
         }
+        self.row_count += u64::from(!is_counted);
+        Ok(true)
     }
 
     async fn begin(&mut self, host: &mut dyn Host) -> Result<()> {
-        let Stage::Ready { plan, parameters, view } =
-            std::mem::replace(&mut self.stage, Stage::DONE)
+        let Stage::Ready { mut plan, view } = std::mem::replace(&mut self.stage, Stage::Done)
         else {
             return Ok(());
         };
         self.in_use = Some(host.catalog_session().start_using(&plan.shared_table_locks));
-        let plan = match &plan.refinement {
-            Some(refinement) => refinement.plan(&plan, &parameters, host).await?,
-            None => plan,
-        };
-        let program = &plan.program;
+        if let Some(refinement) = &plan.refinement {
+            plan = refinement.plan(&plan, &self.parameters, host).await?;
+        }
         if let Some(options) = &plan.explain {
-            let rows = explain::explain(program, options, parameters, view, host).await?;
-            self.row_count = rows.len() as u64;
-            self.stage = Stage::Complete { rows: rows.into(), _memory: None };
+            let explaining = explain::explain(&plan.program, options, &self.parameters, view, host);
+            let lines = Box::pin(explaining).await?;
+            (self.row_count, self.in_use) = (lines.len() as u64, None);
+            self.stage = Stage::Listed(lines, 0);
+            return Ok(());
         } else if let Some(shortcut) = &plan.shortcut
-            && shortcut.run(host, &parameters).await?
+            && Box::pin(shortcut.run(host, &self.parameters)).await?
         {
             self.row_count = 1;
-        } else if plan.must_run_to_end() {
-            let mut operators = Operators::open(Run::start(program, parameters, view, host).await?);
-            let (mut rows, mut memory) = (VecDeque::new(), None);
-            while operators.next_into(host, &mut self.row).await? {
-                self.row_count += 1;
-                if plan.columns().is_some() {
-                    memory
-                        .get_or_insert_with(|| operators.run.reservation())
-                        .add_values(&self.row)?;
-                    rows.push_back(std::mem::take(&mut self.row));
-                }
-            }
-            operators.run.finish_writes(host).await?;
-            self.stage = Stage::Complete { rows, _memory: memory };
-        } else {
-            let shares_view = view.is_some();
-            let view = view.unwrap_or_else(|| host.transaction().view());
-            // A function that runs ahead of its turn could raise a notice for a row that no one asks for.
-            let may_run_ahead = !(shares_view || self.is_read_in_part && program.calls_functions);
-            let is_guessing =
-                may_run_ahead && plan.guess_habit.as_ref().is_some_and(|it| view.guess(it));
-            program.fix_moment(&view, host).await?;
-            let running = Running::new(plan, |plan| {
-                let mut run = Run::new(&plan.program, parameters, Some(view), host);
-                (run.shares_view, run.is_read_in_part) = (shares_view, self.is_read_in_part);
-                Operators::open(run)
-            });
-            self.stage = if is_guessing {
-                guess::run_ahead(running, host).await
-            } else {
-                Stage::Streaming(running)
-            };
+            return Ok(());
         }
+        let (mut instance, writes) = (Instance::of(&plan, host), plan.must_run_to_end());
+        let (operators, shares_view, mut failure) = (instance.operators(), view.is_some(), None);
+        let run = &mut operators.run;
+        run.parameters.extend(self.parameters.drain(..));
+        (run.shares_view, run.is_read_in_part) = (shares_view, self.is_read_in_part && !writes);
+        let view = view.unwrap_or_else(|| host.transaction().view());
+        // A function that runs ahead of its turn could raise a notice for a row that no one asks for.
+        let may_run_ahead = !(shares_view || self.is_read_in_part && plan.program.calls_functions);
+        let is_guessing =
+            may_run_ahead && plan.guess_habit.as_ref().is_some_and(|it| view.guess(it));
+        operators.begin(view, host).await?;
+        if writes {
+            let _current = operators.run.view().make_current();
+            let (count, returns_rows) = (&mut self.row_count, plan.columns().is_some());
+            let driving = operators.drive(host, |run, held| {
+                *count += 1;
+                if returns_rows {
+                    held.push(run.read(&run.program.outputs))?;
+                }
+                Ok(true)
+            });
+            driving.await?;
+            operators.run.finish_writes(host).await?;
+            operators.end();
+            self.in_use = None;
+        } else if is_guessing {
+            failure = guess::run_ahead(operators, host).await.err();
+        }
+        self.stage = Stage::Running { instance, given: 0, is_counted: writes, failure };
         Ok(())
     }
 }
@@ -278,48 +266,53 @@ pub(crate) async fn run_at_once(
     host: &mut dyn Host,
     parameters: &[Value],
     most_rows: u64,
-    first: &mut Vec<Value>,
+    mut first: Option<&mut Vec<Value>>,
 ) -> Result<u64> {
     let _in_use = host.catalog_session().start_using(&plan.shared_table_locks);
-    let plan = match &plan.refinement {
-        Some(refinement) => refinement.plan(plan, parameters, host).await?,
-        None => plan.clone(),
+    let refined = match &plan.refinement {
+        Some(refinement) => Some(refinement.plan(plan, parameters, host).await?),
+        None => None,
     };
+    let plan = refined.as_ref().unwrap_or(plan);
     if let Some(options) = &plan.explain {
-        let explaining = explain::explain(&plan.program, options, parameters.to_vec(), None, host);
-        let rows = Box::pin(explaining).await?;
-        let count = most_rows.min(rows.len() as u64);
-        first.extend(rows.into_iter().take(1).flatten());
-        return Ok(count);
+        let explaining = explain::explain(&plan.program, options, parameters, None, host);
+        let lines = Box::pin(explaining).await?;
+        first.into_iter().for_each(|first| first.extend(lines.first().cloned()));
+        return Ok(most_rows.min(lines.len() as u64));
     }
     let most_rows = if plan.must_run_to_end() { u64::MAX } else { most_rows };
-    let mut run = Run::new(&plan.program, parameters.to_vec(), None, host);
-    plan.guess_habit.iter().for_each(|habit| _ = run.view.guess(habit));
-    plan.program.fix_moment(&run.view, host).await?;
-    run.is_read_in_part = most_rows < u64::MAX;
-    let _current = run.view.make_current();
-    let (mut root, mut rows) = (Cursor::open(&plan.program.root, &mut run), 0);
-    while rows < most_rows && root.next(&mut run, host).await? {
-        if rows == 0 {
-            first.extend(run.read(&plan.program.outputs));
-        }
-        rows += 1;
+    let (mut instance, view, mut rows) = (Instance::of(plan, host), host.transaction().view(), 0);
+    let operators = instance.operators();
+    operators.run.parameters.extend(parameters.iter().map(Value::copied));
+    (operators.run.shares_view, operators.run.is_read_in_part) = (false, most_rows < u64::MAX);
+    plan.guess_habit.iter().for_each(|habit| _ = view.guess(habit));
+    operators.begin(view, host).await?;
+    let _current = operators.run.view().make_current();
+    if most_rows > 0 {
+        let driving = operators.drive(host, |run, _| {
+            first.take().into_iter().for_each(|first| first.extend(run.read(&run.program.outputs)));
+            rows += 1;
+            Ok(rows < most_rows)
+        });
+        driving.await?;
     }
-    run.finish_writes(host).await.map(|()| rows)
+    operators.run.finish_writes(host).await?;
+    instance.release(host);
+    Ok(rows)
 }
 
-impl<'p> Operators<'p> {
-    fn open(mut run: Run<'p>) -> Operators<'p> {
-        Operators { root: Cursor::open(&run.program.root, &mut run), run }
-    }
-
-    async fn next_into(&mut self, host: &mut dyn Host, row: &mut Vec<Value>) -> Result<bool> {
-        let _current = self.run.view.make_current();
-        let found = self.root.next(&mut self.run, host).await?;
-        row.clear();
-        if found {
-            row.extend(self.run.read(&self.run.program.outputs));
+impl Operators<'_> {
+    /// Makes one row, for a caller who may show it at once.
+    async fn stream(&mut self, host: &mut dyn Host) -> Result<bool> {
+        let _current = self.run.view().make_current();
+        if !self.drive(host, |_, _| Ok(false)).await? {
+            return Ok(false);
         }
-        Ok(found)
+        self.row.extend(self.run.read(&self.run.program.outputs));
+        // A view that still guesses is lent, and its owner holds the rows back.
+        if !self.run.view().is_guessing() {
+            self.run.prepare_to_wait().await?;
+        }
+        Ok(true)
     }
 }

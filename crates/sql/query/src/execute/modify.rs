@@ -4,9 +4,12 @@ use tidepool_base::Key;
 use tidepool_txn::{EngineError, Isolation, LockMode, Locked, RowKey, WaitPolicy};
 use tidepool_types::{Result, Value, sql_error};
 
+use super::budget::Reservation;
 use super::lock::{current_key, has_left, load, recheck};
 use super::operator::{Cursor, Operator};
+use super::rows::{blank, recycle};
 use super::run::Run;
+use super::wait::{Errand, Halt, Step};
 use crate::expr::{Expr, Slot};
 use crate::node::TableSlots;
 use crate::node::{Action, Conflict, ConflictUpdate, Merge, Modify, Node};
@@ -22,11 +25,28 @@ pub struct Writing<'p> {
     modify: &'p Modify,
     input: Cursor<'p>,
     writer: TableWriter,
-    has_begun: bool,
-    /// Rows to insert that have been made ahead, so that their keys are locked together.
-    ahead: std::vec::IntoIter<Vec<Value>>,
+    stage: Stage,
+    /// The row that is being made or written.
+    row: Vec<Value>,
+    /// Rows to insert that have been made ahead, end to end, so that their keys are locked together.
+    ahead: Vec<Value>,
+    /// The numbers of those that are still to be inserted.
+    pending: std::ops::Range<usize>,
+    memory: Reservation,
     /// ON CONFLICT has not come into play lately, as with idempotency keys.
     expects_no_conflict: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    /// The BEFORE STATEMENT triggers are due.
+    Beginning,
+    Reading,
+    /// Rows to insert have been made, and none of their keys is locked yet.
+    Gathered,
+    Writing,
+    /// The row is in the slots.
+    Written,
 }
 
 /// Tries a new row against one of the statement's policies, if it has that.
@@ -48,26 +68,53 @@ impl RowPolicy for Guard<'_, '_> {
 }
 
 impl<'p> Writing<'p> {
-    pub fn new(node: &'p Node, modify: &'p Modify, run: &mut Run<'p>) -> Self {
-        let doubt = match &modify.action {
-            Action::Insert { conflict: Some(Conflict { doubt, .. }), .. } => {
-                doubt.replace(doubt.get().saturating_sub(1))
-            }
-            _ => 0,
-        };
-        let agenda = run.agenda.get_or_insert_default().clone();
+    pub fn new(node: &'p Node, modify: &'p Modify, run: &Run<'p>) -> Self {
         let assigned = modify.action.parts().flat_map(Action::assignments).map(|it| it.0);
-        let mut writer = TableWriter::sharing(modify.layout.clone(), agenda).setting(assigned);
+        let mut writer = TableWriter::new(modify.layout.clone()).setting(assigned);
         writer.stays_in_partition = matches!(modify.action, Action::Insert { .. });
         Writing {
-            // A wrong guess would read again after its wait.
-            expects_no_conflict: doubt == 0 && !run.program.needs_snapshot_to_wait,
             modify,
-            input: Cursor::below(node, run),
+            input: Cursor::below(node),
             writer,
-            has_begun: false,
-            ahead: Default::default(),
+            stage: Stage::Reading,
+            row: vec![Value::Null; modify.of.table.columns.len()],
+            ahead: Vec::new(),
+            pending: 0..0,
+            memory: run.reservation(),
+            expects_no_conflict: false,
         }
+    }
+
+    /// Writes the input's row, or the next that was made ahead.
+    pub async fn write(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
+        let is_written = match &self.modify.action {
+            _ if self.stage == Stage::Beginning => {
+                Box::pin(self.begin(host)).await.map(|()| false)?
+            }
+            Action::Insert { conflict, .. } => {
+                if self.stage == Stage::Gathered {
+                    self.lock_ahead(run, host).await?;
+                }
+                let made = &mut self.ahead[self.pending.start * self.row.len()..][..self.row.len()];
+                self.row.swap_with_slice(made);
+                self.pending.start += 1;
+                self.insert(conflict.as_ref(), run, host).await?
+            }
+            Action::Update(assignments) => self.update(&[], assignments, run, host).await?,
+            Action::Delete => self.delete(run, host).await?,
+            Action::Merge(merge) => self.merge(merge, run, host).await?,
+        };
+        self.stage = if is_written { Stage::Written } else { self.stage_after_row() };
+        Ok(())
+    }
+
+    fn stage_after_row(&mut self) -> Stage {
+        if !self.pending.is_empty() {
+            return Stage::Writing;
+        }
+        self.ahead.clear();
+        self.pending = 0..0;
+        Stage::Reading
     }
 
     /// Fires the BEFORE STATEMENT triggers of each thing that the statement may do.
@@ -85,53 +132,51 @@ impl<'p> Writing<'p> {
         Ok(())
     }
 
-    async fn next_to_insert(
-        &mut self,
-        values: &[Expr],
-        run: &mut Run<'p>,
-        host: &mut dyn Host,
-    ) -> Result<Option<Vec<Value>>> {
-        if self.ahead.len() == 0 {
-            let is_batched = self.modify.may_read_ahead;
-            let (mut rows, mut memory) = (Vec::new(), run.reservation());
-            while (rows.is_empty()
-                || is_batched && rows.len() < MAX_BATCH_ROWS && memory.bytes() < MAX_BATCH_BYTES)
-                && self.input.next(run, host).await?
-            {
-                let mut row = Vec::with_capacity(values.len());
-                run.evaluate_all(host, values, &mut row).await?;
-                memory.add_values(&row)?;
-                rows.push(row);
+    /// Makes the next rows to insert.
+    fn gather(&mut self, values: &'p [Expr], run: &mut Run<'p>, host: &dyn Host) -> Step<()> {
+        while self.input.peek(run, host)? {
+            run.evaluate_each(host, values, &mut self.row)?;
+            self.input.consume();
+            self.memory.add_values(&self.row)?;
+            self.ahead.extend(self.row.iter_mut().map(std::mem::take));
+            self.pending.end += 1;
+            let is_full =
+                self.pending.end >= MAX_BATCH_ROWS || self.memory.bytes() >= MAX_BATCH_BYTES;
+            if is_full || !self.modify.may_read_ahead {
+                break;
             }
-            if !rows.is_empty() {
-                run.prepare_to_wait().await?;
-            }
-            let is_plain = matches!(self.modify.action, Action::Insert { conflict: None, .. });
-            // A wrong guess would read again, later, and might then insert something else.
-            let is_worthwhile = match host.transaction().is_speculating() {
-                true => run.view.has_snapshot() && host.transaction().fixed_snapshot().is_none(),
-                false => rows.len() > 1,
-            };
-            // A row that a policy will refuse must not wait for a hidden one's key.
-            if is_plain && is_worthwhile && self.modify.policies.is_empty() {
-                self.writer.lock_ahead(host, rows.iter().map(Vec::as_slice)).await?;
-            }
-            self.ahead = rows.into_iter();
         }
-        Ok(self.ahead.next())
+        self.memory.release();
+        Ok(())
+    }
+
+    async fn lock_ahead(&mut self, run: &Run<'p>, host: &mut dyn Host) -> Result<()> {
+        run.prepare_to_wait().await?;
+        let is_plain = matches!(self.modify.action, Action::Insert { conflict: None, .. });
+        // A wrong guess would read again, later, and might then insert something else.
+        let is_worthwhile = match host.transaction().is_speculating() {
+            true => run.view().has_snapshot() && host.transaction().fixed_snapshot().is_none(),
+            false => self.pending.len() > 1,
+        };
+        // A row that a policy will refuse must not wait for a hidden one's key.
+        if is_plain && is_worthwhile && self.modify.policies.is_empty() {
+            let width = self.row.len();
+            let rows = self.pending.clone().map(|row| &self.ahead[row * width..][..width]);
+            Box::pin(self.writer.lock_ahead(host, rows)).await?;
+        }
+        Ok(())
     }
 
     /// Each of these returns whether it wrote a row, which it then leaves in the slots.
     async fn insert(
         &mut self,
-        mut row: Vec<Value>,
-        conflict: Option<&Conflict>,
+        conflict: Option<&'p Conflict>,
         run: &mut Run<'p>,
         host: &mut dyn Host,
     ) -> Result<bool> {
         let guard =
             &mut Guard { of: &self.modify.of, test: self.modify.policies.inserted.as_ref(), run };
-        if !self.writer.prepare_insert(host, &mut row, guard).await? {
+        if !self.writer.prepare_insert(host, &mut self.row, guard).await? {
             return Ok(false);
         }
         run.note_partition(&self.modify.of, self.writer.layout().table.id);
@@ -139,31 +184,28 @@ impl<'p> Writing<'p> {
             run.slots[update.excluded.key().0] = Value::Null;
         }
         if let Some(conflict) = conflict
-            && !(self.expects_no_conflict && self.writer.will_assume_free(host, &row).await)
+            && !(self.expects_no_conflict && self.writer.will_assume_free(host, &self.row).await)
         {
             let arbiters = self.writer.arbiters(conflict)?;
-            while let Some(found) = self.writer.find_conflict(host, &arbiters, &row).await? {
+            while let Some(found) = self.writer.find_conflict(host, &arbiters, &self.row).await? {
                 conflict.doubt.set(DOUBT_AFTER_CONFLICT);
-                if let Some(written) =
-                    Box::pin(self.resolve(conflict, found, &row, run, host)).await?
-                {
+                if let Some(written) = Box::pin(self.resolve(conflict, found, run, host)).await? {
                     return Ok(written);
                 }
-                run.breathe().await?;
+                run.rest().await?;
             }
         }
-        let (of, key) = (&self.modify.of, self.writer.store_new(host, &row).await?);
-        run.slots[of.columns()].swap_with_slice(&mut row);
-        run.slots[of.key().0] = Value::Bytea(key[..].into());
+        let (of, key) = (&self.modify.of, self.writer.store_new(host, &self.row).await?);
+        run.slots[of.columns()].swap_with_slice(&mut self.row);
+        run.note_key(of, &key);
         Ok(true)
     }
 
     /// Does what ON CONFLICT says to the row at `key`. `None` if by now that no longer conflicts.
     async fn resolve(
         &mut self,
-        conflict: &Conflict,
+        conflict: &'p Conflict,
         (key, is_locked): (Key, bool),
-        proposed: &[Value],
         run: &mut Run<'p>,
         host: &mut dyn Host,
     ) -> Result<Option<bool>> {
@@ -187,21 +229,21 @@ impl<'p> Writing<'p> {
             }
             // The client learns that the row is there, so the commit must check it like any that was read.
             if transaction.isolation() == Isolation::Serializable {
-                run.view.get(&at).await?;
+                run.view().get(&at).await?;
             }
             return Ok(Some(false));
         };
         let Some(Locked { row: Some(row), rewritten, .. }) =
-            run.view.lock(&at, LockMode::NoKeyUpdate, WaitPolicy::Wait).await?
+            run.view().lock(&at, LockMode::NoKeyUpdate, WaitPolicy::Wait).await?
         else {
             return Ok(None);
         };
-        load(of, &row, run)?;
+        load(of, 0..of.table.columns.len(), &row, run)?;
         let mut still_conflicts = false;
         for &arbiter in self.writer.arbiters(conflict)?.iter() {
             let held = self.writer.arbiter_key(host, arbiter, &run.slots[of.columns()]).await?;
             still_conflicts |=
-                held.is_some() && held == self.writer.arbiter_key(host, arbiter, proposed).await?;
+                held.is_some() && held == self.writer.arbiter_key(host, arbiter, &self.row).await?;
         }
         if !still_conflicts {
             return Ok(None);
@@ -210,43 +252,50 @@ impl<'p> Writing<'p> {
             return Err(sql_error!(CARDINALITY_VIOLATION, "ON CONFLICT DO UPDATE command cannot affect row a second time")
                 .with_hint("Ensure that no rows proposed for insertion within the same command have duplicate constrained values."));
         }
-        run.slots[of.key().0] = Value::Bytea(at.key[..].into());
-        run.slots[excluded.columns()].clone_from_slice(proposed);
+        run.note_key(of, &at.key);
+        run.slots[excluded.columns()].clone_from_slice(&self.row);
         run.slots[excluded.key().0] = run.slots[of.key().0].clone();
         Ok(Some(
-            run.all_hold(host, condition).await?
+            run.check(host, condition).await?
                 && self.update(shared, assignments, run, host).await?,
         ))
     }
 
     async fn update(
         &mut self,
-        shared: &[(Slot, Expr)],
-        assignments: &[(u16, Expr)],
+        shared: &'p [(Slot, Expr)],
+        assignments: &'p [(u16, Expr)],
         run: &mut Run<'p>,
         host: &mut dyn Host,
     ) -> Result<bool> {
         let of = &self.modify.of;
         for (slot, expr) in shared {
-            run.slots[slot.0] = Box::pin(run.evaluate(host, expr)).await?;
+            run.slots[slot.0] = run.evaluate(host, expr).await?;
         }
-        let (at, mut new) = (current_key(of, run)?, run.slots[of.columns()].to_vec());
+        let at = current_key(of, run)?;
+        self.row
+            .iter_mut()
+            .zip(&run.slots[of.columns()])
+            .for_each(|(new, old)| new.set(old.copied()));
         for (position, expr) in assignments {
-            new[usize::from(*position)] = run.evaluate(host, expr).await?;
+            self.row[usize::from(*position)].set(run.evaluate(host, expr).await?);
         }
         self.writer.aim_at(host, run.holder(of).id).await?;
         if !self.is_as_locked(&at, run, host).await? {
             return Ok(false);
         }
         let written = match &self.modify.policies.updated {
-            None => self.writer.update(host, &at.key, &run.slots[of.columns()], &mut new).await?,
+            None => {
+                self.writer.update(host, &at.key, &run.slots[of.columns()], &mut self.row).await?
+            }
             test => {
                 let old = run.slots[of.columns()].to_vec();
                 let guard = &mut Guard { of, test: test.as_ref(), run };
-                Box::pin(self.writer.update_under(host, &at.key, &old, &mut new, guard)).await?
+                Box::pin(self.writer.update_under(host, &at.key, &old, &mut self.row, guard))
+                    .await?
             }
         };
-        run.slots[of.columns()].swap_with_slice(&mut new);
+        run.slots[of.columns()].swap_with_slice(&mut self.row);
         run.note_written(of, at);
         run.note_partition(of, self.writer.layout().table.id);
         Ok(written)
@@ -270,7 +319,7 @@ impl<'p> Writing<'p> {
             Box::pin(self.writer.expect_unchanged(host, at, old)).await?;
         } else if run.program.ctes.iter().any(|cte| cte.writes) {
             let locked =
-                Box::pin(run.view.lock(at, LockMode::NoKeyUpdate, WaitPolicy::Wait)).await?;
+                Box::pin(run.view().lock(at, LockMode::NoKeyUpdate, WaitPolicy::Wait)).await?;
             return Ok(locked.is_some_and(|locked| !locked.rewritten));
         }
         Ok(true)
@@ -279,7 +328,7 @@ impl<'p> Writing<'p> {
     /// Takes the first clause that applies. If the lock finds the row changed, it chooses again.
     async fn merge(
         &mut self,
-        merge: &Merge,
+        merge: &'p Merge,
         run: &mut Run<'p>,
         host: &mut dyn Host,
     ) -> Result<bool> {
@@ -289,7 +338,7 @@ impl<'p> Writing<'p> {
         loop {
             let (mut chosen, mut shared) = (None, &[][..]);
             for clause in merge.clauses.iter().filter(|clause| clause.matched == matched) {
-                if run.all_hold(host, &clause.conditions).await? {
+                if run.check(host, &clause.conditions).await? {
                     (chosen, shared) = (clause.action.as_ref(), &clause.shared[..]);
                     break;
                 }
@@ -297,18 +346,18 @@ impl<'p> Writing<'p> {
             let mode = match chosen {
                 None => return Ok(false),
                 Some(Action::Insert { values, .. }) => {
-                    let mut row = Vec::with_capacity(values.len());
-                    run.evaluate_all(host, values, &mut row).await?;
-                    self.writer.lock_ahead(host, [&row[..]]).await?;
-                    return self.insert(row, None, run, host).await;
+                    run.complete(host, |run, host| run.evaluate_each(host, values, &mut self.row))
+                        .await?;
+                    Box::pin(self.writer.lock_ahead(host, [&self.row[..]])).await?;
+                    return self.insert(None, run, host).await;
                 }
                 Some(Action::Update(_)) => LockMode::NoKeyUpdate,
                 Some(_) => LockMode::Delete,
             };
             let at = current_key(of, run)?;
-            match run.view.lock(&at, mode, WaitPolicy::Wait).await? {
+            match run.view().lock(&at, mode, WaitPolicy::Wait).await? {
                 Some(Locked { changed: true, .. })
-                    if !is_newest && has_left(of, &at, &merge.on, run).await? =>
+                    if !is_newest && Box::pin(has_left(of, &at, &merge.on, run)).await? =>
                 {
                     matched = false;
                 }
@@ -322,7 +371,7 @@ impl<'p> Writing<'p> {
                     ));
                 }
                 Some(Locked { row: Some(row), changed, .. }) => {
-                    load(of, &row, run)?;
+                    load(of, 0..of.table.columns.len(), &row, run)?;
                     match chosen {
                         _ if changed && !is_newest => {
                             let holds = recheck(&merge.on, &[], &[of.key()], run, host).await?;
@@ -345,37 +394,55 @@ impl<'p> Operator<'p> for Writing<'p> {
         self.input.held_bytes()
     }
 
-    fn try_end(&mut self, run: &mut Run<'p>) -> bool {
-        let has_ended = self.has_begun && self.ahead.len() == 0 && self.input.try_end(run);
-        if has_ended {
-            self.writer.end();
-        }
-        has_ended
+    fn open(&mut self, run: &mut Run<'p>) {
+        let doubt = match &self.modify.action {
+            Action::Insert { conflict: Some(Conflict { doubt, .. }), .. } => {
+                doubt.replace(doubt.get().saturating_sub(1))
+            }
+            _ => 0,
+        };
+        // A wrong guess would read again after its wait.
+        self.expects_no_conflict = doubt == 0 && !run.program.needs_snapshot_to_wait;
+        self.writer.restart(run.agenda.get_or_insert_default());
+        self.stage = if self.modify.of.table.triggers.is_empty() {
+            Stage::Reading
+        } else {
+            Stage::Beginning
+        };
+        self.input.open(run);
     }
 
-    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
-        let Modify { of, action, .. } = self.modify;
-        if !std::mem::replace(&mut self.has_begun, true) && !of.table.triggers.is_empty() {
-            Box::pin(self.begin(host)).await?;
-        }
-        loop {
-            let written = match action {
-                Action::Insert { values, conflict } => {
-                    match self.next_to_insert(values, run, host).await? {
-                        Some(row) => self.insert(row, conflict.as_ref(), run, host).await?,
-                        None => break,
-                    }
-                }
-                _ if !self.input.next(run, host).await? => break,
-                Action::Update(assignments) => self.update(&[], assignments, run, host).await?,
-                Action::Delete => self.delete(run, host).await?,
-                Action::Merge(merge) => Box::pin(self.merge(merge, run, host)).await?,
-            };
-            if written {
+    fn next(&mut self, run: &mut Run<'p>, host: &dyn Host) -> Step {
+        match (self.stage, &self.modify.action) {
+            (Stage::Written, _) => {
+                self.stage = self.stage_after_row();
                 return Ok(true);
             }
+            (Stage::Reading, Action::Insert { values, .. }) => {
+                self.gather(values, run, host)?;
+                if !self.pending.is_empty() {
+                    self.stage = Stage::Gathered;
+                }
+            }
+            (Stage::Reading, _) if self.input.next(run, host)? => self.stage = Stage::Writing,
+            _ => {}
+        }
+        if self.stage != Stage::Reading {
+            return Err(Halt::Errand);
         }
         self.writer.end();
         Ok(false)
+    }
+
+    fn errand(&mut self) -> Errand<'_, 'p> {
+        Errand::Write(self)
+    }
+
+    fn close(&mut self) -> bool {
+        self.input.close();
+        blank(&mut self.row);
+        recycle(&mut self.ahead);
+        self.pending = 0..0;
+        true
     }
 }

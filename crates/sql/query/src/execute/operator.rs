@@ -1,23 +1,39 @@
 //! What an operator is, and how one is made for each kind of node.
 
-use std::pin::Pin;
-use std::task::{Context, Poll};
 use std::time::Instant;
 
-use tidepool_types::Result;
-
-use super::ahead::ReadAhead;
 use super::run::Run;
-use super::{aggregate, cte, hash_join, join, lock, modify, scan, simple, sort, sources, window};
+use super::wait::{Errand, Halt, Step};
+use super::{
+    aggregate, cte, hash_join, join, lock, lock_one, modify, partitions, queue, repeated, scan,
+    set_operation, simple, sort, sources, window,
+};
+use crate::Host;
 use crate::node::{JoinMethod, Kind, Node};
 use crate::parse::with_room;
-use crate::{Host, Pending};
 
-/// An operator may rely on its inputs' slots from one call to the next. So one that puts older
-/// rows back in those slots must put back the newest before it asks its input for another.
+/// A state machine that leaves one row at a time in its slots.
+///
+/// It may rely on its inputs' slots from one call to the next. So one that puts older rows back in
+/// those slots must put back the newest before it asks its input for another.
 pub trait Operator<'p> {
-    /// Leaves the next row in the slots, or returns false. It is not called again after that.
-    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool>;
+    /// Begins a pass over its rows, and does no work yet. The outer slots stay as they are until it is closed.
+    fn open(&mut self, run: &mut Run<'p>);
+
+    /// Leaves the next row in the slots, or returns false. After a [`Halt`] that is no failure it is
+    /// called again, and must go straight back to where it stopped: see `wait.rs`.
+    fn next(&mut self, run: &mut Run<'p>, host: &dyn Host) -> Step;
+
+    /// Ends the pass, at any row. If it returns true, it has let go of all rows, scanners and large
+    /// buffers, and may be opened again, even by another transaction. If not, it is dropped.
+    fn close(&mut self) -> bool {
+        false
+    }
+
+    /// What it needs done when it has returned [`Halt::Errand`].
+    fn errand(&mut self) -> Errand<'_, 'p> {
+        unreachable!("this operator waits only for its inputs and expressions")
+    }
 
     /// About how much memory it and its inputs keep between two rows, beside what they have reserved.
     /// A cursor keeps that for as long as its client likes. It is asked only while the node is short of memory.
@@ -25,184 +41,195 @@ pub trait Operator<'p> {
 
     /// A hint, before the first row: this many will be asked for, and perhaps no more.
     fn expect_rows(&mut self, _count: usize) {}
-
-    /// Does what [`Self::next`] would, and returns true, if it is plain that no row is left. Most
-    /// statements have one row, and this spares them a second round of futures.
-    fn try_end(&mut self, _run: &mut Run<'p>) -> bool {
-        false
-    }
 }
 
-trait AnyOperator<'p> {
-    fn held(&self) -> usize;
+pub type AnyOperator<'p> = Box<dyn Operator<'p> + 'p>;
+type Maker<'p> = fn(&'p Node, &Run<'p>) -> AnyOperator<'p>;
 
-    fn expect(&mut self, count: usize);
-
-    fn ends(&mut self, run: &mut Run<'p>) -> bool;
-
-    fn step<'a>(&'a mut self, run: &'a mut Run<'p>, host: &'a mut dyn Host) -> Pending<'a, bool>;
-}
-
-impl<'p, T: Operator<'p>> AnyOperator<'p> for T {
-    fn held(&self) -> usize {
-        with_room(|| self.held_bytes())
-    }
-
-    fn expect(&mut self, count: usize) {
-        self.expect_rows(count);
-    }
-
-    fn ends(&mut self, run: &mut Run<'p>) -> bool {
-        self.try_end(run)
-    }
-
-    fn step<'a>(&'a mut self, run: &'a mut Run<'p>, host: &'a mut dyn Host) -> Pending<'a, bool> {
-        Box::pin(self.next(run, host))
-    }
-}
-
-/// A running operator of any kind.
+/// An operator of any kind, which is made when it is first opened.
 pub struct Cursor<'p> {
-    /// `None` for an operator that EXPLAIN does not show.
-    node: Option<&'p Node>,
-    /// `None` once it has ended, which frees what it held. [`Kind::Unit`] never has one.
-    operator: Option<Box<dyn AnyOperator<'p> + 'p>>,
-    rows: u64,
+    recipe: Option<(&'p Node, Maker<'p>)>,
+    /// Also `None` while it is away on its errand.
+    operator: Option<AnyOperator<'p>>,
+    state: State,
+    /// Whether EXPLAIN has a line for it.
+    is_shown: bool,
+    /// Whether the plan is so deep, or so closely watched, that each call takes more than a jump.
+    is_careful: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Closed,
+    Open,
+    Peeked,
+    /// In the middle of a call that has waited or failed.
+    Halted,
 }
 
 impl<'p> Cursor<'p> {
-    /// Does no work yet. The outer slots must stay as they are for as long as it is read.
-    pub fn open(node: &'p Node, run: &mut Run<'p>) -> Cursor<'p> {
-        if let Some(profile) = &mut run.profile {
+    pub fn new(node: &'p Node) -> Cursor<'p> {
+        Cursor { is_shown: true, ..Cursor::hidden(node, operator_for) }
+    }
+
+    /// For the only or first input.
+    pub fn below(node: &'p Node) -> Cursor<'p> {
+        Cursor::new(&node.inputs[0])
+    }
+
+    /// For an operator that serves `node`, and that EXPLAIN does not show.
+    pub fn hidden(node: &'p Node, make: Maker<'p>) -> Cursor<'p> {
+        let (recipe, state) = (Some((node, make)), State::Closed);
+        Cursor { recipe, operator: None, state, is_shown: false, is_careful: false }
+    }
+
+    /// For one pass of an operator that is open already, and has no inputs.
+    pub fn once(operator: impl Operator<'p> + 'p) -> Cursor<'p> {
+        let operator: Option<AnyOperator<'p>> = Some(Box::new(operator));
+        Cursor { recipe: None, operator, state: State::Open, is_shown: false, is_careful: false }
+    }
+
+    pub fn open(&mut self, run: &mut Run<'p>) {
+        self.close();
+        let (node, make) = self.recipe.expect("it is for more than one pass");
+        if let Some(profile) = run.profile.as_mut().filter(|_| self.is_shown) {
             let counts = profile.of(node);
-            (counts.loops, counts.is_starting) = (counts.loops + 1, true);
+            (counts.loops, counts.is_starting, counts.asked) = (counts.loops + 1, true, None);
         }
-        Cursor { node: Some(node), operator: with_room(|| operator_for(node, run)), rows: 0 }
+        (self.state, self.is_careful) = (State::Open, run.is_deep || run.profile.is_some());
+        let operator = self.operator.get_or_insert_with(|| with_room(|| make(node, run)));
+        if self.is_careful { with_room(|| operator.open(run)) } else { operator.open(run) }
     }
 
-    pub fn around(operator: impl Operator<'p> + 'p) -> Cursor<'p> {
-        Cursor { node: None, operator: Some(Box::new(operator)), rows: 0 }
-    }
-
-    fn owes_unit_row(&self) -> bool {
-        self.rows == 0 && self.node.is_some_and(|node| matches!(node.kind, Kind::Unit))
-    }
-
-    /// Opens the only or first input.
-    pub fn below(node: &'p Node, run: &mut Run<'p>) -> Cursor<'p> {
-        Cursor::open(&node.inputs[0], run)
-    }
-
-    pub async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
-        if self.rows == 1 && self.try_end(run) {
-            return Ok(false);
-        }
-        let began = run.profile.is_some().then(Instant::now);
-        let found = match &mut self.operator {
-            Some(operator) => {
-                run.breathe().await?;
-                Guarded(operator.step(run, host)).await?
-            }
-            None => self.owes_unit_row(),
+    pub fn close(&mut self) {
+        let is_kept = match (std::mem::replace(&mut self.state, State::Closed), &mut self.operator)
+        {
+            (State::Closed, _) => return,
+            (State::Halted, _) | (_, None) => false,
+            (_, Some(operator)) if self.is_careful => with_room(|| operator.close()),
+            (_, Some(operator)) => operator.close(),
         };
-        self.rows += u64::from(found);
-        if !found {
+        if !is_kept {
             self.operator = None;
         }
-        if let Some(((profile, began), node)) = run.profile.as_mut().zip(began).zip(self.node) {
-            let (counts, taken) = (profile.of(node), began.elapsed());
-            (counts.rows, counts.total) = (counts.rows + u64::from(found), counts.total + taken);
-            if std::mem::take(&mut counts.is_starting) {
-                counts.startup += taken;
+    }
+
+    /// Leaves the next row in the slots, or returns false, as often as it is asked.
+    #[inline]
+    pub fn next(&mut self, run: &mut Run<'p>, host: &dyn Host) -> Step {
+        let is_found = self.peek(run, host)?;
+        if is_found {
+            self.consume();
+        }
+        Ok(is_found)
+    }
+
+    /// The same, but it stays on that row until [`Self::consume`]. So a caller that has to wait before it is
+    /// done with a row needs no note of that.
+    #[inline]
+    pub fn peek(&mut self, run: &mut Run<'p>, host: &dyn Host) -> Step {
+        match self.state {
+            State::Open => {
+                self.state = State::Halted;
+                run.breathe()?;
             }
+            State::Halted => {}
+            state => return Ok(state == State::Peeked),
         }
-        Ok(found)
-    }
-}
-
-impl<'p> Operator<'p> for Cursor<'p> {
-    fn held_bytes(&self) -> usize {
-        self.operator.as_ref().map_or(0, |operator| size_of_val(&**operator) + operator.held())
-    }
-
-    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
-        Cursor::next(self, run, host).await
-    }
-
-    fn expect_rows(&mut self, count: usize) {
-        if let Some(operator) = &mut self.operator {
-            operator.expect(count);
+        let is_found = match &mut self.operator {
+            Some(operator) if !self.is_careful => operator.next(run, host),
+            _ => self.step_carefully(run, host),
+        };
+        match is_found {
+            Ok(true) => {
+                self.state = State::Peeked;
+                Ok(true)
+            }
+            other => self.stop(other, run),
         }
     }
 
-    fn try_end(&mut self, run: &mut Run<'p>) -> bool {
-        self.operator.take_if(|operator| operator.ends(run));
-        self.operator.is_none() && !self.owes_unit_row()
+    #[inline(never)]
+    fn stop(&mut self, outcome: Step, run: &mut Run<'p>) -> Step {
+        match outcome {
+            Ok(_) => {
+                self.state = State::Open;
+                self.close();
+                Ok(false)
+            }
+            Err(Halt::Errand) => Err(run.send_away(self.operator.take().expect("it has just run"))),
+            halted => halted,
+        }
+    }
+
+    #[inline(never)]
+    fn step_carefully(&mut self, run: &mut Run<'p>, host: &dyn Host) -> Step {
+        let operator = self.operator.get_or_insert_with(|| run.take_back());
+        let node = self.recipe.filter(|_| self.is_shown).map(|recipe| recipe.0);
+        if let Some((profile, node)) = run.profile.as_mut().zip(node) {
+            profile.of(node).asked.get_or_insert_with(Instant::now);
+        }
+        let is_found = with_room(|| operator.next(run, host))?;
+        if let Some((profile, node)) = run.profile.as_mut().zip(node) {
+            profile.of(node).note_answer(is_found);
+        }
+        Ok(is_found)
+    }
+
+    #[inline]
+    pub fn consume(&mut self) {
+        debug_assert!(self.state == State::Peeked);
+        self.state = State::Open;
+    }
+
+    pub fn is_halted(&self) -> bool {
+        self.state == State::Halted
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        let held = |it: &AnyOperator<'p>| size_of_val(&**it) + with_room(|| it.held_bytes());
+        self.operator.as_ref().map_or(0, held)
+    }
+
+    pub fn expect_rows(&mut self, count: usize) {
+        if let (State::Open, Some(operator)) = (self.state, &mut self.operator) {
+            operator.expect_rows(count);
+        }
     }
 }
 
-/// Polls on a stack that has room, however deep the plan and the calls around it.
-struct Guarded<'a>(Pending<'a, bool>);
-
-impl Future for Guarded<'_> {
-    type Output = Result<bool>;
-
-    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Result<bool>> {
-        with_room(|| self.0.as_mut().poll(context))
-    }
-}
-
-fn operator_for<'p>(node: &'p Node, run: &mut Run<'p>) -> Option<Box<dyn AnyOperator<'p> + 'p>> {
-    Some(match &node.kind {
-        Kind::Unit => return None,
-        Kind::Values { rows, outputs } => Box::new(sources::Values { rows: rows.iter(), outputs }),
+fn operator_for<'p>(node: &'p Node, run: &Run<'p>) -> AnyOperator<'p> {
+    match &node.kind {
+        Kind::Unit => Box::new(sources::Values::unit()),
+        Kind::Values { rows, outputs } => Box::new(sources::Values::new(rows, outputs)),
         Kind::Computed { source, outputs } => Box::new(sources::Virtual::new(source, outputs)),
         Kind::Functions { calls, ordinality } => {
             Box::new(sources::Functions::new(calls, *ordinality))
         }
-        Kind::Scan(scan) => match super::queue::QueueScan::new(node, scan, run) {
-            Some(queue) => Box::new(queue),
-            None => Box::new(
-                run.take_started_scan(node).unwrap_or_else(|| scan::TableScan::new(node, scan)),
-            ),
+        Kind::Scan(scan) => match scan.takes {
+            Some(mode) => Box::new(queue::QueueScan::new(node, scan, mode)),
+            None => Box::new(scan::TableScan::new(node)),
         },
-        Kind::Repeated(repeated) => Box::new(super::repeated::RepeatedScan::new(node, repeated)),
-        Kind::Partitions(scan) => Box::new(super::partitions::PartitionReader::new(node, scan)),
-        Kind::ReadCte { id, outputs, .. } => {
-            Box::new(cte::ReadCte { id: *id, outputs, position: 0 })
-        }
+        Kind::Repeated(repeated) => Box::new(repeated::RepeatedScan::new(node, repeated)),
+        Kind::Partitions(scan) => Box::new(partitions::PartitionReader::new(node, scan)),
+        Kind::ReadCte { id, outputs, .. } => Box::new(cte::ReadCte::new(*id, outputs)),
         Kind::Barrier => unreachable!("the planner removes barriers"),
-        Kind::With(ids) => {
-            ids.iter().for_each(|&id| run.ctes[id] = cte::CteRows::default());
-            Box::new(Cursor::below(node, run))
-        }
+        Kind::With(ids) => Box::new(cte::With { ids, input: Cursor::below(node) }),
         Kind::Recursive { working, all, columns, .. } => {
             Box::new(cte::Recursive::new(node, *working, *all, columns, run))
         }
-        Kind::Filter(conditions) => {
-            Box::new(simple::Filter { input: ReadAhead::below(node, run), conditions })
-        }
-        Kind::Project(columns) => {
-            Box::new(simple::Project { input: ReadAhead::below(node, run), columns })
-        }
-        Kind::Distinct(keys) => {
-            Box::new(simple::Unique { input: Cursor::below(node, run), keys, last: None })
-        }
+        Kind::Filter(conditions) => Box::new(simple::Filter::new(node, conditions)),
+        Kind::Project(columns) => Box::new(simple::Project::new(node, columns)),
+        Kind::Distinct(keys) => Box::new(simple::Unique::new(node, keys)),
         Kind::Limit { count, offset, ties } => {
-            Box::new(simple::Limit::new(node, count, offset, ties, run))
+            Box::new(simple::Limit::new(node, count, offset, ties))
         }
-        Kind::FirstGroups { count, keys } => Box::new(simple::FirstGroups {
-            input: Cursor::below(node, run),
-            count,
-            keys,
-            last: None,
-            remaining: 0,
-        }),
-        Kind::Append => Box::new(simple::Append { rest: node.inputs.iter(), current: None }),
+        Kind::FirstGroups { count, keys } => Box::new(simple::FirstGroups::new(node, count, keys)),
+        Kind::Append => Box::new(simple::Append::new(node)),
         Kind::SetOperation { intersect, all, columns } => {
-            Box::new(super::set_operation::SetOperation::new(node, *intersect, *all, columns, run))
+            Box::new(set_operation::SetOperation::new(node, *intersect, *all, columns, run))
         }
-        Kind::Sort { keys, keep } => Box::new(sort::Sort::new(node, keys, keep)),
+        Kind::Sort { keys, keep } => Box::new(sort::Sort::new(node, keys, keep, run)),
         Kind::Aggregate(grouping) => Box::new(aggregate::Grouping::new(node, grouping, run)),
         Kind::Window(definition) => Box::new(window::Windowing::new(node, definition, run)),
         Kind::Join(join) => match (&join.method, &node.inputs[1].kind) {
@@ -212,14 +239,12 @@ fn operator_for<'p>(node: &'p Node, run: &mut Run<'p>) -> Option<Box<dyn AnyOper
             (JoinMethod::Lookup, Kind::Scan(scan)) => {
                 Box::new(join::Lookup::new(node, join, scan, run))
             }
-            _ => Box::new(join::Nested::new(node, join, run)),
+            _ => Box::new(join::Nested::new(node, join)),
         },
         Kind::Lock(lock) => match &lock.only_row {
-            Some(row) if super::lock_one::may_skip_reading(lock, row, run) => {
-                Box::new(super::lock_one::LockOne::new(node, lock, row))
-            }
-            _ => Box::new(lock::LockRows::new(node, lock, run)),
+            Some(row) => Box::new(lock_one::LockOne::new(node, lock, row)),
+            None => Box::new(lock::LockRows::new(node, run)),
         },
         Kind::Modify(modify) => Box::new(modify::Writing::new(node, modify, run)),
-    })
+    }
 }

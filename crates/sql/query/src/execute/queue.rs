@@ -9,9 +9,10 @@ use tidepool_txn::{LockMode, RowKey, WaitPolicy};
 use tidepool_types::Result;
 
 use super::keys::ranges;
-use super::operator::Operator;
+use super::operator::{Cursor, Operator};
 use super::run::Run;
-use super::scan::{load, tree_of};
+use super::scan::{TableScan, load, tree_of};
+use super::wait::{Errand, Halt, Step};
 use crate::Host;
 use crate::node::{Node, Scan};
 
@@ -30,43 +31,32 @@ pub struct QueueScan<'p> {
     expected_rows: usize,
     /// How many tries in a row have found nothing to take.
     misses: usize,
+    /// If only an ordinary scan will do.
+    ordinary: Option<Cursor<'p>>,
 }
 
 impl<'p> QueueScan<'p> {
-    /// `None` if only an ordinary scan will do.
-    pub fn new(node: &'p Node, scan: &'p Scan, run: &Run<'p>) -> Option<Self> {
-        let mode = scan.takes.filter(|_| !run.shares_view)?;
-        let is_possible =
-            run.view.may_lock_first(scan.of.table.tree) && run.view.may_lock_first(tree_of(scan));
-
-        is_possible.then_some(QueueScan {
-            node,
-            scan,
-            mode,
-            ranges: None,
-            taken: VecDeque::new(),
-            expected_rows: 0,
-            misses: 0,
-        })
+    pub fn new(node: &'p Node, scan: &'p Scan, mode: LockMode) -> Self {
+        let (ranges, taken, expected_rows, misses, ordinary) = Default::default();
+        QueueScan { node, scan, mode, ranges, taken, expected_rows, misses, ordinary }
     }
 
-    /// Returns false at the end of the last range.
-    async fn take_batch(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
+    pub async fn take_batch(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
         let ranges = match &mut self.ranges {
             Some(ranges) => ranges,
             None => {
                 self.ranges.insert(ranges(self.scan, run, host).await?.into_iter().rev().collect())
             }
         };
-        let Some(mut range) = ranges.pop() else { return Ok(false) };
+        let Some(mut range) = ranges.pop() else { return Ok(()) };
         if self.misses >= MISSES_BEFORE_PEEKING {
-            let Some(free) = self.first_free(&range, run).await? else { return Ok(true) };
+            let Some(free) = self.first_free(&range, run).await? else { return Ok(()) };
             (range.start, self.misses) = (free, 0);
         }
         let is_read_in_part = run.is_read_in_part || run.program.may_abandon_locking;
         let most_rows = if is_read_in_part { 1 } else { MAX_BATCH_ROWS };
         let (tree, count) = (tree_of(self.scan), self.expected_rows.clamp(1, most_rows));
-        let (batch, rest) = run.view.lock_first(tree, range, self.mode, count as u32).await?;
+        let (batch, rest) = run.view().lock_first(tree, range, self.mode, count as u32).await?;
         self.ranges.get_or_insert_default().extend(rest);
         self.misses += usize::from(batch.is_empty());
         if self.scan.access.index.is_some() && batch.len() > 1 {
@@ -86,13 +76,13 @@ impl<'p> QueueScan<'p> {
                 }
             }
         }
-        Ok(true)
+        Ok(())
     }
 
     /// The owner skips only the locks that it has on the scanned tree. It offers, one a round trip, rows
     /// that are held by intents and entries whose rows are held. This passes those a batch at a time.
     async fn first_free(&self, range: &KeyRange, run: &Run<'p>) -> Result<Option<Key>> {
-        let view = run.view.transaction().latest_view();
+        let view = run.view().transaction().latest_view();
         let mut scanner = view.scan(tree_of(self.scan), range.clone(), false);
         while let Some(batch) = scanner.next_batch(MAX_BATCH_ROWS).await? {
             let rows = batch.iter().map(|(key, entry)| self.row_key(key, entry));
@@ -123,37 +113,58 @@ impl<'p> QueueScan<'p> {
 
     /// An index entry's lock only keeps other takers away. Anyone may have locked its row.
     async fn lock_row(&self, at: &RowKey, run: &Run<'p>) -> Result<Option<Row>> {
-        let mut locked = run.view.lock(at, self.mode, WaitPolicy::Skip).await?;
+        let mut locked = run.view().lock(at, self.mode, WaitPolicy::Skip).await?;
         if locked.is_none() {
             // The lock may be that of an acknowledged commit, which a read waits for.
-            run.view.transaction().latest_view().get_alone(at).await?;
-            locked = run.view.lock(at, self.mode, WaitPolicy::Skip).await?;
+            run.view().transaction().latest_view().get_alone(at).await?;
+            locked = run.view().lock(at, self.mode, WaitPolicy::Skip).await?;
         }
         // If the statement has taken a snapshot since it began, the row must be in it.
         match locked.and_then(|locked| locked.row) {
-            Some(_) if run.view.has_snapshot() && !run.view.sees_committed(at).await? => Ok(None),
+            Some(_) if run.view().has_snapshot() && !run.view().sees_committed(at).await? => {
+                Ok(None)
+            }
             row => Ok(row),
         }
     }
 }
 
 impl<'p> Operator<'p> for QueueScan<'p> {
-    fn held_bytes(&self) -> usize {
-        self.taken.iter().map(|(at, row)| at.key.len() + row.len()).sum()
+    fn open(&mut self, run: &mut Run<'p>) {
+        let may_lock_first = |tree| run.view().may_lock_first(tree);
+        if run.shares_view || ![self.table(), tree_of(self.scan)].into_iter().all(may_lock_first) {
+            let ordinary = Cursor::hidden(self.node, |node, _| Box::new(TableScan::new(node)));
+            self.ordinary.insert(ordinary).open(run);
+        }
     }
 
-    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
-        loop {
-            if let Some((at, row)) = self.taken.pop_front() {
-                self.expected_rows = self.expected_rows.saturating_sub(1);
-                return load(self.node, self.scan, &at.key, &row, run).map(|()| true);
-            } else if !Box::pin(self.take_batch(run, host)).await? {
-                return Ok(false);
-            }
+    fn next(&mut self, run: &mut Run<'p>, host: &dyn Host) -> Step {
+        if let Some(ordinary) = &mut self.ordinary {
+            return ordinary.next(run, host);
         }
+        let Some((at, row)) = self.taken.pop_front() else {
+            return if self.ranges.as_ref().is_some_and(Vec::is_empty) {
+                Ok(false)
+            } else {
+                Err(Halt::Errand)
+            };
+        };
+        self.expected_rows = self.expected_rows.saturating_sub(1);
+        load(self.node, self.scan, &at.key, &row, run)?;
+        Ok(true)
+    }
+
+    fn errand(&mut self) -> Errand<'_, 'p> {
+        Errand::Queue(self)
+    }
+
+    fn held_bytes(&self) -> usize {
+        let taken = self.taken.iter().map(|(at, row)| at.key.len() + row.len());
+        taken.chain(self.ordinary.iter().map(Cursor::held_bytes)).sum()
     }
 
     fn expect_rows(&mut self, count: usize) {
         self.expected_rows = count;
+        self.ordinary.iter_mut().for_each(|ordinary| ordinary.expect_rows(count));
     }
 }

@@ -8,10 +8,11 @@ use std::rc::Rc;
 
 use tidepool_types::{Result, Value};
 
-use super::budget::Reservation;
+use super::join_table::JoinTable;
 use super::operator::{Cursor, Operator};
-use super::rows::{KeyTable, Rows};
+use super::rows::KeyTable;
 use super::run::Run;
+use super::wait::{Errand, Halt, Step};
 use crate::Host;
 use crate::node::{Node, Repeated};
 
@@ -26,59 +27,60 @@ pub struct Repetitions {
 }
 
 struct Table {
-    rows: Rows,
-    keys: KeyTable,
-    /// The rows of each key.
-    matches: Vec<Vec<usize>>,
+    matches: JoinTable,
     /// If not, it knows nothing of other keys.
     is_whole: bool,
-    _memory: Reservation,
 }
 
 pub struct RepeatedScan<'p> {
     node: &'p Node,
     repeated: &'p Repeated,
-    source: Option<Source<'p>>,
+    scan: Cursor<'p>,
+    source: Source,
+    key: Vec<Value>,
     expected_rows: Option<usize>,
 }
 
-enum Source<'p> {
-    Scan(Cursor<'p>),
-    Table { table: Rc<Table>, key: Option<usize>, position: usize },
+enum Source {
+    Uncounted,
+    Unchosen,
+    Scan,
+    /// With the next row to try.
+    Table(Rc<Table>, Option<usize>),
 }
 
 impl<'p> RepeatedScan<'p> {
     pub fn new(node: &'p Node, repeated: &'p Repeated) -> Self {
-        RepeatedScan { node, repeated, source: None, expected_rows: None }
+        let (scan, source) = (Cursor::below(node), Source::Uncounted);
+        RepeatedScan { node, repeated, scan, source, key: Vec::new(), expected_rows: None }
     }
 
-    async fn start(&self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<Source<'p>> {
-        let id = std::ptr::from_ref(self.node);
-        let kept = run.repetitions.entry(id).or_default();
-        kept.count += 1;
-        if kept.count == SCANS_BEFORE_HASHING && kept.table.is_none() {
-            // An error may come from a row that the scan itself would never reach.
-            let table = build(self.node, self.repeated, None, run, host).await.ok().flatten();
-            run.repetitions.entry(id).or_default().table = table.map(Rc::new);
-        }
-        let outer = self.repeated.keys.iter().map(|pair| run.inputs(host).value(&pair.1));
-        if let Some(table) = run.repetitions[&id].table.clone()
-            && let Ok(key) = outer.collect::<Result<Vec<_>>>()
-            && let key = table.keys.find(&key)
+    pub async fn hash(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
+        // An error may come from a row that the scan itself would never reach.
+        let table = build(self.node, self.repeated, None, run, host).await.ok().flatten();
+        run.repetitions.entry(self.node).or_default().table = table.map(Rc::new);
+        Ok(())
+    }
+
+    fn choose(&mut self, run: &mut Run<'p>, host: &dyn Host) -> Source {
+        let mut outer = self.repeated.keys.iter().map(|pair| run.inputs(host).value(&pair.1));
+        if let Some(table) = &run.repetitions[&std::ptr::from_ref(self.node)].table
+            && outer.try_for_each(|value| value.map(|value| self.key.push(value))).is_ok()
+            && let key = table.matches.keys.find(&self.key)
             && (key.is_some() || table.is_whole)
         {
-            return Ok(Source::Table { key, table, position: 0 });
+            return Source::Table(table.clone(), key.and_then(|key| table.matches.first_of(key)));
         }
-        let mut scan = Cursor::below(self.node, run);
-        self.expected_rows.into_iter().for_each(|count| scan.expect_rows(count));
-        Ok(Source::Scan(scan))
+        self.scan.open(run);
+        self.expected_rows.into_iter().for_each(|count| self.scan.expect_rows(count));
+        Source::Scan
     }
 }
 
 /// Keeps the rows that have the `wanted` keys, in place of any kept before. Returns false if they don't fit.
 pub async fn collect_matches<'p>(
     node: &'p Node,
-    repeated: &Repeated,
+    repeated: &'p Repeated,
     wanted: KeyTable,
     run: &mut Run<'p>,
     host: &mut dyn Host,
@@ -98,67 +100,83 @@ pub async fn collect_matches<'p>(
 
 async fn build<'p>(
     node: &'p Node,
-    repeated: &Repeated,
+    repeated: &'p Repeated,
     wanted: Option<KeyTable>,
     run: &mut Run<'p>,
     host: &mut dyn Host,
 ) -> Result<Option<Table>> {
     let (shared, parts, is_whole) = (&node.inputs[1], &repeated.keys, wanted.is_none());
-    let (mut rows, mut memory) =
-        (Rows::new(shared.carried.len(), run.reservation()), run.reservation());
     if let Some(wanted) = &wanted {
         run.add_filters(node, shared, parts.iter().map(|pair| &pair.0), wanted).await?;
     }
-    let mut keys = wanted.unwrap_or_else(|| KeyTable::new(parts.len()));
-    let (mut matches, mut key) = (vec![Vec::new(); keys.len()], Vec::new());
-    let mut scan = Cursor::open(shared, run);
-    while scan.next(run, host).await? {
-        key.clear();
-        run.evaluate_all(host, parts.iter().map(|pair| &pair.0), &mut key).await?;
-        let number = match is_whole {
-            _ if key.iter().any(Value::is_null) => None,
-            true => Some(keys.intern_within(&key, &mut memory)?.0),
-            false => keys.find(&key),
-        };
-        let Some(number) = number else { continue };
-        matches.resize_with(keys.len(), Vec::new);
-        matches[number].push(rows.len());
-        rows.push(run.read(&shared.carried))?;
-        memory.add(size_of::<Vec<usize>>())?;
-        if rows.is_crowded() || memory.is_crowded() {
-            return Ok(None);
+    let keys = wanted.unwrap_or_else(|| KeyTable::new(parts.len()));
+    let mut matches = JoinTable::new(keys, shared.carried.len(), run.reservation());
+    let (mut scan, mut key) = (Cursor::new(shared), vec![Value::Null; parts.len()]);
+    scan.open(run);
+    let fits = run.complete(host, |run, host| {
+        while scan.peek(run, host)? {
+            run.evaluate_each(host, parts.iter().map(|pair| &pair.0), &mut key)?;
+            scan.consume();
+            let number = match is_whole {
+                _ if key.iter().any(Value::is_null) => None,
+                true => Some(matches.intern(&key)?.0),
+                false => matches.keys.find(&key),
+            };
+            let Some(number) = number else { continue };
+            matches.push(number, run.read(&shared.carried))?;
+            if matches.rows.is_crowded() {
+                return Ok(false);
+            }
         }
-    }
-    Ok(Some(Table { rows, keys, matches, is_whole, _memory: memory }))
+        Ok(true)
+    });
+    Ok(fits.await?.then_some(Table { matches, is_whole }))
 }
 
 impl<'p> Operator<'p> for RepeatedScan<'p> {
-    fn held_bytes(&self) -> usize {
-        if let Some(Source::Scan(scan)) = &self.source { scan.held_bytes() } else { 0 }
+    fn open(&mut self, _: &mut Run<'p>) {
+        self.expected_rows = None;
     }
 
-    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
-        let source = match &mut self.source {
-            Some(source) => source,
-            None => {
-                let source = Box::pin(self.start(run, host)).await?;
-                self.source.insert(source)
-            }
-        };
-        match source {
-            Source::Scan(scan) => scan.next(run, host).await,
-            Source::Table { table, key, position } => {
-                while let Some(&row) = key.and_then(|key| table.matches[key].get(*position)) {
-                    *position += 1;
-                    run.write(&self.node.inputs[1].carried, table.rows.row(row));
-                    if run.all_hold(host, &self.repeated.conditions).await? {
+    fn next(&mut self, run: &mut Run<'p>, host: &dyn Host) -> Step {
+        loop {
+            match &mut self.source {
+                Source::Uncounted => {
+                    let kept = run.repetitions.entry(self.node).or_default();
+                    (kept.count, self.source) = (kept.count + 1, Source::Unchosen);
+                    if kept.count == SCANS_BEFORE_HASHING && kept.table.is_none() {
+                        return Err(Halt::Errand);
+                    }
+                }
+                Source::Unchosen => self.source = self.choose(run, host),
+                Source::Scan => return self.scan.next(run, host),
+                Source::Table(table, next) => {
+                    let Some(row) = *next else { return Ok(false) };
+                    run.write(&self.node.inputs[1].carried, table.matches.rows.row(row));
+                    let passes = run.all_hold(host, &self.repeated.conditions)?;
+                    *next = table.matches.after(row);
+                    if passes {
                         return Ok(true);
                     }
-                    run.breathe().await?;
+                    run.breathe()?;
                 }
-                Ok(false)
             }
         }
+    }
+
+    fn errand(&mut self) -> Errand<'_, 'p> {
+        Errand::Repeated(self)
+    }
+
+    fn close(&mut self) -> bool {
+        self.scan.close();
+        self.key.clear();
+        self.source = Source::Uncounted;
+        true
+    }
+
+    fn held_bytes(&self) -> usize {
+        self.scan.held_bytes()
     }
 
     fn expect_rows(&mut self, count: usize) {

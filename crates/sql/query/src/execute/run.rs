@@ -1,6 +1,6 @@
 //! [`Run`]: the state that all the operators of one execution share.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -12,45 +12,58 @@ use tidepool_types::{Result, Value};
 
 use super::budget::{Budget, Reservation};
 use super::cte::CteRows;
-use super::deferred::Remembered;
+use super::evaluation::Evaluations;
 use super::explain::Profile;
+use super::join_filters::JoinFilter;
 use super::operator::Operator;
-use super::rows::weigh;
+use super::repeated::Repetitions;
+use super::rows::{recycle, weigh};
+use super::scan::TableScan;
+use super::subquery::SubqueryRun;
+use super::wait::Wait;
 use crate::Host;
-use crate::evaluate::{Answers, Inputs, Stop};
-use crate::expr::{Expr, Slot};
-use crate::node::{Program, TableSlots};
+use crate::evaluate::Inputs;
+use crate::expr::Slot;
+use crate::node::{Node, Program, TableSlots};
 use crate::write::Agenda;
 
-/// A statement that computes for longer than this can't pass for one that has arrived a little later.
-const MAX_STEPS_BEFORE_SNAPSHOT: u32 = 1024;
+/// The frames of so many operators, each with a shallow expression, fit in any stack that has room.
+const MAX_SHALLOW_NODES: usize = 48;
+const MAX_SHORT_KEY_BYTES: usize = 24;
 
 pub struct Run<'p> {
     pub program: &'p Program,
     pub slots: Vec<Value>,
     pub parameters: Vec<Value>,
-    pub view: View,
+    /// `None` between two executions.
+    view: Option<View>,
     /// Whether other statements read through the view too.
     pub shares_view: bool,
     /// Whether its caller may stop before the last row, or let others run before it asks for the next.
     pub is_read_in_part: bool,
-    /// The results of the subqueries that run only once.
-    pub subqueries: Vec<Option<Remembered>>,
-    /// Recent results of the others, by the subquery and the outer values that it reads.
-    pub memoized: BTreeMap<(usize, Vec<Value>), Value>,
-    pub ctes: Vec<CteRows<'p>>,
+    /// Whether each operator must look out for the end of the stack.
+    pub is_deep: bool,
+    /// Each of these two kinds is made when it is first needed, and taken out while it runs.
+    pub subqueries: Vec<Option<Box<SubqueryRun<'p>>>>,
+    pub ctes: Vec<Option<Box<CteRows<'p>>>>,
     /// What its writes have left for its end.
     pub agenda: Option<Agenda>,
     /// The rows that it has updated or deleted itself, if [`Self::may_be_overtaken`].
     written: BTreeSet<RowKey>,
     /// What [`super::ahead::ReadAhead`] has started for the current outer rows.
-    pub started_scans: Vec<super::scan::TableScan<'p>>,
-    pub repetitions: BTreeMap<*const crate::node::Node, super::repeated::Repetitions>,
-    pub join_filters: Vec<super::join_filters::JoinFilter>,
+    pub started_scans: Vec<TableScan<'p>>,
+    pub repetitions: BTreeMap<*const Node, Repetitions>,
+    pub join_filters: Vec<JoinFilter>,
     /// For EXPLAIN ANALYZE.
     pub profile: Option<Profile>,
-    budget: Rc<Budget>,
-    steps: Cell<u32>,
+    /// By length, the last key that was put in a slot. It is written over if nothing else has kept it.
+    short_keys: [Option<Arc<[u8]>>; MAX_SHORT_KEY_BYTES + 1],
+    pub(super) budget: Rc<Budget>,
+    pub(super) evaluations: Evaluations<'p>,
+    pub(super) wait: Wait<'p>,
+    pub(super) steps: Cell<u64>,
+    pub(super) is_out_of_breath: Cell<bool>,
+    pub(super) dice: Cell<u32>,
 }
 
 impl Program {
@@ -68,49 +81,71 @@ impl Program {
 }
 
 impl<'p> Run<'p> {
-    pub fn new(
-        program: &'p Program,
-        parameters: Vec<Value>,
-        view: Option<View>,
-        host: &dyn Host,
-    ) -> Run<'p> {
+    pub fn new(program: &'p Program, host: &dyn Host) -> Run<'p> {
+        let mut nodes = 0;
+        program.for_each(&mut |_| nodes += 1);
         Run {
             program,
             slots: vec![Value::Null; program.labels.len()],
-            parameters,
-            shares_view: view.is_some(),
+            parameters: Vec::new(),
+            view: None,
+            shares_view: false,
             is_read_in_part: false,
-            view: view.unwrap_or_else(|| host.transaction().view()),
+            is_deep: nodes > MAX_SHALLOW_NODES,
             subqueries: program.subqueries.iter().map(|_| None).collect(),
-            ctes: program.ctes.iter().map(|_| CteRows::default()).collect(),
+            ctes: program.ctes.iter().map(|_| None).collect(),
             agenda: None,
             written: BTreeSet::new(),
             started_scans: Vec::new(),
             repetitions: BTreeMap::new(),
             join_filters: Vec::new(),
-            memoized: BTreeMap::new(),
             profile: None,
+            short_keys: Default::default(),
+            budget: Budget::new(host.work_space().clone(), 0),
+            evaluations: Evaluations::default(),
+            wait: Wait::Pause,
             steps: Cell::new(0),
-            budget: Budget::new(host.work_space().clone(), host.memory_limit_bytes()),
+            is_out_of_breath: Cell::new(false),
+            dice: Cell::new((nodes + 31 * program.labels.len()) as u32),
         }
     }
 
-    /// [`Self::new`], with all that must come before the first operator.
-    pub async fn start(
-        program: &'p Program,
-        parameters: Vec<Value>,
-        view: Option<View>,
-        host: &dyn Host,
-    ) -> Result<Run<'p>> {
-        let run = Run::new(program, parameters, view, host);
-        program.fix_moment(&run.view, host).await.map(|()| run)
+    pub fn begin(&mut self, view: View, host: &dyn Host) {
+        self.budget.set_limit(host.memory_limit_bytes());
+        self.steps.set(0);
+        self.view = Some(view);
+    }
+
+    /// Lets go of the transaction and of every value, and keeps what a next execution can use again.
+    pub fn end(&mut self) {
+        self.subqueries.iter_mut().flatten().for_each(|subquery| subquery.forget());
+        self.ctes.iter_mut().flatten().for_each(|cte| cte.forget());
+        self.agenda.iter().for_each(Agenda::clear);
+        self.slots.truncate(self.program.labels.len());
+        self.slots.iter_mut().for_each(|slot| slot.set(Value::Null));
+        recycle(&mut self.parameters);
+        recycle(&mut self.started_scans);
+        self.join_filters.clear();
+        if !(self.written.is_empty() && self.repetitions.is_empty()) {
+            (self.written, self.repetitions) = Default::default();
+        }
+        self.view = None;
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.view.is_none()
+    }
+
+    #[inline]
+    pub fn view(&self) -> &View {
+        self.view.as_ref().expect("the run has begun")
     }
 
     /// Comes before a lock, a write or a row for the caller, each of which may mean a wait: see `plan/moment.rs`.
     #[inline]
     pub async fn prepare_to_wait(&self) -> Result<()> {
-        if self.program.needs_snapshot_to_wait && !self.view.has_snapshot() {
-            Box::pin(self.view.snapshot()).await?;
+        if self.program.needs_snapshot_to_wait && !self.view().has_snapshot() {
+            Box::pin(self.view().snapshot()).await?;
         }
         Ok(())
     }
@@ -126,8 +161,21 @@ impl<'p> Run<'p> {
 
     pub fn note_partition(&mut self, of: &TableSlots, partition: ObjectId) {
         if let Some(slot) = of.partition() {
-            self.slots[slot.0] = partition.into();
+            self.slots[slot.0].set(partition.into());
         }
+    }
+
+    pub fn note_key(&mut self, of: &TableSlots, key: &[u8]) {
+        let slot = &mut self.slots[of.key().0];
+        slot.set(Value::Null);
+        slot.set(Value::Bytea(match self.short_keys.get_mut(key.len()) {
+            Some(Some(last)) if Arc::strong_count(last) == 1 => {
+                Arc::make_mut(last).copy_from_slice(key);
+                last.clone()
+            }
+            Some(last) => last.insert(key.into()).clone(),
+            None => key.into(),
+        }));
     }
 
     /// Whether a function or a trigger could write a row of the table before the statement does.
@@ -150,16 +198,11 @@ impl<'p> Run<'p> {
 
     /// All but [`Operator::held_bytes`] of its root.
     pub fn held_bytes(&self) -> usize {
-        let remembered = self.subqueries.iter().map(|it| match it {
-            Some(Remembered::Value(value)) => value.size_bytes(),
-            Some(Remembered::Rows(_)) | None => 0,
-        });
-        let others = remembered
-            .chain(self.memoized.iter().map(|(key, value)| weigh(&key.1) + value.size_bytes()))
-            .chain(self.ctes.iter().map(CteRows::held_bytes))
+        let others = (self.subqueries.iter().flatten().map(|it| it.held_bytes()))
+            .chain(self.ctes.iter().flatten().map(|it| it.held_bytes()))
             .chain(self.started_scans.iter().map(Operator::held_bytes))
             .chain(self.join_filters.iter().map(|it| it.size_bytes()));
-        self.budget.used_bytes()
+        self.budget.held_bytes()
             + weigh(&self.slots)
             + weigh(&self.parameters)
             + others.sum::<usize>()
@@ -169,80 +212,41 @@ impl<'p> Run<'p> {
         Reservation::new(self.budget.clone())
     }
 
-    pub fn read(&self, slots: &[Slot]) -> impl Iterator<Item = Value> {
-        slots.iter().map(|slot| self.slots[slot.0].clone())
+    /// A slot that no expression knows, for the rest of this execution.
+    pub fn new_slot(&mut self) -> Slot {
+        self.slots.push(Value::Null);
+        Slot(self.slots.len() - 1)
     }
 
+    #[inline]
+    pub fn read(&self, slots: &[Slot]) -> impl Iterator<Item = Value> {
+        slots.iter().map(|slot| self.slots[slot.0].copied())
+    }
+
+    #[inline]
     pub fn write(&mut self, slots: &[Slot], values: &[Value]) {
-        slots.iter().zip(values).for_each(|(slot, value)| self.slots[slot.0] = value.clone());
+        for (slot, value) in slots.iter().zip(values) {
+            self.slots[slot.0].set(value.copied());
+        }
     }
 
     pub fn clear(&mut self, slots: &[Slot]) {
-        slots.iter().for_each(|slot| self.slots[slot.0] = Value::Null);
-    }
-
-    /// Every loop that may go on for long calls this.
-    #[inline]
-    pub async fn breathe(&self) -> Result<()> {
-        self.steps.update(|steps| steps.saturating_add(1));
-        if self.steps.get() == MAX_STEPS_BEFORE_SNAPSHOT && self.view.is_timeless() {
-            self.prepare_to_wait().await?;
-        }
-        Ok(self.view.transaction().breathe().await?)
+        slots.iter().for_each(|slot| self.slots[slot.0].set(Value::Null));
     }
 
     /// For expressions that are known not to wait.
+    #[inline]
     pub fn inputs<'a>(&'a self, host: &'a dyn Host) -> Inputs<'a> {
         Inputs::new(&self.slots, &self.parameters, host.context())
     }
 
-    pub async fn evaluate(&mut self, host: &mut dyn Host, expr: &Expr) -> Result<Value> {
-        let mut answers = RefCell::new(Answers::default());
-        loop {
-            let deferred = match self.inputs(host).with_answers(&answers).evaluate(expr) {
-                Ok(value) => return Ok(value),
-                Err(Stop::Failed(error)) => return Err(error),
-                Err(Stop::Needs(deferred)) => deferred,
-            };
-            let arguments = answers.get_mut().take_arguments();
-            let answer = match self.answer_now(host, deferred, &arguments) {
-                Some(answer) => answer,
-                None => self.answer(host, deferred, arguments).await?,
-            };
-            answers.get_mut().record(deferred, answer);
-        }
-    }
-
-    /// Appends the values to `values`.
-    pub async fn evaluate_all<'e>(
-        &mut self,
-        host: &mut dyn Host,
-        exprs: impl IntoIterator<Item = &'e Expr>,
-        values: &mut Vec<Value>,
-    ) -> Result<()> {
-        for expr in exprs {
-            values.push(self.evaluate(host, expr).await?);
-        }
-        Ok(())
-    }
-
-    pub async fn all_hold(&mut self, host: &mut dyn Host, conditions: &[Expr]) -> Result<bool> {
-        for condition in conditions {
-            if !self.evaluate(host, condition).await?.is_true() {
-                return Ok(false);
-            }
-        }
-        Ok(true)
-    }
-
     /// Completes the CTEs that write, whether or not they were read, and fires AFTER triggers.
     pub async fn finish_writes(&mut self, host: &mut dyn Host) -> Result<()> {
-        let _current = self.view.make_current();
         // PostgreSQL starts with the last.
         for (id, _) in self.program.ctes.iter().enumerate().rev().filter(|(_, cte)| cte.writes) {
-            while self.extend_cte(host, id).await? {}
+            Box::pin(self.exhaust_cte(host, id)).await?;
         }
-        if let Some(agenda) = self.agenda.take().filter(|it| !it.is_empty()) {
+        if let Some(agenda) = self.agenda.as_ref().filter(|it| !it.is_empty()) {
             Box::pin(agenda.work_off(host)).await?;
         }
         Ok(())

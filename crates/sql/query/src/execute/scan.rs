@@ -3,18 +3,21 @@
 use std::collections::VecDeque;
 use std::rc::Rc;
 
+use smallvec::SmallVec;
 use tidepool_base::{Fields, Key, KeyRange, Row, RowBatch, TreeId};
-use tidepool_catalog::{Index, Table};
+use tidepool_catalog::{Column, Index, Table};
 use tidepool_txn::{RowKey, Scanner};
 use tidepool_types::{KeyOrder, Result, Type, Value};
 
-use super::keys::{LongList, ranges, ranges_after, whole_keys};
+use super::keys::{LongList, order_of, ranges, ranges_after, whole_keys};
 use super::operator::Operator;
+use super::rows::recycle;
 use super::run::Run;
+use super::wait::{Errand, Halt, Step};
 use crate::Host;
 use crate::bloom::BloomFilter;
-use crate::expr::{Slot, Slots};
-use crate::node::{Node, Scan};
+use crate::expr::Slot;
+use crate::node::{KeyTerm, Kind, Node, Scan};
 use crate::pushdown;
 
 /// Batches start small under a LIMIT, and grow for the sake of long scans.
@@ -36,61 +39,79 @@ pub const MAX_RANGES_AT_ONCE: usize = 64;
 pub struct TableScan<'p> {
     node: &'p Node,
     scan: &'p Scan,
+    contents: Contents,
     source: Option<Source>,
     /// If so, `source` has only a part of the keys.
     list: Option<LongList>,
+    /// What a range has given, or an index. It is read from `offset` on.
     batch: RowBatch,
     offset: usize,
+    /// The table's rows that were read by their keys, from `position` on.
+    fetched: Fetched,
+    position: usize,
     wanted_rows: usize,
     /// Under a LIMIT, an index's page may give far more entries than need their rows fetched.
     is_limited: bool,
-    /// The keys and contents of those entries, in reverse.
-    unfetched: Vec<(Key, Row)>,
     /// If it was started ahead of its time: the outer values that chose its keys.
-    aim: Vec<(Slot, Value)>,
+    aim: SmallVec<[(Slot, Value); 1]>,
     /// See `join_filters.rs`.
     filters: Vec<(Slot, Rc<BloomFilter>)>,
 }
 
+/// What the scanned tree has.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Contents {
+    Rows,
+    /// Entries with all the columns that the scan reads.
+    Columns,
+    /// Entries whose rows must be fetched.
+    Pointers,
+}
+
 /// What is left to read of the table's tree, or of the index's. The vectors are in reverse.
 enum Source {
-    Keys(Vec<Key>),
+    Keys(SmallVec<[Key; 1]>),
     Ranges { started: VecDeque<Scanner>, rest: Vec<KeyRange>, batches: usize },
 }
 
 impl<'p> TableScan<'p> {
-    pub fn new(node: &'p Node, scan: &'p Scan) -> Self {
+    pub fn new(node: &'p Node) -> Self {
+        let Kind::Scan(scan) = &node.kind else { unreachable!("it is a scan") };
         TableScan {
             node,
             scan,
+            contents: match scan.access.index {
+                None => Contents::Rows,
+                Some(index) if scan.is_covered_by(index) => Contents::Columns,
+                Some(_) => Contents::Pointers,
+            },
             source: None,
             list: None,
             batch: RowBatch::default(),
             offset: 0,
-            wanted_rows: if scan.access.is_keyed() { FIRST_KEYED_ROWS } else { FIRST_BATCH_ROWS },
-            aim: Vec::new(),
-            filters: Vec::new(),
+            fetched: Fetched::default(),
+            position: 0,
+            wanted_rows: first_rows(scan),
             is_limited: false,
-            unfetched: Vec::new(),
+            aim: SmallVec::new(),
+            filters: Vec::new(),
         }
     }
 
     /// A scan whose keys are those of the slots as they are now. Any error in computing them comes
     /// again if the scan is really run.
-    pub async fn aimed(
-        node: &'p Node,
-        scan: &'p Scan,
-        run: &mut Run<'p>,
-        host: &mut dyn Host,
-    ) -> Self {
-        let (mut aimed, mut slots) = (TableScan::new(node, scan), Slots::new());
-        scan.access.each_expr(&mut |expr| expr.add_slots_to(&mut slots));
-        aimed.aim = slots.into_iter().map(|slot| (slot, run.slots[slot.0].clone())).collect();
+    pub async fn aimed(node: &'p Node, run: &mut Run<'p>, host: &mut dyn Host) -> Self {
+        let mut aimed = TableScan::new(node);
+        let scan = aimed.scan;
+        scan.access.each_expr(&mut |expr| {
+            expr.for_each(&mut |part| {
+                aimed.aim.extend(part.as_slot().map(|slot| (slot, run.slots[slot.0].copied())));
+            });
+        });
         aimed.source = Source::of(scan, run, host).await.ok();
         if let Some(Source::Ranges { started, rest, .. }) = &mut aimed.source {
-            started.extend(
-                rest.pop().map(|range| run.view.scan(tree_of(scan), range, scan.access.reverse)),
-            );
+            let scanner = |range| run.view().scan(tree_of(scan), range, scan.access.reverse);
+            *started = Vec::from_iter(rest.pop().map(scanner)).into();
         }
         aimed
     }
@@ -108,8 +129,12 @@ impl<'p> TableScan<'p> {
         self.is_source_read() && self.list.as_ref().is_none_or(LongList::is_read)
     }
 
+    fn has_unfetched(&self) -> bool {
+        self.contents == Contents::Pointers && self.offset < self.batch.size_bytes()
+    }
+
     fn is_source_read(&self) -> bool {
-        self.unfetched.is_empty()
+        !self.has_unfetched()
             && match &self.source {
                 Some(Source::Keys(keys)) => keys.is_empty(),
                 Some(Source::Ranges { started, rest, .. }) => {
@@ -123,66 +148,59 @@ impl<'p> TableScan<'p> {
     /// trip, or in two through an index.
     pub async fn start_all(scans: &mut [Self], wanted: usize, run: &Run<'p>) -> Result<()> {
         let scanned = if wanted < FIRST_BATCH_ROWS { wanted } else { FIRST_RANGE_ROWS };
-        Scanner::read_ahead(
-            &mut Vec::from_iter(scans.iter_mut().filter_map(Self::scanner)),
-            scanned,
-        )
-        .await?;
-        let (mut keys, mut counts) = (Vec::new(), Vec::new());
+        let scanners = scans.iter_mut().filter_map(Self::scanner);
+        Scanner::read_ahead(&mut Vec::from_iter(scanners), scanned).await?;
         for each in scans.iter_mut() {
-            let (tree, before) = (tree_of(each.scan), keys.len());
             if let Some(scanner) = each.scanner().filter(|it| !it.is_held_back()) {
                 each.batch = scanner.next_batch(scanned).await?.unwrap_or_default();
-            } else if let Some(Source::Keys(own)) = &each.source {
-                keys.extend(last_of(own, wanted).map(|key| RowKey { tree, key: key.clone() }));
             }
-            counts.push(keys.len() - before);
+            each.aim_at_keys(wanted);
         }
-        if !keys.is_empty() {
-            let rows = run.view.get_some(&keys).await?;
-            deal(scans, &mut counts, keys.into_iter().zip(rows));
-            for (each, &count) in scans.iter_mut().zip(&counts) {
-                if let Some(Source::Keys(own)) = &mut each.source {
-                    drop_last(own, count);
-                }
-            }
-        }
-        let mut keys = Vec::new();
-        for (each, count) in scans.iter_mut().zip(&mut counts) {
-            *count = 0;
-            if each.scan.access.index.is_none() {
-                continue;
-            }
-            let batch = std::mem::take(&mut each.batch);
-            each.put_off(batch.iter());
-            let read = keys_behind(each.scan, each.next_entries(wanted))?;
-            if read.rows.is_empty() {
-                *count = read.keys.len();
-                keys.extend(read.keys);
-            } else {
-                drop_last(&mut each.unfetched, read.rows.len());
-                each.batch = present(read.found());
-            }
-        }
-        if keys.is_empty() {
-            return Ok(());
-        }
-        deal(scans, &mut counts, Fetched::of(keys, run).await?.found());
-        scans
-            .iter_mut()
-            .zip(counts)
-            .for_each(|(each, count)| drop_last(&mut each.unfetched, count));
+        Fetched::read_together(scans.iter_mut().map(|each| &mut each.fetched).collect(), run)
+            .await?;
+        scans.iter_mut().for_each(Self::note_keys_read);
+        let mut pointing = Vec::from_iter(scans.iter_mut().filter(|each| each.has_unfetched()));
+        pointing.iter_mut().try_for_each(|each| each.aim_at_rows(wanted))?;
+        Fetched::read_together(pointing.iter_mut().map(|each| &mut each.fetched).collect(), run)
+            .await?;
+        pointing.into_iter().for_each(Self::note_rows_read);
         Ok(())
     }
 
-    fn next_entries(&self, count: usize) -> impl Iterator<Item = (&[u8], &[u8])> {
-        last_of(&self.unfetched, count).map(|(key, entry)| (&key[..], &entry[..]))
+    /// At so many of the source's next keys, if it has any.
+    fn aim_at_keys(&mut self, count: usize) {
+        if let Some(Source::Keys(keys)) = &self.source {
+            let tree = tree_of(self.scan);
+            self.fetched
+                .aim(keys.iter().rev().take(count).map(|key| RowKey { tree, key: key.clone() }));
+            self.position = 0;
+        }
     }
 
-    /// Keeps some entries of the index until their rows are wanted.
-    fn put_off<'e>(&mut self, entries: impl Iterator<Item = (&'e [u8], &'e [u8])>) {
-        self.unfetched = entries.map(|(key, entry)| (key.into(), entry.into())).collect();
-        self.unfetched.reverse();
+    fn note_keys_read(&mut self) {
+        let Some(Source::Keys(keys)) = &mut self.source else { return };
+        keys.truncate(keys.len() - self.fetched.rows.len());
+        if self.contents != Contents::Rows {
+            self.batch.clear();
+            self.fetched.found().for_each(|(key, entry)| self.batch.push(key, entry));
+            self.fetched.aim([]);
+            self.offset = 0;
+        }
+    }
+
+    /// At the rows behind so many of the index's next entries.
+    fn aim_at_rows(&mut self, count: usize) -> Result<()> {
+        let mut offset = self.offset;
+        self.fetched.aim([]);
+        self.position = 0;
+        for (key, entry) in std::iter::from_fn(|| self.batch.next_from(&mut offset)).take(count) {
+            self.fetched.keys.push(row_behind(self.scan, key, entry)?);
+        }
+        Ok(())
+    }
+
+    fn note_rows_read(&mut self) {
+        self.fetched.rows.iter().for_each(|_| _ = self.batch.next_from(&mut self.offset));
     }
 
     fn scanner(&mut self) -> Option<&mut Scanner> {
@@ -192,25 +210,24 @@ impl<'p> TableScan<'p> {
         }
     }
 
-    /// More of the table's rows, perhaps none. `None` at the end.
-    async fn fetch(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<Option<RowBatch>> {
-        let (scan, wanted) = (self.scan, self.wanted_rows);
-        let (index, tree) = (scan.index(), tree_of(scan));
+    /// Reads more of the table's rows, perhaps none.
+    pub async fn fetch(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
+        let (scan, wanted) = (self.scan, self.wanted_rows.max(1));
         if self.source.is_none() {
-            self.list = LongList::of(scan, run, host).await?;
+            if scan.access.has_subquery() {
+                self.list = Box::pin(LongList::of(scan, run, host)).await?;
+            }
             self.filters = run.filters_of(self.node);
         }
         if (self.source.is_none() || self.is_source_read())
             && let Some(list) = &mut self.list
         {
             self.source = Some(Box::pin(Source::next_of(list, scan, run, host)).await?);
+        } else if self.source.is_none() {
+            self.source = Some(Source::of(scan, run, host).await?);
         }
-        let source = match &mut self.source {
-            Some(source) => source,
-            None => self.source.insert(Source::of(scan, run, host).await?),
-        };
-        let is_plain = index.is_none() && matches!(source, Source::Ranges { .. });
-        let most = match is_plain {
+        let is_by_keys = matches!(self.source, Some(Source::Keys(_)));
+        let most = match self.contents == Contents::Rows && !is_by_keys {
             true if self.batch.size_bytes() < SMALL_BATCH_BYTES => {
                 wanted.max(MAX_SCANNED_ROWS / 2) * 2
             }
@@ -218,82 +235,154 @@ impl<'p> TableScan<'p> {
             true => MAX_SCANNED_ROWS,
             false => MAX_FETCHED_ROWS,
         };
-        let most = most.min(MAX_SIFTED_ROWS);
-        self.wanted_rows = (wanted * 4).clamp(FIRST_BATCH_ROWS, most);
-        if !self.unfetched.is_empty() {
-            let read = rows_behind(scan, self.next_entries(wanted), run).await?;
-            drop_last(&mut self.unfetched, read.rows.len());
-            return Ok(Some(present(read.found())));
+        self.wanted_rows = (wanted * 4).clamp(FIRST_BATCH_ROWS, most.min(MAX_SIFTED_ROWS));
+        let had_unfetched = self.has_unfetched();
+        if !had_unfetched && is_by_keys {
+            self.aim_at_keys(wanted);
+            match &self.fetched.keys[..] {
+                [only] if scan.alone && !run.shares_view => {
+                    self.fetched.rows.push(run.view().get_alone(only).await?);
+                }
+                _ => self.fetched.read(run).await?,
+            }
+            self.note_keys_read();
+        } else if !had_unfetched {
+            (self.batch, self.offset) = (self.read_ranges(wanted, run, host).await?, 0);
         }
-        let entries = match source {
-            Source::Keys(keys) if keys.is_empty() => return Ok(None),
-            Source::Keys(keys) if scan.alone && !run.shares_view => {
-                let at = RowKey { tree, key: keys.remove(0) };
-                let row = run.view.get_alone(&at).await?;
-                present([(at, row)])
-            }
-            Source::Keys(keys) => {
-                let asked = last_of(keys, wanted).map(|key| RowKey { tree, key: key.clone() });
-                let read = Fetched::of(asked.collect(), run).await?;
-                drop_last(keys, read.rows.len());
-                present(read.found())
-            }
-            Source::Ranges { started, rest, batches } => loop {
-                let Some(scanner) = started.front_mut() else {
-                    if rest.is_empty() {
-                        return Ok(None);
-                    }
-                    let count = (wanted / 8).clamp(1, MAX_RANGES_AT_ONCE);
-                    let next = rest.drain(rest.len().saturating_sub(count)..).rev();
-                    started
-                        .extend(next.map(|range| run.view.scan(tree, range, scan.access.reverse)));
-                    Scanner::read_ahead(
-                        &mut Vec::from_iter(started.iter_mut()),
-                        wanted.min(FIRST_RANGE_ROWS),
-                    )
-                    .await?;
-                    continue;
-                };
-                // A program costs more than it saves unless the scan turns out to be long.
-                if is_plain
-                    && *batches == 1
-                    && let Some(program) =
-                        pushdown::for_rows(scan, &self.filters, &run.inputs(host), host.context())
-                {
-                    _ = scanner.push_down(program);
-                }
-                *batches += 1;
-                match scanner.next_batch(wanted).await? {
-                    Some(batch) if index.is_none() => break batch,
-                    Some(mut batch) => {
-                        // The rows of many short ranges are fetched together.
-                        while batch.len() < wanted
-                            && started.pop_front_if(|it| it.is_finished()).is_some()
-                            && let Some(next) = started.front_mut()
-                            && let Some(more) = next.next_batch(FIRST_BATCH_ROWS).await?
-                        {
-                            more.iter().for_each(|(key, row)| batch.push(key, row));
-                        }
-                        break batch;
-                    }
-                    None => {
-                        started.pop_front();
-                        *batches = 0;
-                    }
-                }
-            },
+        if self.has_unfetched() {
+            self.aim_at_rows(if self.is_limited || had_unfetched { wanted } else { usize::MAX })?;
+            self.fetched.read(run).await?;
+            self.note_rows_read();
+        }
+        let (bytes, count) = match self.fetched.rows.len() {
+            0 => (self.batch.size_bytes(), self.batch.len()),
+            _ => (self.fetched.size_bytes(), self.fetched.found().count()),
         };
-        if index.is_none() {
-            return Ok(Some(entries));
+        let row_bytes = bytes / count.max(1);
+        if bytes >= SMALL_BATCH_BYTES || row_bytes > LARGE_ROW_BYTES {
+            self.wanted_rows = self.wanted_rows.min(1 + MAX_BATCH_BYTES / row_bytes.max(1));
         }
-        let count = if self.is_limited { wanted } else { entries.len() };
-        let read = rows_behind(scan, entries.iter().take(count), run).await?;
-        self.put_off(entries.iter().skip(read.rows.len()));
-        Ok(Some(present(read.found())))
+        Ok(())
+    }
+
+    /// The next rows or entries. There are none only at the end.
+    async fn read_ranges(
+        &mut self,
+        wanted: usize,
+        run: &Run<'p>,
+        host: &dyn Host,
+    ) -> Result<RowBatch> {
+        let (scan, is_table) = (self.scan, self.contents == Contents::Rows);
+        let Some(Source::Ranges { started, rest, batches }) = &mut self.source else {
+            unreachable!("it reads ranges")
+        };
+        loop {
+            let Some(scanner) = started.front_mut() else {
+                if rest.is_empty() {
+                    return Ok(RowBatch::default());
+                }
+                let count = (wanted / 8).clamp(1, MAX_RANGES_AT_ONCE);
+                let next = rest.drain(rest.len().saturating_sub(count)..).rev();
+                started.extend(
+                    next.map(|range| run.view().scan(tree_of(scan), range, scan.access.reverse)),
+                );
+                if started.len() > 1 {
+                    let scanners = &mut Vec::from_iter(started.iter_mut());
+                    Box::pin(Scanner::read_ahead(scanners, wanted.min(FIRST_RANGE_ROWS))).await?;
+                }
+                continue;
+            };
+            // A program costs more than it saves unless the scan turns out to be long.
+            if is_table
+                && *batches == 1
+                && !scanner.is_finished()
+                && let Some(program) =
+                    pushdown::for_rows(scan, &self.filters, &run.inputs(host), host.context())
+            {
+                _ = scanner.push_down(program);
+            }
+            *batches += 1;
+            let Some(mut batch) = scanner.next_batch(wanted).await? else {
+                started.pop_front();
+                *batches = 0;
+                continue;
+            };
+            // The rows of many short ranges are fetched together.
+            while !is_table
+                && batch.len() < wanted
+                && started.pop_front_if(|it| it.is_finished()).is_some()
+                && let Some(next) = started.front_mut()
+                && let Some(more) = next.next_batch(FIRST_BATCH_ROWS).await?
+            {
+                batch.append(more);
+            }
+            return Ok(batch);
+        }
+    }
+
+    #[inline]
+    fn passes(&self, run: &mut Run<'p>, host: &dyn Host) -> Step {
+        Ok(self.filters.iter().all(|(slot, filter)| filter.may_have(&run.slots[slot.0]))
+            && run.all_hold(host, &self.scan.filter)?)
     }
 }
 
 impl<'p> Operator<'p> for TableScan<'p> {
+    fn open(&mut self, run: &mut Run<'p>) {
+        if let Some(started) = run.take_started_scan(self.node) {
+            *self = started;
+        }
+    }
+
+    fn next(&mut self, run: &mut Run<'p>, host: &dyn Host) -> Step {
+        loop {
+            let mut offset = self.offset;
+            let passes = if let Some(row) = self.fetched.rows.get(self.position) {
+                if let Some(row) = row {
+                    load(self.node, self.scan, &self.fetched.keys[self.position].key, row, run)?;
+                }
+                let passes = row.is_some() && self.passes(run, host)?;
+                self.position += 1;
+                passes
+            } else if self.contents != Contents::Pointers
+                && let Some((key, row)) = self.batch.next_from(&mut offset)
+            {
+                match self.contents {
+                    Contents::Rows => load(self.node, self.scan, key, row, run)?,
+                    _ => load_entry(self.node, self.scan, key, row, run)?,
+                }
+                self.passes(run, host)?
+            } else {
+                return if self.is_all_read() { Ok(false) } else { Err(Halt::Errand) };
+            };
+            self.offset = offset;
+            if passes {
+                return Ok(true);
+            }
+            run.breathe()?;
+        }
+    }
+
+    fn errand(&mut self) -> Errand<'_, 'p> {
+        Errand::Scan(self)
+    }
+
+    fn close(&mut self) -> bool {
+        const MAX_KEPT_BATCH_BYTES: usize = 256;
+        match matches!(self.source, Some(Source::Keys(_)))
+            && self.batch.capacity_bytes() <= MAX_KEPT_BATCH_BYTES
+        {
+            true => self.batch.clear(),
+            false => self.batch = RowBatch::default(),
+        }
+        (self.source, self.list, self.offset, self.position) = (None, None, 0, 0);
+        (self.wanted_rows, self.is_limited) = (first_rows(self.scan), false);
+        self.fetched.recycle();
+        self.aim.clear();
+        self.filters.clear();
+        true
+    }
+
     fn held_bytes(&self) -> usize {
         let source: usize = match &self.source {
             Some(Source::Keys(keys)) => keys.iter().map(|key| size_of::<Key>() + key.len()).sum(),
@@ -302,43 +391,9 @@ impl<'p> Operator<'p> for TableScan<'p> {
             }
             None => 0,
         };
-        let unfetched = self.unfetched.iter().map(|(key, row)| key.len() + row.len());
         let aim = self.aim.iter().map(|(_, value)| value.size_bytes());
-        source + self.batch.size_bytes() + unfetched.chain(aim).sum::<usize>()
-    }
-
-    fn try_end(&mut self, _: &mut Run<'p>) -> bool {
-        let has_no_keys = matches!(&self.source, Some(Source::Keys(keys)) if keys.is_empty());
-        has_no_keys
-            && self.unfetched.is_empty()
-            && self.batch.next_from(&mut self.offset.clone()).is_none()
-    }
-
-    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
-        loop {
-            while let Some((key, row)) = self.batch.next_from(&mut self.offset) {
-                load(self.node, self.scan, key, row, run)?;
-                if self.filters.iter().all(|(slot, filter)| filter.may_have(&run.slots[slot.0]))
-                    && run.all_hold(host, &self.scan.filter).await?
-                {
-                    return Ok(true);
-                }
-                run.breathe().await?;
-            }
-            if self.is_all_read() {
-                return Ok(false);
-            }
-            let batch = match Box::pin(self.fetch(run, host)).await? {
-                Some(batch) => batch,
-                None if self.list.is_some() => continue,
-                None => return Ok(false),
-            };
-            let row_bytes = batch.size_bytes() / batch.len().max(1);
-            if batch.size_bytes() >= SMALL_BATCH_BYTES || row_bytes > LARGE_ROW_BYTES {
-                self.wanted_rows = self.wanted_rows.min(1 + MAX_BATCH_BYTES / row_bytes.max(1));
-            }
-            (self.batch, self.offset) = (batch, 0);
-        }
+        let fetched = self.fetched.size_bytes() + size_of_val(&self.fetched.keys[..]);
+        source + self.batch.size_bytes() + fetched + aim.sum::<usize>()
     }
 
     fn expect_rows(&mut self, count: usize) {
@@ -346,6 +401,10 @@ impl<'p> Operator<'p> for TableScan<'p> {
             (self.wanted_rows, self.is_limited) = (count, true);
         }
     }
+}
+
+fn first_rows(scan: &Scan) -> usize {
+    if scan.access.is_keyed() { FIRST_KEYED_ROWS } else { FIRST_BATCH_ROWS }
 }
 
 /// Turns what is in key order so that the scan can take it from the end.
@@ -356,110 +415,55 @@ fn last_first<T>(scan: &Scan, mut all: Vec<T>) -> Vec<T> {
     all
 }
 
-fn last_of<T>(keys: &[T], count: usize) -> impl Iterator<Item = &T> {
-    keys.iter().rev().take(count)
-}
-
-fn drop_last<T>(keys: &mut Vec<T>, count: usize) {
-    keys.truncate(keys.len() - count);
-}
-
 /// Puts what the statement needs of a stored row in the scan's slots.
+#[inline]
 pub fn load(node: &Node, scan: &Scan, key: &[u8], row: &[u8], run: &mut Run<'_>) -> Result<()> {
+    let columns = scan.columns.iter().map(|&at| (at, &scan.of.table.columns[at]));
+    decode(columns, row, &mut run.slots[scan.of.first.0..])?;
+    load_key(node, scan, key, run);
+    Ok(())
+}
+
+/// Decodes these columns of a row, which are in order, each into the slot of its position.
+#[inline]
+pub fn decode<'c>(
+    columns: impl Iterator<Item = (usize, &'c Column)>,
+    row: &[u8],
+    slots: &mut [Value],
+) -> Result<()> {
     let (mut fields, mut next) = (Fields::of(row), 0);
-    for &position in &scan.columns {
-        let value = scan.of.table.columns[position].decode(fields.nth(position - next))?;
-        run.slots[scan.of.column(position).0] = value;
+    for (position, column) in columns {
+        column.decode_into(fields.nth(position - next), &mut slots[position])?;
         next = position + 1;
-    }
-    let slot = scan.of.key();
-    if node.carried.last() == Some(&slot) {
-        run.slots[slot.0] = Value::Bytea(key.into());
     }
     Ok(())
 }
 
-/// Some keys, and the rows of all of them, or of the first few if they are large.
-pub struct Fetched {
-    pub keys: Vec<RowKey>,
-    pub rows: Vec<Option<Row>>,
-}
-
-impl Fetched {
-    pub async fn of(keys: Vec<RowKey>, run: &Run<'_>) -> Result<Fetched> {
-        Ok(Fetched { rows: run.view.get_some(&keys).await?, keys })
-    }
-
-    pub fn size_bytes(&self) -> usize {
-        size_of_val(&self.keys[..]) + self.rows.iter().flatten().map(|row| row.len()).sum::<usize>()
-    }
-
-    fn found(self) -> impl ExactSizeIterator<Item = Found> {
-        self.keys.into_iter().zip(self.rows)
+#[inline]
+fn load_key(node: &Node, scan: &Scan, key: &[u8], run: &mut Run<'_>) {
+    if node.carried.last() == Some(&scan.of.key()) {
+        run.note_key(&scan.of, key);
     }
 }
 
-type Found = (RowKey, Option<Row>);
-
-fn present(rows: impl IntoIterator<Item = Found>) -> RowBatch {
-    let mut batch = RowBatch::default();
-    for (at, row) in rows {
-        if let Some(row) = row {
-            batch.push(&at.key, &row);
-        }
-    }
-    batch
-}
-
-/// Gives each scan its share of the rows, and lowers its count to what there was for it.
-fn deal(
-    scans: &mut [TableScan<'_>],
-    counts: &mut [usize],
-    mut rows: impl ExactSizeIterator<Item = Found>,
-) {
-    for (each, count) in scans.iter_mut().zip(counts).filter(|it| *it.1 > 0) {
-        *count = rows.len().min(*count);
-        each.batch = present(rows.by_ref().take(*count));
-    }
-}
-
-/// The row for each of some entries of the scan's index. If the entries have all the columns that the
-/// scan reads, rows are made up of those, and the table is not read.
-pub async fn rows_behind<'e>(
+/// [`load`], from an entry of an index that has all the columns that the scan reads.
+pub fn load_entry(
+    node: &Node,
     scan: &Scan,
-    entries: impl Iterator<Item = (&'e [u8], &'e [u8])>,
-    run: &Run<'_>,
-) -> Result<Fetched> {
-    let read = keys_behind(scan, entries)?;
-    if read.rows.len() < read.keys.len() { Fetched::of(read.keys, run).await } else { Ok(read) }
-}
-
-/// The same, with no rows if the table would have to be read.
-fn keys_behind<'e>(
-    scan: &Scan,
-    entries: impl Iterator<Item = (&'e [u8], &'e [u8])>,
-) -> Result<Fetched> {
+    key: &[u8],
+    entry: &[u8],
+    run: &mut Run<'_>,
+) -> Result<()> {
     let (table, position) = (&scan.of.table, scan.access.index.expect("it reads an index"));
-    let is_covered = scan.is_covered_by(position);
-    let (mut keys, mut rows) = (Vec::new(), Vec::new());
-    let mut values = vec![Value::Null; if is_covered { table.columns.len() } else { 0 }];
-    for (key, entry) in entries {
-        let table_key = Index::table_key_of(key, entry)?;
-        keys.push(RowKey { tree: table.tree, key: table_key.into() });
-        if is_covered {
-            let columns = scan.indexes[position]
-                .parts
-                .iter()
-                .map(|it| it.as_slot()?.0.checked_sub(scan.of.first.0));
-            let orders = table.indexes[position].parts.iter().map(|part| part.order());
-            read_key(scan, key, columns.zip(orders), &mut values)?;
-            let columns =
-                table.key_columns().iter().map(|&at| (Some(at.into()), KeyOrder::ASCENDING));
-            read_key(scan, table_key, columns, &mut values)?;
-            rows.push(Some(table.encode_row(&values)?));
-        }
-    }
-    Ok(Fetched { keys, rows })
+    let (table_key, slots) = (Index::table_key_of(key, entry)?, &mut run.slots[scan.of.first.0..]);
+    let parts = scan.indexes[position].parts.iter();
+    let columns = parts.map(|it| it.as_slot()?.0.checked_sub(scan.of.first.0));
+    let orders = table.indexes[position].parts.iter().map(|part| part.order());
+    read_key(scan, key, columns.zip(orders), slots)?;
+    let columns = table.key_columns().iter().map(|&at| (Some(at.into()), KeyOrder::ASCENDING));
+    read_key(scan, table_key, columns, slots)?;
+    load_key(node, scan, table_key, run);
+    Ok(())
 }
 
 /// Takes the scan's columns from those parts of a key that are columns.
@@ -471,13 +475,70 @@ fn read_key(
 ) -> Result<()> {
     for (column, order) in parts {
         match column.filter(|at| scan.columns.contains(at)) {
-            Some(at) => {
-                values[at] = Value::read_key(&mut key, &scan.of.table.columns[at].data_type, order)?
-            }
+            Some(at) => values[at].set(Value::read_key(
+                &mut key,
+                &scan.of.table.columns[at].data_type,
+                order,
+            )?),
             None => Value::skip_key(&mut key, &Type::Unknown, order)?,
         }
     }
     Ok(())
+}
+
+/// Where the row of an entry of the scan's index is.
+pub fn row_behind(scan: &Scan, key: &[u8], entry: &[u8]) -> Result<RowKey> {
+    Ok(RowKey { tree: scan.of.table.tree, key: Index::table_key_of(key, entry)?.into() })
+}
+
+/// Some keys, and the rows of all of them, or of the first few if they are large.
+#[derive(Default)]
+pub struct Fetched {
+    pub keys: Vec<RowKey>,
+    pub rows: Vec<Option<Row>>,
+}
+
+impl Fetched {
+    pub fn aim(&mut self, keys: impl IntoIterator<Item = RowKey>) {
+        self.rows.clear();
+        self.keys.clear();
+        self.keys.extend(keys);
+    }
+
+    pub async fn read(&mut self, run: &Run<'_>) -> Result<()> {
+        if !self.keys.is_empty() {
+            self.rows = run.view().get_some(&self.keys).await?;
+        }
+        Ok(())
+    }
+
+    /// In one round trip. If the rows are large, the later ones get none.
+    async fn read_together(all: Vec<&mut Fetched>, run: &Run<'_>) -> Result<()> {
+        let mut together = Fetched::default();
+        together.aim(all.iter().flat_map(|each| &each.keys).cloned());
+        together.read(run).await?;
+        let mut rows = together.rows.into_iter();
+        for each in all {
+            each.rows.extend(rows.by_ref().take(each.keys.len()));
+        }
+        Ok(())
+    }
+
+    pub fn recycle(&mut self) {
+        recycle(&mut self.keys);
+        recycle(&mut self.rows);
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.found().map(|(key, row)| key.len() + row.len()).sum()
+    }
+
+    pub fn found(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+        self.keys
+            .iter()
+            .zip(&self.rows)
+            .filter_map(|(at, row)| Some((&at.key[..], row.as_deref()?)))
+    }
 }
 
 pub fn tree_of(scan: &Scan) -> TreeId {
@@ -493,27 +554,47 @@ pub fn entry_at(scan: &Scan, values: &[Value]) -> RowKey {
 }
 
 impl Source {
-    async fn of(scan: &Scan, run: &mut Run<'_>, host: &mut dyn Host) -> Result<Source> {
+    async fn of<'p>(scan: &'p Scan, run: &mut Run<'p>, host: &mut dyn Host) -> Result<Source> {
+        let crate::node::Access { equal, choices, searches, .. } = &scan.access;
+        let is_one_key = equal.iter().all(|term| matches!(term, KeyTerm::Value(_)))
+            && choices.is_empty()
+            && searches.is_empty()
+            && scan.reads_whole_keys();
+        if !is_one_key {
+            return Source::of_many(scan, run, host).await;
+        }
+        let mut key = Key::new();
+        for (part, term) in equal.iter().enumerate() {
+            let KeyTerm::Value(expr) = term else { unreachable!("all are values") };
+            match run.evaluate(host, expr).await? {
+                Value::Null => return Ok(Source::Keys(SmallVec::new())),
+                value => value.write_key(order_of(scan, part), &mut key),
+            }
+        }
+        Ok(Source::Keys([key].into()))
+    }
+
+    async fn of_many<'p>(scan: &'p Scan, run: &mut Run<'p>, host: &mut dyn Host) -> Result<Source> {
         if !scan.access.searches.is_empty()
             && let Some(keys) = Box::pin(super::inverted::narrow(scan, run, host)).await?
         {
-            return Ok(Source::Keys(last_first(scan, keys)));
+            return Ok(Source::Keys(last_first(scan, keys).into()));
         }
         Ok(match scan.reads_whole_keys() {
-            true => Source::Keys(last_first(scan, whole_keys(scan, run, host).await?)),
+            true => Source::Keys(last_first(scan, whole_keys(scan, run, host).await?).into()),
             false => Source::of_ranges(scan, ranges(scan, run, host).await?),
         })
     }
 
-    async fn next_of(
+    async fn next_of<'p>(
         list: &mut LongList,
-        scan: &Scan,
-        run: &mut Run<'_>,
+        scan: &'p Scan,
+        run: &mut Run<'p>,
         host: &mut dyn Host,
     ) -> Result<Source> {
-        let keys = list.next_part(scan).await?;
+        let keys = list.next_part(scan, run).await?;
         Ok(match scan.reads_whole_keys() {
-            true => Source::Keys(last_first(scan, keys)),
+            true => Source::Keys(last_first(scan, keys).into()),
             false => {
                 Source::of_ranges(scan, ranges_after(keys, scan, &scan.access, run, host).await?)
             }

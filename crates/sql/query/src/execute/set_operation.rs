@@ -7,10 +7,10 @@ use tidepool_types::{Result, Value};
 
 use super::budget::Reservation;
 use super::operator::{Cursor, Operator};
-use super::rows::KeyTable;
-use super::rows::weigh;
+use super::rows::{KeyTable, weigh};
 use super::run::Run;
 use super::tape::{Split, Tape};
+use super::wait::Step;
 use crate::Host;
 use crate::expr::Slot;
 use crate::node::Node;
@@ -22,7 +22,7 @@ pub struct SetOperation<'p> {
     intersect: bool,
     all: bool,
     columns: &'p [Slot],
-    sides: [Side<'p>; 2],
+    sides: [Cursor<'p>; 2],
     /// How often the rows of `sides` have been split.
     depth: usize,
     rows: KeyTable,
@@ -35,24 +35,19 @@ pub struct SetOperation<'p> {
     row: Vec<Value>,
 }
 
-enum Side<'p> {
-    Operator(Cursor<'p>),
-    Tape(Tape),
-}
-
 impl<'p> SetOperation<'p> {
     pub fn new(
         node: &'p Node,
         intersect: bool,
         all: bool,
         columns: &'p [Slot],
-        run: &mut Run<'p>,
+        run: &Run<'p>,
     ) -> Self {
         SetOperation {
             intersect,
             all,
             columns,
-            sides: [LEFT, RIGHT].map(|side| Side::Operator(Cursor::open(&node.inputs[side], run))),
+            sides: [LEFT, RIGHT].map(|side| Cursor::new(&node.inputs[side])),
             depth: 0,
             rows: KeyTable::new(columns.len()),
             counts: Vec::new(),
@@ -64,21 +59,17 @@ impl<'p> SetOperation<'p> {
     }
 
     /// Leaves a side's next row in the slots and in `row`.
-    async fn read(&mut self, side: usize, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
-        let is_found = match &mut self.sides[side] {
-            Side::Operator(cursor) => cursor.next(run, host).await?,
-            Side::Tape(tape) => {
-                run.breathe().await?;
-                tape.next().await?.map(|row| run.write(self.columns, row)).is_some()
-            }
-        };
-        self.row.clear();
-        self.row.extend(run.read(self.columns));
+    fn read(&mut self, side: usize, run: &mut Run<'p>, host: &dyn Host) -> Step {
+        let is_found = self.sides[side].next(run, host)?;
+        if is_found {
+            self.row.clear();
+            self.row.extend(run.read(self.columns));
+        }
         Ok(is_found)
     }
 
     /// The place of `row` in `counts`, or `None` if it was set aside.
-    async fn enter(&mut self, side: usize) -> Result<Option<usize>> {
+    fn enter(&mut self, side: usize) -> Result<Option<usize>> {
         if self.overflow.is_none() && self.memory.is_crowded() {
             let split = |_| Split::new(self.columns.len(), self.depth, &self.memory);
             self.overflow = Some([LEFT, RIGHT].map(split));
@@ -90,17 +81,17 @@ impl<'p> SetOperation<'p> {
         };
         let number = self.rows.find(&self.row);
         if number.is_none() {
-            overflow[side].tape_for(&self.row).push(self.row.drain(..)).await?;
+            overflow[side].tape_for(&self.row).push(self.row.drain(..))?;
         }
         Ok(number)
     }
 
     /// Whether the left row in `row` is passed on now.
-    async fn passes(&mut self) -> Result<bool> {
+    fn passes(&mut self) -> Result<bool> {
         // EXCEPT gives a row once, and so must remember it.
         let is_remembered = !self.all && !self.intersect;
         let number = match self.rows.find(&self.row) {
-            None if is_remembered || self.overflow.is_some() => self.enter(LEFT).await?,
+            None if is_remembered || self.overflow.is_some() => self.enter(LEFT)?,
             None => return Ok(!self.intersect),
             number => number,
         };
@@ -110,13 +101,13 @@ impl<'p> SetOperation<'p> {
         Ok(is_paired == self.intersect)
     }
 
-    async fn take_up_tapes(&mut self) -> Result<bool> {
+    fn take_up_tapes(&mut self) -> Result<bool> {
         if let Some([left, right]) = self.overflow.take() {
-            let pairs = left.finish().await?.into_iter().zip(right.finish().await?);
+            let pairs = left.finish()?.into_iter().zip(right.finish()?);
             self.set_aside.extend(pairs.map(|pair| (pair.into(), self.depth + 1)));
         }
         let Some((tapes, depth)) = self.set_aside.pop() else { return Ok(false) };
-        (self.sides, self.depth) = (tapes.map(Side::Tape), depth);
+        (self.sides, self.depth) = (tapes.map(|tape| tape.play(self.columns)), depth);
         (self.rows, self.counts) = (KeyTable::new(self.columns.len()), Vec::new());
         self.memory.release();
         Ok(true)
@@ -124,25 +115,27 @@ impl<'p> SetOperation<'p> {
 }
 
 impl<'p> Operator<'p> for SetOperation<'p> {
-    fn held_bytes(&self) -> usize {
-        let held =
-            |side: &Side<'_>| if let Side::Operator(it) = side { it.held_bytes() } else { 0 };
-        self.sides.iter().map(held).sum::<usize>() + weigh(&self.row)
+    fn open(&mut self, run: &mut Run<'p>) {
+        self.sides.iter_mut().for_each(|side| side.open(run));
     }
 
-    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
+    fn held_bytes(&self) -> usize {
+        self.sides.iter().map(Cursor::held_bytes).sum::<usize>() + weigh(&self.row)
+    }
+
+    fn next(&mut self, run: &mut Run<'p>, host: &dyn Host) -> Step {
         loop {
-            while self.read(RIGHT, run, host).await? {
-                if let Some(number) = self.enter(RIGHT).await? {
+            while self.read(RIGHT, run, host)? {
+                if let Some(number) = self.enter(RIGHT)? {
                     self.counts[number] += 1;
                 }
             }
-            while self.read(LEFT, run, host).await? {
-                if self.passes().await? {
+            while self.read(LEFT, run, host)? {
+                if self.passes()? {
                     return Ok(true);
                 }
             }
-            if !Box::pin(self.take_up_tapes()).await? {
+            if !self.take_up_tapes()? {
                 return Ok(false);
             }
         }

@@ -1,165 +1,184 @@
-//! [`Sorter`]: a stable sort, in steps short enough to share the thread, and on disk if need be.
-
-use std::cmp::Ordering;
+//! [`Sorter`]: a stable sort, on disk if need be.
+//!
+//! Rows are pushed into it, each after [`Sorter::make_room`]. What does not fit becomes a sorted tape, and
+//! [`Sorter::next`] merges those.
 
 use tidepool_types::{Result, Value};
 
+use super::budget::Reservation;
+use super::permutation::{Order, Permutation};
 use super::rows::Rows;
 use super::run::Run;
 use super::tape::Tape;
-use crate::node::SortKey;
+use super::wait::Step;
 
-/// How rows are compared. They start with the values of the keys.
-#[derive(Clone, Copy)]
-pub struct Order<'p> {
-    pub keys: &'p [SortKey],
-    /// Ties are broken by the whole rows, so that equal rows come together.
-    pub is_total: bool,
-}
+/// Under a bound, at least twice this many rows gather before all but the best are dropped.
+const MIN_CUT_ROWS: usize = 256;
 
-impl Order<'_> {
-    pub fn compare(&self, left: &[Value], right: &[Value]) -> Ordering {
-        let mut orderings =
-            self.keys.iter().zip(left).zip(right).map(|((key, a), b)| key.order.compare(a, b));
-        match orderings.find(|ordering| ordering.is_ne()) {
-            None if self.is_total => left.cmp(right),
-            ordering => ordering.unwrap_or(Ordering::Equal),
-        }
-    }
-}
-
-pub struct Sorter<'p> {
-    order: Order<'p>,
+pub struct Sorter {
+    order: Order,
     /// Those that came since the last tape was written.
     rows: Rows,
+    permutation: Permutation,
+    /// How many of the first rows will be read.
+    pub bound: Option<usize>,
+    /// The last of the rows that a cut has kept.
+    worst: Option<Vec<Value>>,
     /// Each is in order.
     tapes: Vec<Tape>,
+    stage: Stage,
+    /// How many rows, or tapes, the stage has dealt with.
+    position: usize,
 }
 
-pub struct Sorted<'p> {
-    order: Order<'p>,
-    source: Source,
-}
-
-enum Source {
-    Memory(Rows, std::vec::IntoIter<usize>),
+enum Stage {
+    Filling,
+    Cutting(Rows),
+    Spilling(Tape),
+    Giving,
     /// The queue has the tapes with rows left, the least row last. `lent` gave the last row.
-    Tapes {
-        tapes: Vec<Tape>,
+    Merging {
         queue: Vec<usize>,
         lent: Option<usize>,
     },
 }
 
-impl<'p> Sorter<'p> {
-    pub fn new(order: Order<'p>, width: usize, run: &Run<'_>) -> Self {
-        Sorter { order, rows: Rows::new(width, run.reservation()), tapes: Vec::new() }
+impl Sorter {
+    pub fn new(order: Order, width: usize, memory: Reservation) -> Sorter {
+        Sorter {
+            order,
+            rows: Rows::new(width, memory),
+            permutation: Permutation::default(),
+            bound: None,
+            worst: None,
+            tapes: Vec::new(),
+            stage: Stage::Filling,
+            position: 0,
+        }
     }
 
-    pub fn in_memory(&self) -> &Rows {
-        &self.rows
+    pub fn recycle(&mut self) {
+        self.rows.recycle();
+        self.permutation.recycle();
+        (self.bound, self.worst, self.tapes) = Default::default();
+        (self.stage, self.position) = (Stage::Filling, 0);
     }
 
-    pub async fn push(&mut self, row: impl Iterator<Item = Value>, run: &Run<'_>) -> Result<()> {
+    /// False if a row with these keys is sure to come after the bound.
+    #[inline]
+    pub fn may_keep(&self, keys: &[Value]) -> bool {
+        self.worst.as_ref().is_none_or(|worst| self.order.compare(keys, worst).is_lt())
+    }
+
+    pub fn push(&mut self, row: impl IntoIterator<Item = Value>) -> Result<()> {
+        assert!(matches!(self.stage, Stage::Filling));
         self.rows.push(row)?;
-        if self.rows.is_crowded() {
-            Box::pin(self.spill(run)).await?;
+        self.rows.memory.add(Permutation::ROW_BYTES)?;
+        self.permutation.push(&self.order, self.rows.row(self.rows.len() - 1));
+        if self.bound.is_some_and(|bound| self.rows.len() / 2 >= MIN_CUT_ROWS.max(bound)) {
+            self.stage = Stage::Cutting(Rows::new(self.rows.width(), self.rows.memory.another()));
+        } else if self.rows.is_crowded() {
+            self.begin_tape();
         }
         Ok(())
     }
 
-    /// Keeps only the first few of the rows in memory, and those in order.
-    pub async fn cut(&mut self, count: usize, run: &Run<'_>) -> Result<()> {
-        let mut best = Rows::new(self.rows.width(), run.reservation());
-        for index in self.permutation(run).await?.into_iter().take(count) {
-            run.breathe().await?;
-            best.push(self.rows.row(index).iter().cloned())?;
+    fn begin_tape(&mut self) {
+        self.stage = Stage::Spilling(Tape::new(self.rows.width(), self.rows.memory.another()));
+    }
+
+    /// Does what the last push has called for, if anything.
+    #[inline]
+    pub fn make_room(&mut self, run: &Run<'_>) -> Step<()> {
+        match self.stage {
+            Stage::Cutting(_) | Stage::Spilling(_) => self.move_rows(run),
+            _ => Ok(()),
         }
-        self.rows = best;
+    }
+
+    fn sort(&mut self, run: &Run<'_>) -> Step<()> {
+        while !self.permutation.sort_some(&self.order, &self.rows) {
+            run.breathe()?;
+        }
         Ok(())
     }
 
-    async fn spill(&mut self, run: &Run<'_>) -> Result<()> {
-        let mut tape = Tape::new(self.rows.width(), run.reservation());
-        for index in self.permutation(run).await? {
-            run.breathe().await?;
-            tape.push(self.rows.row(index).iter().cloned()).await?;
+    fn move_rows(&mut self, run: &Run<'_>) -> Step<()> {
+        self.sort(run)?;
+        while let Some(number) = self.permutation.get(self.position)
+            && self.bound.is_none_or(|bound| self.position < bound)
+        {
+            let row = self.rows.row(number).iter().map(Value::copied);
+            match &mut self.stage {
+                Stage::Cutting(best) => best.push(row)?,
+                Stage::Spilling(tape) => tape.push(row)?,
+                _ => unreachable!("the rows have somewhere to go"),
+            }
+            self.position += 1;
+            run.breathe()?;
         }
         self.rows.clear();
-        tape.rewind().await.map(|()| self.tapes.push(tape))
+        self.permutation.clear();
+        self.position = 0;
+        match std::mem::replace(&mut self.stage, Stage::Filling) {
+            Stage::Cutting(best) => {
+                (0..best.len()).for_each(|row| self.permutation.push(&self.order, best.row(row)));
+                self.worst = best.len().checked_sub(1).map(|last| best.row(last).to_vec());
+                self.rows = best;
+            }
+            Stage::Spilling(mut tape) => tape.rewind().map(|()| self.tapes.push(tape))?,
+            _ => {}
+        }
+        Ok(())
     }
 
-    pub async fn finish(mut self, run: &Run<'_>) -> Result<Sorted<'p>> {
-        let order = self.order;
-        if self.tapes.is_empty() {
-            let permutation = self.permutation(run).await?.into_iter();
-            return Ok(Sorted { order, source: Source::Memory(self.rows, permutation) });
-        }
-        self.spill(run).await?;
-        let (mut tapes, mut queue) = (self.tapes, Vec::new());
-        for tape in 0..tapes.len() {
-            enqueue(order, &mut tapes, &mut queue, tape).await?;
-        }
-        Ok(Sorted { order, source: Source::Tapes { tapes, queue, lent: None } })
-    }
-
-    /// The numbers of the rows in order: a merge sort, bottom up, that breathes.
-    async fn permutation(&self, run: &Run<'_>) -> Result<Vec<usize>> {
-        let compare = |left, right| self.order.compare(self.rows.row(left), self.rows.row(right));
-        let count = self.rows.len();
-        let mut order: Vec<usize> = (0..count).collect();
-        let mut length = 16;
-        for chunk in order.chunks_mut(length) {
-            chunk.sort_by(|left, right| compare(*left, *right));
-            run.breathe().await?;
-        }
-        let mut merged = Vec::with_capacity(count);
-        while length < count {
-            for pair in order.chunks(2 * length) {
-                let (mut left, mut right) = pair.split_at(length.min(pair.len()));
-                // Input often comes in order.
-                let overlap = matches!((left, right), ([.., last], [first, ..]) if compare(*last, *first).is_gt());
-                while overlap && let ([first, ..], [second, ..]) = (left, right) {
-                    let is_left = compare(*first, *second).is_le();
-                    merged.extend(if is_left { &mut left } else { &mut right }.split_off_first());
-                    if merged.len() % 16 == 0 {
-                        run.breathe().await?;
+    /// Moves to the next row in order, if there is one. Nothing may be pushed any more.
+    pub fn next(&mut self, run: &Run<'_>) -> Step {
+        loop {
+            match &mut self.stage {
+                Stage::Giving => {
+                    self.position += 1;
+                    return Ok(self.position <= self.rows.len());
+                }
+                Stage::Merging { queue, lent } => {
+                    while self.position < self.tapes.len() {
+                        enqueue(&self.order, &mut self.tapes, queue, self.position)?;
+                        self.position += 1;
                     }
+                    if let Some(tape) = *lent {
+                        enqueue(&self.order, &mut self.tapes, queue, tape)?;
+                    }
+                    *lent = queue.pop();
+                    return Ok(lent.is_some());
                 }
-                merged.extend(left.iter().chain(right));
-                run.breathe().await?;
+                Stage::Cutting(_) | Stage::Spilling(_) => self.move_rows(run)?,
+                Stage::Filling if self.tapes.is_empty() => {
+                    self.sort(run)?;
+                    self.stage = Stage::Giving;
+                }
+                Stage::Filling if self.rows.len() > 0 => self.begin_tape(),
+                Stage::Filling => {
+                    self.rows.recycle();
+                    self.permutation.recycle();
+                    self.stage = Stage::Merging { queue: Vec::new(), lent: None };
+                }
             }
-            std::mem::swap(&mut order, &mut merged);
-            merged.clear();
-            length *= 2;
         }
-        Ok(order)
     }
-}
 
-impl Sorted<'_> {
-    pub async fn next(&mut self) -> Result<Option<&[Value]>> {
-        match &mut self.source {
-            Source::Memory(rows, order) => Ok(order.next().map(|index| rows.row(index))),
-            Source::Tapes { tapes, queue, lent } => {
-                if let Some(tape) = lent.take() {
-                    enqueue(self.order, tapes, queue, tape).await?;
-                }
-                *lent = queue.pop();
-                Ok(lent.map(|tape| tapes[tape].current()))
-            }
+    /// The row that [`Self::next`] has moved to.
+    #[inline]
+    pub fn current(&self) -> &[Value] {
+        match self.stage {
+            Stage::Merging { lent: Some(tape), .. } => self.tapes[tape].current(),
+            _ => self.rows.row(self.permutation.get(self.position - 1).expect("it has a row")),
         }
     }
 }
 
 /// Moves a tape to its next row, and gives it its place in the queue.
-async fn enqueue(
-    order: Order<'_>,
-    tapes: &mut [Tape],
-    queue: &mut Vec<usize>,
-    tape: usize,
-) -> Result<()> {
-    if tapes[tape].next().await?.is_some() {
+fn enqueue(order: &Order, tapes: &mut [Tape], queue: &mut Vec<usize>, tape: usize) -> Step<()> {
+    if tapes[tape].next()?.is_some() {
         let comes_later = |&other: &usize| {
             let ordering = order.compare(tapes[other].current(), tapes[tape].current());
             ordering.then(other.cmp(&tape)).is_gt()

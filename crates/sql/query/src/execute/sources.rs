@@ -9,26 +9,48 @@ use super::deferred::call;
 use super::operator::Operator;
 use super::rows::weigh;
 use super::run::Run;
+use super::wait::{Errand, Halt, Step};
 use crate::expr::{Deferred, Expr, Operation, Slot};
 use crate::node::{Computed, SetCall};
 use crate::{Host, SetRows, SuspendedCall};
 
 pub struct Values<'p> {
-    pub rows: std::slice::Iter<'p, Vec<Expr>>,
-    pub outputs: &'p [Slot],
+    rows: &'p [Vec<Expr>],
+    outputs: &'p [Slot],
+    position: usize,
+}
+
+impl<'p> Values<'p> {
+    pub fn new(rows: &'p [Vec<Expr>], outputs: &'p [Slot]) -> Self {
+        Values { rows, outputs, position: 0 }
+    }
+
+    /// One row of no columns.
+    pub fn unit() -> Self {
+        Values::new(const { &[Vec::new()] }, &[])
+    }
 }
 
 impl<'p> Operator<'p> for Values<'p> {
-    fn held_bytes(&self) -> usize {
-        0
+    fn open(&mut self, _: &mut Run<'p>) {
+        self.position = 0;
     }
 
-    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
-        let Some(row) = self.rows.next() else { return Ok(false) };
+    fn next(&mut self, run: &mut Run<'p>, host: &dyn Host) -> Step {
+        let Some(row) = self.rows.get(self.position) else { return Ok(false) };
         for (slot, expr) in self.outputs.iter().zip(row) {
-            run.slots[slot.0] = run.evaluate(host, expr).await?;
+            run.fill(host, *slot, expr)?;
         }
+        self.position += 1;
         Ok(true)
+    }
+
+    fn close(&mut self) -> bool {
+        true
+    }
+
+    fn held_bytes(&self) -> usize {
+        0
     }
 }
 
@@ -43,7 +65,16 @@ impl<'p> Virtual<'p> {
         Virtual { source, outputs, rows: None }
     }
 
-    async fn compute(&self, host: &mut dyn Host) -> Result<Vec<Vec<Value>>> {
+    pub async fn compute(&mut self, run: &Run<'p>, host: &mut dyn Host) -> Result<()> {
+        // A recovery that is under way may yet change the catalog, and a snapshot waits for it.
+        if matches!(self.source, Computed::Virtual(table) if table.shows_catalog) {
+            run.view().snapshot().await?;
+        }
+        self.rows = Some(self.all_rows(host).await?.into_iter());
+        Ok(())
+    }
+
+    async fn all_rows(&self, host: &mut dyn Host) -> Result<Vec<Vec<Value>>> {
         host.transaction().observe(tidepool_txn::Source::Outside).await?;
         match self.source {
             Computed::Virtual(table) if table.name == "pg_stats" => {
@@ -70,16 +101,15 @@ impl<'p> Operator<'p> for Virtual<'p> {
         self.rows.iter().flat_map(|rows| rows.as_slice()).map(|row| weigh(row)).sum()
     }
 
-    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
-        if self.rows.is_none() {
-            // A recovery that is under way may yet change the catalog, and a snapshot waits for it.
-            if matches!(self.source, Computed::Virtual(table) if table.shows_catalog) {
-                Box::pin(run.view.snapshot()).await?;
-            }
-            self.rows = Some(Box::pin(self.compute(host)).await?.into_iter());
-        }
-        let row = self.rows.as_mut().and_then(Iterator::next);
-        Ok(row.map(|row| run.write(self.outputs, &row)).is_some())
+    fn open(&mut self, _: &mut Run<'p>) {}
+
+    fn next(&mut self, run: &mut Run<'p>, _: &dyn Host) -> Step {
+        let rows = self.rows.as_mut().ok_or(Halt::Errand)?;
+        Ok(rows.next().map(|row| run.write(self.outputs, &row)).is_some())
+    }
+
+    fn errand(&mut self) -> Errand<'_, 'p> {
+        Errand::Virtual(self)
     }
 }
 
@@ -88,6 +118,13 @@ pub struct Functions<'p> {
     ordinality: Option<Slot>,
     results: Vec<Results>,
     count: i64,
+    /// The call whose turn it is in the present row, and whether one before it has had a result.
+    position: usize,
+    is_found: bool,
+    /// Of the call that is starting.
+    arguments: Vec<Value>,
+    /// What a suspended call has just given.
+    resumed: Option<Option<Value>>,
 }
 
 enum Results {
@@ -112,24 +149,45 @@ impl Results {
 
 impl<'p> Functions<'p> {
     pub fn new(calls: &'p [SetCall], ordinality: Option<Slot>) -> Self {
-        Functions { calls, ordinality, results: Vec::new(), count: 0 }
+        let (results, count, position, is_found, arguments, resumed) = Default::default();
+        Functions { calls, ordinality, results, count, position, is_found, arguments, resumed }
     }
 
-    async fn start(set: &SetCall, run: &mut Run<'p>, host: &mut dyn Host) -> Result<Results> {
+    fn start(&mut self, set: &'p SetCall, run: &mut Run<'p>, host: &dyn Host) -> Step<Results> {
         let (Expr::Apply(operation, arguments), true) = (&set.call, set.returns_set) else {
-            let only = run.evaluate(host, &set.call).await?;
+            let only = run.value(host, &set.call)?;
             return Ok(Results::AtHand(Box::new(std::iter::once(Ok(only))), 0));
         };
-        let mut values = Vec::new();
-        run.evaluate_all(host, arguments, &mut values).await?;
-        let rows = match operation {
-            Operation::Function(function) => {
-                let rows = function.call_set(&values, host.context())?;
-                return Ok(match run.is_read_in_part {
-                    true => Results::weighed(rows, weigh(&values)),
-                    false => Results::AtHand(rows, 0),
-                });
+        self.arguments.resize(arguments.len(), Value::Null);
+        run.evaluate_each(host, arguments, &mut self.arguments)?;
+        let Operation::Function(function) = operation else { return Err(Halt::Errand) };
+        let rows = function.call_set(&self.arguments, host.context())?;
+        let results = match run.is_read_in_part {
+            true => Results::weighed(rows, weigh(&self.arguments)),
+            false => Results::AtHand(rows, 0),
+        };
+        self.arguments.clear();
+        Ok(results)
+    }
+
+    /// Has the host start or resume the call whose turn it is.
+    pub async fn call(&mut self, run: &Run<'p>, host: &mut dyn Host) -> Result<()> {
+        match self.results.get_mut(self.position) {
+            Some(Results::Suspended(call)) => {
+                self.resumed = Some(host.resume_set(&mut **call).await?)
             }
+            _ => {
+                let results = self.start_at_host(run, host).await?;
+                self.results.push(results);
+            }
+        }
+        Ok(())
+    }
+
+    async fn start_at_host(&mut self, run: &Run<'p>, host: &mut dyn Host) -> Result<Results> {
+        let (set, values) = (&self.calls[self.position], std::mem::take(&mut self.arguments));
+        let Expr::Apply(operation, _) = &set.call else { unreachable!("it is a call") };
+        let rows = match operation {
             Operation::Deferred(Deferred::Function(function))
                 if set.is_in_select_list
                     && function.language == Language::Sql
@@ -163,26 +221,39 @@ impl<'p> Operator<'p> for Functions<'p> {
         self.results.iter().map(held).sum()
     }
 
-    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
-        let mut found = false;
-        for (position, set) in self.calls.iter().enumerate() {
-            if position == self.results.len() {
-                self.results.push(Box::pin(Self::start(set, run, host)).await?);
+    fn open(&mut self, _: &mut Run<'p>) {
+        self.count = 0;
+    }
+
+    fn close(&mut self) -> bool {
+        self.results.clear();
+        true
+    }
+
+    fn errand(&mut self) -> Errand<'_, 'p> {
+        Errand::Functions(self)
+    }
+
+    fn next(&mut self, run: &mut Run<'p>, host: &dyn Host) -> Step {
+        while let Some(set) = self.calls.get(self.position) {
+            if self.position == self.results.len() {
+                let results = self.start(set, run, host)?;
+                self.results.push(results);
             }
-            let result = match &mut self.results[position] {
+            let result = match &mut self.results[self.position] {
                 Results::AtHand(rows, _) => rows.next().transpose()?,
-                Results::Suspended(call) => host.resume_set(&mut **call).await?,
+                Results::Suspended(_) => self.resumed.take().ok_or(Halt::Errand)?,
                 Results::Ended => None,
             };
             if result.is_none() {
-                self.results[position] = Results::Ended;
+                self.results[self.position] = Results::Ended;
             }
-            found |= result.is_some();
+            (self.position, self.is_found) = (self.position + 1, self.is_found || result.is_some());
             match result {
                 None | Some(Value::Null) => run.clear(&set.outputs),
                 Some(Value::Record(record)) if set.spreads => {
                     if record.values.len() != set.outputs.len() {
-                        return Err(row_mismatch());
+                        return Err(row_mismatch().into());
                     }
                     match &set.declared {
                         Some(types) => {
@@ -192,12 +263,12 @@ impl<'p> Operator<'p> for Functions<'p> {
                         None => run.write(&set.outputs, &record.values),
                     }
                 }
-                Some(value) => run.slots[set.outputs[0].0] = value,
+                Some(value) => run.slots[set.outputs[0].0].set(value),
             }
         }
-        self.count += 1;
+        (self.position, self.count) = (0, self.count + 1);
         run.write(self.ordinality.as_slice(), &[self.count.into()]);
-        Ok(found)
+        Ok(std::mem::take(&mut self.is_found))
     }
 }
 

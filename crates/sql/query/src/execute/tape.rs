@@ -4,7 +4,13 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 use tidepool_types::{Result, SqlError, Value};
 
-use super::budget::{Extent, Reservation};
+use super::budget::{Budget, Extent, Reservation};
+use super::operator::{Cursor, Operator};
+use super::rows::weigh;
+use super::run::Run;
+use super::wait::Step;
+use crate::Host;
+use crate::expr::Slot;
 
 /// Only one block is in memory at a time.
 pub struct Tape {
@@ -18,6 +24,16 @@ pub struct Tape {
     /// Once it is being read: the next block, and the next row of this one.
     position: Option<(usize, usize)>,
     memory: Reservation,
+}
+
+impl Budget {
+    pub(super) fn write_block(&self, values: &[Value]) -> Result<Extent> {
+        self.append(|bytes| postcard::to_extend(values, bytes).map_err(SqlError::internal))
+    }
+
+    pub(super) fn read_block(&self, extent: Extent) -> Step<Vec<Value>> {
+        Ok(postcard::from_bytes(&self.try_read(extent)?).map_err(SqlError::internal)?)
+    }
 }
 
 impl Tape {
@@ -36,41 +52,36 @@ impl Tape {
         }
     }
 
-    pub async fn push(&mut self, row: impl IntoIterator<Item = Value>) -> Result<()> {
+    pub fn push(&mut self, row: impl IntoIterator<Item = Value>) -> Result<()> {
         assert!(self.position.is_none());
         let start = self.values.len();
         self.values.extend(row);
         self.rows += 1;
-        self.bytes += 1 + self.values[start..].iter().map(Value::size_bytes).sum::<usize>();
-        if self.bytes >= self.block_bytes {
-            Box::pin(self.flush()).await?;
-        }
-        Ok(())
+        self.bytes += 1 + weigh(&self.values[start..]);
+        if self.bytes >= self.block_bytes { self.flush() } else { Ok(()) }
     }
 
-    async fn flush(&mut self) -> Result<()> {
-        let encoded =
-            postcard::to_stdvec(&std::mem::take(&mut self.values)).map_err(SqlError::internal)?;
-        self.blocks.push((self.memory.budget().write(encoded).await?, self.rows));
+    fn flush(&mut self) -> Result<()> {
+        self.blocks.push((self.memory.budget().write_block(&self.values)?, self.rows));
+        self.values.clear();
         (self.rows, self.bytes) = (0, 0);
         Ok(())
     }
 
-    /// Ends the writing, and goes back to before the first row.
-    pub async fn rewind(&mut self) -> Result<()> {
+    /// Ends the writing, and goes to before the first row.
+    pub fn rewind(&mut self) -> Result<()> {
         if self.position.is_none() && self.rows > 0 {
-            self.flush().await?;
+            self.flush()?;
         }
-        (self.rows, self.position) = (0, Some((0, 0)));
+        (self.values, self.rows, self.position) = (Vec::new(), 0, Some((0, 0)));
         Ok(())
     }
 
-    pub async fn next(&mut self) -> Result<Option<&[Value]>> {
+    pub fn next(&mut self) -> Step<Option<&[Value]>> {
         let (mut block, mut row) = self.position.expect("a tape is rewound before it is read");
         if row == self.rows {
             let Some(&(extent, rows)) = self.blocks.get(block) else { return Ok(None) };
-            let encoded = Box::pin(self.memory.budget().read(extent)).await?;
-            self.values = postcard::from_bytes(&encoded).map_err(SqlError::internal)?;
+            self.values = self.memory.budget().read_block(extent)?;
             self.memory.release();
             self.memory.add_values(&self.values)?;
             (block, row, self.rows) = (block + 1, 0, rows);
@@ -84,6 +95,30 @@ impl Tape {
         let row = self.position.map_or(0, |(_, next)| next - 1);
         &self.values[row * self.width..][..self.width]
     }
+
+    /// Of a tape that is rewound: all its rows, each in these slots.
+    pub fn play<'p>(&self, slots: &[Slot]) -> Cursor<'p> {
+        let (blocks, position) = (self.blocks.clone(), Some((0, 0)));
+        let tape = Tape { blocks, position, ..Tape::new(self.width, self.memory.another()) };
+        Cursor::once(Playing { tape, slots: slots.to_vec() })
+    }
+}
+
+struct Playing {
+    tape: Tape,
+    slots: Vec<Slot>,
+}
+
+impl<'p> Operator<'p> for Playing {
+    fn open(&mut self, _: &mut Run<'p>) {}
+
+    fn next(&mut self, run: &mut Run<'p>, _: &dyn Host) -> Step {
+        Ok(self.tape.next()?.map(|row| run.write(&self.slots, row)).is_some())
+    }
+
+    fn held_bytes(&self) -> usize {
+        0
+    }
 }
 
 /// Tapes among which rows are dealt by a hash of their keys, which differs with each `depth`.
@@ -93,7 +128,7 @@ pub struct Split {
 }
 
 impl Split {
-    const TAPES: usize = 16;
+    pub const TAPES: usize = 16;
 
     pub fn new(width: usize, depth: usize, memory: &Reservation) -> Split {
         let tapes = (0..Self::TAPES).map(|_| Tape::new(width, memory.another())).collect();
@@ -107,10 +142,8 @@ impl Split {
     }
 
     /// The tapes, ready to be read.
-    pub async fn finish(mut self) -> Result<Vec<Tape>> {
-        for tape in &mut self.tapes {
-            tape.rewind().await?;
-        }
+    pub fn finish(mut self) -> Result<Vec<Tape>> {
+        self.tapes.iter_mut().try_for_each(Tape::rewind)?;
         Ok(self.tapes)
     }
 }

@@ -177,6 +177,11 @@ impl Agenda {
         self.check_through(host, due).await
     }
 
+    /// Makes it as new, for another statement.
+    pub fn clear(&self) {
+        self.0.take();
+    }
+
     pub fn is_empty(&self) -> bool {
         let state = self.0.borrow();
         state.steps.is_empty() && state.checks.is_empty()

@@ -58,6 +58,18 @@ impl TableWriter {
         }
     }
 
+    /// Makes it as new, for another statement.
+    pub(crate) fn restart(&mut self, agenda: &Agenda) {
+        for layout in [&mut self.layout, &mut self.routing] {
+            if !Rc::ptr_eq(layout, &self.named) {
+                *layout = self.named.clone();
+            }
+        }
+        self.entered.clear();
+        self.batches.clear();
+        (self.is_moving, self.agenda) = (false, agenda.clone());
+    }
+
     /// Says which columns its updates set.
     pub(crate) fn setting(self, columns: impl IntoIterator<Item = u16>) -> TableWriter {
         TableWriter { assigned: columns.into_iter().collect(), ..self }

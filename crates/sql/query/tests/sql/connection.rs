@@ -7,8 +7,8 @@ use std::task::{Poll, Waker};
 
 use tidepool_catalog::{CatalogCache, CatalogSession, Function, ObjectId, SearchPath, Viewer};
 use tidepool_query::{
-    Environment, Execution, Host, HostFunction, NodeEnum, Pending, Plan, SqlPushdown, TriggerCall,
-    WorkSpace,
+    Environment, Execution, Host, HostFunction, IdleRuns, NodeEnum, Pending, Plan, SqlPushdown,
+    TriggerCall, WorkSpace,
 };
 use tidepool_txn::{EngineError, Increments, Isolation, MemoryEngine, Transaction};
 use tidepool_types::{Context, Result, SqlError, Value, Volatility};
@@ -26,6 +26,7 @@ pub struct Connection {
     pub increments: Increments,
     pub memory_limit_bytes: usize,
     pub work_space: Arc<WorkSpace>,
+    idle_runs: IdleRuns,
     /// How often a wrong assumption has made a statement run again.
     pub reruns: usize,
 }
@@ -56,6 +57,7 @@ impl Database {
             increments: Increments::Committing,
             memory_limit_bytes: 64 << 20,
             work_space: Arc::default(),
+            idle_runs: IdleRuns::default(),
             reruns: 0,
         }
     }
@@ -211,6 +213,10 @@ impl Host for Connection {
 
     fn context(&self) -> &Context {
         &self.context
+    }
+
+    fn idle_runs(&self) -> &IdleRuns {
+        &self.idle_runs
     }
 
     fn work_space(&self) -> &Arc<WorkSpace> {

@@ -57,6 +57,34 @@ impl Value {
         }
     }
 
+    /// [`Self::from_field`], in place of an older value. A scan does this for each column of each row.
+    #[inline(always)]
+    pub fn set_from_field(&mut self, field: Field<'_>, of: &Type) -> Result<()> {
+        match (field, of) {
+            (Field::Integer(number), Type::Int8 | Type::Int4 | Type::Int2) => {
+                self.set(Value::Int(number))
+            }
+            (Field::Integer(days), Type::Date) if let Ok(days) = days.try_into() => {
+                self.set(Value::Date(days))
+            }
+            (Field::Decimal { digits, scale }, Type::Numeric(_)) => {
+                self.set(Value::Numeric(Numeric::new(digits, scale)))
+            }
+            _ => self.set_from_other_field(field, of)?,
+        }
+        Ok(())
+    }
+
+    fn set_from_other_field(&mut self, field: Field<'_>, of: &Type) -> Result<()> {
+        match (field, of, &*self) {
+            // Codes and flags often repeat, and each would take an allocation.
+            (Field::Bytes(bytes), Type::Bpchar(_), Value::Bpchar(last))
+                if last.as_bytes() == bytes => {}
+            _ => self.set(Value::from_field(field, of)?),
+        }
+        Ok(())
+    }
+
     #[inline]
     pub fn from_field(field: Field<'_>, of: &Type) -> Result<Value> {
         let value = match field {

@@ -50,11 +50,18 @@ impl Numeric {
     pub const NEGATIVE_INFINITY: Numeric = Numeric(Form::NegativeInfinity);
 
     /// `digits` × 10^-`scale`.
+    #[inline]
     pub fn new(digits: i128, scale: u8) -> Numeric {
         match i64::try_from(digits) {
             Ok(digits) if scale <= 18 => Numeric(Form::Small { digits, scale }),
             _ => Numeric(Form::Big(Arc::new(Decimal::new(digits, scale.into())))),
         }
+    }
+
+    /// Its digits and scale, if it is kept in those.
+    #[inline(always)]
+    pub fn small(&self) -> Option<(i64, u8)> {
+        if let Form::Small { digits, scale } = self.0 { Some((digits, scale)) } else { None }
     }
 
     /// The inverse of [`Numeric::new`], for numbers that fit.
