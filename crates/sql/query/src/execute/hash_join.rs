@@ -52,12 +52,15 @@ enum Stage {
     Done,
 }
 
+#[derive(Default)]
 struct Spill {
     /// Each left and right tape, with how often their rows have been dealt.
     pairs: Vec<([Tape; 2], usize)>,
     /// Of the present pair.
     depth: usize,
     left_tape: Option<Tape>,
+    /// Whether that is being written, as the left rows pass the first part.
+    is_recording: bool,
     /// If it takes several parts: which of its left rows have matched so far, and the next of them.
     matched: Vec<bool>,
     position: usize,
@@ -130,6 +133,15 @@ impl<'p> HashJoin<'p> {
                     }
                     run.evaluate_each(host, self.keys.iter().map(|pair| &pair.0), &mut self.key)?;
                     self.left.consume();
+                    if let Some(Spill {
+                        is_recording: true,
+                        left_tape: Some(tape),
+                        left_slots,
+                        ..
+                    }) = self.spill.as_deref_mut()
+                    {
+                        tape.push(run.read(left_slots))?;
+                    }
                     let matched = (self.spill.as_ref())
                         .is_some_and(|spill| spill.matched.get(spill.position) == Some(&true));
                     let may_match = !self.key.iter().any(Value::is_null)
@@ -168,28 +180,30 @@ impl<'p> HashJoin<'p> {
         }
     }
 
-    fn begin_dealing(&mut self, run: &mut Run<'p>) -> Stage {
+    fn begin_spilling(&mut self, run: &mut Run<'p>) {
+        let keeps_order = matches!(self.join.method, JoinMethod::Hash { keeps_order: true, .. });
+        let mut left_slots = Vec::from_iter(keeps_order.then(|| run.new_slot()));
+        left_slots.extend(&self.node.inputs[0].carried);
+        let (order, width) = (Order::from_iter([KeyOrder::ASCENDING]), left_slots.len());
+        let sorter = keeps_order
+            .then(|| Sorter::new(order, width + self.right_slots().len(), run.reservation()));
+        let is_recording = !keeps_order && !self.has_many_keys();
+        let left_tape = is_recording.then(|| Tape::new(width, run.reservation()));
+        self.spill = Some(Box::new(Spill {
+            left_tape,
+            is_recording,
+            left_slots,
+            sorter,
+            ..Spill::default()
+        }));
+    }
+
+    fn has_many_keys(&self) -> bool {
+        self.table.keys.len() > Split::TAPES
+    }
+
+    fn begin_dealing(&self, spill: &Spill) -> Stage {
         let right_width = self.right_slots().len();
-        let spill = self.spill.get_or_insert_with(|| {
-            let keeps_order =
-                matches!(self.join.method, JoinMethod::Hash { keeps_order: true, .. });
-            let mut left_slots = Vec::from_iter(keeps_order.then(|| run.new_slot()));
-            left_slots.extend(&self.node.inputs[0].carried);
-            let (order, width) =
-                (Order::from_iter([KeyOrder::ASCENDING]), left_slots.len() + right_width);
-            let sorter = keeps_order.then(|| Sorter::new(order, width, run.reservation()));
-            let (pairs, depth, left_tape, matched, position, numbered) = Default::default();
-            Box::new(Spill {
-                pairs,
-                depth,
-                left_tape,
-                matched,
-                position,
-                left_slots,
-                numbered,
-                sorter,
-            })
-        });
         let split = |width| Split::new(width, spill.depth, &self.table.rows.memory);
         Stage::Dealing(Box::new([spill.left_slots.len(), right_width].map(split)), 0, Some(0))
     }
@@ -269,7 +283,7 @@ impl<'p> HashJoin<'p> {
                             self.stage = Stage::Sweeping(row + 1);
                             return Ok(true);
                         }
-                        None => self.after_part(),
+                        None => self.after_part(run)?,
                     }
                 }
                 Stage::Done => {
@@ -287,13 +301,14 @@ impl<'p> HashJoin<'p> {
     }
 
     fn after_building(&mut self, run: &mut Run<'p>) -> Step<Stage> {
-        let may_deal = self.spill.as_ref().is_none_or(|spill| {
-            spill.matched.is_empty()
-                && spill.depth < MAX_DEPTH
-                && self.table.keys.len() > Split::TAPES
-        });
-        if !self.is_last_part && may_deal {
-            return Ok(self.begin_dealing(run));
+        if !self.is_last_part && self.spill.is_none() {
+            self.begin_spilling(run);
+        }
+        if let Some(spill) = self.spill.as_ref().filter(|_| !self.is_last_part)
+            && (spill.left_tape.is_none()
+                || spill.matched.is_empty() && spill.depth < MAX_DEPTH && self.has_many_keys())
+        {
+            return Ok(self.begin_dealing(spill));
         }
         let (kind, count) = (self.join.kind, self.table.rows.len());
         self.matched.clear();
@@ -308,17 +323,18 @@ impl<'p> HashJoin<'p> {
         }
     }
 
-    fn after_part(&mut self) -> Stage {
-        match self.spill.as_deref_mut() {
-            Some(Spill { left_tape: Some(tape), left_slots, position, .. })
-                if !self.is_last_part =>
-            {
-                (self.left, *position) = (tape.play(left_slots), 0);
-                self.table.recycle();
-                Stage::Building
-            }
-            _ => Stage::Done,
-        }
+    fn after_part(&mut self, run: &mut Run<'p>) -> Result<Stage> {
+        let (right_slots, rows) = (self.right_slots(), &self.table.rows);
+        let spill = self.spill.as_deref_mut().filter(|_| !self.is_last_part);
+        let Some(Spill { left_tape: Some(tape), is_recording, left_slots, position, .. }) = spill
+        else {
+            return Ok(Stage::Done);
+        };
+        tape.rewind()?;
+        (self.left, *position, *is_recording) = (tape.play(left_slots), 0, false);
+        run.write(right_slots, rows.row(rows.len() - 1));
+        self.table.recycle();
+        Ok(Stage::Building)
     }
 
     fn sorter(&mut self) -> Option<(&mut Sorter, &[Slot])> {

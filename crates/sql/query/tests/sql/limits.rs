@@ -53,14 +53,13 @@ fn what_must_be_kept_is_bounded_and_what_can_stream_does() {
     let mut connection = Database::new().connect();
     connection.memory_limit_bytes = 200 << 10;
     let many = "generate_series(1, 100000) i";
-    for keeps in [
-        format!("SELECT array_agg(i) FROM {many}"),
-        format!("SELECT count(*) FROM {many} GROUP BY ROLLUP (i)"),
-        "WITH RECURSIVE r(i) AS (SELECT 1 UNION SELECT i + 1 FROM r) SELECT max(i) FROM r".into(),
-    ] {
-        let state = block_on(connection.run(&keeps, &[])).err().map(|error| error.state);
-        assert_eq!(state, Some(SqlState::OUT_OF_MEMORY), "{keeps}");
-    }
+    let one_value = block_on(connection.run(&format!("SELECT array_agg(i) FROM {many}"), &[]));
+    assert_eq!(one_value.err().map(|error| error.state), Some(SqlState::OUT_OF_MEMORY));
+    connection.work_space = Arc::new(WorkSpace::new(1 << 30, 256 << 10));
+    let endless =
+        "WITH RECURSIVE r(i) AS (SELECT 1 UNION SELECT i + 1 FROM r) SELECT max(i) FROM r";
+    let state = block_on(connection.run(endless, &[])).err().map(|error| error.state);
+    assert_eq!(state, Some(SqlState::DISK_FULL));
     assert_eq!(
         connection.rows(&format!("SELECT i FROM {many} ORDER BY -i LIMIT 1 OFFSET 1")),
         [["99999"]]
@@ -111,6 +110,15 @@ fn spilling_changes_no_answer() {
         "SELECT (i, k) NOT IN (SELECT k, i FROM t), i < ALL (SELECT i + 4 FROM t) FROM t WHERE i < 9",
         "WITH c AS MATERIALIZED (SELECT * FROM t) SELECT * FROM c UNION ALL SELECT * FROM c",
         "WITH RECURSIVE r AS (SELECT i, s FROM t UNION ALL SELECT -i, s FROM r WHERE i > 0) TABLE r",
+        "WITH RECURSIVE r(n) AS (SELECT 1 UNION SELECT (n * 2 + d) % 20011 FROM r, (VALUES (0), (1)) v(d)) TABLE r",
+        "SELECT k, i % 7, grouping(k, i % 7), count(*), max(s) FROM t GROUP BY CUBE (1, 2) ORDER BY 1, 2, 3",
+        "SELECT k, count(DISTINCT i % 5) FILTER (WHERE i > 9) FROM t GROUP BY ROLLUP (k) ORDER BY 1, 2",
+        "SELECT i % 50, md5(string_agg(s || s, ',')), md5(array_agg(s ORDER BY k, i)::text) FROM t GROUP BY 1",
+        "SELECT a.i, b.s FROM t a FULL JOIN t b ON nullif(a.i % 4500, 9) = b.i % 3 AND a.s > b.s ORDER BY 1, 2",
+        "SELECT a.i, b.s FROM t a LEFT JOIN t b ON a.i = greatest(b.i - 8000, 1) AND a.s > b.s ORDER BY 1, 2",
+        "SELECT u.i, b.s FROM u LEFT JOIN t b ON u.k = b.k ORDER BY u.i",
+        "SELECT (i, k) IN (SELECT i, NULL::int FROM t) FROM t WHERE i IN (3, 8999)",
+        "UPDATE u SET k = k RETURNING i, md5(k::text)",
     ] {
         assert!(cramped.rows(sql) == roomy.rows(sql), "{sql}");
         // With no disk either it fails, which shows that it did spill.
