@@ -121,7 +121,7 @@ fn partial_aggregates_travel_and_merge() {
         let mut partial = average.accumulator().unwrap();
         page.chunks(1).for_each(|row| partial.add(row, &context).unwrap());
         total
-            .merge(postcard::from_bytes(&postcard::to_stdvec(&partial).unwrap()).unwrap())
+            .merge(&postcard::from_bytes(&postcard::to_stdvec(&partial).unwrap()).unwrap())
             .unwrap();
     }
     assert_eq!(total.finish().unwrap().to_text(&context), "6148914691236517206");

@@ -3,5 +3,6 @@
 mod connection;
 mod equivalence;
 mod limits;
+mod operators;
 mod reads;
 mod scripts;
