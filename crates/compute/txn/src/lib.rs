@@ -14,7 +14,7 @@ pub use tidepool_protocol::*;
 /// The clock for all that SQL times. Unlike the standard library's, the simulator can stop it.
 pub use tokio::time::Instant;
 pub use transaction::{
-    DrawingHabit, Gate, GuessHabit, IncrementHabit, Increments, Interrupt, Isolation, Loan, Locked,
-    RehearsalHabit, Savepoint, Scanner, Script, Source, Transaction, Verified, View, ViewAge,
-    sweep, unswept_tree,
+    Doubt, DrawingHabit, Gate, GuessHabit, IncrementHabit, Increments, Interrupt, Isolation, Loan,
+    Locked, RehearsalHabit, Savepoint, Scanner, Script, Source, Transaction, Verified, View,
+    ViewAge, sweep, unswept_tree,
 };

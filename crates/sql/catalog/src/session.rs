@@ -33,7 +33,7 @@ pub struct CatalogSession {
     /// The transaction's id, once it has been asked for.
     pub(crate) id: Cell<Option<u64>>,
     /// The table locks of the statements and cursors that are under way.
-    pub(crate) in_use: RefCell<Vec<Rc<[TableLock]>>>,
+    pub(crate) in_use: RefCell<Vec<Arc<[TableLock]>>>,
     /// What no statement may enter while its DDL is going through a table. See [`Scanning`].
     scanned: RefCell<Vec<TableLock>>,
 }
@@ -57,13 +57,13 @@ impl Drop for Scanning {
 }
 
 /// Keeps the connection's own DDL away from tables that a statement or cursor is still using.
-pub struct InUse(Rc<CatalogSession>, Rc<[TableLock]>);
+pub struct InUse(Rc<CatalogSession>, Arc<[TableLock]>);
 
 impl Drop for InUse {
     fn drop(&mut self) {
         let in_use = &mut *self.0.in_use.borrow_mut();
         if let Some(position) =
-            in_use.iter().rposition(|table_locks| Rc::ptr_eq(table_locks, &self.1))
+            in_use.iter().rposition(|table_locks| Arc::ptr_eq(table_locks, &self.1))
         {
             in_use.swap_remove(position);
         }
@@ -279,7 +279,7 @@ impl CatalogSession {
         self.with_steps(&committed, &self.draft.borrow().steps[..steps])
     }
 
-    pub fn start_using(self: &Rc<Self>, table_locks: &Rc<[TableLock]>) -> InUse {
+    pub fn start_using(self: &Rc<Self>, table_locks: &Arc<[TableLock]>) -> InUse {
         self.in_use.borrow_mut().push(table_locks.clone());
         InUse(self.clone(), table_locks.clone())
     }

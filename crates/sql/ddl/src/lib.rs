@@ -179,7 +179,7 @@ pub async fn execute(
 pub async fn create_table_as(
     host: &mut dyn Host,
     statement: &ast::CreateTableAsStmt,
-    plan: std::rc::Rc<tidepool_query::Plan>,
+    plan: std::sync::Arc<tidepool_query::Plan>,
     inputs: &[Value],
 ) -> Result<String> {
     let mut ddl = Ddl::begin(host).await?;

@@ -127,7 +127,7 @@ impl Ddl<'_> {
         query: &Option<Box<ast::Node>>,
         names: &[ast::Node],
         too_many: &str,
-    ) -> Result<(View, std::rc::Rc<Plan>)> {
+    ) -> Result<(View, std::sync::Arc<Plan>)> {
         let Some(node @ NodeEnum::SelectStmt(select)) = inner(query) else {
             bail!(SYNTAX_ERROR, "a view must be a SELECT");
         };

@@ -9,7 +9,7 @@
 mod connection;
 
 use std::hint::black_box;
-use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Instant;
 
 use connection::{Connection, Database, block_on};
@@ -96,7 +96,7 @@ fn short(connection: &mut Connection, name: &str, sql: &str, speculates: bool) {
     });
 }
 
-async fn once(connection: &mut Connection, plan: &Rc<Plan>, number: i64) {
+async fn once(connection: &mut Connection, plan: &Arc<Plan>, number: i64) {
     let parameters = &[(); 5].map(|()| Value::Int(number))[..plan.parameters().len()];
     if plan.columns().is_none() {
         assert_eq!(plan.run(connection, parameters).await.unwrap(), 1);

@@ -1,6 +1,5 @@
 //! [`Expression`]: an expression outside any statement, for procedures and for DDL.
 
-use std::rc::Rc;
 use std::sync::Arc;
 
 use pg_query::{NodeEnum, protobuf as ast};
@@ -39,7 +38,7 @@ pub struct Expression {
     needs: Needs,
     may_wait: bool,
     /// `SELECT expr`, if it has subqueries.
-    query: Option<Rc<Plan>>,
+    query: Option<Arc<Plan>>,
 }
 
 impl Expression {
@@ -167,7 +166,7 @@ impl Expression {
         };
         let (program, _, needs) = binder.finish(root, vec![output])?;
         let query = if expr.has_subquery() {
-            Some(Rc::new(Plan::of_program(program, needs.clone())?))
+            Some(Arc::new(Plan::of_program(program, needs.clone())?))
         } else {
             // An error belongs to the moment of evaluation, which may never come.
             _ = simplify(&mut expr);

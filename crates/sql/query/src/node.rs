@@ -5,13 +5,11 @@
 //! leaves its current row in its [`Slot`]s, where any later expression can read it. So a
 //! correlated subquery, a LATERAL item and the inner side of an index join all work alike.
 
-use std::cell::Cell;
-use std::rc::Rc;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidepool_catalog::{Index, ObjectId, Sequence, Table, VirtualTable};
-use tidepool_txn::{LockMode, WaitPolicy};
+use tidepool_txn::{Doubt, LockMode, WaitPolicy};
 use tidepool_types::{Comparison, Function, KeyOrder, Text, Type};
 
 use crate::expr::{Expr, Operation, Slot, Slots};
@@ -188,7 +186,7 @@ pub struct TableSlots {
     pub table: Arc<Table>,
     pub first: Slot,
     /// If it has these, one more slot says which of them the row is in.
-    pub partitions: Option<Rc<Partitions>>,
+    pub partitions: Option<Arc<Partitions>>,
 }
 
 #[derive(Clone, Debug)]
@@ -213,7 +211,7 @@ pub struct Scan {
     pub is_target: bool,
     pub alias: Text,
     /// One for each of the table's indexes.
-    pub indexes: Rc<[IndexShape]>,
+    pub indexes: Arc<[IndexShape]>,
     pub access: Access,
     /// The conditions, even most of those that `access` has used.
     pub filter: Vec<Expr>,
@@ -440,13 +438,13 @@ pub struct Lock {
     pub input_has_effects: bool,
     /// If the input is a list of primary keys and the statement reads nothing else: how often locking
     /// them before reading has failed lately.
-    pub listed: Option<Cell<u8>>,
+    pub listed: Option<Doubt>,
     /// Whether the rows are for an UPDATE or a DELETE.
     pub is_for_writing: bool,
     /// The only row that the input can give, which need not be read first.
     pub only_row: Option<OnlyRow>,
     /// What the UPDATE above will do to that row, if that can be said without seeing it.
-    pub forecast: Option<Rc<crate::plan::IncrementPlan>>,
+    pub forecast: Option<Arc<crate::plan::IncrementPlan>>,
 }
 
 /// A row that is named by a unique key.
@@ -472,7 +470,7 @@ pub struct LockTarget {
 #[derive(Clone, Debug)]
 pub struct Modify {
     pub of: TableSlots,
-    pub layout: Rc<TableLayout>,
+    pub layout: Arc<TableLayout>,
     pub action: Action,
     /// Whether nothing can tell if an INSERT makes many rows before it writes the first.
     pub may_read_ahead: bool,
@@ -530,7 +528,7 @@ pub struct Conflict {
     pub is_inferred: bool,
     pub update: Option<ConflictUpdate>,
     /// How many more runs must pass without a conflict, before one may assume that it has none.
-    pub doubt: Cell<u8>,
+    pub doubt: Doubt,
 }
 
 #[derive(Clone, Debug)]

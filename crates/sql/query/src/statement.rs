@@ -1,6 +1,5 @@
 //! [`Plan`]: a statement that has been bound and planned, to be run any number of times.
 
-use std::rc::Rc;
 use std::sync::Arc;
 
 use pg_query::NodeEnum;
@@ -43,21 +42,24 @@ pub struct OutputColumn {
 /// A function, with an argument for each of its inputs.
 pub type Call = (Arc<Function>, Vec<Expression>);
 
+/// It holds nothing of any execution, so several threads may run it at once.
 #[derive(Debug)]
 pub struct Plan {
     command: Command,
     parameters: Vec<Type>,
     columns: Option<Vec<OutputColumn>>,
     needs: Needs,
-    pub(crate) shared_table_locks: Rc<[TableLock]>,
+    pub(crate) shared_table_locks: Arc<[TableLock]>,
     calls: Vec<Call>,
     pub(crate) program: Program,
     pub(crate) shortcut: Option<Shortcut>,
     pub(crate) explain: Option<ExplainOptions>,
     pub(crate) refinement: Option<Refinement>,
-    pub(crate) guess_habit: Option<Rc<tidepool_txn::GuessHabit>>,
+    pub(crate) guess_habit: Option<Arc<tidepool_txn::GuessHabit>>,
     foldable: Vec<Expr>,
 }
+
+const _: fn(&Plan) -> &(dyn Send + Sync) = |plan| plan;
 
 impl Plan {
     /// Whether [`Self::new`] takes this kind of statement.
@@ -87,7 +89,7 @@ impl Plan {
         environment: &Environment,
         parameters: &[Type],
         variables: Option<&dyn Variables>,
-    ) -> Result<Rc<Plan>> {
+    ) -> Result<Arc<Plan>> {
         let mut binder = Binder::new(environment, parameters, variables).with_inlining();
         let (statement, explain) = match statement {
             NodeEnum::ExplainStmt(explain) => {
@@ -116,17 +118,17 @@ impl Plan {
         } else {
             plan.calls = only_calls(&plan.program).unwrap_or_default();
         }
-        Ok(Rc::new(plan))
+        Ok(Arc::new(plan))
     }
 
     /// The query of a view, materialized or not, with the privileges of `owner`.
-    pub fn of_view(view: &View, owner: ObjectId, environment: &Environment) -> Result<Rc<Plan>> {
+    pub fn of_view(view: &View, owner: ObjectId, environment: &Environment) -> Result<Arc<Plan>> {
         let mut binder = Binder::new(environment, &[], None);
         let mut query = binder.view_as(view, owner)?;
         let outputs = binder.finish_columns(&mut query)?;
         let columns = Some(query.columns.iter().map(|column| column.describe()).collect());
         let (program, _, needs) = binder.finish(query.node, outputs)?;
-        Ok(Rc::new(Plan { columns, ..Plan::of_program(program, needs)? }))
+        Ok(Arc::new(Plan { columns, ..Plan::of_program(program, needs)? }))
     }
 
     pub(crate) fn of_program(mut program: Program, mut needs: Needs) -> Result<Plan> {
@@ -156,7 +158,7 @@ impl Plan {
         &self,
         bound: &Program,
         evidence: Evidence<'_>,
-    ) -> Result<(Rc<Plan>, Assumptions)> {
+    ) -> Result<(Arc<Plan>, Assumptions)> {
         with_room(|| {
             let mut program = copy_of(bound);
             let assumptions = plan::improve(&mut program, evidence)?;
@@ -174,7 +176,7 @@ impl Plan {
                 explain: self.explain.clone(),
                 foldable: Vec::new(),
             };
-            Ok((Rc::new(plan), assumptions))
+            Ok((Arc::new(plan), assumptions))
         })
     }
 
@@ -279,7 +281,7 @@ impl Plan {
     }
 
     /// Runs the statement to its end, drops any rows, and returns how many it affected.
-    pub async fn run(self: &Rc<Self>, host: &mut dyn Host, parameters: &[Value]) -> Result<u64> {
+    pub async fn run(self: &Arc<Self>, host: &mut dyn Host, parameters: &[Value]) -> Result<u64> {
         // Only a function could run DDL in the middle of a shortcut.
         let _in_use = (self.program.calls_functions)
             .then(|| host.catalog_session().start_using(&self.shared_table_locks));
@@ -294,7 +296,7 @@ impl Plan {
     /// Runs the statement, and appends its first row to `first`. Returns the number of rows. A query
     /// that writes nothing stops after `most_rows`.
     pub async fn run_for_first_row(
-        self: &Rc<Self>,
+        self: &Arc<Self>,
         host: &mut dyn Host,
         parameters: &[Value],
         most_rows: u64,

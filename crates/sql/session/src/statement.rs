@@ -208,17 +208,17 @@ pub struct Prepared {
 }
 
 pub(crate) enum Action {
-    Query(Rc<Plan>),
+    Query(Arc<Plan>),
     Call(Arc<Function>, Vec<Expression>),
     /// The query of a CREATE TABLE AS that has inputs, and whether they are a routine's variables.
-    Fill(Rc<Plan>, bool),
+    Fill(Arc<Plan>, bool),
     /// Run from its syntax.
     Other,
 }
 
 impl Prepared {
     /// The plan, if it is a plain query, which makes its rows as they are asked for.
-    pub(crate) fn runs_as_read(&self) -> Option<&Rc<Plan>> {
+    pub(crate) fn runs_as_read(&self) -> Option<&Arc<Plan>> {
         match (&self.action, &self.parsed.node) {
             (Action::Query(plan), Some(NodeEnum::SelectStmt(_))) if !plan.must_run_to_end() => {
                 Some(plan)

@@ -20,13 +20,12 @@
 //! settles before any other request of its transaction, at the gate (`gate.rs`), and after a little work.
 //! `crates/testing/models/src/guesses.rs` checks all this in every interleaving.
 
-use std::cell::Cell;
-use std::rc::Rc;
+use std::sync::Arc;
 
 use tidepool_base::{KeyRange, Timestamp, TreeId, mark, planted};
 
 use super::view::Reads;
-use super::{Result, Source, Transaction, View};
+use super::{Doubt, Result, Source, Transaction, View};
 use crate::{EngineError, ReadSet, Reply, Request, SchemaVersion};
 
 /// A query that works for longer can't pass for one that has arrived a little later. It also keeps pages from being pruned.
@@ -37,7 +36,7 @@ const RUNS_PER_FAILURE: u8 = 8;
 /// How one statement's guesses have fared lately. To settle costs a round trip more than to begin with a snapshot.
 #[derive(Debug, Default)]
 pub struct GuessHabit {
-    doubt: Cell<u8>,
+    doubt: Doubt,
 }
 
 /// A view's premise that its reads so far hold at its snapshot. A transaction has one at most.
@@ -92,7 +91,7 @@ impl Transaction {
         self.0.engine.release_snapshot(self.id(), guess.at);
         let habit = self.state().views[guess.view].settle_at(snapshot);
         let failure = if guess.steps >= MAX_STEPS { u8::MAX } else { RUNS_PER_FAILURE };
-        habit.iter().for_each(|it| it.doubt.update(|doubt| doubt.saturating_add(failure)));
+        habit.iter().for_each(|it| it.doubt.add(failure));
         Ok(())
     }
 
@@ -125,9 +124,8 @@ impl Transaction {
 impl View {
     /// Lets this view do without a snapshot until it needs one, and says whether it will. For a query that neither
     /// locks nor writes. Call [`Self::snapshot`] before anyone sees a row of it, unless it has read all it will.
-    pub fn guess(&self, habit: &Rc<GuessHabit>) -> bool {
-        let is_doubted =
-            || habit.doubt.replace(habit.doubt.get().saturating_sub(1)) > 2 * RUNS_PER_FAILURE;
+    pub fn guess(&self, habit: &Arc<GuessHabit>) -> bool {
+        let is_doubted = || habit.doubt.fade() > 2 * RUNS_PER_FAILURE;
         let may_guess = self.is_private() && self.is_sole_handle() && !is_doubted();
         if may_guess {
             self.own_state().guess_habit = Some(habit.clone());

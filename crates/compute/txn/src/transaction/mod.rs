@@ -7,6 +7,7 @@
 mod attempt;
 mod buffer;
 mod checks;
+mod doubt;
 mod draws;
 mod ending;
 mod following;
@@ -35,6 +36,7 @@ use std::task::Poll;
 
 use attempt::Attempt;
 use buffer::Buffer;
+pub use doubt::Doubt;
 pub use draws::DrawingHabit;
 pub use gate::{Gate, Source, Verified};
 pub use guess::GuessHabit;

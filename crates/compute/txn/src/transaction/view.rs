@@ -3,6 +3,7 @@
 use std::any::Any;
 use std::cell::RefMut;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use tidepool_base::{KeyRange, Row, Timestamp, TreeId};
 
@@ -29,7 +30,7 @@ pub(super) struct ViewState {
     was_lent: bool,
     snapshot: Option<Timestamp>,
     /// That of its statement, for as long as it reads at a guess or is going to.
-    pub guess_habit: Option<Rc<GuessHabit>>,
+    pub guess_habit: Option<Arc<GuessHabit>>,
     memo: Option<Rc<dyn Any>>,
 }
 
@@ -62,7 +63,7 @@ impl ViewState {
         self.snapshot.is_some()
     }
 
-    pub fn settle_at(&mut self, snapshot: Timestamp) -> Option<Rc<GuessHabit>> {
+    pub fn settle_at(&mut self, snapshot: Timestamp) -> Option<Arc<GuessHabit>> {
         self.snapshot = Some(snapshot);
         self.guess_habit.take()
     }

@@ -6,7 +6,6 @@
 //! itself makes ordinary writes of a part at a time, and so spills like any large transaction.
 
 use std::collections::BTreeSet;
-use std::rc::Rc;
 use std::sync::Arc;
 
 use tidepool_base::{Change, Key, Row, TreeId};
@@ -33,7 +32,7 @@ const LOCKS_AT_ONCE: usize = 2048;
 
 pub struct Loader {
     table: Arc<Table>,
-    layout: Rc<TableLayout>,
+    layout: Arc<TableLayout>,
     /// What the rows are checked against.
     catalog: Arc<Catalog>,
     runs: Runs,
@@ -68,7 +67,7 @@ impl Loader {
 
     /// The transaction must have entered the table's table locks, or have made the table.
     /// `stays_ordinary` says that others may be reading it, or that the rows' source calls a user's function.
-    pub fn new(ddl: &Ddl<'_>, layout: Rc<TableLayout>, stays_ordinary: bool) -> Loader {
+    pub fn new(ddl: &Ddl<'_>, layout: Arc<TableLayout>, stays_ordinary: bool) -> Loader {
         // A function could write to the trees that a private load has left.
         let (table, may_go_private) =
             (layout.table().clone(), !stays_ordinary && !layout.calls_functions());
@@ -100,7 +99,7 @@ impl Loader {
         self.push_whole(ddl, values).await
     }
 
-    pub fn layout(&self) -> &Rc<TableLayout> {
+    pub fn layout(&self) -> &Arc<TableLayout> {
         &self.layout
     }
 

@@ -1,6 +1,5 @@
 //! Rewrites a table, or builds some of its indexes, behind its closed table lock.
 
-use std::rc::Rc;
 use std::sync::Arc;
 
 use tidepool_catalog::{ColumnDefault, ObjectId, Table};
@@ -91,7 +90,7 @@ impl Ddl<'_> {
         &self,
         table: &Table,
         conversion: &Conversion,
-    ) -> Result<Rc<TableLayout>> {
+    ) -> Result<Arc<TableLayout>> {
         let mut table = Table { partition: None, partitioning: None, ..table.clone() };
         let (added, changed) = match conversion {
             Conversion::None | Conversion::Rearranged(_) => (None, &[][..]),
@@ -117,7 +116,7 @@ impl Ddl<'_> {
     }
 
     /// For index entries and triggers' conditions, which need no defaults.
-    pub fn layout_of(&self, table: &Table) -> Result<Rc<TableLayout>> {
+    pub fn layout_of(&self, table: &Table) -> Result<Arc<TableLayout>> {
         self.layout_for_rewriting(table, &Conversion::None)
     }
 

@@ -1,6 +1,6 @@
 //! CREATE TABLE, with LIKE and AS.
 
-use std::rc::Rc;
+use std::sync::Arc;
 
 use tidepool_catalog::{
     Catalog, Column, ColumnDefault, Grantable, Index, Object, ObjectId, OnCommit, Privileges, Table,
@@ -301,7 +301,7 @@ impl Ddl<'_> {
     pub async fn fill_new_table(
         &mut self,
         into: &ast::IntoClause,
-        plan: Result<Rc<Plan>>,
+        plan: Result<Arc<Plan>>,
         inputs: &[Value],
         if_not_exists: bool,
     ) -> Result<Option<u64>> {
@@ -336,7 +336,7 @@ impl Ddl<'_> {
     async fn store_rows_singly(
         &mut self,
         id: ObjectId,
-        plan: Rc<Plan>,
+        plan: Arc<Plan>,
         inputs: &[Value],
     ) -> Result<u64> {
         let layout = TableLayout::for_own_query(&self.environment(), &self.table(id)?)?;
@@ -354,7 +354,7 @@ impl Ddl<'_> {
     pub async fn store_rows(
         &mut self,
         id: ObjectId,
-        plan: Rc<Plan>,
+        plan: Arc<Plan>,
         inputs: &[Value],
     ) -> Result<u64> {
         let table = self.table(id)?;
@@ -372,14 +372,14 @@ impl Ddl<'_> {
     }
 
     /// Plans a query, and enters its table locks.
-    pub async fn plan(&self, query: &NodeEnum) -> Result<Rc<Plan>> {
+    pub async fn plan(&self, query: &NodeEnum) -> Result<Arc<Plan>> {
         self.enter_plan(|environment| Plan::new(query, environment, &[], None)).await
     }
 
     pub async fn enter_plan(
         &self,
-        make: impl Fn(&Environment) -> Result<Rc<Plan>>,
-    ) -> Result<Rc<Plan>> {
+        make: impl Fn(&Environment) -> Result<Arc<Plan>>,
+    ) -> Result<Arc<Plan>> {
         loop {
             let environment = self.environment();
             let plan = make(&environment)?;

@@ -1,6 +1,5 @@
 //! INSERT, UPDATE and DELETE.
 
-use std::rc::Rc;
 use std::sync::Arc;
 
 use pg_query::NodeEnum;
@@ -159,7 +158,7 @@ impl Binder<'_> {
         self.needs.writes = true;
         self.needs.writes_lasting |= !of.table.is_temporary();
         self.refuse_doubtful_rows(&of.table)?;
-        let layout = Rc::new(self.layout(&of.table)?);
+        let layout = Arc::new(self.layout(&of.table)?);
         let mut computed = Vec::new();
         for column in &mut columns {
             self.compute(column, &mut computed);
@@ -514,7 +513,7 @@ impl Binder<'_> {
         };
         let is_inferred = clause.infer.is_some();
         if !updates {
-            return Ok(Conflict { arbiters, is_inferred, update: None, doubt: 0.into() });
+            return Ok(Conflict { arbiters, is_inferred, update: None, doubt: Default::default() });
         }
         self.require_on_any_column(table.id, Privileges::UPDATE)?;
         let alias = ast::Alias { aliasname: "excluded".into(), colnames: Vec::new() };
@@ -526,7 +525,7 @@ impl Binder<'_> {
         let condition = self.conditions(&clause.where_clause, WHERE)?;
         self.level().items.pop();
         let update = Some(ConflictUpdate { excluded, shared, assignments, condition });
-        Ok(Conflict { arbiters, is_inferred, update, doubt: 0.into() })
+        Ok(Conflict { arbiters, is_inferred, update, doubt: Default::default() })
     }
 
     fn arbiters(

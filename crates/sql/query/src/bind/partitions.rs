@@ -1,6 +1,5 @@
 //! Compiling the keys of partitioned tables, and the layouts of their partitions.
 
-use std::rc::Rc;
 use std::sync::Arc;
 
 use tidepool_catalog::{IndexPart, IndexSource, PartitionMap, Table};
@@ -14,7 +13,7 @@ use crate::partitions::{Leaf, Partitions, Router};
 
 impl Binder<'_> {
     /// `None` for a table that neither is a partition nor has any.
-    pub(super) fn partitions(&self, table: &Arc<Table>) -> Result<Option<Rc<Partitions>>> {
+    pub(super) fn partitions(&self, table: &Arc<Table>) -> Result<Option<Arc<Partitions>>> {
         if table.partitioning.is_none() && table.partition.is_none() {
             return Ok(None);
         }
@@ -34,7 +33,7 @@ impl Binder<'_> {
             let map = PartitionMap::new(partitioning, self.catalog.partitions_of(each.id));
             partitions.routers.insert(each.id, Router { table: each.clone(), key, map });
         }
-        Ok(Some(Rc::new(partitions)))
+        Ok(Some(Arc::new(partitions)))
     }
 
     /// Adds to a table's `rows` those of the tables that inherit from it, in the same slots.
@@ -79,7 +78,7 @@ impl Binder<'_> {
         for leaf in leaves.filter(|leaf| leaf.table.id != table.id) {
             let own = self.own_layout(&leaf.table)?;
             let own = TableLayout { partitions: partitions.clone(), ..own };
-            layout.leaves.insert(leaf.table.id, Rc::new(own));
+            layout.leaves.insert(leaf.table.id, Arc::new(own));
         }
         Ok(layout)
     }

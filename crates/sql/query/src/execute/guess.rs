@@ -2,7 +2,7 @@
 //!
 //! It must have one before it shows a row and reads on. So it runs ahead of its caller, and usually ends with none.
 
-use std::rc::Rc;
+use std::sync::Arc;
 
 use tidepool_txn::GuessHabit;
 use tidepool_types::{Result, Value};
@@ -18,13 +18,13 @@ const MAX_COST: f64 = 10_000.0;
 const MAX_BYTES: usize = 256 << 10;
 
 /// `None` unless the program is short, needs a moment to read at, and does nothing but read.
-pub fn guess_habit(program: &Program) -> Option<Rc<GuessHabit>> {
+pub fn guess_habit(program: &Program) -> Option<Arc<GuessHabit>> {
     let mut has_effect = false;
     program.for_each(&mut |node| {
         has_effect |= matches!(node.kind, Kind::Lock(_) | Kind::Modify(_));
         node.kind.each_expr(&mut |expr| has_effect |= expr.is_volatile() || expr.calls_volatile());
     });
-    (program.needs_snapshot_to_wait && !has_effect && program.cost() <= MAX_COST).then(Rc::default)
+    (program.needs_snapshot_to_wait && !has_effect && program.cost() <= MAX_COST).then(Arc::default)
 }
 
 /// Makes rows, and holds them back, until the query has ended or has a snapshot.

@@ -1,7 +1,7 @@
 //! [`Instance`]: a plan with the state to run it, which is kept from one execution for the next.
 
 use std::cell::RefCell;
-use std::rc::Rc;
+use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use tidepool_txn::View;
@@ -35,7 +35,7 @@ pub struct Instance(Box<Parts>);
 struct Parts {
     /// They borrow from `plan`, and so must come before it.
     operators: Operators<'static>,
-    plan: Rc<Plan>,
+    plan: Arc<Plan>,
     plan_bytes: usize,
 }
 
@@ -55,14 +55,14 @@ struct Idle {
 
 impl Instance {
     /// An idle one, or else a new one.
-    pub fn of(plan: &Rc<Plan>, host: &dyn Host) -> Instance {
+    pub fn of(plan: &Arc<Plan>, host: &dyn Host) -> Instance {
         let idle = host.idle_runs().take(plan);
         let suits = |it: &Instance| it.0.operators.run.budget.draws_on(host.work_space());
         idle.filter(suits).unwrap_or_else(|| with_room(|| Instance::new(plan.clone(), host)))
     }
 
     #[inline(never)]
-    fn new(plan: Rc<Plan>, host: &dyn Host) -> Instance {
+    fn new(plan: Arc<Plan>, host: &dyn Host) -> Instance {
         // SAFETY: the plan is immutable, does not move, and is dropped after the operators. Those are
         // generic over the lifetime, and `execute/mod.rs` takes only values out of them.
         #[allow(unsafe_code, reason = "the safe wrappers lend only to futures that are boxed")]
@@ -85,7 +85,7 @@ impl Instance {
     pub fn release(mut self, host: &dyn Host) {
         let Parts { operators, plan, plan_bytes } = &mut *self.0;
         if *plan_bytes <= MAX_IDLE_PLAN_BYTES
-            && Rc::strong_count(plan) > 1
+            && Arc::strong_count(plan) > 1
             && !operators.run.budget.has_spilled()
         {
             operators.end();
@@ -100,7 +100,7 @@ impl Instance {
         const SUNDRY_BYTES: usize = 16 << 10;
         let Parts { operators: Operators { root, run, row, .. }, plan, plan_bytes } = &*self.0;
         // A plan that was refined for its arguments has no other owner to count it.
-        let own_plan = if Rc::strong_count(plan) == 1 { *plan_bytes } else { 0 };
+        let own_plan = if Arc::strong_count(plan) == 1 { *plan_bytes } else { 0 };
         SUNDRY_BYTES + own_plan + run.held_bytes() + root.held_bytes() + weigh(row)
     }
 }
@@ -110,16 +110,16 @@ impl IdleRuns {
         self.0.take();
     }
 
-    fn take(&self, plan: &Rc<Plan>) -> Option<Instance> {
+    fn take(&self, plan: &Arc<Plan>) -> Option<Instance> {
         let idle = &mut *self.0.borrow_mut();
-        let instance = idle.instances.get_mut(&Rc::as_ptr(plan).addr())?.pop()?;
+        let instance = idle.instances.get_mut(&Arc::as_ptr(plan).addr())?.pop()?;
         idle.count -= 1;
         idle.plan_bytes -= instance.0.plan_bytes;
         Some(instance)
     }
 
     fn keep(&self, instance: Instance) {
-        let (idle, address) = (&mut *self.0.borrow_mut(), Rc::as_ptr(&instance.0.plan).addr());
+        let (idle, address) = (&mut *self.0.borrow_mut(), Arc::as_ptr(&instance.0.plan).addr());
         if idle.count >= MAX_IDLE_RUNS || idle.plan_bytes >= MAX_IDLE_BYTES {
             *idle = Idle::default();
         }
@@ -132,7 +132,7 @@ impl IdleRuns {
         idle.plans_seen += 1;
         if idle.plans_seen.is_multiple_of(PLANS_PER_SWEEP) {
             idle.instances.retain(|_, all| {
-                all.first().is_some_and(|first| Rc::strong_count(&first.0.plan) > all.len())
+                all.first().is_some_and(|first| Arc::strong_count(&first.0.plan) > all.len())
             });
             idle.count = idle.instances.values().map(Vec::len).sum();
             idle.plan_bytes = idle.instances.values().flatten().map(|it| it.0.plan_bytes).sum();

@@ -29,7 +29,7 @@ pub async fn lock_listed<'p>(
     let (Some(doubt), Kind::Scan(scan)) = (&lock.listed, &node.inputs[0].kind) else {
         return Ok(Vec::new());
     };
-    let is_doubted = doubt.replace(doubt.get().saturating_sub(1)) > 2 * RUNS_PER_FAILURE;
+    let is_doubted = doubt.fade() > 2 * RUNS_PER_FAILURE;
     if is_doubted || run.shares_view || run.program.calls_functions || !run.view().is_private() {
         return Ok(Vec::new());
     }
@@ -73,7 +73,7 @@ pub async fn lock_listed<'p>(
     if rows.iter().all(is_held) {
         return Ok(rows);
     }
-    doubt.set(doubt.get().saturating_add(RUNS_PER_FAILURE));
+    doubt.add(RUNS_PER_FAILURE);
     transaction.unlock_all_unused(&rows).await?;
     Ok(Vec::new())
 }

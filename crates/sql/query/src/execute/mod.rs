@@ -51,7 +51,7 @@ mod updatable;
 mod wait;
 mod window;
 
-use std::rc::Rc;
+use std::sync::Arc;
 
 use smallvec::SmallVec;
 use tidepool_catalog::InUse;
@@ -82,7 +82,7 @@ pub struct Execution {
 
 enum Stage {
     Ready {
-        plan: Rc<Plan>,
+        plan: Arc<Plan>,
         view: Option<View>,
     },
     Running {
@@ -102,7 +102,7 @@ enum Stage {
 
 impl Execution {
     /// There must be a value of the right type for each of the plan's parameters.
-    pub fn new(plan: Rc<Plan>, parameters: impl IntoIterator<Item = Value>) -> Execution {
+    pub fn new(plan: Arc<Plan>, parameters: impl IntoIterator<Item = Value>) -> Execution {
         Execution {
             stage: Stage::Ready { plan, view: None },
             parameters: parameters.into_iter().collect(),
@@ -262,7 +262,7 @@ impl Execution {
 /// Runs a plan without its shortcut, for a caller that wants no row but perhaps the `first`.
 /// Returns the number of rows, which a query counts only up to `most_rows`.
 pub(crate) async fn run_at_once(
-    plan: &Rc<Plan>,
+    plan: &Arc<Plan>,
     host: &mut dyn Host,
     parameters: &[Value],
     most_rows: u64,

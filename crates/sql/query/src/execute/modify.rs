@@ -396,9 +396,7 @@ impl<'p> Operator<'p> for Writing<'p> {
 
     fn open(&mut self, run: &mut Run<'p>) {
         let doubt = match &self.modify.action {
-            Action::Insert { conflict: Some(Conflict { doubt, .. }), .. } => {
-                doubt.replace(doubt.get().saturating_sub(1))
-            }
+            Action::Insert { conflict: Some(Conflict { doubt, .. }), .. } => doubt.fade(),
             _ => 0,
         };
         // A wrong guess would read again after its wait.

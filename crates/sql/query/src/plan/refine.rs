@@ -5,10 +5,9 @@
 //! which are nearly always at hand, and takes a plan that was made from those for values like its own
 //! (`assumptions.rs`).
 
-use std::cell::RefCell;
-use std::rc::Rc;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tidepool_catalog::{ObjectId, Statistics, Table};
 use tidepool_types::{Result, Value};
 
@@ -36,14 +35,14 @@ pub struct Refinement {
     /// The partitioned tables, each with those of its partitions.
     families: Vec<(ObjectId, Vec<ObjectId>)>,
     is_join: bool,
-    latest: RefCell<Plans>,
+    latest: Mutex<Plans>,
 }
 
 /// Those that were made from the same statistics, the oldest first.
 #[derive(Debug, Default)]
 struct Plans {
     known: Vec<(ObjectId, Arc<Statistics>)>,
-    plans: Vec<(Rc<Plan>, Assumptions)>,
+    plans: Vec<(Arc<Plan>, Assumptions)>,
 }
 
 impl Refinement {
@@ -86,7 +85,7 @@ impl Refinement {
             tables,
             families,
             is_join: sources > 1,
-            latest: RefCell::default(),
+            latest: Mutex::default(),
         })
     }
 
@@ -96,13 +95,13 @@ impl Refinement {
         first: &Plan,
         parameters: &[Value],
         host: &dyn Host,
-    ) -> Result<Rc<Plan>> {
+    ) -> Result<Arc<Plan>> {
         let cache = host.catalog_session().cache();
         let mut known = Vec::with_capacity(self.tables.len() + self.families.len());
         for table in &self.tables {
             known.extend(cache.statistics(table).await.map(|it| (table.id, it)));
         }
-        let latest = &mut *self.latest.borrow_mut();
+        let latest = &mut *self.latest.lock();
         let is_same = latest.known.len() == known.len() + self.families.len()
             && latest.known.iter().zip(&known).all(|(old, new)| Arc::ptr_eq(&old.1, &new.1));
         if !is_same {

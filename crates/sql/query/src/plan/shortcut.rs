@@ -1,7 +1,6 @@
 //! The shapes of statement that are worth running without operators, or without a snapshot.
 
 use std::collections::BTreeMap;
-use std::rc::Rc;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
@@ -20,15 +19,15 @@ use crate::{Host, TableLayout, TableWriter};
 #[derive(Debug)]
 pub enum Shortcut {
     Insert {
-        layout: Rc<TableLayout>,
+        layout: Arc<TableLayout>,
         values: Vec<Expr>,
     },
     Increment {
         table: Arc<Table>,
         row: OnlyRow,
-        plan: Rc<IncrementPlan>,
+        plan: Arc<IncrementPlan>,
         /// Only if it names its row by the primary key and nothing else.
-        habit: Option<Rc<IncrementHabit>>,
+        habit: Option<Arc<IncrementHabit>>,
     },
     /// An increment of a partitioned table, as that of whichever partition its key is in.
     Routed {
@@ -84,7 +83,7 @@ impl Shortcut {
                     (lock.only_row.clone().filter(|it| it.is_alone)?, lock.forecast.clone()?);
                 let is_by_key_alone = row.index.is_none() && lock.recheck.len() == row.key.len();
                 plan.adds().then(|| Shortcut::Increment {
-                    habit: is_by_key_alone.then(Rc::default),
+                    habit: is_by_key_alone.then(Arc::default),
                     table: modify.of.table.clone(),
                     row,
                     plan,
@@ -205,7 +204,7 @@ pub(super) fn skip_snapshot(node: &mut Node, is_alone: bool) {
             if let (Action::Update(assignments), Kind::Lock(lock)) =
                 (&modify.action, &mut input.kind)
             {
-                lock.forecast = IncrementPlan::find(modify, assignments, lock).map(Rc::new);
+                lock.forecast = IncrementPlan::find(modify, assignments, lock).map(Arc::new);
             }
         }
         (_, [only]) => skip_snapshot(only, is_alone),

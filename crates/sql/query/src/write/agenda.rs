@@ -11,6 +11,7 @@
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use tidepool_catalog::Obligation;
 use tidepool_types::{Result, Value};
@@ -42,7 +43,7 @@ struct State {
 
 enum Step {
     Action(Action),
-    RowTrigger(Rc<TableLayout>, Queued),
+    RowTrigger(Arc<TableLayout>, Queued),
     /// The AFTER STATEMENT triggers, unless more has been written to the batch since this `round`.
     StatementTriggers {
         batch: usize,
@@ -53,7 +54,7 @@ enum Step {
 
 /// All the writes of one kind to one table. To its statement triggers they are one statement.
 struct Batch {
-    layout: Rc<TableLayout>,
+    layout: Arc<TableLayout>,
     event: Event,
     /// For transition tables: each row as it was and as it is.
     rows: Vec<(Value, Value)>,
@@ -91,7 +92,7 @@ impl Agenda {
     pub(super) fn add_trigger(
         &self,
         host: &dyn Host,
-        layout: &Rc<TableLayout>,
+        layout: &Arc<TableLayout>,
         call: Queued,
     ) -> Result<()> {
         let mut state = self.0.borrow_mut();
@@ -101,7 +102,7 @@ impl Agenda {
     }
 
     /// The number of the batch that such writes belong to, and whether it is new.
-    pub(super) fn join_batch(&self, layout: &Rc<TableLayout>, event: Event) -> (usize, bool) {
+    pub(super) fn join_batch(&self, layout: &Arc<TableLayout>, event: Event) -> (usize, bool) {
         let batches = &mut self.0.borrow_mut().batches;
         let is_open = |it: &Batch| {
             it.layout.table.id == layout.table.id && it.event == event && !it.is_closed

@@ -1,7 +1,6 @@
 //! [`TableLayout`]: a table's definition with its expressions compiled.
 
 use std::collections::BTreeMap;
-use std::rc::Rc;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
@@ -37,9 +36,9 @@ pub struct TableLayout {
     /// enforced in the order in which they were declared.
     pub(crate) referenced_by: Vec<(ObjectId, ForeignKey)>,
     /// If it is partitioned, or a partition.
-    pub(crate) partitions: Option<Rc<Partitions>>,
+    pub(crate) partitions: Option<Arc<Partitions>>,
     /// Those of the partitions, at any level below it, that hold rows.
-    pub(crate) leaves: BTreeMap<ObjectId, Rc<TableLayout>>,
+    pub(crate) leaves: BTreeMap<ObjectId, Arc<TableLayout>>,
 }
 
 /// Row-level security's test of a row that is about to be written.
@@ -118,7 +117,7 @@ impl TableLayout {
         environment: &Environment,
         table: &Arc<Table>,
         given: &[u16],
-    ) -> Result<Rc<TableLayout>> {
+    ) -> Result<Arc<TableLayout>> {
         let mut binder = Binder::new(environment, &[], None);
         let mut layout = binder.layout(table)?;
         for (position, column) in table.live_columns() {
@@ -126,14 +125,17 @@ impl TableLayout {
                 layout.defaults.push((position, binder.default_of(table, column)?));
             }
         }
-        Ok(Rc::new(layout))
+        Ok(Arc::new(layout))
     }
 
     /// For whole rows that come from the query by which the table was made. As in PostgreSQL their
     /// domains are not checked again, since an outer join gives NULL even in one that is NOT NULL.
-    pub fn for_own_query(environment: &Environment, table: &Arc<Table>) -> Result<Rc<TableLayout>> {
+    pub fn for_own_query(
+        environment: &Environment,
+        table: &Arc<Table>,
+    ) -> Result<Arc<TableLayout>> {
         let layout = Binder::new(environment, &[], None).layout(table)?;
-        Ok(Rc::new(TableLayout { domain_checks: Vec::new(), ..layout }))
+        Ok(Arc::new(TableLayout { domain_checks: Vec::new(), ..layout }))
     }
 
     pub fn table(&self) -> &Arc<Table> {

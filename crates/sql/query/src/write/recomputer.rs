@@ -1,6 +1,5 @@
 //! Gives an earlier release's rows this release's generated values and partitions. See `bind/doubtful.rs`.
 
-use std::rc::Rc;
 use std::sync::Arc;
 
 use tidepool_catalog::{ReferentialAction, Table};
@@ -24,7 +23,7 @@ impl Recomputer {
     pub fn new(environment: &Environment, table: &Arc<Table>) -> Result<Recomputer> {
         let mut binder = Binder::new(environment, &[], None);
         let layout = binder.layout(table)?;
-        let writer = TableWriter::new(Rc::new(reduced(&binder, layout)?));
+        let writer = TableWriter::new(Arc::new(reduced(&binder, layout)?));
         Ok(Recomputer(writer.setting(table.live_columns().map(|it| it.0))))
     }
 
@@ -84,8 +83,8 @@ fn reduced(binder: &Binder, mut layout: TableLayout) -> Result<TableLayout> {
     table.transitions.clear();
     layout.trigger_conditions.clear();
     for (id, leaf) in std::mem::take(&mut layout.leaves) {
-        let leaf = Rc::into_inner(leaf).expect("it has just been bound");
-        layout.leaves.insert(id, Rc::new(reduced(binder, leaf)?));
+        let leaf = Arc::into_inner(leaf).expect("it has just been bound");
+        layout.leaves.insert(id, Arc::new(reduced(binder, leaf)?));
     }
     Ok(layout)
 }

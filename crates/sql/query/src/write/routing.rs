@@ -1,7 +1,6 @@
 //! Writing to a partitioned table. The writer takes on the layout of each row's partition in turn.
 
 use std::borrow::Cow;
-use std::rc::Rc;
 use std::sync::Arc;
 
 use tidepool_base::Key;
@@ -15,7 +14,7 @@ use crate::node::Conflict;
 
 impl TableLayout {
     /// The layout of the partition that a row of this partitioned table belongs in.
-    pub async fn route(&self, host: &mut dyn Host, row: &[Value]) -> Result<&Rc<TableLayout>> {
+    pub async fn route(&self, host: &mut dyn Host, row: &[Value]) -> Result<&Arc<TableLayout>> {
         self.check_bounds(host, row).await?;
         let partitions = self.partitions.as_ref().expect("the table is partitioned");
         let router = match partitions.route(host, self.table.id, row).await? {

@@ -3,7 +3,7 @@
 //! Whoever holds the lock of a row may write its entries in indexes that are not unique, since
 //! their keys contain the row's. An entry that another row could collide with is locked itself.
 
-use std::rc::Rc;
+use std::sync::Arc;
 
 use smallvec::SmallVec;
 use tidepool_base::Key;
@@ -20,11 +20,11 @@ use crate::{Event, Host};
 /// are none.
 pub struct TableWriter {
     /// Of the table that the statement names.
-    pub(super) named: Rc<TableLayout>,
+    pub(super) named: Arc<TableLayout>,
     /// Of the table that the present row is stored in, which may be a partition of that.
-    pub(super) layout: Rc<TableLayout>,
+    pub(super) layout: Arc<TableLayout>,
     /// Has the layouts of the partitions. It is `named`, unless DDL has changed one since that was bound.
-    pub(super) routing: Rc<TableLayout>,
+    pub(super) routing: Arc<TableLayout>,
     /// The partitions whose table locks it has entered, in order.
     pub(super) entered: SmallVec<[ObjectId; 4]>,
     /// The columns that it sets when it updates.
@@ -40,11 +40,11 @@ pub struct TableWriter {
 
 impl TableWriter {
     /// For a statement that has no other writer.
-    pub fn new(layout: Rc<TableLayout>) -> TableWriter {
+    pub fn new(layout: Arc<TableLayout>) -> TableWriter {
         TableWriter::sharing(layout, Agenda::default())
     }
 
-    pub(crate) fn sharing(layout: Rc<TableLayout>, agenda: Agenda) -> TableWriter {
+    pub(crate) fn sharing(layout: Arc<TableLayout>, agenda: Agenda) -> TableWriter {
         TableWriter {
             named: layout.clone(),
             routing: layout.clone(),
@@ -61,7 +61,7 @@ impl TableWriter {
     /// Makes it as new, for another statement.
     pub(crate) fn restart(&mut self, agenda: &Agenda) {
         for layout in [&mut self.layout, &mut self.routing] {
-            if !Rc::ptr_eq(layout, &self.named) {
+            if !Arc::ptr_eq(layout, &self.named) {
                 *layout = self.named.clone();
             }
         }
@@ -75,11 +75,11 @@ impl TableWriter {
         TableWriter { assigned: columns.into_iter().collect(), ..self }
     }
 
-    pub fn layout(&self) -> &Rc<TableLayout> {
+    pub fn layout(&self) -> &Arc<TableLayout> {
         &self.layout
     }
 
-    pub fn named_layout(&self) -> &Rc<TableLayout> {
+    pub fn named_layout(&self) -> &Arc<TableLayout> {
         &self.named
     }
 

@@ -34,7 +34,7 @@ pub struct Connection {
 #[derive(Default)]
 pub struct Answer {
     /// `None` for DDL and transaction control.
-    pub plan: Option<Rc<Plan>>,
+    pub plan: Option<Arc<Plan>>,
     pub rows: Vec<Vec<String>>,
     pub count: u64,
 }
@@ -140,7 +140,7 @@ impl Connection {
         }
     }
 
-    pub async fn plan(&mut self, statement: &NodeEnum) -> Result<Rc<Plan>> {
+    pub async fn plan(&mut self, statement: &NodeEnum) -> Result<Arc<Plan>> {
         self.transaction().fix_snapshot().await?;
         self.catalog.current().await?;
         self.context.names = Some(Rc::new(self.environment().viewer));

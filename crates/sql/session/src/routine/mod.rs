@@ -509,7 +509,7 @@ impl Routine {
             result: Type::Void,
             returns_set: false,
             only_reads: false,
-            guess_habit: Rc::default(),
+            guess_habit: Default::default(),
         }
     }
 }

@@ -6,6 +6,7 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use tidepool_catalog::ObjectId;
 use tidepool_query::ast::FetchDirection;
@@ -53,7 +54,7 @@ pub(crate) struct Routine {
     /// STABLE or IMMUTABLE.
     pub(super) only_reads: bool,
     /// For the calls that are no part of a query.
-    pub(super) guess_habit: Rc<tidepool_txn::GuessHabit>,
+    pub(super) guess_habit: Arc<tidepool_txn::GuessHabit>,
 }
 
 pub(super) struct Variable {
