@@ -9,8 +9,9 @@ pub(super) fn parse(text: &str) -> Result<Vec<u8>> {
 }
 
 pub(crate) fn to_hex(bytes: &[u8]) -> String {
-    let digit = |nibble: u8| char::from(b"0123456789abcdef"[usize::from(nibble)]);
-    bytes.iter().flat_map(|byte| [digit(byte >> 4), digit(byte & 15)]).collect()
+    let digit = |nibble: u8| b"0123456789abcdef"[usize::from(nibble)];
+    let pairs: Vec<_> = bytes.iter().map(|byte| [digit(byte >> 4), digit(byte & 15)]).collect();
+    String::from_utf8(pairs.into_flattened()).expect("the digits are ASCII")
 }
 
 pub(crate) fn from_hex(text: &str) -> Result<Vec<u8>> {

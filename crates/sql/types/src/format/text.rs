@@ -205,14 +205,13 @@ fn parse_char(text: &str) -> Result<Value> {
 /// 32 hex digits, perhaps in braces, and perhaps with a hyphen after any group of four.
 fn parse_uuid(text: &str) -> Option<[u8; 16]> {
     let bare = text.strip_prefix('{').map_or(Some(text), |rest| rest.strip_suffix('}'))?;
-    let is_group = |group: &str| {
-        !group.is_empty()
-            && group.len().is_multiple_of(4)
-            && group.bytes().all(|byte| byte.is_ascii_hexdigit())
-    };
-    bare.split('-')
-        .all(is_group)
-        .then(|| bytes::from_hex(&bare.replace('-', "")).ok())??
-        .try_into()
-        .ok()
+    let (mut uuid, mut rest) = ([0; 16], bare.as_bytes());
+    for (position, byte) in uuid.iter_mut().enumerate() {
+        if position > 0 && position % 2 == 0 {
+            rest = rest.strip_prefix(b"-").unwrap_or(rest);
+        }
+        let mut digit = || char::from(*rest.split_off_first()?).to_digit(16);
+        *byte = (digit()? << 4 | digit()?) as u8;
+    }
+    rest.is_empty().then_some(uuid)
 }

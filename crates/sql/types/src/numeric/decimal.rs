@@ -25,14 +25,14 @@ pub(crate) enum Rounding {
 }
 
 impl Rounding {
-    fn divide(self, dividend: &BigInt, divisor: &BigInt) -> BigInt {
+    pub(super) fn divide<T: Integer + Signed>(self, dividend: &T, divisor: &T) -> T {
         match self {
-            Rounding::TowardZero => dividend / divisor,
+            Rounding::TowardZero => dividend.div_rem(divisor).0,
             Rounding::Up => dividend.div_ceil(divisor),
             Rounding::Down => dividend.div_floor(divisor),
             Rounding::Nearest => {
                 let (quotient, remainder) = dividend.div_rem(divisor);
-                if remainder.magnitude() << 1_u8 < *divisor.magnitude() {
+                if remainder.abs() < divisor.abs() - remainder.abs() {
                     return quotient;
                 }
                 quotient + dividend.signum() * divisor.signum()

@@ -4,6 +4,7 @@
 //! bits of digits and is computed in 128 without allocating; anything larger is a [`Decimal`].
 
 mod decimal;
+mod narrow;
 mod text;
 mod transcendental;
 
@@ -18,6 +19,7 @@ use num_traits::ToPrimitive;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::decimal::{Decimal, Rounding};
+use self::narrow::Narrow;
 use crate::error::check_work;
 use crate::{Result, SqlError, Type, Typmod, bail, sql_error};
 
@@ -156,6 +158,14 @@ impl Numeric {
         Some((widen(*left, *a), widen(*right, *b), scale))
     }
 
+    fn narrowly(
+        &self,
+        other: &Numeric,
+        operation: impl FnOnce(Narrow, Narrow) -> Option<Narrow>,
+    ) -> Option<Numeric> {
+        operation(Narrow::of(self)?, Narrow::of(other)?).map(Numeric::from)
+    }
+
     /// What floats do with NaN and the infinities, numerics do too.
     fn with_specials(&self, other: &Numeric, operation: fn(f64, f64) -> f64) -> Numeric {
         let watchdog = |number: &Numeric| match number.0 {
@@ -187,6 +197,8 @@ impl Numeric {
     pub fn add(&self, other: &Numeric) -> Result<Numeric> {
         if let Some((left, right, scale)) = self.aligned(other) {
             return Ok(Numeric::new(left + right, scale));
+        } else if let Some(sum) = self.narrowly(other, Narrow::plus) {
+            return Ok(sum);
         }
         match (self.decimal(), other.decimal()) {
             (Some(left), Some(right)) => Numeric::from_decimal(left.plus(&right)),
@@ -203,6 +215,8 @@ impl Numeric {
             (&self.0, &other.0)
         {
             return Ok(Numeric::new(i128::from(*left) * i128::from(*right), a + b));
+        } else if let Some(product) = self.narrowly(other, Narrow::times) {
+            return Ok(product);
         }
         let (Some(left), Some(right)) = (self.decimal(), other.decimal()) else {
             return Ok(self.with_specials(other, |left, right| left * right));
@@ -212,6 +226,9 @@ impl Numeric {
     }
 
     pub fn divide(&self, other: &Numeric) -> Result<Numeric> {
+        if let Some(quotient) = self.narrowly(other, Narrow::over) {
+            return Ok(quotient);
+        }
         self.quotient(other, |left, right| {
             left.over(right, division_scale(left, right), Rounding::Nearest)
         })
@@ -273,10 +290,8 @@ impl Numeric {
         if self.scale().is_none_or(|current| current == scale) {
             return Ok(self.clone());
         }
-        if let (Form::Small { digits, scale: current }, 0..=18) = (&self.0, scale)
-            && let Ok(shift) = u32::try_from(scale - i32::from(*current))
-        {
-            return Ok(Numeric::new(i128::from(*digits) * 10_i128.pow(shift), scale as u8));
+        if let Some(rescaled) = Narrow::of(self).and_then(|it| it.rescaled(scale, rounding)) {
+            return Ok(rescaled.into());
         }
         let scale = scale.clamp(-MAX_WHOLE_DIGITS - 1, MAX_SCALE);
         let rescale =
@@ -357,13 +372,16 @@ impl Numeric {
     }
 }
 
+pub(crate) fn division_scale(dividend: &Decimal, divisor: &Decimal) -> i32 {
+    let least = dividend.scale.max(divisor.scale);
+    quotient_scale(dividend.leading_group(), divisor.leading_group(), least)
+}
+
 /// PostgreSQL estimates a quotient's size from the operands' first digits in base 10000, which is
 /// why the scale moves in steps of four.
-pub(crate) fn division_scale(dividend: &Decimal, divisor: &Decimal) -> i32 {
-    let ((weight, first), (divisor_weight, divisor_first)) =
-        (dividend.leading_group(), divisor.leading_group());
-    let quotient_weight = weight - divisor_weight - i32::from(first <= divisor_first);
-    inexact_scale(quotient_weight * 4, &[dividend, divisor])
+fn quotient_scale(dividend: (i32, u16), divisor: (i32, u16), least: i32) -> i32 {
+    let weight = dividend.0 - divisor.0 - i32::from(dividend.1 <= divisor.1);
+    inexact_scale(weight * 4, &[]).max(least).min(MAX_INEXACT_SCALE)
 }
 
 /// For a result of about 10^`magnitude`: enough digits, and no fewer decimals than any operand.

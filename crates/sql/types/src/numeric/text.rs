@@ -5,6 +5,7 @@ use std::fmt;
 
 use num_bigint::BigInt;
 
+use super::narrow::{Groups, Narrow};
 use super::{Decimal, Form, MAX_SCALE, MAX_WHOLE_DIGITS, Numeric, Rounding, overflow};
 use crate::format::{invalid_syntax, trim_spaces};
 use crate::integer::{is_digits, split_sign};
@@ -21,7 +22,9 @@ impl Numeric {
         let invalid = || invalid_syntax(&Type::NUMERIC, text);
         let trimmed = trim_spaces(text);
         let (negative, unsigned) = split_sign(trimmed);
-        let number = if trimmed.eq_ignore_ascii_case("nan") {
+        let number = if let Some(short) = Narrow::parse(unsigned) {
+            short.into()
+        } else if trimmed.eq_ignore_ascii_case("nan") {
             Numeric::NAN
         } else if ["inf", "infinity"].iter().any(|word| unsigned.eq_ignore_ascii_case(word)) {
             Numeric::INFINITY
@@ -32,7 +35,20 @@ impl Numeric {
     }
 
     pub(crate) fn write_binary(&self, output: &mut Vec<u8>) {
+        let space = &mut Groups::default();
+        if let Some((groups, weight)) = Narrow::of(self).and_then(|it| it.groups(space)) {
+            return self.write_groups(groups.iter().rev(), weight, output);
+        }
         let (groups, weight) = self.decimal().map(|decimal| decimal.groups()).unwrap_or_default();
+        self.write_groups(groups.iter(), weight, output);
+    }
+
+    fn write_groups<'a>(
+        &self,
+        groups: impl ExactSizeIterator<Item = &'a u16>,
+        weight: i32,
+        output: &mut Vec<u8>,
+    ) {
         let sign = match self.rank() {
             -2 => NEGATIVE_INFINITY,
             -1 => NEGATIVE,
@@ -43,27 +59,36 @@ impl Numeric {
         // For an infinity, PostgreSQL sends the bits that happen to lie where the scale would.
         let scale = self.scale().unwrap_or(if self.is_nan() { 0 } else { 32 });
         let header = [groups.len() as u16, weight as u16, sign, scale as u16];
-        output.extend(header.iter().chain(&groups).flat_map(|word| word.to_be_bytes()));
+        output.extend(header.into_iter().chain(groups.copied()).flat_map(u16::to_be_bytes));
     }
 
     pub(crate) fn from_binary(bytes: &[u8]) -> Result<Numeric> {
         let (words, odd) = bytes.as_chunks();
-        let words: Vec<u16> = words.iter().map(|word| u16::from_be_bytes(*word)).collect();
-        let (&[count, weight, sign, scale, ref groups @ ..], []) = (&words[..], odd) else {
+        let (Some((header, groups)), []) = (words.split_first_chunk(), odd) else {
             bail!(INVALID_BINARY_REPRESENTATION, "invalid length in external \"numeric\" value");
         };
+        let [count, weight, sign, scale] = header.map(u16::from_be_bytes);
+        let groups = groups.iter().copied().map(u16::from_be_bytes);
         if groups.len() != usize::from(count)
-            || groups.iter().any(|&group| group > 9999)
+            || groups.clone().any(|group| group > 9999)
             || i32::from(scale) > MAX_SCALE
         {
             bail!(INVALID_BINARY_REPRESENTATION, "invalid digits in external \"numeric\" value");
         }
-        let digits = groups.iter().fold(BigInt::ZERO, |digits, &group| digits * 10000 + group);
-        let exact = Decimal::new(digits, 4 * (i32::from(count) - 1 - i32::from(weight as i16)));
-        let magnitude = exact.rescaled(scale.into(), Rounding::TowardZero);
+        let exact_scale = 4 * (i32::from(count) - 1 - i32::from(weight as i16));
+        let magnitude = || {
+            let narrow = Narrow::from_groups(groups.clone(), exact_scale);
+            if let Some(it) = narrow.and_then(|it| it.rescaled(scale.into(), Rounding::TowardZero))
+            {
+                return Ok(it.into());
+            }
+            let digits = groups.fold(BigInt::ZERO, |digits, group| digits * 10000 + group);
+            let exact = Decimal::new(digits, exact_scale);
+            Numeric::from_decimal(exact.rescaled(scale.into(), Rounding::TowardZero))
+        };
         match sign {
-            POSITIVE => Numeric::from_decimal(magnitude),
-            NEGATIVE => Numeric::from_decimal(magnitude.negated()),
+            POSITIVE => magnitude(),
+            NEGATIVE => Ok(magnitude()?.negated()),
             NAN => Ok(Numeric::NAN),
             INFINITY => Ok(Numeric::INFINITY),
             NEGATIVE_INFINITY => Ok(Numeric::NEGATIVE_INFINITY),
@@ -115,9 +140,12 @@ impl fmt::Display for Numeric {
         };
         let sign = if self.signum() < 0 { "-" } else { "" };
         let (whole, fraction) = digits.split_at(digits.len().saturating_sub(scale));
+        formatter.write_str(sign)?;
+        formatter.write_str(if whole.is_empty() { "0" } else { whole })?;
         match scale {
-            0 => write!(formatter, "{sign}{whole}"),
-            _ => write!(formatter, "{sign}{whole:0>1}.{fraction:0>scale$}"),
+            0 => Ok(()),
+            _ if fraction.len() < scale => write!(formatter, ".{fraction:0>scale$}"),
+            _ => formatter.write_str(".").and_then(|()| formatter.write_str(fraction)),
         }
     }
 }
