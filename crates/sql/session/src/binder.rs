@@ -3,6 +3,7 @@
 use std::cell::OnceCell;
 use std::rc::Rc;
 
+use smallvec::SmallVec;
 use tidepool_base::planted;
 use tidepool_catalog::{CatalogSession, Object, ObjectId, SearchPath, Viewer};
 use tidepool_query::{Environment, Expression, NodeEnum, Plan, Reading, Variables};
@@ -73,17 +74,29 @@ impl Binder {
 
     /// The one statement that `text` holds, or the empty one.
     pub async fn statement(&self, text: &str, interrupt: &Interrupt) -> Result<Rc<Statement>> {
-        if let Some(Some(statement)) = self.thread.statements.borrow_mut().get(text) {
-            return Ok(statement);
-        }
-        let mut all = Box::pin(Parsed::all(text, interrupt)).await?;
-        if all.len() > 1 {
+        let Ok([only]) = self.statements(text, interrupt).await?.into_inner() else {
             bail!(SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
+        };
+        Ok(only)
+    }
+
+    /// All the statements that `text` holds, or else the empty one.
+    pub async fn statements(
+        &self,
+        text: &str,
+        interrupt: &Interrupt,
+    ) -> Result<SmallVec<[Rc<Statement>; 1]>> {
+        if let Some(Some(statement)) = self.thread.statements.borrow_mut().get(text) {
+            return Ok([statement].into());
         }
-        let statement =
-            Statement::new(all.pop().unwrap_or_else(|| Parsed::new("".into(), 0..0, None)));
-        self.thread.statements.borrow_mut().offer(&statement);
-        Ok(statement)
+        let all = Box::pin(Parsed::all(text, interrupt)).await?;
+        let mut all: SmallVec<_> = all.into_iter().map(Statement::new).collect();
+        match &all[..] {
+            [] => all.push(Statement::new(Parsed::new("".into(), 0..0, None))),
+            [only] => _ = self.thread.statements.borrow_mut().offer(only),
+            _ => {}
+        }
+        Ok(all)
     }
 
     /// What a statement would be bound against now, with all DDL that has been acknowledged.

@@ -251,8 +251,21 @@ impl Session {
 
 fn starts_common_statement(text: &str) -> bool {
     const WORDS: &[&str] = &[
-        "update", "insert", "select", "begin", "commit", "end", "delete", "with", "call", "start",
+        "update",
+        "insert",
+        "select",
+        "begin",
+        "commit",
+        "end",
+        "delete",
+        "with",
+        "call",
+        "start",
         "rollback",
+        "savepoint",
+        "release",
+        "set",
+        "discard",
     ];
     WORDS.iter().any(|word| text.get(..word.len()).is_some_and(|it| it.eq_ignore_ascii_case(word)))
 }

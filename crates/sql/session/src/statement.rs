@@ -10,7 +10,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tidepool_catalog::Function;
-use tidepool_query::ast::TransactionStmtKind;
+use tidepool_query::ast::{DiscardMode, TransactionStmtKind};
 use tidepool_query::{Expression, NodeEnum, OutputColumn, Plan, Reading};
 use tidepool_txn::panics::contain;
 use tidepool_txn::{Interrupt, TableLock, Transaction};
@@ -29,6 +29,9 @@ pub(crate) struct Parsed {
     pub span: Range<usize>,
     /// `None` for the empty query.
     pub node: Option<NodeEnum>,
+    /// What each run asks of the syntax, worked out once.
+    needs_binding: bool,
+    runs_alone: bool,
     /// How often speculation has failed lately in transactions that began with it.
     pub doubt: Cell<u8>,
     pub drawing_habit: Rc<tidepool_txn::DrawingHabit>,
@@ -47,6 +50,12 @@ impl Parsed {
         Rc::new(Parsed {
             source,
             span,
+            needs_binding: (node.as_ref())
+                .is_some_and(|node| is_query(node) || matches!(node, NodeEnum::CallStmt(_))),
+            runs_alone: node.as_ref().is_some_and(|node| match node {
+                NodeEnum::DiscardStmt(it) => it.target() == DiscardMode::DiscardAll,
+                _ => tidepool_ddl::runs_alone(node),
+            }),
             node,
             doubt: Cell::new(0),
             drawing_habit: Rc::default(),
@@ -100,12 +109,7 @@ impl Parsed {
 
     /// Whether it "cannot run inside a transaction block".
     pub fn runs_alone(&self) -> bool {
-        use tidepool_query::ast::DiscardMode;
-        match &self.node {
-            Some(NodeEnum::DiscardStmt(it)) => it.target() == DiscardMode::DiscardAll,
-            Some(node) => tidepool_ddl::runs_alone(node),
-            None => false,
-        }
+        self.runs_alone
     }
 
     /// Whether it must succeed however much its session keeps: it frees things, or it commits.
@@ -123,14 +127,14 @@ impl Parsed {
 
     /// Whether its meaning depends on the catalog before it runs.
     pub fn needs_binding(&self) -> bool {
-        self.node
-            .as_ref()
-            .is_some_and(|node| is_query(node) || matches!(node, NodeEnum::CallStmt(_)))
+        self.needs_binding
     }
 
     /// Others are rarely repeated, and some hold passwords.
     fn is_worth_caching(&self) -> bool {
-        self.needs_binding() || matches!(self.node, Some(NodeEnum::TransactionStmt(_)))
+        use NodeEnum::{DiscardStmt, TransactionStmt, VariableSetStmt};
+        self.needs_binding()
+            || matches!(self.node, Some(TransactionStmt(_) | VariableSetStmt(_) | DiscardStmt(_)))
     }
 }
 

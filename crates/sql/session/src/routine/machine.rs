@@ -14,7 +14,7 @@ use crate::block::Phase;
 use crate::cursor::{Cursor, Movement};
 use crate::dispatch::writing_command;
 use crate::rows::{Caller, Sink, StoredRows, too_large_to_keep};
-use crate::statement::{Action, Parsed, Statement};
+use crate::statement::Action;
 use crate::{Formats, Prepared, Session};
 
 pub(super) struct Machine<'call> {
@@ -499,15 +499,15 @@ impl<'call> Machine<'call> {
             arguments.push(self.frame.values[slot].clone());
             types.push(self.frame.routine.variables[slot].data_type.clone());
         }
-        let mut statements = Parsed::all(text.as_str()?, self.frame.session.interrupt())
-            .await?
-            .into_iter()
-            .peekable();
+        let (binder, interrupt) = (&self.frame.session.binder, self.frame.session.interrupt());
+        let mut statements = binder.statements(text.as_str()?, interrupt).await?.into_iter();
         loop {
-            let parsed = statements.next().unwrap_or_else(|| Parsed::new("".into(), 0..0, None));
+            let statement = statements.next().expect("the last one returns");
             let prepared = match self.frame.routine.transition_tables.is_empty() {
-                true => self.frame.session.enter_statement(&Statement::new(parsed), &types).await?,
-                false => Box::pin(self.frame.prepare_dynamic(parsed, &types)).await?,
+                true => self.frame.session.enter_statement(&statement, &types).await?,
+                false => {
+                    Box::pin(self.frame.prepare_dynamic(statement.parsed.clone(), &types)).await?
+                }
             };
             if prepared.parameters().len() > types.len() {
                 bail!(
@@ -516,7 +516,7 @@ impl<'call> Machine<'call> {
                     prepared.parameters().len()
                 );
             }
-            if statements.peek().is_none() {
+            if statements.len() == 0 {
                 return self.check_volatility(&prepared).map(|()| (prepared, Some(arguments)));
             }
             self.discard_rows(&prepared, Some(&arguments)).await?;

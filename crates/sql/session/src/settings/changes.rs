@@ -6,9 +6,36 @@ use tidepool_catalog::SearchPath;
 use tidepool_types::{Encoding, Result, SqlState, TimeZone, bail};
 
 use super::definitions::{self, CONFINE_CODE, Definition};
-use super::{Layers, Settings, isolation_named};
+use super::{Layers, Settings, Values, isolation_named};
 use crate::Session;
 use crate::block::Modes;
+
+/// What must be worked out again after a change. Applications set names of their own in every transaction, and
+/// functions their search path in every call.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Reach {
+    Nothing,
+    Names,
+    Anything,
+}
+
+impl Reach {
+    fn of(key: &str) -> Reach {
+        match definitions::find(key) {
+            Ok(None) => Reach::Nothing,
+            _ if key == "search_path" => Reach::Names,
+            _ => Reach::Anything,
+        }
+    }
+
+    fn between(old: &Rc<Values>, new: &Rc<Values>) -> Reach {
+        if Rc::ptr_eq(old, new) {
+            return Reach::Nothing;
+        }
+        let changed = old.keys().chain(new.keys()).filter(|&key| old.get(key) != new.get(key));
+        changed.map(|key| Reach::of(key)).max().unwrap_or(Reach::Nothing)
+    }
+}
 
 impl Session {
     /// Changes a setting, or with no value resets it.
@@ -58,14 +85,14 @@ impl Session {
             // As in PostgreSQL, a name that was once set stays known, and empty.
             self.settings.initial.insert(key.as_str().into(), "".into());
         }
-        let Layers { session, local } = self.settings.edit();
+        let (reach, Layers { session, local }) = (Reach::of(&key), self.settings.edit());
         if is_local {
             Rc::make_mut(local).insert(key.into(), value.into());
         } else {
             Rc::make_mut(local).remove(&*key);
             Rc::make_mut(session).insert(key.into(), value.into());
         }
-        self.apply_settings();
+        self.apply(reach);
         Ok(())
     }
 
@@ -105,8 +132,15 @@ impl Session {
     pub(crate) fn restore_settings(&mut self, layers: Layers) {
         let old = std::mem::replace(&mut self.settings.layers, layers);
         let new = &self.settings.layers;
-        if !(Rc::ptr_eq(&old.session, &new.session) && Rc::ptr_eq(&old.local, &new.local)) {
-            self.apply_settings();
+        let reach = Reach::between(&old.session, &new.session);
+        self.apply(reach.max(Reach::between(&old.local, &new.local)));
+    }
+
+    fn apply(&mut self, reach: Reach) {
+        match reach {
+            Reach::Nothing => {}
+            Reach::Names => self.apply_role(),
+            Reach::Anything => self.apply_settings(),
         }
     }
 

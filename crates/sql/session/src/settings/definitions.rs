@@ -1,5 +1,8 @@
 //! Every setting, and the values that it takes.
 
+use std::sync::LazyLock;
+
+use rustc_hash::FxHashMap;
 use tidepool_types::{Result, SqlError, TimeZone, bail, parse_bool, sql_error};
 
 pub(crate) struct Definition {
@@ -240,7 +243,11 @@ const MEMORY_UNITS: &[(&str, f64)] = &[
 
 /// `None` for a name of the application's own, which has a dot in it and takes any text.
 pub(crate) fn find(name: &str) -> Result<Option<&'static Definition>> {
-    let found = ALL.iter().find(|definition| definition.name.eq_ignore_ascii_case(name));
+    static BY_KEY: LazyLock<FxHashMap<String, &Definition>> =
+        LazyLock::new(|| ALL.iter().map(|it| (it.name.to_ascii_lowercase(), it)).collect());
+    if let Some(found) = BY_KEY.get(name).or_else(|| BY_KEY.get(&name.to_ascii_lowercase())) {
+        return Ok(Some(found));
+    }
     let is_custom =
         name.split_once('.').is_some_and(|(it, _)| !it.eq_ignore_ascii_case("tidepool"));
     let is_identifier = |part: &str| {
@@ -251,14 +258,14 @@ pub(crate) fn find(name: &str) -> Result<Option<&'static Definition>> {
     if is_custom && !name.split('.').all(is_identifier) {
         tidepool_types::bail!(INVALID_NAME, "invalid configuration parameter name \"{name}\"");
     }
-    if found.is_none() && !is_custom {
+    if !is_custom {
         // PostgreSQL's other settings.
         if include_str!("missing.txt").split_whitespace().any(|it| it.eq_ignore_ascii_case(name)) {
             return Err(SqlError::unsupported(format_args!("the setting {name}")));
         }
         return Err(unrecognized(name));
     }
-    Ok(found)
+    Ok(None)
 }
 
 pub(crate) fn in_order() -> impl Iterator<Item = &'static Definition> {
