@@ -8,7 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
 /// A key. Short ones, which are nearly all, need no allocation.
-#[derive(Clone, Default, PartialEq, Eq)]
+#[derive(Default, PartialEq, Eq)]
 pub struct Key(SmallVec<[u8; 24]>);
 
 impl Key {
@@ -71,6 +71,14 @@ impl Deref for Key {
     #[inline]
     fn deref(&self) -> &[u8] {
         &self.0
+    }
+}
+
+/// A derived one would copy a byte at a time.
+impl Clone for Key {
+    #[inline]
+    fn clone(&self) -> Key {
+        Key(SmallVec::from_slice(self))
     }
 }
 

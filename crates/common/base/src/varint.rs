@@ -8,7 +8,9 @@ pub trait Varint: Sized {
     fn take_varint(input: &mut &[u8]) -> Option<Self>;
 }
 
-/// Each width has its own loop, since pages are decoded with the narrower and quicker.
+/// The bytes that nearly every number fits in. They hold 63 bits, which are quicker to work on than 128.
+const NARROW_BYTES: u32 = 9;
+
 macro_rules! varint {
     ($($width:ty),*) => {$(
         impl Varint for $width {
@@ -23,8 +25,17 @@ macro_rules! varint {
 
             #[inline]
             fn take_varint(input: &mut &[u8]) -> Option<Self> {
-                let mut number = 0;
-                for shift in (0..Self::BITS).step_by(7) {
+                let mut narrow = 0;
+                for (&byte, position) in input.iter().zip(0..NARROW_BYTES) {
+                    narrow |= u64::from(byte & 0x7f) << (7 * position);
+                    if byte < 0x80 {
+                        *input = &input[position as usize + 1..];
+                        return Some(narrow.into());
+                    }
+                }
+                input.split_off(..NARROW_BYTES as usize)?;
+                let mut number = Self::from(narrow);
+                for shift in (7 * NARROW_BYTES..Self::BITS).step_by(7) {
                     let byte = *input.split_off_first()?;
                     number |= Self::from(byte & 0x7f) << shift;
                     if byte < 0x80 {

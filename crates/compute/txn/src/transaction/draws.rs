@@ -210,9 +210,10 @@ impl Transaction {
         }
     }
 
+    #[inline]
     pub(super) fn give_back_spare_values(&self) {
-        let spare = std::mem::take(&mut self.state().attempt.draws.spare);
-        spare.into_iter().for_each(|(run, _)| self.give_back(run));
+        let next = || self.state().attempt.draws.spare.pop();
+        std::iter::from_fn(next).for_each(|(run, _)| self.give_back(run));
     }
 
     /// For a transaction that runs again. It draws afresh, but on a quiet cluster leaves no gap.

@@ -13,6 +13,8 @@ use crate::EngineError;
 thread_local! {
     /// That of the connection whose code the thread is running.
     static CURRENT: RefCell<Option<Arc<Interrupt>>> = const { RefCell::new(None) };
+    /// Whether that counts. Each call of the engine clears this, which is cheaper than taking the interrupt away.
+    static IS_GOVERNED: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Stops a connection's statement, from any thread. It stays raised until it is cleared.
@@ -68,22 +70,31 @@ impl Interrupt {
     /// Runs `work` with `interrupt` as the one that [`Self::check_current`] looks at.
     #[inline]
     pub fn govern<T>(interrupt: Option<Arc<Interrupt>>, work: impl FnOnce() -> T) -> T {
-        let outer = CURRENT.replace(interrupt);
+        let was_governed = IS_GOVERNED.replace(interrupt.is_some());
+        let outer = interrupt.map(|interrupt| CURRENT.replace(Some(interrupt)));
         let result = work();
-        CURRENT.set(outer);
+        if let Some(outer) = outer {
+            CURRENT.replace(outer);
+        }
+        IS_GOVERNED.replace(was_governed);
         result
+    }
+
+    #[inline]
+    fn ask_current(ask: impl FnOnce(&Self) -> Result<(), EngineError>) -> Result<(), EngineError> {
+        CURRENT.with_borrow(|it| it.as_deref().filter(|_| IS_GOVERNED.get()).map_or(Ok(()), ask))
     }
 
     /// For code that knows of no connection and yet may take long, such as the planner or the
     /// arithmetic of huge numbers.
     #[inline]
     pub fn check_current() -> Result<(), EngineError> {
-        CURRENT.with_borrow(|current| current.as_ref().map_or(Ok(()), |it| it.check()))
+        Self::ask_current(Self::check)
     }
 
     /// [`Self::watch`], for the same code.
     pub fn watch_current(waker: &Waker) -> Result<(), EngineError> {
-        CURRENT.with_borrow(|current| current.as_ref().map_or(Ok(()), |it| it.watch(waker)))
+        Self::ask_current(|it| it.watch(waker))
     }
 
     /// Wakes whoever watches, without stopping anything.
