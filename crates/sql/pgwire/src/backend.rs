@@ -170,7 +170,8 @@ impl Output {
 
     /// A zero byte inside would end the string early, and let the rest pose as other fields.
     fn put_string(&self, body: &mut Vec<u8>, text: &str) {
-        body.extend(self.encoding.get().encode_or_escape(text).iter().filter(|&&byte| byte != 0));
+        let encoded = self.encoding.get().encode_or_escape(text);
+        encoded.split(|&byte| byte == 0).for_each(|part| body.extend_from_slice(part));
         body.push(0);
     }
 

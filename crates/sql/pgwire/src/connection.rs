@@ -8,7 +8,9 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::task::Poll;
 
-use tidepool_session::{Client, Failure, Formats, Outcome, Script, Session, Status};
+use tidepool_session::{
+    Client, Columns, Failure, Formats, Outcome, Prepared, Script, Session, Status,
+};
 use tidepool_txn::panics::{Panic, contain, contain_future};
 use tidepool_txn::{EngineError, Interrupt};
 use tidepool_types::{Result, SqlError, SqlState, Value, bail};
@@ -16,7 +18,7 @@ use tokio::time::timeout;
 
 use crate::Server;
 use crate::backend::{Output, Signal, lost};
-use crate::frontend::{self, Arguments, Message, Target};
+use crate::frontend::{self, Arguments, Message, Sequel, Target};
 use crate::socket::Input;
 use crate::turnstile::{Turnstile, wait_for_turn};
 
@@ -149,8 +151,13 @@ impl<'a> Connection<'a> {
         if matches!(kind, b'Q' | b'P' | b'B' | b'D') {
             self.session.restart_timeout();
         }
-        let runs_next = kind == b'B' && frontend::is_bind_and_execute(self.input.unread());
-        let next = handle(&mut self.session, self.output, self.input.take(length), runs_next).await;
+        let unread = self.input.unread();
+        let sequel = if kind == b'B' { Sequel::of(unread, length) } else { Sequel::Unknown };
+        let message = &self.input.take(length + sequel.length())[..length];
+        let next = match frontend::is_sync(message) {
+            true => Ok(Next::Sync),
+            false => handle(&mut self.session, self.output, message, sequel).await,
+        };
         let outcome = match next {
             Ok(Next::Nothing) => Ok(()),
             Ok(Next::Script(script)) => self.run_script(&script, start, first_statement).await,
@@ -387,44 +394,54 @@ fn pass_on_notifications(session: &Session, output: &Output) -> bool {
     output.unsent_bytes() > before
 }
 
-/// `runs_next` says of a Bind that nothing can happen before its portal is executed.
 async fn handle(
     session: &mut Session,
     output: &Output,
     message: &[u8],
-    runs_next: bool,
+    sequel: Sequel,
 ) -> Result<Next> {
-    let describe = |columns: Option<&[_]>, formats: &Formats| match columns {
-        Some(columns) => output.describe_rows(columns, formats),
-        None => output.signal(Signal::NoData),
-    };
     let message = frontend::in_utf8(message, session.context().client_encoding)?;
-    match frontend::decode(&message)? {
+    let (portal, max_rows) = match frontend::decode(&message)? {
         Message::Query(text) => return session.script(text).await.map(Next::Script),
         Message::Parse { name, text, types } => {
             session.parse(name, text, &types).await?;
             output.signal(Signal::ParseComplete);
+            return Ok(Next::Nothing);
         }
         Message::Bind { portal, statement, arguments, results } => {
-            bind(session, portal, statement, &arguments, results).await?;
-            if !runs_next {
+            let prepared = session.prepared(statement).await?;
+            let values = read_arguments(session, portal, statement, &prepared, &arguments)?;
+            session.bind(portal, prepared, values, results)?;
+            if sequel == Sequel::Unknown {
                 Box::pin(session.begin_portal(portal)).await?;
             }
             output.signal(Signal::BindComplete);
+            let Sequel::Run { is_described } = sequel else { return Ok(Next::Nothing) };
+            if is_described {
+                describe_portal(session, output, portal)?;
+            }
+            output.start_statement();
+            (portal, None)
         }
+        Message::Execute { portal, max_rows } => (portal, max_rows),
+        other => return Box::pin(handle_rarer(session, output, other)).await,
+    };
+    session.execute(portal, max_rows).await.map(Next::Finish)
+}
+
+async fn handle_rarer(
+    session: &mut Session,
+    output: &Output,
+    message: Message<'_>,
+) -> Result<Next> {
+    match message {
         Message::Describe(Target::Statement, name) => {
             let prepared = session.prepared(name).await?;
             session.vouch_for_catalog()?;
             output.parameter_types(prepared.parameters());
-            describe(session.columns_of(&prepared).as_deref(), &Formats::Text);
+            describe(output, session.columns_of(&prepared), &Formats::Text);
         }
-        Message::Describe(Target::Portal, name) => {
-            let (columns, formats) = session.describe_portal(name)?;
-            describe(columns.as_deref(), formats);
-        }
-        Message::Execute { portal, max_rows } => {
-            return session.execute(portal, max_rows).await.map(Next::Finish);
-        }
+        Message::Describe(Target::Portal, name) => describe_portal(session, output, name)?,
         Message::Close(target, name) => {
             match target {
                 Target::Statement => session.close_statement(name).await?,
@@ -433,23 +450,33 @@ async fn handle(
             output.signal(Signal::CloseComplete);
         }
         Message::Flush => return Ok(Next::Flush),
-        Message::Sync => return Ok(Next::Sync),
         // The rest of a COPY that has failed.
         Message::CopyData(_) | Message::CopyDone | Message::CopyFail(_) => {}
         Message::FunctionCall => return Err(SqlError::unsupported("the fast-path function call")),
         Message::Terminate => return Ok(Next::Terminate),
+        common => unreachable!("{common:?} has been handled"),
     }
     Ok(Next::Nothing)
 }
 
-async fn bind(
+fn describe_portal(session: &Session, output: &Output, name: &str) -> Result<()> {
+    session.describe_portal(name).map(|(columns, formats)| describe(output, columns, formats))
+}
+
+fn describe(output: &Output, columns: Option<Columns>, formats: &Formats) {
+    match columns {
+        Some(columns) => output.describe_rows(&columns, formats),
+        None => output.signal(Signal::NoData),
+    }
+}
+
+fn read_arguments(
     session: &mut Session,
     portal: &str,
     statement: &str,
+    prepared: &Prepared,
     arguments: &Arguments<'_>,
-    results: Formats,
-) -> Result<()> {
-    let prepared = session.prepared(statement).await?;
+) -> Result<Vec<Value>> {
     let (given, required) = (arguments.count, prepared.parameters().len());
     if given != required {
         bail!(
@@ -476,7 +503,7 @@ async fn bind(
         };
         values.push(value.map_err(|error| error.with_context(place()))?);
     }
-    session.bind(portal, prepared, values, results)
+    Ok(values)
 }
 
 fn idle_too_long(is_outside_transaction: bool) -> SqlError {

@@ -79,8 +79,45 @@ pub fn header(input: &[u8]) -> Result<Option<(u8, usize)>> {
     Ok(Some((kind, length + 1)))
 }
 
-/// Whether `input` starts with a Bind, and its portal's Execute follows with at most Describes between.
-pub fn is_bind_and_execute(mut input: &[u8]) -> bool {
+/// What comes of a Bind's portal, as far as the input shows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sequel {
+    Unknown,
+    /// It is executed, with at most Describes before that.
+    Execute,
+    /// It is the unnamed one, and is run to its end at once. Drivers send nearly all statements so.
+    Run {
+        is_described: bool,
+    },
+}
+
+impl Sequel {
+    const DESCRIBE: &[u8] = b"D\0\0\0\x06P\0";
+    const EXECUTE: &[u8] = b"E\0\0\0\x09\0\0\0\0\0";
+
+    /// For input whose first `length` bytes are a Bind.
+    pub fn of(input: &[u8], length: usize) -> Sequel {
+        let (bind, rest) = input.split_at(length);
+        let described = rest.strip_prefix(Self::DESCRIBE);
+        if bind.get(HEADER_BYTES) == Some(&0)
+            && described.unwrap_or(rest).starts_with(Self::EXECUTE)
+        {
+            return Sequel::Run { is_described: described.is_some() };
+        }
+        if is_bind_and_execute(input) { Sequel::Execute } else { Sequel::Unknown }
+    }
+
+    /// Of the messages that are handled along with the Bind.
+    pub fn length(self) -> usize {
+        match self {
+            Sequel::Run { is_described: true } => Self::DESCRIBE.len() + Self::EXECUTE.len(),
+            Sequel::Run { is_described: false } => Self::EXECUTE.len(),
+            Sequel::Unknown | Sequel::Execute => 0,
+        }
+    }
+}
+
+fn is_bind_and_execute(mut input: &[u8]) -> bool {
     let mut next = || {
         let (kind, length) = header(input).ok()??;
         Some((kind, Reader(&input.split_off(..length)?[HEADER_BYTES..])))
