@@ -111,6 +111,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Neighbouring leaves share a home](runs-of-leaves.md)
 - [PL/pgSQL compiles to jumps](plpgsql.md)
 - [The catalog is an immutable snapshot, reloaded whole](catalog-cache.md)
+- [After DDL a node reads only what has changed, and keeps its plans](catalog-deltas.md)
 - [Definitions keep what their names meant](stored-names.md)
 - [An online index build locks entries, not rows](online-index-builds.md)
 - [One kind of obligation for both ends of a foreign key](foreign-keys.md)

@@ -1,8 +1,6 @@
 //! The catalog as a node and each of its threads keep it.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
-use std::collections::BTreeSet;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -13,6 +11,8 @@ use tidepool_base::{Key, Timestamp, TreeId};
 use tidepool_txn::{Engine, SchemaVersion};
 use tidepool_types::{Result, Value};
 
+use crate::loading::{Loaded, Loader, SharedCatalogs};
+use crate::snapshot::Succession;
 use crate::sequence::Supplies;
 use crate::weight::Budget;
 use crate::{
@@ -20,25 +20,26 @@ use crate::{
     stored,
 };
 
-/// What all SQL threads of one node share.
+/// What one thread keeps for all its databases.
 #[derive(Default)]
 pub struct NodeCatalog {
     pub(crate) supplies: Supplies,
     row_id_prefix: std::sync::OnceLock<TreeId>,
     row_id_counter: AtomicI64,
     pub(crate) budget: Option<Budget>,
+    shared: Arc<SharedCatalogs>,
 }
 
 impl NodeCatalog {
-    pub fn within(limit_bytes: usize) -> NodeCatalog {
-        NodeCatalog { budget: Some(Budget::new(limit_bytes)), ..NodeCatalog::default() }
+    pub fn within(limit_bytes: usize, shared: Arc<SharedCatalogs>) -> NodeCatalog {
+        NodeCatalog { budget: Some(Budget::new(limit_bytes)), shared, ..NodeCatalog::default() }
     }
 }
 
 /// Runs a task on the calling thread, in the background.
 pub type Spawner = Box<dyn Fn(Pin<Box<dyn Future<Output = ()>>>)>;
 
-/// One thread's copy of a database's committed catalog, good for as long as the schema version
+/// One thread's view of a database's committed catalog, good for as long as the schema version
 /// stands.
 pub struct CatalogCache {
     pub(crate) database: ObjectId,
@@ -51,8 +52,8 @@ pub struct CatalogCache {
     /// For each table, its count of rebuilds and the oldest snapshot known to show that count.
     settled: RefCell<FxHashMap<ObjectId, (u32, Timestamp)>>,
     loading: tokio::sync::Mutex<()>,
-    /// Shared with the thread's other databases, since they share its plans.
-    last_stamp: Rc<Cell<u64>>,
+    loader: Arc<Loader>,
+    pub(crate) has_much_news: Cell<bool>,
     sources: Rc<[VirtualSource]>,
     pub(crate) samples: crate::statistics::Samples,
     pub(crate) taken_ids: RefCell<crate::ids::Taken>,
@@ -71,13 +72,12 @@ impl CatalogCache {
     ) -> Rc<CatalogCache> {
         let sources: Rc<[_]> = crate::system::tables(engine.clone()).chain(views).collect();
         let virtual_tables = sources.iter().map(|it| it.table.clone()).collect();
-        let empty = Catalog::new(ObjectId::FIRST_DATABASE, 0, BTreeMap::new(), virtual_tables);
+        let empty = Catalog::empty(ObjectId::FIRST_DATABASE, virtual_tables);
         CatalogCache::starting_from(
             empty,
             engine,
             node,
             spawner.map(Rc::new),
-            Rc::default(),
             sources,
         )
     }
@@ -85,13 +85,13 @@ impl CatalogCache {
     /// For another database, on the same thread.
     pub fn for_database(&self, database: ObjectId) -> Rc<CatalogCache> {
         let empty =
-            Catalog::new(database, 0, BTreeMap::new(), self.last_seen().virtual_tables().clone());
+            Catalog::empty(database, self.last_seen().virtual_tables().clone());
         CatalogCache::starting_from(
             empty,
             self.engine.clone(),
             self.node.clone(),
             self.spawner.clone(),
-            self.last_stamp.clone(),
+            
             self.sources.clone(),
         )
     }
@@ -101,11 +101,11 @@ impl CatalogCache {
         engine: Rc<dyn Engine>,
         node: Arc<NodeCatalog>,
         spawner: Option<Rc<Spawner>>,
-        last_stamp: Rc<Cell<u64>>,
         sources: Rc<[VirtualSource]>,
     ) -> Rc<CatalogCache> {
         Rc::new(CatalogCache {
             database: empty.own_database(),
+loader: node.shared.loader_of(empty.own_database()),
             engine,
             node,
             spawner,
@@ -113,8 +113,7 @@ impl CatalogCache {
             version: Cell::new(None),
             settled: RefCell::default(),
             loading: tokio::sync::Mutex::default(),
-            last_stamp,
-            sources,
+has_much_news: Cell::new(false),            sources,
             samples: Default::default(),
             taken_ids: Default::default(),
         })
@@ -182,47 +181,32 @@ impl CatalogCache {
         }
         let errand = Errand::begin(&self.engine)?;
         let version = self.engine.schema_version();
-        let snapshot = errand.snapshot().await?;
-        let Some(mut objects) = stored::load_visible(&errand, snapshot, self.database).await?
-        else {
-            // It was dropped just as this connection logged in.
-            return Err(tidepool_txn::EngineError::Terminated.into());
-        };
-        crate::type_links::link(&mut objects, self.catalog.borrow().by_id());
-        // The version also rises for recoveries and advisory locks, which must not cost the plans.
-        if objects != *self.catalog.borrow().by_id() {
-            self.replace(objects, snapshot);
-        }
+        let loaded = self.loader.load(&errand).await?;
+        self.adopt(&loaded);
+        self.has_much_news.set(crate::news::needs_trimming(loaded.news.len()));
         self.version.set(Some(version));
-        Ok(self.catalog.borrow().clone())
+        Ok(self.last_seen())
     }
 
-    fn replace(&self, objects: BTreeMap<ObjectId, Object>, snapshot: Timestamp) {
-        let catalog = self.build(objects, BTreeSet::new());
-        let old = self.catalog.replace(catalog.clone());
-        for sequence in old.sequences() {
-            if catalog.sequence(sequence.id).is_none_or(|new| new.tree != sequence.tree) {
-                self.node.supplies.forget(sequence.tree);
+    fn adopt(&self, Loaded { definitions, snapshot, .. }: &Loaded) {
+        let old = self.last_seen();
+        // The version also rises for recoveries and advisory locks.
+        let Some(Succession { catalog, gone, come }) = old.succeeded_by(definitions) else { return };
+        self.catalog.replace(Arc::new(catalog));
+        let mut settled = self.settled.borrow_mut();
+        for old in gone {
+            match (old, definitions.get(old.id())) {
+                (Object::Sequence(old), Some(Object::Sequence(new))) if old.tree == new.tree => {}
+                (Object::Sequence(old), _) => self.node.supplies.forget(old.tree),
+                (Object::Table(old), Some(Object::Table(new))) if old.rebuilds == new.rebuilds => {}
+                _ => _ = settled.remove(&old.id()),
             }
         }
-        let mut settled = self.settled.borrow_mut();
-        settled.retain(|&id, known| catalog.table(id).is_some_and(|new| new.rebuilds == known.0));
-        for table in catalog.tables() {
-            settled.entry(table.id).or_insert((table.rebuilds, snapshot));
+        for new in come {
+            if let Object::Table(table) = new && table.rebuilds > 0 {
+                settled.entry(table.id).or_insert((table.rebuilds, *snapshot));
+            }
         }
-    }
-
-    pub(crate) fn build(
-        &self,
-        objects: BTreeMap<ObjectId, Object>,
-        stale: BTreeSet<ObjectId>,
-    ) -> Arc<Catalog> {
-        self.last_stamp.set(self.last_stamp.get() + 1);
-        let virtual_tables = self.catalog.borrow().virtual_tables().clone();
-        let mut catalog =
-            Catalog::new(self.database, self.last_stamp.get(), objects, virtual_tables);
-        catalog.stale = stale;
-        Arc::new(catalog)
     }
 
     /// If a committed table has been rebuilt since `snapshot`, which the caller holds: what it was then. To that

@@ -254,9 +254,9 @@ impl Describer<'_> {
                 self.relation(ObjectId(row.oid)).unwrap_or_else(|| data_type.to_sql())
             }
             _ if let Some((_, schema)) =
-                self.catalog.implied_types.iter().find(|it| it.0 == *data_type) =>
+                self.catalog.implied_types().find(|it| it.0 == *data_type) =>
             {
-                self.name(*schema, &data_type.name(), self.is_type_visible(data_type))
+                self.name(schema, &data_type.name(), self.is_type_visible(data_type))
             }
             _ => data_type.to_sql(),
         }

@@ -1,7 +1,7 @@
 //! What a database holds: definitions, their cache, sequences, and how rows map to trees.
 //!
 //! - A [`Catalog`] is an immutable view of every definition. Binders look names up in it.
-//! - Each member has a [`NodeCatalog`], and each of its threads a [`CatalogCache`].
+//! - A node's threads share the committed definitions ([`SharedCatalogs`]), and each has a [`CatalogCache`].
 //! - Each connection has a [`CatalogSession`], which lays its transaction's own DDL over the cache.
 //!
 //! README.md says why every node sees DDL at once.
@@ -14,6 +14,7 @@ mod collation;
 mod database;
 mod deferral;
 mod defined_type;
+mod definitions;
 mod departure;
 mod describe;
 mod distribution;
@@ -25,8 +26,10 @@ mod garbage;
 mod ids;
 mod inventory;
 mod layout;
+mod loading;
 mod locking;
 mod names;
+mod news;
 mod object;
 mod overtaken;
 mod partition;
@@ -37,6 +40,7 @@ mod resolver;
 mod sequence;
 mod session;
 mod snapshot;
+mod stamp;
 mod statistics;
 mod stored;
 mod stored_sql;
@@ -66,6 +70,8 @@ pub use inventory::{
     CATALOG_TREES, RESTORE_STATE, inventory, standby_mark, table_locks_of_changes, trees_named_by,
 };
 pub use layout::{EntryList, IndexEntry};
+pub use loading::SharedCatalogs;
+pub use news::{news_of, trim_news};
 pub use locking::Excluded;
 pub use names::{MAX_NAME_BYTES, split_identifiers};
 pub use object::{

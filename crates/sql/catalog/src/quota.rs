@@ -69,6 +69,6 @@ impl CatalogSession {
 
     fn temporary_trees(&self) -> Vec<TreeId> {
         let catalog = self.last_seen();
-        catalog.objects().filter(|it| it.is_temporary()).flat_map(Object::trees).collect()
+        catalog.temporary_objects().flat_map(Object::trees).collect()
     }
 }

@@ -185,8 +185,8 @@ impl Catalog {
         };
         Ok(defined.or_else(row).map(|(of, id)| found(of, Some(id))).or_else(|| {
             let implied =
-                self.implied_types.iter().find(|it| it.1 == schema && it.0.name() == name);
-            implied.map(|it| found(it.0.clone(), None))
+                self.implied_types().find(|it| it.1 == schema && it.0.name() == name);
+            implied.map(|it| found(it.0, None))
         }))
     }
 

@@ -84,7 +84,7 @@ pub(crate) struct Draft {
     listed_trees: Vec<TreeId>,
     /// The listed trees that no savepoint has seen, and that may therefore be filled further.
     open_trees: Vec<TreeId>,
-    /// The stamp of a committed catalog, and that catalog with the steps applied.
+    /// The edition of a committed catalog, and that catalog with the steps applied.
     pub overlaid: Option<(u64, Arc<Catalog>)>,
 }
 
@@ -213,13 +213,13 @@ impl CatalogSession {
             return committed;
         }
         if let Some((base, overlaid)) = &draft.overlaid
-            && *base == committed.stamp()
+            && *base == committed.edition()
         {
             return overlaid.clone();
         }
         let mut overlaid = self.with_steps(&committed, &draft.steps);
         Arc::get_mut(&mut overlaid).expect("it is new").too_new.clone_from(&draft.too_new);
-        draft.overlaid = Some((committed.stamp(), overlaid.clone()));
+        draft.overlaid = Some((committed.edition(), overlaid.clone()));
         overlaid
     }
 
@@ -238,19 +238,14 @@ impl CatalogSession {
                 .cached_at(temporary.version)
                 .is_some_and(|it| Arc::ptr_eq(&it, &committed))
             && !self.draft.borrow().steps.iter().any(is_drafted);
-        temporary.lay_over(committed, &self.cache, may_mend)
+        temporary.lay_over(committed, may_mend)
     }
 
     fn with_steps(&self, committed: &Catalog, steps: &[Step]) -> Arc<Catalog> {
-        let mut objects = committed.by_id().clone();
-        for (id, object) in net_changes(steps) {
-            match object {
-                Some(object) => objects.insert(id, object.clone()),
-                None => objects.remove(&id),
-            };
-        }
-        crate::type_links::link_again(&mut objects);
-        self.cache.build(objects, committed.stale.clone())
+        let changes = net_changes(steps).into_iter().map(|(id, object)| (id, object.cloned()));
+        let mut overlaid = committed.overlaid(changes.collect());
+        overlaid.stale.clone_from(&committed.stale);
+        Arc::new(overlaid)
     }
 
     /// How many steps of DDL the transaction has taken.
@@ -396,6 +391,9 @@ impl CatalogSession {
                 self.forget_values(&dead);
                 // A failure leaves the trees listed, for the garbage collector.
                 _ = garbage::free(&self.cache.engine, &dead).await;
+                if self.cache.has_much_news.take() {
+                    _ = crate::trim_news(&self.cache.engine).await;
+                }
                 Ok(())
             }
             Err(error) => {
@@ -416,11 +414,11 @@ impl CatalogSession {
     ) -> Result<Vec<TreeId>> {
         transaction.finish_spilling().await?;
         let committed = self.cache.current().await?;
-        let committed = self.temporary.borrow_mut().lay_over(committed, &self.cache, false);
+        let committed = self.temporary.borrow_mut().lay_over(committed, false);
         if let Some(first) = draft.first_draw {
             self.cache.check_draw(first).await?;
         }
-        let mut temporary_trees = Vec::new();
+        let (mut temporary_trees, mut rows) = (Vec::new(), Vec::new());
         let changes = draft.net_changes();
         let mut growth_bytes = weight::growth(&committed, &changes)?;
         for step in &draft.steps {
@@ -441,9 +439,7 @@ impl CatalogSession {
                 .extend(object.filter(|it| it.is_temporary()).into_iter().flat_map(Object::trees));
             if let Some(known) = known.filter(|it| !it.is_temporary()) {
                 let home = if known.is_shared() { stored::SHARED } else { self.cache.database };
-                for (row, change) in stored::changes(home, id, committed.object(id), object) {
-                    write(transaction, &row, change)?;
-                }
+                rows.extend(stored::changes(home, id, committed.object(id), object));
             }
             if let Some(Object::Sequence(sequence)) = object
                 && draft.new_trees.contains(&sequence.tree)
@@ -456,7 +452,14 @@ impl CatalogSession {
             if let Step::Elsewhere { row, change, before, after } = step {
                 dead.extend(before);
                 after.iter().for_each(|tree| _ = dead.remove(tree));
-                write(transaction, row, change.clone())?;
+                rows.push((row.clone(), change.clone()));
+            }
+        }
+        let news = crate::news_of(&self.cache.engine, rows.iter().map(|it| &it.0)).await?;
+        for (row, change) in rows.into_iter().chain(news.map(|(row, item)| (row, Change::Put(item)))) {
+            match change {
+                Change::Put(value) => transaction.put(&row, value)?,
+                _ => transaction.delete(&row)?,
             }
         }
         for &tree in draft.listed_trees.iter().filter(|tree| !dead.contains(tree)) {
@@ -644,13 +647,6 @@ impl CatalogSession {
     /// Whether errands may go on filling a tree: no rollback could ask for it back as it is now.
     pub fn is_open_tree(&self, tree: TreeId) -> bool {
         self.draft.borrow().open_trees.contains(&tree)
-    }
-}
-
-fn write(transaction: &Transaction, row: &tidepool_txn::RowKey, change: Change) -> Result<()> {
-    match change {
-        Change::Put(value) => Ok(transaction.put(row, value)?),
-        _ => Ok(transaction.delete(row)?),
     }
 }
 

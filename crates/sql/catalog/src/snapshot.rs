@@ -1,11 +1,13 @@
 //! [`Catalog`]: all definitions as of one moment.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tidepool_types::{Result, SqlError, SqlState, Type};
 
+use crate::definitions::{Changes, Definitions, Kind, Topic, topics};
+use crate::stamp::{Stamp, unused_number};
 use crate::{
     Composite, Database, DefinedCollation, Domain, Enum, Extension, ForeignKey, Function, Object,
     ObjectId, Privileges, Range, Role, Schema, Sequence, Table, View, VirtualTable,
@@ -69,25 +71,26 @@ impl<'catalog> Relation<'catalog> {
 #[derive(Debug)]
 pub struct Catalog {
     database: ObjectId,
-    stamp: u64,
-    objects: BTreeMap<ObjectId, Object>,
+    stamp: Stamp,
+    edition: u64,
+    /// Read only through [`Self::object`] and [`Self::about`], which tell the stamp.
+    definitions: Arc<Definitions>,
     virtual_tables: Arc<[Arc<VirtualTable>]>,
-    schemas: FxHashMap<String, ObjectId>,
-    roles: FxHashMap<String, ObjectId>,
-    names: FxHashMap<ObjectId, Names>,
-    tables_by_index: FxHashMap<ObjectId, ObjectId>,
-    children_by_parent: FxHashMap<ObjectId, Vec<ObjectId>>,
-    partitions_by_parent: FxHashMap<ObjectId, Vec<ObjectId>>,
-    /// The types that come with another object, such as an extension, each with its schema.
-    pub(crate) implied_types: Vec<(Type, ObjectId)>,
     /// The temporary objects that rest on what another connection has since changed or dropped.
-    pub(crate) stale: std::collections::BTreeSet<ObjectId>,
+    pub(crate) stale: BTreeSet<ObjectId>,
     /// See [`Self::is_too_new`].
-    pub(crate) too_new: std::collections::BTreeSet<ObjectId>,
+    pub(crate) too_new: BTreeSet<ObjectId>,
     /// Made when a foreign key first needs one.
     pub(crate) partition_maps: parking_lot::Mutex<FxHashMap<ObjectId, Arc<crate::PartitionMap>>>,
     /// Gathered when first asked for, since ORMs ask for each table's in turn.
     pub(crate) comments: std::sync::OnceLock<Vec<crate::system::Comment>>,
+}
+
+/// See [`Catalog::succeeded_by`]. An object that has changed is in both lists, as it was and as it is.
+pub(crate) struct Succession<'a> {
+    pub catalog: Catalog,
+    pub gone: Vec<&'a Object>,
+    pub come: Vec<&'a Object>,
 }
 
 const _: () = {
@@ -95,83 +98,23 @@ const _: () = {
     is_shareable::<(Catalog, crate::Statistics, crate::Viewer)>()
 };
 
-/// The names within one schema.
-#[derive(Debug, Default)]
-struct Names {
-    relations: FxHashMap<String, ObjectId>,
-    types: FxHashMap<String, ObjectId>,
-    functions: FxHashMap<String, Vec<ObjectId>>,
-}
-
 impl Catalog {
-    pub(crate) fn new(
+    pub(crate) fn empty(database: ObjectId, virtual_tables: Arc<[Arc<VirtualTable>]>) -> Catalog {
+        Catalog::new(database, Stamp::new(), Arc::default(), virtual_tables)
+    }
+
+    fn new(
         database: ObjectId,
-        stamp: u64,
-        objects: BTreeMap<ObjectId, Object>,
+        stamp: Stamp,
+        definitions: Arc<Definitions>,
         virtual_tables: Arc<[Arc<VirtualTable>]>,
     ) -> Catalog {
-        let mut schemas = FxHashMap::default();
-        let mut roles = FxHashMap::default();
-        let mut names = FxHashMap::<ObjectId, Names>::default();
-        let mut tables_by_index = FxHashMap::default();
-        let mut children_by_parent = FxHashMap::<ObjectId, Vec<ObjectId>>::default();
-        let mut partitions_by_parent = FxHashMap::<ObjectId, Vec<ObjectId>>::default();
-        let mut implied_types = Vec::new();
-        for table in virtual_tables.iter() {
-            names.entry(table.schema).or_default().relations.insert(table.name.clone(), table.id);
-        }
-        for (&id, object) in &objects {
-            let name = object.name().to_owned();
-            let names = names.entry(object.schema().unwrap_or_default()).or_default();
-            match object {
-                Object::Schema(_) if object.is_temporary() => {
-                    schemas.extend([(name, id), ("pg_temp".to_owned(), id)])
-                }
-                Object::Schema(_) => _ = schemas.insert(name, id),
-                Object::Role(_) => _ = roles.insert(name, id),
-                Object::Enum(_) | Object::Domain(_) | Object::Composite(_) => {
-                    _ = names.types.insert(name, id)
-                }
-                Object::Range(range) => {
-                    names.types.insert(name, id);
-                    implied_types.push((range.multirange(), range.schema));
-                }
-                Object::Extension(it) => {
-                    implied_types.extend(Type::of_extension(&name).map(|of| (of, it.schema)))
-                }
-                Object::Collation(_) | Object::Database(_) => {}
-                Object::Function(_) => names.functions.entry(name).or_default().push(id),
-                Object::View(_) | Object::Sequence(_) => _ = names.relations.insert(name, id),
-                Object::Table(table) => {
-                    names.relations.insert(name, id);
-                    for (index, name) in table.index_names() {
-                        names.relations.insert(name.to_owned(), index);
-                        tables_by_index.insert(index, id);
-                    }
-                    if let Some(partition) = &table.partition {
-                        partitions_by_parent.entry(partition.parent).or_default().push(id);
-                    }
-                    for key in &table.foreign_keys {
-                        let children = children_by_parent.entry(key.parent).or_default();
-                        if children.last() != Some(&id) {
-                            children.push(id);
-                        }
-                    }
-                }
-            }
-        }
         Catalog {
             database,
             stamp,
-            objects,
+            edition: unused_number(),
+            definitions,
             virtual_tables,
-            schemas,
-            roles,
-            names,
-            tables_by_index,
-            children_by_parent,
-            partitions_by_parent,
-            implied_types,
             stale: Default::default(),
             too_new: Default::default(),
             partition_maps: Default::default(),
@@ -179,30 +122,48 @@ impl Catalog {
         }
     }
 
+    /// A thread's next committed catalog, unless it would be the same.
+    pub(crate) fn succeeded_by<'a>(&'a self, new: &'a Arc<Definitions>) -> Option<Succession<'a>> {
+        let gone = Vec::from_iter(self.definitions.unlike(new));
+        let come = Vec::from_iter(new.unlike(&self.definitions));
+        if gone.is_empty() && come.is_empty() {
+            return None;
+        }
+        let stamp = self.stamp.hand_on(gone.iter().chain(&come).flat_map(|it| topics(it)));
+        let catalog = Catalog::new(self.database, stamp, new.clone(), self.virtual_tables.clone());
+        Some(Succession { catalog, gone, come })
+    }
+
+    /// With a connection's own changes.
+    pub(crate) fn overlaid(&self, mut changes: Changes) -> Catalog {
+        crate::type_links::link_own(&self.definitions, &mut changes);
+        let definitions = Arc::new(self.definitions.with(changes));
+        Catalog::new(self.database, Stamp::new(), definitions, self.virtual_tables.clone())
+    }
+
     /// With some objects put or removed, for trying out a change. No plan may be kept for it.
     pub fn with(
         &self,
         changes: impl IntoIterator<Item = (ObjectId, Option<Object>)>,
     ) -> Arc<Catalog> {
-        let mut objects = self.objects.clone();
-        for (id, object) in changes {
-            match object {
-                Some(object) => objects.insert(id, object),
-                None => objects.remove(&id),
-            };
-        }
-        crate::type_links::link_again(&mut objects);
-        Arc::new(Catalog::new(self.database, 0, objects, self.virtual_tables.clone()))
+        let mut all = Changes::new();
+        all.extend(changes);
+        Arc::new(self.overlaid(all))
     }
 
     pub fn emptied(&self) -> Arc<Catalog> {
-        Arc::new(Catalog::new(self.database, 0, BTreeMap::new(), Arc::new([])))
+        Arc::new(Catalog::empty(self.database, Arc::new([])))
     }
 
-    /// Two catalogs of one thread with the same stamp hold the same definitions, so what was
-    /// bound against one is good for the other.
+    /// What was bound against a catalog with this stamp is good for this one. Read it with no wait since the binding.
+    #[inline]
     pub fn stamp(&self) -> u64 {
-        self.stamp
+        self.stamp.number()
+    }
+
+    /// No other catalog has this.
+    pub(crate) fn edition(&self) -> u64 {
+        self.edition
     }
 
     /// Whether an index was filled after the snapshot of the transaction whose catalog this is.
@@ -234,17 +195,40 @@ impl Catalog {
         self.databases().find(|database| database.name == name).ok_or_else(missing)
     }
 
-    pub(crate) fn by_id(&self) -> &BTreeMap<ObjectId, Object> {
-        &self.objects
+    fn about(&self, topic: Topic) -> impl DoubleEndedIterator<Item = &Object> {
+        self.stamp.note(topic);
+        self.definitions.about(topic)
+    }
+
+    /// Of those that have the name, while a change is being tried out, the last counts.
+    fn named<'a, T>(
+        &'a self,
+        schema: ObjectId,
+        name: &str,
+        pick: impl Fn(&'a Object) -> Option<T>,
+    ) -> Option<T> {
+        self.about(Topic::name(schema, name)).rev().filter(|it| it.name() == name).find_map(pick)
+    }
+
+    pub(crate) fn temporary_objects(&self) -> impl Iterator<Item = &Object> {
+        self.about(Topic::Temporary)
+    }
+
+    /// The types that come with another object, such as an extension, each with its schema.
+    pub(crate) fn implied_types(&self) -> impl Iterator<Item = (Type, ObjectId)> {
+        let extensions = self.extensions();
+        let added = extensions.flat_map(|it| Type::of_extension(&it.name).map(|of| (of, it.schema)));
+        added.chain(self.ranges().map(|range| (range.multirange(), range.schema)))
     }
 
     /// In order of id, which is that of creation until the ids have gone round.
     pub fn objects(&self) -> impl Iterator<Item = &Object> {
-        self.objects.values()
+        self.about(Topic::All)
     }
 
     pub fn object(&self, id: ObjectId) -> Option<&Object> {
-        self.objects.get(&id)
+        self.stamp.note(Topic::Object(id));
+        self.definitions.get(id)
     }
 
     pub fn virtual_tables(&self) -> &Arc<[Arc<VirtualTable>]> {
@@ -252,13 +236,13 @@ impl Catalog {
     }
 
     pub fn relation(&self, id: ObjectId) -> Option<Relation<'_>> {
-        match self.objects.get(&id) {
+        match self.object(id) {
             Some(Object::Table(table)) => Some(Relation::Table(table)),
             Some(Object::View(view)) => Some(Relation::View(view)),
             Some(Object::Sequence(sequence)) => Some(Relation::Sequence(sequence)),
             Some(_) => None,
-            None => match self.tables_by_index.get(&id) {
-                Some(&table) => Some(Relation::Index(self.table(table)?, id)),
+            None => match self.tables_about(Topic::TableOfIndex(id)).last() {
+                Some(table) => Some(Relation::Index(table, id)),
                 None => {
                     self.virtual_tables.iter().find(|each| each.id == id).map(Relation::Virtual)
                 }
@@ -271,8 +255,7 @@ impl Catalog {
         &self,
         parent: ObjectId,
     ) -> impl Iterator<Item = (&Arc<Table>, &ForeignKey)> {
-        let children = self.children_by_parent.get(&parent).into_iter().flatten();
-        children.filter_map(|&child| self.table(child)).flat_map(move |child| {
+        self.tables_about(Topic::ReferencesTo(parent)).flat_map(move |child| {
             let keys = child.foreign_keys.iter().filter(move |key| key.parent == parent);
             keys.map(move |key| (child, key))
         })
@@ -280,21 +263,26 @@ impl Catalog {
 
     /// In order of id.
     pub fn partitions_of(&self, parent: ObjectId) -> impl Iterator<Item = &Arc<Table>> {
-        let ids = self.partitions_by_parent.get(&parent).into_iter().flatten();
-        ids.filter_map(|&id| self.table(id))
+        self.tables_about(Topic::PartitionsOf(parent))
+    }
+
+    fn tables_about(&self, topic: Topic) -> impl Iterator<Item = &Arc<Table>> {
+        self.about(topic).filter_map(|it| if let Object::Table(table) = it { Some(table) } else { None })
     }
 
     pub fn sequences_owned_by(&self, table: ObjectId) -> impl Iterator<Item = &Arc<Sequence>> {
-        self.sequences()
-            .filter(move |sequence| sequence.owned_by.is_some_and(|owner| owner.0 == table))
+        self.about(Topic::SequencesOf(table)).filter_map(|it| self.sequence(it.id()))
     }
 
     pub fn schema_named(&self, name: &str) -> Option<&Arc<Schema>> {
-        self.schema(*self.schemas.get(name)?)
+        match name {
+            "pg_temp" => self.schema(ObjectId::TEMPORARY_SCHEMA),
+            _ => self.named(ObjectId::default(), name, |it| self.schema(it.id())),
+        }
     }
 
     pub fn role_named(&self, name: &str) -> Option<&Arc<Role>> {
-        self.role(*self.roles.get(name)?)
+        self.named(ObjectId::default(), name, |it| self.role(it.id()))
     }
 
     /// The name of a schema, role or other object that is known to exist.
@@ -303,17 +291,27 @@ impl Catalog {
     }
 
     pub fn relation_in(&self, schema: ObjectId, name: &str) -> Option<Relation<'_>> {
-        self.relation(*self.names.get(&schema)?.relations.get(name)?)
+        let own = self.about(Topic::name(schema, name)).rev().find_map(|object| match object {
+            Object::Table(table) if table.name != name => {
+                Some(Relation::Index(table, table.index_names().find(|it| it.1 == name)?.0))
+            }
+            _ => self.relation(object.id()).filter(|it| it.name() == name),
+        });
+        own.or_else(|| {
+            let mut all = self.virtual_tables.iter();
+            all.rfind(|it| it.schema == schema && it.name == name).map(Relation::Virtual)
+        })
     }
 
-    /// An enum, domain or composite type.
+    /// An enum, domain, composite or range type.
     pub fn type_in(&self, schema: ObjectId, name: &str) -> Option<&Object> {
-        self.object(*self.names.get(&schema)?.types.get(name)?)
+        use Object::{Composite, Domain, Enum, Range};
+        self.named(schema, name, |it| matches!(it, Enum(_) | Domain(_) | Composite(_) | Range(_)).then_some(it))
     }
 
     pub fn functions_in(&self, schema: ObjectId, name: &str) -> Vec<&Arc<Function>> {
-        let ids = self.names.get(&schema).and_then(|names| names.functions.get(name));
-        ids.into_iter().flatten().filter_map(|&id| self.function(id)).collect()
+        let named = self.about(Topic::name(schema, name)).filter(|it| it.name() == name);
+        named.filter_map(|it| self.function(it.id())).collect()
     }
 
     pub fn extension_named(&self, name: &str) -> Option<&Arc<Extension>> {
@@ -321,11 +319,11 @@ impl Catalog {
     }
 
     pub fn collation(&self, id: ObjectId) -> Option<&Arc<DefinedCollation>> {
-        if let Object::Collation(found) = self.objects.get(&id)? { Some(found) } else { None }
+        if let Object::Collation(found) = self.object(id)? { Some(found) } else { None }
     }
 
     pub fn collations(&self) -> impl Iterator<Item = &Arc<DefinedCollation>> {
-        self.objects()
+        self.about(Topic::Kind(Kind::Collation))
             .filter_map(|it| if let Object::Collation(found) = it { Some(found) } else { None })
     }
 
@@ -435,14 +433,14 @@ macro_rules! lookups {
     ($($one:ident, $all:ident: $kind:ident;)*) => {
         impl Catalog {$(
             pub fn $one(&self, id: ObjectId) -> Option<&Arc<$kind>> {
-                match self.objects.get(&id)? {
+                match self.object(id)? {
                     Object::$kind(found) => Some(found),
                     _ => None,
                 }
             }
 
             pub fn $all(&self) -> impl Iterator<Item = &Arc<$kind>> {
-                self.objects.values().filter_map(|object| match object {
+                self.about(Topic::Kind(Kind::$kind)).filter_map(|object| match object {
                     Object::$kind(found) => Some(found),
                     _ => None,
                 })

@@ -11,12 +11,13 @@
 //! A new database has no rows. Its first schemas, role and databases are built in, and a stored
 //! row, which may say "dropped", overrides them. So no one has to initialise the catalog.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidepool_base::{Change, Field, Fields, Key, KeyRange, Row, Timestamp, TreeId, planted};
 use tidepool_txn::RowKey;
 use tidepool_types::{Result, SqlError, SqlState};
 
+use crate::definitions::Changes;
 use crate::{
     Database, Errand, Grantable, Object, ObjectId, Privileges, Role, Schema, Table,
     TableAnnotations,
@@ -31,6 +32,8 @@ pub const GARBAGE: TreeId = TreeId::GARBAGE;
 pub(crate) const TRANSACTION_NUMBERS: TreeId = TreeId(4);
 /// See [`crate::temporary::register`].
 pub(crate) const TEMPORARY_OBJECTS: TreeId = TreeId(5);
+/// See [`crate::news`].
+pub(crate) const NEWS: TreeId = TreeId(6);
 
 const FORMAT: i64 = 3;
 /// A field that is added at the very end of a kind of object needs no new format, if a zero byte
@@ -47,8 +50,14 @@ pub(crate) fn row_key(database: ObjectId, id: ObjectId) -> RowKey {
     }
 }
 
+/// The database and the object that a row, or a note, is about.
+pub(crate) fn subject_of(key: &[u8]) -> Option<(ObjectId, ObjectId)> {
+    let ([database, id], _) = key.as_chunks() else { return None };
+    Some([database, id].map(|it| ObjectId(u32::from_be_bytes(*it))).into())
+}
+
 /// No object has this id.
-const CURTAIN: ObjectId = ObjectId(2);
+pub(crate) const CURTAIN: ObjectId = ObjectId(2);
 
 /// A row, and the write that makes it. While it is there, a restore has written only some of the
 /// definitions, and sessions see none.
@@ -80,7 +89,7 @@ pub(crate) fn change(id: ObjectId, object: Option<&Object>) -> Change {
     Change::Put(Row::from_iter(fields.into_iter().chain(annex.as_deref().map(Field::Bytes))))
 }
 
-fn encode(value: &impl serde::Serialize) -> Vec<u8> {
+pub(crate) fn encode(value: &impl serde::Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("definitions are plain data")
 }
 
@@ -196,20 +205,46 @@ pub(crate) async fn load(
     Ok(load_unless_hidden(errand, snapshot, database).await?.unwrap_or_default())
 }
 
-/// What a session in `database` sees at `snapshot`. `None` if there is no such database.
+/// What a session in `database` sees at `snapshot`. `None` if it meets the [`curtain`].
 pub(crate) async fn load_visible(
     errand: &Errand,
     snapshot: Timestamp,
     database: ObjectId,
 ) -> Result<Option<BTreeMap<ObjectId, Object>>> {
-    let mut objects;
-    if let Some(shared) = load_unless_hidden(errand, snapshot, SHARED).await? {
-        objects = shared;
-        objects.extend(load(errand, snapshot, database).await?);
-    } else {
-        objects = built_in().map(|object| (object.id(), object)).collect();
+    let Some(mut objects) = load_unless_hidden(errand, snapshot, SHARED).await? else { return Ok(None) };
+    objects.extend(load(errand, snapshot, database).await?);
+    Ok(Some(objects))
+}
+
+/// Some objects, given with their databases, as [`load`] would find them.
+pub(crate) async fn load_each(
+    errand: &Errand,
+    snapshot: Timestamp,
+    named: &BTreeSet<(ObjectId, ObjectId)>,
+) -> Result<Changes> {
+    let mut changes = Changes::new();
+    if named.is_empty() {
+        return Ok(changes);
     }
-    Ok(objects.contains_key(&database).then_some(objects))
+    let keys = named.iter().flat_map(|&(home, id)| [row_key(home, id), note_key(home, id, ANALYSIS)]);
+    let rows = errand.read_all(keys.collect(), snapshot).await?;
+    for (&(_, id), [row, analysis]) in named.iter().zip(rows.as_chunks().0) {
+        let mut object = match row {
+            Some(row) => decode(row)?,
+            None => built_in().find(|it| it.id() == id),
+        };
+        analysis.iter().try_for_each(|note| add_analysis(object.as_mut(), note))?;
+        changes.insert(id, object);
+    }
+    Ok(changes)
+}
+
+fn add_analysis(object: Option<&mut Object>, note: &[u8]) -> Result<()> {
+    if let Some(Object::Table(table)) = object {
+        let annotations = &mut std::sync::Arc::make_mut(table).annotations;
+        (annotations.analyses, annotations.rows) = decode_note(note)?;
+    }
+    Ok(())
 }
 
 /// `None` if it meets the [`curtain`].
@@ -225,9 +260,8 @@ async fn load_unless_hidden(
         for (key, row) in rows.iter() {
             let ([_, id], kind) = key.as_chunks() else { return Err(unreadable()) };
             let id = ObjectId(u32::from_be_bytes(*id));
-            if let ([ANALYSIS], Some(Object::Table(table))) = (kind, objects.get_mut(&id)) {
-                let annotations = &mut std::sync::Arc::make_mut(table).annotations;
-                (annotations.analyses, annotations.rows) = decode_note(row)?;
+            if kind == [ANALYSIS] {
+                add_analysis(objects.get_mut(&id), row)?;
             }
             if !kind.is_empty() {
                 continue;

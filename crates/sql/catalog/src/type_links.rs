@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use tidepool_types::{EnumType, RecordType, Type};
 
+use crate::definitions::{Changes, Definitions, Kind, Topic};
 use crate::{Catalog, Column, Object, ObjectId};
 
 /// The type of the rows of a table or view: a record of its live columns.
@@ -72,78 +73,92 @@ pub(crate) fn unlinked(object: &Object) -> Object {
     object
 }
 
-/// Replaces every stub. A definition that equals its `previous` one shares its memory, which also
-/// makes the two catalogs quick to compare.
-pub(crate) fn link(
-    objects: &mut BTreeMap<ObjectId, Object>,
-    previous: &BTreeMap<ObjectId, Object>,
-) {
-    link_those(objects, previous, |_| true);
+/// Replaces the stubs of changes that were read from their rows, adds the objects that they leave with an old copy of a type, and
+/// takes out what is as it was.
+pub(crate) fn link_stored(base: &Definitions, changes: &mut Changes) {
+    let is_type = |&id: &ObjectId| matches!(base.get(id), Some(Object::Enum(_) | Object::Composite(_)));
+    match changes.keys().any(is_type) {
+        true => include(changes, base.about(Topic::All)),
+        false => include(changes, takers_of_rows(base)),
+    }
+    link_those(base, changes, |_| true);
+    changes.retain(|&id, object| base.get(id) != object.as_ref());
 }
 
 /// The objects of another database, with whole types in place of the stubs that are stored.
 pub fn linked(objects: &[Object]) -> BTreeMap<ObjectId, Object> {
-    let mut objects = objects.iter().map(|it| (it.id(), it.clone())).collect();
-    link(&mut objects, &BTreeMap::new());
-    objects
+    let mut objects = objects.iter().map(|it| (it.id(), Some(it.clone()))).collect();
+    link_stored(&Definitions::default(), &mut objects);
+    objects.into_iter().filter_map(|(id, object)| Some((id, object?))).collect()
 }
 
 /// Links what a connection's own DDL, or that of others under its temporary objects, may have left
 /// with an old copy. ALTER TYPE itself brings the rest up to date.
-pub(crate) fn link_again(objects: &mut BTreeMap<ObjectId, Object>) {
-    let takes_row = |function: &crate::Function| {
-        let result =
-            if let crate::Returns::Value(of) = &function.returns { Some(of) } else { None };
-        let state = function.aggregation.as_ref().map(|it| &it.state);
-        let mut types =
-            function.parameters.iter().map(|it| &it.data_type).chain(result).chain(state);
-        types.any(|of| of.element().unwrap_or(of).fields().is_some())
-    };
-    link_those(objects, &BTreeMap::new(), |object| {
-        object.is_temporary() || matches!(object, Object::Function(it) if takes_row(it))
-    });
+pub(crate) fn link_own(base: &Definitions, changes: &mut Changes) {
+    include(changes, base.about(Topic::Temporary).chain(takers_of_rows(base)));
+    link_those(base, changes, |object| object.is_temporary() || takes_row(object));
 }
 
-fn link_those(
-    objects: &mut BTreeMap<ObjectId, Object>,
-    previous: &BTreeMap<ObjectId, Object>,
-    is_wanted: impl Fn(&Object) -> bool,
-) {
+fn include<'a>(changes: &mut Changes, objects: impl Iterator<Item = &'a Object>) {
+    for object in objects {
+        changes.entry(object.id()).or_insert_with(|| Some(object.clone()));
+    }
+}
+
+fn takers_of_rows(base: &Definitions) -> impl Iterator<Item = &Object> {
+    base.about(Topic::Kind(Kind::Function)).filter(|it| takes_row(it))
+}
+
+fn takes_row(object: &Object) -> bool {
+    let Object::Function(function) = object else { return false };
+    let result = if let crate::Returns::Value(of) = &function.returns { Some(of) } else { None };
+    let state = function.aggregation.as_ref().map(|it| &it.state);
+    let mut types = function.parameters.iter().map(|it| &it.data_type).chain(result).chain(state);
+    types.any(|of| of.element().unwrap_or(of).fields().is_some())
+}
+
+fn find<'a>(base: &'a Definitions, changes: &'a Changes, id: ObjectId) -> Option<&'a Object> {
+    changes.get(&id).map_or_else(|| base.get(id), Option::as_ref)
+}
+
+/// A definition that comes out as it is in `base` shares its memory, which also makes the two quick to compare.
+fn link_those(base: &Definitions, changes: &mut Changes, is_wanted: impl Fn(&Object) -> bool) {
     // Each comes after the types that it holds. Only functions take tables' rows.
     let mut depths = BTreeMap::new();
     let mut rank = |object: &Object| match object {
-        Object::Enum(_) | Object::Composite(_) => depth_of(objects, object.id(), &mut depths),
+        Object::Enum(_) | Object::Composite(_) => depth_of(base, changes, object.id(), &mut depths),
         Object::Function(_) => u32::MAX,
         _ => u32::MAX - 1,
     };
-    let wanted = objects.values().filter(|it| is_wanted(it));
+    let wanted = changes.values().flatten().filter(|it| is_wanted(it));
     let mut order: Vec<_> = wanted.map(|it| (rank(it), it.id())).collect();
     order.sort_unstable();
     for (_, id) in order {
-        let mut object = objects.remove(&id).expect("it was listed");
-        replace_defined(&mut object, &|stub| match objects.get(&ObjectId(stub.oid())) {
+        let mut object = changes.insert(id, None).flatten().expect("it was listed");
+        replace_defined(&mut object, &|stub| match find(base, changes, ObjectId(stub.oid())) {
             Some(it @ (Object::Table(_) | Object::View(_))) => {
                 Type::Record(Some(row_type(it.id(), it.name(), it.columns())))
             }
             defined => defined.and_then(Object::data_type).unwrap_or_else(|| stub.clone()),
         });
-        let unchanged = previous.get(&id).filter(|old| **old == object).cloned();
-        objects.insert(id, unchanged.unwrap_or(object));
+        let unchanged = base.get(id).filter(|old| **old == object).cloned();
+        changes.insert(id, unchanged.or(Some(object)));
     }
 }
 
 /// How many composite types are nested in one another, from this one down.
 fn depth_of(
-    objects: &BTreeMap<ObjectId, Object>,
+    base: &Definitions,
+    changes: &Changes,
     id: ObjectId,
     known: &mut BTreeMap<ObjectId, u32>,
 ) -> u32 {
-    let Some(Object::Composite(composite)) = objects.get(&id) else { return 0 };
+    let Some(Object::Composite(composite)) = find(base, changes, id) else { return 0 };
     if !known.contains_key(&id) {
         // Only a damaged catalog has a circle.
         known.insert(id, 0);
         let fields = composite.definition.fields.iter().map(|it| it.1.element().unwrap_or(&it.1));
-        let deepest = fields.map(|of| depth_of(objects, ObjectId(of.oid()), known)).max();
+        let deepest = fields.map(|of| depth_of(base, changes, ObjectId(of.oid()), known)).max();
         known.insert(id, 1 + deepest.unwrap_or(0));
     }
     known[&id]
@@ -199,9 +214,8 @@ mod tests {
             inner = composite.data_type();
             objects.insert(composite.id, Object::from(composite));
         }
-        let mut loaded: BTreeMap<_, _> = objects.iter().map(|it| (*it.0, unlinked(it.1))).collect();
-        assert!(loaded.values().all(|it| postcard::to_stdvec(it).unwrap().len() < 100));
-        link(&mut loaded, &BTreeMap::new());
-        assert!(loaded == objects);
+        let loaded: Vec<_> = objects.values().map(unlinked).collect();
+        assert!(loaded.iter().all(|it| postcard::to_stdvec(it).unwrap().len() < 100));
+        assert!(linked(&loaded) == objects);
     }
 }

@@ -1,6 +1,6 @@
 //! Bounds the memory that definitions take.
 //!
-//! Every thread of every node keeps a copy of each database that its clients use, and reads it again
+//! Every node keeps a copy of each database that its clients use, and reads it again
 //! after a restart. So there is no point at which too large a catalog could be refused but the commit
 //! that would make it so. The bound is on all databases together, since any role with CREATEDB can make more.
 

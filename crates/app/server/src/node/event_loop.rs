@@ -100,10 +100,9 @@ async fn run(
     let courier: Option<Rc<dyn Courier>> = Some(Rc::new(super::courier::Calls(process.clone())));
     let admission = Admission::new(hub.clone());
     let engine = Rc::new(LocalEngine { hub: hub.clone(), admission: admission.clone() });
-    // Each shard has its own copy of the catalog. It draws its own blocks of ids, and so fills its
-    // own leaves.
-    let catalog =
-        Arc::new(NodeCatalog::within(memory::catalog_bytes(&process.options, process.hubs.len())));
+    // Each shard draws its own blocks of ids, and so fills its own leaves.
+    let limit_bytes = memory::catalog_bytes(&process.options, process.hubs.len());
+    let catalog = Arc::new(NodeCatalog::within(limit_bytes, process.catalogs.clone()));
     let worker = Worker::new(process.clients.clone(), engine.clone(), catalog, views, courier);
     if hub.index == 0 {
         spawn_local(keep_collecting_garbage(engine.clone()));

@@ -47,7 +47,7 @@ fn room_bytes(options: &NodeOptions) -> usize {
     limit_bytes.saturating_sub(options.cache_mib.get().saturating_mul(1 << 20)).max(limit_bytes / 4)
 }
 
-/// For the definitions of all databases, of which each thread has a copy.
+/// For the definitions of all databases, which each thread may keep as the rows of system views.
 pub(super) fn catalog_bytes(options: &NodeOptions, threads: usize) -> usize {
     room_bytes(options) / 3 / threads
 }

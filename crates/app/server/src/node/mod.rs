@@ -73,6 +73,7 @@ pub(crate) struct Process {
     hubs: Vec<Arc<Hub>>,
     shared: Arc<Shared>,
     clients: Arc<tidepool_pgwire::Server>,
+    catalogs: Arc<tidepool_catalog::SharedCatalogs>,
     drain_requested: Notify,
     is_draining: AtomicBool,
     /// Whether clients on other machines may log in without TLS.
@@ -165,6 +166,7 @@ impl Process {
         Ok(Process {
             supervisor: Mutex::new(Supervisor::new(identity, stores, rand::random())),
             watched: watch::Sender::default(),
+            catalogs: Arc::default(),
             hubs: (0..threads).map(hub).collect(),
             shared,
             clients: tidepool_pgwire::Server::new(&memory::client_options(&options))?,

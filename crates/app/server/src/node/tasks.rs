@@ -9,7 +9,7 @@ use serde::Serialize;
 use tidepool_base::{
     Change, Edit, Field, Incarnation, Increment, Key, KeyRange, Moment, Row, RowBatch, TreeId,
 };
-use tidepool_catalog::{Errand, RESTORE_STATE, inventory, table_locks_of_changes};
+use tidepool_catalog::{Errand, RESTORE_STATE, inventory, news_of, table_locks_of_changes, trim_news};
 use tidepool_net::Link;
 use tidepool_node::LiveShard;
 use tidepool_pgwire::Worker;
@@ -192,6 +192,11 @@ impl Tasks {
         }
         let change = Change::Put(Row::from_iter([Field::Integer(number)]));
         let mut writes = vec![Write { row: lane, change, claim: Premise::Held }];
+        let engine: Rc<dyn Engine> = self.engine.clone();
+        if let Some((row, item)) = news_of(&engine, turn.changes.iter().map(|it| &it.0)).await? {
+            _ = trim_news(&engine).await;
+            writes.push(Write { row, change: Change::Put(item), claim: Premise::Any });
+        }
         for (row, change) in turn.changes.iter().cloned() {
             writes.push(match change {
                 Change::Edit(ref edits) if has_distinct_columns(edits) => {

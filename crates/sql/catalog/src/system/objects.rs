@@ -101,7 +101,7 @@ pub(super) fn type_with_oid(catalog: &Catalog, oid: u32) -> Option<Type> {
         None => catalog
             .objects()
             .filter_map(Object::data_type)
-            .chain(catalog.implied_types.iter().map(|it| it.0.clone()))
+            .chain(catalog.implied_types().map(|it| it.0))
             .flat_map(|it| [it.clone(), it.array()])
             .find(|it| it.oid() == oid),
     };
@@ -138,8 +138,8 @@ fn types(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
     let views = catalog.views().map(|it| (row_type(it.id, &it.name), it.schema, it.access.owner));
     let composites = catalog.composites().map(|it| (it.data_type(), it.schema, it.access.owner));
     let ranges = catalog.ranges().map(|it| (it.data_type(), it.schema, it.access.owner));
-    let implied = catalog.implied_types.iter().filter_map(|(of, schema)| {
-        Some((of.clone(), *schema, catalog.object(catalog.definition_of(of)?)?.access()?.owner))
+    let implied = catalog.implied_types().filter_map(|(of, schema)| {
+        Some((of.clone(), schema, catalog.object(catalog.definition_of(&of)?)?.access()?.owner))
     });
     let defined = enums.chain(composites).chain(ranges).chain(implied);
     for (of, schema, owner) in built_in.chain(defined).chain(tables).chain(views) {

@@ -424,10 +424,10 @@ fn dependencies(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
             add((PG_TRIGGER, trigger.id.0), (PG_PROC, trigger.function, 0), "n");
         }
     }
-    for (of, _) in &catalog.implied_types {
+    for (of, _) in catalog.implied_types() {
         let (class, kind) =
             if of.extension().is_some() { (PG_EXTENSION, "e") } else { (PG_TYPE, "i") };
-        let maker = catalog.definition_of(of).unwrap_or_default();
+        let maker = catalog.definition_of(&of).unwrap_or_default();
         add((PG_TYPE, of.oid()), (class, maker, 0), kind);
         add((PG_TYPE, of.array_oid()), (PG_TYPE, ObjectId(of.oid()), 0), "i");
     }

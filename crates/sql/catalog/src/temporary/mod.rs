@@ -12,7 +12,7 @@ use tidepool_types::{EnumLabel, sql_error};
 use tidepool_types::{Result, SqlError};
 
 use crate::{
-    Catalog, CatalogCache, CatalogSession, Grantable, Object, ObjectId, OnCommit, Privileges,
+    Catalog, CatalogSession, Grantable, Object, ObjectId, OnCommit, Privileges,
     Returns, Schema, Table,
 };
 
@@ -40,7 +40,7 @@ pub(crate) struct Temporary {
     loose_trees: Vec<TreeId>,
     /// Their trees last as long as this incarnation of the node does.
     keeper: Option<Incarnation>,
-    /// The stamp of a committed catalog, and that catalog with the objects added.
+    /// The edition of a committed catalog, and that catalog with the objects added.
     overlaid: Option<(u64, Arc<Catalog>)>,
     has_tried_mending: bool,
 }
@@ -51,7 +51,7 @@ impl Temporary {
     }
 
     pub fn may_be_stale_in(&self, committed: &Catalog) -> bool {
-        let is_known = |it: &&(u64, Arc<Catalog>)| it.0 == committed.stamp();
+        let is_known = |it: &&(u64, Arc<Catalog>)| it.0 == committed.edition();
         self.overlaid
             .as_ref()
             .filter(is_known)
@@ -61,7 +61,6 @@ impl Temporary {
     pub fn lay_over(
         &mut self,
         committed: Arc<Catalog>,
-        cache: &CatalogCache,
         may_mend: bool,
     ) -> Arc<Catalog> {
         if may_mend {
@@ -69,13 +68,13 @@ impl Temporary {
         }
         match &self.overlaid {
             _ if self.objects.is_empty() => committed,
-            Some((base, overlaid)) if *base == committed.stamp() && !may_mend => overlaid.clone(),
+            Some((base, overlaid)) if *base == committed.edition() && !may_mend => overlaid.clone(),
             _ => {
-                let mut objects = committed.by_id().clone();
-                objects.extend(self.objects.clone());
-                crate::type_links::link_again(&mut objects);
-                let overlaid = cache.build(objects, self.stale_in(&committed));
-                self.overlaid = Some((committed.stamp(), overlaid.clone()));
+                let own = self.objects.iter().map(|(&id, object)| (id, Some(object.clone())));
+                let mut overlaid = committed.overlaid(own.collect());
+                overlaid.stale = self.stale_in(&committed);
+                let overlaid = Arc::new(overlaid);
+                self.overlaid = Some((committed.edition(), overlaid.clone()));
                 self.has_tried_mending = may_mend;
                 overlaid
             }

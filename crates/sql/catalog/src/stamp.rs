@@ -1,0 +1,74 @@
+//! How plans outlive the DDL that does not concern them.
+//!
+//! A catalog notes every topic that it is asked about, also in vain. When a thread's next catalog differs in none of
+//! those, it takes over the stamp and the notes, and the old one gets a stamp that no one has.
+//!
+//! **Invariant:** a catalog would give every answer that any catalog has given while it had this stamp. So whatever was worked
+//! out from those answers still holds, if it was labelled with the stamp without a wait in between.
+
+use std::hash::BuildHasher;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use rustc_hash::FxBuildHasher;
+use tidepool_base::{mark, planted};
+
+use crate::definitions::Topic;
+
+/// Topics that share a bit only cost each other their plans.
+const WORDS: usize = 512;
+
+/// Only the thread that made a catalog binds by it, or hands its stamp on.
+#[derive(Debug)]
+pub(crate) struct Stamp {
+    number: AtomicU64,
+    asked: Box<[AtomicU64; WORDS]>,
+}
+
+/// Unique in the process, so that a plan which meets another thread's catalog sees the difference.
+pub(crate) fn unused_number() -> u64 {
+    static LAST: AtomicU64 = AtomicU64::new(0);
+    LAST.fetch_add(1, Relaxed) + 1
+}
+
+impl Stamp {
+    pub fn new() -> Stamp {
+        Stamp { number: unused_number().into(), asked: Box::new([const { AtomicU64::new(0) }; WORDS]) }
+    }
+
+    #[inline]
+    pub fn number(&self) -> u64 {
+        self.number.load(Relaxed)
+    }
+
+    #[inline]
+    pub fn note(&self, topic: Topic) {
+        if let (word, bit, false) = self.find(topic) {
+            word.fetch_or(bit, Relaxed);
+        }
+    }
+
+    /// Its word and its bit there, and whether that is set.
+    #[inline]
+    fn find(&self, topic: Topic) -> (&AtomicU64, u64, bool) {
+        let hash = FxBuildHasher.hash_one(topic);
+        let (word, bit) = (&self.asked[(hash / 64) as usize % WORDS], 1 << (hash % 64));
+        (word, bit, word.load(Relaxed) & bit != 0)
+    }
+
+    /// The stamp for a catalog that replaces this one's, and differs from it in `changed`.
+    pub fn hand_on(&self, mut changed: impl Iterator<Item = Topic>) -> Stamp {
+        let is_overlooked = |topic| {
+            planted!(sql_plan_outlives_its_definitions)
+                && matches!(topic, Topic::Object(_) | Topic::Name(..))
+        };
+        if changed.any(|topic| self.find(topic).2 && !is_overlooked(topic)) {
+            return Stamp::new();
+        }
+        mark!(plans_outlive_ddl);
+        Stamp {
+            number: self.number.swap(unused_number(), Relaxed).into(),
+            asked: Box::new(self.asked.each_ref().map(|word| word.load(Relaxed).into())),
+        }
+    }
+}
