@@ -25,6 +25,8 @@ class Step:
     stolen: float = 0
     """The share of our cores' time that the machine's host kept."""
     timeline: list[dict[str, float]] = field(default_factory=list)
+    statement: str = ""
+    """The SQL, if the job is one statement of a set."""
     digest: str = ""
     is_cut_short: bool = False
     notes: list[str] = field(default_factory=list)

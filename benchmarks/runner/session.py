@@ -20,13 +20,14 @@ from .drivers.driver import Driver
 from .drivers.foreign import Pgledger, Sysbench, Tpcc
 from .drivers.jobs import Jobs
 from .drivers.pgbench import Pgbench
+from .drivers.queries import Queries
 from .drivers.workload import Workload
 from .results import Result
 from .servers import Server, Site, Tidepool
 from .trial import Trial
 
 DRIVERS: dict[str, type[Driver]] = {
-    it.__name__.lower(): it for it in (Backup, Jobs, Pgbench, Pgledger, Sysbench, Tpcc, Workload)
+    it.__name__.lower(): it for it in (Backup, Jobs, Pgbench, Pgledger, Queries, Sysbench, Tpcc, Workload)
 }
 FAILURES = (BenchmarkError, OSError, subprocess.TimeoutExpired)
 

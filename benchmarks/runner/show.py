@@ -13,6 +13,9 @@ COUNTS = {
 
 
 def lines(step: Step, is_verbose: bool, bursts: int) -> list[str]:
+    if step.statement:
+        head = f"{step.name}: {'over ' * step.is_cut_short}{1000 * step.seconds:,.2f} ms"
+        return [head, *(f"  ERROR {error}" for error in step.errors), *[f"  {step.statement}"] * is_verbose]
     waits = ", ".join(f"{name} {ms:.1f}" for name, ms in step.waits_ms.items())
     if step.name:
         head = f"{step.name}: {step.seconds:.2f} s" + " (cancelled)" * step.is_cut_short

@@ -1,5 +1,6 @@
 """Results as tables of Markdown. Runs of one case on one server share a cell."""
 
+import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from statistics import geometric_mean, median
@@ -71,7 +72,8 @@ def jobs(results: list[Result]) -> str:
     batches = [result for result in results if result.is_batch()]
     for result in batches:
         for step in result.steps:
-            steps[result.case, step.name][result.server].append(step)
+            if not step.statement:
+                steps[result.case, step.name][result.server].append(step)
     servers = list(dict.fromkeys(result.server for result in batches))
     base = baseline(results)
     others = [server for server in servers if server != base and base in servers]
@@ -95,6 +97,28 @@ def jobs(results: list[Result]) -> str:
     return table(["Case", "Job", *(f"{server}, s" for server in servers), *(f"Ratio, {it}" for it in others)], rows)
 
 
+def statements(results: list[Result]) -> str:
+    """Those that take over three times as long as on the baseline and a millisecond, by each server's best round."""
+    best: defaultdict[tuple[str, str], dict[str, float]] = defaultdict(dict)
+    for result in results:
+        for step in (it for it in result.steps if it.statement and not it.errors):
+            times = best[result.case, result.server]
+            times[step.name] = min(1000 * step.seconds, times.get(step.name, math.inf))
+    parts = []
+    for (case, server), ours in best.items():
+        theirs = best.get((case, baseline(results)), ours)
+        if theirs is not ours and (both := [(name, ms, theirs[name]) for name, ms in ours.items() if name in theirs]):
+            slow = sorted((it for it in both if it[1] > 3 * it[2] + 1), key=lambda it: it[2] / it[1])
+            mean = geometric_mean(ms / base for _, ms, base in both)
+            rows = [[name, f"{ms:,.2f}", f"{base:,.2f}", f"{ms / base:,.1f}"] for name, ms, base in slow]
+            parts += [
+                f"`{case}` on {server}: {len(slow)} of {len(both)} are slow. "
+                f"The geometric mean is {mean:.2f} times as long.",
+                table(["Statement", "ms", f"{baseline(results)}, ms", "Times as long"], rows),
+            ]
+    return "\n\n".join(filter(None, parts))
+
+
 def describe_job(step: Step) -> str:
     payments = f" (payments' p99 {step.waits_ms['p99']:,.0f} ms)" if step.waits_ms else ""
     return "FAILED" if step.errors else "over " * step.is_cut_short + f"{step.seconds:.2f}{payments}"
@@ -115,4 +139,4 @@ def verdict(results: list[Result]) -> str:
 
 
 def summary(results: list[Result]) -> str:
-    return "\n\n".join(filter(None, [costs(results), rates(results), jobs(results), verdict(results)]))
+    return "\n\n".join(filter(None, (part(results) for part in (costs, rates, jobs, statements, verdict))))

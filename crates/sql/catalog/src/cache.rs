@@ -12,8 +12,8 @@ use tidepool_txn::{Engine, SchemaVersion};
 use tidepool_types::{Result, Value};
 
 use crate::loading::{Loaded, Loader, SharedCatalogs};
-use crate::snapshot::Succession;
 use crate::sequence::Supplies;
+use crate::snapshot::Succession;
 use crate::weight::Budget;
 use crate::{
     Catalog, Errand, Object, ObjectId, PendingRows, Table, Viewer, VirtualSource, VirtualTable,
@@ -73,25 +73,17 @@ impl CatalogCache {
         let sources: Rc<[_]> = crate::system::tables(engine.clone()).chain(views).collect();
         let virtual_tables = sources.iter().map(|it| it.table.clone()).collect();
         let empty = Catalog::empty(ObjectId::FIRST_DATABASE, virtual_tables);
-        CatalogCache::starting_from(
-            empty,
-            engine,
-            node,
-            spawner.map(Rc::new),
-            sources,
-        )
+        CatalogCache::starting_from(empty, engine, node, spawner.map(Rc::new), sources)
     }
 
     /// For another database, on the same thread.
     pub fn for_database(&self, database: ObjectId) -> Rc<CatalogCache> {
-        let empty =
-            Catalog::empty(database, self.last_seen().virtual_tables().clone());
+        let empty = Catalog::empty(database, self.last_seen().virtual_tables().clone());
         CatalogCache::starting_from(
             empty,
             self.engine.clone(),
             self.node.clone(),
             self.spawner.clone(),
-            
             self.sources.clone(),
         )
     }
@@ -105,7 +97,7 @@ impl CatalogCache {
     ) -> Rc<CatalogCache> {
         Rc::new(CatalogCache {
             database: empty.own_database(),
-loader: node.shared.loader_of(empty.own_database()),
+            loader: node.shared.loader_of(empty.own_database()),
             engine,
             node,
             spawner,
@@ -113,7 +105,8 @@ loader: node.shared.loader_of(empty.own_database()),
             version: Cell::new(None),
             settled: RefCell::default(),
             loading: tokio::sync::Mutex::default(),
-has_much_news: Cell::new(false),            sources,
+            has_much_news: Cell::new(false),
+            sources,
             samples: Default::default(),
             taken_ids: Default::default(),
         })
@@ -191,7 +184,9 @@ has_much_news: Cell::new(false),            sources,
     fn adopt(&self, Loaded { definitions, snapshot, .. }: &Loaded) {
         let old = self.last_seen();
         // The version also rises for recoveries and advisory locks.
-        let Some(Succession { catalog, gone, come }) = old.succeeded_by(definitions) else { return };
+        let Some(Succession { catalog, gone, come }) = old.succeeded_by(definitions) else {
+            return;
+        };
         self.catalog.replace(Arc::new(catalog));
         let mut settled = self.settled.borrow_mut();
         for old in gone {
@@ -203,7 +198,9 @@ has_much_news: Cell::new(false),            sources,
             }
         }
         for new in come {
-            if let Object::Table(table) = new && table.rebuilds > 0 {
+            if let Object::Table(table) = new
+                && table.rebuilds > 0
+            {
                 settled.entry(table.id).or_insert((table.rebuilds, *snapshot));
             }
         }

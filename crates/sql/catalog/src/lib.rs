@@ -71,9 +71,9 @@ pub use inventory::{
 };
 pub use layout::{EntryList, IndexEntry};
 pub use loading::SharedCatalogs;
-pub use news::{news_of, trim_news};
 pub use locking::Excluded;
 pub use names::{MAX_NAME_BYTES, split_identifiers};
+pub use news::{news_of, trim_news};
 pub use object::{
     Aggregation, Callee, Extension, Function, Language, Object, ObjectId, Parameter, ParameterMode,
     Returns, Schema, Sequence, SequencePosition, View, ViewOptions,

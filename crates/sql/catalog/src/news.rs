@@ -80,7 +80,9 @@ impl News {
     /// What has changed since an earlier snapshot, which showed the items `seen`. `None` if anything may have.
     pub fn since(&self, seen: &[Key]) -> Option<BTreeSet<(ObjectId, ObjectId)>> {
         let (mut changed, mut trimmed) = (BTreeSet::new(), BTreeSet::new());
-        for (_, row) in self.keys.iter().zip(&self.rows).filter(|it| seen.binary_search(it.0).is_err()) {
+        for (_, row) in
+            self.keys.iter().zip(&self.rows).filter(|it| seen.binary_search(it.0).is_err())
+        {
             match Item::decode(row) {
                 Item::Everything => return None,
                 Item::Changed(objects) => changed.extend(objects),

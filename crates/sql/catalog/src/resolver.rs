@@ -184,8 +184,7 @@ impl Catalog {
             Some((self.row_type_of(relation)?, relation))
         };
         Ok(defined.or_else(row).map(|(of, id)| found(of, Some(id))).or_else(|| {
-            let implied =
-                self.implied_types().find(|it| it.1 == schema && it.0.name() == name);
+            let implied = self.implied_types().find(|it| it.1 == schema && it.0.name() == name);
             implied.map(|it| found(it.0, None))
         }))
     }

@@ -456,7 +456,9 @@ impl CatalogSession {
             }
         }
         let news = crate::news_of(&self.cache.engine, rows.iter().map(|it| &it.0)).await?;
-        for (row, change) in rows.into_iter().chain(news.map(|(row, item)| (row, Change::Put(item)))) {
+        for (row, change) in
+            rows.into_iter().chain(news.map(|(row, item)| (row, Change::Put(item))))
+        {
             match change {
                 Change::Put(value) => transaction.put(&row, value)?,
                 _ => transaction.delete(&row)?,

@@ -217,7 +217,8 @@ impl Catalog {
     /// The types that come with another object, such as an extension, each with its schema.
     pub(crate) fn implied_types(&self) -> impl Iterator<Item = (Type, ObjectId)> {
         let extensions = self.extensions();
-        let added = extensions.flat_map(|it| Type::of_extension(&it.name).map(|of| (of, it.schema)));
+        let added =
+            extensions.flat_map(|it| Type::of_extension(&it.name).map(|of| (of, it.schema)));
         added.chain(self.ranges().map(|range| (range.multirange(), range.schema)))
     }
 
@@ -267,7 +268,8 @@ impl Catalog {
     }
 
     fn tables_about(&self, topic: Topic) -> impl Iterator<Item = &Arc<Table>> {
-        self.about(topic).filter_map(|it| if let Object::Table(table) = it { Some(table) } else { None })
+        self.about(topic)
+            .filter_map(|it| if let Object::Table(table) = it { Some(table) } else { None })
     }
 
     pub fn sequences_owned_by(&self, table: ObjectId) -> impl Iterator<Item = &Arc<Sequence>> {
@@ -306,7 +308,9 @@ impl Catalog {
     /// An enum, domain, composite or range type.
     pub fn type_in(&self, schema: ObjectId, name: &str) -> Option<&Object> {
         use Object::{Composite, Domain, Enum, Range};
-        self.named(schema, name, |it| matches!(it, Enum(_) | Domain(_) | Composite(_) | Range(_)).then_some(it))
+        self.named(schema, name, |it| {
+            matches!(it, Enum(_) | Domain(_) | Composite(_) | Range(_)).then_some(it)
+        })
     }
 
     pub fn functions_in(&self, schema: ObjectId, name: &str) -> Vec<&Arc<Function>> {

@@ -33,7 +33,10 @@ pub(crate) fn unused_number() -> u64 {
 
 impl Stamp {
     pub fn new() -> Stamp {
-        Stamp { number: unused_number().into(), asked: Box::new([const { AtomicU64::new(0) }; WORDS]) }
+        Stamp {
+            number: unused_number().into(),
+            asked: Box::new([const { AtomicU64::new(0) }; WORDS]),
+        }
     }
 
     #[inline]

@@ -211,7 +211,9 @@ pub(crate) async fn load_visible(
     snapshot: Timestamp,
     database: ObjectId,
 ) -> Result<Option<BTreeMap<ObjectId, Object>>> {
-    let Some(mut objects) = load_unless_hidden(errand, snapshot, SHARED).await? else { return Ok(None) };
+    let Some(mut objects) = load_unless_hidden(errand, snapshot, SHARED).await? else {
+        return Ok(None);
+    };
     objects.extend(load(errand, snapshot, database).await?);
     Ok(Some(objects))
 }
@@ -226,7 +228,8 @@ pub(crate) async fn load_each(
     if named.is_empty() {
         return Ok(changes);
     }
-    let keys = named.iter().flat_map(|&(home, id)| [row_key(home, id), note_key(home, id, ANALYSIS)]);
+    let keys =
+        named.iter().flat_map(|&(home, id)| [row_key(home, id), note_key(home, id, ANALYSIS)]);
     let rows = errand.read_all(keys.collect(), snapshot).await?;
     for (&(_, id), [row, analysis]) in named.iter().zip(rows.as_chunks().0) {
         let mut object = match row {

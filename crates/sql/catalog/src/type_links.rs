@@ -76,7 +76,8 @@ pub(crate) fn unlinked(object: &Object) -> Object {
 /// Replaces the stubs of changes that were read from their rows, adds the objects that they leave with an old copy of a type, and
 /// takes out what is as it was.
 pub(crate) fn link_stored(base: &Definitions, changes: &mut Changes) {
-    let is_type = |&id: &ObjectId| matches!(base.get(id), Some(Object::Enum(_) | Object::Composite(_)));
+    let is_type =
+        |&id: &ObjectId| matches!(base.get(id), Some(Object::Enum(_) | Object::Composite(_)));
     match changes.keys().any(is_type) {
         true => include(changes, base.about(Topic::All)),
         false => include(changes, takers_of_rows(base)),

@@ -21,7 +21,8 @@ fn new_node(engine: &Rc<dyn Engine>) -> Rc<CatalogCache> {
 
 /// Creates the table, or else gives it a comment, or else drops it.
 async fn change(session: &CatalogSession, name: &str) {
-    let transaction = Transaction::begin(session.cache().engine().clone(), Default::default()).unwrap();
+    let transaction =
+        Transaction::begin(session.cache().engine().clone(), Default::default()).unwrap();
     let catalog = session.close_name(&transaction, PUBLIC, name).await.unwrap();
     match catalog.relation_in(PUBLIC, name).and_then(|it| catalog.table(it.id())) {
         None => {
@@ -51,7 +52,10 @@ async fn a_node_catches_up_however_many_changes_it_has_slept_through() {
         let whole = new_node(&engine).current().await.unwrap();
         for (pause, sleeper) in sleepers.iter().filter(|it| step % it.0 == 0) {
             let caught_up = sleeper.current().await.unwrap();
-            assert!(caught_up.objects().eq(whole.objects()), "step {step}, after a pause of {pause}");
+            assert!(
+                caught_up.objects().eq(whole.objects()),
+                "step {step}, after a pause of {pause}"
+            );
         }
     }
 }
@@ -77,7 +81,11 @@ async fn a_stamp_lasts_until_something_changes_that_was_asked_about() {
         let stamp = before.stamp();
         change(&writer, changed).await;
         let after = reader.current().await.unwrap();
-        assert_ne!(before.stamp(), after.stamp(), "what is bound by the old one from now on is stale");
+        assert_ne!(
+            before.stamp(),
+            after.stamp(),
+            "what is bound by the old one from now on is stale"
+        );
         after.stamp() == stamp
     };
     assert!(outlives(&|it| _ = it.table(used), "other").await);

@@ -9,7 +9,9 @@ use serde::Serialize;
 use tidepool_base::{
     Change, Edit, Field, Incarnation, Increment, Key, KeyRange, Moment, Row, RowBatch, TreeId,
 };
-use tidepool_catalog::{Errand, RESTORE_STATE, inventory, news_of, table_locks_of_changes, trim_news};
+use tidepool_catalog::{
+    Errand, RESTORE_STATE, inventory, news_of, table_locks_of_changes, trim_news,
+};
 use tidepool_net::Link;
 use tidepool_node::LiveShard;
 use tidepool_pgwire::Worker;

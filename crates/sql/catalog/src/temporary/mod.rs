@@ -12,8 +12,8 @@ use tidepool_types::{EnumLabel, sql_error};
 use tidepool_types::{Result, SqlError};
 
 use crate::{
-    Catalog, CatalogSession, Grantable, Object, ObjectId, OnCommit, Privileges,
-    Returns, Schema, Table,
+    Catalog, CatalogSession, Grantable, Object, ObjectId, OnCommit, Privileges, Returns, Schema,
+    Table,
 };
 
 /// Given the catalog as some stale temporary objects knew it, the present one, and their ids: says what
@@ -58,11 +58,7 @@ impl Temporary {
             .is_none_or(|it| !it.1.stale.is_empty() && !self.has_tried_mending)
     }
 
-    pub fn lay_over(
-        &mut self,
-        committed: Arc<Catalog>,
-        may_mend: bool,
-    ) -> Arc<Catalog> {
+    pub fn lay_over(&mut self, committed: Arc<Catalog>, may_mend: bool) -> Arc<Catalog> {
         if may_mend {
             self.mend(&committed);
         }
