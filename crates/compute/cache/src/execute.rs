@@ -135,8 +135,8 @@ impl PageCache {
                 locks.cancel(&key, (transaction, waiting), leaf(page), outbox);
             }
             Action::Stamped { key } => locks.note_stamped(&key, transaction, leaf(page), outbox),
-            Action::Committing { key } => {
-                locks.note_committing(&key, transaction, leaf(page), outbox)
+            Action::Committing { key, answered } => {
+                locks.note_committing(&key, transaction, answered, leaf(page), outbox)
             }
             Action::Offer { key, version, draft } => {
                 locks.offer(&key, OfferId { transaction, version }, draft, leaf(page), outbox);

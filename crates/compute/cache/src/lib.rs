@@ -32,6 +32,7 @@ mod locks;
 mod marks;
 mod message;
 mod monitoring;
+mod nomination;
 mod outbox;
 mod overtaking;
 mod page_cache;

@@ -15,6 +15,7 @@ use crate::escrow::Terms;
 use crate::message::{
     Action, Draft, Locks, Message, OfferId, Operation, Outcome, Probe, Sight, Ticket, Want,
 };
+use crate::nomination::Grant;
 use crate::outbox::{Caller, Outbox};
 use crate::overtaking::{Overtakers, predecessors};
 use crate::report::{QueuedRow, Wait};
@@ -210,6 +211,7 @@ impl LockTable {
             return false;
         }
         let row = self.locks.rows.get_or_insert_with(key, RowLocks::default);
+        row.make_way_for(transaction);
         // `Busy` would tell a client that someone has the row.
         if !wait && matches!(want.premise, Premise::Fetch | Premise::Peek) && row.is_being_swept() {
             self.held_back.push(operation);
@@ -287,7 +289,8 @@ impl LockTable {
         }
         let Some(row) = self.locks.rows.get_mut(key) else { return };
         let place = row.waiters.iter().position(|waiter| is_meant(&waiter.operation));
-        if let Some(waiter) = place.and_then(|place| row.waiters.remove(place)) {
+        let waiter = place.and_then(|place| row.waiters.remove(place));
+        if let Some(waiter) = waiter.or_else(|| row.cancel_nominee((transaction, ticket))) {
             outbox.answer(waiter.operation.caller(), Outcome::Cancelled);
             self.settle(key, leaf, outbox);
         }
@@ -298,10 +301,12 @@ impl LockTable {
         &mut self,
         key: &Key,
         transaction: TransactionId,
+        answered: Option<Grant>,
         leaf: &Leaf,
         outbox: &mut Outbox,
     ) {
         let Some(row) = self.locks.rows.get_mut(key) else { return };
+        answered.into_iter().for_each(|nominee| row.note_answered(nominee));
         row.note_committing(transaction);
         row.wake(key, leaf, outbox);
     }
@@ -315,6 +320,7 @@ impl LockTable {
         outbox: &mut Outbox,
     ) {
         let Some(row) = self.locks.rows.get_mut(key) else { return };
+        row.catch_up_with(transaction);
         for holder in &mut row.holders {
             if holder.transaction == transaction && holder.reservation.is_some() {
                 holder.turn = Turn::Stamped;
@@ -635,7 +641,9 @@ impl LockTable {
     /// All that waits here, for a lock or to read.
     pub fn into_waiting(mut self) -> impl Iterator<Item = Operation> {
         let mut waiting = self.take_unqueued();
-        let queued = self.locks.rows.values_mut().flat_map(|row| row.waiters.drain(..));
+        let queued = self.locks.rows.values_mut().flat_map(|row| {
+            row.nominee.take().map(|it| it.waiter).into_iter().chain(row.waiters.drain(..))
+        });
         waiting.extend(queued.map(|waiter| waiter.operation));
         waiting.into_iter()
     }
@@ -644,8 +652,9 @@ impl LockTable {
     pub fn split_off(&mut self, start: &Key, number: u64) -> LockTable {
         self.taken = None;
         let mut rows = self.locks.rows.split_off(start);
-        for waiter in rows.values_mut().flat_map(|row| &mut row.waiters) {
-            waiter.operation.page.number = number;
+        for RowLocks { waiters, nominee, .. } in rows.values_mut() {
+            let all = waiters.iter_mut().chain(nominee.as_mut().map(|it| &mut it.waiter));
+            all.for_each(|waiter| waiter.operation.page.number = number);
         }
         let gaps = self.locks.gaps.extract_if(.., |(gap, _)| gap.start >= *start).collect();
         LockTable { locks: Held { rows, gaps }, ..LockTable::default() }
@@ -667,7 +676,9 @@ impl LockTable {
     pub fn queued_rows(&self, page: PageId) -> Vec<QueuedRow> {
         let everything = KeyRange::default();
         let describe = |(key, row): (&Key, &RowLocks)| {
-            let (holders, waiters) = (row.holders.len() as u32, row.waiters.len() as u32);
+            let nominees = u32::from(row.nominee.is_some());
+            let (holders, waiters) =
+                (row.holders.len() as u32 - nominees, row.waiters.len() as u32 + nominees);
             Some(QueuedRow {
                 tree: page.tree,
                 key: key.clone(),
@@ -682,6 +693,10 @@ impl LockTable {
     /// Counts the waiters, and lists whom those wait for that were here at the last call too.
     pub fn report_waits(&mut self, waits: &mut Vec<Wait>) -> usize {
         let mut count = 0;
+        for nominee in self.locks.rows.values_mut().filter_map(|row| row.nominee.as_mut()) {
+            count += 1;
+            waits.extend(nominee.report_wait());
+        }
         for row in self.locks.rows.values_mut().filter(|row| !row.waiters.is_empty()) {
             count += row.waiters.len();
             row.waiters.iter_mut().for_each(|waiter| waiter.age += 1);

@@ -11,6 +11,7 @@ use tidepool_btree::{Link, Page, Position};
 use tidepool_protocol::{LockMode, LockedRow, Premise};
 
 use crate::contents::Contents;
+use crate::nomination::{Grant, Nomination};
 
 /// Numbers a transaction's operations. It also names the lock that an operation was granted.
 #[derive(
@@ -163,6 +164,8 @@ pub enum Action {
     /// The transaction's commit has begun, so one that [`Handover::Takes`] may reserve the key.
     Committing {
         key: Key,
+        /// The nominee that it has given the row itself.
+        answered: Option<Grant>,
     },
 }
 
@@ -178,7 +181,7 @@ impl Action {
             | Action::Cancel { key, .. }
             | Action::Release { key, .. }
             | Action::Stamped { key }
-            | Action::Committing { key }
+            | Action::Committing { key, .. }
             | Action::Offer { key, .. }
             | Action::Install { key, .. }
             | Action::Fill { key, .. }
@@ -208,7 +211,7 @@ impl Action {
             | Action::Lock { key, .. }
             | Action::Cancel { key, .. }
             | Action::Release { key, .. }
-            | Action::Committing { key }
+            | Action::Committing { key, .. }
             | Action::Stamped { key } => key.shorten(),
             Action::Scan { range, .. } | Action::Validate { range, .. } => {
                 range.start.shorten();
@@ -599,6 +602,7 @@ pub enum Message {
     Awaited {
         transaction: u64,
     },
+    Nomination(Box<Nomination>),
 }
 
 /// Whether a message is worth a frame of its own, or can ride along with the next that is.
@@ -615,13 +619,15 @@ impl Message {
     pub fn passes_on_hot_row(&self) -> bool {
         matches!(
             self,
-            Message::Answer(Answer {
-                outcome: Outcome::GrantedInDemand | Outcome::HandedOver(_),
-                ..
-            }) | Message::Operation(Operation {
-                action: Action::Stamped { .. } | Action::Offer { draft: Draft::Row(_), .. },
-                ..
-            })
+            Message::Nomination(_)
+                | Message::Answer(Answer {
+                    outcome: Outcome::GrantedInDemand | Outcome::HandedOver(_),
+                    ..
+                })
+                | Message::Operation(Operation {
+                    action: Action::Stamped { .. } | Action::Offer { draft: Draft::Row(_), .. },
+                    ..
+                })
         )
     }
 

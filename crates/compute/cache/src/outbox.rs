@@ -14,6 +14,7 @@ pub enum Event {
     Probe(Probe),
     Verdict(Verdict),
     Awaited { owner: Incarnation, transaction: u64 },
+    Nomination { owner: Incarnation, nomination: Box<crate::Nomination> },
 }
 
 pub struct Outbox {

@@ -90,6 +90,9 @@ impl PageCache {
             Message::Awaited { transaction } => {
                 self.site.outbox.events.push_back(Event::Awaited { owner: from, transaction })
             }
+            Message::Nomination(nomination) => {
+                self.site.outbox.events.push_back(Event::Nomination { owner: from, nomination })
+            }
             Message::Hint { tree, level, link } => self.router.routes.learn(tree, level, &link),
             Message::SplitAhead { page, links, end } => {
                 self.router.routes.ahead.learn(page, links, end, self.site.now)

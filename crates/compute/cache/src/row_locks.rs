@@ -12,6 +12,7 @@ use tidepool_protocol::{LockMode, LockedRow, Premise};
 use crate::chain::{Chain, Tail};
 use crate::escrow::Terms;
 use crate::message::{Action, Handover, OfferId, Operation, Outcome, Ticket, Want};
+use crate::nomination::Nominee;
 use crate::outbox::{Caller, Outbox};
 use crate::report::Obstacle;
 
@@ -124,6 +125,7 @@ pub struct RowLocks {
     /// The sum of the holders' reservations.
     pub reserved: Terms,
     pub waiters: VecDeque<Waiter>,
+    pub nominee: Option<Box<Nominee>>,
     pub chain: Chain,
     /// Whether anyone has waited for the row, or followed on it, since it was last free.
     pub has_had_queue: bool,
@@ -241,6 +243,7 @@ impl RowLocks {
     /// A transaction commits only once its predecessor is stamped, though word of that may still be on its
     /// way here. So a successor need wait only for the last.
     pub fn note_committing(&mut self, transaction: TransactionId) {
+        self.catch_up_with(transaction);
         let is_handed_over = |it: &Holder| {
             it.transaction == transaction && it.reservation.is_some() && it.turn == Turn::Exclusive
         };
@@ -350,6 +353,7 @@ impl RowLocks {
 
     /// Passes the lock straight to the waiters whose turn it is.
     pub fn wake(&mut self, key: &Key, leaf: &Leaf, outbox: &mut Outbox) {
+        self.answer_nominee(outbox);
         let mut index = 0;
         while self.waiters.get(index).is_some_and(|waiter| index == 0 || waiter.is_upgrade) {
             let waiter = self.waiters.remove(index).expect("it was just seen");
@@ -368,6 +372,7 @@ impl RowLocks {
                 holder.is_hastened = true;
                 outbox.hasten(holder.transaction);
             }
+            self.nominate(key, leaf, outbox);
         }
     }
 
@@ -400,7 +405,7 @@ impl RowLocks {
 
     /// Why the first waiter can't overlap with the holders.
     pub fn obstacle(&self) -> Option<Obstacle> {
-        let waiter = self.waiters.front()?;
+        let waiter = self.nominee.as_ref().map(|it| &it.waiter).or(self.waiters.front())?;
         let (transaction, want) = (waiter.operation.transaction, waiter.want());
         let mut others = self.holders.iter().filter(|holder| holder.transaction != transaction);
         let blocker = others.find(|holder| holder.blocks(transaction, want));

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use tidepool_base::control::{ControlCommand, ControlEvent, View};
 use tidepool_base::storage::{LogIndex, StorageCommand, StorageEvent};
 use tidepool_base::{Epoch, Incarnation, Moment, TransactionId, planted, prefetch};
-use tidepool_cache::{Event, Message as CacheMessage, REPLAY_NUMBER, WARMING_BATCH};
+use tidepool_cache::{Event, Location, Message as CacheMessage, REPLAY_NUMBER, WARMING_BATCH};
 use tidepool_protocol::Pushdown;
 
 pub use self::status::Status;
@@ -134,6 +134,12 @@ impl LiveShard {
                 transactions.with(transaction, |it| it.handle_victim(shard, ticket))
             }
             Message::Prompt => {}
+            Message::HandedOver { nominee, ticket, patron, page, owner } => {
+                let patron = TransactionId { node: from, number: patron };
+                let location = Location { page, node: owner };
+                transactions
+                    .with(nominee, |it| it.handle_handed_over(shard, ticket, patron, location))
+            }
             Message::AwaitStamp { transaction, successor } => {
                 let successor = TransactionId { node: from, number: successor };
                 handle_await_stamp(shard, transactions.get_mut(transaction), transaction, successor)
@@ -415,6 +421,10 @@ impl LiveShard {
                     Event::Awaited { owner, transaction } => {
                         transactions.with(transaction, |it| it.handle_awaited(shard, owner))
                     }
+                    Event::Nomination { owner, nomination } => transactions
+                        .with(nomination.patron.0.number, |it| {
+                            it.handover.note_nomination(owner, *nomination)
+                        }),
                     Event::Verdict(verdict) => {
                         transactions.with(verdict.follower, |it| it.handle_verdict(shard, verdict))
                     }

@@ -427,6 +427,7 @@ impl Transaction {
         let strengthens =
             |row: &RowKey| items.iter().any(|it| it.row == *row && it.want.mode.writes());
         self.withdraw_offers(shard, strengthens);
+        self.review_nominations(&items);
         self.next_wave(shard, Acquisition::new(purpose, items, policy));
     }
 
@@ -468,6 +469,10 @@ impl Transaction {
     ) {
         let Work::Acquiring(acquisition) = &self.work else { unreachable!() };
         let Some(index) = index_of(acquisition.first, ticket) else { return };
+        // A nominee may hear from both its patron and the owner.
+        if !matches!(acquisition.items[index].state, State::Asked { .. } | State::GivingBack) {
+            return;
+        }
         let Item { is_mark, want: Want { is_brief, .. }, .. } = acquisition.items[index];
         if !is_mark {
             self.raise_floor(floor.filter(|_| is_brief));
@@ -715,6 +720,8 @@ impl Transaction {
         let keep = |item: Item| match item.state {
             State::Granted { location, fetched, .. } => {
                 if !matches!(item.want.premise, Premise::Peek) {
+                    self.handover.has_reserved |=
+                        matches!(item.want.premise, Premise::Allows { .. });
                     let held = self.held.entry(item.row).or_insert(Held::at(location));
                     held.add(item.want.mode, item.want.premise, location);
                 }

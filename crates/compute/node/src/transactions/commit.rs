@@ -143,9 +143,7 @@ impl Transaction {
             self.turn_down(shard, &commit);
             return self.reply(shard, Err(EngineError::DiskFull));
         }
-        if !self.in_demand.is_empty() {
-            shard.hurry();
-        }
+
         // A bulk record would hold up the sequencer, and a check of reads needs its timestamp first.
         commit.may_pass_on &= self.chains.is_in_demand()
             && !commit.writes.is_empty()
@@ -154,6 +152,9 @@ impl Transaction {
             && !crate::wal::is_bulk(&commit.writes);
         self.offer_writes(shard, &commit);
         self.hand_over(shard, &commit);
+        if !self.in_demand.is_empty() {
+            shard.hurry();
+        }
         // A validation may wait for other transactions, and so may a follower.
         let is_brief = commit.reads.is_none() && !self.chains.is_following();
         let terms = Terms { is_brief, is_chained: commit.may_pass_on, began: self.began };

@@ -13,20 +13,24 @@
 //!
 //! | Hop | A | B |
 //! |---|---|---|
-//! | 1 | tells the row's owner, and asks for a timestamp | |
-//! | 2 | has it | has the row, answers its client, and asks A |
-//! | 4 | | has A's answer, and its own COMMIT |
+//! | 1 | gives B the row, tells its owner, and asks for a timestamp | has the row, answers its client, and asks A |
+//! | 2 | has the timestamp | |
+//! | 3 | | has A's answer, and its own COMMIT |
+//!
+//! A knows B because the owner has *nominated* it (`compute/cache/src/nomination.rs`). If word of that comes too
+//! late, the owner gives B the row, a hop later.
 //!
 //! Only the last lock of a request is handed over, since a later one might be granted before the
 //! predecessor has written its row.
 
 use smallvec::SmallVec;
-use tidepool_base::{Change, TransactionId, mark, planted};
-use tidepool_cache::{Action, Ticket};
-use tidepool_protocol::{Commit, Premise, Write};
+use tidepool_base::{Change, Incarnation, TransactionId, mark, planted};
+use tidepool_cache::{Action, Location, Nomination, Outcome, Ticket};
+use tidepool_protocol::{Commit, Premise, RowKey, Write};
 
 use crate::services::Services;
-use crate::transactions::Transaction;
+use crate::transactions::acquire::Item;
+use crate::transactions::{Transaction, Work};
 use crate::transport::message::Message;
 
 #[derive(Default)]
@@ -35,9 +39,19 @@ pub struct Handover {
     pub predecessor: Option<TransactionId>,
     /// From when it hands over its own rows until it is stamped: those who have asked to hear of that.
     successors: Option<SmallVec<[TransactionId; 1]>>,
+    /// The newest for each row, with the row's owner.
+    nominations: Vec<(Incarnation, Nomination)>,
+    pub has_reserved: bool,
+    /// Its last ticket from before it last asked for a row that it held. That sends the row's nominee back to the queue.
+    locked_again_after: Ticket,
 }
 
 impl Handover {
+    pub fn note_nomination(&mut self, owner: Incarnation, new: Nomination) {
+        self.nominations.retain(|(_, old)| (old.page.tree, &old.key) != (new.page.tree, &new.key));
+        self.nominations.push((owner, new));
+    }
+
     /// Whether another transaction may be holding its rows too.
     pub fn is_under_way(&self) -> bool {
         self.successors.is_some()
@@ -57,8 +71,26 @@ fn is_unhindered(commit: &Commit) -> bool {
 }
 
 impl Transaction {
+    /// For locks that it is about to ask for.
+    pub fn review_nominations(&mut self, items: &[Item]) {
+        if self.handover.has_reserved
+            && items.iter().any(|item| self.held.contains_key(&item.row))
+            && !planted!(patron_answers_former_nominee)
+        {
+            self.handover.locked_again_after = Ticket(self.last_ticket);
+        }
+    }
+
     /// For a commit that is about to make its claims.
     pub fn hand_over(&mut self, shard: &mut Services, commit: &Commit) {
+        let mut nominations = std::mem::take(&mut self.handover.nominations);
+        for (owner, Nomination { page, key, .. }) in &nominations {
+            let row = RowKey { tree: page.tree, key: key.clone() };
+            if self.held.contains_key(&row) && self.in_demand.iter().all(|(known, _)| *known != row)
+            {
+                self.in_demand.push((row, Location { page: page.number, node: *owner }));
+            }
+        }
         // A tentative commit may go back to being an open transaction, which must have its rows to itself.
         let is_final = !commit.is_tentative && self.closed.is_empty();
         let is_chained = commit.may_pass_on || self.chains.is_following();
@@ -66,9 +98,40 @@ impl Transaction {
             return;
         }
         self.handover.successors = Some(SmallVec::new());
+        // One with a premise about the schema may run again, and lock its rows once more.
+        nominations.retain(|(_, it)| {
+            it.patron.1 > self.handover.locked_again_after && commit.schema.is_none()
+        });
         for (row, location) in &self.in_demand {
-            let committing = Action::Committing { key: row.key.clone() };
+            let is_claimed = |it: &Write| it.row == *row && !matches!(it.claim, Premise::Held);
+            let nomination = (nominations.iter())
+                .find(|(_, it)| it.page.tree == row.tree && it.key == row.key)
+                .filter(|_| !commit.writes.iter().any(is_claimed));
+            if let Some(&(owner, Nomination { nominee: (nominee, ticket), page, .. })) = nomination
+            {
+                let (to, nominee, patron) = (nominee.node, nominee.number, self.id.number);
+                shard.send(
+                    to,
+                    Message::HandedOver { nominee, ticket, patron, page: page.number, owner },
+                );
+            }
+            let answered = nomination.map(|(_, it)| it.nominee);
+            let committing = Action::Committing { key: row.key.clone(), answered };
             shard.cache.submit(self.id, Ticket::NONE, row.tree, Some(*location), committing);
+        }
+    }
+
+    /// The owner may have answered too, or may yet.
+    pub fn handle_handed_over(
+        &mut self,
+        shard: &mut Services,
+        ticket: Ticket,
+        patron: TransactionId,
+        location: Location,
+    ) {
+        if matches!(self.work, Work::Acquiring(_)) {
+            mark!(patron_answers_nominee);
+            self.handle_lock_answer(shard, ticket, location, Outcome::HandedOver(patron), None);
         }
     }
 
@@ -101,6 +164,7 @@ impl Transaction {
 
     pub fn carry_handover_into_era(&mut self, shard: &mut Services) {
         mark!(handover_meets_eviction, self.handover.predecessor.is_some());
+        self.handover.nominations.clear();
         if planted!(successor_forgets_predecessor) {
             self.handover.predecessor = None;
         }

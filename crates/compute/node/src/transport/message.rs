@@ -92,6 +92,14 @@ pub enum Message {
     },
     /// Says nothing, but goes at once, and so takes along the installs that were waiting for a frame.
     Prompt,
+    /// From a patron to its nominee, in the name of the row's owner.
+    HandedOver {
+        nominee: u64,
+        ticket: Ticket,
+        patron: u64,
+        page: u64,
+        owner: Incarnation,
+    },
 }
 
 impl Message {
@@ -133,6 +141,7 @@ impl Message {
             ) | Message::Stamps { .. }
                 | Message::Dispensed { .. }
                 | Message::Logged { .. }
+                | Message::HandedOver { .. }
         )
     }
 

@@ -9,6 +9,7 @@ use crate::cluster::{Cluster, commit, key, lock, put, value_of};
 
 const HOT: u32 = 0;
 const COORDINATOR: u32 = 1;
+const OWNER: u32 = 5;
 
 fn one_more() -> Increment {
     Increment { edits: [Edit::Add { column: 0, amount: 1.into() }].into(), guards: Vec::new() }
@@ -32,7 +33,7 @@ fn start(request: Request) -> (Cluster, [TransactionId; 2]) {
     let mut cluster = Cluster::start(5, |_| {});
     cluster.commit(COORDINATOR, [put(HOT, 0), put(1, 0)]);
     cluster.rest();
-    assert_eq!(cluster.owner_of_first_leaf(), 5);
+    assert_eq!(cluster.owner_of_first_leaf(), OWNER);
     let [first, holder, next] = [4, 2, 3].map(|node| cluster.begin(node));
     assert_eq!(cluster.ask(first, reserve()), Ok(Reply::Reserved));
     cluster.submit(holder, reserve());
@@ -51,12 +52,12 @@ fn is_kept_waiting(cluster: &mut Cluster, transaction: TransactionId) -> bool {
 }
 
 #[test]
-fn the_next_writer_has_the_row_two_hops_after_commit() {
+fn the_next_writer_has_the_row_one_hop_after_commit() {
     let (mut cluster, [holder, next]) = start(reserve());
     let before = cluster.steps;
     cluster.submit(holder, commit([added(), put(7, 7)]));
     assert_eq!(cluster.answer(next), Ok(Reply::Reserved));
-    assert_eq!(cluster.steps - before, 2);
+    assert_eq!(cluster.steps - before, 1);
     assert_eq!(cluster.ask(next, commit([added()])), Ok(Reply::Committed));
     assert_eq!(cluster.answer(holder), Ok(Reply::Committed));
     assert_eq!(cluster.scan(4), [2, 0, 7]);
@@ -143,4 +144,56 @@ fn a_successor_outlives_its_predecessor() {
     cluster.replace(&[holder.node.0], []);
     assert_eq!(cluster.answer(next), Ok(Reply::Committed));
     assert_eq!(cluster.scan(3), [1, 0]);
+}
+
+#[test]
+fn a_holder_that_found_the_row_free_hands_it_over_too() {
+    let mut cluster = Cluster::start(5, |_| {});
+    cluster.commit(COORDINATOR, [put(HOT, 0)]);
+    cluster.rest();
+    let [holder, next] = [2, 3].map(|node| cluster.begin(node));
+    assert_eq!(cluster.ask(holder, reserve()), Ok(Reply::Reserved));
+    cluster.submit(next, reserve());
+    assert!(is_kept_waiting(&mut cluster, next));
+    cluster.deaf = vec![COORDINATOR, OWNER];
+    cluster.submit(holder, commit([added()]));
+    assert_eq!(cluster.answer(next), Ok(Reply::Reserved));
+}
+
+#[test]
+fn a_holder_that_goes_on_to_lock_the_row_gets_it_and_keeps_it() {
+    let (mut cluster, [holder, next]) = start(reserve());
+    let locked = cluster.ask(holder, lock(HOT, LockMode::ForUpdate, WaitPolicy::Fail));
+    assert!(matches!(locked, Ok(Reply::Locked(_))), "{locked:?}");
+    cluster.stalled_logs = vec![holder.node.0];
+    cluster.submit(holder, commit([Write { claim: Premise::Held, ..put(HOT, 10) }]));
+    assert!(is_kept_waiting(&mut cluster, next));
+    cluster.stalled_logs.clear();
+    assert_eq!(cluster.answer(next), Ok(Reply::Reserved));
+    assert_eq!(cluster.ask(next, commit([added()])), Ok(Reply::Committed));
+    assert_eq!(cluster.scan(4), [11, 0]);
+}
+
+#[test]
+fn a_nominee_that_is_cancelled_as_it_gets_the_row_keeps_no_lock() {
+    for steps in 0..4 {
+        let (mut cluster, [holder, next]) = start(reserve());
+        let now = cluster.now;
+        cluster.node(next.node.0).cancel(now, next);
+        (0..steps).for_each(|_| cluster.step());
+        assert_eq!(cluster.ask(holder, commit([added()])), Ok(Reply::Committed));
+        assert_eq!(cluster.answer(next), Err(EngineError::Cancelled));
+        cluster.rest();
+        assert!(!cluster.has_locks(), "after {steps} steps");
+    }
+}
+
+#[test]
+fn a_deadlock_through_a_nominee_ends() {
+    let needs = vec![(key(1), LockMode::Share, Premise::Fetch), hot_need()];
+    let (mut cluster, [holder, next]) = start(Request::Acquire(needs));
+    let closing = lock(1, LockMode::ForUpdate, WaitPolicy::Wait);
+    assert_eq!(cluster.ask(holder, closing), Err(EngineError::Deadlock));
+    cluster.end(holder);
+    assert!(matches!(cluster.answer(next), Ok(Reply::Locked(_))));
 }

@@ -1,0 +1,134 @@
+//! Naming a hot row's next holder in advance, so that the present one can hand it over in one hop.
+//!
+//! While an open transaction, the *patron*, has a reservation on a row, the first increment that waits for it is
+//! *nominated*: its reservation is made, but its answer is held back. The patron is told, and gives that answer itself
+//! when its commit begins (`compute/node/src/transactions/handover.rs`). If it ends in any other way, the owner does.
+//!
+//! **Invariant.** A nominee whose patron may answer it is a holder of the row. So no one gets in between, and whatever
+//! the nominee sends may overtake the patron's word. Only two things take its reservation away. One is its own
+//! cancellation, after which it takes no grant. The other is a further lock of the patron's on the row, after which that
+//! answers no earlier nominee. To monitoring and to the search for deadlocks, a nominee is still a waiter.
+
+use serde::{Deserialize, Serialize};
+use tidepool_base::{Key, PageId, TransactionId, mark, planted};
+use tidepool_btree::Leaf;
+use tidepool_protocol::Premise;
+
+use crate::escrow::Terms;
+use crate::message::{Handover, Message, Outcome, Ticket};
+use crate::outbox::Outbox;
+use crate::report::Wait;
+use crate::row_locks::{Holder, RowLocks, Turn, Waiter};
+
+/// A transaction, and the ticket of its lock.
+pub type Grant = (TransactionId, Ticket);
+
+/// What a patron is told.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Nomination {
+    /// With its latest lock on the row.
+    pub patron: Grant,
+    pub nominee: Grant,
+    pub page: PageId,
+    pub key: Key,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Nominee {
+    pub waiter: Waiter,
+    patron: TransactionId,
+}
+
+impl Nominee {
+    fn grant(&self) -> Grant {
+        (self.waiter.operation.transaction, self.waiter.operation.ticket)
+    }
+
+    /// For each report. The first has no wait to tell of.
+    pub fn report_wait(&mut self) -> Option<Wait> {
+        self.waiter.age += 1;
+        let ((waiter, ticket), age) = (self.grant(), self.waiter.age);
+        (age > 1).then_some(Wait { waiter, ticket, blocker: self.patron, age, behind: None })
+    }
+}
+
+impl RowLocks {
+    /// Nominates the first waiter, if nothing but one open transaction's reservations is in its way.
+    pub fn nominate(&mut self, key: &Key, leaf: &Leaf, outbox: &mut Outbox) -> Option<()> {
+        let first = self.waiters.front().filter(|it| self.nominee.is_none() && !it.is_upgrade)?;
+        let (caller, want) = (first.operation.caller(), first.want());
+        let (Premise::Allows { increment, is_exclusive: true }, Handover::Takes) =
+            (&want.premise, want.handover)
+        else {
+            return None;
+        };
+        let mut blockers = self.holders.iter().filter(|it| it.blocks(caller.transaction, want));
+        let patron = blockers.clone().map(|it| (it.transaction, it.grant)).max()?;
+        let is_open_increment = |it: &Holder| {
+            it.transaction == patron.0 && it.reservation.is_some() && it.turn == Turn::Exclusive
+        };
+        let row = leaf.newest(key).0.filter(|_| blockers.all(is_open_increment))?;
+        let holder = Holder { is_hastened: true, ..Holder::new(caller, want.mode) };
+        let terms = Terms::of(increment, &row)?;
+        if !self.admits(&terms, &row) && !planted!(nominee_skips_escrow) {
+            return None;
+        }
+        self.reserved.add(&terms);
+        self.holders.push(Holder { reservation: Some(terms), ..holder });
+        let nominee = Nominee { waiter: self.waiters.pop_front()?, patron: patron.0 };
+        let nomination =
+            Nomination { patron, nominee: nominee.grant(), page: caller.page, key: key.clone() };
+        outbox.send(patron.0.node, Message::Nomination(Box::new(nomination)));
+        self.nominee = Some(Box::new(nominee));
+        Some(())
+    }
+
+    /// Answers a nominee whose patron is out of its way and has not.
+    pub fn answer_nominee(&mut self, outbox: &mut Outbox) {
+        let Some(nominee) = &self.nominee else { return };
+        let (caller, want) = (nominee.waiter.operation.caller(), nominee.waiter.want());
+        // If it holds nothing, it has had the row already, and has let go.
+        if self.holders.iter().any(|it| (it.transaction, it.grant) == nominee.grant()) {
+            if self.holders.iter().any(|it| it.blocks(caller.transaction, want)) {
+                return;
+            }
+            let predecessor = self.holders.iter().find(|it| it.turn == Turn::Committing);
+            let handed_over = predecessor.map(|it| Outcome::HandedOver(it.transaction));
+            outbox.answer(caller, handed_over.unwrap_or(Outcome::GrantedInDemand));
+        }
+        self.nominee = None;
+    }
+
+    /// Its patron has answered this one.
+    pub fn note_answered(&mut self, grant: Grant) {
+        self.nominee.take_if(|nominee| nominee.grant() == grant);
+    }
+
+    /// For a transaction that is committing. If it is the nominee, its patron is stamped, though word of that has yet to come.
+    pub fn catch_up_with(&mut self, transaction: TransactionId) {
+        let Some(nominee) = self.nominee.take_if(|it| it.grant().0 == transaction) else { return };
+        mark!(nominee_overtakes_patron);
+        let of_patron = self.holders.iter_mut().filter(|it| it.transaction == nominee.patron);
+        of_patron.filter(|it| it.reservation.is_some()).for_each(|it| it.turn = Turn::Stamped);
+    }
+
+    /// For a transaction that asks for a lock. A patron must not wait for its own nominee.
+    #[inline]
+    pub fn make_way_for(&mut self, transaction: TransactionId) {
+        if let Some(waiter) = self.take_nominee_if(|nominee| nominee.patron == transaction) {
+            mark!(patron_locks_again);
+            let upgrades = self.waiters.iter().take_while(|waiter| waiter.is_upgrade).count();
+            self.waiters.insert(upgrades, waiter);
+        }
+    }
+
+    pub fn cancel_nominee(&mut self, grant: Grant) -> Option<Waiter> {
+        self.take_nominee_if(|nominee| nominee.grant() == grant)
+    }
+
+    fn take_nominee_if(&mut self, test: impl FnOnce(&Nominee) -> bool) -> Option<Waiter> {
+        let nominee = self.nominee.take_if(|nominee| test(nominee))?;
+        self.remove_holders(|it| (it.transaction, it.grant) == nominee.grant());
+        Some(nominee.waiter)
+    }
+}
