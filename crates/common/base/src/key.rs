@@ -33,6 +33,24 @@ impl Key {
         self.0.extend_from_slice(bytes);
     }
 
+    /// Appends an integer: a byte for its sign and length, and then its significant bytes.
+    #[inline]
+    pub fn push_integer(&mut self, number: i64, is_descending: bool) {
+        // Inverting the number inverts every byte.
+        let number = if is_descending { !number } else { number };
+        let skipped = (number ^ number >> 63).leading_zeros() as usize / 8;
+        let length = 8 - skipped as u8;
+        self.push(if number < 0 { 0x7f - length } else { 0x80 + length });
+        self.extend_from_slice(&number.to_be_bytes()[skipped..]);
+    }
+
+    /// The key of a row whose primary key is one integer.
+    pub fn of_integer(number: i64) -> Key {
+        let mut key = Key::new();
+        key.push_integer(number, false);
+        key
+    }
+
     /// Cuts a key that is far too long to be stored. It still is, and it compares with every stored
     /// key as it did before.
     #[inline]

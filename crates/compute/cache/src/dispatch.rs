@@ -118,6 +118,15 @@ impl PageCache {
         parts
     }
 
+    /// The lower fence of the leaf that an operation on `key` would be sent to, and where that is, if the routes are here.
+    pub fn locate(&self, tree: TreeId, key: &[u8]) -> Option<(&[u8], Location)> {
+        let (start, number) = self.router.routes.find(tree, 0, Position::At(key)).ok()?;
+        let (page, homes) = (PageId { tree, number }, &self.site.homes);
+        let hint = self.site.owner_hints.likely_owner(page).filter(|&it| homes.is_staying(it));
+        let owner = if self.pool.owned.contains_key(&page) { Some(self.site.me) } else { hint };
+        Some((start, Location { page: number, node: owner.unwrap_or_else(|| homes.of(page)) }))
+    }
+
     /// For a caller that has found the routes to `key` to be stale.
     pub fn doubt_routes(&mut self, tree: TreeId, key: &[u8]) {
         self.router.routes.doubt(tree, Position::At(key), self.site.now);

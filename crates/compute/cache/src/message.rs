@@ -465,7 +465,7 @@ pub struct Answer {
 }
 
 /// Where an operation ran, and so where the next one for the same key should try first.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Location {
     pub page: u64,
     pub node: Incarnation,

@@ -13,6 +13,8 @@ pub struct Metrics {
     /// Reservations that were granted before the last holder had its timestamp.
     pub handovers: u64,
     pub early_draws: u64,
+    /// Keys that were locked in the trip that drew them.
+    pub drawn_keys: u64,
     /// How long commits have waited for timestamps and validation, and for the log.
     pub stamping: Duration,
     pub logging: Duration,

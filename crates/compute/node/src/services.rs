@@ -20,6 +20,7 @@ use crate::stamps::{DrawingCredit, Stamps};
 use crate::standing::{Departure, EVICTED, LEAVING, NO_LEASE, NO_LOG, Standing};
 use crate::table_locks::TableLocks;
 use crate::traffic::Traffic;
+use crate::transactions::drawn_keys::KeyHabits;
 use crate::transport::merge::Part;
 use crate::transport::message::{Barrier, Message};
 use crate::transport::outgoing::Outgoing;
@@ -57,6 +58,7 @@ pub struct Services {
     pub log: Log,
     pub stamps: Stamps,
     pub drawing_credit: DrawingCredit,
+    pub key_habits: KeyHabits,
     pub table_locks: TableLocks,
     pub outbox: Outbox,
     pub metrics: Metrics,
@@ -92,6 +94,7 @@ impl Services {
             log: Log::default(),
             stamps: Stamps::default(),
             drawing_credit: DrawingCredit::default(),
+            key_habits: KeyHabits::default(),
             table_locks: TableLocks::default(),
             outbox: Outbox {
                 messages,

@@ -55,6 +55,11 @@ impl Traffic {
 
     /// Whether its commits would each make an append of their own, which the sequencer's log spares them.
     pub fn favours_sharing_a_log(&self) -> bool {
-        self.is_busy && self.is_thin && !self.some_log_is_long
+        self.is_thin_and_busy() && !self.some_log_is_long
+    }
+
+    /// Whether it has so much to send that frames are worth saving, and yet so little that each message is a frame.
+    pub fn is_thin_and_busy(&self) -> bool {
+        self.is_busy && self.is_thin
     }
 }

@@ -36,6 +36,7 @@ impl Coordinator {
                 shard.send(from, Message::Stamps { last: numbers.issue(commits) })
             }
             Message::Sequence(call) => _ = numbers.serve_sequence(shard, from, call),
+            Message::DrawKey(call) => numbers.serve_key(shard, call),
             Message::Submission(submission) => {
                 sequencer.handle_submission(shard, numbers, from, submission)
             }

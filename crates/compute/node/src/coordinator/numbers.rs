@@ -9,6 +9,7 @@ use tidepool_base::{Epoch, Incarnation, Timestamp, mark};
 use tidepool_protocol::{Dispenser, SequenceCall};
 
 use crate::services::Services;
+use crate::transactions::drawn_keys::KeyCall;
 use crate::transport::message::{Call, Drawn, Message};
 
 pub struct Numbers {
@@ -48,6 +49,10 @@ impl Numbers {
             self.has_asked_for_next = true;
             shard.outbox.control.push_back(ControlCommand::NextEpoch { spent: self.epoch });
         }
+    }
+
+    pub fn serve_key(&mut self, shard: &mut Services, call: KeyCall) {
+        call.pass_on(shard, self.dispenser.serve(call.sequence, SequenceCall::Draw(1), shard.now));
     }
 
     /// Returns whether that was the transaction's last draw.

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use tidepool_base::control::{ControlCommand, ControlEvent, View};
 use tidepool_base::storage::{LogIndex, StorageCommand, StorageEvent};
 use tidepool_base::{Epoch, Incarnation, Moment, TransactionId, planted, prefetch};
-use tidepool_cache::{Event, Location, Message as CacheMessage, REPLAY_NUMBER, WARMING_BATCH};
+use tidepool_cache::{Event, Message as CacheMessage, REPLAY_NUMBER, WARMING_BATCH};
 use tidepool_protocol::Pushdown;
 
 pub use self::status::Status;
@@ -134,9 +134,9 @@ impl LiveShard {
                 transactions.with(transaction, |it| it.handle_victim(shard, ticket))
             }
             Message::Prompt => {}
-            Message::HandedOver { nominee, ticket, patron, page, owner } => {
+            Message::HandedOver { nominee, ticket, patron, location } => {
                 let patron = TransactionId { node: from, number: patron };
-                let location = Location { page, node: owner };
+
                 transactions
                     .with(nominee, |it| it.handle_handed_over(shard, ticket, patron, location))
             }
@@ -156,6 +156,11 @@ impl LiveShard {
             }
             Message::Declined { transaction, draw, is_doomed } => {
                 transactions.with(transaction, |it| it.handle_declined(shard, draw, is_doomed))
+            }
+            Message::DrawKey(call) if !is_current => call.answer(shard, None),
+            Message::LockDrawnKey(call, dispensed) => call.lock(shard, dispensed),
+            Message::KeyDrawn { transaction, ticket, dispensed } => {
+                transactions.with(transaction, |it| it.handle_key_drawn(shard, ticket, dispensed))
             }
             Message::Submission(submission) if !is_current => {
                 coordinator::decline_late(shard, from, &submission)
@@ -181,6 +186,7 @@ impl LiveShard {
             Message::Round(round) => reporter.handle_round(shard, transactions, from, &round),
             Message::WantStamps { .. }
             | Message::Sequence(_)
+            | Message::DrawKey(_)
             | Message::Submission(_)
             | Message::Report(_) => {
                 let coordinator =

@@ -97,6 +97,23 @@ impl Item {
         }
     }
 
+    /// Whether it is for an insert that a free key would let in, if that was last written at `changed`.
+    pub fn is_insert_after(&self, changed: Timestamp) -> bool {
+        self.want.mode == LockMode::NoKeyUpdate
+            && match self.want.premise {
+                Premise::FetchUnlessTaken | Premise::Absent => true,
+                Premise::AbsentSince(since) => changed <= since,
+                _ => false,
+            }
+    }
+
+    /// For such an insert, whose key the transaction has locked ahead.
+    pub fn adopt_free_key(&mut self, grant: Ticket, location: Location, changed: Timestamp) {
+        let fetches = matches!(self.want.premise, Premise::FetchUnlessTaken);
+        let fetched = fetches.then_some(LockedRow { row: None, changed });
+        self.state = State::Granted { grant, location, fetched };
+    }
+
     pub fn grant(&self) -> Option<(Ticket, Location)> {
         match self.state {
             State::Granted { grant, location, .. } => Some((grant, location)),
@@ -428,7 +445,10 @@ impl Transaction {
             |row: &RowKey| items.iter().any(|it| it.row == *row && it.want.mode.writes());
         self.withdraw_offers(shard, strengthens);
         self.review_nominations(&items);
-        self.next_wave(shard, Acquisition::new(purpose, items, policy));
+        let is_commit = matches!(purpose, Purpose::Commit(_));
+        let mut acquisition = Acquisition::new(purpose, items, policy);
+        self.use_drawn_value(shard, &mut acquisition.items, is_commit);
+        self.next_wave(shard, acquisition);
     }
 
     /// For a new era, in which nothing that the request was granted or has asked for stands.

@@ -20,6 +20,7 @@ use tidepool_cache::Ticket;
 use tidepool_protocol::{Dispensed, Reply, SequenceCall};
 
 use crate::services::Services;
+use crate::transactions::drawn_keys::DrawnValue;
 use crate::transactions::{Transaction, Work};
 use crate::transport::message::{Call, Drawn, Item, Message};
 
@@ -57,7 +58,7 @@ impl Transaction {
         let Some(early) = self.early_draw.take() else { return };
         shard.drawing_credit.note_waste();
         if let Some((dispensed, drawn)) = early.answer {
-            give_back(shard, dispensed, drawn);
+            give_back(shard, drawn.sequence, dispensed);
         }
     }
 
@@ -79,9 +80,15 @@ impl Transaction {
         self.chains.has_promised = matches!(call, SequenceCall::DrawLast(_));
         let is_sequenced = self.chains.is_following() && !planted!(sql_follower_draws_first)
             || self.chains.has_promised;
+        let coordinator = shard.standing.coordinator().expect("an open node has one");
+        if !is_sequenced
+            && matches!(call, SequenceCall::Draw(1))
+            && self.draw_with_key(shard, sequence, coordinator).is_some()
+        {
+            return;
+        }
         let call = self.next_call(sequence, call);
         self.work = Work::Drawing(call.clone());
-        let coordinator = shard.standing.coordinator().expect("an open node has one");
         let message = match is_sequenced {
             true => Message::Submission(self.submission(Item::Draw(call))),
             false => Message::Sequence(call),
@@ -130,7 +137,8 @@ impl Transaction {
     }
 
     fn finish_drawing(&mut self, shard: &mut Services, dispensed: Dispensed) {
-        self.work = Work::Idle;
+        let Work::Drawing(call) = std::mem::take(&mut self.work) else { unreachable!() };
+        self.drawn = DrawnValue::of(call.sequence, dispensed, shard.now);
         self.reply(shard, Ok(Reply::Dispensed(dispensed)));
     }
 
@@ -140,7 +148,7 @@ impl Transaction {
 }
 
 /// For values that no one has seen.
-pub fn give_back(shard: &mut Services, dispensed: Dispensed, Drawn { sequence, .. }: Drawn) {
+pub fn give_back(shard: &mut Services, sequence: TreeId, dispensed: Dispensed) {
     let coordinator = shard.standing.coordinator().filter(|_| shard.standing.is_open());
     if let Some(coordinator) = coordinator.filter(|_| dispensed.values.count > 0) {
         let call = SequenceCall::GiveBack(dispensed.generation, dispensed.values);

@@ -110,10 +110,8 @@ impl Transaction {
             if let Some(&(owner, Nomination { nominee: (nominee, ticket), page, .. })) = nomination
             {
                 let (to, nominee, patron) = (nominee.node, nominee.number, self.id.number);
-                shard.send(
-                    to,
-                    Message::HandedOver { nominee, ticket, patron, page: page.number, owner },
-                );
+                let location = Location { page: page.number, node: owner };
+                shard.send(to, Message::HandedOver { nominee, ticket, patron, location });
             }
             let answered = nomination.map(|(_, it)| it.nominee);
             let committing = Action::Committing { key: row.key.clone(), answered };

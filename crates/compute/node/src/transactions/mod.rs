@@ -7,6 +7,7 @@ pub(crate) mod acquire;
 pub(crate) mod claims;
 pub(crate) mod commit;
 pub(crate) mod drawing;
+pub(crate) mod drawn_keys;
 pub(crate) mod following;
 pub(crate) mod forwarding;
 pub(crate) mod handover;
@@ -55,6 +56,7 @@ pub enum Work {
         then_read: Option<RowKey>,
     },
     Drawing(Call),
+    DrawingKey(drawn_keys::DrawingKey),
     Reading(Reading),
     Scanning(Scanning),
     Rewinding(rewind::Rewinding),
@@ -100,6 +102,7 @@ pub struct Transaction {
     pub parting: parting::Parting,
     pub early: Option<Early>,
     pub early_draw: Option<drawing::EarlyDraw>,
+    pub drawn: Option<drawn_keys::DrawnValue>,
     pub scan_pace: read::ScanPace,
     pub snapshots: SmallVec<[(Timestamp, Moment); 1]>,
     /// See [`Request::Guess`].
@@ -140,6 +143,7 @@ impl Transaction {
             parting: Default::default(),
             early: None,
             early_draw: None,
+            drawn: None,
             scan_pace: read::ScanPace::default(),
             snapshots: SmallVec::new(),
             guess: None,
@@ -224,6 +228,9 @@ impl Transaction {
         if !matches!(request, Request::Acquire(_) | Request::Sequence(..)) {
             self.waste_early_draw(shard);
         }
+        if !matches!(request, Request::Acquire(_) | Request::Lock { .. } | Request::Commit(_)) {
+            self.forget_drawn_value(shard);
+        }
         let Some(request) = self.admit_in_chain(shard, request) else { return };
         match request {
             Request::Snapshot => self.start_snapshot(shard, None),
@@ -300,6 +307,7 @@ impl Transaction {
             Work::Acquiring(_) => {
                 self.handle_lock_answer(shard, ticket, location, outcome, answer.floor)
             }
+            Work::DrawingKey(_) => self.handle_key_locked(shard, ticket, location, &outcome),
             Work::Taking(_) => self.handle_taken(shard, ticket, location, outcome),
             Work::Committing(_) => self.handle_commit_answer(shard, ticket, from, outcome),
             Work::Unlocking { first, outstanding } if ticket >= *first => {
@@ -357,7 +365,7 @@ impl Transaction {
                 return self.abort_commit(shard, error);
             }
             work @ Work::Committing(_) => return self.work = work,
-            work @ (Work::Taking(_) | Work::Unlocking { .. }) => {
+            work @ (Work::Taking(_) | Work::DrawingKey(_) | Work::Unlocking { .. }) => {
                 self.watch.note_stop(shard.now, error);
                 return self.work = work;
             }
@@ -409,6 +417,7 @@ impl Transaction {
         self.release_successors(shard);
         self.guess = None;
         self.waste_early_draw(shard);
+        self.forget_drawn_value(shard);
         (self.early, self.chains) = Default::default();
         for (row, Held { location, .. }) in self.held.drain() {
             let release = Action::Release { key: row.key.clone(), locks: Locks::All };

@@ -246,7 +246,7 @@ impl Transactions {
         let mut is_awaited = false;
         self.with(number, |it| is_awaited = it.handle_dispensed(shard, ticket, dispensed, drawn));
         if let Some(drawn) = drawn.filter(|_| !is_awaited) {
-            drawing::give_back(shard, dispensed, drawn);
+            drawing::give_back(shard, drawn.sequence, dispensed);
         }
     }
 
@@ -379,6 +379,10 @@ impl Transactions {
             self.fail_all(shard, reason);
         }
         let (now, lock_patience) = (shard.now, shard.patience.for_lock());
+        self.with_each(
+            |it| it.drawn.as_ref().is_some_and(|drawn| drawn.is_overdue(now)),
+            |it| it.forget_drawn_value(shard),
+        );
         self.with_each(|it| it.has_parted_for_too_long(now), |it| it.stop_parting(shard));
         self.with_each(
             |it| it.has_stalled(now, lock_patience),

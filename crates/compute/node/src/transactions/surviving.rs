@@ -18,7 +18,7 @@ impl Transaction {
             self.held.remove(&row);
         }
         self.early = self.early.filter(|_| planted!(survivor_keeps_early_timestamp));
-        self.in_demand = Vec::new();
+        (self.in_demand, self.drawn) = (Vec::new(), None);
         self.carry_handover_into_era(shard);
         if planted!(survivor_forgets_snapshots) {
             self.snapshots.clear();
@@ -43,13 +43,14 @@ impl Transaction {
             Work::Unlocking { .. } => return self.reply(shard, Ok(Reply::Unlocked)),
             Work::Acquiring(acquisition) => return self.suspend_locking(shard, acquisition),
             Work::Committing(it) => return self.suspend_locking(shard, it.into_acquisition()),
-            Work::Taking(_) if self.failure.is_some() => return,
+            Work::Taking(_) | Work::DrawingKey(_) if self.failure.is_some() => return,
             Work::Taking(taking) => taking.into_request(),
             Work::Following(request) => request,
             Work::Stamping { then_read, .. } => {
                 then_read.map_or(Request::Snapshot, Request::ReadLatest)
             }
             Work::Drawing(call) => call.into_request(),
+            Work::DrawingKey(drawing) => drawing.into_request(),
             Work::Reading(reading) => reading.into_request(self),
             Work::Scanning(scanning) => Request::Scan(scanning.scan),
             Work::Rewinding(rewinding) => rewinding.into_request(),

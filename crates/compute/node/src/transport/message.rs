@@ -5,9 +5,12 @@ use smallvec::SmallVec;
 use tidepool_base::control::View;
 use tidepool_base::{PageId, Timestamp, TransactionId, TreeId};
 use tidepool_btree::Horizon;
-use tidepool_cache::{Action, Custody, Message as CacheMessage, OfferId, Ticket, Urgency, Wait};
+use tidepool_cache::{
+    Action, Custody, Location, Message as CacheMessage, OfferId, Ticket, Urgency, Wait,
+};
 use tidepool_protocol::{Request, SequenceCall, TableLock};
 
+use crate::transactions::drawn_keys::KeyCall;
 use crate::wal::EncodedWrites;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -97,8 +100,16 @@ pub enum Message {
         nominee: u64,
         ticket: Ticket,
         patron: u64,
-        page: u64,
-        owner: Incarnation,
+        location: Location,
+    },
+    /// The three hops of `transactions/drawn_keys.rs`.
+    DrawKey(KeyCall),
+    LockDrawnKey(KeyCall, tidepool_protocol::Dispensed),
+    /// If it has a value, the answer to a lock with the same ticket comes too.
+    KeyDrawn {
+        transaction: u64,
+        ticket: Ticket,
+        dispensed: Option<tidepool_protocol::Dispensed>,
     },
 }
 
@@ -126,6 +137,8 @@ impl Message {
             Message::Cache(message) => message.urgency() == Urgency::Whenever,
             Message::WantStamps { .. }
             | Message::Sequence(_)
+            | Message::DrawKey(_)
+            | Message::LockDrawnKey(..)
             | Message::AwaitStamp { .. }
             | Message::Prompt => true,
             _ => false,
@@ -140,6 +153,7 @@ impl Message {
                 CacheMessage::Answer(_) | CacheMessage::Probe(_) | CacheMessage::Verdict(_)
             ) | Message::Stamps { .. }
                 | Message::Dispensed { .. }
+                | Message::KeyDrawn { .. }
                 | Message::Logged { .. }
                 | Message::HandedOver { .. }
         )

@@ -7,6 +7,7 @@ mod busy_tails;
 mod chains;
 mod cluster;
 mod cold_routes;
+mod drawn_keys;
 mod dropped_trees;
 mod early_draws;
 mod early_timestamps;

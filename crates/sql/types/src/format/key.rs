@@ -174,11 +174,7 @@ impl Writer<'_> {
 
     #[inline]
     fn integer(&mut self, number: i64) {
-        let skipped = (number ^ number >> 63).leading_zeros() as usize / 8;
-        let length = 8 - skipped as u8;
-        self.byte(if number < 0 { 0x7f - length } else { 0x80 + length });
-        let masked = if self.mask == 0 { number } else { !number };
-        self.key.extend_from_slice(&masked.to_be_bytes()[skipped..]);
+        self.key.push_integer(number, self.mask != 0);
     }
 
     fn string(&mut self, bytes: &[u8]) {
