@@ -68,6 +68,7 @@ pub use crate::message::{
     Action, Answer, Draft, Handover, Location, Locks, Message, OfferId, Operation, Outcome, Probe,
     REPLAY_NUMBER, Sight, Ticket, Urgency, Verdict, Want,
 };
+pub use crate::nomination::Nomination;
 pub use crate::outbox::{Event, Outbox};
 pub use crate::page_cache::PageCache;
 pub use crate::report::{Counters, HeldPage, HotPage, Obstacle, QueuedRow, Wait};
