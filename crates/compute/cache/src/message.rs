@@ -388,6 +388,21 @@ pub enum Handover {
 }
 
 impl Want {
+    pub fn new(mode: LockMode, premise: Premise) -> Want {
+        Want {
+            mode,
+            premise,
+            is_brief: false,
+            is_claim: false,
+            may_take_row: mode == LockMode::Delete,
+            is_bulk: false,
+            principal: None,
+            writer: None,
+            incumbent_at: None,
+            handover: Handover::None,
+        }
+    }
+
     /// Whether its statement has no snapshot, by which to tell its row from another that takes the key.
     pub fn lacks_snapshot(&self) -> bool {
         matches!(

@@ -115,7 +115,7 @@ impl Process {
             sent.writes += core.writes;
             borrowed_rounds += core.borrowed_rounds;
         }
-        let earlier = tally.earlier.into_iter().chain(std::iter::repeat(0));
+        let earlier = tally.earlier.iter().copied().chain(std::iter::repeat(0));
         let sum = |(&(name, help, read), earlier): (&Metric, u64)| {
             (name, help, earlier + all_metrics.iter().map(read).sum::<u64>())
         };

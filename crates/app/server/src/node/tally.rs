@@ -108,7 +108,7 @@ pub(super) struct Tally {
     pub waits: [Histogram; Cause::NAMES.len()],
     pub errors: BTreeMap<&'static str, u64>,
     /// The sums of `COUNTERS` over incarnations that have ended.
-    pub earlier: [u64; COUNTERS.len()],
+    pub earlier: Vec<u64>,
     pub removals: u64,
 }
 
@@ -125,13 +125,15 @@ impl Tally {
         for (code, count) in &other.errors {
             *self.errors.entry(code).or_default() += count;
         }
-        self.earlier.iter_mut().zip(other.earlier).for_each(|(sum, more)| *sum += more);
+        self.earlier.resize(COUNTERS.len(), 0);
+        self.earlier.iter_mut().zip(&other.earlier).for_each(|(sum, more)| *sum += more);
         self.removals = self.removals.max(other.removals);
     }
 
     pub fn collect(&mut self, shard: &mut Shard) {
         if let Some(metrics) = shard.poll_final_metrics() {
             self.removals += 1;
+            self.earlier.resize(COUNTERS.len(), 0);
             for (sum, (_, _, read)) in self.earlier.iter_mut().zip(COUNTERS) {
                 *sum += read(&metrics);
             }

@@ -76,18 +76,7 @@ impl Item {
     pub fn new(row: RowKey, mode: LockMode, premise: Premise, is_brief: bool) -> Item {
         Item {
             row,
-            want: Want {
-                mode,
-                premise,
-                is_brief,
-                is_claim: false,
-                may_take_row: mode == LockMode::Delete,
-                is_bulk: false,
-                principal: None,
-                writer: None,
-                incumbent_at: None,
-                handover: Handover::None,
-            },
+            want: Want { is_brief, ..Want::new(mode, premise) },
             since: None,
             is_behind: false,
             is_turned_away: false,

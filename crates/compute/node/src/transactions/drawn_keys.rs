@@ -15,9 +15,7 @@ use tidepool_base::{
     Epoch, Incarnation, Key, Moment, Timestamp, TransactionId, TreeId, mark, planted,
 };
 use tidepool_cache::{Action, Location, Locks, Outcome, Ticket, Want};
-use tidepool_protocol::{
-    Dispensed, LockMode, LockedRow, Premise, Reply, Request, RowKey, SequenceCall,
-};
+use tidepool_protocol::{Dispensed, LockMode, LockedRow, Premise, Reply, Request, SequenceCall};
 
 use crate::services::Services;
 use crate::transactions::acquire::Item;
@@ -229,18 +227,19 @@ impl Transaction {
         }
         (self.work, self.drawn) = (Work::Idle, drawn);
         // The next coordinator may have handed out higher values by now.
-        match dispensed.filter(|_| epoch == shard.standing.view.epoch) {
-            Some(dispensed) if self.failure.is_none() => {
-                return self.reply(shard, Ok(Reply::Dispensed(dispensed)));
-            }
-            Some(dispensed) => drawing::give_back(shard, sequence, dispensed),
-            None if self.failure.is_none() => {
-                mark!(drawn_key_meets_new_epoch);
-                self.work = Work::Parked(Request::Sequence(sequence, SequenceCall::Draw(1)));
-            }
-            None => {}
+        let dispensed = dispensed.filter(|_| epoch == shard.standing.view.epoch);
+        if self.failure.is_some() || dispensed.is_none() {
+            self.forget_drawn_value(shard);
         }
-        self.forget_drawn_value(shard);
+        match (dispensed, self.failure) {
+            (Some(dispensed), None) => self.reply(shard, Ok(Reply::Dispensed(dispensed))),
+            (Some(dispensed), Some(_)) => drawing::give_back(shard, sequence, dispensed),
+            (None, None) => {
+                mark!(drawn_key_meets_new_epoch);
+                self.start(shard, Request::Sequence(sequence, SequenceCall::Draw(1)));
+            }
+            (None, Some(_)) => {}
+        }
     }
 
     /// For locks that it is about to ask for. One of them may be here already.
