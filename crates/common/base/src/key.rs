@@ -5,11 +5,11 @@ use std::fmt;
 use std::ops::Deref;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use smallvec::SmallVec;
+use tinyvec::TinyVec;
 
-/// A key. Short ones, which are nearly all, need no allocation.
-#[derive(Default, PartialEq, Eq)]
-pub struct Key(SmallVec<[u8; 24]>);
+/// A key. Short ones, which are nearly all, need no allocation, and are cloned in one move.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct Key(TinyVec<[u8; 28]>);
 
 impl Key {
     pub const MAX_BYTES: usize = 2704;
@@ -79,7 +79,7 @@ impl Key {
 
 impl From<&[u8]> for Key {
     fn from(bytes: &[u8]) -> Key {
-        Key(SmallVec::from_slice(bytes))
+        Key(bytes.into())
     }
 }
 
@@ -89,14 +89,6 @@ impl Deref for Key {
     #[inline]
     fn deref(&self) -> &[u8] {
         &self.0
-    }
-}
-
-/// A derived one would copy a byte at a time.
-impl Clone for Key {
-    #[inline]
-    fn clone(&self) -> Key {
-        Key(SmallVec::from_slice(self))
     }
 }
 

@@ -7,6 +7,7 @@
 mod config;
 mod coordinator;
 mod crowds;
+mod encoding;
 mod live;
 mod metrics;
 mod patience;

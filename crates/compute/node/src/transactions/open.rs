@@ -21,9 +21,13 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(20);
 const LEASE_GRACE: Duration = Duration::from_millis(500);
 /// An early draw may leave a gap in the sequence, which a client that is nearly alone would notice.
 const LEAST_OPEN_TO_DRAW_EARLY: usize = 3;
+const MOST_SPARE: usize = 64;
 
 pub struct Transactions {
     open: FxHashMap<u64, Box<Transaction>>,
+    /// Those that have just ended. Their memory is still in the processor's cache, which the allocator's is not.
+    #[expect(clippy::vec_box, reason = "the boxes are what is kept")]
+    spare: Vec<Box<Transaction>>,
     last_number: u64,
     /// Those in [`Work::Parked`] or [`Work::Suspended`], oldest first.
     parked: VecDeque<u64>,
@@ -35,6 +39,7 @@ impl Transactions {
     pub fn new(now: Moment) -> Transactions {
         Transactions {
             open: FxHashMap::default(),
+            spare: Vec::new(),
             last_number: LAST_RESERVED_NUMBER,
             parked: VecDeque::new(),
             snapshot_clock: SnapshotClock::default(),
@@ -56,16 +61,24 @@ impl Transactions {
 
     /// Runs `action` on a transaction if it still exists, and forgets it if it is then over.
     pub fn with(&mut self, number: u64, action: impl FnOnce(&mut Transaction)) {
-        let Some(mut transaction) = self.open.remove(&number) else { return };
-        action(&mut transaction);
+        let Some(transaction) = self.open.get_mut(&number) else { return };
+        action(transaction);
         if matches!(transaction.work, Work::Parked(_) | Work::Suspended(_))
             && !transaction.is_queued
         {
             transaction.is_queued = true;
             self.parked.push_back(number);
         }
-        if !(transaction.is_ended && matches!(transaction.work, Work::Idle)) {
-            self.open.insert(number, transaction);
+        if transaction.is_ended && matches!(transaction.work, Work::Idle) {
+            self.forget(number);
+        }
+    }
+
+    fn forget(&mut self, number: u64) {
+        let is_kept =
+            |it: &Transaction| self.spare.len() < MOST_SPARE && !it.is_bulk() && it.reply.is_none();
+        if let Some(over) = self.open.remove(&number).filter(|it| is_kept(it)) {
+            self.spare.push(over);
         }
     }
 
@@ -93,7 +106,17 @@ impl Transactions {
         }
         self.last_number += 1;
         let id = TransactionId { node: shard.me, number: self.last_number };
-        self.open.insert(id.number, Box::new(Transaction::new(id, shard.known_issued())));
+        let transaction = match self.spare.pop() {
+            Some(mut spare) => {
+                spare.held.clear();
+                let held = std::mem::take(&mut spare.held);
+                *spare = Transaction::new(id, shard.known_issued());
+                spare.held = held;
+                spare
+            }
+            None => Box::new(Transaction::new(id, shard.known_issued())),
+        };
+        self.open.insert(id.number, transaction);
         Ok(id)
     }
 

@@ -111,7 +111,7 @@ impl Sections {
 
 #[inline]
 pub fn encode(message: &Message, bytes: &mut Vec<u8>) {
-    postcard::to_io(message, bytes).expect("writing to memory can't fail");
+    crate::encoding::encode(message, bytes);
 }
 
 /// Ends at the first section that is not whole.

@@ -18,6 +18,8 @@ use tidepool_base::storage::{LogIndex, StorageCommand};
 use tidepool_base::{Change, Incarnation, Moment, Timestamp, TransactionId};
 use tidepool_protocol::{RowKey, Write};
 
+use crate::encoding::encode;
+
 /// What a write adds to a log record besides its key and row, at most.
 const WRITE_OVERHEAD_BYTES: usize = 20;
 const EDIT_BYTES: usize = 24;
@@ -80,10 +82,6 @@ impl EncodedWrites {
         writes.iter().for_each(|write| encode(&(&write.row, &write.change), &mut bytes));
         EncodedWrites { count: writes.len(), bytes: bytes.into() }
     }
-}
-
-fn encode(value: &impl Serialize, bytes: &mut Vec<u8>) {
-    postcard::to_io(value, bytes).expect("writing to memory can't fail");
 }
 
 fn encode_record(at: Timestamp, by: TransactionId, writes: &[Write], bytes: &mut Vec<u8>) {
