@@ -13,13 +13,16 @@ use crate::message::Operation;
 
 /// The fullest of 24 nodes then has a few per cent more than its share, and of 250 a fifth more.
 const BUCKETS: usize = 1 << 16;
+/// Among so many, the coordinator has more to do for the others than its share of the pages would give it.
+const LEAST_SHARDS_TO_SPARE_ONE: usize = 12;
 const MAX_OWNER_HINTS: usize = 1 << 18;
 
 /// Which shard is home to which page, in one epoch.
 ///
 /// Buckets go to nodes by rendezvous hashing on their names: a change of members moves only the
 /// buckets that it must, and a node that comes back gets its old ones. A bucket's node is worked out
-/// when it is first needed, so the cluster is not closed meanwhile.
+/// when it is first needed, so the cluster is not closed meanwhile. In a large cluster the coordinator, which is the first
+/// shard that stays, is home to nothing.
 #[derive(Default)]
 pub struct Homes {
     everyone: Vec<Incarnation>,
@@ -34,20 +37,25 @@ struct Node {
     seed: TreeId,
     first_shard: Incarnation,
     shards: u16,
+    /// How many of them, the last ones, are homes.
+    homes: u16,
 }
 
 impl Homes {
     pub fn new(members: &[Member]) -> Homes {
         let staying = || members.iter().filter(|member| member.is_staying());
+        let shards = Vec::from_iter(staying().flat_map(Member::shards));
+        let spared = shards.first().copied().filter(|_| shards.len() >= LEAST_SHARDS_TO_SPARE_ONE);
         let node = |member: &Member| {
             let mut hasher = FxHasher::default();
             hasher.write(member.name.as_bytes());
             let seed = TreeId(hasher.finish());
-            Node { seed, first_shard: member.incarnation, shards: member.shards }
+            let homes = member.shards - u16::from(Some(member.incarnation) == spared);
+            Node { seed, first_shard: member.incarnation, shards: member.shards, homes }
         };
         Homes {
             everyone: members.iter().flat_map(Member::shards).collect(),
-            staying: staying().flat_map(Member::shards).collect(),
+            staying: shards,
             nodes: staying().map(node).collect(),
             buckets: vec![Cell::new(0); BUCKETS],
         }
@@ -62,20 +70,23 @@ impl Homes {
             known => known,
         };
         let node = &self.nodes[usize::from(node - 1)];
-        Incarnation(node.first_shard.0 + (((hash >> 32) * u64::from(node.shards)) >> 32) as u32)
+        let first_home = node.first_shard.0 + u32::from(node.shards - node.homes);
+        Incarnation(first_home + (((hash >> 32) * u64::from(node.homes)) >> 32) as u32)
     }
 
-    /// Each node draws a lot, which is weighted by its shards unless all have as many.
+    /// Each node draws a lot, which is weighted by its homes unless all have as many.
     #[cold]
     fn assign(&self, bucket: usize) -> u16 {
-        let are_alike = self.nodes.iter().all(|node| node.shards == self.nodes[0].shards);
+        let drawing = || (1..).zip(&self.nodes).filter(|(_, node)| node.homes > 0);
+        let last = self.nodes.last().expect("some node stays");
+        let are_alike = drawing().all(|(_, node)| node.homes == last.homes);
         let lot = |node: &Node| {
             let hash = PageId { tree: node.seed, number: bucket as u64 }.stable_hash();
             let fraction = (hash >> 11) as f64 / (1u64 << 53) as f64;
             // The standard library's logarithm may differ between machines.
-            if are_alike { fraction } else { libm::log(fraction) / f64::from(node.shards) }
+            if are_alike { fraction } else { libm::log(fraction) / f64::from(node.homes) }
         };
-        let lots = (1..).zip(self.nodes.iter().map(lot));
+        let lots = drawing().map(|(number, node)| (number, lot(node)));
         let (winner, _) = lots.max_by(|a, b| a.1.total_cmp(&b.1)).expect("some node stays");
         self.buckets[bucket].set(winner);
         winner
@@ -87,6 +98,11 @@ impl Homes {
 
     pub fn staying(&self) -> &[Incarnation] {
         &self.staying
+    }
+
+    /// The shards that are home to any page.
+    pub fn with_homes(&self) -> &[Incarnation] {
+        &self.staying[usize::from(self.staying.len() >= LEAST_SHARDS_TO_SPARE_ONE)..]
     }
 
     pub fn everyone(&self) -> &[Incarnation] {
@@ -208,11 +224,12 @@ mod tests {
     }
 
     #[test]
-    fn a_thousand_shards_get_even_shares() {
+    fn a_thousand_shards_get_even_shares_and_the_coordinator_none() {
         for shards in [vec![32; 32], vec![10; 100], vec![1, 24], vec![2, 4, 4, 8, 32]] {
             let homes = Homes::new(&members(shards.clone()));
             let mut shares = vec![0; homes.everyone().len()];
             pages(4000 * shares.len()).for_each(|it| shares[homes.of(it).0 as usize - 1] += 1);
+            assert_eq!(shares.remove(0), 0);
             assert!(shares.iter().all(|share| (3300..4700).contains(share)), "{shards:?}");
         }
     }

@@ -42,7 +42,7 @@ impl PageNumbers {
 }
 
 fn home_after(homes: &Homes, left: Incarnation, place: u32) -> Incarnation {
-    let shards = homes.staying();
+    let shards = homes.with_homes();
     if !starts_run(place, shards.len() as u32) {
         return left;
     }

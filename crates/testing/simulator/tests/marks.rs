@@ -23,3 +23,9 @@ fn a_shared_log_meets_a_replay() {
     assert_reached("thin_commit_shares_log", |seed| Shape::draw(seed, None));
     assert_reached("replay_leaves_record_to_its_node", |seed| Shape::draw(seed, None));
 }
+
+#[test]
+fn a_patron_answers_its_nominee_or_sends_it_back() {
+    assert_reached("patron_answers_nominee", |seed| Shape::draw(seed, None));
+    assert_reached("patron_locks_again", |seed| Shape::draw(seed, None));
+}
