@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use tidepool_base::Change;
-use tidepool_txn::{Premise, Reply, Request};
+use tidepool_txn::{LockMode, Premise, Reply, Request, WaitPolicy};
 
 use super::Client;
 use super::schema::ACCOUNTS;
@@ -42,6 +42,12 @@ impl Transaction<'_> {
         let successor = self.client.add_elsewhere(other, Duration::ZERO);
         world.sleep(HOLD).await;
 
+        if !kills_coordinator && self.client.random.percent(25) {
+            // That sends its nominee back to the queue.
+            let rows = vec![self.client.workload.key(ACCOUNTS, &[0])];
+            self.ask(Request::Lock { rows, mode: LockMode::Update, wait: WaitPolicy::Wait })
+                .await?;
+        }
         let far = match kills_coordinator {
             true => world.with(|world| world.staying_nodes()),
             false => vec![coordinator],
