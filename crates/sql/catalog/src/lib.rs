@@ -107,7 +107,7 @@ pub use virtual_table::{PendingRows, Viewer, VirtualSource, VirtualTable};
 pub const DATABASE: &str = "tidepool";
 
 /// The extensions that can be created, each with its version and PostgreSQL's comment on it.
-pub const EXTENSIONS: [(&str, &str, &str); 10] = [
+pub const EXTENSIONS: [(&str, &str, &str); 11] = [
     ("btree_gin", "1.3", "support for indexing common datatypes in GIN"),
     ("btree_gist", "1.7", "support for indexing common datatypes in GiST"),
     ("citext", "1.6", "data type for case-insensitive character strings"),
@@ -119,6 +119,7 @@ pub const EXTENSIONS: [(&str, &str, &str); 10] = [
         "1.10",
         "track planning and execution statistics of all SQL statements executed",
     ),
+    ("pgaudit", "1.7", "provides auditing functionality"),
     ("pgcrypto", "1.3", "cryptographic functions"),
     ("unaccent", "1.1", "text search dictionary that removes accents"),
     ("uuid-ossp", "1.1", "generate universally unique identifiers (UUIDs)"),

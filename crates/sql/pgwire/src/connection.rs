@@ -140,6 +140,7 @@ impl<'a> Connection<'a> {
             if self.is_ready && self.session.status() == Status::Idle {
                 self.server.refuse_if_demoted().map_err(SqlError::from)?;
             }
+            self.session.check_time_left()?;
             if self.is_ready && self.session.awaits_notifications() {
                 Box::pin(self.catch_up()).await?;
             }
@@ -229,7 +230,8 @@ impl<'a> Connection<'a> {
         self.owes_output = false;
         // A client that doesn't take its last answer is as idle as one that has.
         let sending = self.output.send_answers(verified);
-        let sent = match self.session.idle_limit().filter(|_| self.is_ready) {
+        let idle_limit = self.session.idle_limit().filter(|_| self.is_ready);
+        let sent = match idle_limit.into_iter().chain(self.session.time_left()).min() {
             Some(limit) => Box::pin(timeout(limit, sending)).await.map_err(|_| None)?,
             None => sending.await,
         };
@@ -276,6 +278,7 @@ impl<'a> Connection<'a> {
         let is_waiting = self.is_ready && self.input.unread().is_empty();
         let is_idle = is_waiting && self.session.status() == Status::Idle;
         let limit = self.session.idle_limit().filter(|_| is_waiting);
+        let limit = limit.into_iter().chain(self.session.time_left()).min();
         let mut expiry = pin!(limit.map(tokio::time::sleep));
         poll_fn(|context| {
             self.session.prefetch();
@@ -302,7 +305,9 @@ impl<'a> Connection<'a> {
                 return Poll::Ready(Ok(()));
             }
             let expired = expiry.as_mut().as_pin_mut().map(|expiry| expiry.poll(context));
-            expired.unwrap_or(Poll::Pending).map(|()| Err(Some(idle_too_long(is_idle))))
+            expired.unwrap_or(Poll::Pending).map(|()| {
+                Err(self.session.check_time_left().err().or(Some(idle_too_long(is_idle))))
+            })
         })
         .await?;
         self.session.note_arrival();

@@ -213,6 +213,9 @@ pub trait Host {
         self.environment().viewer.role
     }
 
+    /// Comes before each run of a plan.
+    fn audit(&mut self, _plan: &crate::Plan, _parameters: &[Value]) {}
+
     /// Tells a client whose `client_min_messages` is `debug`.
     fn debug(&self, _message: std::fmt::Arguments<'_>) {}
 

@@ -31,6 +31,7 @@ mod statement;
 mod statistic;
 mod write;
 
+pub use bind::RelationUse;
 pub use bind::meaning;
 pub use bind::{
     Resolution, ResolvedCall, is_built_in, resolve_declared_type, resolve_type, row_type,

@@ -1,6 +1,6 @@
 //! [`Plan`]: a statement that has been bound and planned, to be run any number of times.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use pg_query::NodeEnum;
 use tidepool_catalog::{Function, ObjectId, View};
@@ -57,6 +57,7 @@ pub struct Plan {
     pub(crate) refinement: Option<Refinement>,
     pub(crate) guess_habit: Option<Arc<tidepool_txn::GuessHabit>>,
     foldable: Vec<Expr>,
+    source: OnceLock<Box<str>>,
 }
 
 const _: fn(&Plan) -> &(dyn Send + Sync) = |plan| plan;
@@ -150,6 +151,7 @@ impl Plan {
             program,
             explain: None,
             foldable: Vec::new(),
+            source: OnceLock::new(),
         })
     }
 
@@ -175,6 +177,7 @@ impl Plan {
                 program,
                 explain: self.explain.clone(),
                 foldable: Vec::new(),
+                source: OnceLock::new(),
             };
             Ok((Arc::new(plan), assumptions))
         })
@@ -202,7 +205,8 @@ impl Plan {
 
     /// About how much memory it holds.
     pub fn size_bytes(&self) -> usize {
-        let mut bytes = self.program.labels.len() * size_of::<Text>();
+        let mut bytes =
+            self.program.labels.len() * size_of::<Text>() + self.source().map_or(0, str::len);
         self.program.for_each(&mut |node| {
             bytes += size_of_val(node);
             node.kind.each_expr(&mut |expr| bytes += expr.size_bytes());
@@ -231,6 +235,20 @@ impl Plan {
     /// The relations, functions and types that the statement itself names.
     pub fn dependencies(&self) -> &[ObjectId] {
         &self.needs.resolution.dependencies
+    }
+
+    /// What it does to each relation, also through views.
+    pub fn uses(&self) -> &[crate::RelationUse] {
+        &self.needs.uses
+    }
+
+    /// Its text, if it is a statement of its own.
+    pub fn source(&self) -> Option<&str> {
+        self.source.get().map(|it| &**it)
+    }
+
+    pub fn set_source(&self, text: &str) {
+        self.source.get_or_init(|| text.into());
     }
 
     pub fn resolution(&self) -> &crate::Resolution {
@@ -282,6 +300,7 @@ impl Plan {
 
     /// Runs the statement to its end, drops any rows, and returns how many it affected.
     pub async fn run(self: &Arc<Self>, host: &mut dyn Host, parameters: &[Value]) -> Result<u64> {
+        host.audit(self, parameters);
         // Only a function could run DDL in the middle of a shortcut.
         let _in_use = (self.program.calls_functions)
             .then(|| host.catalog_session().start_using(&self.shared_table_locks));
@@ -302,6 +321,7 @@ impl Plan {
         most_rows: u64,
         first: &mut Vec<Value>,
     ) -> Result<u64> {
+        host.audit(self, parameters);
         run_at_once(self, host, parameters, most_rows, Some(first)).await
     }
 

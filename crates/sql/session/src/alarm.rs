@@ -1,4 +1,4 @@
-//! `statement_timeout` and `lock_timeout`, at no cost to a session that sets neither.
+//! `statement_timeout`, `lock_timeout` and `transaction_timeout`, at no cost to a session that sets none.
 
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
@@ -17,6 +17,8 @@ pub(crate) struct Alarm {
     /// The transaction runs again because a lock timed out, so it has done its waiting.
     pub has_waited: Cell<bool>,
     deadline: Cell<Option<Instant>>,
+    /// It stops a statement as the other does. The session then finds that no time is left.
+    transaction_deadline: Cell<Option<Instant>>,
     /// The lock request that was last seen waiting, and since when.
     lock_wait: Cell<Option<(u64, Instant)>>,
     timer: RefCell<Option<Pin<Box<Sleep>>>>,
@@ -27,10 +29,36 @@ impl Alarm {
     /// it is meant for all that the client has sent.
     pub fn restart(&self, statement_timeout: Option<Duration>) {
         let deadline = statement_timeout.map(|timeout| Instant::now() + timeout);
+        self.set_deadline(deadline);
+        self.interrupt.withdraw(EngineError::StatementTimeout);
+    }
+
+    fn set_deadline(&self, of_statement: Option<Instant>) {
+        let deadline = of_statement.into_iter().chain(self.transaction_deadline.get()).min();
         if self.deadline.replace(deadline) != deadline {
             self.interrupt.set_deadline(deadline);
         }
-        self.interrupt.withdraw(EngineError::StatementTimeout);
+    }
+
+    /// For an open transaction. As in PostgreSQL, a new limit leaves a time that is running as it is.
+    pub fn time_transaction(&self, timeout: Option<Duration>) {
+        let running = self.transaction_deadline.get();
+        let deadline = timeout.map(|it| running.unwrap_or_else(|| Instant::now() + it));
+        self.transaction_deadline.set(deadline);
+        if deadline != running {
+            self.set_deadline(self.deadline.get().filter(|&it| Some(it) != running));
+        }
+    }
+
+    /// A transaction that was stopped for its time stays overdue, so that its session ends.
+    pub fn end_transaction(&self) {
+        if self.transaction_time_left() != Some(Duration::ZERO) || self.interrupt.check().is_ok() {
+            self.time_transaction(None);
+        }
+    }
+
+    pub fn transaction_time_left(&self) -> Option<Duration> {
+        Some(self.transaction_deadline.get()?.saturating_duration_since(Instant::now()))
     }
 
     /// Runs `work`, and raises the interrupt if it takes too long.

@@ -167,6 +167,7 @@ impl Binder {
             }
             Some(node) if is_query(node) => {
                 let plan = Plan::new(node, environment, types, variables)?;
+                plan.set_source(parsed.text());
                 let (parameters, columns) =
                     (plan.parameters().into(), plan.columns().map(Rc::from));
                 (Action::Query(plan), parameters, columns)

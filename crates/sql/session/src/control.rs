@@ -32,6 +32,7 @@ impl Session {
             let modes = self.settings.default_modes;
             self.block = Block { phase: Phase::Implicit, modes, ..Block::default() };
             self.context.transaction_time = self.context.statement_time;
+            self.alarm.time_transaction(self.settings.transaction_timeout);
         }
     }
 
@@ -177,6 +178,7 @@ impl Session {
 
     pub(crate) fn close_block(&mut self) {
         self.block.phase = Phase::Idle;
+        self.alarm.end_transaction();
         self.end_attempt();
     }
 
@@ -389,6 +391,7 @@ impl Session {
             |it: &Transaction| is_conflict && it.isolation() == Isolation::ReadCommitted;
         transaction.is_some_and(|it| it.failure().is_none() && !is_only_ours(it))
             && error.engine.is_none_or(EngineError::may_be_caught)
+            && self.check_time_left().is_ok()
             && !(self.can_rerun() && self.attempt.hides_abort(transaction, &self.block, error))
     }
 }

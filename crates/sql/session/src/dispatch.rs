@@ -21,6 +21,9 @@ impl Session {
         sink: &mut Sink<'_>,
         caller: Caller,
     ) -> Result<Outcome> {
+        if !matches!(prepared.action, Action::Query(_)) {
+            self.audit_command(prepared, arguments);
+        }
         match (&prepared.action, &prepared.parsed.node) {
             (Action::Query(plan), _) => {
                 self.block.has_writer |= plan.writes();
@@ -31,10 +34,11 @@ impl Session {
                         plan.run(self, arguments).await?
                     }
                     (Some(columns), []) => {
-                        let execution = Execution::new(plan.clone(), arguments.iter().cloned());
-                        Box::pin(self.stream(execution, columns, sink)).await?
+                        let mut execution = Execution::new(plan.clone(), arguments.iter().cloned());
+                        self.stream(&mut execution, columns, sink).await?
                     }
                     (Some(columns), calls) => {
+                        self.audit_plan(plan, arguments);
                         self.start_rows(sink, columns);
                         let mut row = SmallVec::<[Value; 2]>::new();
                         for (function, inputs) in calls {
@@ -71,7 +75,8 @@ impl Session {
         };
         self.block.has_writer |= plan.writes();
         self.check_writes(plan)?;
-        let execution = Execution::new(plan.clone(), arguments.iter().cloned()).with_view(view);
+        let execution =
+            &mut Execution::new(plan.clone(), arguments.iter().cloned()).with_view(view);
         Ok(outcome_of(plan, self.stream(execution, columns, sink).await?))
     }
 
@@ -85,7 +90,7 @@ impl Session {
 
     async fn stream(
         &mut self,
-        mut execution: Execution,
+        execution: &mut Execution,
         columns: &Columns,
         sink: &mut Sink<'_>,
     ) -> Result<u64> {

@@ -126,6 +126,12 @@ impl Session {
             self.abort();
             return Failure::Fatal(error);
         }
+        if error.engine == Some(EngineError::StatementTimeout)
+            && let Err(overdue) = self.check_time_left()
+        {
+            self.abort();
+            return Failure::Fatal(overdue);
+        }
         if self.wants_rerun(&error) {
             self.return_to_rerun_point(&error).await;
             return Failure::Rerun;

@@ -114,6 +114,7 @@ impl Session {
             if let State::Bound(prepared, arguments) = &portal.state
                 && prepared.runs_as_read().is_some()
             {
+                self.begin_audit(prepared, prepared.parsed.text(), arguments);
                 let opening = self.open_cursor(prepared, arguments, Scroll::No);
                 let cursor = alarm.watch(pin!(opening)).await?;
                 portal.state = State::Open(Box::new(cursor));
@@ -211,6 +212,7 @@ impl Session {
         let mut sink = Sink::Client { formats: &portal.formats, describes: false };
         match &mut portal.state {
             State::Bound(prepared, arguments) => {
+                self.begin_audit(prepared, prepared.parsed.text(), arguments);
                 if max_rows.is_none() || self.columns_of(prepared).is_none() {
                     let outcome =
                         self.perform(prepared, arguments, &mut sink, Caller::Client).await?;

@@ -136,6 +136,8 @@ impl Session {
             Some(template) => template,
             None => Box::pin(self.prepare_as_written(step, text)).await.map_err(locate)?,
         };
+        let written = if is_template { &text[step.span.clone()] } else { prepared.parsed.text() };
+        self.begin_audit(&prepared, written, &[]);
         let mut sink = Sink::Client { formats: &Formats::Text, describes: true };
         let outcome = self.perform(&prepared, &arguments, &mut sink, Caller::Client).await;
         arguments.clear();

@@ -48,6 +48,7 @@ restorable! {
             settings: Settings,
             context: Context,
             samples: Samples,
+            trail: crate::audit::Trail,
             client: Rc<dyn Client>,
         }
         kept {
@@ -150,6 +151,7 @@ impl Session {
             spare_arguments: Vec::new(),
             copy_in: None,
             samples: Samples::new(thread.statistics.clone()),
+            trail: Default::default(),
             statement_began: 0,
             lock_waits: Default::default(),
         };
@@ -201,6 +203,22 @@ impl Session {
             Status::Idle => self.settings.idle_session_timeout,
             _ => self.settings.idle_in_transaction_timeout,
         }
+    }
+
+    /// How much longer the open transaction may last.
+    pub fn time_left(&self) -> Option<Duration> {
+        self.alarm.transaction_time_left()
+    }
+
+    /// If this fails, the connection must end.
+    pub fn check_time_left(&self) -> Result<()> {
+        if self.time_left() == Some(Duration::ZERO) {
+            tidepool_types::bail!(
+                TRANSACTION_TIMEOUT,
+                "terminating connection due to transaction timeout"
+            );
+        }
+        Ok(())
     }
 
     /// Starts to load what the next transaction will touch. After a wait all of it is cold.
@@ -398,6 +416,10 @@ impl Host for Session {
     fn resume_set<'a>(&'a mut self, call: &'a mut dyn std::any::Any) -> Pending<'a, Option<Value>> {
         let call = call.downcast_mut::<crate::routine::Suspended>().expect("`open_set` made it");
         Box::pin(self.next_of_set(call))
+    }
+
+    fn audit(&mut self, plan: &tidepool_query::Plan, parameters: &[Value]) {
+        self.audit_plan(plan, parameters);
     }
 
     fn debug(&self, message: std::fmt::Arguments<'_>) {

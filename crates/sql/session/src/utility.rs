@@ -483,7 +483,7 @@ fn leaves_no_trace(node: &NodeEnum) -> bool {
 }
 
 /// What to call a statement that is refused before anyone has looked at it.
-fn first_words(text: &str) -> String {
+pub(crate) fn first_words(text: &str) -> String {
     let words: Vec<_> = text.split_whitespace().take(2).map(str::to_ascii_uppercase).collect();
     match words.first().map(String::as_str) {
         Some("CREATE" | "ALTER" | "DROP") => words.join(" "),

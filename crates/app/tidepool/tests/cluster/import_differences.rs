@@ -120,14 +120,14 @@ fn the_definitions_of_18_are_refused_and_not_altered() {
          CREATE TABLE rates (id int, valid daterange, CONSTRAINT temporal PRIMARY KEY (id, valid WITHOUT OVERLAPS));
          GRANT MAINTAIN ON lax TO janitor; GRANT ALL ON parents TO janitor;
          GRANT pg_maintain TO janitor; GRANT SET ON PARAMETER log_statement TO janitor;
-         ALTER ROLE janitor SET transaction_timeout = '5s'",
+         ALTER ROLE janitor SET array_nulls = off",
     ) else {
         return;
     };
     let said = fail(&mut it.import(FOLLOW_DRY));
     let refused = Vec::from_iter(said.lines().filter(|it| it.starts_with("cannot create")));
     let all = "virtual unchecked unlinked own_only from_now_on temporal \"maintain\" pg_maintain \
-        log_statement transaction_timeout";
+        log_statement array_nulls";
     assert_names(&refused.join("\n"), &Vec::from_iter(all.split(' ')));
     assert_names(&said, &["janitor loses MAINTAIN"]);
 }

@@ -5,6 +5,7 @@ mod applications;
 mod archive_losses;
 mod archives;
 mod audit;
+mod audit_trail;
 mod backups;
 mod benchmarks;
 mod big_transactions;

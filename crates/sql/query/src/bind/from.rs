@@ -92,6 +92,7 @@ impl<'a> Binder<'a> {
             bail!(WRONG_OBJECT_TYPE, "cannot open relation \"{own_name}\"");
         }
         self.require_on_any_column(id, Privileges::SELECT)?;
+        self.note_use(id, Privileges::SELECT, None);
         let locking = self.locking_for(alias.map_or(own_name, |alias| &alias.aliasname));
         if locking.is_some() {
             self.require_on_any_column(id, Privileges::UPDATE)?;
@@ -116,6 +117,7 @@ impl<'a> Binder<'a> {
                     locking.map(|it| LockTarget { of: of.clone(), mode: it.mode, wait: it.wait });
                 self.level().locked.extend(target);
                 self.hide_unreadable(&of);
+                self.tables_read.push(of.clone());
                 let mut scan = self.scan(of.clone())?;
                 if name.inh {
                     if locks {

@@ -46,6 +46,7 @@ impl Binder<'_> {
             _ => return Ok(None),
         };
         self.require(view.id, privilege)?;
+        self.note_use(view.id, privilege, None);
         self.needs.writes = true;
         self.with(with.as_ref(), |binder| {
             let of = binder.add_table(&Arc::new(view.as_table()), name.alias.as_ref(), false)?;

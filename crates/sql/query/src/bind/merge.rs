@@ -74,6 +74,7 @@ impl Binder<'_> {
             _ => (Privileges::NONE, None),
         };
         self.require_on_any_column(of.table.id, privilege)?;
+        self.note_use(of.table.id, privilege, None);
         Ok(MergeClause { matched, conditions, shared, action })
     }
 }

@@ -30,6 +30,7 @@ mod subscript;
 pub mod syntax;
 mod table;
 mod target;
+mod uses;
 mod window;
 
 use std::cell::Cell;
@@ -49,6 +50,7 @@ pub use self::collation::Derivation;
 pub(crate) use self::modify::unique_indexes;
 pub use self::scope::Clause;
 use self::scope::{Column, Level};
+pub use self::uses::RelationUse;
 use crate::expr::{Expr, Slot, Slots};
 use crate::node::{Cte, Node, Program, Subquery};
 use crate::parse::{too_deep, with_room};
@@ -108,6 +110,7 @@ pub struct Binder<'a> {
     unreadable: Vec<(Slot, ObjectId)>,
     /// The slots of the columns that the text names for their values.
     named: Slots,
+    tables_read: Vec<crate::node::TableSlots>,
     /// Those of the columns of which it sets only an element or a field.
     partly_set: Vec<Slot>,
     /// The tables whose policies are being bound.
@@ -130,6 +133,7 @@ pub struct Needs {
     pub table_locks: Vec<TableLock>,
     pub resolution: Resolution,
     pub columns: Vec<(ObjectId, u16)>,
+    pub uses: Vec<RelationUse>,
     pub writes: bool,
     /// Whether it writes to, or locks rows of, a table that is not temporary.
     pub writes_lasting: bool,
@@ -217,6 +221,7 @@ impl<'a> Binder<'a> {
             distinct_keys: Vec::new(),
             unreadable: Vec::new(),
             named: Slots::new(),
+            tables_read: Vec::new(),
             partly_set: Vec::new(),
             guarding: Vec::new(),
             needs: Needs::default(),
@@ -288,6 +293,7 @@ impl<'a> Binder<'a> {
             let number = index + 1;
             bail!(INDETERMINATE_DATATYPE, "could not determine data type of parameter ${number}");
         }
+        self.note_columns_read();
         self.needs.columns.sort_unstable();
         self.needs.columns.dedup();
         let Binder { subqueries, ctes, labels, partitioned, .. } = self;

@@ -38,6 +38,7 @@ impl Binder<'_> {
         position: u16,
         wanted: Privileges,
     ) -> Result<()> {
+        self.note_use(table.id, wanted, Some(position));
         let role = self.level().target_view.as_ref().map(|view| view.table_role);
         self.catalog.require_on_column(role.unwrap_or(self.role), table, position, wanted)
     }

@@ -53,6 +53,7 @@ impl Binder<'_> {
             other => bail!(WRONG_OBJECT_TYPE, "cannot change relation \"{}\"", other.name()),
         };
         self.require_on_any_column(table.id, privilege)?;
+        self.note_use(table.id, privilege, None);
         if name.inh && privilege != Privileges::INSERT {
             self.refuse_with_children(table, "changing rows of")?;
         }
@@ -107,6 +108,7 @@ impl Binder<'_> {
         self.widths = widths;
         let (mut target, Query { node, mut columns }) = shown?;
         self.require(view.id, privilege)?;
+        self.note_use(view.id, privilege, None);
         let (of, name) = (target.of.clone(), view.name.as_str());
         columns.truncate(view.columns.len());
         for ((position, column), own) in (0..).zip(&mut columns).zip(&view.columns) {

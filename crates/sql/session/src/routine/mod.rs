@@ -77,6 +77,7 @@ impl Session {
         if function.strict && table.is_none() && arguments.iter().any(Value::is_null) {
             return Ok(if function.returns_set { Value::array(Vec::new()) } else { Value::Null });
         }
+        self.audit_call(function);
         if self.settings.confines_code && self.is_beneath_caller(function.access.owner) {
             self.act_as(function.access.owner, Acting::Restricted);
             let result = Box::pin(self.call_in_own_scope(function, arguments, table)).await;

@@ -182,6 +182,9 @@ impl Session {
         let limit = definitions::kilobytes(settings.get("tidepool.temporary_table_limit"));
         self.catalog.set_temporary_limit(limit.filter(|&it| it > 0).map(|it| it << 10));
         self.alarm.lock_timeout.set(settings.timeout("lock_timeout"));
+        if self.block.phase != crate::block::Phase::Idle {
+            self.alarm.time_transaction(settings.transaction_timeout);
+        }
         let interval = tidepool_types::IntervalStyle::named(settings.get("intervalstyle"));
         let styles = tidepool_types::Styles { interval, ..Default::default() };
         self.context.styles = styles.with_date_style(settings.get("datestyle")).unwrap_or(styles);

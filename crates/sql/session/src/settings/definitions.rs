@@ -24,6 +24,7 @@ enum Kind {
     Threshold,
     Kilobytes,
     Zone,
+    AuditClasses,
     Encoding,
     /// Only the default is supported. It may be spelled with these words, in any order.
     Only(&'static [&'static str]),
@@ -62,8 +63,11 @@ pub(crate) const REPORTED: [&str; 13] = [
 pub(crate) const CONFINE_CODE: &str = "tidepool.confine_code";
 
 /// Only a superuser may choose these: they protect others, or keep watch on the session.
-pub(crate) const PRIVILEGED: [&str; 3] =
-    ["log_min_duration_statement", "session_replication_role", "tidepool.temporary_table_limit"];
+pub(crate) fn is_privileged(key: &str) -> bool {
+    key.starts_with("pgaudit.")
+        || matches!(key, "log_min_duration_statement" | "log_statement")
+        || matches!(key, "session_replication_role" | "tidepool.temporary_table_limit")
+}
 
 const fn setting(name: &'static str, default: &'static str, kind: Kind) -> Definition {
     Definition { name, default, kind }
@@ -83,6 +87,18 @@ static ALL: &[Definition] = &[
     setting("idle_session_timeout", "0", Milliseconds),
     setting("lock_timeout", "0", Milliseconds),
     setting("log_min_duration_statement", "-1", Threshold),
+    setting("log_statement", "none", Choice(&["none", "ddl", "mod", "all"])),
+    setting("pgaudit.log", "none", AuditClasses),
+    setting("pgaudit.log_catalog", "on", Switch),
+    setting("pgaudit.log_client", "off", Switch),
+    setting("pgaudit.log_level", "log", Choice(MESSAGE_LEVELS.split_last().unwrap().1)),
+    setting("pgaudit.log_parameter", "off", Switch),
+    setting("pgaudit.log_parameter_max_size", "0", Integer(0, (1 << 30) - 1)),
+    setting("pgaudit.log_relation", "off", Switch),
+    setting("pgaudit.log_rows", "off", Only(OFF)),
+    setting("pgaudit.log_statement", "on", Switch),
+    setting("pgaudit.log_statement_once", "off", Switch),
+    setting("pgaudit.role", "", Text),
     setting("pg_trgm.similarity_threshold", "0.3", Real),
     setting("plpgsql.check_asserts", "on", Switch),
     setting("plpgsql.extra_errors", "none", Only(&["none"])),
@@ -102,6 +118,7 @@ static ALL: &[Definition] = &[
     setting("transaction_deferrable", "off", Switch),
     setting("transaction_isolation", "read committed", Choice(ISOLATION_LEVELS)),
     setting("transaction_read_only", "off", Switch),
+    setting("transaction_timeout", "0", Milliseconds),
     setting("work_mem", "64MB", Kilobytes),
     // Any other value would change results in a way that we don't offer.
     setting("array_nulls", "on", Only(ON)),
@@ -122,7 +139,6 @@ static ALL: &[Definition] = &[
     setting("quote_all_identifiers", "off", Only(OFF)),
     setting("session_replication_role", "origin", Choice(&["origin", "replica", "local"])),
     setting("standard_conforming_strings", "on", Only(ON)),
-    setting("transaction_timeout", "0", Only(&["0"])),
     setting("transform_null_equals", "off", Only(OFF)),
     // These tune what we don't have, so no value changes a result. Every commit is durable.
     setting("constraint_exclusion", "partition", Choice(&["partition", "on", "off"])),
@@ -248,8 +264,9 @@ pub(crate) fn find(name: &str) -> Result<Option<&'static Definition>> {
     if let Some(found) = BY_KEY.get(name).or_else(|| BY_KEY.get(&name.to_ascii_lowercase())) {
         return Ok(Some(found));
     }
-    let is_custom =
-        name.split_once('.').is_some_and(|(it, _)| !it.eq_ignore_ascii_case("tidepool"));
+    let is_ours =
+        |prefix: &str| ["tidepool", "pgaudit"].iter().any(|it| it.eq_ignore_ascii_case(prefix));
+    let is_custom = name.split_once('.').is_some_and(|(prefix, _)| !is_ours(prefix));
     let is_identifier = |part: &str| {
         let is_letter = |it: char| it.is_ascii_alphabetic() || it == '_' || !it.is_ascii();
         part.starts_with(is_letter)
@@ -293,7 +310,7 @@ impl Definition {
             Choice(_) => "enum",
             Integer(..) | Milliseconds | Threshold | Kilobytes => "integer",
             Real => "real",
-            Text | Names | Zone | Encoding | Only(_) | Constant => "string",
+            Text | Names | Zone | AuditClasses | Encoding | Only(_) | Constant => "string",
         }
     }
 
@@ -359,6 +376,7 @@ impl Definition {
                 milliseconds(value).map(|amount| with_unit(amount, TIME_UNITS))
             }
             Kilobytes => kilobytes(value).map(|amount| with_unit(amount, MEMORY_UNITS)),
+            AuditClasses => crate::audit::Classes::parse(value).map(|_| value.to_owned()),
             Zone => Some(TimeZone::parse(value)?.name().to_owned()),
             Encoding => tidepool_types::Encoding::named(value)?.map(|it| it.name().to_owned()),
             Only(_) if value.is_empty() && !self.default.is_empty() => None,

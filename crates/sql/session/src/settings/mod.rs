@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 pub(crate) use definitions::SERVER_VERSION;
-use definitions::{CONFINE_CODE, Definition, PRIVILEGED, REPORTED};
+use definitions::{CONFINE_CODE, Definition, REPORTED, is_privileged};
 use tidepool_catalog::{CatalogSession, ObjectId};
 use tidepool_txn::{Increments, Isolation};
 use tidepool_types::{Result, Styles, Type, Value, bail};
@@ -68,6 +68,8 @@ pub(crate) struct Settings {
     pub confines_code: bool,
     pub memory_limit_bytes: usize,
     pub slow_statement_micros: Option<u64>,
+    pub transaction_timeout: Option<Duration>,
+    pub audit: Option<Rc<crate::audit::Policy>>,
 }
 
 impl Settings {
@@ -101,6 +103,8 @@ impl Settings {
             confines_code: false,
             memory_limit_bytes: 0,
             slow_statement_micros: None,
+            transaction_timeout: None,
+            audit: None,
         }
     }
 
@@ -194,7 +198,7 @@ impl Settings {
             let ((value, unit), (default, _)) =
                 (definition.in_unit(&shown), definition.in_unit(definition.default));
             let context = match definition.check_changeable() {
-                Ok(()) if PRIVILEGED.contains(&definition.name) => "superuser",
+                Ok(()) if is_privileged(definition.name) => "superuser",
                 Ok(()) => "user",
                 Err(_) => "internal",
             };
@@ -213,7 +217,7 @@ impl Settings {
     }
 
     pub fn check_privilege(&self, key: &str, role: ObjectId) -> Result<()> {
-        if PRIVILEGED.contains(&key) && !self.catalog.last_seen().is_superuser(role) {
+        if is_privileged(key) && !self.catalog.last_seen().is_superuser(role) {
             bail!(INSUFFICIENT_PRIVILEGE, "permission denied to set parameter \"{key}\"");
         }
         Ok(())
@@ -311,6 +315,8 @@ impl Settings {
         self.transaction_memory_bytes = (bytes.unwrap_or(0) << 10).clamp(1, 32 << 20) as usize;
         self.is_replica = self.get("session_replication_role") == "replica";
         self.confines_code = self.is_on(CONFINE_CODE);
+        self.transaction_timeout = self.timeout("transaction_timeout");
+        self.audit = crate::audit::Policy::of(self).map(Rc::new);
     }
 
     /// Tells of those that clients follow and that have changed.

@@ -1,10 +1,16 @@
-//! The log of who changed the schema, the roles or their grants, and who was denied something.
+//! Who changed the schema, the roles or their grants, and who was denied something, is always logged. Settings add
+//! a `trail` of reads and writes.
+
+mod policy;
+mod trail;
 
 use tidepool_base::TransactionId;
 use tidepool_query::NodeEnum;
 use tidepool_query::ast::Token::{CComment, Sconst, SqlComment, Usconst};
 use tidepool_types::{SqlError, SqlState};
 
+pub(crate) use self::policy::{Classes, Policy};
+pub(crate) use self::trail::Trail;
 use crate::Session;
 use crate::login::Login;
 

@@ -1,0 +1,134 @@
+//! Which statements go into the audit trail: pgaudit's settings, and `log_statement`.
+
+use tidepool_query::NodeEnum;
+use tidepool_query::ast::ObjectType;
+
+use crate::Severity;
+use crate::settings::Settings;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Class {
+    Read,
+    Write,
+    Function,
+    Role,
+    Ddl,
+    Misc,
+    MiscSet,
+}
+
+impl Class {
+    /// Of a statement that has no plan.
+    pub fn of(statement: &NodeEnum) -> Class {
+        use NodeEnum::*;
+        match statement {
+            CopyStmt(copy) if !copy.is_from => Class::Read,
+            DeclareCursorStmt(_) => Class::Read,
+            CopyStmt(_) | TruncateStmt(_) => Class::Write,
+            CallStmt(_) | DoStmt(_) => Class::Function,
+            CreateRoleStmt(_) | AlterRoleStmt(_) | AlterRoleSetStmt(_) | DropRoleStmt(_) => {
+                Class::Role
+            }
+            GrantStmt(_) | GrantRoleStmt(_) | AlterDefaultPrivilegesStmt(_) => Class::Role,
+            RenameStmt(rename) if rename.rename_type() == ObjectType::ObjectRole => Class::Role,
+            VariableSetStmt(_) => Class::MiscSet,
+            TransactionStmt(_) | VariableShowStmt(_) | DiscardStmt(_) | LockStmt(_) => Class::Misc,
+            PrepareStmt(_) | ExecuteStmt(_) | ExplainStmt(_) | DeallocateStmt(_) => Class::Misc,
+            FetchStmt(_) | ClosePortalStmt(_) | VacuumStmt(_) | CheckPointStmt(_) => Class::Misc,
+            ListenStmt(_) | UnlistenStmt(_) | NotifyStmt(_) | ConstraintsSetStmt(_) => Class::Misc,
+            _ => Class::Ddl,
+        }
+    }
+
+    pub fn label(self) -> &'static str {
+        ["READ", "WRITE", "FUNCTION", "ROLE", "DDL", "MISC", "MISC"][self as usize]
+    }
+
+    fn bit(self) -> u8 {
+        1 << self as u8
+    }
+}
+
+/// The value of `pgaudit.log`.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Classes(u8);
+
+impl Classes {
+    /// Reads a list such as `all, -misc`.
+    pub fn parse(list: &str) -> Option<Classes> {
+        let apply = |chosen: u8, word: &String| {
+            let word = word.to_ascii_lowercase();
+            let named = match word.strip_prefix('-').unwrap_or(&word) {
+                "none" => 0,
+                "all" => u8::MAX,
+                "read" => Class::Read.bit(),
+                "write" => Class::Write.bit(),
+                "function" => Class::Function.bit(),
+                "role" => Class::Role.bit(),
+                "ddl" => Class::Ddl.bit(),
+                "misc" => Class::Misc.bit() | Class::MiscSet.bit(),
+                "misc_set" => Class::MiscSet.bit(),
+                _ => return None,
+            };
+            Some(if word.starts_with('-') { chosen & !named } else { chosen | named })
+        };
+        tidepool_catalog::split_identifiers(list, ',')?.iter().try_fold(0, apply).map(Classes)
+    }
+
+    pub fn include(self, class: Class) -> bool {
+        self.0 & class.bit() != 0
+    }
+
+    /// For the value of `log_statement`.
+    fn of_level(level: &str) -> Classes {
+        let definitions = Class::Ddl.bit() | Class::Role.bit();
+        Classes(match level {
+            "ddl" => definitions,
+            "mod" => definitions | Class::Write.bit(),
+            "all" => u8::MAX,
+            _ => 0,
+        })
+    }
+}
+
+pub(crate) struct Policy {
+    /// Of the client's own statements, for `log_statement`.
+    pub statements: Classes,
+    pub classes: Classes,
+    /// Whatever this role has been granted is audited, whoever does it.
+    pub role: String,
+    pub logs_catalog: bool,
+    pub logs_each_relation: bool,
+    pub logs_text: bool,
+    pub logs_text_once: bool,
+    /// Of a parameter, if parameters are logged.
+    pub parameter_bytes: Option<usize>,
+    /// If the client is told too.
+    pub notice: Option<Severity>,
+}
+
+impl Policy {
+    /// `None` if nothing is audited.
+    pub fn of(settings: &Settings) -> Option<Policy> {
+        let statements = Classes::of_level(settings.get("log_statement"));
+        let classes = match settings.get("pgaudit.log") {
+            "none" => Classes(0),
+            list => Classes::parse(list).expect("it was checked when it was set"),
+        };
+        let role = settings.get("pgaudit.role");
+        let most_bytes = || settings.get("pgaudit.log_parameter_max_size").parse().ok();
+        (statements.0 | classes.0 != 0 || !role.is_empty()).then(|| Policy {
+            statements,
+            classes,
+            role: role.to_owned(),
+            logs_catalog: settings.is_on("pgaudit.log_catalog"),
+            logs_each_relation: settings.is_on("pgaudit.log_relation"),
+            logs_text: settings.is_on("pgaudit.log_statement"),
+            logs_text_once: settings.is_on("pgaudit.log_statement_once"),
+            parameter_bytes: (settings.is_on("pgaudit.log_parameter"))
+                .then(|| most_bytes().filter(|&it| it > 0).unwrap_or(usize::MAX)),
+            notice: Severity::named(settings.get("pgaudit.log_level"))
+                .filter(|_| settings.is_on("pgaudit.log_client")),
+        })
+    }
+}

@@ -1,0 +1,356 @@
+//! The audit trail of reads and writes, in pgaudit's records.
+//!
+//! **Invariant.** A statement's record is in the log before the statement reads or writes a row. Every plan passes
+//! [`Session::audit_plan`] as it starts, whoever runs it: a client, a function, a cursor, COPY or DDL.
+
+use std::borrow::Cow;
+use std::collections::HashSet;
+use std::rc::Rc;
+
+use tidepool_catalog::{Catalog, Function, ObjectId, Privileges, Relation};
+use tidepool_query::{Command, NodeEnum, Plan, RelationUse, ast};
+use tidepool_types::{Value, sql_error};
+
+use super::policy::{Class, Policy};
+use super::without_strings;
+use crate::restore::Restore;
+use crate::statement::Parsed;
+use crate::{Prepared, Session, Severity};
+
+/// An attempt that has written more may repeat the rest when it runs again.
+const MAX_REMEMBERED_BYTES: usize = 1 << 20;
+
+#[derive(Default)]
+pub(crate) struct Trail {
+    /// The client's statement, and its text with all its literals.
+    statement: Option<(Rc<Prepared>, String)>,
+    /// How many of the client's statements have had a record, and how many parts of the present one.
+    numbers: (u64, u64),
+    /// The lines since the rerun point, which a second run need not write again.
+    remembered: HashSet<String>,
+    remembered_bytes: usize,
+    /// Tells the lines of `log_statement` apart.
+    statements_logged: u64,
+}
+
+/// A statement, or a part of one.
+struct Event<'a> {
+    class: Class,
+    command: &'a str,
+    /// Unless it is the client's.
+    text: Option<Cow<'a, str>>,
+    parameters: &'a [Value],
+    objects: Vec<Target>,
+}
+
+struct Target {
+    kind: &'static str,
+    name: String,
+    class: Class,
+    /// If it differs for each object.
+    command: Option<&'static str>,
+    /// The auditing role has been granted what is done to it.
+    is_watched: bool,
+}
+
+impl Session {
+    /// Comes before each of the client's statements.
+    #[inline]
+    pub(crate) fn begin_audit(&mut self, prepared: &Rc<Prepared>, text: &str, arguments: &[Value]) {
+        (self.trail.statement, self.trail.numbers.1) = (None, 0);
+        if let Some(policy) = self.settings.audit.clone() {
+            self.log_statement(&policy, prepared, text, arguments);
+        }
+    }
+
+    #[cold]
+    fn log_statement(
+        &mut self,
+        policy: &Policy,
+        prepared: &Rc<Prepared>,
+        text: &str,
+        arguments: &[Value],
+    ) {
+        let text = without_passwords(&prepared.parsed, text).into_owned();
+        if policy.statements.include(self.class_of(prepared)) {
+            self.trail.statements_logged += 1;
+            let message = format!("statement: {text}");
+            if self.is_first_time(format!("{} {message}", self.trail.statements_logged)) {
+                let parameters = self.list_parameters(arguments, usize::MAX);
+                self.write_line(&message, parameters.as_deref());
+            }
+            self.notice(Severity::Log, &sql_error!(SUCCESSFUL_COMPLETION, "{message}"));
+        }
+        self.trail.statement = Some((prepared.clone(), text));
+    }
+
+    /// For `log_statement`, to which an EXECUTE is what it runs.
+    fn class_of(&self, prepared: &Prepared) -> Class {
+        let execute = match &prepared.parsed.node {
+            Some(NodeEnum::ExecuteStmt(execute)) => Some(execute),
+            Some(NodeEnum::ExplainStmt(explain)) => crate::statement::explained_execute(explain),
+            _ => None,
+        };
+        let executed = execute.and_then(|it| self.statements.get(&it.name).ok());
+        match (executed.map_or(prepared, |it| it).plan(), &prepared.parsed.node) {
+            (Some(plan), _) if plan.uses().iter().any(RelationUse::writes) => Class::Write,
+            (None, Some(NodeEnum::CopyStmt(copy))) if copy.query.is_some() => Class::Write,
+            (None, Some(node)) => Class::of(node),
+            _ => Class::Read,
+        }
+    }
+
+    /// Comes before a plan runs.
+    #[inline]
+    pub(crate) fn audit_plan(&mut self, plan: &Plan, parameters: &[Value]) {
+        if let Some(policy) = self.settings.audit.clone() {
+            self.record_plan(&policy, plan, parameters);
+        }
+    }
+
+    #[cold]
+    fn record_plan(&mut self, policy: &Policy, plan: &Plan, parameters: &[Value]) {
+        let catalog = self.catalog.last_seen();
+        let objects = targets(policy, &catalog, plan.uses());
+        if objects.is_empty() && !plan.uses().is_empty() {
+            return;
+        }
+        let clients = self.trail.statement.as_ref().filter(|(prepared, _)| {
+            self.calls.routine_depth == 0
+                && prepared.plan().is_some_and(|it| std::ptr::eq(it, plan))
+        });
+        let (text, parameters) = match (clients, plan.source()) {
+            (Some((prepared, text)), _) if prepared.parsed.text() == text => (None, parameters),
+            // These are literals, which its text shows, or else all of a routine's variables.
+            (Some(_), _) | (None, None) => (None, &[][..]),
+            (None, Some(source)) => (Some(source.into()), parameters),
+        };
+        let written = objects.iter().find(|it| it.class == Class::Write);
+        let command = match (plan.command(), written.and_then(|it| it.command)) {
+            (Command::Merge, _) => "MERGE",
+            (_, command) => command.unwrap_or("SELECT"),
+        };
+        let class = written.map_or(Class::Read, |it| it.class);
+        self.record(policy, Event { class, command, text, parameters, objects });
+    }
+
+    /// Comes before a statement that has no plan runs.
+    #[inline]
+    pub(crate) fn audit_command(&mut self, prepared: &Rc<Prepared>, parameters: &[Value]) {
+        if let Some(policy) = self.settings.audit.clone() {
+            self.record_command(&policy, prepared, parameters);
+        }
+    }
+
+    #[cold]
+    fn record_command(&mut self, policy: &Policy, prepared: &Rc<Prepared>, parameters: &[Value]) {
+        let (parsed, catalog) = (&prepared.parsed, self.catalog.last_seen());
+        let using = |name: &ast::RangeVar, privilege| {
+            let schema = Some(name.schemaname.as_str()).filter(|it| !it.is_empty());
+            let found = catalog.resolve_relation(self.binder.path(), schema, &name.relname).ok()?;
+            Some(RelationUse { relation: found.id(), privilege, columns: None })
+        };
+        let uses: Vec<_> = match &parsed.node {
+            // Its plan has the record.
+            Some(NodeEnum::CopyStmt(copy)) if !copy.is_from => return,
+            Some(NodeEnum::CopyStmt(copy)) => {
+                copy.relation.iter().filter_map(|it| using(it, Privileges::INSERT)).collect()
+            }
+            Some(NodeEnum::TruncateStmt(truncate)) => (truncate.relations.iter())
+                .filter_map(|it| match &it.node {
+                    Some(NodeEnum::RangeVar(name)) => {
+                        using(name, Privileges::DELETE | Privileges::TRUNCATE)
+                    }
+                    _ => None,
+                })
+                .collect(),
+            _ => Vec::new(),
+        };
+        let Some(class) = parsed.node.as_ref().map(Class::of) else { return };
+        let mut objects = targets(policy, &catalog, &uses);
+        objects.iter_mut().for_each(|it| it.command = None);
+        let is_clients =
+            self.trail.statement.as_ref().is_some_and(|it| Rc::ptr_eq(&it.0, prepared));
+        let text = (!is_clients).then(|| without_passwords(parsed, parsed.text()));
+        // A comment must not pass for the command.
+        let command = &crate::utility::first_words(&without_strings(parsed.text()));
+        self.record(policy, Event { class, command, text, parameters, objects });
+    }
+
+    /// Comes before a user's function runs.
+    #[inline]
+    pub(crate) fn audit_call(&mut self, function: &Function) {
+        if let Some(policy) = self.settings.audit.clone().filter(|_| !function.is_procedure) {
+            let (class, catalog) = (Class::Function, self.catalog.last_seen());
+            let name = qualified(&catalog, function.schema, &function.name);
+            let target = Target { kind: "FUNCTION", name, class, command: None, is_watched: false };
+            let (command, objects) = ("EXECUTE", vec![target]);
+            self.record(&policy, Event { class, command, text: None, parameters: &[], objects });
+        }
+    }
+
+    #[cold]
+    fn record(&mut self, policy: &Policy, event: Event<'_>) {
+        let Event { class, command, text, parameters, objects } = event;
+        let chosen = || objects.iter().filter(|it| policy.classes.include(it.class));
+        let mut records: Vec<_> =
+            objects.iter().filter(|it| it.is_watched).map(|it| ("OBJECT", Some(it))).collect();
+        if !objects.is_empty() && (policy.logs_each_relation || class == Class::Function) {
+            records.extend(chosen().map(|it| ("SESSION", Some(it))));
+        } else if policy.classes.include(class) || chosen().next().is_some() {
+            records.push(("SESSION", None));
+        }
+        if records.is_empty() {
+            return;
+        }
+        let (statement, part) = self.trail.numbers;
+        self.trail.numbers = (statement + u64::from(part == 0), part + 1);
+        let (statement, part) = self.trail.numbers;
+        let text = match (text, &self.trail.statement) {
+            _ if !policy.logs_text => "<not logged>".to_owned(),
+            (Some(own), _) => csv(&own).into_owned(),
+            (None, Some((_, clients))) => csv(clients).into_owned(),
+            (None, None) => csv(&self.activity.lock().for_others().query).into_owned(),
+        };
+        let parameters = match policy.parameter_bytes.filter(|_| policy.logs_text) {
+            Some(most) => self.list_parameters(parameters, most).unwrap_or("<none>".to_owned()),
+            None => "<not logged>".to_owned(),
+        };
+        let mut tail = format!("{text},{}", csv(&parameters));
+        for (scope, object) in records {
+            let (kind, name) = object.map_or(("", "".into()), |it| (it.kind, csv(&it.name)));
+            let class = object.map_or(class, |it| it.class).label();
+            let command = csv(object.and_then(|it| it.command).unwrap_or(command));
+            let message =
+                format!("AUDIT: {scope},{statement},{part},{class},{command},{kind},{name},{tail}");
+            if let Some(severity) = policy.notice {
+                self.notice(severity, &sql_error!(SUCCESSFUL_COMPLETION, "{message}"));
+            }
+            if self.is_first_time(message.clone()) {
+                self.write_line(&message, None);
+            }
+            if policy.logs_text_once {
+                tail = "<previously logged>,<previously logged>".to_owned();
+            }
+        }
+    }
+
+    fn list_parameters(&self, parameters: &[Value], most_bytes: usize) -> Option<String> {
+        let field = |value: &Value| match value.to_text(&self.context) {
+            _ if value.is_null() => "<null>".to_owned(),
+            text if text.len() > most_bytes => "<long param suppressed>".to_owned(),
+            text => csv(&text).into_owned(),
+        };
+        (!parameters.is_empty()).then(|| Vec::from_iter(parameters.iter().map(field)).join(","))
+    }
+
+    fn is_first_time(&mut self, line: String) -> bool {
+        let may_repeat = self.can_rerun();
+        let Trail { remembered, remembered_bytes, .. } = &mut self.trail;
+        if !may_repeat || *remembered_bytes > MAX_REMEMBERED_BYTES {
+            return !remembered.contains(&line);
+        }
+        *remembered_bytes += line.len();
+        remembered.insert(line)
+    }
+
+    /// Whatever a client has chosen is a field, which the log quotes.
+    fn write_line(&self, record: &str, parameters: Option<&str>) {
+        let catalog = self.catalog.last_seen();
+        tracing::info!(
+            target: "audit",
+            user = self.login.role.name,
+            role = self.settings.role_name(self.binder.role()),
+            database = catalog.name_of(self.login.database),
+            client = self.login.address.map(tracing::field::display),
+            application = self.settings.get("application_name"),
+            pid = self.login.process_id,
+            record,
+            parameters,
+            "statement"
+        );
+    }
+}
+
+/// What is written comes first. To write a table is also to read it, which needs no record of its own.
+fn targets(policy: &Policy, catalog: &Catalog, uses: &[RelationUse]) -> Vec<Target> {
+    let auditor = catalog.role_named(&policy.role).map(|role| role.id);
+    let (writes, reads) =
+        (uses.iter().filter(|it| it.writes()), uses.iter().filter(|it| !it.writes()));
+    let mut targets = Vec::<(ObjectId, Target)>::new();
+    for used in writes.chain(reads) {
+        let Some(relation) = catalog.relation(used.relation) else { continue };
+        let is_watched = auditor.is_some_and(|role| is_granted(catalog, role, relation, used));
+        if let Some((_, known)) = targets.iter_mut().find(|it| it.0 == used.relation) {
+            known.is_watched |= is_watched;
+            continue;
+        }
+        let kind = match relation {
+            Relation::Virtual(_) if !policy.logs_catalog => continue,
+            Relation::Table(table) if table.materialized.is_some() => "MATERIALIZED VIEW",
+            Relation::Table(_) | Relation::Virtual(_) | Relation::Index(..) => "TABLE",
+            Relation::View(_) => "VIEW",
+            Relation::Sequence(_) => "SEQUENCE",
+        };
+        let name = qualified(catalog, relation.schema(), relation.name());
+        let class = if used.writes() { Class::Write } else { Class::Read };
+        let command = Privileges::EACH.iter().find(|it| it.0 == used.privilege).map(|it| it.1);
+        targets.push((used.relation, Target { kind, name, class, command, is_watched }));
+    }
+    targets.into_iter().map(|(_, target)| target).collect()
+}
+
+/// Only a grant counts that names the role or one of its groups. What everyone may do says nothing of its wishes.
+fn is_granted(
+    catalog: &Catalog,
+    role: ObjectId,
+    relation: Relation<'_>,
+    used: &RelationUse,
+) -> bool {
+    let is_among = |grants: &[(ObjectId, Privileges)]| {
+        grants.iter().any(|&(grantee, granted)| {
+            granted.intersects(used.privilege) && catalog.is_member(role, grantee)
+        })
+    };
+    let access = catalog.object(used.relation).and_then(|it| it.access());
+    let is_used = |position: u16| used.columns.as_ref().is_none_or(|it| it.contains(&position));
+    let mut columns = relation.columns().unwrap_or_default().iter().zip(0..);
+    access.is_some_and(|it| is_among(&it.grants))
+        || columns.any(|(column, position)| is_among(&column.grants) && is_used(position))
+}
+
+fn qualified(catalog: &Catalog, schema: ObjectId, name: &str) -> String {
+    [catalog.name_of(schema), name].map(tidepool_types::quote_identifier).join(".")
+}
+
+fn without_passwords<'a>(parsed: &Parsed, text: &'a str) -> Cow<'a, str> {
+    use NodeEnum::{AlterRoleStmt, CreateRoleStmt, DoStmt};
+    let may_have = matches!(parsed.node, Some(CreateRoleStmt(_) | AlterRoleStmt(_) | DoStmt(_)))
+        && text.to_ascii_lowercase().contains("password");
+    if may_have { without_strings(text).into() } else { text.into() }
+}
+
+fn csv(field: &str) -> Cow<'_, str> {
+    match field.contains([',', '"', '\n', '\r']) {
+        true => format!("\"{}\"", field.replace('"', "\"\"")).into(),
+        false => field.into(),
+    }
+}
+
+impl Restore for Trail {
+    type Mark = ((u64, u64), u64);
+
+    fn mark(&mut self) -> Self::Mark {
+        (self.numbers, self.statements_logged)
+    }
+
+    async fn restore(&mut self, mark: &Self::Mark) {
+        (self.numbers, self.statements_logged) = *mark;
+    }
+
+    fn unmark(&mut self) {
+        if std::mem::take(&mut self.remembered_bytes) > 0 {
+            self.remembered = HashSet::new();
+        }
+    }
+}
