@@ -104,6 +104,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Joins through an index that is not unique](range-joins.md)
 - [Statistics are samples that each thread takes for itself](sampled-statistics.md)
 - [A statement keeps a plan for each set of answers about its values](plans-for-values.md)
+- [Outer joins, EXISTS and IN are ordered with all other joins](one-join-graph.md)
 - [Conditions and limits go down to the scans](limits-and-conditions-pushed-down.md)
 - [A short query takes no snapshot](reading-at-a-guess.md)
 - [A guess that is refused settles, and never starts again](settling-a-guess.md)

@@ -15,7 +15,7 @@ use tidepool_txn::{Instant, SampledLeaf};
 use tidepool_types::{KeyOrder, Value};
 
 use crate::distribution::{Distribution, Observation};
-use crate::{CatalogCache, Errand, Table};
+use crate::{CatalogCache, Errand, ObjectId, Table};
 
 const SAMPLED_LEAVES: u32 = 32;
 /// A sample is kept twice as long each time that its table's size is found to be about the same.
@@ -221,6 +221,25 @@ impl CatalogCache {
             Kept { statistics: statistics.clone(), analyses, taken_at: now, lifetime },
         );
         Some(statistics)
+    }
+
+    /// [`Self::statistics`] for each. The samples that are due are taken side by side.
+    pub async fn statistics_of_all(
+        &self,
+        tables: &[Arc<Table>],
+    ) -> Vec<(ObjectId, Arc<Statistics>)> {
+        let now = Instant::now();
+        let at_hand = Vec::from_iter(tables.iter().map_while(|table| {
+            let samples = self.samples.of_tables.borrow();
+            let kept =
+                samples.get(&table.tree).filter(|it| it.analyses == table.annotations.analyses)?;
+            (now - kept.taken_at < kept.lifetime).then(|| (table.id, kept.statistics.clone()))
+        }));
+        if at_hand.len() == tables.len() {
+            return at_hand;
+        }
+        let all = futures_util::future::join_all(tables.iter().map(|it| self.statistics(it))).await;
+        tables.iter().zip(all).filter_map(|(table, found)| Some((table.id, found?))).collect()
     }
 
     /// The statistics of a partitioned table, given those of its partitions.

@@ -180,8 +180,8 @@ impl Ddl<'_> {
         let test = self.compile_to_run(&domain.as_table(), text, Purpose::Check, &Type::Bool)?;
         for table in self.catalog().tables() {
             for position in columns_of(table, domain.id) {
-                let mut rows = self.rows_of(table).only(&[position]);
-                while let Some((_, values)) = rows.next().await? {
+                let mut rows = self.rows_of(table);
+                while let Some(values) = rows.next_combination(&[position]).await? {
                     let value = std::slice::from_ref(&values[usize::from(position)]);
                     if test.evaluate(self.host, value).await? != Value::Bool(false) {
                         continue;

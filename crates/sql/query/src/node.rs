@@ -250,6 +250,8 @@ pub struct Access {
     pub not_null: bool,
     /// In place of all those: the keys of any of these, which have no index or direction of their own.
     pub choices: Vec<Access>,
+    /// The choices have values from a sample of the rows, which the role may have no right to see.
+    pub skips: bool,
     pub reverse: bool,
     /// For a scan of the whole table: what an inverted index may narrow it down to.
     pub searches: Vec<TermSearch>,

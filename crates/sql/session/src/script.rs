@@ -240,12 +240,13 @@ impl Session {
         Ok(Some(prepared))
     }
 
-    /// A partial index or one on an expression can be matched only against constants.
+    /// A write takes its shortcuts through a partial index, or one on an expression, only with constants.
     fn needs_constants(&self, plan: &Plan) -> bool {
         let catalog = self.catalog.last_seen();
         let tables = plan.dependencies().iter().filter_map(|&id| catalog.table(id));
         let mut indexes = tables.flat_map(|table| &table.indexes);
         plan.command() != tidepool_query::Command::Insert
+            && plan.writes()
             && !plan.reads_only_by_keys()
             && indexes.any(|index| index.predicate.is_some() || index.plain_columns().is_none())
     }

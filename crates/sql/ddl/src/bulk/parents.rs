@@ -40,11 +40,10 @@ impl Parents {
     pub async fn read_all(
         mut self,
         ddl: &Ddl<'_>,
-        rows: TableRows,
+        mut rows: TableRows,
         view: Option<&View>,
     ) -> Result<()> {
-        let mut rows = rows.only(&self.key.columns);
-        while let Some((_, values)) = rows.next().await? {
+        while let Some(values) = rows.next_combination(&self.key.columns).await? {
             self.note(values)?;
             if self.is_full() {
                 self.read(ddl, view).await?;

@@ -1,6 +1,7 @@
 //! Reads a whole tree or table whose table lock is closed, or else as of one snapshot.
 
-use tidepool_base::{Fields, Key, KeyRange, RowBatch, TreeId};
+use rustc_hash::FxHashSet;
+use tidepool_base::{Fields, Key, KeyRange, Row, RowBatch, TreeId};
 use tidepool_catalog::{Scanning, Table};
 use tidepool_txn::{Scanner, Transaction, View};
 use tidepool_types::{Result, Value};
@@ -11,6 +12,9 @@ const BATCH_ROWS: usize = 8192;
 /// Nothing changes behind a closed table lock, so a long scan takes new snapshots as it goes, and none
 /// of them grows too old.
 const BATCHES_PER_SNAPSHOT: u32 = 16;
+/// So few values that looking for one stays cheap, even if none repeats.
+const MOST_SEEN: usize = 4096;
+const LONGEST_SEEN_BYTES: usize = 64;
 
 /// The newest rows of a tree, the transaction's own among them.
 pub struct TreeRows {
@@ -69,8 +73,8 @@ pub struct TableRows {
     table: Table,
     rows: TreeRows,
     values: Vec<Value>,
-    /// If only these columns are wanted.
-    columns: Option<Vec<u16>>,
+    /// See [`Self::next_combination`].
+    seen: FxHashSet<Box<[u8]>>,
     /// Of the keys and rows so far.
     pub bytes: u64,
     /// Until the last row has been dealt with.
@@ -92,16 +96,30 @@ impl TableRows {
             table: table.clone(),
             rows,
             values: Vec::new(),
-            columns: None,
+            seen: FxHashSet::default(),
             bytes: 0,
             scanning,
         }
     }
 
-    /// Leaves the other columns NULL.
-    pub fn only(mut self, columns: &[u16]) -> TableRows {
-        self.values.resize(self.table.columns.len(), Value::Null);
-        TableRows { columns: Some(columns.to_vec()), ..self }
+    /// The next row with only these columns, and NULL in the others. It passes over most rows that repeat an earlier one.
+    pub async fn next_combination(&mut self, columns: &[u16]) -> Result<Option<&[Value]>> {
+        while let Some((_, row)) = self.rows.next().await? {
+            let field = |at: &u16| Fields::of(row).nth(usize::from(*at));
+            let combination = Row::from_iter(columns.iter().filter_map(field));
+            if self.seen.contains(&combination[..]) {
+                continue;
+            } else if self.seen.len() < MOST_SEEN && combination.len() <= LONGEST_SEEN_BYTES {
+                self.seen.insert(combination[..].into());
+            }
+            self.values.resize(self.table.columns.len(), Value::Null);
+            for at in columns {
+                self.values[usize::from(*at)] = self.table.column(*at).decode(field(at))?;
+            }
+            return Ok(Some(&self.values));
+        }
+        self.scanning = None;
+        Ok(None)
     }
 
     pub async fn next(&mut self) -> Result<Option<(&[u8], &mut Vec<Value>)>> {
@@ -110,14 +128,8 @@ impl TableRows {
             return Ok(None);
         };
         self.bytes += (key.len() + row.len()) as u64;
-        let Some(columns) = &self.columns else {
-            self.values.clear();
-            self.table.decode_row(row, &mut self.values)?;
-            return Ok(Some((key, &mut self.values)));
-        };
-        for at in columns.iter().copied().map(usize::from) {
-            self.values[at] = self.table.columns[at].decode(Fields::of(row).nth(at))?;
-        }
+        self.values.clear();
+        self.table.decode_row(row, &mut self.values)?;
         Ok(Some((key, &mut self.values)))
     }
 }
@@ -128,7 +140,7 @@ impl Ddl<'_> {
             table: table.clone(),
             rows: TreeRows::new(self, table.tree),
             values: Vec::new(),
-            columns: None,
+            seen: FxHashSet::default(),
             bytes: 0,
             scanning: Some(self.start_scanning(table)),
         }

@@ -418,7 +418,9 @@ impl Printer<'_> {
     }
 
     fn keys(&self, access: &crate::node::Access) -> String {
-        if !access.choices.is_empty() {
+        if access.skips {
+            return "under each value of the first column".to_owned();
+        } else if !access.choices.is_empty() {
             let choices = access.choices.iter().map(|choice| format!("({})", self.keys(choice)));
             return choices.collect::<Vec<_>>().join(" OR ");
         }

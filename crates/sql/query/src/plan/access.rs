@@ -25,6 +25,9 @@ const SEARCHED_SHARE: f64 = 0.001;
 /// Each choice of an OR that is scanned by itself must test all the earlier ones.
 const MAX_APPENDED_CHOICES: usize = 16;
 
+/// With the gaps between them, so many ranges are read in one round trip.
+const MAX_SKIPPED_VALUES: usize = 31;
+
 /// The table's own tree or an index.
 struct Path<'a> {
     index: Option<usize>,
@@ -91,7 +94,7 @@ impl Planner<'_> {
         let matcher = Matcher {
             scan: &scan,
             conditions: conditions.iter().chain(&bounds).collect(),
-            oracle,
+            estimator: self.estimator,
             subqueries: self.subqueries,
         };
         let table = &scan.of.table;
@@ -166,7 +169,7 @@ impl Planner<'_> {
     /// `suffix` is what orders the entries that are equal in all of the path's parts.
     fn consider(
         &self,
-        matcher: &Matcher<'_>,
+        matcher: &Matcher<'_, '_>,
         path: &Path<'_>,
         suffix: &[(Expr, KeyOrder)],
         demand: &Demand,
@@ -200,6 +203,13 @@ impl Planner<'_> {
             }
         }
 
+        if !best.access.is_keyed()
+            && let Some((access, share)) = self.skip_first_part(matcher, path)
+        {
+            ranges = access.choices.len() as f64;
+            (best.access, best.share) = (access, share);
+        }
+
         let direction = match is_single {
             true => Some(false),
             false => matcher.direction(path.parts.iter().chain(suffix), &demand.order),
@@ -213,6 +223,35 @@ impl Planner<'_> {
         }
         best.estimate = Estimate { rows: visited, cost, ordered: direction.is_some() };
         best
+    }
+
+    /// If only the later parts of a key are narrowed, and the first has few values: the narrow range under each of those, and the share
+    /// of rows there. The gaps between the values are read whole, so a value that the sample lacks is found too.
+    fn skip_first_part(&self, matcher: &Matcher<'_, '_>, path: &Path<'_>) -> Option<(Access, f64)> {
+        let ((first, _), later) = path.parts.split_first()?;
+        let found = Some(matcher.keys(later))
+            .filter(|it| it.access.is_keyed() && !it.access.has_subquery())?;
+        let (values, in_gaps) =
+            self.estimator.common_values(first).filter(|it| it.0.len() <= MAX_SKIPPED_VALUES)?;
+        let under = |term| {
+            let mut access = found.access.clone();
+            access.equal.insert(0, term);
+            access
+        };
+        let gap = |lower, upper| Access { lower, upper, not_null: true, ..Access::default() };
+        let (mut choices, mut last) = (vec![under(KeyTerm::Null)], None);
+        for value in values.into_iter().map(Expr::Constant) {
+            let edge = (value.clone(), false);
+            choices.extend([
+                gap(last.replace(edge.clone()), Some(edge)),
+                under(KeyTerm::Value(value)),
+            ]);
+        }
+        choices.push(gap(last, None));
+        let share =
+            in_gaps + self.estimator.selectivity(found.used.iter().copied().chain(path.predicate));
+        (share < FEARED_SHARE)
+            .then(|| (Access { choices, skips: true, ..Access::default() }, share))
     }
 
     /// The share of the table's rows that lie under some keys.

@@ -3,7 +3,6 @@
 use tidepool_types::Comparison;
 
 use crate::expr::{Expr, Operation, Slot, Slots};
-use crate::node::{Aggregate, Kind, Node};
 
 /// Turns `a.tenant = b.tenant AND b.tenant = $1` into `a.tenant = $1 AND b.tenant = $1`. Each table can
 /// then be read by that key, whichever comes first. `joined` are the slots of all the join's tables.
@@ -26,26 +25,7 @@ pub fn spread_constants(conditions: &mut [Expr], joined: &Slots) {
     }
 }
 
-/// For `EXISTS (SELECT FROM right WHERE on)`: the distinct values of the columns that `on` compares
-/// with the outer query. An inner join with those keeps the same outer rows, and may begin with them.
-pub fn distinct_keys(right: Node, on: &[Expr], outer: &Slots) -> Option<(Node, Vec<Expr>)> {
-    let inner = right.filled();
-    let (joining, own): (Vec<_>, Vec<_>) = on.iter().cloned().partition(|it| it.reads_any(outer));
-    let key_of = |condition: &Expr| {
-        let is_key = |it: &(Slot, &Expr)| inner.contains(&it.0) && !it.1.reads_any(&inner);
-        equalities(condition).find(is_key).map(|it| it.0)
-    };
-    let keys: Slots = joining.iter().map(key_of).collect::<Option<_>>()?;
-    let aggregate = Aggregate {
-        sets: vec![(0..keys.len()).collect()],
-        keys: keys.into_iter().map(|slot| (slot, Expr::Slot(slot))).collect(),
-        calls: Vec::new(),
-        groupings: Vec::new(),
-    };
-    (!joining.is_empty()).then(|| (Kind::Aggregate(aggregate).over([right.filtered(own)]), joining))
-}
-
-fn equalities(condition: &Expr) -> impl Iterator<Item = (Slot, &Expr)> {
+pub fn equalities(condition: &Expr) -> impl Iterator<Item = (Slot, &Expr)> {
     let equal = condition.comparisons().filter(|it| it.1 == Comparison::Equal);
     equal.filter_map(|(left, _, right)| Some((left.as_slot()?, right)))
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidepool_catalog::{Distribution, ObjectId, Statistics};
-use tidepool_types::{Comparison, Context, Value};
+use tidepool_types::{Comparison, Context, Text, Value};
 
 use super::assumptions::{Oracle, Question, Selection, Values};
 use super::keys::{list_length, listed_values};
@@ -19,6 +19,8 @@ const EQUAL_SHARE: f64 = 0.005;
 /// Columns of one table tend to go together, so another equality says less than the first.
 const FURTHER_EQUAL_SHARE: f64 = 0.1;
 const BOUND_SHARE: f64 = 0.2;
+/// Any further ones on a column are guessed at.
+const MAX_BOUNDS: usize = 8;
 const OTHER_SHARE: f64 = 0.3;
 /// A condition that this many rows meet shows well in the sample, and so does how it goes with others.
 const COMMON_SHARE: f64 = 0.05;
@@ -42,7 +44,18 @@ pub struct Estimator<'a> {
     /// The places among the tables of those that policies guard.
     guarded: Vec<usize>,
     slot_count: usize,
+    /// What each slot after those holds.
+    new_slots: RefCell<Vec<Expr>>,
+    listed: RefCell<BTreeMap<usize, Listed>>,
     measured: RefCell<Vec<(&'a Statistics, Vec<Expr>, f64)>>,
+}
+
+/// Of the uncorrelated subquery of an IN.
+#[derive(Clone, Copy)]
+pub struct Listed {
+    pub rows: f64,
+    /// Whether to look one value up in it is far cheaper than to make all its rows.
+    pub is_better_searched: bool,
 }
 
 /// Of a table, or of the one partition of it that is being planned.
@@ -99,8 +112,48 @@ impl<'a> Estimator<'a> {
             sources,
             guarded,
             slot_count,
+            new_slots: RefCell::default(),
+            listed: RefCell::default(),
             measured: RefCell::default(),
         }
+    }
+
+    pub fn has_statistics(&self) -> bool {
+        !self.evidence.statistics.is_empty()
+    }
+
+    pub fn listed(&self, subquery: usize) -> Option<Listed> {
+        self.listed.borrow().get(&subquery).copied()
+    }
+
+    pub fn note_listed(&self, subquery: usize, listed: Listed) {
+        self.listed.borrow_mut().insert(subquery, listed);
+    }
+
+    /// A slot that the binder has not used, for a copy of this value.
+    pub fn slot_for(&self, value: &Expr) -> Slot {
+        let new_slots = &mut *self.new_slots.borrow_mut();
+        let position = new_slots.iter().position(|it| it == value).unwrap_or_else(|| {
+            new_slots.push(value.clone());
+            new_slots.len() - 1
+        });
+        Slot(self.slot_count + position)
+    }
+
+    pub fn label_new_slots(&self, labels: &mut Vec<Text>) {
+        for value in self.new_slots.take() {
+            labels.push(value.as_slot().map_or("key".into(), |slot| labels[slot.0].clone()));
+        }
+    }
+
+    /// The common values of a column in order, and the share of rows that have another.
+    pub fn common_values(&self, column: &Expr) -> Option<(Vec<Value>, f64)> {
+        let at = self.origin(column).filter(|at| !self.guarded.contains(&at.table))?;
+        let spread = self.distribution(at.table, vec![at.column])?;
+        let mut values = Vec::from_iter(spread.common.iter().map(|it| it.0.clone()));
+        values.sort();
+        let common: f64 = spread.common.iter().map(|it| it.1).sum();
+        Some((values, (1.0 - spread.null_share - common).max(0.0)))
     }
 
     fn knowledge_of(&self, of: &TableSlots) -> Option<&Cell<Knowledge<'a>>> {
@@ -194,11 +247,16 @@ impl<'a> Estimator<'a> {
         let (at, test, value) = sides.find_map(|(column, test, value)| {
             Some((self.origin(column).filter(|at| self.may_look_up(*at, value))?, test, value))
         })?;
-        let range = ranges.entry(at).or_default();
-        let side =
-            if matches!(test, Less | LessOrEqual) { &mut range.upper } else { &mut range.lower };
-        side.is_none()
-            .then(|| *side = Some((value.clone(), matches!(test, LessOrEqual | GreaterOrEqual))))?;
+        let range =
+            Some(ranges.entry(at).or_default()).filter(|it| it.conditions.len() < MAX_BOUNDS)?;
+        let (side, tightest) = match test {
+            Less | LessOrEqual => (&mut range.upper, Operation::Least),
+            _ => (&mut range.lower, Operation::Greatest),
+        };
+        *side = Some(match side.take() {
+            Some((other, is_included)) => (tightest.of([other, value.clone()]), is_included),
+            None => (value.clone(), matches!(test, LessOrEqual | GreaterOrEqual)),
+        });
         range.conditions.push(condition);
         Some(())
     }
@@ -297,7 +355,12 @@ impl<'a> Estimator<'a> {
 
     fn origin(&self, expr: &Expr) -> Option<Origin> {
         // The arms of a recursion copy each other's slots, round and round.
-        let chain = std::iter::successors(expr.as_slot(), |slot| self.sources.get(slot).copied());
+        let chain = std::iter::successors(expr.as_slot(), |slot| {
+            match slot.0.checked_sub(self.slot_count) {
+                Some(position) => self.new_slots.borrow().get(position)?.as_slot(),
+                None => self.sources.get(slot).copied(),
+            }
+        });
         chain.take(16).find_map(|slot| {
             let table = self.tables.iter().position(|it| it.0.columns().contains(&slot.0))?;
             Some(Origin { table, column: (slot.0 - self.tables[table].0.first.0) as u16 })
@@ -310,6 +373,9 @@ impl<'a> Estimator<'a> {
             && let Some(list) = listed_values(condition, value)
         {
             return Some((self.origin(value)?, None, list_length(list, &self.oracle)));
+        }
+        if let Some(listed) = condition.subquery().and_then(|id| self.listed(id)) {
+            return Some((self.origin(condition.arguments().first()?)?, None, listed.rows));
         }
         let mut sides = condition.comparisons().filter(|it| it.1 == Comparison::Equal);
         sides.find_map(|(own, _, other)| Some((self.origin(own)?, self.origin(other), 1.0)))

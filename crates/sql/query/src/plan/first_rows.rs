@@ -4,9 +4,10 @@
 //! in the demanded order. **A plan may then leave out the rows that can't be among those.** An operator passes
 //! that on only if it drops no row of its own.
 
-use tidepool_types::{Function, KeyOrder, Type, Value};
+use tidepool_types::{Comparison, Function, KeyOrder, Type, Value};
 
 use super::Demand;
+use super::assumptions::Question;
 use super::rewrite::{Planner, passing, substitute, summed, unordered};
 use crate::expr::{Expr, Operation, Slots};
 use crate::node::{Aggregate, FrameEdge, Kind, Node, SortKey, Window, WindowCall, WindowFunction};
@@ -164,14 +165,26 @@ impl Planner<'_> {
             keys.starts_with(&demand.order),
             Vec::from_iter(keys.iter().map(|it| it.expr.clone())),
         );
-        let may_stop = ordered
-            && above.is_empty()
-            && !is_volatile
-            && ties.iter().all(Expr::is_plain)
-            && window.calls.iter().all(looks_back);
-        let mut planned = match demand.most.clone().filter(|_| may_stop) {
+        let reach = window.calls.iter().try_fold(0, |most, call| Some(rows_ahead(call)?.max(most)));
+        let numbered = above
+            .iter()
+            .find_map(|it| last_number(it, &window, &filled))
+            .filter(|_| reach == Some(0));
+        let rows = match &numbered {
             Some(count) => {
-                let first = Demand { order: Vec::new(), rows: demand.rows, most: None };
+                self.estimator.oracle.size(Question::Count(count.clone())).or(Some(LIKELY_TIES))
+            }
+            None => demand.rows,
+        };
+        let most = numbered.or(demand.most.clone().filter(|_| ordered && above.is_empty()));
+        let most = most.zip(reach).and_then(|(most, reach)| match reach {
+            0 => Some(most),
+            _ => rows_read(&most, &Expr::Constant(Value::Int(reach))),
+        });
+        let mut planned = match most.filter(|_| !is_volatile && ties.iter().all(Expr::is_plain)) {
+            Some(count) => {
+                let first =
+                    Demand { order: Vec::new(), rows: rows.map(|it| it.max(1.0)), most: None };
                 limited(
                     Kind::Limit { count, offset: Expr::NULL, ties },
                     self.plan(input, below, &first),
@@ -227,15 +240,35 @@ fn may_replan(node: &Node) -> bool {
     nodes <= MAX_REPLANNED_NODES && !has_choices && !node.is_volatile()
 }
 
-/// Whether its value depends on no row after the current one's peers.
-fn looks_back(call: &WindowCall) -> bool {
+/// If the condition is like `row_number() OVER (ORDER BY ...) <= 40`: how many rows, and their peers, can meet it.
+fn last_number(condition: &Expr, window: &Window, filled: &Slots) -> Option<Expr> {
+    let is_number = |it: &Expr| {
+        let mut calls = window.calls.iter().filter(|call| Some(call.output) == it.as_slot());
+        calls.any(|call| matches!(call.function, WindowFunction::RowNumber | WindowFunction::Rank))
+    };
+    let (.., last) = condition.comparisons().find(|(number, test, last)| {
+        let is_upper =
+            matches!(test, Comparison::Less | Comparison::LessOrEqual | Comparison::Equal);
+        is_upper && is_number(number) && last.is_plain() && !last.reads_any(filled)
+    })?;
+    window
+        .partition
+        .is_empty()
+        .then(|| Operation::Greatest.of([last.clone(), Expr::Constant(Value::Int(0))]))
+}
+
+/// On how many rows after the current one's peers its value depends, if that is known.
+fn rows_ahead(call: &WindowCall) -> Option<i64> {
     use WindowFunction::*;
+    let count = |it: &Expr| it.as_constant()?.as_int().ok().filter(|count| *count >= 0);
     match call.function {
-        RowNumber | Rank | DenseRank => true,
-        Lag => call.arguments.get(1).is_none_or(|it| matches!(it, Expr::Constant(Value::Int(0..)))),
-        PercentRank | CumeDist | Ntile | Lead => false,
+        RowNumber | Rank | DenseRank => Some(0),
+        Lag => call.arguments.get(1).map_or(Some(1), count).map(|_| 0),
+        Lead => call.arguments.get(1).map_or(Some(1), count),
+        PercentRank | CumeDist | Ntile => None,
         FirstValue | LastValue | NthValue | Aggregate(_) => {
             matches!(call.frame.end, FrameEdge::Current | FrameEdge::Offset { preceding: true, .. })
+                .then_some(0)
         }
     }
 }

@@ -1,36 +1,43 @@
 //! The order and the method of joins.
 //!
-//! Inner joins are flattened into a list of leaves. From each promising first leaf, the cheapest
-//! next one is added until all are in, and the cheapest of those orders wins. An outer join keeps
-//! its place, and is a leaf of the joins around it.
+//! Joins are flattened into a list of leaves (`join_graph.rs`). From each promising first leaf, the cheapest
+//! next one is added until all are in, and the cheapest of those orders wins. A full join, or one with
+//! effects, keeps its place, and is a leaf of the joins around it.
+
+use std::cell::RefCell;
+use std::rc::Rc;
 
 use tidepool_types::Comparison;
 
 use super::Demand;
 use super::access::ROUND_TRIP_COST;
 use super::ahead::can_read_ahead;
-use super::equalities::{distinct_keys, spread_constants};
-use super::implication::rejects_nulls;
+use super::equalities::{equalities, spread_constants};
 use super::join_filters::{LEAST_ROWS_TO_FILTER, rows_scanned};
+use super::join_graph::{JoinGraph, Source, is_required, is_select_list, may_flatten};
 use super::rewrite::Planner;
 use crate::expr::{Expr, Operation, Slots};
-use crate::node::{Estimate, Join, JoinKind, JoinMethod, Kind, Node};
+use crate::node::{Estimate, Join, JoinKind, JoinMethod, Kind, Node, Subquery, SubqueryForm};
 
 /// With more leaves than this, only the smallest few are tried as the first.
 const MAX_STARTS: usize = 6;
 /// A larger leaf is planned just once, or views of views would take exponential time.
-const MAX_REPLANNED_SOURCES: usize = 4;
+const MAX_REPLANNED_SOURCES: usize = 5;
 pub(super) const HASH_BUILD_COST: f64 = 2.0;
 
 /// A guess at the rows that share one value of a join's key.
 const LIKELY_MATCHES: f64 = 10.0;
 /// How much cheaper the join's conditions must make the right side, to count as using a key.
-const KEYED_SAVING: f64 = 4.0;
+pub(super) const KEYED_SAVING: f64 = 4.0;
 /// How much cheaper a hash table must look, for the chance that the left side has fewer rows or the
 /// right side more than it seems.
 const HASH_MARGIN: f64 = 2.0;
 /// A hash table of more rows must be free to spill, which loses the order of the left side.
 const SURELY_FITS_ROWS: f64 = 1000.0;
+/// About how many matches are fetched where only the first counts.
+const PROBED_ROWS: f64 = 4.0;
+/// Whoever looks for rows without a match expects some.
+const LEAST_UNMATCHED_SHARE: f64 = 0.1;
 
 /// One side of a join.
 struct Leaf {
@@ -40,13 +47,30 @@ struct Leaf {
     planned: Node,
     filled: Slots,
     outer: Slots,
+    kind: JoinKind,
+    /// Unless it is an inner one: the conditions of its own join, and what they read of other leaves.
+    on: Vec<Expr>,
+    awaited: Slots,
+    /// Its plans with the conditions of some join, which most orders share.
+    searches: RefCell<Vec<(Vec<Expr>, Rc<Node>)>>,
+}
+
+/// A way to begin.
+struct Start {
+    first: Node,
+    /// The leaf that is then dealt with.
+    leaf: Option<usize>,
+    /// More conditions on the other leaves.
+    on: Vec<Expr>,
 }
 
 /// How to join one more leaf, and the estimate after that.
 pub(super) struct Step {
     pub join: Join,
     /// `None` for the leaf's own plan.
-    right: Option<Node>,
+    right: Option<Rc<Node>>,
+    /// For the rows that come out.
+    after: Vec<Expr>,
     pub estimate: Estimate,
 }
 
@@ -64,61 +88,29 @@ impl Planner<'_> {
         &self,
         mut join: Join,
         mut inputs: Vec<Node>,
-        conditions: Vec<Expr>,
+        mut conditions: Vec<Expr>,
         demand: &Demand,
     ) -> Node {
         let (mut right, mut left) = (inputs.remove(1), inputs.remove(0));
-        let is_required = |side: &Node| {
-            let filled = side.filled();
-            let is_null = |part: &Expr| part.as_slot().is_some_and(|slot| filled.contains(&slot));
-            conditions.iter().any(|it| rejects_nulls(it, &is_null))
-        };
-        if join.kind == JoinKind::Full && is_required(&left) {
+        if join.kind == JoinKind::Full && is_required(&left, &conditions) {
             join.kind = JoinKind::Left;
-        } else if join.kind == JoinKind::Full && is_required(&right) {
+        } else if join.kind == JoinKind::Full && is_required(&right, &conditions) {
             (join.kind, left, right) = (JoinKind::Left, right, left);
         }
-        if join.kind == JoinKind::Left && is_required(&right) {
+        if join.kind == JoinKind::Left && is_required(&right, &conditions) {
             join.kind = JoinKind::Inner;
         }
-        if join.kind == JoinKind::Inner && !must_come_last(&left, &right) {
-            let (mut leaves, mut all) = (Vec::new(), Vec::new());
-            flatten(Kind::Join(join).over([left, right]), &mut leaves, &mut all);
-            let (volatile, mut all): (Vec<_>, Vec<_>) =
-                all.into_iter().partition(Expr::is_volatile);
-            all.extend(conditions);
-            return self.filtered(self.plan_inner(leaves, all, demand), volatile);
+        let mut node = Kind::Join(join.clone()).over([left, right]);
+        if !may_flatten(&node) {
+            let on = join.conditions.into_iter().flat_map(Expr::into_conjuncts).collect();
+            let sides = [node.inputs.remove(0), node.inputs.remove(0)];
+            return self.plan_left_first(join.kind, sides, on, conditions, demand);
         }
-
-        let on = Vec::from_iter(join.conditions.into_iter().flat_map(Expr::into_conjuncts));
-        let from_inside = (join.kind == JoinKind::Semi)
-            .then(|| self.plan_from_inside([&left, &right], &on, &conditions, demand));
-        let plan = self.plan_left_first(join.kind, [left, right], on, conditions, demand);
-        let cost = |node: &Node| demand.cost_of(node.estimate);
-        from_inside.flatten().filter(|it| cost(it) * KEYED_SAVING < cost(&plan)).unwrap_or(plan)
-    }
-
-    /// An EXISTS that few rows meet, as a join that may start from those.
-    fn plan_from_inside(
-        &self,
-        [left, right]: [&Node; 2],
-        on: &[Expr],
-        conditions: &[Expr],
-        demand: &Demand,
-    ) -> Option<Node> {
-        // A lock may run the subquery again, which would overwrite the keys while the join needs them.
-        if self.locks_rows
-            || !may_replan(left)
-            || !may_replan(right)
-            || !on.iter().all(Expr::is_plain)
-        {
-            return None;
-        }
-        let (keys, on) = distinct_keys(right.clone(), on, &left.filled())?;
-        let (mut leaves, mut all) = (Vec::new(), [&on, conditions].concat());
-        flatten(left.clone(), &mut leaves, &mut all);
-        leaves.push(keys);
-        Some(self.plan_inner(leaves, all, demand))
+        let mut graph = JoinGraph::default();
+        self.flatten(node, &mut conditions, &mut graph);
+        let volatile = graph.conditions.extract_if(.., |it| it.is_volatile()).collect();
+        graph.conditions.extend(conditions);
+        self.filtered(self.plan_graph(graph, demand), volatile)
     }
 
     /// For a join that keeps its sides as they are.
@@ -141,7 +133,7 @@ impl Planner<'_> {
         left.estimate.ordered &= keeps_order && !demand.order.is_empty();
         let (on, own): (Vec<_>, _) =
             on.into_iter().partition(|it| is_full || it.reads_any(&filled) || it.is_volatile());
-        let mut right = self.leaf(right, own);
+        let mut right = self.leaf(right, own, &Demand::default());
         right.bound.take_if(|_| is_full);
         let step = self.step(
             kind,
@@ -157,54 +149,87 @@ impl Planner<'_> {
         self.filtered(step.apply(left, right.planned), above)
     }
 
-    fn leaf(&self, node: Node, conditions: Vec<Expr>) -> Leaf {
+    /// One that is planned only once is planned for `demand`.
+    fn leaf(&self, node: Node, conditions: Vec<Expr>, demand: &Demand) -> Leaf {
         let (filled, outer) = (node.filled(), node.outer_slots());
-        let bound = may_replan(&node).then(|| (node.clone(), conditions.clone()));
-        Leaf { bound, planned: self.plan(node, conditions, &Demand::default()), filled, outer }
+        let mut sources = 0;
+        count_sources(&node, self.subqueries, &mut sources);
+        let bound = (sources <= MAX_REPLANNED_SOURCES && !node.is_volatile())
+            .then(|| (node.clone(), conditions.clone()));
+        let planned = self.plan(
+            node,
+            conditions,
+            &if bound.is_some() { Demand::default() } else { demand.clone() },
+        );
+        let (on, awaited, searches) = Default::default();
+        Leaf { bound, planned, filled, outer, kind: JoinKind::Inner, on, awaited, searches }
     }
 
-    fn plan_inner(&self, nodes: Vec<Node>, mut conditions: Vec<Expr>, demand: &Demand) -> Node {
-        let all: Slots = nodes.iter().flat_map(Node::filled).collect();
+    fn plan_graph(
+        &self,
+        JoinGraph { sources, mut conditions }: JoinGraph,
+        demand: &Demand,
+    ) -> Node {
+        let filled = Vec::from_iter(sources.iter().map(|it| it.node.filled()));
+        let all: Slots = filled.iter().flatten().copied().collect();
         spread_constants(&mut conditions, &all);
-        let mut leaves = Vec::new();
-        for node in nodes {
-            // A condition that reads no leaf goes to the first.
-            let others = &all - &node.filled();
-            let mut own: Vec<_> =
-                conditions.extract_if(.., |condition| !condition.reads_any(&others)).collect();
-            own.extend(conditions.iter().filter_map(|it| implied_without(it, &others)));
-            let mut leaf = self.leaf(node, own);
-            leaf.outer.retain(|slot| all.contains(slot));
-            leaves.push(leaf);
-        }
-        // Above the joins a subquery runs for the fewest rows, and can be started for many at once.
-        let is_correlated =
-            |it: &Expr| it.subquery().is_some_and(|id| self.subqueries[id].correlated);
+        // A subquery that is run for each row waits for the place with the fewest, unless it may give some table a key.
         let is_put_off = |it: &mut Expr| {
-            it.any(&mut { is_correlated }) && it.comparisons().all(|it| it.1 != Comparison::Equal)
+            let may_join = filled.iter().filter(|own| it.reads_any(own)).count() > 1
+                && it.comparisons().any(|it| it.1 == Comparison::Equal);
+            !may_join
+                && it.any(&mut |part| {
+                    part.subquery().is_some_and(|id| self.subqueries[id].correlated)
+                        && part.reads_any(&all)
+                })
         };
-        let above = conditions.extract_if(.., is_put_off).collect();
-        let conditions: Vec<_> =
-            conditions.into_iter().map(|it| (&it.slots() & &all, it)).collect();
+        let put_off =
+            Vec::from_iter(conditions.extract_if(.., |it| it.has_subquery() && is_put_off(it)));
+        let demands =
+            Vec::from_iter(filled.iter().map(|own| demand_on(own, &all, &conditions, demand)));
+        let mut leaves = Vec::new();
+        for ((Source { node, kind, mut on }, filled), demand) in
+            sources.into_iter().zip(&filled).zip(&demands)
+        {
+            // A condition that reads no leaf goes to the first.
+            let (others, shared) =
+                (&all - filled, if kind == JoinKind::Inner { &mut conditions } else { &mut on });
+            let mut own = Vec::from_iter(shared.extract_if(.., |it| !it.reads_any(&others)));
+            own.extend(shared.iter().filter_map(|it| implied_without(it, &others)));
+            let mut leaf = self.leaf(node, own, demand);
+            leaf.outer.retain(|slot| all.contains(slot));
+            let awaited =
+                on.iter().flat_map(Expr::slots).filter(|slot| others.contains(slot)).collect();
+            leaves.push(Leaf { kind, on, awaited, ..leaf });
+        }
 
-        let mut starts: Vec<usize> =
-            (0..leaves.len()).filter(|&at| leaves[at].outer.is_empty()).collect();
+        let may_start =
+            |at: &usize| leaves[*at].outer.is_empty() && leaves[*at].kind == JoinKind::Inner;
+        let mut starts: Vec<usize> = (0..leaves.len()).filter(may_start).collect();
         // The rows that a set in the target list makes of one row stay together.
         starts.retain(|&at| at == 0 || !is_select_list(leaves[at].planned.first_source()));
         starts.sort_by(|&a, &b| {
             leaves[a].planned.estimate.rows.total_cmp(&leaves[b].planned.estimate.rows)
         });
-        starts.truncate(if leaves.len() > 4 * MAX_STARTS { 1 } else { MAX_STARTS });
+        let most_starts = if leaves.len() > 4 * MAX_STARTS { 1 } else { MAX_STARTS };
+        starts.truncate(most_starts);
         // With filters from all the others, the largest table may be the best to start with.
         let scanned = |at: &usize| rows_scanned(&leaves[*at].planned) as u64;
-        let largest =
-            (0..leaves.len()).filter(|&at| leaves[at].outer.is_empty()).max_by_key(scanned);
+        let largest = (0..leaves.len()).filter(may_start).max_by_key(scanned);
         let largest = largest.filter(|at| scanned(at) >= LEAST_ROWS_TO_FILTER);
         starts.extend(largest.filter(|at| !starts.contains(at)));
-        let orders = starts.into_iter().map(|start| {
-            let first = self.first(&leaves[start], &all, demand);
-            let mut steps = self.steps(&leaves, start, first.estimate, &conditions, demand);
-            let is_volatile = leaves.iter().any(|leaf| leaf.planned.is_volatile());
+        let is_volatile = leaves.iter().any(|leaf| leaf.planned.is_volatile());
+        let from_inside = (0..leaves.len())
+            .filter(|_| !is_volatile)
+            .filter_map(|at| self.start_inside(&leaves[at], at));
+        let starts = starts.into_iter().map(|at| Start {
+            first: self.first(&leaves[at], &demands[at]),
+            leaf: Some(at),
+            on: Vec::new(),
+        });
+        let orders = starts.chain(from_inside.take(most_starts)).map(|start| {
+            let (mut steps, first) =
+                (self.steps(&leaves, &start, &conditions, demand), start.first);
             if largest.is_some() && !is_volatile && !demand.ends_early(first.estimate) {
                 let steps = steps.iter_mut().map(|(at, step)| (&leaves[*at].planned, step));
                 self.add_filters(&first, steps.collect());
@@ -217,38 +242,63 @@ impl Planner<'_> {
         let rows = orders.iter().map(|order| order.0.rows).fold(f64::MAX, f64::min);
         let cost = |estimate| demand.cost_of(Estimate { rows, ..estimate });
         let best = orders.into_iter().min_by(|left, right| cost(left.0).total_cmp(&cost(right.0)));
-        let (_, first, steps) = best.expect("the first leaf of FROM reads no other");
-        let join = |left, (at, step): (usize, Step)| {
+        let (_, mut first, mut steps) = best.expect("the first leaf of FROM reads no other");
+        for condition in put_off {
+            let ready = steps.iter().rposition(|it| condition.reads_any(&leaves[it.0].filled));
+            let places = steps[ready.unwrap_or(0)..].iter_mut().rev().map(|it| &mut it.1);
+            match places.min_by(|a, b| a.estimate.rows.total_cmp(&b.estimate.rows)) {
+                Some(step) if ready.is_some() || step.estimate.rows <= first.estimate.rows => {
+                    step.after.push(condition)
+                }
+                _ => first = self.filtered(first, vec![condition]),
+            }
+        }
+        steps.into_iter().fold(first, |left, (at, step)| {
             step.apply(left, std::mem::take(&mut leaves[at].planned))
-        };
-        self.filtered(steps.into_iter().fold(first, join), above)
+        })
     }
 
-    /// Most joins keep the order of its left side, so the first leaf can meet the demand.
-    fn first(&self, leaf: &Leaf, all: &Slots, demand: &Demand) -> Node {
-        let others = all - &leaf.filled;
-        let can_order =
-            !demand.order.is_empty() && !demand.order.iter().any(|it| it.expr.reads_any(&others));
-        match leaf.bound.clone().filter(|_| can_order) {
-            Some((node, conditions)) => self.plan(node, conditions, demand),
-            None => Node {
-                estimate: Estimate { ordered: false, ..leaf.planned.estimate },
-                ..leaf.planned.clone()
-            },
+    /// Most joins keep the order of their left side, so the first leaf can meet the demand.
+    fn first(&self, leaf: &Leaf, demand: &Demand) -> Node {
+        let mut first = match leaf.bound.as_ref().filter(|_| !demand.order.is_empty()) {
+            Some((node, conditions)) => self.plan(node.clone(), conditions.clone(), demand),
+            None => leaf.planned.clone(),
+        };
+        first.estimate.ordered &= !demand.order.is_empty();
+        first
+    }
+
+    /// An EXISTS or IN that few rows meet may start from its keys. If it has other conditions too, it is still joined later.
+    fn start_inside(&self, leaf: &Leaf, at: usize) -> Option<Start> {
+        if leaf.kind != JoinKind::Semi || !leaf.outer.is_empty() {
+            return None;
         }
+        let (keys, others) = hash_keys(leaf.on.clone(), &leaf.awaited, &leaf.filled);
+        let mut may_repeat = leaf.bound.is_some();
+        leaf.planned.for_each(&mut |it| may_repeat &= !matches!(it.kind, Kind::ReadCte { .. }));
+        let are_plain = keys.iter().all(|(left, right)| left.is_plain() && right.is_plain());
+        (!keys.is_empty() && are_plain && (others.is_empty() || may_repeat)).then(|| {
+            let (first, on) = self.distinct_keys(&leaf.planned, keys);
+            Start { first, leaf: others.is_empty().then_some(at), on }
+        })
     }
 
     fn steps(
         &self,
         leaves: &[Leaf],
-        start: usize,
-        mut estimate: Estimate,
-        conditions: &[(Slots, Expr)],
+        start: &Start,
+        conditions: &[Expr],
         demand: &Demand,
     ) -> Vec<(usize, Step)> {
+        let mut rest: Vec<usize> = (0..leaves.len()).filter(|&at| Some(at) != start.leaf).collect();
+        let to_come: Slots = rest.iter().flat_map(|&at| &leaves[at].filled).copied().collect();
+        let conditions = Vec::from_iter(
+            conditions.iter().chain(&start.on).map(|it| (&it.slots() & &to_come, it)),
+        );
         let (mut filled, mut is_volatile) =
-            (leaves[start].filled.clone(), leaves[start].planned.is_volatile());
-        let mut rest: Vec<usize> = (0..leaves.len()).filter(|&at| at != start).collect();
+            (&start.first.filled() - &to_come, start.first.is_volatile());
+        filled.extend(start.leaf.iter().flat_map(|&at| &leaves[at].filled));
+        let mut estimate = start.first.estimate;
         let mut steps = Vec::new();
         loop {
             let conditions_for = |leaf: &Leaf| -> Vec<Expr> {
@@ -260,11 +310,21 @@ impl Planner<'_> {
                 };
                 conditions.iter().filter(|it| is_ready(&it.0)).map(|it| it.1.clone()).collect()
             };
-            let ready = rest.iter().filter(|&&at| leaves[at].outer.is_subset(&filled));
+            let ready = rest.iter().filter(|&&at| {
+                leaves[at].outer.is_subset(&filled) && leaves[at].awaited.is_subset(&filled)
+            });
             let mut candidates: Vec<_> =
                 ready.map(|&at| (at, conditions_for(&leaves[at]))).collect();
-            if candidates.iter().any(|candidate| !candidate.1.is_empty()) {
-                candidates.retain(|candidate| !candidate.1.is_empty());
+            // First those that may drop rows, then the outer joins as they were written, and last the cross products.
+            let may_drop = |(at, on): &(usize, Vec<Expr>)| {
+                !on.is_empty() || !leaves[*at].kind.wants_every_match()
+            };
+            if candidates.iter().any(may_drop) {
+                candidates.retain(may_drop);
+            } else if let Some(outer) =
+                candidates.iter().position(|it| leaves[it.0].kind == JoinKind::Left)
+            {
+                candidates = vec![candidates.swap_remove(outer)];
             }
             // Any order will do for a statement that is about to fail.
             if tidepool_types::check_interrupt().is_err() {
@@ -276,9 +336,8 @@ impl Planner<'_> {
                 is_volatile,
                 is_limited: demand.ends_early(estimate),
             };
-            let candidates = candidates
-                .into_iter()
-                .map(|(at, on)| (at, self.step(JoinKind::Inner, &left, &leaves[at], on)));
+            let candidates =
+                candidates.into_iter().map(|(at, on)| (at, self.add(&left, &leaves[at], on)));
             let price = |step: &Step| step.estimate.cost + step.estimate.rows;
             let Some((at, step)) = candidates.min_by(|a, b| price(&a.1).total_cmp(&price(&b.1)))
             else {
@@ -291,6 +350,27 @@ impl Planner<'_> {
             estimate = step.estimate;
             steps.push((at, step));
         }
+    }
+
+    /// `conditions` are those of the graph that can be tried from then on.
+    fn add(&self, left: &Left<'_>, leaf: &Leaf, conditions: Vec<Expr>) -> Step {
+        if leaf.kind == JoinKind::Inner {
+            return self.step(leaf.kind, left, leaf, conditions);
+        }
+        let mut step = self.step(leaf.kind, left, leaf, leaf.on.clone());
+        let share = self.estimator.selectivity(&conditions).max(LEAST_UNMATCHED_SHARE);
+        step.estimate.rows = (step.estimate.rows * share).max(1.0);
+        Step { after: conditions, ..step }
+    }
+
+    fn search(&self, leaf: &Leaf, (node, own): &(Node, Vec<Expr>), on: Vec<Expr>) -> Rc<Node> {
+        if let Some(known) = leaf.searches.borrow().iter().find(|it| it.0 == on) {
+            return known.1.clone();
+        }
+        let planned =
+            Rc::new(self.plan(node.clone(), [&own[..], &on].concat(), &Demand::default()));
+        leaf.searches.borrow_mut().push((on, planned.clone()));
+        planned
     }
 
     /// The cheaper of running the right side for each left row, and keeping it in a hash table.
@@ -332,11 +412,10 @@ impl Planner<'_> {
                 None,
             )
         };
-        if let Some((node, mut pushed)) = right.bound.clone().filter(|_| !on.is_empty()) {
+        if let Some(bound) = right.bound.as_ref().filter(|_| !on.is_empty()) {
             let (conditions, movable): (Vec<_>, Vec<_>) =
                 on.into_iter().partition(Expr::is_volatile);
-            pushed.extend(movable);
-            let planned = self.plan(node, pushed, &Demand::default());
+            let planned = self.search(right, bound, movable);
             let is_lookup =
                 matches!(&planned.kind, Kind::Scan(scan) if scan.only_entry().is_some());
             let is_batched = !left.is_volatile && (is_lookup || can_read_ahead(&planned));
@@ -345,6 +424,9 @@ impl Planner<'_> {
             let mut each = planned.estimate.cost;
             if is_batched {
                 each -= round_trips(planned.first_source()) * ROUND_TRIP_COST;
+            }
+            if !kind.wants_every_match() {
+                each = each.min(2.0 * ROUND_TRIP_COST + each * PROBED_ROWS / planned.estimate.rows);
             }
             if !is_known {
                 each *= (LIKELY_MATCHES / planned.estimate.rows).min(1.0);
@@ -361,6 +443,10 @@ impl Planner<'_> {
         let rows = match kind {
             JoinKind::Inner => (rows * matches).max(1.0),
             JoinKind::Left | JoinKind::Full => rows * matches.max(1.0),
+            JoinKind::Semi if is_known => (rows * matches.min(1.0)).max(1.0),
+            JoinKind::Anti if is_known => {
+                (rows * (1.0 - matches).max(LEAST_UNMATCHED_SHARE)).max(1.0)
+            }
             JoinKind::Semi | JoinKind::Anti => (rows / 2.0).max(1.0),
         };
         let reorders = matches!(best.1.method, JoinMethod::Hash { keeps_order: false, .. });
@@ -369,28 +455,42 @@ impl Planner<'_> {
             cost: left.estimate.cost + best.0,
             ordered: left.estimate.ordered && !reorders,
         };
-        Step { join: best.1, right: best.2, estimate }
+        Step { join: best.1, right: best.2, after: Vec::new(), estimate }
     }
 }
 
-fn is_select_list(node: &Node) -> bool {
-    matches!(&node.kind, Kind::Functions { calls, .. } if calls[0].is_in_select_list)
-}
-
-/// The sets of a select list are made for just the rows that FROM and WHERE give. For a row that a
-/// later join would drop, they could fail or have effects.
-fn must_come_last(left: &Node, right: &Node) -> bool {
-    let mut has_join = false;
-    if is_select_list(right) {
-        left.for_each(&mut |node| has_join |= matches!(node.kind, Kind::Join(_)));
+/// The demand in terms of one leaf's slots, where the joins' equalities allow that. Otherwise none.
+fn demand_on(own: &Slots, all: &Slots, conditions: &[Expr], demand: &Demand) -> Demand {
+    let mut demand = demand.clone();
+    for key in &mut demand.order {
+        let mut pairs = conditions.iter().flat_map(equalities).filter(|it| own.contains(&it.0));
+        if let Some((slot, _)) = pairs.find(|it| *it.1 == key.expr && !key.expr.reads_any(own)) {
+            key.expr = Expr::Slot(slot);
+        }
     }
-    has_join || is_select_list(right) && right.is_volatile()
+    let is_foreign = |slot| all.contains(&slot) && !own.contains(&slot);
+    match demand.order.is_empty() || demand.order.iter().any(|key| key.expr.reads(is_foreign)) {
+        true => Demand::default(),
+        false => demand,
+    }
 }
 
-fn may_replan(node: &Node) -> bool {
-    let mut sources = 0;
-    node.for_each(&mut |node| sources += usize::from(node.inputs.is_empty()));
-    sources <= MAX_REPLANNED_SOURCES && !node.is_volatile()
+/// With those of its subqueries, which may become joins. It stops counting once there are too many to plan again.
+fn count_sources(node: &Node, subqueries: &[Subquery], count: &mut usize) {
+    node.for_each(&mut |node| *count += usize::from(node.inputs.is_empty()));
+    node.for_each(&mut |node| {
+        let Kind::Filter(conditions) = &node.kind else { return };
+        for condition in conditions {
+            condition.for_each(&mut |part| {
+                if let Some(id) = part.subquery()
+                    && *count <= MAX_REPLANNED_SOURCES
+                    && !matches!(subqueries[id].form, SubqueryForm::Scalar | SubqueryForm::Array)
+                {
+                    count_sources(&subqueries[id].node, subqueries, count);
+                }
+            });
+        }
+    });
 }
 
 /// Those that a scan's cost includes, and that many such scans can share.
@@ -405,32 +505,10 @@ fn round_trips(node: &Node) -> f64 {
 
 impl Step {
     fn apply(self, left: Node, right: Node) -> Node {
-        Node {
-            estimate: self.estimate,
-            ..Kind::Join(self.join).over([left, self.right.unwrap_or(right)])
-        }
+        let (right, estimate) = (self.right.map_or(right, Rc::unwrap_or_clone), self.estimate);
+        let joined = Node { estimate, ..Kind::Join(self.join).over([left, right]) };
+        Node { estimate, ..joined.filtered(self.after) }
     }
-}
-
-/// Gathers the leaves and the conditions of inner joins, and of the plain subqueries among them.
-fn flatten(node: Node, leaves: &mut Vec<Node>, conditions: &mut Vec<Expr>) {
-    let is_movable = |condition: &Expr| {
-        let is_exists = |it: &Expr| it.subquery().is_some();
-        !condition.is_volatile()
-            && !is_exists(condition)
-            && !condition.arguments().iter().any(is_exists)
-    };
-    let own = match node.kind {
-        Kind::Join(Join { kind: JoinKind::Inner, conditions, .. })
-            if !must_come_last(&node.inputs[0], &node.inputs[1]) =>
-        {
-            conditions
-        }
-        Kind::Filter(own) if own.iter().all(is_movable) => own,
-        _ => return leaves.push(node),
-    };
-    node.inputs.into_iter().for_each(|input| flatten(input, leaves, conditions));
-    conditions.extend(own.into_iter().flat_map(Expr::into_conjuncts));
 }
 
 /// What an OR says of one table: `(a.x = 1 AND b.y = 2) OR (a.x = 3 AND b.y = 4)` has `a.x = 1 OR a.x = 3`.

@@ -5,7 +5,7 @@ use super::join::{HASH_BUILD_COST, Step};
 use super::rewrite::Planner;
 use crate::bloom;
 use crate::expr::Expr;
-use crate::node::{JoinMethod, Kind, Node};
+use crate::node::{Join, JoinKind, JoinMethod, Kind, Node};
 
 /// A join with no scan of this many rows gains too little to read its right sides first.
 pub const LEAST_ROWS_TO_FILTER: u64 = 20_000;
@@ -42,13 +42,21 @@ impl Planner<'_> {
         let (mut kept, mut effects) = (vec![1.0; steps.len() + 1], vec![None; steps.len() + 1]);
         for at in (1..=steps.len()).rev() {
             let (earlier, [(leaf, step), ..]) = steps.split_at_mut(at - 1) else { unreachable!() };
-            let JoinMethod::Hash { keys, filters_left, .. } = &mut step.join.method else {
+            let Join {
+                kind: JoinKind::Inner,
+                method: JoinMethod::Hash { keys, filters_left, .. },
+                ..
+            } = &mut step.join
+            else {
                 continue;
             };
             let rows = leaf.estimate.rows * kept[at];
             let effect = |(left, _): &(Expr, Expr)| {
                 let (slot, distinct) = (left.as_slot()?, self.estimator.distinct([left])?);
-                let is_hashed = |step: &Step| matches!(step.join.method, JoinMethod::Hash { .. });
+                let is_hashed = |step: &Step| {
+                    step.join.kind == JoinKind::Inner
+                        && matches!(step.join.method, JoinMethod::Hash { .. })
+                };
                 let hashed = earlier.iter().map(|(leaf, step)| is_hashed(step).then_some(*leaf));
                 let has_slot =
                     |leaf: Option<&Node>| leaf.and_then(|it| it.scan_behind(slot)).is_some();

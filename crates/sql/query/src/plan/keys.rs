@@ -3,6 +3,7 @@
 use tidepool_types::{Comparison, KeyOrder, Type, Value};
 
 use super::assumptions::{Oracle, Question};
+use super::estimate::Estimator;
 use crate::expr::{Expr, Operation};
 use crate::node::{Access, Bound, KeyTerm, Scan, SortKey, Subquery};
 
@@ -24,15 +25,15 @@ pub struct Match<'a> {
     pub ranges: f64,
 }
 
-pub struct Matcher<'a> {
+pub struct Matcher<'a, 'e> {
     pub scan: &'a Scan,
     /// Of two that would serve, the first is used.
     pub conditions: Vec<&'a Expr>,
     pub subqueries: &'a [Subquery],
-    pub oracle: &'a Oracle<'a>,
+    pub estimator: &'a Estimator<'e>,
 }
 
-impl<'a> Matcher<'a> {
+impl<'a> Matcher<'a, '_> {
     pub fn keys(&self, parts: &Parts) -> Match<'a> {
         let mut found = Match { ranges: 1.0, ..Match::default() };
         let mut lists: Vec<&Expr> = Vec::new();
@@ -42,10 +43,10 @@ impl<'a> Matcher<'a> {
                 if lists.contains(&condition) {
                     return Some((term, condition));
                 }
-                let length = if let KeyTerm::AnyOf(it) = &term {
-                    list_length(it, self.oracle)
-                } else {
-                    LIST_LENGTH
+                let length = match &term {
+                    KeyTerm::AnyOf(list) => list_length(list, &self.estimator.oracle),
+                    _ => (condition.subquery().and_then(|id| self.estimator.listed(id)))
+                        .map_or(LIST_LENGTH, |it| it.rows),
                 };
                 let is_counted = |it: &Expr| it.arguments().last().and_then(known_length).is_some();
                 lists.push(condition);
@@ -61,14 +62,12 @@ impl<'a> Matcher<'a> {
             found.used.push(condition);
         }
         let Some((part, _)) = parts.get(found.access.equal.len()) else { return found };
-        let mut note = |(value, condition)| {
-            found.used.push(condition);
-            value
-        };
-        found.access.lower =
-            self.bound(part, Comparison::Greater, Comparison::GreaterOrEqual).map(&mut note);
-        found.access.upper =
-            self.bound(part, Comparison::Less, Comparison::LessOrEqual).map(&mut note);
+        let (lower, upper) = (
+            [Comparison::Greater, Comparison::GreaterOrEqual],
+            [Comparison::Less, Comparison::LessOrEqual],
+        );
+        found.access.lower = self.bound(part, lower, Operation::Greatest, &mut found.used);
+        found.access.upper = self.bound(part, upper, Operation::Least, &mut found.used);
         if let Some((pattern, condition)) =
             self.pattern_for(part).filter(|_| !found.access.is_bounded())
         {
@@ -148,16 +147,27 @@ impl<'a> Matcher<'a> {
         })
     }
 
+    /// Of several bounds on one side, each run takes the `tightest`.
     fn bound(
         &self,
         part: &Expr,
-        strict: Comparison,
-        inclusive: Comparison,
-    ) -> Option<(Bound, &'a Expr)> {
-        self.find(|condition| {
-            let (test, value) = self.compared(condition, part)?;
-            (test == strict || test == inclusive).then(|| (value.clone(), test == inclusive))
-        })
+        tests @ [_, inclusive]: [Comparison; 2],
+        tightest: Operation,
+        used: &mut Vec<&'a Expr>,
+    ) -> Option<Bound> {
+        let (mut values, mut is_included) = (Vec::<Expr>::new(), false);
+        for &condition in &self.conditions {
+            if let Some((test, value)) = self.compared(condition, part)
+                && tests.contains(&test)
+                && !values.contains(value)
+                && (values.is_empty() || value.is_plain() || value.subquery().is_some())
+            {
+                is_included |= test == inclusive;
+                values.push(value.clone());
+                used.push(condition);
+            }
+        }
+        Some((if values.len() > 1 { tightest.of(values) } else { values.pop()? }, is_included))
     }
 
     /// A LIKE pattern that may fix the first letters of `part`.

@@ -16,6 +16,7 @@ mod increment;
 mod inverted;
 mod join;
 mod join_filters;
+mod join_graph;
 mod keys;
 mod moment;
 mod partitions;
@@ -24,6 +25,7 @@ mod queue;
 mod refine;
 mod repeated;
 mod rewrite;
+mod semi_joins;
 mod shortcut;
 mod simplify;
 mod widening;
@@ -45,7 +47,7 @@ pub use self::shortcut::Shortcut;
 pub use self::simplify::{foldable_parts, simplify};
 pub use self::widening::narrowed;
 use crate::expr::{Deferred, Expr, Operation, Slot};
-use crate::node::{Cte, Estimate, Kind, Node, Program, SortKey, Subquery};
+use crate::node::{Cte, Estimate, Kind, Node, Program, SortKey, Subquery, SubqueryForm};
 use crate::parse::with_room;
 
 /// What the operator above would like of a node's rows.
@@ -107,7 +109,7 @@ pub fn improve(program: &mut Program, evidence: Evidence<'_>) -> Result<Assumpti
         ctes.iter().for_each(|cte| planner.estimate_cte(cte));
     }
     let mut reached = Reached::default();
-    improve_tree(root, outputs, &planner, &mut reached)?;
+    improve_tree(root, outputs, None, &planner, &mut reached)?;
     while let Some(tree) = reached.waiting.pop() {
         let (node, outputs) = match tree {
             Tree::Subquery(id) => {
@@ -119,9 +121,12 @@ pub fn improve(program: &mut Program, evidence: Evidence<'_>) -> Result<Assumpti
                 (node, outputs)
             }
         };
-        improve_tree(node, outputs, &planner, &mut reached)?;
+        let is_exists =
+            matches!(tree, Tree::Subquery(id) if matches!(bound[id].form, SubqueryForm::Exists));
+        improve_tree(node, outputs, is_exists.then_some(1.0), &planner, &mut reached)?;
     }
     *calls_functions = reached.calls_functions;
+    estimator.label_new_slots(&mut program.labels);
     effects::keep_order_of_effects(program);
     let has_subqueries = reached.seen.iter().any(|tree| matches!(tree, Tree::Subquery(_)));
     let has_ctes = reached.seen.iter().any(|tree| matches!(tree, Tree::Cte(_)));
@@ -146,6 +151,7 @@ struct Reached {
 fn improve_tree(
     node: &mut Node,
     outputs: &[Slot],
+    rows: Option<f64>,
     planner: &Planner<'_>,
     reached: &mut Reached,
 ) -> Result<()> {
@@ -154,7 +160,7 @@ fn improve_tree(
     prune::prune(node, &needed);
     simplify::simplify_tree(node)?;
     planner.estimator.oracle.decide_tree(node);
-    *node = planner.plan(std::mem::take(node), Vec::new(), &Demand::default());
+    *node = planner.plan(std::mem::take(node), Vec::new(), &Demand { rows, ..Demand::default() });
     tidepool_types::check_interrupt()?;
     repeated::hash_repeated_scans(node);
     prune::prune(node, &needed);

@@ -97,10 +97,7 @@ impl Refinement {
         host: &dyn Host,
     ) -> Result<Arc<Plan>> {
         let cache = host.catalog_session().cache();
-        let mut known = Vec::with_capacity(self.tables.len() + self.families.len());
-        for table in &self.tables {
-            known.extend(cache.statistics(table).await.map(|it| (table.id, it)));
-        }
+        let mut known = cache.statistics_of_all(&self.tables).await;
         let latest = &mut *self.latest.lock();
         let is_same = latest.known.len() == known.len() + self.families.len()
             && latest.known.iter().zip(&known).all(|(old, new)| Arc::ptr_eq(&old.1, &new.1));

@@ -8,21 +8,16 @@ use super::first_rows::{limited, reads_all_first, rows_read};
 use super::keys::list_length;
 use super::{Demand, prune, simplify};
 use crate::expr::{Expr, Operation, Slot, Slots};
-use crate::node::{
-    Aggregate, Cte, Estimate, JoinKind, Kind, Node, SetCall, SortKey, Subquery, SubqueryForm,
-};
+use crate::node::{Aggregate, Cte, Estimate, Kind, Node, SetCall, SortKey, Subquery};
 use crate::parse::with_room;
 use crate::redo::Redo;
-
-/// Each makes the tree deeper, which a flat list of conditions must not do without bound.
-const MAX_JOINS_FROM_A_FILTER: usize = 64;
 
 /// A guess at the rows of a function, a CTE or a virtual table.
 const UNKNOWN_ROWS: f64 = 100.0;
 /// A guess at the rounds of a recursion, and at the rows of each.
 const LIKELY_ROUNDS: f64 = 10.0;
 /// A larger CTE is not planned twice.
-const MAX_ESTIMATED_NODES: usize = 32;
+pub(super) const MAX_ESTIMATED_NODES: usize = 32;
 /// Substituting into a condition must not make it grow without bound.
 const MAX_CONDITION_SIZE: usize = 400;
 
@@ -222,15 +217,9 @@ impl Planner<'_> {
         demand: &Demand,
     ) -> Node {
         let (mut pushed, mut volatile) = (Vec::new(), Vec::new());
-        let mut joins = 0;
-        for condition in own.into_iter().flat_map(Expr::into_conjuncts) {
+        for condition in self.join_subqueries(own, &mut input, &conditions) {
             if condition.is_volatile() {
                 volatile.push(condition);
-            } else if joins < MAX_JOINS_FROM_A_FILTER
-                && let Some((kind, right, on)) = self.as_join(&condition, &input)
-            {
-                joins += 1;
-                input = input.joined(kind, right, on);
             } else {
                 let is_join =
                     |it: &Expr| it.arguments().iter().all(|side| side.as_slot().is_some());
@@ -241,25 +230,6 @@ impl Planner<'_> {
         pushed.extend(conditions);
         let demand = if volatile.is_empty() { demand } else { &demand.open_ended() };
         self.filtered(self.plan(input, pushed, demand), volatile)
-    }
-
-    /// `[NOT] EXISTS (SELECT FROM right WHERE on)` is a join, if only `on` reads the outer query.
-    fn as_join(&self, condition: &Expr, left: &Node) -> Option<(JoinKind, Node, Vec<Expr>)> {
-        let (kind, exists) = match condition {
-            Expr::Apply(Operation::Not, inner) => (JoinKind::Anti, &inner[0]),
-            other => (JoinKind::Semi, other),
-        };
-        let subquery = &self.subqueries[exists.subquery()?];
-        if !matches!(subquery.form, SubqueryForm::Exists) || !exists.reads_any(&left.filled()) {
-            return None;
-        }
-        let mut node = subquery.node.clone();
-        prune::prune(&mut node, &Slots::new());
-        simplify::simplify_tree(&mut node).ok()?;
-        self.estimator.oracle.decide_tree(&mut node);
-        let Kind::Filter(on) = node.kind else { return None };
-        let right = node.inputs.pop()?;
-        right.outer_slots().is_empty().then_some((kind, right, on))
     }
 
     fn plan_aggregate(

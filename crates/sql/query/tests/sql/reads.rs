@@ -209,6 +209,77 @@ fn simple_sql_functions_are_inlined() {
     ledger.reads_little("SELECT * FROM entries WHERE is_fees(id)", &[], 1);
 }
 
+#[test]
+fn a_subquery_is_searched_or_starts_the_join_whichever_reads_less() {
+    let mut ledger = Ledger::with(&["CREATE INDEX ON entries (account)"]);
+    for (condition, rows) in [
+        ("id = 5 AND id IN (SELECT id FROM entries WHERE status = 'done')", 1),
+        ("EXISTS (SELECT 1 FROM entries b WHERE b.id = 5000 AND b.reverses = a.id LIMIT 1)", 1),
+        (
+            "EXISTS (SELECT FROM entries b WHERE b.id = 5000 AND b.reverses = a.id AND b.day <= a.day)",
+            1,
+        ),
+        (
+            "EXISTS (SELECT FROM entries b WHERE b.id = 5000 AND b.reverses = a.id AND b.day < a.day)",
+            0,
+        ),
+        ("EXISTS (SELECT FROM entries b WHERE b.id = 5000 AND b.reverses = a.id) FOR UPDATE", 1),
+        ("id IN (SELECT reverses FROM entries b WHERE b.id = 5000 AND b.day = a.day)", 1),
+        (
+            "EXISTS (SELECT FROM entries b WHERE b.id = a.id AND EXISTS (SELECT FROM entries c WHERE c.id = 5000 AND c.reverses = b.id))",
+            1,
+        ),
+    ] {
+        ledger.reads_little(&format!("SELECT id FROM entries a WHERE {condition}"), &[], rows);
+    }
+}
+
+#[test]
+fn outer_joins_wait_for_the_narrow_table_and_go_if_nothing_reads_them() {
+    let mut ledger = Ledger::with(&[]);
+    let joins = String::from_iter(
+        (1..10).map(|n| format!(" LEFT JOIN entries t{n} ON t{n}.id = t{}.id", n - 1)),
+    );
+    let narrow = format!(
+        "SELECT t9.day FROM entries t0 {joins} JOIN entries z ON z.reverses = t0.id WHERE z.id = 5000"
+    );
+    let (rows, requests) = ledger.run(&narrow, &[]);
+    assert!(rows == 1 && requests <= 2 * FEW_REQUESTS, "{rows} rows by {requests} requests");
+    assert_eq!(
+        ledger.connection.rows(&format!("EXPLAIN SELECT t0.day FROM entries t0 {joins}")).len(),
+        1
+    );
+}
+
+#[test]
+fn the_tightest_bound_and_a_bound_on_row_numbers_end_a_scan() {
+    let mut ledger = Ledger::with(&[]);
+    ledger.reads_little(
+        "SELECT id FROM entries WHERE id > 0 AND id >= $1 AND id < 99999 AND id < $2",
+        &["20000", "20005"],
+        5,
+    );
+    ledger.reads_little("SELECT id FROM (SELECT id, row_number() OVER (ORDER BY id) AS n FROM entries) t WHERE n BETWEEN 21 AND $1", &["40"], 20);
+    ledger.reads_little(
+        "SELECT lead(day) OVER (ORDER BY id) FROM entries ORDER BY id LIMIT 3",
+        &[],
+        3,
+    );
+}
+
+#[test]
+fn an_index_whose_first_column_has_few_values_serves_its_second() {
+    let mut ledger = Ledger::with(&["CREATE INDEX ON entries (status DESC, day)"]);
+    let query = "SELECT id FROM entries WHERE day = '2020-01-11'";
+    ledger.run(query, &[]);
+    // No sample is likely to have these.
+    ledger.connection.rows("INSERT INTO entries (id, status, day) VALUES (-1, 'aborted', '2020-01-11'), (-2, 'zero', '2020-01-11'), (-3, NULL, '2020-01-11')");
+    ledger.reads_little(query, &[], 13);
+    assert!(
+        !ledger.connection.rows(&format!("EXPLAIN {query}")).concat().concat().contains("done")
+    );
+}
+
 /// A year of postings, ten a month for each account, and a month that is still empty.
 fn partitioned() -> Ledger {
     let mut ledger = Ledger::with(&[

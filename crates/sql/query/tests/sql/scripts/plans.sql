@@ -108,7 +108,7 @@ UPDATE 150
 :               Key: = ANY ('{1,2,6}')
 :   ->  Index Scan using accounts_pkey on accounts a
 :         Key: = transfers.src
-:         Filter: (transfers.src = a.id)
+:         Filter: (a.id = transfers.src)
 > SELECT id FROM accounts a WHERE EXISTS (SELECT FROM transfers WHERE src = a.id AND id IN (1, 2, 6)) ORDER BY id
 2
 3
