@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use clap::{Args, ValueEnum};
 use tidepool_base::Format;
+use tidepool_membership::timing::TOLERATED_SILENCE;
 use tidepool_net::Secret;
 use tidepool_node::Placement;
 use tidepool_store_client::Layout;
@@ -67,6 +68,11 @@ pub struct StoreOptions {
     /// stored. It is needed at most once, and the store says when
     #[arg(long, env = "TIDEPOOL_TRUST_OLD_FILES")]
     pub trust_old_files: bool,
+    /// Never evict a node that is silent for less than this. All wait about as long when a machine
+    /// dies. On a busy host it grows by itself, up to 1500
+    #[arg(long, env = "TIDEPOOL_TOLERATED_SILENCE_MS", default_value_t = TOLERATED_SILENCE.as_millis() as u64)]
+    #[arg(value_parser = clap::value_parser!(u64).range(250..=1500))]
+    pub tolerated_silence_ms: u64,
 }
 
 /// The password is not among them, because command lines are public: it is `TIDEPOOL_PASSWORD`.

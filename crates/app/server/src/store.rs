@@ -60,6 +60,7 @@ pub fn run_store(
             index_mib,
             catch_up_mib,
             trust_old_files,
+            tolerated_silence_ms,
         } = options;
         let secret = cluster.admission()?;
         let mut listener = Listener::bind(&listen, secret.clone()).await?;
@@ -74,7 +75,8 @@ pub fn run_store(
             trusts_old_files: trust_old_files,
             ..tidepool_store::Config::new(id, cluster.stores.len(), rand::random())
         };
-        let store = Store::start(config, directory, cluster.stores, secret, recorder)?;
+        let silence = Duration::from_millis(tolerated_silence_ms);
+        let store = Store::start(config, silence, directory, cluster.stores, secret, recorder)?;
         tracing::info!(store = %id, listen, dir = %dir.display(), "the store has started");
 
         http::start(http, store.clone(), console, tidepool_pgwire::self_signed_tls()?)?;
@@ -161,6 +163,7 @@ async fn find_self(
 impl Store {
     fn start(
         config: tidepool_store::Config,
+        tolerated_silence: Duration,
         directory: DataDirectory,
         stores: Vec<String>,
         secret: Secret,
@@ -178,6 +181,7 @@ impl Store {
             stores,
             secret: secret.clone(),
             directory: control_directory,
+            tolerated_silence,
         };
         let votes = voters(count).any(|voter| voter == id);
         let control = votes.then(|| ControlPlane::open(config)).transpose()?;
@@ -334,6 +338,10 @@ impl Monitored for Store {
         }
         for (name, help, read) in GAUGES {
             metrics.gauges(name, help, lanes.map(|(labels, lane)| (labels, read(lane))));
+        }
+        if let Some(control) = &self.control {
+            let (help, patience) = ("The silence that gets a node evicted.", control.patience());
+            metrics.gauge("control_patience_milliseconds", help, patience.as_millis() as u64);
         }
         if let Some(control) = control {
             let (view, leads) = (&control.state.view, u8::from(control.leases.is_some()));

@@ -13,7 +13,7 @@ use std::{fs, thread};
 use futures_util::future::select_all;
 use serde::{Deserialize, Serialize};
 use tidepool_base::StoreId;
-use tidepool_membership::timing::LEASE;
+use tidepool_membership::timing::REQUEST_LIFE;
 use tidepool_membership::{Death, voters};
 use tidepool_net::{Dialer, Greeting, Link, Party, Secret, Service};
 use tokio::io::AsyncWriteExt;
@@ -88,7 +88,7 @@ pub fn run_watcher(options: ClusterOptions) -> Result<(), ServerError> {
         let stores = voters(options.stores.len()).zip(&options.stores);
         let calls =
             stores.map(|(store, address)| Box::pin(announce(death, store, address, &secret)));
-        timeout(LEASE, select_all(calls)).await.ok();
+        timeout(REQUEST_LIFE, select_all(calls)).await.ok();
         Ok(())
     })
 }

@@ -4,7 +4,6 @@
 //! the part that it is for. So no handler is ever entered twice.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use tidepool_base::control::ControlCommand;
 use tidepool_base::storage::StorageCommand;
@@ -183,7 +182,7 @@ impl Services {
     /// Why no transaction may begin. A short change of epochs is no reason: requests wait for it.
     pub fn refusal(&self) -> Option<&'static str> {
         let leaving = (self.standing.departure != Departure::Staying).then_some(LEAVING);
-        self.stall(Duration::ZERO).or(leaving)
+        self.stall().or(leaving)
     }
 
     pub fn is_log_overdue(&self) -> bool {
@@ -191,11 +190,11 @@ impl Services {
     }
 
     /// Why no transaction can go on.
-    pub fn stall(&self, lease_grace: Duration) -> Option<&'static str> {
+    pub fn stall(&self) -> Option<&'static str> {
         let is_overdue = |since: Moment| self.now - since > self.config.patience;
         if self.standing.is_abandoned {
             Some(EVICTED)
-        } else if self.now >= self.standing.lease_until + lease_grace {
+        } else if self.standing.has_given_up_on_lease(self.now) {
             Some(NO_LEASE)
         } else if self.is_log_overdue() {
             Some(NO_LOG)

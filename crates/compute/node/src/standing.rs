@@ -1,5 +1,7 @@
 //! A shard's standing in the cluster: which members it knows, and whether it may serve.
 
+use std::time::Duration;
+
 use tidepool_base::control::View;
 use tidepool_base::{Incarnation, Moment};
 
@@ -8,6 +10,9 @@ pub const EVICTED: &str = "it was evicted from the cluster";
 pub const LEAVING: &str = "it is shutting down";
 pub const NO_LOG: &str = "a quorum of stores is not syncing its log";
 pub const UNHEARD_PEER: &str = "it does not hear another node, and neither has been evicted";
+
+/// For this long after the lease has run out, answers wait for it to come back. Then all transactions fail.
+const LEASE_GRACE: Duration = Duration::from_millis(1500);
 
 /// How far the change to the newest epoch has got (`recovery/membership.rs`).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,6 +75,10 @@ impl Standing {
             self.closed_at = now;
         }
         (self.view, self.step) = (view, Step::Entering);
+    }
+
+    pub fn has_given_up_on_lease(&self, now: Moment) -> bool {
+        self.lease_until == Moment::ZERO || now >= self.lease_until + LEASE_GRACE
     }
 
     pub fn is_open(&self) -> bool {

@@ -22,7 +22,7 @@ pub trait Engine {
 
     /// Fails unless the node has its lease at this moment, and the transaction, if one is given,
     /// still has all its locks and snapshots. If so, whatever was answered from the node's memory
-    /// before the call was current. Costs no message.
+    /// before the call was current. Costs no message. After [`EngineError::LEASE_LAPSED`], ask again.
     fn vouch(&self, transaction: Option<TransactionId>) -> Result<(), EngineError>;
 
     /// Starts a request. A transaction has one at a time, and must collect each reply.

@@ -64,6 +64,9 @@ impl EngineError {
     pub const NO_ANSWER: EngineError =
         EngineError::NotServing("the cluster did not answer in time");
 
+    /// Only from [`crate::Engine::vouch`]. Nothing has failed yet, and the lease may well come back.
+    pub const LEASE_LAPSED: EngineError = EngineError::NotServing("its lease has lapsed");
+
     /// Whether it only says that the attempt has rested on something false.
     pub fn is_wrong_premise(self) -> bool {
         matches!(self, Self::Rerun | Self::Cascade | Self::DefinitionsChanged)

@@ -3,11 +3,13 @@
 //! A node does not see a transaction's writes until the commit. A [`Transaction`] keeps them, and shows them to its own
 //! reads. SQL needs no other crate of this layer, so all of `tidepool-protocol` is offered here too.
 
+mod lapse;
 #[cfg(feature = "memory")]
 mod memory;
 pub mod panics;
 mod transaction;
 
+pub use lapse::despite_lapse;
 #[cfg(feature = "memory")]
 pub use memory::MemoryEngine;
 pub use tidepool_protocol::*;

@@ -47,8 +47,8 @@ impl Errand {
     }
 
     /// See [`Engine::vouch`].
-    pub fn vouch(&self) -> Result<()> {
-        self.engine.vouch(Some(self.id))
+    pub async fn vouch(&self) -> Result<()> {
+        tidepool_txn::despite_lapse(&*self.engine, || self.engine.vouch(Some(self.id))).await
     }
 
     async fn request(&self, request: Request) -> Result<Reply> {

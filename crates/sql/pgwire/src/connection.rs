@@ -136,7 +136,7 @@ impl<'a> Connection<'a> {
             {
                 wait_for_turn(turnstile, self.session.interrupt()).await;
             }
-            self.session.vouch_for_locks()?;
+            self.session.patiently(Session::vouch_for_locks).await?;
             if self.is_ready && self.session.status() == Status::Idle {
                 self.server.refuse_if_demoted().map_err(SqlError::from)?;
             }
@@ -341,7 +341,7 @@ impl<'a> Connection<'a> {
             self.session.check_unfinished_work()?;
         }
         self.session.end_statement(commits || is_sync_next).await?;
-        self.session.vouch().inspect_err(|_| self.output.retract_statement())?;
+        self.session.patiently(Session::vouch).await.inspect_err(|_| self.output.retract_statement())?;
         if commits {
             self.session.sync().await?;
         }
@@ -442,7 +442,7 @@ async fn handle_rarer(
     match message {
         Message::Describe(Target::Statement, name) => {
             let prepared = session.prepared(name).await?;
-            session.vouch_for_catalog()?;
+            session.patiently(Session::vouch_for_catalog).await?;
             output.parameter_types(prepared.parameters());
             describe(output, session.columns_of(&prepared), &Formats::Text);
         }

@@ -154,7 +154,7 @@ impl Session {
             }
         };
         if let Some(transaction) = &self.transaction {
-            self.advisory.vouch()?;
+            self.patiently(Session::vouch_for_locks).await?;
             self.catalog.commit(transaction).await?;
         }
         joining.into_iter().for_each(|joining| self.notifications.apply(joining));

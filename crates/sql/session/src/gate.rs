@@ -121,7 +121,7 @@ impl Session {
 
     /// Deals with the error of any other method.
     pub async fn fail(&mut self, error: SqlError) -> Failure {
-        let error = self.vouch_for_error(error);
+        let error = self.vouch_for_error(error).await;
         if is_fatal(self.transaction.as_ref(), &error) {
             self.abort();
             return Failure::Fatal(error);

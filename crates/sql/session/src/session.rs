@@ -274,7 +274,7 @@ impl Session {
     /// Sends the output so far, and waits for the client to take it.
     pub(crate) async fn flush(&mut self) -> Result<()> {
         let verified = self.make_final().await?;
-        if let Err(error) = self.vouch() {
+        if let Err(error) = self.patiently(Session::vouch).await {
             self.client.retract_statement();
             return Err(error);
         }

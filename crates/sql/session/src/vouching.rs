@@ -14,7 +14,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tidepool_base::{TransactionId, planted};
-use tidepool_txn::{Engine, EngineError};
+use tidepool_txn::{Engine, EngineError, despite_lapse};
 use tidepool_types::{Result, SqlError};
 use tokio::task::{AbortHandle, spawn_local};
 
@@ -48,17 +48,22 @@ impl Session {
         }
     }
 
+    /// Runs one of the checks above, and waits with it for a lease that has only just lapsed.
+    pub async fn patiently(&self, check: fn(&Session) -> Result<()>) -> Result<()> {
+        despite_lapse(&**self.thread.catalog.engine(), || check(self)).await
+    }
+
     /// An error is an answer too: "no such table" and "duplicate key" may both be out of date.
-    pub(crate) fn vouch_for_error(&self, error: SqlError) -> SqlError {
+    pub(crate) async fn vouch_for_error(&self, error: SqlError) -> SqlError {
         // A session that is told only to retry would go on as if it had its advisory locks.
         if matches!(error.engine, Some(EngineError::NotServing(_) | EngineError::Terminated))
-            && let Err(lost) = self.advisory.vouch()
+            && let Err(lost) = self.patiently(Session::vouch_for_locks).await
         {
             return lost;
         }
         match error.engine.is_some() || self.block.phase == Phase::Failed {
             true => error,
-            false => self.vouch_for_catalog().err().unwrap_or(error),
+            false => self.patiently(Session::vouch_for_catalog).await.err().unwrap_or(error),
         }
     }
 }

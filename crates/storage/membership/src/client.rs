@@ -9,17 +9,18 @@ use tidepool_base::control::{ControlCommand, ControlEvent, Member};
 use tidepool_base::storage::Reach;
 use tidepool_base::{Epoch, Incarnation, Moment, StoreId, planted};
 
+use crate::lease::Lease;
 use crate::message::{Appeal, Departure, Renewal, Request, Response, encode};
 use crate::probes::{Probe, Probes};
-use crate::timing::{LEASE, LONGEST_PROBATION, RENEWAL_INTERVAL};
+use crate::timing::{LONGEST_PROBATION, RENEWAL_INTERVAL, REQUEST_LIFE};
 use crate::{Application, Identity, Observations, State, voters};
 
-/// With no grant for this long, followers are asked to relay.
+/// With no answer to an application for this long, followers are asked to relay.
 const RELAY_AFTER: Duration = Duration::from_millis(300);
-/// They are also asked while some keeper has missed this many requests, since that may be the leader.
-/// Otherwise it would hear only one renewal in three, and take the node for one that is dying.
-const RELAY_AFTER_UNANSWERED: u32 = 2;
-const MAX_UNANSWERED: u32 = 5;
+/// A member asks them while some keeper has missed this many requests. That may be the leader, which
+/// must hear its wishes and complaints.
+const RELAY_AFTER_UNANSWERED: u32 = 3;
+const MAX_UNANSWERED: u32 = 12;
 /// Every eviction costs the others a recovery. A node whose incarnations keep ending this young
 /// waits longer and longer before the next.
 const SHORT_LIFE: Duration = Duration::from_secs(10);
@@ -82,7 +83,7 @@ impl Outside {
 struct Membership {
     incarnation: Incarnation,
     joined: Moment,
-    lease_until: Moment,
+    lease: Lease,
     departure: Departure,
     retire: BTreeSet<Incarnation>,
     suspects: BTreeSet<Incarnation>,
@@ -154,7 +155,7 @@ impl LeaseClient {
 
     pub fn handle_tick(&mut self, now: Moment) {
         if let Phase::Outside(outside) = &mut self.phase {
-            outside.pending_since.take_if(|since| now - *since > LEASE);
+            outside.pending_since.take_if(|since| now - *since > REQUEST_LIFE);
         }
         if now >= self.next_request {
             self.unanswered.values_mut().for_each(|count| *count = count.saturating_add(1));
@@ -168,13 +169,11 @@ impl LeaseClient {
         let ours = self.state.cluster;
         match (postcard::from_bytes(frame), &mut self.phase) {
             (Ok(Response::State(state)), _) => self.handle_state(now, state),
-            (
-                Ok(Response::Lease { cluster, incarnation, sent_nanos, revision }),
-                Phase::Member(me),
-            ) if (Some(cluster), incarnation) == (ours, me.incarnation) => {
-                let until = Moment::from_nanos(sent_nanos).min(now) + LEASE;
-                if revision <= self.state.revision && until > me.lease_until {
-                    me.lease_until = until;
+            (Ok(Response::Grant(grant)), Phase::Member(me))
+                if (Some(grant.cluster), grant.incarnation) == (ours, me.incarnation) =>
+            {
+                if grant.revision <= self.state.revision && me.lease.add(now, grant) {
+                    let until = me.lease.until;
                     self.events.push_back(LeaseEvent::Control(ControlEvent::Lease { until }));
                 }
             }
@@ -247,7 +246,7 @@ impl LeaseClient {
 
     pub fn lease_until(&self) -> Moment {
         match &self.phase {
-            Phase::Member(me) => me.lease_until,
+            Phase::Member(me) => me.lease.until,
             Phase::Outside(_) => Moment::ZERO,
         }
     }
@@ -342,7 +341,7 @@ impl LeaseClient {
                 self.phase = Phase::Member(Membership {
                     incarnation,
                     joined: now,
-                    lease_until: Moment::ZERO,
+                    lease: Lease::default(),
                     departure: Departure::Staying,
                     retire: BTreeSet::new(),
                     suspects: BTreeSet::new(),
@@ -392,12 +391,8 @@ impl LeaseClient {
         match &mut self.phase {
             Phase::Member(_) if is_cut_off => {}
             Phase::Member(me) => {
-                let granted_lately = now + LEASE < me.lease_until + RELAY_AFTER;
-                let misses_a_keeper =
-                    self.unanswered.values().any(|it| *it > RELAY_AFTER_UNANSWERED)
-                        && !planted!(renewals_relayed_seldom);
-                request.relay =
-                    misses_a_keeper || (!granted_lately && now - me.joined > RENEWAL_INTERVAL);
+                request.relay = self.unanswered.values().any(|it| *it > RELAY_AFTER_UNANSWERED)
+                    && !planted!(renewals_relayed_seldom);
                 request.renewal = Some(Renewal {
                     incarnation: me.incarnation,
                     sent_nanos: now.as_nanos(),

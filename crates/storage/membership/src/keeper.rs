@@ -1,8 +1,5 @@
-//! The control plane's part in one store: it tells nodes the state and, while its store leads,
-//! grants leases and proposes changes of membership.
-//!
-//! Leases are never written down. A keeper that starts to lead assumes that its predecessor
-//! granted one to every member at the last moment.
+//! The control plane's part in one store: it tells nodes the state and grants its part of their leases.
+//! While its store leads, it also proposes changes of membership.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -11,50 +8,40 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidepool_base::control::Member;
 use tidepool_base::storage::Reach;
-use tidepool_base::{Epoch, Incarnation, Moment, planted};
+use tidepool_base::{Epoch, Incarnation, Moment, StoreId};
 
+use crate::accusations::Accusations;
+use crate::grants::Grantor;
+use crate::silence::Silences;
 use crate::appeals::Appeals;
 use crate::demotion::Demotions;
-use crate::message::{Appeal, Departure, Renewal, Request, Response, encode};
 use crate::probation::{Probation, ProbationReport};
+use crate::message::{Appeal, Charge, Consultation, Departure, Grant, Renewal, Request, Response, encode};
 use crate::ration::JoinRation;
 use crate::reports::Reports;
 use crate::suspicion::Suspicions;
 use crate::timing::{
-    APPEAL_STANDING, EXPIRY_SPREAD, LEASE, LOSS_STANDING, LOSS_STANDING_AFTER_OUTAGE,
-    RENEWAL_INTERVAL, lease_wait,
+    APPEAL_STANDING, LOSS_STANDING, LOSS_STANDING_AFTER_OUTAGE,
+    OUTAGE_GRACE, RENEWAL_LIFE, REQUEST_LIFE,
 };
-use crate::{Changes, Command, Proposal, State, Term};
+use crate::{Changes, Command, Electorate, Proposal, State, Term};
 
-/// Renewals that arrive within this long share one confirmation.
-const ROUND_INTERVAL: Duration = Duration::from_millis(20);
+/// Nodes that are killed together are heard of one by one. All but the first then share an epoch.
+const EVICTION_INTERVAL: Duration = Duration::from_millis(15);
 /// Wishes that arrive within this long share one epoch.
 const PROPOSAL_INTERVAL: Duration = Duration::from_millis(50);
-/// A longer gap between ticks means that this process was not listening.
-const STALL: Duration = Duration::from_millis(150);
-/// With no round confirmed for this long, the quorum is away.
-const UNCONFIRMED: Duration = Duration::from_millis(300);
-const MAX_UNCONFIRMED: usize = 1 << 16;
 
 /// Where a request came from, and so where its answers go. The driver numbers them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Caller(pub u64);
-
-/// One question to consensus: does this store still lead?
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Round {
-    pub term: Term,
-    number: u64,
-}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum KeeperOutput {
     Send(Caller, Bytes),
     /// Try to commit this. It may be dropped: the keeper proposes again what is still needed.
     Propose(Proposal),
-    /// Call [`Keeper::handle_confirmed`] if, *after* this, a quorum acknowledges this store as the
-    /// leader of the round's term. Before that call, hand in a state with all that was committed.
-    Confirm(Round),
+    /// For [`Keeper::handle_consultation`] at another store. It may be dropped.
+    Consult(StoreId, Bytes),
 }
 
 /// A member's lease, as the leader sees it.
@@ -65,9 +52,14 @@ pub struct LeaseReport {
     pub condemned: bool,
 }
 
-#[derive(Default)]
 pub struct Keeper {
     state: State,
+    grantor: Grantor,
+    silences: Silences,
+    /// Until when no one is evicted for silence.
+    spared_until: Moment,
+    /// The term of the leader that this store follows, or is.
+    term: Option<Term>,
     /// Who hears of a new state at once, and when each last called.
     audience: BTreeMap<Caller, Moment>,
     reign: Option<Reign>,
@@ -75,7 +67,6 @@ pub struct Keeper {
     leap: Option<u64>,
     ration: JoinRation,
     probation: Probation,
-    last_tick: Moment,
     outputs: VecDeque<KeeperOutput>,
 }
 
@@ -83,13 +74,8 @@ pub struct Keeper {
 #[derive(Default)]
 struct Reign {
     term: Term,
-    began: Moment,
     leases: BTreeMap<Incarnation, Lease>,
-    /// In order of arrival.
-    unconfirmed: VecDeque<Unconfirmed>,
-    next_round: u64,
-    last_round_at: Moment,
-    confirmed_at: Moment,
+    accusations: Accusations,
     wishes: Changes,
     spent: Option<Epoch>,
     next_proposal_at: Moment,
@@ -100,8 +86,9 @@ struct Reign {
 }
 
 struct Lease {
-    /// Every renewal that was or will be granted was sent before this.
     renewed: Moment,
+    /// Where its last renewal came from.
+    caller: Option<Caller>,
     standing: Standing,
     /// As of its last renewal.
     reach: Reach,
@@ -113,31 +100,53 @@ struct Lease {
 
 impl Lease {
     fn is_renewing(&self, now: Moment) -> bool {
-        self.standing == Standing::Good && now - self.renewed < RENEWAL_INTERVAL * 5 / 2
+        self.standing == Standing::Good && now - self.renewed < RENEWAL_LIFE
     }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Standing {
     Good,
-    /// No more renewals are granted. The last lease may still be running.
+    /// It is to be evicted as soon as the other voters agree, whether or not it renews.
     Condemned,
-    /// No lease is running and none will be granted, so the member can be evicted.
+    /// They have agreed, or it has surrendered. This voter grants it no more.
     Ended,
 }
 
-struct Unconfirmed {
-    /// The first round that started after it arrived.
-    round: u64,
-    arrived: Moment,
-    caller: Caller,
-    incarnation: Incarnation,
-    sent_nanos: u64,
-}
-
 impl Keeper {
-    pub fn new() -> Keeper {
-        Keeper::default()
+    /// A node that is silent for less than `tolerated_silence` is not evicted.
+    pub fn new(me: StoreId, tolerated_silence: Duration) -> Keeper {
+        Keeper {
+            state: State::default(),
+            grantor: Grantor::new(me),
+            silences: Silences::new(tolerated_silence),
+            spared_until: Moment::ZERO,
+            term: None,
+            audience: BTreeMap::new(),
+            reign: None,
+            leap: None,
+            ration: JoinRation::default(),
+            probation: Probation::default(),
+            outputs: VecDeque::new(),
+        }
+    }
+
+    /// The state if all of this store's log were committed, and who would then vote. Call it after any
+    /// change to those, and before [`Self::may_acknowledge`]. The first call must wait until the log has been
+    /// recovered, and the other voters know of this process.
+    pub fn handle_log(&mut self, now: Moment, logged: &State, electorate: Electorate) {
+        self.grantor.handle_log(now, logged, electorate);
+    }
+
+    /// While this is false, consensus must not count this store as having its log: a follower must hold its
+    /// answers back, and a leader those that it gets. That lasts no longer than a lease.
+    pub fn may_acknowledge(&self, now: Moment) -> bool {
+        self.grantor.may_acknowledge(now)
+    }
+
+    /// How long after its last renewal a member is evicted, as things stand.
+    pub fn patience(&self) -> Duration {
+        self.silences.patience()
     }
 
     pub fn state(&self) -> &State {
@@ -164,11 +173,12 @@ impl Keeper {
         self.outputs.pop_front()
     }
 
-    /// The term in which this store was elected, or `None` if it doesn't lead.
-    pub fn handle_leadership(&mut self, now: Moment, term: Option<Term>) {
+    /// Who leads and in which term, as far as this store knows.
+    pub fn handle_leadership(&mut self, now: Moment, leadership: Option<(StoreId, Term)>) {
+        self.term = leadership.map(|(_, term)| term);
+        let term = leadership.filter(|(leader, _)| *leader == self.grantor.me).map(|(_, term)| term);
         if term != self.reign.as_ref().map(|reign| reign.term) {
-            self.reign =
-                term.map(|term| Reign { term, began: now, confirmed_at: now, ..Reign::default() });
+            self.reign = term.map(|term| Reign { term, ..Reign::default() });
             self.track_members(now);
         }
     }
@@ -202,17 +212,15 @@ impl Keeper {
         };
         let is_ours = request.cluster == self.state.cluster;
         self.audience.insert(caller, now);
-        let response = match request.revision < self.state.revision || !is_ours {
-            true => Response::State(self.state.clone()),
-            false => Response::Heard,
-        };
-        self.outputs.push_back(KeeperOutput::Send(caller, encode(&response)));
-        let Some(reign) = self.reign.as_mut().filter(|_| is_ours && self.leap.is_none()) else {
-            return;
-        };
-        if let Some(lease) = request.surrendered.and_then(|member| reign.leases.get_mut(&member)) {
-            lease.standing = Standing::Ended;
-        }
+        let is_heeded = is_ours && self.leap.is_none();
+        let is_behind = request.revision < self.state.revision || !is_ours;
+        let news = is_behind.then(|| Response::State(self.state.clone()));
+        let grant = self.answer_for_lease(now, &request).map(Response::Grant);
+        let heard = (news.is_none() && grant.is_none()).then_some(Response::Heard);
+        let responses = [news, grant, heard].into_iter().flatten();
+        self.outputs.extend(responses.map(|it| KeeperOutput::Send(caller, encode(&it))));
+        let Some(reign) = self.reign.as_mut().filter(|_| is_heeded) else { return };
+        request.surrendered.into_iter().for_each(|member| reign.end(now, member));
         if let Some(application) = request.application
             && self.state.admits(&application)
             && self.ration.allows(now, &application.identity.name)
@@ -242,56 +250,109 @@ impl Keeper {
         self.advance(now);
     }
 
-    pub fn handle_confirmed(&mut self, round: Round) {
-        let Some(reign) = self.reign.as_mut().filter(|reign| reign.term == round.term) else {
-            return;
-        };
-        reign.confirmed_at = reign.confirmed_at.max(self.last_tick);
-        while let Some(renewal) = reign.unconfirmed.pop_front_if(|each| each.round <= round.number)
-        {
-            let Unconfirmed { arrived, caller, incarnation, sent_nanos, .. } = renewal;
-            let (Some(lease), Some(cluster)) = (reign.leases.get(&incarnation), self.state.cluster)
-            else {
-                continue;
-            };
-            // A refusal waits for the round too. A deposed leader that was cut off takes every
-            // lease to be over, and would have the whole cluster surrender.
-            let response = if lease.standing == Standing::Good {
-                assert!(lease.renewed >= arrived);
-                Response::Lease { cluster, incarnation, sent_nanos, revision: self.state.revision }
-            } else {
-                Response::Condemned { cluster, incarnation }
-            };
-            self.outputs.push_back(KeeperOutput::Send(caller, encode(&response)));
+    /// What every keeper does with a request, whether or not it leads.
+    fn answer_for_lease(&mut self, now: Moment, request: &Request) -> Option<Grant> {
+        if request.cluster != self.grantor.cluster() || self.leap.is_some() {
+            return None;
+        }
+        request.surrendered.into_iter().for_each(|it| self.grantor.handle_surrender(it));
+        let &Renewal { incarnation, sent_nanos, departure, .. } = request.renewal.as_ref()?;
+        self.silences.handle_renewal(now, incarnation);
+        if departure == Departure::Finished {
+            self.grantor.handle_surrender(incarnation);
+        }
+        let lease = self.reign.as_ref().and_then(|reign| reign.leases.get(&incarnation));
+        match lease.is_some_and(|lease| lease.standing == Standing::Ended) {
+            true => None,
+            false => self.grantor.grant(now, incarnation, sent_nanos),
+        }
+    }
+
+    pub fn handle_consultation(&mut self, now: Moment, from: StoreId, frame: &[u8]) {
+        match (postcard::from_bytes(frame), &mut self.reign) {
+            (Ok(Consultation::Question { term, asked_nanos, mut charges }), _)
+                if Some(term) == self.term =>
+            {
+                charges.retain(|&it, charge| *charge != Charge::Silence || self.silences.is_missing(it));
+                let answer = Consultation::Answer { term, asked_nanos, agreed: charges.into_keys().collect() };
+                self.outputs.push_back(KeeperOutput::Consult(from, encode(&answer)));
+            }
+            (Ok(Consultation::Answer { term, asked_nanos, agreed }), Some(reign))
+                if term == reign.term =>
+            {
+                let asked = Moment::from_nanos(asked_nanos);
+                agreed.into_iter().for_each(|member| reign.accusations.record(from, asked, member));
+                self.pass_judgment(now);
+                self.advance(now);
+            }
+            (Ok(_), _) => {}
+            (Err(_), _) => tracing::warn!("ignored a malformed message from another keeper"),
         }
     }
 
     /// Call this every 10 ms or so.
     pub fn handle_tick(&mut self, now: Moment) {
-        let gap = now - std::mem::replace(&mut self.last_tick, now);
-        self.audience.retain(|_, called| now - *called < LEASE);
+        let stall = self.silences.handle_tick(now);
+        self.audience.retain(|_, called| now - *called < REQUEST_LIFE);
         if let Some(reign) = &mut self.reign {
-            if gap > STALL
-                || now - reign.confirmed_at > UNCONFIRMED && !planted!(deposed_leader_condemns)
-            {
-                reign.forgive(now, gap);
-                self.probation.forgive(now, gap);
-            }
+            self.probation.forgive(now, stall);
             reign.reports.forget_old(now);
             reign.condemn_culprits(now);
             reign.condemn_the_lost(now);
             reign.hear_appeals(now, &self.state);
-            reign.end_expired_leases(now);
+            reign.accuse(now, &self.silences);
         }
+        let [agreed, open] = self.accusations();
+        // The grace runs from when the voters are in touch again, since the nodes may have been cut off as long.
+        if self.silences.are_most_missing() && agreed.is_empty() {
+            self.spared_until = now + OUTAGE_GRACE;
+        }
+        self.consult(now, open);
+        self.pass_judgment(now);
         self.advance(now);
     }
 
+    fn accusations(&self) -> [BTreeMap<Incarnation, Charge>; 2] {
+        let Grantor { me, electorate, .. } = &self.grantor;
+        self.reign.as_ref().map(|reign| reign.accusations.sorted(*me, electorate)).unwrap_or_default()
+    }
+
+    fn consult(&mut self, now: Moment, charges: BTreeMap<Incarnation, Charge>) {
+        let Some(term) = self.term.filter(|_| !charges.is_empty()) else { return };
+        let question = encode(&Consultation::Question { term, asked_nanos: now.as_nanos(), charges });
+        let voters = self.grantor.electorate.voters().into_iter().filter(|it| *it != self.grantor.me);
+        self.outputs.extend(voters.map(|voter| KeeperOutput::Consult(voter, question.clone())));
+    }
+
+    fn pass_judgment(&mut self, now: Moment) {
+        let [mut agreed, _] = self.accusations();
+        let (Some(reign), Some(cluster)) = (&mut self.reign, self.state.cluster) else { return };
+        if now < self.spared_until || self.silences.is_another_nearly_due(|it| agreed.contains_key(&it)) {
+            agreed.retain(|_, charge| *charge != Charge::Silence);
+        }
+        for (incarnation, charge) in agreed {
+            if charge == Charge::Silence {
+                let silent_for = self.silences.of(incarnation);
+                tracing::warn!(%incarnation, ?silent_for, "evicting a node whose lease ran out");
+                reign.suspicions.forget(incarnation);
+            } else if let Some(caller) = reign.leases[&incarnation].caller {
+                // If it hears this it surrenders, and no one has to wait out its lease.
+                let condemned = encode(&Response::Condemned { cluster, incarnation });
+                self.outputs.push_back(KeeperOutput::Send(caller, condemned));
+            }
+            reign.end(now, incarnation);
+        }
+    }
+
     fn track_members(&mut self, now: Moment) {
+        self.silences.follow(&self.state.view);
         let Some(reign) = &mut self.reign else { return };
+        reign.accusations.retain(|incarnation| self.state.member(incarnation).is_some());
         reign.leases.retain(|&incarnation, _| self.state.member(incarnation).is_some());
         for member in &self.state.view.members {
             let presumed = Lease {
                 renewed: now,
+                caller: None,
                 standing: Standing::Good,
                 reach: Reach::Slow,
                 reached: now,
@@ -302,34 +363,17 @@ impl Keeper {
     }
 
     fn handle_renewal(&mut self, now: Moment, caller: Caller, renewal: Renewal) {
-        let Renewal {
-            incarnation,
-            sent_nanos,
-            departure,
-            retire,
-            suspects,
-            reach,
-            spent,
-            observations,
-        } = renewal;
+        let Renewal { incarnation, departure, retire, suspects, reach, spent, observations, .. } =
+            renewal;
         let (Some(reign), Some(member)) = (&mut self.reign, self.state.member(incarnation)) else {
             return;
         };
         let lease = reign.leases.get_mut(&incarnation).expect("every member has a lease");
-        if reign.unconfirmed.len() < MAX_UNCONFIRMED {
-            let (round, arrived) = (reign.next_round, now);
-            let renewal = Unconfirmed { round, arrived, caller, incarnation, sent_nanos };
-            reign.unconfirmed.push_back(renewal);
-        }
+        lease.caller = Some(caller);
         if lease.standing != Standing::Good {
-            if planted!(deposed_leader_condemns)
-                && let Some(cluster) = self.state.cluster
-            {
-                let condemned = encode(&Response::Condemned { cluster, incarnation });
-                self.outputs.push_back(KeeperOutput::Send(caller, condemned));
-            }
             return;
         }
+        reign.accusations.withdraw(incarnation);
         if !lease.is_renewing(now) || reach != Reach::Prompt {
             reign.suspicions.note_faltering(now, incarnation);
         }
@@ -357,39 +401,28 @@ impl Keeper {
         }
     }
 
-    /// Starts a round and makes a proposal, if there is need and it is time.
+    /// Makes a proposal, if there is need and it is time.
     fn advance(&mut self, now: Moment) {
-        let Some(reign) = &mut self.reign else { return };
-        let term = reign.term;
-
-        while reign.unconfirmed.pop_front_if(|each| now - each.arrived > LEASE).is_some() {}
-        let is_awaited =
-            reign.unconfirmed.back().is_some_and(|last| last.round == reign.next_round);
-        let interval = if is_awaited { ROUND_INTERVAL } else { RENEWAL_INTERVAL };
-        if now >= reign.last_round_at + interval {
-            self.outputs.push_back(KeeperOutput::Confirm(Round { term, number: reign.next_round }));
-            reign.next_round += 1;
-            reign.last_round_at = now;
-        }
-
-        if now >= reign.next_proposal_at {
-            let command = match self.leap {
-                Some(id) => reign.all_leases_are_over(now).then_some(Command::Leap { id }),
-                None => reign.next_command(now, &self.state),
-            };
-            if let Some(command) = command {
-                self.outputs.push_back(KeeperOutput::Propose(Proposal { term, command }));
-                reign.next_proposal_at = now + PROPOSAL_INTERVAL;
-            }
+        let Some(reign) = self.reign.as_mut().filter(|it| now >= it.next_proposal_at) else { return };
+        // A lone voter has no acknowledgments to hold back, so it must not propose too soon.
+        let is_over = |member| self.grantor.is_over(now, member);
+        let command = match self.leap {
+            Some(id) => self.grantor.are_all_over(now).then_some(Command::Leap { id }),
+            None => reign.next_command(now, &self.state, is_over),
+        };
+        if let Some(command) = command {
+            self.outputs.push_back(KeeperOutput::Propose(Proposal { term: reign.term, command }));
+            reign.next_proposal_at = now + PROPOSAL_INTERVAL;
         }
     }
 }
 
 impl Reign {
-    /// Time in which we could not have granted a lease doesn't count against the members.
-    fn forgive(&mut self, now: Moment, stall: Duration) {
-        for lease in self.leases.values_mut() {
-            lease.renewed = now.min(lease.renewed + stall);
+    fn end(&mut self, now: Moment, member: Incarnation) {
+        if let Some(lease) = self.leases.get_mut(&member).filter(|it| it.standing != Standing::Ended) {
+            lease.standing = Standing::Ended;
+            self.accusations.withdraw(member);
+            self.next_proposal_at = self.next_proposal_at.min(now + EVICTION_INTERVAL);
         }
     }
 
@@ -432,40 +465,28 @@ impl Reign {
         }
     }
 
-    fn end_expired_leases(&mut self, now: Moment) {
-        let running = self.leases.values().filter(|lease| lease.standing != Standing::Ended);
-        let expiries = running.map(|lease| lease.renewed + lease_wait());
-        let Some(first) = expiries.clone().min() else { return };
-        if expiries.filter(|&expiry| expiry <= first + EXPIRY_SPREAD).any(|expiry| now < expiry) {
-            return;
-        }
-        for (incarnation, lease) in &mut self.leases {
-            if lease.standing != Standing::Ended && now >= lease.renewed + lease_wait() {
-                tracing::warn!(%incarnation, "evicting a node whose lease ran out");
-                if lease.standing == Standing::Good {
-                    self.suspicions.forget(*incarnation);
+    fn accuse(&mut self, now: Moment, silences: &Silences) {
+        for (&member, lease) in &self.leases {
+            match lease.standing {
+                Standing::Condemned => self.accusations.accuse(now, member, Charge::CutOff),
+                Standing::Good if silences.of(member) >= silences.patience() => {
+                    self.accusations.accuse(now, member, Charge::Silence)
                 }
-                lease.standing = Standing::Ended;
+                Standing::Good | Standing::Ended => {}
             }
         }
     }
 
-    /// Also those of members that the state has forgotten, which earlier leaders granted.
-    fn all_leases_are_over(&self, now: Moment) -> bool {
-        now >= self.began + lease_wait()
-            && self.leases.values().all(|lease| lease.standing == Standing::Ended)
-    }
-
-    fn next_command(&mut self, now: Moment, state: &State) -> Option<Command> {
+    fn next_command(&mut self, now: Moment, state: &State, is_over: impl Fn(Incarnation) -> bool) -> Option<Command> {
         let spent = self.spent.filter(|spent| *spent == state.view.epoch);
-        (self.take_changes().map(Command::Change))
+        (self.take_changes(is_over).map(Command::Change))
             .or(spent.map(|spent| Command::NextEpoch { spent }))
             .or_else(|| self.demotions.review(now, state, &self.reports))
     }
 
-    fn take_changes(&mut self) -> Option<Changes> {
+    fn take_changes(&mut self, is_over: impl Fn(Incarnation) -> bool) -> Option<Changes> {
         let ended = self.leases.iter().filter(|(_, lease)| lease.standing == Standing::Ended);
-        let evict = ended.map(|(&incarnation, _)| incarnation).collect();
+        let evict = ended.map(|(&incarnation, _)| incarnation).filter(|it| is_over(*it)).collect();
         let changes = Changes { evict, ..std::mem::take(&mut self.wishes) };
         (changes != Changes::default()).then_some(changes)
     }

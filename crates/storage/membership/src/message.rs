@@ -1,14 +1,14 @@
 //! What nodes and keepers say to each other. Any message may be lost, repeated or late.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidepool_base::storage::Reach;
-use tidepool_base::{ClusterId, Epoch, Incarnation};
+use tidepool_base::{ClusterId, Epoch, Incarnation, StoreId};
 
-use crate::{Application, Identity, Observations, State};
+use crate::{Application, Electorate, Identity, Observations, State, Term};
 
 /// Goes to every keeper, so a node never has to find out which one leads. It restates all that the
 /// node still wants, and the node sees in the state when a wish has been met.
@@ -62,14 +62,43 @@ pub(crate) enum Response {
     State(State),
     /// From any keeper that has no newer state to tell.
     Heard,
-    /// Counts only for a node that has seen `revision`, so a lease bounds how stale a view can be.
-    Lease { cluster: ClusterId, incarnation: Incarnation, sent_nanos: u64, revision: u64 },
-    /// This leader will grant no more leases to the incarnation.
+    /// From any keeper whose log has the member. It stands for `Heard` too.
+    Grant(Grant),
+    /// The voters have agreed to evict the incarnation.
     Condemned { cluster: ClusterId, incarnation: Incarnation },
     /// Answers an appeal: these nodes are kept out too.
     Appellants(Vec<Identity>),
     /// Answers an application from a node that has been flapping.
     Probation { time_left: Duration },
+}
+
+/// One voter's part of a lease.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Grant {
+    pub cluster: ClusterId,
+    pub incarnation: Incarnation,
+    pub sent_nanos: u64,
+    /// Of the voter's whole log. The grant counts only for a node that has seen as much, so a lease
+    /// bounds how stale a view can be.
+    pub revision: u64,
+    pub voter: StoreId,
+    pub electorate: Electorate,
+}
+
+/// What keepers say to each other. `asked_nanos` is on the leader's clock.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Consultation {
+    Question { term: Term, asked_nanos: u64, charges: BTreeMap<Incarnation, Charge> },
+    Answer { term: Term, asked_nanos: u64, agreed: BTreeSet<Incarnation> },
+}
+
+/// Why the leader would evict a member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Charge {
+    /// A follower agrees if it has missed the member too.
+    Silence,
+    /// Only the leader hears what nodes say of their links, so a follower agrees if it still follows.
+    CutOff,
 }
 
 /// Whether a follower that received this frame from a node should pass it on to the leader.
@@ -94,5 +123,6 @@ mod tests {
     fn the_last_release_is_understood() {
         tidepool_fuzz::recorded::<(Request, crate::state::Proposal)>("lease-requests");
         tidepool_fuzz::recorded::<Response>("lease-responses");
+        tidepool_fuzz::recorded::<Consultation>("keeper-consultations");
     }
 }

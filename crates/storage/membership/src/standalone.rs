@@ -1,10 +1,12 @@
 //! A control plane with one copy and so no consensus, for tests of the layers above.
 
 use bytes::Bytes;
-use tidepool_base::{ClusterId, Moment};
+use tidepool_base::{ClusterId, Moment, StoreId};
 
-use crate::{Caller, Keeper, KeeperOutput, State, Term};
+use crate::timing::TOLERATED_SILENCE;
+use crate::{Caller, Electorate, Keeper, KeeperOutput, ProcessId, State, Term};
 
+const STORE: StoreId = StoreId(0);
 const TERM: Term = 1;
 
 pub struct Standalone {
@@ -14,10 +16,16 @@ pub struct Standalone {
 
 impl Standalone {
     pub fn new(now: Moment, cluster: ClusterId) -> Standalone {
-        let (mut keeper, state) = (Keeper::new(), State::opened(cluster, String::new()));
-        keeper.handle_state(now, &state);
-        keeper.handle_leadership(now, Some(TERM));
-        Standalone { keeper, state }
+        let keeper = Keeper::new(STORE, TOLERATED_SILENCE);
+        let mut standalone = Standalone { keeper, state: State::opened(cluster, String::new()) };
+        standalone.publish(now);
+        standalone.keeper.handle_leadership(now, Some((STORE, TERM)));
+        standalone
+    }
+
+    fn publish(&mut self, now: Moment) {
+        self.keeper.handle_log(now, &self.state, Electorate::of([(STORE, ProcessId(1))].into()));
+        self.keeper.handle_state(now, &self.state);
     }
 
     pub fn state(&self) -> &State {
@@ -36,10 +44,10 @@ impl Standalone {
         loop {
             match self.keeper.poll_output()? {
                 KeeperOutput::Send(caller, frame) => return Some((caller, frame)),
-                KeeperOutput::Confirm(round) => self.keeper.handle_confirmed(round),
+                KeeperOutput::Consult(..) => unreachable!("there is no other voter"),
                 KeeperOutput::Propose(proposal) => {
                     self.state.apply(TERM, &proposal);
-                    self.keeper.handle_state(now, &self.state);
+                    self.publish(now);
                 }
             }
         }

@@ -4,23 +4,39 @@ use std::time::Duration;
 
 use tidepool_base::planted;
 
-/// How long a node may serve after *sending* a renewal that was granted.
-pub const LEASE: Duration = Duration::from_millis(1200);
+/// How long a node may serve after *sending* a renewal that a quorum of the voters has granted.
+pub const LEASE: Duration = Duration::from_millis(250);
 
 /// How long after a renewal *arrived* its lease is surely over. The margin lets the node's clock
-/// run 8% slower than the leader's.
-const LEASE_WAIT: Duration = Duration::from_millis(1310);
+/// run 8% slower than the voter's.
+const LEASE_WAIT: Duration = Duration::from_millis(275);
 
 pub fn lease_wait() -> Duration {
     if planted!(no_margin_for_drift) { LEASE } else { LEASE_WAIT }
 }
 
-/// A lease outlasts a dozen renewals, so it also outlasts the election of a new leader.
-pub const RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
+/// Just under two ticks of a node's supervisor, so that renewals are at most [`RENEWAL_GAP`] apart.
+pub const RENEWAL_INTERVAL: Duration = Duration::from_millis(30);
+pub const RENEWAL_GAP: Duration = Duration::from_millis(40);
+
+/// A member that has sent no renewal for this long has no say about others.
+pub const RENEWAL_LIFE: Duration = Duration::from_millis(250);
+
+/// By default, a shorter silence never costs a node its membership.
+pub const TOLERATED_SILENCE: Duration = LEASE;
+
+/// The most that delays on a busy host can make of that.
+pub const LONGEST_PATIENCE: Duration = Duration::from_millis(1500);
+
+/// When most members have been silent at once, the others get this long to come back too.
+pub const OUTAGE_GRACE: Duration = Duration::from_secs(1);
 
 /// Nodes that died together sent their last renewals this far apart at most. An eviction waits
-/// for those that are about to expire too, so that one recovery serves them all.
-pub const EXPIRY_SPREAD: Duration = Duration::from_millis(130);
+/// for those that are about to be due too, so that one recovery serves them all.
+pub const EXPIRY_SPREAD: Duration = Duration::from_millis(140);
+
+/// After this long, a request to the control plane has been carried out or lost.
+pub const REQUEST_LIFE: Duration = Duration::from_millis(1200);
 
 /// How long a complaint must be kept up before it costs anyone their membership.
 pub const COMPLAINT_STANDING: Duration = Duration::from_millis(300);

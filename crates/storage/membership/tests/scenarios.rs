@@ -8,8 +8,9 @@ use bytes::Bytes;
 use tidepool_base::control::{ControlCommand, ControlEvent};
 use tidepool_base::storage::Reach;
 use tidepool_base::{ClusterId, Epoch, Incarnation, Moment, StoreId};
+use tidepool_membership::timing::TOLERATED_SILENCE;
 use tidepool_membership::{
-    Caller, Command, Identity, Keeper, KeeperOutput, LeaseClient, LeaseEvent, Proposal, State,
+    Caller, Changes, Electorate, ProcessId, Command, Identity, Keeper, KeeperOutput, LeaseClient, LeaseEvent, Proposal, State,
     wants_relay,
 };
 
@@ -39,6 +40,10 @@ struct Cluster {
     /// The one that a quorum follows. Earlier ones may still believe that they lead.
     leader: Option<usize>,
     keepers: Vec<Keeper>,
+    /// What each keeper's log makes of the state, and whom it takes for the voters.
+    logs: Vec<(State, Electorate)>,
+    /// Keepers that reach no other.
+    isolated: BTreeSet<usize>,
     keepers_running: bool,
     /// Otherwise proposals linger in `uncommitted`.
     commits: bool,
@@ -60,7 +65,9 @@ impl Cluster {
             state: State::opened(ClusterId(1), String::new()),
             term: 0,
             leader: None,
-            keepers: (0..3).map(|_| Keeper::new()).collect(),
+            keepers: Vec::new(),
+            logs: Vec::new(),
+            isolated: BTreeSet::new(),
             keepers_running: true,
             commits: true,
             nodes: Vec::new(),
@@ -68,6 +75,7 @@ impl Cluster {
             eras: BTreeSet::new(),
             uncommitted: Vec::new(),
         };
+        cluster.boot_keepers();
         cluster.elect(0);
         (0..nodes).for_each(|node| cluster.start(&format!("node{node}")));
         cluster.run_until(500, |cluster| cluster.serving() == nodes);
@@ -95,7 +103,56 @@ impl Cluster {
     fn elect(&mut self, store: usize) {
         self.term += 1;
         self.leader = Some(store);
-        self.keepers[store].handle_leadership(at(self.millis), Some(self.term));
+    }
+
+    fn boot_keepers(&mut self) {
+        let electorate = Electorate::of((0..3).map(|it| (StoreId(it), ProcessId(self.millis))).collect());
+        self.keepers = (0..3).map(|it| Keeper::new(StoreId(it), TOLERATED_SILENCE)).collect();
+        self.logs = vec![(self.state.clone(), electorate); 3];
+        (0..3).for_each(|store| self.tell_log(store));
+    }
+
+    fn tell_log(&mut self, store: usize) {
+        let (logged, electorate) = &self.logs[store];
+        self.keepers[store].handle_log(at(self.millis), logged, electorate.clone());
+    }
+
+    fn append(&mut self, store: usize, proposal: &Proposal) {
+        self.logs[store].0.apply(self.term, proposal);
+        self.tell_log(store);
+    }
+
+    /// Whatever the keepers think of it.
+    fn evict(&mut self, node: usize) {
+        let evict = self.nodes[node].incarnation.into_iter().collect();
+        let command = Command::Change(Changes { evict, ..Changes::default() });
+        self.append(self.leader.unwrap(), &Proposal { term: self.term, command });
+    }
+
+    fn replicate(&mut self) {
+        let Some(leader) = self.leader.filter(|it| !self.isolated.contains(it)) else { return };
+        let (now, logged) = (at(self.millis), self.logs[leader].0.clone());
+        let reached = Vec::from_iter((0..3).filter(|it| !self.isolated.contains(it)));
+        for &store in &reached {
+            if self.logs[store].0.revision != logged.revision {
+                self.logs[store].0 = logged.clone();
+                self.tell_log(store);
+            }
+        }
+        let acknowledges = |store: &&usize| self.keepers[**store].may_acknowledge(now);
+        if acknowledges(&&leader) && reached.iter().filter(acknowledges).count() >= 2 {
+            self.state = logged;
+        }
+        for store in reached {
+            self.keepers[store].handle_state(now, &self.state);
+            self.keepers[store].handle_leadership(now, Some((StoreId(leader as u16), self.term)));
+        }
+    }
+
+    fn pause(&mut self, nodes: &[usize], millis: u64) {
+        nodes.iter().for_each(|&node| self.nodes[node].running = false);
+        self.run(millis);
+        nodes.iter().for_each(|&node| self.nodes[node].running = true);
     }
 
     fn clock(&self, node: usize) -> Moment {
@@ -159,6 +216,7 @@ impl Cluster {
         }
         (0..self.nodes.len()).for_each(|node| self.step_node(node));
         if self.keepers_running {
+            self.replicate();
             (0..self.keepers.len()).for_each(|store| self.step_keeper(store));
         }
         self.eras.insert(self.state.view.era);
@@ -214,21 +272,21 @@ impl Cluster {
     }
 
     fn step_keeper(&mut self, store: usize) {
-        let (now, keeper) = (at(self.millis), &mut self.keepers[store]);
-        let leads = self.leader == Some(store);
-        if leads {
-            keeper.handle_state(now, &self.state);
-        }
-        keeper.handle_tick(now);
-        while let Some(output) = keeper.poll_output() {
+        let (now, leads) = (at(self.millis), self.leader == Some(store));
+        self.keepers[store].handle_tick(now);
+        while let Some(output) = self.keepers[store].poll_output() {
             match output {
                 KeeperOutput::Send(node, frame) => {
                     self.nodes[node.0 as usize].inbox.push((StoreId(store as u16), frame))
                 }
-                KeeperOutput::Confirm(round) if leads => keeper.handle_confirmed(round),
-                KeeperOutput::Confirm(_) => {}
+                KeeperOutput::Consult(StoreId(other), frame) => {
+                    if !self.isolated.contains(&store) && !self.isolated.contains(&other.into()) {
+                        let keeper = &mut self.keepers[usize::from(other)];
+                        keeper.handle_consultation(now, StoreId(store as u16), &frame);
+                    }
+                }
                 KeeperOutput::Propose(proposal) if leads && self.commits => {
-                    self.state.apply(self.term, &proposal)
+                    self.append(store, &proposal)
                 }
                 KeeperOutput::Propose(proposal) => self.uncommitted.push(proposal),
             }
@@ -249,8 +307,116 @@ fn nodes_that_die_together_are_evicted_together_and_soon() {
     cluster.nodes[1].running = false;
     cluster.run(95);
     cluster.nodes[2].running = false;
-    cluster.run_until(1400, |cluster| cluster.names() == "node0 node3");
+    cluster.run_until(350, |cluster| cluster.names() == "node0 node3");
     assert_eq!((cluster.evictions(), cluster.serving()), (1, 2));
+}
+
+#[test]
+fn a_node_that_is_never_silent_for_a_quarter_of_a_second_is_never_evicted() {
+    let mut cluster = Cluster::of(3);
+    for phase in 1..20 {
+        cluster.pause(&[1], 250);
+        cluster.run(phase * STEP_MILLIS);
+    }
+    assert_eq!(cluster.evictions(), 0);
+    cluster.nodes[2].running = false;
+    cluster.run_until(350, |cluster| cluster.names() == "node0 node1");
+}
+
+#[test]
+fn the_patience_grows_while_all_nodes_stall_and_shrinks_when_they_cease_to() {
+    let mut cluster = Cluster::of(3);
+    for stall in [60, 100, 150, 200, 400, 900] {
+        for node in 0..3 {
+            cluster.pause(&[node], stall);
+            cluster.run(200);
+        }
+    }
+    cluster.run(120_000);
+    assert_eq!(cluster.evictions(), 0);
+    cluster.nodes[2].running = false;
+    cluster.run_until(350, |cluster| cluster.names() == "node0 node1");
+}
+
+#[test]
+fn a_stall_of_the_stores_is_not_added_to_a_nodes() {
+    let mut cluster = Cluster::of(3);
+    cluster.pause(&[1], 200);
+    cluster.keepers_running = false;
+    cluster.pause(&[1], 2000);
+    cluster.keepers_running = true;
+    [0, 2].into_iter().for_each(|it| cluster.nodes[it].client.repeat_request(at(cluster.millis)));
+    cluster.pause(&[1], 20);
+    cluster.run(2000);
+    assert_eq!(cluster.evictions(), 0);
+}
+
+#[test]
+fn a_leader_that_alone_misses_a_node_does_not_evict_it() {
+    let mut cluster = Cluster::of(3);
+    cluster.elect(2);
+    cluster.nodes[0].stores = 2;
+    cluster.run(5000);
+    assert_eq!((cluster.evictions(), cluster.serving()), (0, 3));
+}
+
+#[test]
+fn a_node_that_dies_with_the_leader_is_evicted_right_after_the_election() {
+    let mut cluster = Cluster::of(3);
+    (cluster.leader, cluster.isolated, cluster.nodes[0].running) = (None, [0].into(), false);
+    cluster.run(450);
+    cluster.elect(1);
+    cluster.run_until(50, |cluster| cluster.names() == "node1 node2");
+}
+
+#[test]
+fn a_healthy_node_has_no_lease_by_the_time_that_its_eviction_is_committed() {
+    for (isolated, restarts) in [(None, false), (Some(2), false), (None, true)] {
+        let mut cluster = Cluster::of(0);
+        cluster.start("slow");
+        cluster.nodes[0].speed = 92;
+        cluster.run(1000);
+        cluster.isolated.extend(isolated);
+        restarts.then(|| cluster.boot_keepers());
+        cluster.evict(0);
+        cluster.run_until(300, |cluster| cluster.evictions() == 1);
+    }
+}
+
+#[test]
+fn a_voter_that_has_been_replaced_grants_in_vain() {
+    let another_process: fn(&mut Electorate) = |it| _ = it.processes.insert(StoreId(0), ProcessId(9));
+    let another_store: fn(&mut Electorate) = |it| it.sets.push([1, 2, 3].map(StoreId).into());
+    for replace in [another_process, another_store] {
+        let mut cluster = Cluster::of(1);
+        cluster.nodes[0].stores = 2;
+        replace(&mut cluster.logs[1].1);
+        cluster.tell_log(1);
+        cluster.run_until(260, |cluster| !cluster.serves(0));
+    }
+}
+
+#[test]
+fn a_voter_waits_out_its_grants_only_for_new_voters_who_could_do_without_all_that_granted() {
+    for (voters, waits) in [(&[1, 2, 3][..], true), (&[0, 1], false), (&[0, 1, 2, 3], false)] {
+        let mut cluster = Cluster::of(1);
+        cluster.logs[1].1.sets.push(voters.iter().copied().map(StoreId).collect());
+        cluster.tell_log(1);
+        let acknowledges = |it: &Cluster| it.keepers[1].may_acknowledge(at(it.millis));
+        assert_eq!(acknowledges(&cluster), !waits);
+        cluster.run_until(280, acknowledges);
+    }
+}
+
+#[test]
+fn no_lease_is_renewed_on_a_state_that_may_be_out_of_date() {
+    let mut cluster = Cluster::of(2);
+    cluster.evict(1);
+    cluster.step();
+    cluster.leader = None;
+    cluster.run_until(260, |cluster| !cluster.serves(0));
+    cluster.elect(1);
+    cluster.run_until(100, |cluster| cluster.serves(0));
 }
 
 #[test]
@@ -540,7 +706,7 @@ fn after_an_accepted_loss_no_number_repeats() {
     (cluster.keepers_running, cluster.leader) = (false, None);
     cluster.run(1300);
     (cluster.state, cluster.keepers_running) = (older, true);
-    cluster.keepers.fill_with(Keeper::new);
+    cluster.boot_keepers();
     cluster.keepers.iter_mut().for_each(|keeper| keeper.handle_accepted_loss(7));
     cluster.elect(2);
     cluster.run_until(2500, |cluster| cluster.serving() == 2);
@@ -570,8 +736,9 @@ fn a_node_in_a_crash_loop_cannot_use_up_the_epochs() {
 #[test]
 fn the_last_epochs_admit_no_one_and_the_members_serve_on() {
     let mut cluster = Cluster::of(1);
-    cluster.state.view.epoch = Epoch((1 << Epoch::BITS) - 1000);
-    cluster.state.revision += 1;
+    cluster.logs[0].0.view.epoch = Epoch((1 << Epoch::BITS) - 1000);
+    cluster.logs[0].0.revision += 1;
+    cluster.tell_log(0);
     cluster.run(100);
     cluster.start("late");
     cluster.run(2000);

@@ -14,7 +14,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use openraft::EntryPayload;
+use openraft::{EmptyNode, EntryPayload, Membership};
 use openraft::alias::{EntryOf, LogIdOf, SnapshotMetaOf, VoteOf};
 use serde::{Deserialize, Serialize};
 use tidepool_membership::State;
@@ -42,6 +42,13 @@ impl Record {
 
     /// Who votes, by the last word in it. `None` before `init`, and while that changes.
     pub fn voters(&self) -> Option<&BTreeSet<u16>> {
+        match &self.membership()?.get_joint_config()[..] {
+            [voters] => Some(voters),
+            _ => None,
+        }
+    }
+
+    pub fn membership(&self) -> Option<&Membership<u16, EmptyNode>> {
         let meta = self.snapshot.as_ref().map(|(meta, _)| meta);
         let is_later =
             |entry: &&EntryOf<Types>| Some(entry.log_id) > meta.and_then(|it| it.last_log_id);
@@ -50,11 +57,7 @@ impl Record {
                 EntryPayload::Membership(membership) => Some(membership),
                 _ => None,
             });
-        match &logged.or(meta.map(|meta| meta.last_membership.membership()))?.get_joint_config()[..]
-        {
-            [voters] => Some(voters),
-            _ => None,
-        }
+        logged.or(meta.map(|meta| meta.last_membership.membership()))
     }
 
     /// The state if all entries were committed, which some may never be.

@@ -5,22 +5,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
-use openraft::{ReadPolicy, ServerState};
+use openraft::ServerState;
 use tidepool_base::StoreId;
-use tidepool_membership::timing::LEASE;
-use tidepool_membership::{Caller, Keeper, KeeperOutput, Round, wants_relay};
+use tidepool_membership::timing::REQUEST_LIFE;
+use tidepool_membership::{Caller, Electorate, Keeper, KeeperOutput, ProcessId, wants_relay};
 use tidepool_net::{Link, Sender, now};
-use tokio::time::{MissedTickBehavior, timeout};
+use tokio::time::{MissedTickBehavior, sleep, timeout};
 
 use crate::peers::FromVoter;
 use crate::plane::Plane;
 use crate::{Decree, Raft};
 
 const TICK: Duration = Duration::from_millis(10);
+const ACKNOWLEDGMENT_POLL: Duration = Duration::from_millis(1);
 
-#[derive(Default)]
 pub(crate) struct Leases {
     pub keeper: Keeper,
+    /// The log's count of changes, and the voters' processes, as the keeper was last told.
+    told: Option<(u64, BTreeMap<StoreId, ProcessId>)>,
     /// From nodes and from other voters, numbered from 1.
     links: BTreeMap<u32, Sender>,
     last_link: u32,
@@ -32,6 +34,10 @@ pub(crate) fn caller(link: u32, far_link: Option<u32>) -> Caller {
 }
 
 impl Leases {
+    pub fn new(keeper: Keeper) -> Leases {
+        Leases { keeper, told: None, links: BTreeMap::new(), last_link: 0 }
+    }
+
     pub fn add_link(&mut self, sender: Sender) -> u32 {
         self.last_link = self.last_link.checked_add(1).unwrap_or(1);
         self.links.insert(self.last_link, sender);
@@ -57,29 +63,47 @@ impl Plane {
     /// Lets `input` act on the keeper, and then does all that the keeper asks for.
     pub fn with_keeper(self: &Arc<Self>, input: impl FnOnce(&mut Keeper)) {
         let mut leases = self.leases.lock();
+        self.tell_log(&mut leases);
         input(&mut leases.keeper);
         while let Some(output) = leases.keeper.poll_output() {
             match (output, self.raft.get().cloned()) {
                 (KeeperOutput::Send(caller, frame), _) => leases.send(caller, &frame),
-                (KeeperOutput::Confirm(round), Some(raft)) => {
-                    tokio::spawn(timeout(LEASE, self.clone().confirm(raft, round)));
+                (KeeperOutput::Consult(store, frame), _) => {
+                    self.peers.0.get(&store).into_iter().for_each(|peer| peer.consult(&frame));
                 }
                 (KeeperOutput::Propose(proposal), Some(raft)) => {
                     let write = async move { raft.client_write(Decree(proposal)).await };
-                    tokio::spawn(timeout(LEASE, write));
+                    tokio::spawn(timeout(REQUEST_LIFE, write));
                 }
                 (_, None) => unreachable!("a keeper leads only once Raft runs"),
             }
         }
     }
 
-    async fn confirm(self: Arc<Self>, raft: Raft, round: Round) {
-        let read = raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
-        if read.is_ok_and(|read| read.committed_leader_id().term == round.term) {
-            self.with_keeper(|keeper| {
-                keeper.handle_state(now(), &self.state.borrow());
-                keeper.handle_confirmed(round);
-            });
+    /// Until Raft runs, the log may be an old one, and the keeper grants nothing.
+    fn tell_log(&self, leases: &mut Leases) {
+        let others = self.peers.0.iter().filter_map(|(store, peer)| Some((*store, peer.process()?)));
+        let processes: BTreeMap<_, _> = others.chain([self.identity()]).collect();
+        let news = Some((self.log.changes(), processes.clone()));
+        if self.raft.get().is_some() && leases.told != news {
+            let record = self.log.record();
+            let sets = record.membership().into_iter().flat_map(|it| it.get_joint_config());
+            let sets = sets.map(|set| set.iter().copied().map(StoreId).collect()).collect();
+            leases.keeper.handle_log(now(), &record.tentative_state(), Electorate { sets, processes });
+            leases.told = news;
+        }
+    }
+
+    /// Every answer to an append waits for this, at the follower and again at the leader. So nothing is committed
+    /// with the help of a voter whose grants it would void.
+    pub async fn outlast_grants(&self) {
+        let may_acknowledge = || {
+            let mut leases = self.leases.lock();
+            self.tell_log(&mut leases);
+            leases.keeper.may_acknowledge(now())
+        };
+        while !may_acknowledge() {
+            sleep(ACKNOWLEDGMENT_POLL).await;
         }
     }
 
@@ -108,7 +132,8 @@ impl Plane {
                 }
                 keeper.handle_state(now, &state);
                 let leads = metrics.state == ServerState::Leader;
-                keeper.handle_leadership(now, leads.then_some(metrics.current_term));
+                let leader = leader.filter(|&leader| leads || leader != metrics.id);
+                keeper.handle_leadership(now, leader.map(|it| (StoreId(it), metrics.current_term)));
                 keeper.handle_tick(now);
             });
         }

@@ -1,7 +1,7 @@
 //! Calls from this voter to the others, over one link to each.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -17,11 +17,12 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidepool_base::StoreId;
-use tidepool_membership::State;
+use tidepool_membership::{ProcessId, State};
 use tidepool_net::{Dialer, NetError, Sender};
 use tokio::sync::oneshot;
 
 use crate::Types;
+use crate::plane::Plane;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -36,12 +37,9 @@ pub(crate) enum ToVoter {
         link: u32,
         frame: Bytes,
     },
+    /// From one keeper to another.
+    Consultation(Bytes),
 }
-
-/// Drawn at each start, and the first frame that each end of a link sends. Two processes that both
-/// take themselves for one store are told apart by it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct ProcessId(pub u64);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Call {
@@ -113,7 +111,11 @@ impl Peer {
     }
 
     pub fn is(&self, process: ProcessId) -> bool {
-        self.0.lock().process == Some(process)
+        self.process() == Some(process)
+    }
+
+    pub fn process(&self) -> Option<ProcessId> {
+        self.0.lock().process
     }
 
     pub fn is_connected(&self) -> bool {
@@ -129,6 +131,12 @@ impl Peer {
     pub fn relay(&self, link: u32, frame: &[u8]) {
         if let Some(sender) = &self.0.lock().sender {
             sender.send_message(&ToVoter::Relay { link, frame: Bytes::copy_from_slice(frame) });
+        }
+    }
+
+    pub fn consult(&self, frame: &Bytes) {
+        if let Some(sender) = &self.0.lock().sender {
+            sender.send_message(&ToVoter::Consultation(frame.clone()));
         }
     }
 
@@ -158,7 +166,13 @@ impl Peer {
     }
 }
 
-impl RaftNetworkV2<Types> for Peer {
+/// A peer, as Raft calls it.
+pub(crate) struct Callee {
+    peer: Peer,
+    plane: Weak<Plane>,
+}
+
+impl RaftNetworkV2<Types> for Callee {
     type SnapshotData = State;
 
     async fn append_entries(
@@ -166,7 +180,9 @@ impl RaftNetworkV2<Types> for Peer {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let answer: StreamAppendResult<Types> = self.call_raft(Call::Append(request)).await?;
+        let answer: StreamAppendResult<Types> = self.peer.call_raft(Call::Append(request)).await?;
+        let stopped = || Unreachable::new(&NetError::Closed("the control plane has stopped"));
+        self.plane.upgrade().ok_or_else(stopped)?.outlast_grants().await;
         Ok(answer.map_err(Into::into))
     }
 
@@ -177,7 +193,7 @@ impl RaftNetworkV2<Types> for Peer {
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         // Silence is a no. As an error, it could count as the yes of a peer without pre-votes.
         let refusal = VoteResponse::new(VoteOf::<Types>::new(0, 0), None, false);
-        Ok(self.call(Call::PreVote(request)).await.unwrap_or(refusal))
+        Ok(self.peer.call(Call::PreVote(request)).await.unwrap_or(refusal))
     }
 
     async fn vote(
@@ -185,7 +201,7 @@ impl RaftNetworkV2<Types> for Peer {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        Ok(self.call_raft(Call::Vote(request)).await?)
+        Ok(self.peer.call_raft(Call::Vote(request)).await?)
     }
 
     async fn full_snapshot(
@@ -195,7 +211,7 @@ impl RaftNetworkV2<Types> for Peer {
         _: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        Ok(self.call_raft(Call::Snapshot(vote, snapshot.meta, snapshot.snapshot)).await?)
+        Ok(self.peer.call_raft(Call::Snapshot(vote, snapshot.meta, snapshot.snapshot)).await?)
     }
 
     async fn transfer_leader(
@@ -203,7 +219,7 @@ impl RaftNetworkV2<Types> for Peer {
         request: TransferLeaderRequest<Types>,
         _: RPCOption,
     ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
-        Ok(self.call_raft(Call::Transfer(request)).await?)
+        Ok(self.peer.call_raft(Call::Transfer(request)).await?)
     }
 }
 
@@ -211,11 +227,15 @@ impl RaftNetworkV2<Types> for Peer {
 #[derive(Clone)]
 pub(crate) struct Peers(pub BTreeMap<StoreId, Peer>);
 
-impl RaftNetworkFactory<Types> for Peers {
-    type Network = Peer;
+pub(crate) struct Network(pub Peers, pub Weak<Plane>);
 
-    async fn new_client(&mut self, target: u16, _: &EmptyNode) -> Peer {
+impl RaftNetworkFactory<Types> for Network {
+    type Network = Callee;
+
+    async fn new_client(&mut self, target: u16, _: &EmptyNode) -> Callee {
+        let Network(peers, plane) = self;
         // A voter that our list of stores lacks is one that we never reach.
-        self.0.get(&StoreId(target)).cloned().unwrap_or_default()
+        let peer = peers.0.get(&StoreId(target)).cloned().unwrap_or_default();
+        Callee { peer, plane: plane.clone() }
     }
 }

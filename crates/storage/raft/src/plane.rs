@@ -13,7 +13,7 @@ use openraft::{ReadPolicy, SnapshotPolicy};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidepool_base::StoreId;
-use tidepool_membership::{Command, LeaseReport, ProbationReport, Proposal, State, Term, voters};
+use tidepool_membership::{Command, Keeper, LeaseReport, ProcessId, ProbationReport, Proposal, State, Term, voters};
 use tidepool_net::{Dialer, Greeting, Link, Party, Secret, Service, now};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::disk::{Disk, Record};
 use crate::leases::{Leases, caller};
-use crate::peers::{Call, FromVoter, Peer, Peers, ProcessId, ToVoter};
+use crate::peers::{Call, FromVoter, Network, Peer, Peers, ToVoter};
 use crate::recovery::{Recovery, recover, reinstate};
 use crate::storage::{Log, Machine};
 use crate::voters::{follow_attendance, settled_voters};
@@ -37,6 +37,8 @@ pub struct Config {
     pub stores: Vec<String>,
     pub secret: Secret,
     pub directory: PathBuf,
+    /// A node that is silent for less is not evicted.
+    pub tolerated_silence: Duration,
 }
 
 #[derive(Clone)]
@@ -64,7 +66,7 @@ pub struct ControlStatus {
 pub(crate) struct Plane {
     config: Config,
     process: ProcessId,
-    log: Log,
+    pub log: Log,
     pub peers: Peers,
     /// Unset until the record has been recovered.
     pub raft: OnceLock<Raft>,
@@ -84,7 +86,7 @@ impl ControlPlane {
             peers: Peers(others.map(|store| (store, Peer::default())).collect()),
             raft: OnceLock::new(),
             state: watch::Sender::default(),
-            leases: Mutex::default(),
+            leases: Mutex::new(Leases::new(Keeper::new(config.me, config.tolerated_silence))),
             waiting_for: Mutex::new("the other stores to answer".to_owned()),
             given_up: Mutex::new(None),
             config,
@@ -136,6 +138,11 @@ impl ControlPlane {
             leases,
             on_probation,
         }
+    }
+
+    /// How long after its last renewal a node is evicted, as things stand.
+    pub fn patience(&self) -> Duration {
+        self.0.leases.lock().keeper.patience()
     }
 
     /// The state, as it changes.
@@ -194,6 +201,10 @@ impl ControlPlane {
 }
 
 impl Plane {
+    pub fn identity(&self) -> (StoreId, ProcessId) {
+        (self.config.me, self.process)
+    }
+
     fn all_voters(&self) -> BTreeSet<u16> {
         voters(self.config.stores.len()).map(|store| store.0).collect()
     }
@@ -223,14 +234,15 @@ impl Plane {
         self.peers.0.iter().map(connect).collect()
     }
 
-    async fn start_raft(&self) -> Result<&Raft, ControlError> {
+    async fn start_raft(self: &Arc<Self>) -> Result<&Raft, ControlError> {
         let stopped = |error: &dyn std::error::Error| ControlError::Stopped(error.to_string());
         let recovered = self.recover().await?;
         self.log.change(|record| *record = recovered).await.map_err(|error| stopped(&error))?;
 
         let (id, config) = (self.config.me.0, Arc::new(raft_config()));
         let machine = Machine::new(self.log.clone(), self.state.clone());
-        let raft = Raft::new(id, config, self.peers.clone(), self.log.clone(), machine).await;
+        let network = Network(self.peers.clone(), Arc::downgrade(self));
+        let raft = Raft::new(id, config, network, self.log.clone(), machine).await;
         let raft = raft.map_err(|error| stopped(&error))?;
         tracing::info!("the control plane has recovered, and this store votes");
         Ok(self.raft.get_or_init(|| raft))
@@ -294,6 +306,9 @@ impl Plane {
                         sender.send_message(&FromVoter::Answer { id, encoded });
                     });
                 }
+                ToVoter::Consultation(frame) => {
+                    self.with_keeper(|keeper| keeper.handle_consultation(now(), store, &frame));
+                }
                 ToVoter::Relay { link, frame } => self.with_keeper(|keeper| {
                     keeper.handle_frame(now(), caller(link_id, Some(link)), &frame);
                 }),
@@ -314,6 +329,7 @@ impl Plane {
             }
             Call::Append(request) => {
                 let answer = raft?.append_entries(request).await;
+                self.outlast_grants().await;
                 encode(answer.map(|appended| appended.map_err(StreamAppendError::from)))
             }
             Call::PreVote(request) => encode(raft?.pre_vote(request).await),
@@ -327,12 +343,12 @@ impl Plane {
 }
 
 /// A follower stands for election after `election_timeout_max` plus a timeout between the two
-/// bounds: 520 to 640 ms of silence. That leaves half of a lease for the election and a renewal.
+/// bounds: 390 to 480 ms of silence. No lease depends on that, but the eviction of nodes that die with the leader does.
 fn raft_config() -> openraft::Config {
     let config = openraft::Config {
-        heartbeat_interval: 60,
-        election_timeout_min: 200,
-        election_timeout_max: 320,
+        heartbeat_interval: 50,
+        election_timeout_min: 150,
+        election_timeout_max: 240,
         enable_pre_vote: Some(true),
         // A leader that is heard but can't hear must fall silent, or no other is ever elected.
         quorum_loss_probe_interval: Some(1000),

@@ -4,6 +4,8 @@ use std::fmt::Debug;
 use std::io;
 use std::ops::RangeBounds;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 
 use futures_util::{Stream, TryStreamExt};
 use openraft::alias::{EntryOf, LogIdOf, SnapshotMetaOf, SnapshotOf, StoredMembershipOf, VoteOf};
@@ -19,18 +21,24 @@ use crate::disk::{self, Disk, Record};
 #[derive(Clone)]
 pub(crate) struct Log {
     record: Arc<Mutex<Record>>,
+    changes: Arc<AtomicU64>,
     /// `None` after a failure.
     disk: Arc<Mutex<Option<Disk>>>,
 }
 
 impl Log {
     pub fn new(disk: Disk, record: Record) -> Log {
-        Log { record: Arc::new(Mutex::new(record)), disk: Arc::new(Mutex::new(Some(disk))) }
+        Log { record: Arc::new(Mutex::new(record)), changes: Arc::default(), disk: Arc::new(Mutex::new(Some(disk))) }
     }
 
     /// With the changes that are still on their way to the disk.
     pub fn record(&self) -> Record {
         self.record.lock().clone()
+    }
+
+    /// Rises after each change, and before Raft hears that it was made.
+    pub fn changes(&self) -> u64 {
+        self.changes.load(SeqCst)
     }
 
     /// Makes the change at once. The result resolves when it, and all before it, are durable.
@@ -39,6 +47,7 @@ impl Log {
         change: F,
     ) -> impl Future<Output = io::Result<()>> + use<F> {
         change(&mut self.record.lock());
+        self.changes.fetch_add(1, SeqCst);
         let log = self.clone();
         let saving = tokio::task::spawn_blocking(move || {
             let mut slot = log.disk.lock();

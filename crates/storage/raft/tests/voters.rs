@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use tidepool_base::{ClusterId, StoreId};
+use tidepool_membership::timing::TOLERATED_SILENCE;
 use tidepool_membership::{Changes, Command, State};
 use tidepool_net::{Listener, Secret};
 use tidepool_raft::{Config, ControlPlane, ControlStatus};
@@ -54,7 +55,7 @@ impl Voters {
         let mut listener = runtime.block_on(listener).unwrap();
         let me = StoreId(store as u16);
         let plane =
-            ControlPlane::open(Config { me, stores, secret, directory: self.path(store) }).unwrap();
+            ControlPlane::open(Config { me, stores, secret, directory: self.path(store), tolerated_silence: TOLERATED_SILENCE }).unwrap();
         let (running, accepting) = (plane.clone(), plane.clone());
         runtime.spawn(async move { panic!("{}", running.run().await) });
         runtime.spawn(async move {

@@ -116,26 +116,31 @@ fn standing_in_needs_each_safeguard() {
 
 #[test]
 fn leases_are_safe() {
-    println!("leases: {} states", verify(leases::Leases { without: None }));
+    for upheaval in [leases::Upheaval::Restart, leases::Upheaval::Replacement] {
+        let states = verify(leases::Leases { upheaval, without: None });
+        println!("leases, {upheaval:?}: {states} states");
+    }
 }
 
 #[test]
 fn leases_need_each_safeguard() {
     use leases::Safeguard::*;
-    for safeguard in [
-        Fence,
-        Wait,
-        Margin,
-        LatestGrant,
-        CountFromSending,
-        PresumeGrant,
-        PresumeAfterAnnouncing,
-        LearnFences,
-        NodeHeedsBoots,
-        EvictorHeedsBoots,
-        NameTheIncarnation,
+    use leases::Upheaval::*;
+    for (safeguard, upheaval) in [
+        (HeedTheLog, Restart),
+        (FollowerWaits, Restart),
+        (LeaderWaits, Restart),
+        (Margin, Restart),
+        (CountFromSending, Restart),
+        (PresumeGrant, Restart),
+        (PresumeAfterRecovery, Restart),
+        (RecoverLog, Restart),
+        (NameProcesses, Restart),
+        (NameVoters, Replacement),
+        (OutwaitFormerVoters, Replacement),
+        (NameTheIncarnation, Restart),
     ] {
-        expect_violation(safeguard, refute(leases::Leases { without: Some(safeguard) }));
+        expect_violation(safeguard, refute(leases::Leases { upheaval, without: Some(safeguard) }));
     }
 }
 

@@ -144,6 +144,9 @@ impl Saboteur {
                     if self.random.percent(50) { victim } else { self.random.pick(&running) };
                 self.crash(&[second]).await;
             }
+            Fault::Pause if self.world.with(|it| it.shape.stack) == Stack::Full && self.random.percent(50) => {
+                self.make_zombie(victim).await
+            }
             Fault::Pause => self.pause(victim, seconds(10)).await,
             Fault::Cut(reach) => self.cut(victim, reach).await,
             Fault::StallStorage => self.stall_storage().await,
@@ -177,11 +180,12 @@ impl Saboteur {
         }
     }
 
-    /// Often just around the length of a lease, where the races are.
+    /// Often just around the length of a lease or of a complaint, where the races are.
     pub fn duration(&mut self, most: Duration) -> Duration {
         let duration = match self.random.below(10) {
-            0..=2 => self.random.millis(1..=900),
-            3..=6 => millis(700) + self.random.up_to(millis(1000)),
+            0..=1 => self.random.millis(1..=900),
+            2..=3 => millis(200) + self.random.up_to(millis(200)),
+            4..=6 => millis(700) + self.random.up_to(millis(1000)),
             7..=8 => self.random.up_to(seconds(3)),
             _ => self.random.up_to(most),
         };

@@ -93,6 +93,8 @@ pub enum Packet {
     /// Between a follower and the leader, for a node's process.
     RelayedRequest(usize, Bytes),
     RelayedAnswer(usize, Bytes),
+    /// Between two keepers.
+    Consultation(Bytes),
     /// A node that wants to join calls a member, and the member answers.
     Probe(tidepool_node::Probe),
     Reached(tidepool_node::Probe),

@@ -260,6 +260,7 @@ impl LiveShard {
         match event {
             ControlEvent::Lease { until } => {
                 shard.standing.lease_until = shard.standing.lease_until.max(until);
+                self.transactions.offer_unvouched_replies(shard);
                 self.transactions.unpark(shard);
             }
             ControlEvent::View(view) => self.enter(view),

@@ -11,7 +11,7 @@ use tidepool_protocol::TableLock;
 
 use super::LiveShard;
 use crate::metrics::Metrics;
-use crate::standing::{Departure, UNHEARD_PEER};
+use crate::standing::{Departure, NO_LEASE, UNHEARD_PEER};
 use crate::transactions::table_locks::TableLockUse;
 use crate::transport::channel::HEADER_BYTES;
 use crate::transport::section::{decode, sections};
@@ -43,6 +43,7 @@ impl LiveShard {
             waiting_for: self
                 .services
                 .refusal()
+                .or((self.services.now >= standing.lease_until).then_some(NO_LEASE))
                 .or(standing.step.waiting_for())
                 .or(self.switch().misses_a_peer(now).then_some(UNHEARD_PEER)),
             is_coordinator: self.coordinator.is_some(),

@@ -242,13 +242,9 @@ impl Transaction {
     pub fn commit_alone(&mut self, shard: &mut Services) {
         self.committing().stage = Stage::Stamping;
         let only_reads = self.committing().writes.is_empty();
-        if only_reads
-            && shard.now >= shard.standing.lease_until
-            && !planted!(empty_commit_without_lease)
-        {
-            // With no record for the stores to refuse, only the lease says that its locks held.
-            self.abort_commit(shard, EngineError::NotServing(crate::standing::NO_LEASE));
-        } else if only_reads {
+        if only_reads {
+            self.has_committed_unvouched =
+                shard.now >= shard.standing.lease_until && !planted!(empty_commit_without_lease);
             // Its snapshot is a place in the order of commits, so there is nothing to validate.
             self.install(shard);
         } else {

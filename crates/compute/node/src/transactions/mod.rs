@@ -90,6 +90,8 @@ pub struct Transaction {
     /// What all further requests fail with.
     pub failure: Option<EngineError>,
     is_ended: bool,
+    /// It has ended with no record for the stores to refuse, and with no lease to say that its locks held.
+    has_committed_unvouched: bool,
     /// Whether it is in the queue of those that are parked.
     is_queued: bool,
     pub held: FxHashMap<RowKey, Held>,
@@ -134,6 +136,7 @@ impl Transaction {
             reply: None,
             failure: None,
             is_ended: false,
+            has_committed_unvouched: false,
             is_queued: false,
             held: FxHashMap::default(),
             in_demand: Vec::new(),

@@ -1,10 +1,10 @@
 //! A shard's open transactions: handing each its input, and whatever concerns them all.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId, planted};
+use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId, mark, planted};
 use tidepool_btree::Horizon;
 use tidepool_cache::{Probe, Ticket, Wait};
 use tidepool_protocol::{Dispensed, EngineError, Reply, Request, SchemaVersion, TableLock};
@@ -17,8 +17,6 @@ use crate::transactions::{COMMIT_IS_OVER, Transaction, Work, drawing};
 use crate::transport::message::{Drawn, Message, TableLockMessage};
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(20);
-/// A lease that is renewed this late costs its node only the replies that were due meanwhile.
-const LEASE_GRACE: Duration = Duration::from_millis(500);
 /// An early draw may leave a gap in the sequence, which a client that is nearly alone would notice.
 const LEAST_OPEN_TO_DRAW_EARLY: usize = 3;
 const MOST_SPARE: usize = 64;
@@ -31,6 +29,8 @@ pub struct Transactions {
     last_number: u64,
     /// Those in [`Work::Parked`] or [`Work::Suspended`], oldest first.
     parked: VecDeque<u64>,
+    /// Those whose replies wait for the lease.
+    unvouched: BTreeSet<u64>,
     snapshot_clock: SnapshotClock,
     next_review: Moment,
 }
@@ -42,6 +42,7 @@ impl Transactions {
             spare: Vec::new(),
             last_number: LAST_RESERVED_NUMBER,
             parked: VecDeque::new(),
+            unvouched: BTreeSet::new(),
             snapshot_clock: SnapshotClock::default(),
             next_review: now,
         }
@@ -187,18 +188,27 @@ impl Transactions {
         now: Moment,
         number: u64,
     ) -> Option<Result<Reply, EngineError>> {
-        let transaction = self.get_mut(number)?;
-        let reply = transaction.reply.take()?;
-        if reply == Ok(Reply::Released) {
-            // The transaction is over, and only the lease is left to vouch for.
-            return Some(self.vouch(shard, now, None).and(reply));
-        }
         // The caller may have read its clock before the request came.
-        let has_lease = now.max(shard.now) < shard.standing.lease_until;
+        let lease = check_lease(shard, now.max(shard.now));
+        let transaction = self.open.get_mut(&number)?;
+        let needs_lease = match transaction.reply.as_ref()? {
+            Ok(Reply::Committed) => transaction.has_committed_unvouched,
+            reply => reply.is_ok() && !planted!(no_lease_check),
+        };
+        if needs_lease && lease == Err(EngineError::LEASE_LAPSED) {
+            mark!(reply_waits_for_lease);
+            self.unvouched.insert(number);
+            return None;
+        }
+        let reply = transaction.reply.take()?;
+        if needs_lease && matches!(reply, Ok(Reply::Released | Reply::Committed)) {
+            // The transaction is over, and only the lease is left to vouch for.
+            return Some(lease.and(reply));
+        }
         let failure = match (&reply, transaction.failure) {
-            (Ok(Reply::Committed) | Err(_), _) => return Some(reply),
+            (Ok(Reply::Released | Reply::Committed) | Err(_), _) => return Some(reply),
             (Ok(Reply::Refused | Reply::TurnedAway(_)), Some(COMMIT_IS_OVER)) | (_, None)
-                if has_lease || planted!(no_lease_check) =>
+                if lease.is_ok() || !needs_lease =>
             {
                 return Some(reply);
             }
@@ -218,10 +228,15 @@ impl Transactions {
     ) -> Result<(), EngineError> {
         match number.and_then(|number| self.get(number)?.failure) {
             Some(failure) if failure != COMMIT_IS_OVER => Err(failure),
-            _ if shard.standing.is_abandoned => Err(EngineError::NotServing(EVICTED)),
-            _ if now.max(shard.now) < shard.standing.lease_until => Ok(()),
-            _ => Err(EngineError::NotServing(NO_LEASE)),
+            _ => check_lease(shard, now.max(shard.now)),
         }
+    }
+
+    /// For when the lease is back, or has been given up on.
+    pub fn offer_unvouched_replies(&mut self, shard: &mut Services) {
+        let numbers = std::mem::take(&mut self.unvouched).into_iter();
+        let waiting = numbers.filter_map(|number| self.get(number)).filter(|it| it.reply.is_some());
+        shard.outbox.ready.extend(waiting.map(|it| it.id));
     }
 
     pub fn end(&mut self, shard: &mut Services, number: u64) {
@@ -354,6 +369,7 @@ impl Transactions {
     pub fn fail_all(&mut self, shard: &mut Services, reason: &'static str) {
         let is_live = |it: &Transaction| it.failure.is_none() || it.asked_at.is_some();
         self.with_each(is_live, |it| it.fail(shard, EngineError::NotServing(reason)));
+        self.offer_unvouched_replies(shard);
     }
 
     pub fn enter_era(&mut self, shard: &mut Services) {
@@ -398,7 +414,7 @@ impl Transactions {
             return;
         }
         self.next_review = shard.now + REVIEW_INTERVAL;
-        if let Some(reason) = shard.stall(LEASE_GRACE) {
+        if let Some(reason) = shard.stall() {
             self.fail_all(shard, reason);
         }
         let (now, lock_patience) = (shard.now, shard.patience.for_lock());
@@ -424,6 +440,18 @@ impl Transactions {
         for number in self.numbers_where(|it| it.due(shard).is_some()) {
             self.with(number, |it| it.do_what_is_due(shard));
         }
+    }
+}
+
+fn check_lease(shard: &Services, now: Moment) -> Result<(), EngineError> {
+    if shard.standing.is_abandoned {
+        Err(EngineError::NotServing(EVICTED))
+    } else if now < shard.standing.lease_until {
+        Ok(())
+    } else if shard.standing.has_given_up_on_lease(now) {
+        Err(EngineError::NotServing(NO_LEASE))
+    } else {
+        Err(EngineError::LEASE_LAPSED)
     }
 }
 

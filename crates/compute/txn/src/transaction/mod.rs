@@ -342,7 +342,14 @@ impl Transaction {
         if self.state().ended {
             return Ok(());
         }
-        self.0.engine.vouch(Some(self.0.id)).map_err(|error| self.fail(error))
+        match self.0.engine.vouch(Some(self.0.id)) {
+            Err(error) if error != EngineError::LEASE_LAPSED => Err(self.fail(error)),
+            outcome => outcome,
+        }
+    }
+
+    pub async fn vouch_despite_lapse(&self) -> Result<()> {
+        crate::despite_lapse(&**self.engine(), || self.vouch()).await
     }
 
     fn fail(&self, error: EngineError) -> EngineError {

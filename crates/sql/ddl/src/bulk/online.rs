@@ -282,7 +282,7 @@ impl Ddl<'_> {
             None => self.index_stretch(&layout, start, &mut shown).await?,
         };
         // Errands have done the writing, so no commit will notice if the table lock is gone.
-        self.transaction.vouch()?;
+        self.transaction.vouch_despite_lapse().await?;
         Ok(Progress { trees, next, shown })
     }
 }

@@ -263,8 +263,9 @@ impl Inbox {
         }
         let Some(declared) = debt else { return Ok(()) };
         let outcome = listeners::add(engine, &owed).await;
+        let is_lost = declared.vouch().await.is_err();
         let state = &mut *own_state()?;
-        if declared.vouch().is_err() {
+        if is_lost {
             // Someone may have notified without them.
             for channel in std::mem::take(&mut state.owed) {
                 let Some(audience) = state.channels.get_mut(&channel) else { continue };

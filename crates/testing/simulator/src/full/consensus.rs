@@ -1,10 +1,12 @@
-//! A watchdog for Raft, which needs an async runtime and so can't run here. It keeps one committed
-//! state, and gives the keepers only what Raft would: a leader needs a quorum to commit or to be
-//! confirmed, elections take time, and a deposed leader may not know it.
+//! A stand-in for Raft, which needs an async runtime and so can't run here. It gives the keepers only what Raft
+//! would: an entry reaches the logs one by one, a leader needs a quorum's acknowledgments to commit it, elections take
+//! time, and a deposed leader may not know it.
 
 use bytes::Bytes;
+use tidepool_base::StoreId;
 use tidepool_membership::{
-    Caller, KeeperOutput, Proposal, Round, State, Term, is_condemnation, wants_relay,
+    Caller, Command, Electorate, KeeperOutput, ProcessId, Proposal, State, Term, is_condemnation,
+    wants_relay,
 };
 
 use super::stores::{CLUSTER, StoreEvent, Timer};
@@ -16,21 +18,22 @@ use crate::world::{Event, World, note};
 pub const VOTERS: usize = 3;
 
 pub struct Consensus {
-    state: State,
+    committed: State,
+    /// They outlast any damage to a disk, since a voter recovers its log from the others.
+    logs: [Log; VOTERS],
     term: Term,
     /// A store and its boot.
     leader: Option<(usize, u32)>,
     next_election: Time,
-    /// When each store was last told that it had led, which may be after it has ceased to.
-    confirmed_at: [Option<Time>; VOTERS],
+    /// When each store last heard another keeper, which may be after it has ceased to lead.
+    consulted_at: [Option<Time>; VOTERS],
 }
 
-pub enum ConsensusEvent {
-    /// The leader's question reaches a follower.
-    Propose(Proposal),
-    Confirm(Round),
-    /// A follower's answer reaches the leader.
-    Confirmed(Round, Box<State>),
+#[derive(Clone)]
+struct Log {
+    /// The term and the index of its last entry.
+    end: (Term, u64),
+    state: State,
 }
 
 /// A node's process, and the follower by way of which it has called.
@@ -40,12 +43,14 @@ pub fn caller(process: usize, follower: Option<usize>) -> Caller {
 
 impl Consensus {
     pub fn new() -> Consensus {
+        let state = State::opened(CLUSTER, String::new());
         Consensus {
-            state: State::opened(CLUSTER, String::new()),
+            logs: std::array::from_fn(|_| Log { end: (0, 0), state: state.clone() }),
+            committed: state,
             term: 0,
             leader: None,
             next_election: Time::ZERO,
-            confirmed_at: [None; VOTERS],
+            consulted_at: [None; VOTERS],
         }
     }
 }
@@ -66,7 +71,12 @@ impl World {
         (0..VOTERS).any(|other| other != store && self.are_in_touch(store, other))
     }
 
-    fn working_leader(&self) -> Option<usize> {
+    fn can_win(&self, store: usize) -> bool {
+        let end = |store: usize| self.consensus.logs[store].end;
+        (0..VOTERS).any(|it| it != store && self.are_in_touch(store, it) && end(it) <= end(store))
+    }
+
+    pub(super) fn working_leader(&self) -> Option<usize> {
         let (store, boot) = self.consensus.leader?;
         (self.stores[store].boot == boot && self.has_quorum(store)).then_some(store)
     }
@@ -74,33 +84,87 @@ impl World {
     pub(super) fn heartbeat(&mut self) {
         self.timeline.after(millis(20), Event::Store(StoreEvent::Heartbeat));
         if self.working_leader().is_none() && self.now() >= self.consensus.next_election {
-            let candidates: Vec<usize> =
-                (0..VOTERS).filter(|&store| self.has_quorum(store)).collect();
+            let candidates: Vec<usize> = (0..VOTERS).filter(|&store| self.can_win(store)).collect();
             if let Some(store) = self.random.pick_any(&candidates) {
                 note!(self, "store{store} is elected");
                 self.count("elections", 1);
                 self.consensus.term += 1;
                 self.consensus.leader = Some((store, self.stores[store].boot));
+                self.consensus.logs[store].end = (self.consensus.term, 0);
             }
         }
         self.replicate();
     }
 
-    /// Tells the keepers that the leader can reach what is committed, and who leads.
-    fn replicate(&mut self) {
+    /// Gives the voters that the leader can reach its log, commits that if they let it, and tells them so.
+    pub(super) fn replicate(&mut self) {
         let Some(leader) = self.working_leader() else { return };
         self.consensus.next_election = self.now() + millis(150) + self.random.up_to(millis(200));
-        for store in 0..VOTERS {
-            if self.are_in_touch(leader, store) {
-                let running = self.stores[store].running.as_mut().expect("it can vote");
-                let now = running.clock.read(self.timeline.now());
-                running.keeper.handle_state(now, &self.consensus.state);
-                running
-                    .keeper
-                    .handle_leadership(now, (store == leader).then_some(self.consensus.term));
-                self.carry_out_for_keeper(store);
+        let reached: Vec<usize> = (0..VOTERS).filter(|&it| self.are_in_touch(leader, it)).collect();
+        let mut acknowledging = Vec::new();
+        for &store in &reached {
+            let logs = &mut self.consensus.logs;
+            if logs[store].end != logs[leader].end && self.random.percent(80) {
+                logs[store] = logs[leader].clone();
+                self.tell_log(store);
+            }
+            let has_log = self.consensus.logs[store].end == self.consensus.logs[leader].end;
+            let (running, now) = self.running(store).expect("it can vote");
+            acknowledging.extend((has_log && running.keeper.may_acknowledge(now)).then_some(store));
+        }
+        if self.consensus.logs[leader].state.revision > self.consensus.committed.revision {
+            if acknowledging.len() > VOTERS / 2 && acknowledging.contains(&leader) {
+                self.consensus.committed = self.consensus.logs[leader].state.clone();
+                self.observe_view(&self.consensus.committed.view.clone());
+                if self.random.percent(20) {
+                    return;
+                }
+            } else if !std::mem::replace(&mut self.stores[leader].is_replicating, true) {
+                self.set_timer(leader, millis(2), Timer::Replication);
             }
         }
+        for store in reached {
+            let running = self.stores[store].running.as_mut().expect("it can vote");
+            let now = running.clock.read(self.timeline.now());
+            running.keeper.handle_state(now, &self.consensus.committed);
+            running.keeper.handle_leadership(now, Some((StoreId(leader as u16), self.consensus.term)));
+            self.carry_out_for_keeper(store);
+        }
+    }
+
+    /// For a voter whose log has changed, or that has heard of a new process.
+    pub(super) fn tell_log(&mut self, store: usize) {
+        let process = |it: usize| (StoreId(it as u16), ProcessId(self.stores[it].voting_boot.into()));
+        let electorate = Electorate::of((0..VOTERS).map(process).collect());
+        if let Some(running) = self.stores[store].running.as_mut().filter(|it| it.has_caught_up) {
+            let now = running.clock.read(self.timeline.now());
+            running.keeper.handle_log(now, &self.consensus.logs[store].state, electorate);
+        }
+    }
+
+    /// Appends a command that no keeper has proposed.
+    pub(super) fn impose(&mut self, command: Command) {
+        if let Some(leader) = self.working_leader() {
+            self.append(leader, &Proposal { term: self.consensus.term, command });
+        }
+    }
+
+    /// A deposed leader appends too, until it hears of its successor.
+    fn append(&mut self, store: usize, proposal: &Proposal) {
+        let log = &mut self.consensus.logs[store];
+        if log.end.0 == proposal.term {
+            log.state.apply(proposal.term, proposal);
+            log.end.1 += 1;
+            self.tell_log(store);
+            let delay = self.shape.network.draw(&mut self.random) + self.shape.disk.draw(&mut self.random);
+            self.set_timer(store, delay, Timer::Replication);
+        }
+    }
+
+    pub(super) fn consult(&mut self, store: usize, from: usize, frame: &[u8]) {
+        self.consensus.consulted_at[store] = Some(self.now());
+        let (running, now) = self.running(store).expect("it was sent a packet");
+        running.keeper.handle_consultation(now, StoreId(from as u16), frame);
     }
 
     pub(super) fn carry_out_for_keeper(&mut self, store: usize) {
@@ -121,11 +185,10 @@ impl World {
                     };
                     self.send(Place::Store(store), to, packet);
                 }
-                KeeperOutput::Propose(proposal) => {
-                    self.after_a_hop(store, ConsensusEvent::Propose(proposal))
-                }
-                KeeperOutput::Confirm(round) => {
-                    self.after_a_hop(store, ConsensusEvent::Confirm(round))
+                KeeperOutput::Propose(proposal) => self.append(store, &proposal),
+                KeeperOutput::Consult(voter, frame) => {
+                    let to = Place::Store(voter.0.into());
+                    self.send(Place::Store(store), to, Packet::Consultation(frame));
                 }
             }
         }
@@ -144,43 +207,11 @@ impl World {
     fn check_right_to_condemn(&self, store: usize) -> Verdict {
         let now = self.now();
         require!(
-            self.working_leader() == Some(store) || self.consensus.confirmed_at[store] == Some(now),
+            self.working_leader() == Some(store) || self.consensus.consulted_at[store] == Some(now),
             "eviction",
             now,
             "store{store} condemned a node, and does not lead"
         );
         Ok(())
-    }
-
-    fn after_a_hop(&mut self, store: usize, event: ConsensusEvent) {
-        let mut delay = self.shape.network.draw(&mut self.random);
-        if matches!(event, ConsensusEvent::Propose(_)) {
-            delay += self.shape.disk.draw(&mut self.random);
-        }
-        self.set_timer(store, delay, Timer::Consensus(event));
-    }
-
-    pub(super) fn handle_consensus_event(&mut self, store: usize, event: ConsensusEvent) {
-        let leads = self.working_leader() == Some(store);
-        match event {
-            ConsensusEvent::Propose(proposal) if leads => {
-                self.consensus.state.apply(self.consensus.term, &proposal);
-                self.observe_view(&self.consensus.state.view.clone());
-                if self.random.percent(80) {
-                    self.replicate();
-                }
-            }
-            ConsensusEvent::Confirm(round) if leads && round.term == self.consensus.term => {
-                let state = Box::new(self.consensus.state.clone());
-                self.after_a_hop(store, ConsensusEvent::Confirmed(round, state));
-            }
-            ConsensusEvent::Confirmed(round, state) => {
-                self.consensus.confirmed_at[store] = Some(self.now());
-                let (running, now) = self.running(store).expect("timers end with their boot");
-                running.keeper.handle_state(now, &state);
-                running.keeper.handle_confirmed(round);
-            }
-            ConsensusEvent::Propose(_) | ConsensusEvent::Confirm(_) => {}
-        }
     }
 }

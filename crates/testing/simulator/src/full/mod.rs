@@ -7,6 +7,7 @@ mod growth;
 mod node;
 mod stores;
 mod trials;
+mod zombies;
 
 pub use self::consensus::Consensus;
 pub use self::faults::StoreFault;

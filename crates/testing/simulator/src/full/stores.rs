@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use tidepool_base::{ClusterId, Moment, StoreId};
 use tidepool_membership::Keeper;
+use tidepool_membership::timing::TOLERATED_SILENCE;
 use tidepool_store::{Condition, Config, Job, Lane, LaneStatus, Party, Replica};
 use tidepool_store_client::{Layout, Spread};
 
-use super::consensus::{ConsensusEvent, VOTERS, caller};
+use super::consensus::{VOTERS, caller};
 use super::disk::SimulatedDisk;
 use crate::network::{Packet, Place};
 use crate::random::Random;
@@ -23,6 +24,10 @@ pub struct StoreProcess {
     pub(super) disks: [SimulatedDisk; 2],
     pub extra_sync_time: Duration,
     pub(super) boot: u32,
+    /// The last boot that has recovered, and that the other voters therefore know.
+    pub(super) voting_boot: u32,
+    /// As the leader, it will soon ask for acknowledgments again.
+    pub(super) is_replicating: bool,
     /// A fault is at work on it, or it has yet to recover from one.
     pub(super) is_harmed: bool,
     /// It may have damage that it has not found yet.
@@ -52,7 +57,7 @@ pub enum StoreEvent {
 pub enum Timer {
     Tick,
     Job(u64),
-    Consensus(ConsensusEvent),
+    Replication,
 }
 
 impl StoreProcess {
@@ -62,6 +67,8 @@ impl StoreProcess {
             disks: Lane::ALL.map(|_| SimulatedDisk::new(random.fork())),
             extra_sync_time: Duration::ZERO,
             boot: 0,
+            voting_boot: 0,
+            is_replicating: false,
             is_harmed: false,
             has_flipped_bits: false,
             pauses: 0,
@@ -110,7 +117,8 @@ impl World {
             }
             replica
         });
-        let keeper = Keeper::new();
+        let keeper = Keeper::new(config.me, TOLERATED_SILENCE);
+        process.is_replicating = false;
         process.running = Some(Running {
             replicas,
             jobs: BTreeMap::new(),
@@ -183,13 +191,18 @@ impl World {
             Timer::Tick => {
                 running.replicas.iter_mut().for_each(|replica| replica.handle_tick(now));
                 running.keeper.handle_tick(now);
-                running.has_caught_up = running.has_caught_up
+                let had_caught_up = running.has_caught_up;
+                running.has_caught_up = had_caught_up
                     || running.replicas.iter().all(|replica| {
                         matches!(
                             replica.status().condition,
                             Condition::Serving | Condition::ShortOfSpace
                         )
                     });
+                if running.has_caught_up && !had_caught_up {
+                    self.stores[store].voting_boot = self.stores[store].boot;
+                    (0..VOTERS).for_each(|voter| self.tell_log(voter));
+                }
                 let interval = millis(6) + self.random.up_to(millis(6));
                 self.set_timer(store, interval, Timer::Tick);
             }
@@ -198,7 +211,10 @@ impl World {
                 let done = running.replicas[lane as usize].handle_done(now, job.run());
                 done.expect("only a crash makes a disk fail");
             }
-            Timer::Consensus(event) => self.handle_consensus_event(store, event),
+            Timer::Replication => {
+                self.stores[store].is_replicating = false;
+                self.replicate();
+            }
         }
         self.carry_out_for_store(store);
     }
@@ -220,6 +236,7 @@ impl World {
             (Place::Store(follower), Packet::RelayedRequest(process, frame)) => {
                 running.keeper.handle_frame(now, caller(process, Some(follower)), &frame);
             }
+            (Place::Store(voter), Packet::Consultation(frame)) => self.consult(store, voter, &frame),
             (_, Packet::RelayedAnswer(process, frame)) => {
                 self.send(Place::Store(store), Place::Node(process), Packet::Lease(frame));
             }

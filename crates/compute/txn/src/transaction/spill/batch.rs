@@ -187,7 +187,7 @@ impl Outgoing {
             }
             // While this one has the row's lock, the other has ended or has undone its writes here.
             Some(other) => {
-                self.engine.vouch(Some(self.main))?;
+                crate::despite_lapse(&*self.engine, || self.engine.vouch(Some(self.main))).await?;
                 let ending = errand.ending_of(other.writer, WaitPolicy::Skip).await?;
                 intent.base = into_locked(other, ending.as_ref());
             }

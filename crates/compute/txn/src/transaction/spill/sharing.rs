@@ -63,7 +63,7 @@ impl Transaction {
             spilled.push(*position);
         }
         // The bases are right only if the transaction has had its locks until now.
-        self.vouch()?;
+        self.vouch_despite_lapse().await?;
         let notes = self.state().note_shares(&writes);
         writes.extend(notes);
         self.adopt(commit_sweep(&errand, writes).await)?;
