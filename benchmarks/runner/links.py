@@ -19,6 +19,7 @@ MOST_VICTIMS = 32
 def tell_apart(cluster: Tidepool) -> None:
     """Starts all processes again, each in its group."""
     cluster.stop()
+    nft("flush ruleset")  # or the last case's rules would mark the new connections
     for number, process in enumerate(cluster.processes.values()):
         process["group"] = FIRST_GROUP + number
         cluster.spawn(process)

@@ -341,7 +341,10 @@ impl<'a> Connection<'a> {
             self.session.check_unfinished_work()?;
         }
         self.session.end_statement(commits || is_sync_next).await?;
-        self.session.patiently(Session::vouch).await.inspect_err(|_| self.output.retract_statement())?;
+        self.session
+            .patiently(Session::vouch)
+            .await
+            .inspect_err(|_| self.output.retract_statement())?;
         if commits {
             self.session.sync().await?;
         }

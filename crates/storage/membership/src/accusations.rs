@@ -21,7 +21,11 @@ struct Accusation {
 
 impl Accusations {
     pub fn accuse(&mut self, now: Moment, member: Incarnation, charge: Charge) {
-        self.0.entry(member).or_insert(Accusation { charge, since: now, witnesses: BTreeSet::new() });
+        self.0.entry(member).or_insert(Accusation {
+            charge,
+            since: now,
+            witnesses: BTreeSet::new(),
+        });
     }
 
     pub fn withdraw(&mut self, member: Incarnation) {
@@ -40,7 +44,11 @@ impl Accusations {
     }
 
     /// Those that a quorum agrees on, and the others.
-    pub fn sorted(&self, me: StoreId, electorate: &Electorate) -> [BTreeMap<Incarnation, Charge>; 2] {
+    pub fn sorted(
+        &self,
+        me: StoreId,
+        electorate: &Electorate,
+    ) -> [BTreeMap<Incarnation, Charge>; 2] {
         let [mut agreed, mut open] = [BTreeMap::new(), BTreeMap::new()];
         for (&member, Accusation { charge, witnesses, .. }) in &self.0 {
             let is_agreed = electorate.is_quorum(|store| store == me || witnesses.contains(&store))

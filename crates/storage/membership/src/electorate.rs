@@ -35,7 +35,8 @@ impl Electorate {
 /// Whether every majority of one set has a store in common with every majority of the other.
 pub(crate) fn majorities_meet(one: &BTreeSet<StoreId>, other: &BTreeSet<StoreId>) -> bool {
     let shared = one.intersection(other).count();
-    let needed_of_shared = |set: &BTreeSet<_>| (set.len() / 2 + 1).saturating_sub(set.len() - shared);
+    let needed_of_shared =
+        |set: &BTreeSet<_>| (set.len() / 2 + 1).saturating_sub(set.len() - shared);
     needed_of_shared(one) + needed_of_shared(other) > shared
 }
 

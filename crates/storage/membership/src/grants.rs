@@ -46,8 +46,8 @@ impl Grantor {
     }
 
     pub fn handle_log(&mut self, now: Moment, logged: &State, electorate: Electorate) {
-        let has_had_members =
-            logged.last_incarnation > Incarnation::default() && !planted!(booted_voter_forgets_grants);
+        let has_had_members = logged.last_incarnation > Incarnation::default()
+            && !planted!(booted_voter_forgets_grants);
         self.presumed.get_or_insert(if has_had_members { now + lease_wait() } else { now });
         self.granted.retain(|_, until| now < *until);
         self.granted_among.retain(|_, until| now < *until);
@@ -57,7 +57,12 @@ impl Grantor {
     }
 
     /// Answers a renewal that was sent at `sent_nanos` on the node's clock.
-    pub fn grant(&mut self, now: Moment, incarnation: Incarnation, sent_nanos: u64) -> Option<Grant> {
+    pub fn grant(
+        &mut self,
+        now: Moment,
+        incarnation: Incarnation,
+        sent_nanos: u64,
+    ) -> Option<Grant> {
         let State { cluster, revision, .. } = self.logged;
         let cluster = cluster.filter(|_| self.logged.member(incarnation).is_some())?;
         if self.surrendered.contains(&incarnation) {
@@ -76,7 +81,8 @@ impl Grantor {
     }
 
     pub fn is_over(&self, now: Moment, incarnation: Incarnation) -> bool {
-        self.has_outlived_its_past(now) && self.granted.get(&incarnation).is_none_or(|until| now >= *until)
+        self.has_outlived_its_past(now)
+            && self.granted.get(&incarnation).is_none_or(|until| now >= *until)
     }
 
     pub fn are_all_over(&self, now: Moment) -> bool {
@@ -88,7 +94,8 @@ impl Grantor {
     }
 
     pub fn may_acknowledge(&self, now: Moment) -> bool {
-        let is_spared = |&node: &Incarnation| self.logged.member(node).is_some() || self.is_over(now, node);
+        let is_spared =
+            |&node: &Incarnation| self.logged.member(node).is_some() || self.is_over(now, node);
         let still_counts = |(among, until): (&Vec<BTreeSet<StoreId>>, &Moment)| {
             let meets = |set| among.iter().any(|former| majorities_meet(former, set));
             now >= *until || self.electorate.sets.iter().all(meets)

@@ -11,18 +11,20 @@ use tidepool_base::storage::Reach;
 use tidepool_base::{Epoch, Incarnation, Moment, StoreId};
 
 use crate::accusations::Accusations;
-use crate::grants::Grantor;
-use crate::silence::Silences;
 use crate::appeals::Appeals;
 use crate::demotion::Demotions;
+use crate::grants::Grantor;
+use crate::message::{
+    Appeal, Charge, Consultation, Departure, Grant, Renewal, Request, Response, encode,
+};
 use crate::probation::{Probation, ProbationReport};
-use crate::message::{Appeal, Charge, Consultation, Departure, Grant, Renewal, Request, Response, encode};
 use crate::ration::JoinRation;
 use crate::reports::Reports;
+use crate::silence::Silences;
 use crate::suspicion::Suspicions;
 use crate::timing::{
-    APPEAL_STANDING, LOSS_STANDING, LOSS_STANDING_AFTER_OUTAGE,
-    OUTAGE_GRACE, RENEWAL_LIFE, REQUEST_LIFE,
+    APPEAL_STANDING, LOSS_STANDING, LOSS_STANDING_AFTER_OUTAGE, OUTAGE_GRACE, RENEWAL_LIFE,
+    REQUEST_LIFE,
 };
 use crate::{Changes, Command, Electorate, Proposal, State, Term};
 
@@ -176,7 +178,8 @@ impl Keeper {
     /// Who leads and in which term, as far as this store knows.
     pub fn handle_leadership(&mut self, now: Moment, leadership: Option<(StoreId, Term)>) {
         self.term = leadership.map(|(_, term)| term);
-        let term = leadership.filter(|(leader, _)| *leader == self.grantor.me).map(|(_, term)| term);
+        let term =
+            leadership.filter(|(leader, _)| *leader == self.grantor.me).map(|(_, term)| term);
         if term != self.reign.as_ref().map(|reign| reign.term) {
             self.reign = term.map(|term| Reign { term, ..Reign::default() });
             self.track_members(now);
@@ -273,8 +276,14 @@ impl Keeper {
             (Ok(Consultation::Question { term, asked_nanos, mut charges }), _)
                 if Some(term) == self.term =>
             {
-                charges.retain(|&it, charge| *charge != Charge::Silence || self.silences.is_missing(it));
-                let answer = Consultation::Answer { term, asked_nanos, agreed: charges.into_keys().collect() };
+                charges.retain(|&it, charge| {
+                    *charge != Charge::Silence || self.silences.is_missing(it)
+                });
+                let answer = Consultation::Answer {
+                    term,
+                    asked_nanos,
+                    agreed: charges.into_keys().collect(),
+                };
                 self.outputs.push_back(KeeperOutput::Consult(from, encode(&answer)));
             }
             (Ok(Consultation::Answer { term, asked_nanos, agreed }), Some(reign))
@@ -314,20 +323,27 @@ impl Keeper {
 
     fn accusations(&self) -> [BTreeMap<Incarnation, Charge>; 2] {
         let Grantor { me, electorate, .. } = &self.grantor;
-        self.reign.as_ref().map(|reign| reign.accusations.sorted(*me, electorate)).unwrap_or_default()
+        self.reign
+            .as_ref()
+            .map(|reign| reign.accusations.sorted(*me, electorate))
+            .unwrap_or_default()
     }
 
     fn consult(&mut self, now: Moment, charges: BTreeMap<Incarnation, Charge>) {
         let Some(term) = self.term.filter(|_| !charges.is_empty()) else { return };
-        let question = encode(&Consultation::Question { term, asked_nanos: now.as_nanos(), charges });
-        let voters = self.grantor.electorate.voters().into_iter().filter(|it| *it != self.grantor.me);
+        let question =
+            encode(&Consultation::Question { term, asked_nanos: now.as_nanos(), charges });
+        let voters =
+            self.grantor.electorate.voters().into_iter().filter(|it| *it != self.grantor.me);
         self.outputs.extend(voters.map(|voter| KeeperOutput::Consult(voter, question.clone())));
     }
 
     fn pass_judgment(&mut self, now: Moment) {
         let [mut agreed, _] = self.accusations();
         let (Some(reign), Some(cluster)) = (&mut self.reign, self.state.cluster) else { return };
-        if now < self.spared_until || self.silences.is_another_nearly_due(|it| agreed.contains_key(&it)) {
+        if now < self.spared_until
+            || self.silences.is_another_nearly_due(|it| agreed.contains_key(&it))
+        {
             agreed.retain(|_, charge| *charge != Charge::Silence);
         }
         for (incarnation, charge) in agreed {
@@ -363,8 +379,9 @@ impl Keeper {
     }
 
     fn handle_renewal(&mut self, now: Moment, caller: Caller, renewal: Renewal) {
-        let Renewal { incarnation, departure, retire, suspects, reach, spent, observations, .. } =
-            renewal;
+        let Renewal {
+            incarnation, departure, retire, suspects, reach, spent, observations, ..
+        } = renewal;
         let (Some(reign), Some(member)) = (&mut self.reign, self.state.member(incarnation)) else {
             return;
         };
@@ -403,7 +420,9 @@ impl Keeper {
 
     /// Makes a proposal, if there is need and it is time.
     fn advance(&mut self, now: Moment) {
-        let Some(reign) = self.reign.as_mut().filter(|it| now >= it.next_proposal_at) else { return };
+        let Some(reign) = self.reign.as_mut().filter(|it| now >= it.next_proposal_at) else {
+            return;
+        };
         // A lone voter has no acknowledgments to hold back, so it must not propose too soon.
         let is_over = |member| self.grantor.is_over(now, member);
         let command = match self.leap {
@@ -419,7 +438,9 @@ impl Keeper {
 
 impl Reign {
     fn end(&mut self, now: Moment, member: Incarnation) {
-        if let Some(lease) = self.leases.get_mut(&member).filter(|it| it.standing != Standing::Ended) {
+        if let Some(lease) =
+            self.leases.get_mut(&member).filter(|it| it.standing != Standing::Ended)
+        {
             lease.standing = Standing::Ended;
             self.accusations.withdraw(member);
             self.next_proposal_at = self.next_proposal_at.min(now + EVICTION_INTERVAL);
@@ -477,7 +498,12 @@ impl Reign {
         }
     }
 
-    fn next_command(&mut self, now: Moment, state: &State, is_over: impl Fn(Incarnation) -> bool) -> Option<Command> {
+    fn next_command(
+        &mut self,
+        now: Moment,
+        state: &State,
+        is_over: impl Fn(Incarnation) -> bool,
+    ) -> Option<Command> {
         let spent = self.spent.filter(|spent| *spent == state.view.epoch);
         (self.take_changes(is_over).map(Command::Change))
             .or(spent.map(|spent| Command::NextEpoch { spent }))

@@ -36,10 +36,13 @@ impl Lease {
 
     fn has_quorum(&self, end: Moment) -> bool {
         let running = self.grants.iter().filter(|(_, (until, _))| *until >= end);
-        let mut voters: BTreeMap<_, _> = running.map(|(voter, (_, among))| (*voter, among)).collect();
+        let mut voters: BTreeMap<_, _> =
+            running.map(|(voter, (_, among))| (*voter, among)).collect();
         loop {
             let is_content = |among: &Electorate| {
-                let is_same = |store, it: &Electorate| it.processes.get(&store) == among.processes.get(&store);
+                let is_same = |store, it: &Electorate| {
+                    it.processes.get(&store) == among.processes.get(&store)
+                };
                 among.is_quorum(|store| voters.get(&store).is_some_and(|it| is_same(store, it)))
                     || planted!(one_grant_makes_a_lease)
             };

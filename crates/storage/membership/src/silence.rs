@@ -55,7 +55,8 @@ impl Silences {
         self.members.values_mut().for_each(|it| it.delay = it.delay.mul_f64(fading.max(0.0)));
         let mut delays = Vec::from_iter(self.members.values().map(|it| it.delay));
         delays.sort_unstable();
-        self.common_delay = delays.iter().nth_back(delays.len() / 2).map_or(self.common_delay, |it| *it);
+        self.common_delay =
+            delays.iter().nth_back(delays.len() / 2).map_or(self.common_delay, |it| *it);
         gap - listened
     }
 
@@ -93,7 +94,8 @@ impl Silences {
 
     /// Whether a member that is not yet `due` for eviction fell silent just after the first that is, and may still be waited for.
     pub fn is_another_nearly_due(&self, is_due: impl Fn(Incarnation) -> bool) -> bool {
-        let longest = |due| self.members.keys().filter(|it| is_due(**it) == due).map(|it| self.of(*it)).max();
+        let longest =
+            |due| self.members.keys().filter(|it| is_due(**it) == due).map(|it| self.of(*it)).max();
         let (Some(first), Some(next)) = (longest(true), longest(false)) else { return false };
         first <= next + EXPIRY_SPREAD && first < self.patience() + EXPIRY_SPREAD + LONGEST_TICK
     }

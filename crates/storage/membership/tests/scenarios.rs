@@ -10,8 +10,8 @@ use tidepool_base::storage::Reach;
 use tidepool_base::{ClusterId, Epoch, Incarnation, Moment, StoreId};
 use tidepool_membership::timing::TOLERATED_SILENCE;
 use tidepool_membership::{
-    Caller, Changes, Electorate, ProcessId, Command, Identity, Keeper, KeeperOutput, LeaseClient, LeaseEvent, Proposal, State,
-    wants_relay,
+    Caller, Changes, Command, Electorate, Identity, Keeper, KeeperOutput, LeaseClient, LeaseEvent,
+    ProcessId, Proposal, State, wants_relay,
 };
 
 const STEP_MILLIS: u64 = 5;
@@ -106,7 +106,8 @@ impl Cluster {
     }
 
     fn boot_keepers(&mut self) {
-        let electorate = Electorate::of((0..3).map(|it| (StoreId(it), ProcessId(self.millis))).collect());
+        let electorate =
+            Electorate::of((0..3).map(|it| (StoreId(it), ProcessId(self.millis))).collect());
         self.keepers = (0..3).map(|it| Keeper::new(StoreId(it), TOLERATED_SILENCE)).collect();
         self.logs = vec![(self.state.clone(), electorate); 3];
         (0..3).for_each(|store| self.tell_log(store));
@@ -385,7 +386,8 @@ fn a_healthy_node_has_no_lease_by_the_time_that_its_eviction_is_committed() {
 
 #[test]
 fn a_voter_that_has_been_replaced_grants_in_vain() {
-    let another_process: fn(&mut Electorate) = |it| _ = it.processes.insert(StoreId(0), ProcessId(9));
+    let another_process: fn(&mut Electorate) =
+        |it| _ = it.processes.insert(StoreId(0), ProcessId(9));
     let another_store: fn(&mut Electorate) = |it| it.sets.push([1, 2, 3].map(StoreId).into());
     for replace in [another_process, another_store] {
         let mut cluster = Cluster::of(1);

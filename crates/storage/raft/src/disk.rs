@@ -14,8 +14,8 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use openraft::{EmptyNode, EntryPayload, Membership};
 use openraft::alias::{EntryOf, LogIdOf, SnapshotMetaOf, VoteOf};
+use openraft::{EmptyNode, EntryPayload, Membership};
 use serde::{Deserialize, Serialize};
 use tidepool_membership::State;
 

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use openraft::async_runtime::WatchReceiver;
 use openraft::ServerState;
+use openraft::async_runtime::WatchReceiver;
 use tidepool_base::StoreId;
 use tidepool_membership::timing::REQUEST_LIFE;
 use tidepool_membership::{Caller, Electorate, Keeper, KeeperOutput, ProcessId, wants_relay};
@@ -82,14 +82,19 @@ impl Plane {
 
     /// Until Raft runs, the log may be an old one, and the keeper grants nothing.
     fn tell_log(&self, leases: &mut Leases) {
-        let others = self.peers.0.iter().filter_map(|(store, peer)| Some((*store, peer.process()?)));
+        let others =
+            self.peers.0.iter().filter_map(|(store, peer)| Some((*store, peer.process()?)));
         let processes: BTreeMap<_, _> = others.chain([self.identity()]).collect();
         let news = Some((self.log.changes(), processes.clone()));
         if self.raft.get().is_some() && leases.told != news {
             let record = self.log.record();
             let sets = record.membership().into_iter().flat_map(|it| it.get_joint_config());
             let sets = sets.map(|set| set.iter().copied().map(StoreId).collect()).collect();
-            leases.keeper.handle_log(now(), &record.tentative_state(), Electorate { sets, processes });
+            leases.keeper.handle_log(
+                now(),
+                &record.tentative_state(),
+                Electorate { sets, processes },
+            );
             leases.told = news;
         }
     }

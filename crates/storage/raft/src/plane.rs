@@ -13,7 +13,9 @@ use openraft::{ReadPolicy, SnapshotPolicy};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidepool_base::StoreId;
-use tidepool_membership::{Command, Keeper, LeaseReport, ProcessId, ProbationReport, Proposal, State, Term, voters};
+use tidepool_membership::{
+    Command, Keeper, LeaseReport, ProbationReport, ProcessId, Proposal, State, Term, voters,
+};
 use tidepool_net::{Dialer, Greeting, Link, Party, Secret, Service, now};
 use tokio::sync::watch;
 use tokio::task::JoinSet;

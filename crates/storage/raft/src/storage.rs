@@ -28,7 +28,11 @@ pub(crate) struct Log {
 
 impl Log {
     pub fn new(disk: Disk, record: Record) -> Log {
-        Log { record: Arc::new(Mutex::new(record)), changes: Arc::default(), disk: Arc::new(Mutex::new(Some(disk))) }
+        Log {
+            record: Arc::new(Mutex::new(record)),
+            changes: Arc::default(),
+            disk: Arc::new(Mutex::new(Some(disk))),
+        }
     }
 
     /// With the changes that are still on their way to the disk.

@@ -54,8 +54,14 @@ impl Voters {
         let listener = Listener::bind(&self.addresses[store], secret.clone());
         let mut listener = runtime.block_on(listener).unwrap();
         let me = StoreId(store as u16);
-        let plane =
-            ControlPlane::open(Config { me, stores, secret, directory: self.path(store), tolerated_silence: TOLERATED_SILENCE }).unwrap();
+        let plane = ControlPlane::open(Config {
+            me,
+            stores,
+            secret,
+            directory: self.path(store),
+            tolerated_silence: TOLERATED_SILENCE,
+        })
+        .unwrap();
         let (running, accepting) = (plane.clone(), plane.clone());
         runtime.spawn(async move { panic!("{}", running.run().await) });
         runtime.spawn(async move {

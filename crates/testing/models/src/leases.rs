@@ -112,19 +112,34 @@ pub struct State {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
-    Tick { node_misses_it: bool },
-    Renew { voter: usize },
-    HearGrant { voter: usize },
+    Tick {
+        node_misses_it: bool,
+    },
+    Renew {
+        voter: usize,
+    },
+    HearGrant {
+        voter: usize,
+    },
     Propose,
     /// An eviction that only the leader has is overwritten, as after an election.
     Truncate,
-    Append { voter: usize },
-    Acknowledge { voter: usize },
+    Append {
+        voter: usize,
+    },
+    Acknowledge {
+        voter: usize,
+    },
     Boot,
-    Recover { from: usize },
+    Recover {
+        from: usize,
+    },
     Exit,
     /// The watcher of an earlier incarnation may be heard at any time.
-    ProveDeath { voter: usize, of_this_incarnation: bool },
+    ProveDeath {
+        voter: usize,
+        of_this_incarnation: bool,
+    },
 }
 
 fn is_quorum(electorate: Electorate, present: Voters) -> bool {
@@ -199,7 +214,8 @@ impl Leases {
         state.voters[voter].held = Some(grant).filter(|grant| grant.left > 0);
         for set in 1..1 << PROCESSES {
             let grants = (0..PROCESSES).filter(|it| set & 1 << it != 0);
-            let counted = |it: usize| state.voters[it].held.filter(|it| is_quorum(it.electorate, set));
+            let counted =
+                |it: usize| state.voters[it].held.filter(|it| is_quorum(it.electorate, set));
             let left = grants.map(|it| counted(it).map_or(0, |grant| grant.left)).min()?;
             state.lease = state.lease.max(left);
         }
@@ -208,7 +224,8 @@ impl Leases {
 
     fn acknowledge(&self, state: &mut State, number: usize) -> Option<()> {
         let voter = &mut state.voters[number];
-        let waits = if number == LEADER { Safeguard::LeaderWaits } else { Safeguard::FollowerWaits };
+        let waits =
+            if number == LEADER { Safeguard::LeaderWaits } else { Safeguard::FollowerWaits };
         let owes_lease = voter.log == Entry::Eviction && voter.wait > 0 && self.has(waits);
         let owes_voters = voter.old_wait > 0 && self.has(Safeguard::OutwaitFormerVoters);
         (!owes_lease && !owes_voters).then_some(())?;
@@ -285,7 +302,8 @@ impl Model for Leases {
         if self.upheaval == Upheaval::Restart && !state.voters[NEWCOMER].knows_newcomer {
             actions.push(Action::Boot);
         } else if self.upheaval == Upheaval::Restart {
-            let unasked = [LEADER, BYSTANDER].into_iter().filter(|&it| !state.voters[it].knows_newcomer);
+            let unasked =
+                [LEADER, BYSTANDER].into_iter().filter(|&it| !state.voters[it].knows_newcomer);
             actions.extend(unasked.map(|from| Action::Recover { from }));
         }
         actions.extend((self.upheaval == Upheaval::Restart).then_some(Action::Exit));
@@ -350,7 +368,8 @@ impl Model for Leases {
                 state.those(is_fresh) == 1 << BYSTANDER | 1 << NEWCOMER && state.lease == LEASE
             }),
             Property::sometimes("a proof of death spares the wait", |_, state: &State| {
-                state.committed == Entry::Eviction && state.those(|it| it.wait == WAIT).count_ones() == 2
+                state.committed == Entry::Eviction
+                    && state.those(|it| it.wait == WAIT).count_ones() == 2
             }),
         ]
     }

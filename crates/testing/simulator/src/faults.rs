@@ -144,7 +144,10 @@ impl Saboteur {
                     if self.random.percent(50) { victim } else { self.random.pick(&running) };
                 self.crash(&[second]).await;
             }
-            Fault::Pause if self.world.with(|it| it.shape.stack) == Stack::Full && self.random.percent(50) => {
+            Fault::Pause
+                if self.world.with(|it| it.shape.stack) == Stack::Full
+                    && self.random.percent(50) =>
+            {
                 self.make_zombie(victim).await
             }
             Fault::Pause => self.pause(victim, seconds(10)).await,

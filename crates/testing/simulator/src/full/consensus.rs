@@ -127,14 +127,17 @@ impl World {
             let running = self.stores[store].running.as_mut().expect("it can vote");
             let now = running.clock.read(self.timeline.now());
             running.keeper.handle_state(now, &self.consensus.committed);
-            running.keeper.handle_leadership(now, Some((StoreId(leader as u16), self.consensus.term)));
+            running
+                .keeper
+                .handle_leadership(now, Some((StoreId(leader as u16), self.consensus.term)));
             self.carry_out_for_keeper(store);
         }
     }
 
     /// For a voter whose log has changed, or that has heard of a new process.
     pub(super) fn tell_log(&mut self, store: usize) {
-        let process = |it: usize| (StoreId(it as u16), ProcessId(self.stores[it].voting_boot.into()));
+        let process =
+            |it: usize| (StoreId(it as u16), ProcessId(self.stores[it].voting_boot.into()));
         let electorate = Electorate::of((0..VOTERS).map(process).collect());
         if let Some(running) = self.stores[store].running.as_mut().filter(|it| it.has_caught_up) {
             let now = running.clock.read(self.timeline.now());
@@ -156,7 +159,8 @@ impl World {
             log.state.apply(proposal.term, proposal);
             log.end.1 += 1;
             self.tell_log(store);
-            let delay = self.shape.network.draw(&mut self.random) + self.shape.disk.draw(&mut self.random);
+            let delay =
+                self.shape.network.draw(&mut self.random) + self.shape.disk.draw(&mut self.random);
             self.set_timer(store, delay, Timer::Replication);
         }
     }

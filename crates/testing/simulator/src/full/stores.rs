@@ -236,7 +236,9 @@ impl World {
             (Place::Store(follower), Packet::RelayedRequest(process, frame)) => {
                 running.keeper.handle_frame(now, caller(process, Some(follower)), &frame);
             }
-            (Place::Store(voter), Packet::Consultation(frame)) => self.consult(store, voter, &frame),
+            (Place::Store(voter), Packet::Consultation(frame)) => {
+                self.consult(store, voter, &frame)
+            }
             (_, Packet::RelayedAnswer(process, frame)) => {
                 self.send(Place::Store(store), Place::Node(process), Packet::Lease(frame));
             }

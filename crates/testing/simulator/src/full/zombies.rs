@@ -19,8 +19,10 @@ impl Saboteur {
         let laggard = Place::Store((leader + self.random.between(1..=2)) % VOTERS);
         let apart = Route { from: Place::Store(leader), to: laggard };
         let cuts = if self.random.percent(40) { vec![apart, apart.reversed()] } else { vec![] };
-        let grants = (0..VOTERS).map(|it| Route { from: Place::Store(it), to: Place::Node(victim) });
-        let delay = if self.random.percent(30) { self.random.millis(30..=200) } else { Duration::ZERO };
+        let grants =
+            (0..VOTERS).map(|it| Route { from: Place::Store(it), to: Place::Node(victim) });
+        let delay =
+            if self.random.percent(30) { self.random.millis(30..=200) } else { Duration::ZERO };
         self.world.with(|world| {
             world.nodes[victim].clock.set_rate(world.timeline.now(), Clock::EXACT - MOST_DRIFT);
             cuts.iter().for_each(|&route| world.network.cut(route));

@@ -191,7 +191,8 @@ impl Transaction {
     /// Turns the spillable slots into intents, in the background. Writes that took no lock can stay.
     fn send_batch(&self, with_blind_writes: bool) -> Result<()> {
         // The batch's own requests will wait for the lease.
-        self.vouch().or_else(|error| (error == EngineError::LEASE_LAPSED).then_some(()).ok_or(error))?;
+        self.vouch()
+            .or_else(|error| (error == EngineError::LEASE_LAPSED).then_some(()).ok_or(error))?;
         let state = &mut *self.usable_state()?;
         let (before, now) = (state.buffer.written_bytes(), state.buffer.now());
         let slots = state.evict(with_blind_writes);
