@@ -490,7 +490,7 @@ impl Reign {
         for (&member, lease) in &self.leases {
             match lease.standing {
                 Standing::Condemned => self.accusations.accuse(now, member, Charge::CutOff),
-                Standing::Good if silences.of(member) >= silences.patience() => {
+                Standing::Good if silences.of(member) >= silences.patience_with(member) => {
                     self.accusations.accuse(now, member, Charge::Silence)
                 }
                 Standing::Good | Standing::Ended => {}

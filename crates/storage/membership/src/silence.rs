@@ -3,7 +3,7 @@
 //! None of this bears on safety. It trades the stall when a machine dies against the eviction of one that was only held up.
 //! On a quiet host a silence of a quarter of a second means trouble. On a host that keeps all its processes waiting now
 //! and then, it may not. So the patience grows with the delays that *most* members have had lately, which a few
-//! bad nodes can't bring about.
+//! bad nodes can't bring about. It also grows for one member while many of its own renewals are late.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,6 +20,10 @@ const TAIL: u32 = 10;
 const DELAY_HALF_LIFE: Duration = Duration::from_secs(20);
 /// One stall counts for this much more than those before it, at most. It may have been an operator's doing.
 const FIRST_DELAY: Duration = Duration::from_millis(40);
+/// A renewal that is later than this has met more than the usual jitter of timers.
+const JITTER: Duration = Duration::from_millis(5);
+/// So a member whose every other renewal is late gets the longest patience, and one stall gets it no more.
+const UNSTEADY_TAIL: u32 = 75;
 
 pub(crate) struct Silences {
     /// A shorter one never costs a node its membership.
@@ -38,6 +42,8 @@ struct Attendance {
     last_renewal: Option<Moment>,
     /// By how much its renewals have been late at worst. That fades.
     delay: Duration,
+    /// The mean delay of its last renewals, of which none counts for more than [`FIRST_DELAY`].
+    unsteadiness: Duration,
 }
 
 impl Silences {
@@ -64,7 +70,8 @@ impl Silences {
         self.members.retain(|&incarnation, _| view.member_with(incarnation).is_some());
         let (heard, delay) = (self.listened, self.common_delay);
         for member in &view.members {
-            let newcomer = Attendance { heard, last_renewal: None, delay };
+            let newcomer =
+                Attendance { heard, last_renewal: None, delay, unsteadiness: Duration::ZERO };
             self.members.entry(member.incarnation).or_insert(newcomer);
         }
     }
@@ -74,6 +81,9 @@ impl Silences {
         let gap = now - member.last_renewal.replace(now).unwrap_or(now);
         let delay = gap.saturating_sub(RENEWAL_GAP);
         member.delay = delay.clamp(member.delay, member.delay + FIRST_DELAY);
+        let counted = delay.saturating_sub(JITTER).min(FIRST_DELAY);
+        let memory = if counted > member.unsteadiness { 16 } else { 64 };
+        member.unsteadiness = (member.unsteadiness * (memory - 1) + counted) / memory;
         member.heard = self.listened;
     }
 
@@ -82,7 +92,12 @@ impl Silences {
         self.members.get(&incarnation).map_or(Duration::ZERO, |it| self.listened - it.heard)
     }
 
-    /// How long after its last renewal a member is evicted.
+    pub fn patience_with(&self, incarnation: Incarnation) -> Duration {
+        let own = self.members.get(&incarnation).map(|it| it.unsteadiness * UNSTEADY_TAIL);
+        self.patience().max(own.unwrap_or_default().min(LONGEST_PATIENCE))
+    }
+
+    /// How long after its last renewal a member is evicted that has been steady.
     pub fn patience(&self) -> Duration {
         self.least_patience().max((self.common_delay * TAIL).min(LONGEST_PATIENCE))
     }

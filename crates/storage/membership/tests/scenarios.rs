@@ -340,6 +340,19 @@ fn the_patience_grows_while_all_nodes_stall_and_shrinks_when_they_cease_to() {
 }
 
 #[test]
+fn the_patience_grows_for_one_node_while_it_is_often_late() {
+    let mut cluster = Cluster::of(3);
+    for stall in [80; 10].into_iter().chain([700]) {
+        cluster.pause(&[1], stall);
+        cluster.run(50);
+    }
+    cluster.run(6000);
+    assert_eq!(cluster.evictions(), 0);
+    cluster.nodes[1].running = false;
+    cluster.run_until(350, |cluster| cluster.names() == "node0 node2");
+}
+
+#[test]
 fn a_stall_of_the_stores_is_not_added_to_a_nodes() {
     let mut cluster = Cluster::of(3);
     cluster.pause(&[1], 200);
