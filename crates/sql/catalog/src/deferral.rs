@@ -14,6 +14,17 @@ pub enum Event {
     Truncate,
 }
 
+impl Event {
+    pub fn name(self) -> &'static str {
+        match self {
+            Event::Insert => "INSERT",
+            Event::Update => "UPDATE",
+            Event::Delete => "DELETE",
+            Event::Truncate => "TRUNCATE",
+        }
+    }
+}
+
 /// One call of a constraint trigger. Rows are records, or else NULL.
 #[derive(Clone, Debug)]
 pub struct Firing {

@@ -368,6 +368,9 @@ pub struct ViewOptions {
     pub check: Option<bool>,
     /// The query runs with its reader's privileges.
     pub security_invoker: bool,
+    /// No condition of a reader's sees a row that the view hides. It is stored beside the rest.
+    #[serde(skip)]
+    pub security_barrier: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -82,7 +82,9 @@ pub(crate) fn change(id: ObjectId, object: Option<&Object>) -> Change {
             let all = Vec::from_iter(table.indexes.iter().map(|it| (it.reverse_tree, it.upkeep)));
             all.iter().any(|it| *it != Default::default()).then(|| encode(&all))
         }
-        Some(Object::View(view)) if !view.triggers.is_empty() => Some(encode(&view.triggers)),
+        Some(Object::View(view)) if !view.triggers.is_empty() || view.options.security_barrier => {
+            Some(encode(&(&view.triggers, view.options.security_barrier)))
+        }
         _ => None,
     };
     let fields = [Field::Integer(FORMAT), Field::Bytes(&definition)];
@@ -160,8 +162,10 @@ pub(crate) fn decode(row: &[u8]) -> Result<Option<Object>> {
                 .map_err(|_| unreadable())?;
             match (&mut object, fields.next()) {
                 (Some(Object::View(view)), Some(Field::Bytes(annex))) => {
-                    std::sync::Arc::make_mut(view).triggers =
-                        postcard::from_bytes(annex).map_err(|_| unreadable())?;
+                    let view = std::sync::Arc::make_mut(view);
+                    (view.triggers, view.options.security_barrier) =
+                        postcard::from_bytes(&[annex, &[0; LATER_FIELDS]].concat())
+                            .map_err(|_| unreadable())?;
                 }
                 (Some(Object::Table(table)), Some(Field::Bytes(annex))) => {
                     let all: Vec<_> = postcard::from_bytes(annex).map_err(|_| unreadable())?;

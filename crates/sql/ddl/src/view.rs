@@ -31,9 +31,7 @@ pub fn set_options(options: &mut ViewOptions, written: &[ast::Node], resets: boo
                 })
             }
             "security_invoker" => options.security_invoker = !resets && option_boolean(option)?,
-            "security_barrier" => {
-                refuse(!resets && option_boolean(option)?, "the view option security_barrier")?
-            }
+            "security_barrier" => options.security_barrier = !resets && option_boolean(option)?,
             _ if resets => {}
             name => bail!(INVALID_PARAMETER_VALUE, "unrecognized parameter \"{name}\""),
         }

@@ -477,6 +477,18 @@ pub struct Modify {
     /// Whether nothing can tell if an INSERT makes many rows before it writes the first.
     pub may_read_ahead: bool,
     pub policies: NewRowPolicies,
+    pub aftermath: Option<Aftermath>,
+}
+
+/// What RETURNING may ask of a write, beside the row that it leaves.
+#[derive(Clone, Debug)]
+pub struct Aftermath {
+    /// The row as it was, as a record of this `shape`, unless it was inserted.
+    pub old: Slot,
+    pub shape: Arc<tidepool_types::RecordType>,
+    /// NULL if it was deleted.
+    pub is_kept: Slot,
+    pub action: Slot,
 }
 
 /// What row-level security asks of a new row before it is written. Each test reads the row in the
@@ -698,6 +710,8 @@ impl Kind {
             Kind::Recursive { round, .. } => _ = slots.insert(*round),
             Kind::Modify(modify) => {
                 slots.extend(modify.of.all());
+                slots
+                    .extend(modify.aftermath.iter().flat_map(|it| [it.old, it.is_kept, it.action]));
                 match &modify.action {
                     Action::Insert {
                         conflict: Some(Conflict { update: Some(update), .. }),

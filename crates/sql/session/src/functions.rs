@@ -53,6 +53,7 @@ pub(crate) const DECLARED: &[HostFunction] = &[
     function("pg_cancel_backend", "int4 -> bool", Volatile),
     function("pg_client_encoding", "-> name", Stable),
     function("pg_export_snapshot", "-> text", Volatile),
+    function("pg_input_is_valid", "text, text -> bool", Stable),
     function("pg_is_in_recovery", "-> bool", Volatile),
     function("pg_isolation_test_session_is_blocked", "int4, int4[] -> bool", Volatile),
     function("pg_listening_channels", "-> setof text", Stable),
@@ -119,6 +120,9 @@ impl Session {
             (name, [view, old, new]) if name == tidepool_query::INSTEAD_OF.name => {
                 let view = tidepool_catalog::ObjectId(view.as_int()? as u32);
                 Box::pin(self.fire_instead(view, old, new.clone())).await?
+            }
+            ("pg_input_is_valid", [text, name]) => {
+                Box::pin(self.input_error(text.as_str()?, name.as_str()?)).await?.is_none().into()
             }
             ("current_database", []) => self.catalog.last_seen().database_name().into(),
             ("pg_notify", [channel, payload]) => {

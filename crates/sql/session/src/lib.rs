@@ -19,6 +19,7 @@ mod definitions;
 mod dispatch;
 mod functions;
 mod gate;
+mod input;
 mod literals;
 mod login;
 mod memory;

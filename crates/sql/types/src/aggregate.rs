@@ -48,6 +48,7 @@ pub(crate) enum Total {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Fold {
+    First,
     Least,
     Greatest,
     Sum,
@@ -252,6 +253,7 @@ impl Fold {
                 Value::from(Boxed::Ranges(range::union(left.as_ranges()?, right.as_ranges()?)))
                     .within_limits()?
             }
+            (Fold::First, ..) => return Ok(()),
             (Fold::Intersection, left, right) => range::intersection(left, right)?,
             (Fold::BitAnd | Fold::BitOr | Fold::BitXor, left, Value::Boxed(_)) => {
                 bits::combine(self, left, value)?

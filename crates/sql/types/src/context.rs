@@ -33,6 +33,8 @@ pub struct Context {
     pub random_seed: [u8; 32],
     /// How much randomness has been drawn from the seed.
     pub random_draws: Cell<u64>,
+    /// The time in its last `uuidv7()`.
+    pub last_uuid_steps: Cell<i64>,
     pub patterns: PatternCache,
     /// For work that is done on behalf of another node.
     pub allowance: Option<Allowance>,

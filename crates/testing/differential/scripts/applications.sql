@@ -2,8 +2,7 @@
 SELECT 1_000;
 SELECT 0x1f;
 SELECT 1e3, 'a1_b' AS a1_b;
-SELECT * FROM (SELECT 1);
-SELECT any_value(1), uuidv7();
+SELECT to_bin(1), random_normal();
 SELECT now() AT LOCAL;
 
 SELECT upper('émile straße ÿ'), lower('ÉMILE İ'), initcap('élan o''néil-ångström'), 'MÜLLER' ILIKE '%mül%';

@@ -13,7 +13,15 @@ fn compare<T: Sync>(
     parts: &[T],
     run: impl Fn(&mut Pair, &T) -> std::io::Result<()> + Sync,
 ) -> Report {
-    let (cluster, postgres) = (start("--nodes 2"), Postgres::start());
+    compare_with(Postgres::start(), parts, run)
+}
+
+fn compare_with<T: Sync>(
+    postgres: Postgres,
+    parts: &[T],
+    run: impl Fn(&mut Pair, &T) -> std::io::Result<()> + Sync,
+) -> Report {
+    let cluster = start("--nodes 2");
     let mut setup = postgres.connect("postgres");
     setup
         .batch_execute("CREATE DATABASE plain TEMPLATE template0 ENCODING 'UTF8' LOCALE 'C.UTF-8'")
@@ -39,6 +47,16 @@ fn hand_written_statements_get_postgresqls_answers() {
     let scripts = std::fs::read_dir(repository("crates/testing/differential/scripts")).unwrap();
     let scripts: Vec<_> = scripts.map(|entry| entry.unwrap().path()).collect();
     compare(&scripts, |pair, path| pair.run_script(&std::fs::read_to_string(path)?));
+}
+
+#[test]
+fn what_later_versions_added_gets_their_answers() {
+    let Some(postgres) = Postgres::start_18() else { return };
+    let script = [repository("crates/testing/differential/newer/features.sql")];
+    let report = compare_with(postgres, &script, |pair, path| {
+        pair.run_script(&std::fs::read_to_string(path)?)
+    });
+    assert_eq!(report.refused(), 0, "{report}");
 }
 
 #[test]

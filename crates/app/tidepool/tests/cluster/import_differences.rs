@@ -420,9 +420,9 @@ fn other_ddl_is_noticed_at_once_and_can_be_undone() {
 #[test]
 fn a_dry_run_names_the_bodies_that_would_fail_and_no_others() {
     let broken = [
-        "UPDATE accounts SET balance = 0 RETURNING old.balance INTO n",
-        "FOR r IN SELECT * FROM accounts LOOP UPDATE accounts SET balance = 0 WHERE id = r.id RETURNING new.id INTO n; END LOOP",
-        "PERFORM uuidv7()",
+        "UPDATE accounts SET balance = 0 RETURNING older.balance INTO n",
+        "FOR r IN SELECT * FROM accounts LOOP UPDATE accounts SET balance = 0 WHERE id = r.id RETURNING newer.id INTO n; END LOOP",
+        "PERFORM random_normal()",
         "CREATE TEMP TABLE t (a int[]); PERFORM array_sort(a) FROM t",
         "PERFORM random(1, 6)",
         "PERFORM FROM pg_stat_io",
@@ -431,6 +431,7 @@ fn a_dry_run_names_the_bodies_that_would_fail_and_no_others() {
         "PERFORM '+'::regoper FROM accounts",
     ];
     let sound = [
+        "UPDATE accounts SET balance = 0 RETURNING old.balance INTO n",
         "CREATE TEMP TABLE t (a int); INSERT INTO t VALUES (1); SELECT a INTO n FROM t",
         "SELECT count(*) INTO n FROM made_by_the_caller",
         "EXECUTE 'SELECT 1 AS a' INTO r; n = r.a",
@@ -460,7 +461,7 @@ fn a_dry_run_names_the_bodies_that_would_fail_and_no_others() {
          CREATE TRIGGER b BEFORE INSERT ON stamped FOR EACH ROW EXECUTE FUNCTION broken_on_both();
          CREATE TRIGGER b BEFORE INSERT ON spelled FOR EACH ROW EXECUTE FUNCTION broken_on_both();
          SET check_function_bodies = off;
-         CREATE FUNCTION broken_sql() RETURNS bool LANGUAGE sql AS $$ SELECT pg_input_is_valid('1', 'int') $$",
+         CREATE FUNCTION broken_sql() RETURNS bool LANGUAGE sql AS $$ SELECT unicode_assigned('1') $$",
         define("broken", &broken),
         define("sound", &sound)
     ));

@@ -131,6 +131,7 @@ fn classes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
             .security_invoker
             .then_some("security_invoker=true")
             .into_iter()
+            .chain(view.options.security_barrier.then_some("security_barrier=true"))
             .chain(check)
             .collect();
         fill!(rows, reloptions: (!options.is_empty()).then(|| array(options)));

@@ -121,7 +121,7 @@ impl Ddl<'_> {
                     nullabilities.push(true);
                 }
                 ConstrType::ConstrGenerated => {
-                    refuse(constraint.generated_kind != "s", "a virtual generated column")?;
+                    // A virtual one is stored too. Its expression is immutable, so it reads the same.
                     defaults.push(
                         self.generation_from(&table, position, required(&expression)?).await?,
                     );

@@ -137,6 +137,9 @@ impl<'a> Binder<'a> {
                     self.behind_barrier(self.role_in(view), &view.depends_on, |it| {
                         it.view(view, locking)
                     })?;
+                if view.options.security_barrier {
+                    query.node = super::security::guarded(query.node, Vec::new());
+                }
                 let seen = self.columns_in_sight(id, &view.columns);
                 let added = query.columns.split_off(seen.len().min(query.columns.len()));
                 let of = row_type(id, own_name, &view.columns);
@@ -352,12 +355,7 @@ impl<'a> Binder<'a> {
 
     fn derived_table(&mut self, subquery: &ast::RangeSubselect) -> Result<Node> {
         let (select, alias) = (syntax::select_of(&subquery.subquery)?, subquery.alias.as_ref());
-        let Some(ast::Alias { aliasname, .. }) = alias else {
-            let kind = if select.values_lists.is_empty() { "subquery" } else { "VALUES" };
-            return Err(sql_error!(SYNTAX_ERROR, "{kind} in FROM must have an alias")
-                .with_hint("For example, FROM (SELECT ...) [AS] foo."));
-        };
-        let locking = self.locking_for(aliasname);
+        let locking = self.locking_for(alias.map_or("", |alias| &alias.aliasname));
         let level = self.level();
         let first = if subquery.lateral { level.visible_from } else { level.items.len() };
         let clause = Clause::Plain("FROM clause of their own query level");

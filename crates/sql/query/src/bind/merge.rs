@@ -11,9 +11,6 @@ use crate::node::{Action, JoinKind, Merge, MergeClause, TableSlots};
 
 impl Binder<'_> {
     pub(super) fn merge(&mut self, merge: &ast::MergeStmt) -> Result<Query> {
-        if merge.returning_clause.is_some() || !self.levels.is_empty() {
-            return Err(SqlError::unsupported("MERGE with RETURNING, or in a WITH query,"));
-        }
         if merge.with_clause.as_ref().is_some_and(|with| with.recursive) {
             bail!(SYNTAX_ERROR, "WITH RECURSIVE is not supported for MERGE statement");
         }
@@ -48,7 +45,8 @@ impl Binder<'_> {
                 binder.require(of.table.id, Privileges::SELECT)?;
             }
             let joined = source.joined(JoinKind::Left, target, on.clone());
-            binder.finish_write(of, Action::Merge(Merge { on, clauses }), joined, Vec::new())
+            let returning = binder.returning(merge.returning_clause.as_ref(), &of, true)?;
+            binder.finish_write(of, Action::Merge(Merge { on, clauses }), joined, returning)
         })
     }
 

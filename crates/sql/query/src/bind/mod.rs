@@ -19,6 +19,7 @@ mod modify;
 mod operator;
 mod overloads;
 mod partitions;
+mod returning;
 mod sample;
 mod scalar;
 mod scope;

@@ -9,6 +9,7 @@ use tidepool_txn::{LockMode, WaitPolicy};
 use tidepool_types::{Comparison, Result, SqlError, Type, bail};
 
 use super::meaning::{ItemKind, Referent};
+use super::returning::Returning;
 use super::scope::{self, Column};
 use super::select::lock_over;
 use super::sets::is_bare;
@@ -36,7 +37,7 @@ impl Binder<'_> {
                     None => Expr::Constant(false.into()),
                 });
             let action = Action::Insert { values, conflict };
-            let returning = binder.returning(insert.returning_clause.as_ref())?;
+            let returning = binder.returning(insert.returning_clause.as_ref(), &of, false)?;
             binder.finish_write(of, action, source, returning)
         })
     }
@@ -53,7 +54,7 @@ impl Binder<'_> {
                 mode,
             )?;
             // PostgreSQL reads it before SET, which decides the type of a parameter in both.
-            let returning = binder.returning(update.returning_clause.as_ref())?;
+            let returning = binder.returning(update.returning_clause.as_ref(), &of, false)?;
             let mut shared = Vec::new();
             let assignments = binder.assignments(&update.target_list, &of, &mut shared)?;
             source = source.projected(shared);
@@ -72,7 +73,7 @@ impl Binder<'_> {
                 &delete.where_clause,
                 mode,
             )?;
-            let returning = binder.returning(delete.returning_clause.as_ref())?;
+            let returning = binder.returning(delete.returning_clause.as_ref(), &of, false)?;
             binder.finish_write(of, Action::Delete, source, returning)
         })
     }
@@ -134,26 +135,12 @@ impl Binder<'_> {
         Ok(of.table.key_columns().iter().map(equals).collect())
     }
 
-    fn returning(&mut self, returning: Option<&ast::ReturningClause>) -> Result<Vec<Column>> {
-        let Some(returning) = returning else { return Ok(Vec::new()) };
-        if !returning.options.is_empty() {
-            return Err(SqlError::unsupported("RETURNING WITH"));
-        }
-        let clause = Clause::Plain("RETURNING");
-        let mut columns = self.in_clause(clause, |binder| binder.target_list(&returning.exprs))?;
-        for column in &mut columns {
-            column.value = self.settle_type(column.value.clone())?;
-        }
-        Ok(columns)
-    }
-
-    /// `columns` are those of RETURNING.
     pub(super) fn finish_write(
         &mut self,
         of: TableSlots,
         action: Action,
         source: Node,
-        mut columns: Vec<Column>,
+        Returning { mut columns, aftermath }: Returning,
     ) -> Result<Query> {
         self.needs.writes = true;
         self.needs.writes_lasting |= !of.table.is_temporary();
@@ -172,6 +159,7 @@ impl Binder<'_> {
             action,
             may_read_ahead: false,
             policies: Default::default(),
+            aftermath: aftermath.clone(),
         };
         let mut node = Kind::Modify(Box::new(modify)).over([source]);
 
@@ -180,6 +168,7 @@ impl Binder<'_> {
         computed.iter().for_each(|(_, expr)| expr.add_slots_to(&mut read));
         // As in PostgreSQL, to set an element or a field is not to read the others.
         read.retain(|slot| !self.partly_set.contains(slot) || self.named.contains(slot));
+        aftermath.iter().for_each(|it| self.add_old_columns(&computed, it.old, &of, &mut read));
         let (catalog, view) = (self.catalog, self.level().target_view.as_ref());
         let reads = view.map_or(read.iter().any(|&slot| of.contains(slot)), |view| view.is_read);
         if reads {

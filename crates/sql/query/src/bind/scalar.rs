@@ -74,6 +74,8 @@ impl Binder<'_> {
             NodeEnum::BoolExpr(logic) => self.logic(logic),
             NodeEnum::NullTest(test) => self.null_test(test),
             NodeEnum::BooleanTest(test) => self.boolean_test(test),
+            NodeEnum::JsonIsPredicate(test) => self.json_test(test),
+            NodeEnum::MergeSupportFunc(_) => self.merge_action(),
             NodeEnum::CaseExpr(case) => self.case(case),
             NodeEnum::CoalesceExpr(coalesce) => self.without_sets("COALESCE", |binder| {
                 let values = binder.expressions(&coalesce.args)?;
@@ -174,6 +176,29 @@ impl Binder<'_> {
             _ => value.expr.null_test().negated(),
         };
         Ok(test.typed(Type::Bool))
+    }
+
+    fn json_test(&mut self, test: &ast::JsonIsPredicate) -> Result<Typed> {
+        let value = self.expression(syntax::required(&test.expr)?)?;
+        let text = match &value.data_type {
+            Type::Bytea => {
+                let encoding = Expr::Constant("UTF8".into()).typed(Type::Name);
+                self.call_named("convert_from", vec![value, encoding])?
+            }
+            of if of.is_string() || matches!(of, Type::Unknown | Type::Json | Type::Jsonb) => {
+                self.cast(value, &Type::Text, CastContext::Explicit)?
+            }
+            other => bail!(DATATYPE_MISMATCH, "cannot use type {other} in IS JSON predicate"),
+        };
+        let kind = match test.item_type() {
+            ast::JsonValueType::JsTypeObject => "object",
+            ast::JsonValueType::JsTypeArray => "array",
+            ast::JsonValueType::JsTypeScalar => "scalar",
+            _ => "value",
+        };
+        let kind = Expr::Constant(kind.into()).typed(Type::Text);
+        let is_unique = Expr::Constant(test.unique_keys.into()).typed(Type::Bool);
+        self.call_named("is-json", vec![text, kind, is_unique])
     }
 
     fn boolean_test(&mut self, test: &ast::BooleanTest) -> Result<Typed> {

@@ -32,6 +32,8 @@ pub struct Level {
     pub target_view: Option<TargetView>,
     /// In the RETURNING of an INSERT: whether ON CONFLICT has updated a row in its place.
     pub was_updated: Option<Expr>,
+    /// In the RETURNING of a MERGE.
+    pub merge_action: Option<Slot>,
     pub locking: Vec<Locking>,
     pub locked: Vec<LockTarget>,
     /// The names in FOR UPDATE OF that have turned out to be tables, views or subqueries.
@@ -330,7 +332,7 @@ impl Binder<'_> {
     fn find_row_key(&self, names: &[&str]) -> Option<Column> {
         let item = match *names {
             ["ctid"] => match &self.levels.last()?.items[..] {
-                [only] => only,
+                [only, rest @ ..] if rest.iter().all(|it| it.only_qualified) => only,
                 _ => return None,
             },
             [ref qualifier @ .., "ctid"] => self.find_item(qualifier).ok()??,

@@ -192,7 +192,7 @@ impl Binder<'_> {
 }
 
 /// Those of `rows` that meet the conditions, before any other condition sees them.
-fn guarded(mut rows: Node, conditions: Vec<Expr>) -> Node {
+pub(super) fn guarded(mut rows: Node, conditions: Vec<Expr>) -> Node {
     rows.for_each_mut(&mut |node| {
         if let Kind::Scan(scan) = &mut node.kind {
             scan.is_guarded = true;

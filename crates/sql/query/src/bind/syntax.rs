@@ -107,7 +107,6 @@ pub fn unsupported(node: &NodeEnum) -> SqlError {
         NodeEnum::CreateTableAsStmt(_) => "CREATE TABLE AS in this place",
         NodeEnum::JsonTable(_) => "JSON_TABLE",
         NodeEnum::JsonFuncExpr(_)
-        | NodeEnum::JsonIsPredicate(_)
         | NodeEnum::JsonObjectConstructor(_)
         | NodeEnum::JsonArrayConstructor(_)
         | NodeEnum::JsonArrayQueryConstructor(_)
@@ -163,6 +162,7 @@ fn suggested_name(node: &NodeEnum) -> Option<(&str, bool)> {
             _ => return None,
         },
         NodeEnum::GroupingFunc(_) => "grouping",
+        NodeEnum::MergeSupportFunc(_) => "merge_action",
         NodeEnum::AArrayExpr(_) => "array",
         NodeEnum::RowExpr(_) => "row",
         NodeEnum::CoalesceExpr(_) => "coalesce",

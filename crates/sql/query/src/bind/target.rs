@@ -200,7 +200,11 @@ impl Binder<'_> {
                 (Operation::And.of(conditions.clone()), Operation::Fail(error).of([]));
             target.checks.push(Operation::Case.of([holds, Expr::TRUE, fails]));
         }
-        Ok((target, Query { node: rows.filtered(conditions), columns }))
+        let node = match view.options.security_barrier {
+            true => super::security::guarded(rows, conditions),
+            false => rows.filtered(conditions),
+        };
+        Ok((target, Query { node, columns }))
     }
 
     /// What DEFAULT stands for in the target's column. A view's column has no default but its

@@ -198,7 +198,19 @@ impl<'p> Writing<'p> {
         let (of, key) = (&self.modify.of, self.writer.store_new(host, &self.row).await?);
         run.slots[of.columns()].swap_with_slice(&mut self.row);
         run.note_key(of, &key);
+        self.note_aftermath(Event::Insert, run);
         Ok(true)
+    }
+
+    /// Unless the row is new, it is still in the slots as it was.
+    fn note_aftermath(&self, event: Event, run: &mut Run<'p>) {
+        let Modify { of, aftermath: Some(aftermath), .. } = self.modify else { return };
+        let old = of.table.live_columns().map(|it| run.slots[of.column(it.0).0].clone());
+        let old =
+            (event != Event::Insert).then(|| Value::record(aftermath.shape.clone(), old.collect()));
+        run.slots[aftermath.old.0] = old.into();
+        run.slots[aftermath.is_kept.0] = (event != Event::Delete).then_some(true).into();
+        run.slots[aftermath.action.0] = event.name().into();
     }
 
     /// Does what ON CONFLICT says to the row at `key`. `None` if by now that no longer conflicts.
@@ -295,6 +307,7 @@ impl<'p> Writing<'p> {
                     .await?
             }
         };
+        self.note_aftermath(Event::Update, run);
         run.slots[of.columns()].swap_with_slice(&mut self.row);
         run.note_written(of, at);
         run.note_partition(of, self.writer.layout().table.id);
@@ -307,6 +320,7 @@ impl<'p> Writing<'p> {
         self.writer.aim_at(host, run.holder(of).id).await?;
         let written = self.is_as_locked(&at, run, host).await?
             && self.writer.delete(host, &at.key, &run.slots[of.columns()]).await?;
+        self.note_aftermath(Event::Delete, run);
         run.note_written(of, at);
         Ok(written)
     }

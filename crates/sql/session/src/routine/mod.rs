@@ -206,13 +206,7 @@ impl Session {
             trigger.name.as_str().into(),
             catalog.timing_of(table, trigger).into(),
             if trigger.for_each_row { "ROW" } else { "STATEMENT" }.into(),
-            match event {
-                Event::Insert => "INSERT",
-                Event::Update => "UPDATE",
-                Event::Delete => "DELETE",
-                Event::Truncate => "TRUNCATE",
-            }
-            .into(),
+            event.name().into(),
             table.id.0.into(),
             table.name.as_str().into(),
             table.name.as_str().into(),
@@ -526,7 +520,7 @@ fn row_type(catalog: &Catalog, relation: ObjectId) -> Result<Type> {
     })
 }
 
-fn without_position(mut error: SqlError) -> SqlError {
+pub(crate) fn without_position(mut error: SqlError) -> SqlError {
     error.position = None;
     error
 }

@@ -28,6 +28,7 @@ pub(super) const TABLE: &[Builtin] = &[
     }),
     aggregate("avg", "numeric -> numeric; interval -> interval", || fold(Fold::Average)),
     aggregate("avg", FLOATS, || floats(Spread::Mean)),
+    aggregate("any_value", "anyelement -> anyelement", || fold(Fold::First)),
     aggregate("min", ORDERED, || fold(Fold::Least)),
     aggregate("max", ORDERED, || fold(Fold::Greatest)),
     aggregate("bool_and every", "bool -> bool", || fold(Fold::Least)),

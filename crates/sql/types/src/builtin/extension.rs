@@ -9,6 +9,7 @@ use sha1::Sha1;
 use sha2::{Digest, Sha224, Sha256, Sha384, Sha512};
 
 use super::other::uuid;
+use super::uuid::TICKS_FROM_1582_TO_1970;
 use super::{Builtin, scalar, value};
 use crate::datetime::UNIX_EPOCH;
 use crate::{Context, Result, SqlError, Value, bail};
@@ -132,7 +133,6 @@ fn hash(algorithm: &str, data: &[u8], key: Option<&[u8]>) -> Result<Value> {
 
 /// Version 1, with a random multicast address for the node, as RFC 9562 allows.
 fn from_clock(_: &[Value], context: &Context) -> Result<Value> {
-    const TICKS_FROM_1582_TO_1970: i64 = 122_192_928_000_000_000;
     let ticks = ((context.clock_time() - UNIX_EPOCH) * 10 + TICKS_FROM_1582_TO_1970) as u64;
     let low_first = ticks << 32 | (ticks >> 32 & 0xffff) << 16 | ticks >> 48;
     let mut bytes = context.random_bytes();

@@ -9,6 +9,9 @@ use crate::json::{position, write_string};
 use crate::{Context, RecordType, Result, Rows, Text, Type, Value, bail};
 
 pub(super) const TABLE: &[Builtin] = &[
+    scalar("is-json", "text, text, bool -> bool", |args, _| {
+        value(crate::json::is_json(args[0].as_str()?, args[1].as_str()?, args[2].is_true())?)
+    }),
     scalar("->", "json, text -> json; json, int4 -> json", |args, _| {
         value(step(args)?.map(as_json))
     }),

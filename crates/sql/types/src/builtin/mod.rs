@@ -38,6 +38,7 @@ mod system;
 mod tests;
 mod transaction;
 mod trigram;
+mod uuid;
 mod zoned_time;
 
 use std::sync::LazyLock;
@@ -84,6 +85,7 @@ const TABLES: &[&[Builtin]] = &[
     subscript::TABLE,
     transaction::TABLE,
     trigram::TABLE,
+    uuid::TABLE,
 ];
 
 pub(crate) struct Builtin {

@@ -6,7 +6,8 @@ use crate::template::{number, read_datetime, write_datetime};
 use crate::{Context, Numeric, Oid, Result, Type, Typmod, Value};
 
 pub(super) const TABLE: &[Builtin] = &[
-    scalar("gen_random_uuid", "-> uuid", |_, context| uuid(context.random_bytes(), 4)).volatile(),
+    scalar("gen_random_uuid uuidv4", "-> uuid", |_, context| uuid(context.random_bytes(), 4))
+        .volatile(),
     // `aclitem` stands in for overloads on shapes that we lack, which make calls ambiguous.
     missing("?|", "aclitem, aclitem -> bool"),
     missing("@>", "aclitem[], aclitem -> bool"),

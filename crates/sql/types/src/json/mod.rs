@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::parse::is_json;
 use crate::{Numeric, Result, Text, Value, bail};
 
 /// Everything that walks a document recurses, and must fit a small stack.

@@ -11,6 +11,39 @@ pub(crate) fn validate(text: &str) -> Result<()> {
     scanner.finish()
 }
 
+/// IS JSON, where `kind` is `value`, `object`, `array` or `scalar`.
+pub(crate) fn is_json(text: &str, kind: &str, has_unique_keys: bool) -> Result<bool> {
+    let found = match Scanner::new(text).peek() {
+        Some(b'{') => "object",
+        Some(b'[') => "array",
+        _ => "scalar",
+    };
+    let is_sound = validate(text).and_then(|()| Ok(!has_unique_keys || !repeats_a_key(text)?));
+    match is_sound {
+        Err(error) if error.state.as_str().starts_with("22") => Ok(false),
+        _ => Ok(is_sound? && (kind == found || kind == "value")),
+    }
+}
+
+fn repeats_a_key(document: &str) -> Result<bool> {
+    let mut parts = vec![document];
+    while let Some(part) = parts.pop() {
+        crate::check_interrupt()?;
+        match Shallow::parse(part)? {
+            Shallow::Scalar => {}
+            Shallow::Array(elements) => parts.extend(elements),
+            Shallow::Object(mut members) => {
+                members.sort_unstable();
+                if members.windows(2).any(|pair| pair[0].0 == pair[1].0) {
+                    return Ok(true);
+                }
+                parts.extend(members.into_iter().map(|(_, value)| value));
+            }
+        }
+    }
+    Ok(false)
+}
+
 impl Json {
     pub fn parse(text: &str) -> Result<Json> {
         Scanner::new(text).read_document()
