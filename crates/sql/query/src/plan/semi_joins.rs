@@ -1,9 +1,12 @@
 //! EXISTS, NOT EXISTS and IN as joins, which may look each row up, or start from the subquery's rows.
 
+use std::collections::BTreeSet;
+
 use tidepool_types::{Comparison, KeyOrder, Value};
 
 use super::estimate::Listed;
 use super::join::KEYED_SAVING;
+use super::join_filters::LEAST_ROWS_TO_FILTER;
 use super::rewrite::{MAX_ESTIMATED_NODES, Planner, passing, unordered};
 use super::{Demand, prune, simplify};
 use crate::expr::{Expr, Operation, Slots};
@@ -104,10 +107,26 @@ impl Planner<'_> {
         let distinct = self.estimator.distinct(on.iter().map(|it| &it.arguments()[1]));
         let listed = Listed {
             rows: whole.rows.min(distinct.unwrap_or(f64::MAX)).max(1.0),
-            is_better_searched: whole.cost > CHEAP_SET_COST.max(search.cost * KEYED_SAVING),
+            is_better_searched: whole.cost > CHEAP_SET_COST.max(search.cost * KEYED_SAVING)
+                && !self.scans_for_each_row(node),
         };
         self.estimator.note_listed(id, listed);
         Some(listed)
+    }
+
+    /// Whether it has a correlated subquery with no key to go by. One scan serves many of its rows, but only if they are made together.
+    fn scans_for_each_row(&self, node: &Node) -> bool {
+        let mut ids = BTreeSet::new();
+        node.for_each(&mut |it| {
+            it.kind.each_expr(&mut |expr| expr.for_each(&mut |part| ids.extend(part.subquery())))
+        });
+        let subqueries = ids.into_iter().map(|id| &self.subqueries[id]);
+        let repeated =
+            subqueries.filter(|it| it.correlated && matches!(it.form, SubqueryForm::Scalar));
+        let cost = |tree| self.plan(tree, Vec::new(), &Demand::default()).estimate.cost;
+        repeated
+            .filter_map(|it| self.tidied(it))
+            .any(|tree| cost(tree) >= LEAST_ROWS_TO_FILTER as f64)
     }
 
     /// The distinct values that a semi join's right side has for some `keys`, each given as the left and the right expression.
