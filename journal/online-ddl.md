@@ -41,3 +41,6 @@ would admit every waiter, and those make new cycles. So the closer admits just t
 
 A primary key is the order of the table's tree, so ADD PRIMARY KEY USING INDEX and dropping a key still rewrite. To be instant, a secondary index would have to pass for the primary key in every catalog.
 A new enum label closes the tables that have its type, since a statement under way could not decode it.
+
+A plain ADD FOREIGN KEY brings all the rows to one thread, where repeated keys are dropped before they are decoded. With 2.1 million postings it held payments for 0.84 s,
+and PostgreSQL 18 for 0.36 s. The gap grows with the table until the pages' owners drop the repeats.
