@@ -162,43 +162,87 @@ impl<'de> Deserialize<'de> for Row {
 pub struct Fields<'row>(&'row [u8]);
 
 impl<'row> Fields<'row> {
+    #[inline]
     pub fn of(encoded: &'row [u8]) -> Fields<'row> {
         Fields(encoded)
+    }
+
+    /// How many bytes the next field takes, or all that are left if they are no field. It doesn't work out numbers.
+    #[inline(always)]
+    pub fn first_bytes(&self) -> usize {
+        // A number of up to eight bytes ends at the first of them whose top bit is clear.
+        let number_bytes = |bytes: &[u8]| {
+            let ends = !u64::from_le_bytes(*bytes.first_chunk()?) & 0x8080_8080_8080_8080;
+            (ends != 0).then(|| ends.trailing_zeros() as usize / 8 + 1)
+        };
+        match self.0 {
+            [0, ..] => 1,
+            [1, number @ ..] if let Some(bytes) = number_bytes(number) => 1 + bytes,
+            [2, _, number @ ..] if let Some(bytes) = number_bytes(number) => 2 + bytes,
+            [3, length @ ..0x80, rest @ ..] => 2 + rest.len().min((*length).into()),
+            _ => self.first_bytes_slowly(),
+        }
+    }
+
+    fn first_bytes_slowly(&self) -> usize {
+        let mut rest = self.clone();
+        self.0.len() - rest.next().map_or(0, |_| rest.0.len())
     }
 }
 
 impl<'row> Iterator for Fields<'row> {
     type Item = Field<'row>;
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<Field<'row>> {
-        let unzigzag = |bits: u128| (bits >> 1) as i128 ^ -((bits & 1) as i128);
         let input = &mut self.0;
         Some(match input.split_off_first()? {
             0 => Field::Null,
-            1 => Field::Integer(unzigzag(u128::take_varint(input)?).try_into().ok()?),
+            1 => Field::Integer(take_signed(input)?.try_into().ok()?),
             2 => {
                 let scale = *input.split_off_first()?;
-                Field::Decimal { digits: unzigzag(u128::take_varint(input)?), scale }
+                Field::Decimal { digits: take_signed(input)?, scale }
             }
             3 => Field::Bytes(take_bytes(input)?),
             _ => return None,
         })
     }
 
-    /// A scan passes over most fields of most rows, so this doesn't work out their numbers.
-    #[inline]
+    /// A scan passes over most fields of most rows.
+    #[inline(always)]
     fn nth(&mut self, skipped: usize) -> Option<Field<'row>> {
-        let end_of_number = |bytes: &[u8]| bytes.iter().position(|byte| *byte < 0x80);
         for _ in 0..skipped {
-            self.0 = match self.0 {
-                [1, number @ ..] | [2, _, number @ ..] => &number[end_of_number(number)? + 1..],
-                [3, length @ ..0x80, rest @ ..] => rest.get(usize::from(*length)..)?,
-                _ => self.next().map(|_| self.0)?,
-            };
+            self.0 = &self.0[self.first_bytes()..];
         }
         self.next()
     }
+}
+
+#[inline(always)]
+fn take_signed(input: &mut &[u8]) -> Option<i128> {
+    match take_short_varint(input) {
+        Some(bits) => Some(((bits >> 1) as i64 ^ -((bits & 1) as i64)).into()),
+        None => take_wide_signed(input),
+    }
+}
+
+#[cold]
+fn take_wide_signed(input: &mut &[u8]) -> Option<i128> {
+    u128::take_varint(input).map(|bits| (bits >> 1) as i128 ^ -((bits & 1) as i128))
+}
+
+/// One of up to 63 bits, as nearly all are. Any other is left where it is.
+#[inline(always)]
+fn take_short_varint(input: &mut &[u8]) -> Option<u64> {
+    let mut number = 0;
+    for (index, byte) in input.iter().take(9).enumerate() {
+        number |= u64::from(byte & 0x7f) << (7 * index);
+        if *byte < 0x80 {
+            *input = &input[index + 1..];
+            return Some(number);
+        }
+    }
+    None
 }
 
 /// Keys with their rows, packed into one allocation: what a scan returns.
@@ -223,6 +267,10 @@ impl RowBatch {
     pub fn clear(&mut self) {
         self.count = 0;
         self.packed.clear();
+    }
+
+    pub fn reserve(&mut self, bytes: usize) {
+        self.packed.0.reserve(bytes);
     }
 
     pub fn capacity_bytes(&self) -> usize {
@@ -280,7 +328,7 @@ fn put_bytes(output: &mut Vec<u8>, bytes: &[u8]) {
 
 #[inline]
 fn take_bytes<'input>(input: &mut &'input [u8]) -> Option<&'input [u8]> {
-    let length = usize::try_from(u128::take_varint(input)?).ok()?;
+    let length = usize::try_from(take_short_varint(input)?).ok()?;
     input.split_off(..length)
 }
 

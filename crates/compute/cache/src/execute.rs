@@ -387,9 +387,9 @@ fn read(page: &Page, action: &Action, programs: &mut Programs) -> Outcome {
             // Most keys and rows take a byte each for their lengths.
             let expected = if program.is_some() { 0 } else { bytes + 3 * visible.len() };
             let mut rows = RowBatch::with_capacity(expected);
-            let mut visible = visible.iter().map(|(key, row)| (*key, &**row));
+            let visible = visible.iter().map(|(key, row)| (*key, &**row));
             match program {
-                Some(program) => programs.run(program, &mut visible, &mut rows),
+                Some(program) => programs.run(program, &Vec::from_iter(visible), &mut rows),
                 None => visible.for_each(|(key, row)| rows.push(key, row)),
             }
             Outcome::Rows { rows, rest: rest.filter(|rest| !rest.is_empty()) }

@@ -40,12 +40,7 @@ impl Programs {
         }
     }
 
-    pub fn run(
-        &mut self,
-        program: &[u8],
-        rows: &mut dyn Iterator<Item = (&[u8], &[u8])>,
-        output: &mut RowBatch,
-    ) {
+    pub fn run(&mut self, program: &[u8], rows: &[(&[u8], &[u8])], output: &mut RowBatch) {
         self.spent += self.pushdown.run(program, rows, output);
     }
 

@@ -79,12 +79,7 @@ pub trait Engine {
 pub trait Pushdown: Send {
     /// Turns the visible rows of part of one page into the rows that the scan returns, and says
     /// how long that took. It must be brief, and must not panic.
-    fn run(
-        &mut self,
-        program: &[u8],
-        rows: &mut dyn Iterator<Item = (&[u8], &[u8])>,
-        output: &mut RowBatch,
-    ) -> Duration;
+    fn run(&mut self, program: &[u8], rows: &[(&[u8], &[u8])], output: &mut RowBatch) -> Duration;
 
     /// Takes in what is too large to come with each page's program. Programs must do without it too,
     /// since it may come late, or never.

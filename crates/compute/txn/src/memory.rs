@@ -480,14 +480,14 @@ impl Database {
             true => KeyRange { start, end: Some(last.clone()) },
             false => KeyRange { start: last.successor(), end },
         });
-        let mut visible = page.iter().filter_map(|(key, versions)| {
+        let visible = page.iter().filter_map(|(key, versions)| {
             Some((&key[..], version_at(versions, scan.snapshot)?.1.as_deref()?))
         });
         let mut rows = RowBatch::default();
         match &scan.program {
             Some(program) => {
                 let pushdown = self.pushdown.as_mut().expect("an engine made with a pushdown");
-                pushdown.run(program, &mut visible, &mut rows);
+                pushdown.run(program, &Vec::from_iter(visible), &mut rows);
             }
             None => visible.for_each(|(key, row)| rows.push(key, row)),
         }

@@ -98,13 +98,6 @@ impl<'a> Inputs<'a> {
         self.evaluate(expr).map_err(Stop::into_error)
     }
 
-    /// Replaces what `values` holds.
-    #[inline]
-    pub fn values_into(&self, exprs: &[Expr], values: &mut Vec<Value>) -> Result<()> {
-        values.clear();
-        exprs.iter().try_for_each(|expr| self.value(expr).map(|value| values.push(value)))
-    }
-
     #[inline]
     pub fn all_hold(&self, conditions: &[Expr]) -> Result<bool> {
         for condition in conditions {
@@ -117,7 +110,10 @@ impl<'a> Inputs<'a> {
 
     #[inline]
     pub fn evaluate<'e>(&self, expr: &'e Expr) -> Outcome<'e> {
-        self.borrow(expr).map(Cow::into_owned)
+        Ok(match self.borrow(expr)? {
+            Cow::Borrowed(value) => value.copied(),
+            Cow::Owned(value) => value,
+        })
     }
 
     /// A condition, with no value made of it. `None` is NULL.

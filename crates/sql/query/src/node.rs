@@ -929,7 +929,10 @@ impl Subquery {
 impl Node {
     /// The node that reads the first rows when this one is run.
     pub fn first_source(&self) -> &Node {
-        let first = self.inputs.first().filter(|_| !matches!(self.kind, Kind::Repeated(_)));
+        let first = self
+            .inputs
+            .first()
+            .filter(|_| !matches!(self.kind, Kind::Repeated(_) | Kind::Partitions(_)));
         first.map_or(self, Node::first_source)
     }
 
@@ -938,6 +941,7 @@ impl Node {
     pub fn scan_behind(&self, slot: Slot) -> Option<(&Node, Slot)> {
         match &self.kind {
             Kind::Scan(scan) => scan.of.columns().contains(&slot.0).then_some((self, slot)),
+            Kind::Partitions(scan) => scan.of.columns().contains(&slot.0).then_some((self, slot)),
             Kind::Filter(_) => self.inputs[0].scan_behind(slot),
             Kind::Project(columns) => match columns.iter().find(|column| column.0 == slot) {
                 Some((_, source)) => self.inputs[0].scan_behind(source.as_slot()?),

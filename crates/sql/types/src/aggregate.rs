@@ -96,15 +96,36 @@ impl Accumulator {
             (State::Regression(..), [_, Value::Null]) => return Ok(()),
             (State::Count, _) => {}
             (State::IntegerSum(sum, _), [Value::Int(number)]) => *sum += i128::from(*number),
+            (State::Fold(fold, state), [value]) => fold.combine(state, value)?,
             _ => self.add_slowly(arguments, context)?,
         }
         self.count += 1;
         Ok(())
     }
 
+    /// Whether a sum of integers or numerics, with their number, is as good to it as they are.
+    pub fn takes_sums(&self) -> bool {
+        matches!(
+            self.state,
+            State::Count | State::IntegerSum(..) | State::Fold(Fold::Sum | Fold::Average, _)
+        )
+    }
+
+    /// For so many values, none of them NULL, that add up to `digits` × 10^-`scale`.
+    pub fn add_sum(&mut self, digits: i128, scale: u8, count: i64) -> Result<()> {
+        match &mut self.state {
+            State::IntegerSum(sum, _) => *sum += digits,
+            State::Fold(fold, sum) if count > 0 => {
+                fold.combine(sum, &Numeric::new(digits, scale).into())?
+            }
+            _ => {}
+        }
+        self.count += count;
+        Ok(())
+    }
+
     fn add_slowly(&mut self, arguments: &[Value], context: &Context) -> Result<()> {
         match (&mut self.state, arguments) {
-            (State::Fold(fold, state), [value]) => fold.combine(state, value)?,
             (State::ExactSpread(_, sum, squares), [value]) => {
                 let number = if let Value::Int(number) = value {
                     &Numeric::from(*number)
@@ -234,7 +255,20 @@ impl Accumulator {
 }
 
 impl Fold {
+    #[inline]
     fn combine(self, state: &mut Value, value: &Value) -> Result<()> {
+        if let (Fold::Sum | Fold::Average, Value::Numeric(sum), Value::Numeric(more)) =
+            (self, &mut *state, value)
+            && let (Some((digits, scale)), Some((more, same))) = (sum.small(), more.small())
+            && scale == same
+        {
+            *sum = Numeric::new(i128::from(digits) + i128::from(more), scale);
+            return Ok(());
+        }
+        self.combine_slowly(state, value)
+    }
+
+    fn combine_slowly(self, state: &mut Value, value: &Value) -> Result<()> {
         // Among equals that print differently, PostgreSQL keeps the later number and the earlier
         // string or array.
         let wins_ties = matches!(

@@ -59,6 +59,7 @@ pub use network::Network;
 pub use numeric::Numeric;
 pub use pattern::IN_ASCII;
 pub use pattern::PatternCache;
+pub use pattern::like::matches as is_like;
 pub use recast::Unchanged;
 pub use resolve::{Family, Match, Parameter, Signature, choose, common_type};
 pub use types::{Category, EnumLabel, EnumType, Oid, RecordType, Type, Typmod};

@@ -21,14 +21,9 @@ const MAX_DEFINITION_BYTES: usize = 1 << 20;
 pub struct Owner(SqlPushdown);
 
 impl Pushdown for Owner {
-    fn run(
-        &mut self,
-        program: &[u8],
-        rows: &mut dyn Iterator<Item = (&[u8], &[u8])>,
-        output: &mut RowBatch,
-    ) -> Duration {
-        let (rows, started) = (Vec::from_iter(rows), processor_time());
-        Interrupt::govern(None, || self.0.run(program, &mut rows.iter().copied(), output));
+    fn run(&mut self, program: &[u8], rows: &[(&[u8], &[u8])], output: &mut RowBatch) -> Duration {
+        let started = processor_time();
+        Interrupt::govern(None, || self.0.run(program, rows, output));
         let time = processor_time() - started;
         assert!(time < MAX_TIME_FOR_A_PAGE, "a page's owner was held up for {time:?}");
         let given: usize = rows.iter().map(|(key, row)| key.len() + row.len()).sum();

@@ -398,12 +398,7 @@ fn member(incarnation: Incarnation) -> Member {
 pub struct NoPrograms;
 
 impl Pushdown for NoPrograms {
-    fn run(
-        &mut self,
-        _: &[u8],
-        _: &mut dyn Iterator<Item = (&[u8], &[u8])>,
-        _: &mut RowBatch,
-    ) -> Duration {
+    fn run(&mut self, _: &[u8], _: &[(&[u8], &[u8])], _: &mut RowBatch) -> Duration {
         Duration::ZERO
     }
 }

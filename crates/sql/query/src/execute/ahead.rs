@@ -11,6 +11,7 @@ use tidepool_types::Result;
 use super::join::MAX_SAVED_BYTES;
 use super::keys_ahead::KeysAhead;
 use super::operator::{Cursor, Operator};
+use super::partitions::PartitionReader;
 use super::rows::Rows;
 use super::run::Run;
 use super::scan::{MAX_RANGES_AT_ONCE, TableScan};
@@ -18,14 +19,17 @@ use super::wait::{Errand, Halt, Step};
 use crate::Host;
 use crate::node::{Kind, Node};
 
+/// A row may take one for each partition of a table.
+const MAX_SCANS_AT_ONCE: usize = 4 * MAX_RANGES_AT_ONCE;
+
 pub struct ReadAhead<'p> {
     input: Cursor<'p>,
     carried: &'p [crate::expr::Slot],
     /// The scans to start, and about how many rows of each will be read.
     targets: Vec<(&'p Node, usize)>,
     saved: Rows,
-    /// For each target, the scans of those of `saved` whose turn is still to come.
-    started: Vec<std::vec::IntoIter<TableScan<'p>>>,
+    /// For each target, the scans of those of `saved` whose turn is still to come, and how many each row has.
+    started: Vec<(std::vec::IntoIter<TableScan<'p>>, Vec<usize>)>,
     /// The next of `saved` to give. `None` while they are gathered.
     position: Option<usize>,
     batch_rows: usize,
@@ -44,7 +48,8 @@ impl<'p> ReadAhead<'p> {
         let target = |&(subquery, rows): &(Option<usize>, usize)| {
             let tree =
                 subquery.map_or_else(|| &node.inputs[1], |id| &run.program.subqueries[id].node);
-            Some((tree.first_source(), rows)).filter(|it| matches!(it.0.kind, Kind::Scan(_)))
+            Some((tree.first_source(), rows))
+                .filter(|it| matches!(it.0.kind, Kind::Scan(_) | Kind::Partitions(_)))
         };
         let carried = &node.inputs[0].carried;
         ReadAhead {
@@ -60,16 +65,29 @@ impl<'p> ReadAhead<'p> {
 
     pub async fn start_scans(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
         self.started.clear();
+        (self.position, self.batch_rows) = (Some(0), (self.batch_rows * 4).min(MAX_RANGES_AT_ONCE));
         for &(node, rows) in &self.targets {
-            let mut scans = Vec::with_capacity(self.saved.len());
+            let (mut scans, mut counts) = (Vec::with_capacity(self.saved.len()), Vec::new());
+            let mut partitions = match &node.kind {
+                Kind::Partitions(scan) => Some(PartitionReader::new(node, scan)),
+                _ => None,
+            };
             for row in 0..self.saved.len() {
                 run.write(self.carried, self.saved.row(row));
-                scans.push(TableScan::aimed(node, run, host).await);
+                let before = scans.len();
+                match &mut partitions {
+                    None => scans.push(TableScan::aimed(node, run, host).await),
+                    Some(_) if before >= MAX_SCANS_AT_ONCE => {}
+                    Some(reader) => scans.extend(reader.first_scans(rows, run, host).await?),
+                }
+                counts.push(scans.len() - before);
             }
             TableScan::start_all(&mut scans, rows, run).await?;
-            self.started.push(scans.into_iter());
+            let served = counts.iter().filter(|count| **count > 0).count();
+            self.batch_rows =
+                self.batch_rows.min(1 + MAX_SCANS_AT_ONCE * (served + 1) / (scans.len() + 1));
+            self.started.push((scans.into_iter(), counts));
         }
-        (self.position, self.batch_rows) = (Some(0), (self.batch_rows * 4).min(MAX_RANGES_AT_ONCE));
         Ok(())
     }
 }
@@ -85,7 +103,8 @@ impl<'p> Operator<'p> for ReadAhead<'p> {
             return self.input.next(run, host);
         }
         for (node, _) in &self.targets {
-            run.take_started_scan(node);
+            run.started_scans
+                .retain(|it| !it.is_of(node) && !node.inputs.iter().any(|arm| it.is_of(arm)));
         }
         if self.position.take_if(|position| *position == self.saved.len()).is_some() {
             self.saved.clear();
@@ -100,7 +119,9 @@ impl<'p> Operator<'p> for ReadAhead<'p> {
             return if self.saved.len() == 0 { Ok(false) } else { Err(Halt::Errand) };
         };
         run.write(self.carried, self.saved.row(*position));
-        run.started_scans.extend(self.started.iter_mut().filter_map(Iterator::next));
+        for (scans, counts) in &mut self.started {
+            run.started_scans.extend(scans.take(counts[*position]));
+        }
         *position += 1;
         Ok(true)
     }
@@ -117,7 +138,7 @@ impl<'p> Operator<'p> for ReadAhead<'p> {
     }
 
     fn held_bytes(&self) -> usize {
-        let started = self.started.iter().flat_map(|scans| scans.as_slice());
+        let started = self.started.iter().flat_map(|(scans, _)| scans.as_slice());
         self.input.held_bytes() + started.map(TableScan::held_bytes).sum::<usize>()
     }
 

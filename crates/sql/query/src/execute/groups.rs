@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use tidepool_types::{Accumulator, Category, Context, KeyOrder, Result, Value};
+use tidepool_types::{Accumulator, Category, Context, KeyOrder, Result, SqlError, Value};
 
 use super::budget::Reservation;
 use super::permutation::Order;
@@ -34,7 +34,8 @@ pub struct Groups<'p> {
     /// How often the rows that it is taking have been split.
     depth: usize,
     overflow: Option<Split>,
-    /// Inputs and a set's number, that are still to be grouped. Each tape with its depth.
+    /// What is still to be grouped, each tape with its depth. A row is the inputs, the number of a set, and NULL
+    /// or else the states of a summary's group.
     set_aside: Vec<(Tape, usize)>,
     holds_back: bool,
 }
@@ -94,8 +95,17 @@ impl<'p> Groups<'p> {
         self.table.len()
     }
 
-    pub fn is_crowded(&self) -> bool {
-        self.memory.is_crowded()
+    pub fn is_plain(&self) -> bool {
+        self.is_plain
+    }
+
+    /// If its rows come group by group: whether so many groups can be given before the rest is read.
+    #[inline]
+    pub fn has_ended(&self, count: usize) -> bool {
+        let is_large = || self.memory.bytes() > self.memory.budget().limit_bytes() / 32;
+        self.overflow.is_none()
+            && !self.holds_back
+            && self.len() > if is_large() { 1 } else { count }
     }
 
     /// Forgets the groups in the table.
@@ -145,7 +155,9 @@ impl<'p> Groups<'p> {
     /// [`Self::make_room`] must follow.
     #[inline]
     pub fn add(&mut self, set: usize, context: &Context) -> Result<()> {
-        let Some(group) = self.group_of_inputs(set)? else { return Ok(()) };
+        let Some(group) = self.group_of_inputs(set)? else {
+            return self.set_aside(set, Value::Null);
+        };
         let states = &mut self.states[group * self.calls.len()..];
         for (Call { call, inputs, is_weighed, held }, state) in self.calls.iter_mut().zip(states) {
             if call.filter.is_some() && !self.inputs[inputs.start - 1].is_true() {
@@ -180,7 +192,7 @@ impl<'p> Groups<'p> {
             .try_for_each(|held| held.rows.make_room(run))
     }
 
-    /// `None` if the row has been set aside.
+    /// `None` if the table is full, and does not have it.
     #[inline]
     fn group_of_inputs(&mut self, set: usize) -> Result<Option<usize>> {
         let Aggregate { keys, sets, .. } = self.aggregate;
@@ -193,19 +205,14 @@ impl<'p> Groups<'p> {
             self.key.push(Value::Int(set as i64));
         }
         let key = if self.is_plain { &self.inputs[..keys.len()] } else { &self.key };
-        if let Some(overflow) = self.overflow.as_mut().filter(|_| !sets[set].is_empty()) {
-            let group = self.table.find(key);
-            if group.is_none() {
-                let row = self.inputs.iter().cloned().chain([Value::Int(set as i64)]);
-                overflow.tape_for(key).push(row)?;
-            }
-            return Ok(group);
+        if self.overflow.is_some() && !sets[set].is_empty() {
+            return Ok(self.table.find(key));
         }
         let (group, is_new) = self.table.intern_within(key, &mut self.memory)?;
         if is_new {
             self.start_states()?;
-            if self.overflow.is_none() && self.is_crowded() {
-                self.overflow = Some(Split::new(self.inputs.len() + 1, self.depth, &self.memory));
+            if self.overflow.is_none() && self.memory.is_crowded() {
+                self.overflow = Some(Split::new(self.inputs.len() + 2, self.depth, &self.memory));
             }
         }
         Ok(Some(group))
@@ -216,26 +223,36 @@ impl<'p> Groups<'p> {
         self.memory.add(self.calls.len() * size_of::<Accumulator>())
     }
 
-    /// Takes in the groups that were made elsewhere of other rows. It has only one set.
-    pub fn combine(&mut self, summary: Summary) -> Result<()> {
-        let (width, mut parts) = (self.table.width(), summary.states.into_iter());
-        for index in 0..summary.groups {
-            let key = &summary.keys[index * width..][..width];
-            let (group, is_new) = self.table.intern_within(key, &mut self.memory)?;
-            if is_new {
-                self.start_states()?;
-            }
-            let states = &mut self.states[group * self.calls.len()..][..self.calls.len()];
-            for (state, part) in states.iter_mut().zip(&mut parts) {
-                weighed(state, &mut self.memory, |state| state.merge(&part))?;
+    /// For inputs whose group it has just failed to find.
+    fn set_aside(&mut self, set: usize, states: Value) -> Result<()> {
+        let key = if self.is_plain { &self.inputs[..self.table.width()] } else { &self.key };
+        let tape = self.overflow.as_mut().expect("the table is full").tape_for(key);
+        tape.push(self.inputs.iter().cloned().chain([Value::Int(set as i64), states]))
+    }
+
+    /// Takes in the groups that were made elsewhere of other rows, by all the keys.
+    pub fn combine(&mut self, Summary { groups, keys, states }: &Summary) -> Result<()> {
+        let (width, calls) = (self.aggregate.keys.len(), self.calls.len());
+        for group in 0..*groups {
+            self.inputs[..width].clone_from_slice(&keys[group * width..][..width]);
+            for set in 0..self.aggregate.sets.len() {
+                self.merge(set, &states[group * calls..][..calls])?;
             }
         }
         Ok(())
     }
 
-    /// Undoes the decision to set rows aside, for a caller that keeps the table small itself.
-    pub fn keep_all(&mut self) {
-        self.overflow = None;
+    /// For the keys among the inputs.
+    fn merge(&mut self, set: usize, parts: &[Accumulator]) -> Result<()> {
+        let Some(group) = self.group_of_inputs(set)? else {
+            return self
+                .set_aside(set, postcard::to_stdvec(parts).map_err(SqlError::internal)?.into());
+        };
+        let states = self.states[group * parts.len()..].iter_mut().zip(&self.calls);
+        states.zip(parts).try_for_each(|((state, call), part)| match call.is_weighed {
+            true => weighed(state, &mut self.memory, |state| state.merge(part)),
+            false => state.merge(part),
+        })
     }
 
     /// After the last row, or the last of a tape.
@@ -248,7 +265,7 @@ impl<'p> Groups<'p> {
                 self.group_of_inputs(set)?;
             }
         }
-        self.keep_all();
+        self.overflow = None;
         Ok(())
     }
 
@@ -263,9 +280,16 @@ impl<'p> Groups<'p> {
     pub fn add_from(&mut self, tape: &mut Tape, run: &Run<'_>, context: &Context) -> Step<()> {
         loop {
             self.make_room(run)?;
-            let Some([inputs @ .., set]) = tape.next()? else { return Ok(()) };
+            let Some([inputs @ .., set, states]) = tape.next()? else { return Ok(()) };
             self.inputs.clone_from_slice(inputs);
-            self.add(set.as_int()? as usize, context)?;
+            match (set.as_int()? as usize, states) {
+                (set, Value::Bytea(states)) => {
+                    let states: Vec<_> =
+                        postcard::from_bytes(states).map_err(SqlError::internal)?;
+                    self.merge(set, &states)?;
+                }
+                (set, _) => self.add(set, context)?,
+            }
             run.breathe()?;
         }
     }

@@ -13,7 +13,7 @@ use super::rows::KeyTable;
 use super::run::Run;
 use crate::bloom::BloomFilter;
 use crate::expr::{Expr, Slot};
-use crate::node::Node;
+use crate::node::{Kind, Node};
 
 /// A scan that costs less will be over before a filter has reached the owners.
 const LEAST_COST_TO_SEND: f64 = 5000.0;
@@ -24,6 +24,20 @@ pub struct JoinFilter {
     scan: *const Node,
     slot: Slot,
     filter: Rc<BloomFilter>,
+}
+
+/// A condition that a row must meet to be among the first few of a sort, given those that it has so far.
+pub struct Bound {
+    maker: *const Node,
+    scan: *const Node,
+    condition: Rc<Expr>,
+}
+
+/// The scans of a table, or of its partitions.
+fn scans_of(node: &Node) -> impl Iterator<Item = *const Node> {
+    let scans =
+        if let Kind::Partitions(_) = node.kind { &node.inputs } else { std::slice::from_ref(node) };
+    scans.iter().map(std::ptr::from_ref)
 }
 
 impl JoinFilter {
@@ -54,7 +68,13 @@ impl Run<'_> {
                 let bytes = postcard::to_stdvec(&filter).map_err(SqlError::internal)?;
                 transaction.attach(bytes).await?;
             }
-            self.join_filters.push(JoinFilter { maker, scan, slot, filter: Rc::new(filter) });
+            let filter = Rc::new(filter);
+            self.join_filters.extend(scans_of(scan).map(|scan| JoinFilter {
+                maker,
+                scan,
+                slot,
+                filter: filter.clone(),
+            }));
         }
         Ok(())
     }
@@ -62,6 +82,21 @@ impl Run<'_> {
     /// To be called before `maker` runs its input again.
     pub fn drop_filters(&mut self, maker: &Node) {
         self.join_filters.retain(|it| !std::ptr::eq(it.maker, maker));
+        self.bounds.retain(|it| !std::ptr::eq(it.maker, maker));
+    }
+
+    pub fn set_bound(&mut self, maker: &Node, scan: &Node, condition: Expr) {
+        self.drop_filters(maker);
+        let condition = Rc::new(condition);
+        self.bounds.extend(scans_of(scan).map(|scan| Bound {
+            maker,
+            scan,
+            condition: condition.clone(),
+        }));
+    }
+
+    pub fn bound_of(&self, scan: &Node) -> Option<&Rc<Expr>> {
+        self.bounds.iter().find(|it| std::ptr::eq(it.scan, scan)).map(|it| &it.condition)
     }
 
     pub fn filters_of(&self, scan: &Node) -> Vec<(Slot, Rc<BloomFilter>)> {

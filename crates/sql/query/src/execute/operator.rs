@@ -9,7 +9,7 @@ use super::{
     set_operation, simple, sort, sources, window,
 };
 use crate::Host;
-use crate::node::{JoinMethod, Kind, Node};
+use crate::node::{Aggregate, JoinMethod, Kind, Node};
 use crate::parse::with_room;
 
 /// A state machine that leaves one row at a time in its slots.
@@ -41,6 +41,9 @@ pub trait Operator<'p> {
 
     /// A hint, before the first row: this many will be asked for, and perhaps no more.
     fn expect_rows(&mut self, _count: usize) {}
+
+    /// Before the first row: it may stand in for several rows with their groups, in [`Run::summary`].
+    fn allow_summaries(&mut self, _aggregate: &'p Aggregate) {}
 }
 
 pub type AnyOperator<'p> = Box<dyn Operator<'p> + 'p>;
@@ -189,6 +192,10 @@ impl<'p> Cursor<'p> {
     pub fn held_bytes(&self) -> usize {
         let held = |it: &AnyOperator<'p>| size_of_val(&**it) + with_room(|| it.held_bytes());
         self.operator.as_ref().map_or(0, held)
+    }
+
+    pub fn allow_summaries(&mut self, aggregate: &'p Aggregate) {
+        self.operator.iter_mut().for_each(|operator| operator.allow_summaries(aggregate));
     }
 
     pub fn expect_rows(&mut self, count: usize) {

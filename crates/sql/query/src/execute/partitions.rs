@@ -17,7 +17,7 @@ use super::run::Run;
 use super::scan::{MAX_RANGES_AT_ONCE, TableScan};
 use super::wait::{Errand, Halt, Step};
 use crate::Host;
-use crate::node::{Kind, Node, PartitionScan};
+use crate::node::{Aggregate, Kind, Node, PartitionScan};
 
 /// How many rows of each partition are read at first, if no limit says so.
 const FIRST_ROWS: usize = 128;
@@ -39,6 +39,7 @@ pub struct PartitionReader<'p> {
     /// And each other arm that has a row left, by that row's place in the order.
     waiting: BinaryHeap<Reverse<(Key, usize)>>,
     expected_rows: Option<usize>,
+    aggregate: Option<&'p Aggregate>,
 }
 
 struct Arm {
@@ -63,6 +64,7 @@ impl<'p> PartitionReader<'p> {
             due,
             waiting,
             expected_rows,
+            aggregate: None,
         }
     }
 
@@ -100,11 +102,45 @@ impl<'p> PartitionReader<'p> {
         !self.scan.order.is_empty() && !self.scan.places.contains_key(&arm.partition)
     }
 
-    /// Starts the next few arms: enough for twice the limit, and at least as many as so far.
+    /// For `ahead.rs`: the scans that it would start with, for the slots as they are now.
+    pub async fn first_scans(
+        &mut self,
+        rows: usize,
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Result<Vec<TableScan<'p>>> {
+        self.arms.clear();
+        (self.started, self.expected_rows) = (0, Some(rows));
+        self.choose(run, host).await?;
+        Ok(self.aim(self.next_count(), run, host).await)
+    }
+
     pub async fn start_more(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
         if !std::mem::replace(&mut self.is_chosen, true) {
             self.choose(run, host).await?;
         }
+        let is_ahead =
+            |arm: &Arm| run.started_scans.iter().any(|it| it.is_of(&self.node.inputs[arm.input]));
+        let ahead = self.arms[self.started..].iter().rposition(is_ahead);
+        let count = ahead.map_or_else(|| self.next_count(), |last| last + 1);
+        if ahead.is_none() && count > 1 {
+            let mut scans = self.aim(count, run, host).await;
+            let wanted = self.expected_rows.unwrap_or(FIRST_ROWS).clamp(1, FIRST_ROWS);
+            TableScan::start_all(&mut scans, wanted, run).await?;
+            run.started_scans.extend(scans);
+        }
+        for arm in &self.arms[self.started..][..count] {
+            let rows = &mut self.inputs[arm.input];
+            rows.open(run);
+            self.expected_rows.into_iter().for_each(|count| rows.expect_rows(count));
+            self.aggregate.into_iter().for_each(|aggregate| rows.allow_summaries(aggregate));
+        }
+        self.started += count;
+        Ok(())
+    }
+
+    /// How many arms to start next: enough for twice the limit, and at least as many as so far.
+    fn next_count(&self) -> usize {
         let (inputs, mut count, mut rows) = (&self.node.inputs, 0, 0.0);
         for arm in self.arms[self.started..].iter().take(MAX_RANGES_AT_ONCE) {
             if count >= self.started.max(1)
@@ -115,9 +151,20 @@ impl<'p> PartitionReader<'p> {
             count += 1;
             rows += if self.is_needed_at_once(arm) { 0.0 } else { inputs[arm.input].estimate.rows };
         }
-        let (next, mut scans) = (&self.arms[self.started..][..count], Vec::new());
-        self.started += count;
-        for node in next.iter().filter(|_| count > 1).map(|arm| &inputs[arm.input]) {
+        count
+    }
+
+    /// The scans of so many of the next arms, if they can be started together.
+    async fn aim(
+        &self,
+        count: usize,
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Vec<TableScan<'p>> {
+        let mut scans = Vec::with_capacity(count);
+        for node in
+            self.arms[self.started..][..count].iter().map(|arm| &self.node.inputs[arm.input])
+        {
             if let Kind::Scan(scan) = &node.kind
                 && (scan.access.is_keyed() || !self.scan.order.is_empty())
                 && scan.access.searches.is_empty()
@@ -130,15 +177,7 @@ impl<'p> PartitionReader<'p> {
                 }
             }
         }
-        let wanted = self.expected_rows.unwrap_or(FIRST_ROWS).clamp(1, FIRST_ROWS);
-        TableScan::start_all(&mut scans, wanted, run).await?;
-        run.started_scans.extend(scans);
-        for arm in next {
-            let rows = &mut self.inputs[arm.input];
-            rows.open(run);
-            self.expected_rows.into_iter().for_each(|count| rows.expect_rows(count));
-        }
-        Ok(())
+        scans
     }
 
     /// Has the current arm read its next row.
@@ -204,11 +243,18 @@ impl<'p> Operator<'p> for PartitionReader<'p> {
         self.arms.iter().for_each(|arm| self.inputs[arm.input].close());
         recycle(&mut self.arms);
         self.waiting.clear();
+        self.aggregate = None;
         true
     }
 
     fn held_bytes(&self) -> usize {
         self.arms.iter().map(|arm| self.inputs[arm.input].held_bytes() + weigh(&arm.head)).sum()
+    }
+
+    fn allow_summaries(&mut self, aggregate: &'p Aggregate) {
+        let names_partition =
+            self.scan.of.partition().is_some_and(|it| self.node.carried.contains(&it));
+        self.aggregate = (self.scan.order.is_empty() && !names_partition).then_some(aggregate);
     }
 
     fn expect_rows(&mut self, count: usize) {

@@ -14,7 +14,7 @@ use super::budget::{Budget, Reservation};
 use super::cte::CteRows;
 use super::evaluation::Evaluations;
 use super::explain::Profile;
-use super::join_filters::JoinFilter;
+use super::join_filters::{Bound, JoinFilter};
 use super::operator::Operator;
 use super::repeated::Repetitions;
 use super::rows::{recycle, weigh};
@@ -54,6 +54,9 @@ pub struct Run<'p> {
     pub started_scans: Vec<TableScan<'p>>,
     pub repetitions: BTreeMap<*const Node, Repetitions>,
     pub join_filters: Vec<JoinFilter>,
+    pub bounds: Vec<Bound>,
+    /// See [`Operator::allow_summaries`].
+    pub summary: Option<crate::pushdown::Summary>,
     /// For EXPLAIN ANALYZE.
     pub profile: Option<Profile>,
     /// By length, the last key that was put in a slot. It is written over if nothing else has kept it.
@@ -99,6 +102,8 @@ impl<'p> Run<'p> {
             started_scans: Vec::new(),
             repetitions: BTreeMap::new(),
             join_filters: Vec::new(),
+            bounds: Vec::new(),
+            summary: None,
             profile: None,
             short_keys: Default::default(),
             budget: Budget::new(host.work_space().clone(), 0),
@@ -126,6 +131,7 @@ impl<'p> Run<'p> {
         recycle(&mut self.parameters);
         recycle(&mut self.started_scans);
         self.join_filters.clear();
+        self.bounds.clear();
         if !(self.written.is_empty() && self.repetitions.is_empty()) {
             (self.written, self.repetitions) = Default::default();
         }

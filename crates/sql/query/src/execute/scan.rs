@@ -16,9 +16,9 @@ use super::run::Run;
 use super::wait::{Errand, Halt, Step};
 use crate::Host;
 use crate::bloom::BloomFilter;
-use crate::expr::Slot;
-use crate::node::{KeyTerm, Kind, Node, Scan};
-use crate::pushdown;
+use crate::expr::{Expr, Slot};
+use crate::node::{Access, Aggregate, KeyTerm, Kind, Node, Scan};
+use crate::pushdown::{self, SIFTED_KEY, Summary, Wishes};
 
 /// Batches start small under a LIMIT, and grow for the sake of long scans.
 const FIRST_BATCH_ROWS: usize = 32;
@@ -26,6 +26,8 @@ const FIRST_BATCH_ROWS: usize = 32;
 const FIRST_KEYED_ROWS: usize = 512;
 /// For each of many ranges. It reaches a second leaf, since a short range often lies across two.
 const FIRST_RANGE_ROWS: usize = 128;
+/// Owners that summarize usually answer with a few bytes a page.
+const FIRST_SUMMARIZED_ROWS: usize = 2048;
 const MAX_SCANNED_ROWS: usize = 8192;
 /// While the owners drop most rows and so the batches are small, more are asked for.
 const MAX_SIFTED_ROWS: usize = 65_536;
@@ -56,6 +58,10 @@ pub struct TableScan<'p> {
     aim: SmallVec<[(Slot, Value); 1]>,
     /// See `join_filters.rs`.
     filters: Vec<(Slot, Rc<BloomFilter>)>,
+    bound: Option<Rc<Expr>>,
+    aggregate: Option<&'p Aggregate>,
+    /// What it has made of those for the pages' owners, once it has.
+    program: Option<Option<pushdown::Encoded>>,
 }
 
 /// What the scanned tree has.
@@ -95,6 +101,9 @@ impl<'p> TableScan<'p> {
             is_limited: false,
             aim: SmallVec::new(),
             filters: Vec::new(),
+            bound: None,
+            aggregate: None,
+            program: None,
         }
     }
 
@@ -229,7 +238,7 @@ impl<'p> TableScan<'p> {
         let is_by_keys = matches!(self.source, Some(Source::Keys(_)));
         let most = match self.contents == Contents::Rows && !is_by_keys {
             true if self.batch.size_bytes() < SMALL_BATCH_BYTES => {
-                wanted.max(MAX_SCANNED_ROWS / 2) * 2
+                wanted.max(MAX_SCANNED_ROWS / 2) * if self.aggregate.is_some() { 4 } else { 2 }
             }
             true if self.batch.size_bytes() < MAX_BATCH_BYTES => wanted.max(MAX_SCANNED_ROWS),
             true => MAX_SCANNED_ROWS,
@@ -269,14 +278,25 @@ impl<'p> TableScan<'p> {
     async fn read_ranges(
         &mut self,
         wanted: usize,
-        run: &Run<'p>,
+        run: &mut Run<'p>,
         host: &dyn Host,
     ) -> Result<RowBatch> {
         let (scan, is_table) = (self.scan, self.contents == Contents::Rows);
-        let Some(Source::Ranges { started, rest, batches }) = &mut self.source else {
-            unreachable!("it reads ranges")
-        };
         loop {
+            // A program costs more than it saves, unless it summarizes or a range turns out to be long.
+            let is_long = matches!(&self.source, Some(Source::Ranges { started, batches: 1.., .. })
+                if started.front().is_some_and(|it| !it.is_finished()));
+            let is_pushed = is_table && (is_long || self.aggregate.is_some());
+            if is_pushed {
+                self.make_program(run, host);
+            }
+            let program = self.program.iter().flatten().find(|_| is_pushed);
+            let push_down = |scanner: &mut Scanner| {
+                program.is_some_and(|it| scanner.push_down(it.program.clone()) && it.summarizes)
+            };
+            let Some(Source::Ranges { started, rest, batches }) = &mut self.source else {
+                unreachable!("it reads ranges")
+            };
             let Some(scanner) = started.front_mut() else {
                 if rest.is_empty() {
                     return Ok(RowBatch::default());
@@ -287,19 +307,16 @@ impl<'p> TableScan<'p> {
                     next.map(|range| run.view().scan(tree_of(scan), range, scan.access.reverse)),
                 );
                 if started.len() > 1 {
+                    started.iter_mut().for_each(|scanner| _ = push_down(scanner));
                     let scanners = &mut Vec::from_iter(started.iter_mut());
                     Box::pin(Scanner::read_ahead(scanners, wanted.min(FIRST_RANGE_ROWS))).await?;
                 }
                 continue;
             };
-            // A program costs more than it saves unless the scan turns out to be long.
-            if is_table
-                && *batches == 1
-                && !scanner.is_finished()
-                && let Some(program) =
-                    pushdown::for_rows(scan, &self.filters, &run.inputs(host), host.context())
+            if push_down(scanner)
+                && let Some(profile) = &mut run.profile
             {
-                _ = scanner.push_down(program);
+                profile.of(self.node).pushed_down = true;
             }
             *batches += 1;
             let Some(mut batch) = scanner.next_batch(wanted).await? else {
@@ -318,6 +335,32 @@ impl<'p> TableScan<'p> {
             }
             return Ok(batch);
         }
+    }
+
+    fn make_program(&mut self, run: &Run<'p>, host: &dyn Host) {
+        let bound = run.bound_of(self.node);
+        if self.program.is_none() || bound.map(Rc::as_ptr) != self.bound.as_ref().map(Rc::as_ptr) {
+            self.bound = bound.cloned();
+            let wishes = Wishes {
+                carried: &self.node.carried,
+                join_filters: &self.filters,
+                bound: self.bound.as_deref(),
+                aggregate: self.aggregate,
+            };
+            self.program =
+                Some(pushdown::encode(self.scan, &wishes, &run.inputs(host), host.context()));
+        }
+    }
+
+    #[inline]
+    fn load_sifted(&self, entry: &[u8], run: &mut Run<'p>) -> Result<()> {
+        if let Some(summary) = Summary::decode(entry) {
+            run.summary = Some(summary?);
+            return Ok(());
+        }
+        let (stored, first) = (&self.scan.of.table.columns, self.scan.of.first.0);
+        let columns = self.node.carried.iter().map(|slot| slot.0 - first);
+        decode(columns.map_while(|at| Some((at, stored.get(at)?))), entry, &mut run.slots[first..])
     }
 
     #[inline]
@@ -347,11 +390,13 @@ impl<'p> Operator<'p> for TableScan<'p> {
             } else if self.contents != Contents::Pointers
                 && let Some((key, row)) = self.batch.next_from(&mut offset)
             {
+                let is_sifted = key.len() == SIFTED_KEY.len();
                 match self.contents {
+                    _ if is_sifted => self.load_sifted(row, run)?,
                     Contents::Rows => load(self.node, self.scan, key, row, run)?,
                     _ => load_entry(self.node, self.scan, key, row, run)?,
                 }
-                self.passes(run, host)?
+                is_sifted || self.passes(run, host)?
             } else {
                 return if self.is_all_read() { Ok(false) } else { Err(Halt::Errand) };
             };
@@ -380,6 +425,7 @@ impl<'p> Operator<'p> for TableScan<'p> {
         self.fetched.recycle();
         self.aim.clear();
         self.filters.clear();
+        (self.bound, self.aggregate, self.program) = (None, None, None);
         true
     }
 
@@ -394,6 +440,15 @@ impl<'p> Operator<'p> for TableScan<'p> {
         let aim = self.aim.iter().map(|(_, value)| value.size_bytes());
         let fetched = self.fetched.size_bytes() + size_of_val(&self.fetched.keys[..]);
         source + self.batch.size_bytes() + fetched + aim.sum::<usize>()
+    }
+
+    fn allow_summaries(&mut self, aggregate: &'p Aggregate) {
+        if self.contents == Contents::Rows
+            && !self.scan.is_by_key()
+            && self.scan.access.searches.is_empty()
+        {
+            (self.aggregate, self.wanted_rows) = (Some(aggregate), FIRST_SUMMARIZED_ROWS);
+        }
     }
 
     fn expect_rows(&mut self, count: usize) {
@@ -555,7 +610,7 @@ pub fn entry_at(scan: &Scan, values: &[Value]) -> RowKey {
 
 impl Source {
     async fn of<'p>(scan: &'p Scan, run: &mut Run<'p>, host: &mut dyn Host) -> Result<Source> {
-        let crate::node::Access { equal, choices, searches, .. } = &scan.access;
+        let Access { equal, choices, searches, .. } = &scan.access;
         let is_one_key = equal.iter().all(|term| matches!(term, KeyTerm::Value(_)))
             && choices.is_empty()
             && searches.is_empty()

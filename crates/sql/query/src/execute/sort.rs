@@ -1,6 +1,6 @@
 //! ORDER BY.
 
-use tidepool_types::Value;
+use tidepool_types::{Comparison, Value};
 
 use super::operator::{Cursor, Operator};
 use super::rows::blank;
@@ -8,10 +8,11 @@ use super::run::Run;
 use super::sorter::Sorter;
 use super::wait::Step;
 use crate::Host;
-use crate::expr::{Expr, Slot};
+use crate::expr::{Expr, Operation, Slot};
 use crate::node::{Node, SortKey};
 
 pub struct Sort<'p> {
+    node: &'p Node,
     input: Cursor<'p>,
     carried: &'p [Slot],
     keys: &'p [SortKey],
@@ -26,6 +27,7 @@ impl<'p> Sort<'p> {
     pub fn new(node: &'p Node, keys: &'p [SortKey], keep: &'p [Expr], run: &Run<'p>) -> Self {
         let (order, carried) = (keys.iter().map(|key| key.order).collect(), &node.carried);
         Sort {
+            node,
             input: Cursor::below(node),
             carried,
             keys,
@@ -44,9 +46,28 @@ impl<'p> Sort<'p> {
     }
 }
 
+/// Has the scan that the first key comes from drop the rows which come after `worst` by that key.
+fn bound_scan(node: &Node, keys: &[SortKey], worst: &Value, run: &mut Run<'_>) {
+    let (SortKey { expr, order }, input) = (&keys[0], &node.inputs[0]);
+    let Some((scan, slot)) = expr.as_slot().and_then(|slot| input.scan_behind(slot)) else {
+        return;
+    };
+    if worst.is_null() || input.is_volatile() {
+        return;
+    }
+    let test = if keys.len() == 1 { Comparison::Less } else { Comparison::LessOrEqual };
+    let test = Operation::Compare(if order.descending { test.commuted() } else { test });
+    let mut condition = test.of([Expr::Slot(slot), Expr::Constant(worst.clone())]);
+    if order.nulls_first {
+        condition = Operation::Or.of([condition, Expr::Slot(slot).null_test()]);
+    }
+    run.set_bound(node, scan, condition);
+}
+
 impl<'p> Operator<'p> for Sort<'p> {
     fn open(&mut self, run: &mut Run<'p>) {
         self.has_begun = false;
+        run.drop_filters(self.node);
         self.input.open(run);
     }
 
@@ -58,6 +79,9 @@ impl<'p> Operator<'p> for Sort<'p> {
         while self.input.peek(run, host)? {
             run.evaluate_each(host, self.keys.iter().map(|key| &key.expr), &mut self.values)?;
             self.input.consume();
+            if let Some([worst, ..]) = self.sorter.take_new_worst() {
+                bound_scan(self.node, self.keys, worst, run);
+            }
             if self.sorter.may_keep(&self.values) {
                 let keys = self.values.iter_mut().map(std::mem::take);
                 self.sorter.push(keys.chain(run.read(self.carried)))?;

@@ -24,6 +24,7 @@ pub struct Sorter {
     pub bound: Option<usize>,
     /// The last of the rows that a cut has kept.
     worst: Option<Vec<Value>>,
+    is_worst_new: bool,
     /// Each is in order.
     tapes: Vec<Tape>,
     stage: Stage,
@@ -51,6 +52,7 @@ impl Sorter {
             permutation: Permutation::default(),
             bound: None,
             worst: None,
+            is_worst_new: false,
             tapes: Vec::new(),
             stage: Stage::Filling,
             position: 0,
@@ -68,6 +70,12 @@ impl Sorter {
     #[inline]
     pub fn may_keep(&self, keys: &[Value]) -> bool {
         self.worst.as_ref().is_none_or(|worst| self.order.compare(keys, worst).is_lt())
+    }
+
+    /// The row that all later ones must come before, if that has changed since the last call.
+    #[inline]
+    pub fn take_new_worst(&mut self) -> Option<&[Value]> {
+        self.worst.as_deref().filter(|_| std::mem::take(&mut self.is_worst_new))
     }
 
     pub fn push(&mut self, row: impl IntoIterator<Item = Value>) -> Result<()> {
@@ -124,7 +132,7 @@ impl Sorter {
             Stage::Cutting(best) => {
                 (0..best.len()).for_each(|row| self.permutation.push(&self.order, best.row(row)));
                 self.worst = best.len().checked_sub(1).map(|last| best.row(last).to_vec());
-                self.rows = best;
+                (self.rows, self.is_worst_new) = (best, true);
             }
             Stage::Spilling(mut tape) => tape.rewind().map(|()| self.tapes.push(tape))?,
             _ => {}

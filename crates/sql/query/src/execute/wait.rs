@@ -14,7 +14,6 @@ use std::pin::pin;
 use tidepool_txn::EngineError;
 use tidepool_types::{Result, SqlError, Value};
 
-use super::aggregate::Grouping;
 use super::ahead::ReadAhead;
 use super::deferred::call;
 use super::hash_join::HashJoin;
@@ -87,7 +86,6 @@ pub enum Errand<'a, 'p> {
     KeysAhead(&'a mut KeysAhead<'p>),
     Repeated(&'a mut RepeatedScan<'p>),
     JoinFilters(&'a mut HashJoin<'p>),
-    Summaries(&'a mut Grouping<'p>),
     Virtual(&'a mut Virtual<'p>),
     Functions(&'a mut Functions<'p>),
 }
@@ -106,7 +104,6 @@ impl<'p> Errand<'_, 'p> {
             Errand::KeysAhead(ahead) => Box::pin(ahead.collect(run, host)).await,
             Errand::Repeated(scan) => Box::pin(scan.hash(run, host)).await,
             Errand::JoinFilters(join) => Box::pin(join.filter_left(run)).await,
-            Errand::Summaries(grouping) => Box::pin(grouping.summarize(run, host)).await,
             Errand::Virtual(table) => Box::pin(table.compute(run, host)).await,
             Errand::Functions(functions) => Box::pin(functions.call(run, host)).await,
         }

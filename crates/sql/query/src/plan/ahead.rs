@@ -73,12 +73,22 @@ pub(super) fn can_read_ahead(tree: &Node) -> bool {
 
 /// The slots that choose the keys of a tree's first scan, and about how many of its rows are read.
 fn first_scan(tree: &Node, is_exists: bool) -> Option<(Slots, usize)> {
-    let Kind::Scan(scan) = &tree.first_source().kind else { return None };
-    let (mut read, mut is_plain) = (Slots::new(), scan.access.is_keyed());
-    scan.access.each_expr(&mut |expr: &Expr| {
-        expr.add_slots_to(&mut read);
-        is_plain &= expr.is_plain();
-    });
+    let first = tree.first_source();
+    let scans = if let Kind::Partitions(_) = first.kind {
+        &first.inputs
+    } else {
+        std::slice::from_ref(first)
+    };
+    let (mut read, mut is_plain, mut is_keyed) = (Slots::new(), true, false);
+    for node in scans {
+        let Kind::Scan(scan) = &node.kind else { continue };
+        scan.access.each_expr(&mut |expr: &Expr| {
+            expr.add_slots_to(&mut read);
+            is_plain &= expr.is_plain();
+        });
+        (is_plain, is_keyed) =
+            (is_plain && !scan.access.has_subquery(), is_keyed || scan.access.is_keyed());
+    }
     let mut top = tree;
     while let Kind::Project(_) = top.kind {
         top = &top.inputs[0];
@@ -88,9 +98,7 @@ fn first_scan(tree: &Node, is_exists: bool) -> Option<(Slots, usize)> {
         _ if is_exists => FEW_ROWS,
         _ => FIRST_ROWS,
     };
-    let is_possible = is_plain
-        && !scan.access.has_subquery()
-        && !tree.is_volatile()
-        && read.is_disjoint(&tree.filled());
+    let is_possible =
+        is_plain && is_keyed && !tree.is_volatile() && read.is_disjoint(&tree.filled());
     is_possible.then_some((read, rows))
 }

@@ -22,6 +22,9 @@ pub fn rows_scanned(node: &Node) -> f64 {
         Kind::Scan(scan) if scan.access.index.is_none() && !scan.reads_whole_keys() => {
             node.estimate.cost
         }
+        Kind::Partitions(_) if node.inputs.iter().all(|input| rows_scanned(input) > 0.0) => {
+            node.estimate.cost
+        }
         _ => 0.0,
     }
 }

@@ -118,6 +118,7 @@ fn spilling_changes_no_answer() {
         "SELECT a.i, b.s FROM t a LEFT JOIN t b ON a.i = greatest(b.i - 8000, 1) AND a.s > b.s ORDER BY 1, 2",
         "SELECT u.i, b.s FROM u LEFT JOIN t b ON u.k = b.k ORDER BY u.i",
         "SELECT (i, k) IN (SELECT i, NULL::int FROM t) FROM t WHERE i IN (3, 8999)",
+        "SELECT i / 4, count(*), max(s), avg(k) FROM t GROUP BY ROLLUP (1) ORDER BY 1",
         "UPDATE u SET k = k RETURNING i, md5(k::text)",
     ] {
         assert!(cramped.rows(sql) == roomy.rows(sql), "{sql}");

@@ -2,6 +2,7 @@
 
 mod connection;
 mod equivalence;
+mod fragments;
 mod limits;
 mod operators;
 mod reads;

@@ -4,7 +4,7 @@ use crate::error::check_work;
 use crate::{Result, SqlError, bail, sql_error};
 
 /// `%` and `_` are wildcards, and a backslash escapes. With `in_characters` both are UTF-8.
-pub(crate) fn matches(mut text: &[u8], mut pattern: &[u8], in_characters: bool) -> Result<bool> {
+pub fn matches(mut text: &[u8], mut pattern: &[u8], in_characters: bool) -> Result<bool> {
     let after_one = |text: &[u8]| {
         1 + text[1..].iter().take_while(|byte| in_characters && **byte & 0xc0 == 0x80).count()
     };
@@ -36,6 +36,11 @@ pub(crate) fn matches(mut text: &[u8], mut pattern: &[u8], in_characters: bool) 
                 (rest, after)
             }
             _ => match retry {
+                // A letter can match only where its first byte is, which is never within another.
+                Some((rest @ [first, ..], [_, from @ ..])) if !b"%_\\".contains(first) => {
+                    let Some(next) = memchr::memchr(*first, from) else { return Ok(false) };
+                    *retry.insert((rest, &from[next..]))
+                }
                 Some((rest, from)) => *retry.insert((rest, &from[after_one(from)..])),
                 None => return Ok(false),
             },

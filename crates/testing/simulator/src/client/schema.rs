@@ -110,10 +110,12 @@ impl Pushdown for KeyFilter {
     fn run(
         &mut self,
         program: &[u8],
-        rows: &mut dyn Iterator<Item = (&[u8], &[u8])>,
+        rows: &[(&[u8], &[u8])],
         output: &mut RowBatch,
     ) -> std::time::Duration {
-        rows.filter(|(key, _)| passes(program, key)).for_each(|(key, row)| output.push(key, row));
+        rows.iter()
+            .filter(|(key, _)| passes(program, key))
+            .for_each(|(key, row)| output.push(key, row));
         // So slow that a long scan has to be spread over several batches.
         std::time::Duration::from_micros(500)
     }

@@ -114,12 +114,7 @@ pub fn pushdown() -> Box<dyn Pushdown> {
 struct SlowPushdown(Box<dyn Pushdown>);
 
 impl Pushdown for SlowPushdown {
-    fn run(
-        &mut self,
-        program: &[u8],
-        rows: &mut dyn Iterator<Item = (&[u8], &[u8])>,
-        output: &mut RowBatch,
-    ) -> Duration {
+    fn run(&mut self, program: &[u8], rows: &[(&[u8], &[u8])], output: &mut RowBatch) -> Duration {
         self.0.run(program, rows, output);
         Duration::from_micros(200)
     }
