@@ -279,6 +279,26 @@ impl Leaf {
         }))
     }
 
+    /// What [`Self::scan`] gives, if it is just the packed rows, as on most pages of a large table.
+    pub fn settled_rows(
+        &self,
+        range: &KeyRange,
+        snapshot: Timestamp,
+    ) -> Option<Vec<(&[u8], &[u8])>> {
+        if !self.recent.is_empty() || snapshot < self.forgotten {
+            return None;
+        }
+        let indexes = self.indexes(range);
+        let mut rows = Vec::with_capacity(indexes.len());
+        for entry in self.packed.loaded(indexes) {
+            rows.push((
+                entry.key,
+                entry.live_row().filter(|_| Timestamp(entry.stamp) <= snapshot)?,
+            ));
+        }
+        Some(rows)
+    }
+
     /// Whether the leaf has no trace of any key in `range`.
     pub fn is_vacant(&self, range: &KeyRange) -> bool {
         self.merged(range, false).next().is_none()

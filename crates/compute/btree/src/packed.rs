@@ -160,6 +160,15 @@ impl Packed {
             .expect("entries are checked when a page is decoded")
     }
 
+    /// These entries, for a reader of them all. Their memory is asked for at once.
+    pub fn loaded(&self, indexes: Range<usize>) -> impl Iterator<Item = Entry<'_>> {
+        self.bytes[self.start(indexes.start)..self.start(indexes.end)]
+            .chunks(4096)
+            .take(2)
+            .for_each(prefetch);
+        indexes.map(|index| self.get(index))
+    }
+
     /// The index of the first entry whose key is not below `key`.
     pub fn lower_bound(&self, key: &[u8]) -> usize {
         let (Ok(index) | Err(index)) = self.search(key);

@@ -367,7 +367,6 @@ fn read(page: &Page, action: &Action, programs: &mut Programs) -> Outcome {
             }
         }
         Action::Scan { range, snapshot, reverse, program, .. } => {
-            let (mut visible, mut bytes) = (Vec::with_capacity(128), 0);
             let mut rest = match reverse {
                 false => to_the_right(range),
                 true => Some(KeyRange {
@@ -375,6 +374,30 @@ fn read(page: &Page, action: &Action, programs: &mut Programs) -> Outcome {
                     end: Some(page.range.start.clone()),
                 }),
             };
+            let size = |rows: &[(&[u8], &[u8])]| {
+                rows.iter().map(|it| it.0.len() + it.1.len()).sum::<usize>()
+            };
+            let mut answer = |visible: &[(&[u8], &[u8])], rest: Option<KeyRange>| {
+                let mut rows = RowBatch::default();
+                if let Some(program) = program {
+                    programs.run(program, visible, &mut rows);
+                } else {
+                    // Most keys and rows take a byte each for their lengths.
+                    rows.reserve(size(visible) + 3 * visible.len());
+                    visible.iter().for_each(|(key, row)| rows.push(key, row));
+                }
+                Outcome::Rows { rows, rest: rest.filter(|rest| !rest.is_empty()) }
+            };
+            if let Some(mut settled) = leaf(page).settled_rows(range, *snapshot)
+                && size(&settled) <= MAX_SCAN_BYTES
+                && !settled.iter().any(|(_, row)| is_held_back(row))
+            {
+                if *reverse {
+                    settled.reverse();
+                }
+                return answer(&settled, rest);
+            }
+            let (mut visible, mut bytes) = (Vec::with_capacity(128), 0);
             for found in leaf(page).scan(range, *snapshot, *reverse) {
                 let Ok((key, row)) = found else { return Outcome::SnapshotTooOld };
                 if bytes > MAX_SCAN_BYTES || is_held_back(&row) {
@@ -384,15 +407,7 @@ fn read(page: &Page, action: &Action, programs: &mut Programs) -> Outcome {
                 bytes += key.len() + row.len();
                 visible.push((key, row));
             }
-            // Most keys and rows take a byte each for their lengths.
-            let expected = if program.is_some() { 0 } else { bytes + 3 * visible.len() };
-            let mut rows = RowBatch::with_capacity(expected);
-            let visible = visible.iter().map(|(key, row)| (*key, &**row));
-            match program {
-                Some(program) => programs.run(program, &Vec::from_iter(visible), &mut rows),
-                None => visible.for_each(|(key, row)| rows.push(key, row)),
-            }
-            Outcome::Rows { rows, rest: rest.filter(|rest| !rest.is_empty()) }
+            answer(&Vec::from_iter(visible.iter().map(|(key, row)| (*key, &**row))), rest)
         }
         other => unreachable!("{other:?} is not a read"),
     }
