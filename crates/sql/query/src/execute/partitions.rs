@@ -110,6 +110,8 @@ impl<'p> PartitionReader<'p> {
         host: &mut dyn Host,
     ) -> Result<Vec<TableScan<'p>>> {
         self.arms.clear();
+        // Under a limit, `rows` has some to spare already.
+        let rows = if self.scan.order.is_empty() { rows } else { rows / 2 };
         (self.started, self.expected_rows) = (0, Some(rows));
         self.choose(run, host).await?;
         Ok(self.aim(self.next_count(), run, host).await)

@@ -28,6 +28,7 @@ const FIRST_KEYED_ROWS: usize = 512;
 const FIRST_RANGE_ROWS: usize = 128;
 /// Owners that summarize usually answer with a few bytes a page.
 const FIRST_SUMMARIZED_ROWS: usize = 2048;
+const SHORT_SCAN_COST: f64 = 400.0;
 const MAX_SCANNED_ROWS: usize = 8192;
 /// While the owners drop most rows and so the batches are small, more are asked for.
 const MAX_SIFTED_ROWS: usize = 65_536;
@@ -283,10 +284,11 @@ impl<'p> TableScan<'p> {
     ) -> Result<RowBatch> {
         let (scan, is_table) = (self.scan, self.contents == Contents::Rows);
         loop {
-            // A program costs more than it saves, unless it summarizes or a range turns out to be long.
+            // A program costs more than it saves, unless it summarizes many rows or a range turns out to be long.
             let is_long = matches!(&self.source, Some(Source::Ranges { started, batches: 1.., .. })
                 if started.front().is_some_and(|it| !it.is_finished()));
-            let is_pushed = is_table && (is_long || self.aggregate.is_some());
+            let seems_short = scan.access.is_keyed() && self.node.estimate.cost < SHORT_SCAN_COST;
+            let is_pushed = is_table && (is_long || self.aggregate.is_some() && !seems_short);
             if is_pushed {
                 self.make_program(run, host);
             }
@@ -314,6 +316,7 @@ impl<'p> TableScan<'p> {
                 continue;
             };
             if push_down(scanner)
+                && *batches == 0
                 && let Some(profile) = &mut run.profile
             {
                 profile.of(self.node).pushed_down = true;
@@ -365,8 +368,13 @@ impl<'p> TableScan<'p> {
 
     #[inline]
     fn passes(&self, run: &mut Run<'p>, host: &dyn Host) -> Step {
-        Ok(self.filters.iter().all(|(slot, filter)| filter.may_have(&run.slots[slot.0]))
-            && run.all_hold(host, &self.scan.filter)?)
+        Ok(self.may_match(run) && run.all_hold(host, &self.scan.filter)?)
+    }
+
+    /// An owner may not have had the join filters.
+    #[inline]
+    fn may_match(&self, run: &Run<'p>) -> bool {
+        self.filters.iter().all(|(slot, filter)| filter.may_have(&run.slots[slot.0]))
     }
 }
 
@@ -396,7 +404,10 @@ impl<'p> Operator<'p> for TableScan<'p> {
                     Contents::Rows => load(self.node, self.scan, key, row, run)?,
                     _ => load_entry(self.node, self.scan, key, row, run)?,
                 }
-                is_sifted || self.passes(run, host)?
+                match is_sifted {
+                    true => run.summary.is_some() || self.may_match(run),
+                    false => self.passes(run, host)?,
+                }
             } else {
                 return if self.is_all_read() { Ok(false) } else { Err(Halt::Errand) };
             };

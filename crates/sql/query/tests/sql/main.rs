@@ -1,5 +1,6 @@
 //! Statements run against the in-memory engine.
 
+mod allocations;
 mod connection;
 mod equivalence;
 mod fragments;

@@ -4,6 +4,8 @@ pub(crate) mod number;
 mod read;
 mod write;
 
+use smallvec::SmallVec;
+
 pub(crate) use self::read::read_datetime;
 pub(crate) use self::write::write_datetime;
 use crate::{Result, SqlError};
@@ -46,23 +48,25 @@ fn parse(mut rest: &str) -> Result<Vec<Item<'_>>> {
     let mut items = Vec::new();
     while !rest.is_empty() {
         let is_tight = take_any(&mut rest, &["FM", "fm", "TM", "tm"]).is_some();
-        let in_lower_case = |keyword: &str| {
-            !keyword.contains(char::is_lowercase)
-                && rest.get(..keyword.len()) == Some(&keyword.to_ascii_lowercase())
+        let starts_it = |keyword: &&&str| {
+            keyword.as_bytes().first()
+                == rest.as_bytes().first().map(u8::to_ascii_uppercase).as_ref()
+                && rest
+                    .get(..keyword.len())
+                    .is_some_and(|start| start.eq_ignore_ascii_case(keyword))
         };
-        let Some(known) = DATETIME_KEYWORDS
-            .iter()
-            .find(|keyword| rest.starts_with(**keyword) || in_lower_case(keyword))
-        else {
+        let is_in_its_case = |keyword: &&&str| {
+            rest.starts_with(**keyword)
+                || !rest.bytes().take(keyword.len()).any(|it| it.is_ascii_uppercase())
+        };
+        let candidates: SmallVec<[_; 8]> = DATETIME_KEYWORDS.iter().filter(starts_it).collect();
+        let Some(known) = candidates.iter().copied().find(is_in_its_case) else {
             take_literal(&mut rest, |character, quoted| {
                 items.push(Item::Literal(character, quoted))
             });
             continue;
         };
-        let keyword = DATETIME_KEYWORDS
-            .iter()
-            .find(|keyword| keyword.eq_ignore_ascii_case(known))
-            .unwrap_or(known);
+        let keyword = candidates.into_iter().find(|it| it.len() == known.len()).unwrap_or(known);
         let written;
         (written, rest) = rest.split_at(keyword.len());
         let ordinal = take_any(&mut rest, &["TH", "th"]);

@@ -34,11 +34,14 @@ pub(crate) fn write_datetime(
 }
 
 fn render(template: &str, write: impl Fn(Field<'_>) -> Result<String>) -> Result<Option<String>> {
-    let parts = parse(template)?.into_iter().map(|item| match item {
-        Item::Literal(character, _) => Ok(character.to_string()),
-        Item::Field(field) => write(field),
-    });
-    parts.collect::<Result<_>>().map(Some)
+    let mut text = String::with_capacity(2 * template.len());
+    for item in parse(template)? {
+        match item {
+            Item::Literal(character, _) => text.push(character),
+            Item::Field(field) => text += &write(field)?,
+        }
+    }
+    Ok(Some(text))
 }
 
 impl Field<'_> {
@@ -82,11 +85,10 @@ fn of_clock(field: Field<'_>, time: i64) -> Option<String> {
 
 fn of_date(field: Field<'_>, date: Civil) -> Option<String> {
     let (month, day) = (date.month as usize - 1, DAY_NAMES[date.weekday() as usize]);
-    let (iso_year, week) = date.iso_week();
     let (year, _) = date.era();
     Some(match field.keyword {
         "YYYY" | "YYY" | "YY" | "Y" => field.year(year),
-        "IYYY" | "IYY" | "IY" | "I" => field.year(Civil::new_year(iso_year).era().0),
+        "IYYY" | "IYY" | "IY" | "I" => field.year(Civil::new_year(date.iso_week().0).era().0),
         "Y,YYY" => {
             format!("{},{}", year / 1000, Field { is_tight: false, ..field }.number(year % 1000, 3))
         }
@@ -99,10 +101,10 @@ fn of_date(field: Field<'_>, date: Civil) -> Option<String> {
         "MON" => field.word(&MONTH_NAMES[month][..3], 0),
         "RM" => field.word(ROMAN_MONTHS[month], 4),
         "WW" => field.number((date.day_of_year() + 6) / 7, 2),
-        "IW" => field.number(week, 2),
+        "IW" => field.number(date.iso_week().1, 2),
         "W" => field.number((date.day + 6) / 7, 1),
         "DDD" => field.number(date.day_of_year(), 3),
-        "IDDD" => field.number((week - 1) * 7 + date.iso_weekday(), 3),
+        "IDDD" => field.number((date.iso_week().1 - 1) * 7 + date.iso_weekday(), 3),
         "DD" => field.number(date.day, 2),
         "D" => field.number(date.weekday() + 1, 1),
         "ID" => field.number(date.iso_weekday(), 1),
