@@ -172,6 +172,12 @@ impl Scanner {
                 let own = own.iter().map(|(key, row)| (&key[..], row.as_ref()));
                 rows = self.merge(rows.iter().filter(|(key, _)| covered.contains(key)), own);
             }
+            if let Some(unread) = self.surplus_writes(&range, &covered, wanted_rows.max(rows.len()))
+            {
+                rest = Some(unread);
+                covered = self.before(&range, &rest).expect("some was read");
+                rows = self.merge(rows.iter().filter(|(key, _)| covered.contains(key)), []);
+            }
             if transaction.state().has_reserved {
                 self.view.lock_reserved(self.tree, &covered).await?;
             }
@@ -185,6 +191,30 @@ impl Scanner {
             wanted_rows = wanted_rows.max(MAX_ROWS_AFTER_A_BLANK.min(4 * wanted_rows));
         }
         Ok(None)
+    }
+
+    /// If the transaction has written more than `most` rows in the `covered` part of a range: what is left of the range
+    /// after so many. Else each look at the last row of a growing batch would copy all of it.
+    fn surplus_writes(
+        &self,
+        range: &KeyRange,
+        covered: &KeyRange,
+        most: usize,
+    ) -> Option<KeyRange> {
+        const LEAST_ROWS: usize = 8;
+        let (step, most) = (self.view.step(), most.max(LEAST_ROWS));
+        let mut state = self.program.is_none().then(|| self.view.transaction().state())?;
+        let mut own = state
+            .buffer
+            .range(self.tree, covered)
+            .filter(|(_, slot)| slot.visible_at(step).is_some());
+        Some(match self.reverse {
+            true => KeyRange {
+                start: range.start.clone(),
+                end: Some(own.nth_back(most)?.1.row.key.successor()),
+            },
+            false => KeyRange { start: own.nth(most)?.1.row.key.clone(), end: range.end.clone() },
+        })
     }
 
     fn overlay(&self, committed: RowBatch, covered: &KeyRange) -> RowBatch {

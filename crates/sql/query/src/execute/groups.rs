@@ -231,7 +231,7 @@ impl<'p> Groups<'p> {
     }
 
     /// Takes in the groups that were made elsewhere of other rows, by all the keys.
-    pub fn combine(&mut self, Summary { groups, keys, states }: &Summary) -> Result<()> {
+    pub fn combine(&mut self, Summary { groups, keys, states, .. }: &Summary) -> Result<()> {
         let (width, calls) = (self.aggregate.keys.len(), self.calls.len());
         for group in 0..*groups {
             self.inputs[..width].clone_from_slice(&keys[group * width..][..width]);

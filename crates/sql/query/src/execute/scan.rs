@@ -358,7 +358,11 @@ impl<'p> TableScan<'p> {
     #[inline]
     fn load_sifted(&self, entry: &[u8], run: &mut Run<'p>) -> Result<()> {
         if let Some(summary) = Summary::decode(entry) {
-            run.summary = Some(summary?);
+            let rows = run.summary.insert(summary?).rows;
+            if let Some(profile) = &mut run.profile {
+                // The cursor counts it as one.
+                profile.of(self.node).rows += rows.saturating_sub(1) as u64;
+            }
             return Ok(());
         }
         let (stored, first) = (&self.scan.of.table.columns, self.scan.of.first.0);

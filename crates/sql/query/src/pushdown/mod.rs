@@ -66,6 +66,7 @@ enum Output {
 /// The groups of some rows: all their keys, and then all their states, group by group.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Summary {
+    pub rows: usize,
     pub groups: usize,
     pub keys: Vec<Value>,
     pub states: Vec<Accumulator>,

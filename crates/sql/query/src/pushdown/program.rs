@@ -286,7 +286,8 @@ impl Pass<'_> {
 
     /// The group of each row, and a summary with no states yet.
     fn group(&mut self, keys: &[Compiled]) -> Result<Option<(Vec<u32>, Summary)>> {
-        let (count, mut summary) = (self.batch.len(), Summary::default());
+        let count = self.batch.len();
+        let mut summary = Summary { rows: count, ..Summary::default() };
         let (most, mut groups) = (FEW_GROUPS.max(count / 2), vec![0; count]);
         let Some(columns) =
             keys.iter().map(|key| Some(key.expr.as_slot()?.0)).collect::<Option<Vec<_>>>()
