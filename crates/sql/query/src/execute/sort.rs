@@ -41,7 +41,10 @@ impl<'p> Sort<'p> {
     /// How many of the first rows will be read.
     fn bound(&self, run: &Run<'p>, host: &dyn Host) -> Option<usize> {
         let [count, offset] = self.keep else { return None };
-        let number = |expr| usize::try_from(run.inputs(host).value(expr).ok()?.as_int().ok()?).ok();
+        let number = |expr| match run.inputs(host).value(expr) {
+            Ok(Value::Int(number)) => usize::try_from(number).ok(),
+            _ => None,
+        };
         number(count)?.checked_add(number(offset).unwrap_or(0))
     }
 }

@@ -241,10 +241,10 @@ n23
 -- With no index to go by, a subquery that runs again and again reads its table into a hash table.
 > SELECT sum((SELECT count(*) FROM lines WHERE item = a.id AND shop = 1 AND receipt > a.branch)) FROM accounts a \requests
 2967
-(requests: 67)
+(requests: 65)
 > SELECT sum((SELECT count(*) FROM transfers WHERE amount = a.id AND src > a.branch)) FROM accounts a \requests
 75
-(requests: 17)
+(requests: 15)
 > SELECT a.id, (SELECT min(id) FROM transfers WHERE amount = nullif(a.id, 6)) FROM accounts a WHERE id <= 7
 1 | 1
 2 | 2
@@ -282,7 +282,7 @@ b> ROLLBACK
 -- A subquery is run once for each outer value, and an OR over two tables narrows each of them.
 > SELECT sum((SELECT count(*) FROM transfers WHERE amount % 10 > a.branch)) FROM accounts a \requests
 67500
-(requests: 17)
+(requests: 15)
 > EXPLAIN (COSTS off) SELECT holder FROM accounts a JOIN branches b ON b.id = branch
   WHERE a.id = $1 AND city = $2 OR a.id = $3 AND city = $4
 : Batched Lookup Join
