@@ -2,6 +2,8 @@
 //!
 //! Groups by the first columns of the key that a scan goes by come one after another, and are given as they end.
 
+use tidepool_types::Value;
+
 use super::ahead::ReadAhead;
 use super::groups::Groups;
 use super::operator::{Cursor, Operator};
@@ -26,6 +28,8 @@ pub struct Grouping<'p> {
     sets: std::ops::Range<usize>,
     is_in_order: bool,
     ended_groups: usize,
+    /// The keys' slots as the input has left them. A key that is a column is given in that column's slot.
+    newest: Vec<Value>,
 }
 
 enum Stage {
@@ -51,6 +55,7 @@ impl<'p> Grouping<'p> {
             stage: Stage::Reading,
             sets: 0..0,
             ended_groups: 1,
+            newest: Vec::new(),
         }
     }
 
@@ -116,6 +121,10 @@ impl<'p> Operator<'p> for Grouping<'p> {
             self.stage = match &mut self.stage {
                 Stage::GivingEnded(group) if *group + 1 == self.groups.len() => {
                     self.groups.keep_only_last()?;
+                    for ((slot, _), value) in self.aggregate.keys.iter().zip(self.newest.drain(..))
+                    {
+                        run.slots[slot.0] = value;
+                    }
                     self.ended_groups = MAX_ENDED_GROUPS.min(2 * self.ended_groups);
                     Stage::Reading
                 }
@@ -132,7 +141,11 @@ impl<'p> Operator<'p> for Grouping<'p> {
                 }
                 Stage::Reading => match self.read(run, host)? {
                     true => self.groups.end_input().map(|()| Stage::Giving(0))?,
-                    false => Stage::GivingEnded(0),
+                    false => {
+                        let slots = self.aggregate.keys.iter().map(|(slot, _)| &run.slots[slot.0]);
+                        self.newest.extend(slots.cloned());
+                        Stage::GivingEnded(0)
+                    }
                 },
                 Stage::Regrouping(tape) => {
                     self.groups.add_from(tape, run, host.context())?;
@@ -145,6 +158,7 @@ impl<'p> Operator<'p> for Grouping<'p> {
     fn close(&mut self) -> bool {
         self.input.close();
         self.groups.recycle();
+        self.newest.clear();
         true
     }
 

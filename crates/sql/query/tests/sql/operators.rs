@@ -102,3 +102,16 @@ fn a_wide_frame_that_moves_gives_what_its_rows_add_up_to() {
         );
     }
 }
+
+#[test]
+fn groups_that_are_given_as_they_end_leave_their_input_as_it_was() {
+    let connection = &mut with_rows();
+    for input in ["t a, generate_series(1, a.i % 4)", "t a LEFT JOIN t b ON b.i = a.k", "t a"] {
+        let [early, late] = ["a.i", "a.i + 0"].map(|key| {
+            connection.rows(&format!(
+                "SELECT {key}, count(*), sum(a.i) FROM {input} GROUP BY 1 ORDER BY 1"
+            ))
+        });
+        assert_eq!(early, late, "{input}");
+    }
+}
