@@ -26,9 +26,7 @@
 - The simulator with `--sql` gave a needless 40001, "the snapshot is too old", in one of some 450 seeds. A speculating transfer was turned away from its second row, and ran again.
   The second run waited 0.2 s for its first row. Nothing keeps marks for the `Awaited` of a run that has ended, so the leaf meanwhile forgot the deletion of another key,
   and `expect_same_row` could no longer tell. The second run should inherit the pin (`pin_marks`). A wrong guess: dating the wait after what the leaf had forgotten changes nothing, as it is later already.
-- The simulator with `--sql` gave a needless 40P01 in two of some 450 seeds, to a transaction that spills and locks its rows in order. Its locker asked with `Skip` for a row that
-  the transaction had locked already, got no answer for two seconds, and was made a deadlock's victim. A `Skip` waits only if the key has the transaction's own intent
-  (`spilled_lock` in `cache/src/locks.rs`), on the ground that whoever else has the key will let go at once. The seeds change with each change of the protocol.
+
 
 ## Seen, and judged harmless
 

@@ -76,7 +76,7 @@ impl TreeId {
     /// Has a row for each big transaction that has committed.
     pub const OUTCOMES: TreeId = TreeId(8);
     /// Says where big transactions have left intents.
-    pub const UNSWEPT: TreeId = TreeId(9);
+    pub const SPILLS: TreeId = TreeId(9);
 }
 
 impl Timestamp {

@@ -14,6 +14,13 @@ pub enum Change {
     Edit(Edits),
 }
 
+impl From<Option<&[u8]>> for Change {
+    /// The change that leaves this row, or none.
+    fn from(row: Option<&[u8]>) -> Change {
+        row.map_or(Change::Delete, |row| Change::Put(row.into()))
+    }
+}
+
 /// An exact number small enough for escrow: at most 12 decimals, and below 10^24.
 ///
 /// Within those limits every amount is a whole number of *units* of 10^-12, and a hundred

@@ -8,8 +8,8 @@
 //!         | 3 length:varint byte*    anything else
 //! ```
 //!
-//! A row that starts with 0xff has no fields. It is an *intent*, which stands in for a row that a
-//! big transaction has locked. To a page it is a row like any other.
+//! A row that starts with 0xff has no fields. It is an *intent*: what a large transaction
+//! will write at a key if it commits.
 
 use std::fmt;
 use std::ops::Deref;

@@ -107,6 +107,11 @@ impl History {
         add_up(start, &versions[whole.map_or(0, |index| index + 1)..])
     }
 
+    pub fn remove(&mut self, timestamp: Timestamp) {
+        self.versions.retain(|version| version.timestamp != timestamp);
+        self.sum = None;
+    }
+
     /// Drops versions that are now part of the base.
     pub fn forget_first(&mut self, count: usize) {
         self.versions.drain(..count);

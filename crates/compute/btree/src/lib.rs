@@ -9,6 +9,7 @@ mod compression;
 mod front_coding;
 mod history;
 mod inner;
+mod intents;
 mod leaf;
 mod packed;
 mod page;
@@ -19,8 +20,9 @@ mod verify;
 
 pub use build::{Blueprint, Outline};
 pub use inner::{Inner, Link};
+pub use intents::{Intents, Pending};
 pub use leaf::{Horizon, Leaf, SnapshotTooOld};
 pub use packed::Step;
-pub use page::{Body, Corrupt, FIRST_LEAF, Page, Position, ROOT};
+pub use page::{Body, Corrupt, FIRST_LEAF, Page, Position, ROOT, with_intents};
 pub use retired::Retired;
 pub use stride::Stride;

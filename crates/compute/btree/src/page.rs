@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! stored page = format:u8 is_cut:u8 is_compressed:u8 length:varint image delta*
+//! image       = page intents?
 //! delta       = (key timestamp change)*
 //! ```
 
@@ -9,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tidepool_base::{Change, Edits, Key, KeyRange, Row, Timestamp};
 
 use crate::history::Version;
+use crate::intents::Intents;
 use crate::{Horizon, Inner, Leaf, Link, Retired, Step, compression};
 
 /// Every tree starts as a root over one leaf. Neither is stored until it changes.
@@ -16,10 +18,14 @@ pub const ROOT: u64 = 0;
 pub const FIRST_LEAF: u64 = 1;
 
 const FORMAT: u8 = 2;
+/// The image goes on with the leaf's [`Intents`].
+const FORMAT_WITH_INTENTS: u8 = 3;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Corrupt {
-    #[error("the page has format {0}, but this release reads format {FORMAT}")]
+    #[error(
+        "the page has format {0}, but this release reads formats {FORMAT} and {FORMAT_WITH_INTENTS}"
+    )]
     Format(u8),
     #[error("the page is malformed: {0}")]
     Malformed(#[from] postcard::Error),
@@ -105,6 +111,30 @@ impl Page {
         if let Body::Leaf(leaf) = &mut self.body { Some(leaf) } else { None }
     }
 
+    #[inline]
+    pub fn has_intents(&self) -> bool {
+        self.leaf().is_some_and(|leaf| !leaf.intents.is_empty())
+    }
+
+    /// Those of a leaf or a bequest.
+    pub(crate) fn rows(&self) -> Option<&Leaf> {
+        self.leaf().or(self.bequest())
+    }
+
+    /// `None` if there is nothing to say of them.
+    fn intents(&self) -> Option<&Intents> {
+        let intents = &self.rows()?.intents;
+        (!intents.is_empty() || intents.need_image || intents.resolved_through > Timestamp::ZERO)
+            .then_some(intents)
+    }
+
+    fn set_intents(&mut self, mut intents: Intents) {
+        if let Body::Leaf(leaf) | Body::Bequest(_, leaf) = &mut self.body {
+            intents.measure();
+            leaf.intents = intents;
+        }
+    }
+
     pub fn inner(&self) -> Option<&Inner> {
         if let Body::Inner(inner) = &self.body { Some(inner) } else { None }
     }
@@ -159,6 +189,7 @@ impl Page {
     pub fn mark_saved(&mut self, range: &KeyRange) {
         if let Some(leaf) = self.leaf_mut() {
             leaf.take_unsaved(range, |_, _| {});
+            leaf.intents.take_unsaved(range).for_each(drop);
         }
     }
 
@@ -181,10 +212,16 @@ impl Page {
         self.mark_saved(&KeyRange::default());
         self.leaf_mut().into_iter().for_each(Leaf::note_image);
         let plain = postcard::to_extend(self, Vec::with_capacity(self.size_bytes() + 256));
+        let (format, plain) = match self.intents() {
+            Some(intents) => {
+                (FORMAT_WITH_INTENTS, plain.and_then(|it| postcard::to_extend(intents, it)))
+            }
+            None => (FORMAT, plain),
+        };
         let plain = plain.expect("writing to memory can't fail");
         let compressed = compression::compress(&plain);
         let image = serde_bytes::Bytes::new(compressed.as_ref().unwrap_or(&plain));
-        let stored = (FORMAT, is_cut, compressed.is_some(), image);
+        let stored = (format, is_cut, compressed.is_some(), image);
         postcard::to_extend(&stored, Vec::with_capacity(image.len() + 16))
             .expect("writing to memory can't fail")
     }
@@ -192,7 +229,12 @@ impl Page {
     /// The changes since the last image or delta. Inner pages have no deltas.
     pub fn take_delta(&mut self) -> Option<Vec<u8>> {
         let mut delta = Vec::with_capacity(128);
-        self.leaf_mut()?.take_unsaved(&KeyRange::default(), |key, version| {
+        let leaf = self.leaf_mut().filter(|leaf| !leaf.intents.need_image)?;
+        for it in leaf.intents.take_unsaved(&KeyRange::default()) {
+            postcard::to_io(&(&it.key, it.timestamp, StoredChange::Put(&it.encoded)), &mut delta)
+                .expect("writing to memory can't fail");
+        }
+        leaf.take_unsaved(&KeyRange::default(), |key, version| {
             postcard::to_io(&(key, version.timestamp, &version.change), &mut delta)
                 .expect("writing to memory can't fail");
         });
@@ -207,13 +249,19 @@ impl Page {
     /// [`Page::from_stored`] and then a prune, if there is a horizon, but quicker.
     pub fn load(bytes: &[u8], horizon: Option<&Horizon>) -> Result<Page, Corrupt> {
         let (format, bytes) = postcard::take_from_bytes::<u8>(bytes)?;
-        if format != FORMAT {
+        if format != FORMAT && format != FORMAT_WITH_INTENTS {
             return Err(Corrupt::Format(format));
         }
         let ((_is_cut, is_compressed, image), mut deltas) =
             postcard::take_from_bytes::<(bool, bool, &[u8])>(bytes)?;
         let image = compression::expand(image, is_compressed).ok_or(Corrupt::Compression)?;
-        let mut page: Page = postcard::from_bytes(&image)?;
+        let (mut page, rest): (Page, _) = postcard::take_from_bytes(&image)?;
+        if format == FORMAT_WITH_INTENTS {
+            page.set_intents(postcard::from_bytes(rest)?);
+        }
+        if let Body::Leaf(leaf) | Body::Bequest(_, leaf) = &mut page.body {
+            leaf.uncover_rows();
+        }
         let Some(leaf) = page.leaf_mut() else { return Ok(page) };
         let mut changes: Vec<(&[u8], Timestamp, StoredChange<'_>)> = Vec::with_capacity(64);
         while !deltas.is_empty() {
@@ -226,6 +274,7 @@ impl Page {
         for run in changes.chunk_by(|one, next| one.0 == next.0) {
             if let &[(key, timestamp, StoredChange::Put(row))] = run
                 && horizon.is_some()
+                && !tidepool_base::is_intent(row)
                 && let Some(insert) = leaf.new_key(key, timestamp, row)
             {
                 inserts.push(insert);
@@ -242,10 +291,30 @@ impl Page {
     }
 }
 
+/// For `#[serde(with)]` on a page in a message. Without it, the page goes without its intents.
+pub mod with_intents {
+    use std::borrow::Borrow;
+
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::{Intents, Page};
+
+    pub fn serialize<S: Serializer>(page: &impl Borrow<Page>, to: S) -> Result<S::Ok, S::Error> {
+        let page: &Page = page.borrow();
+        (page, page.intents()).serialize(to)
+    }
+
+    pub fn deserialize<'de, P: From<Page>, D: Deserializer<'de>>(from: D) -> Result<P, D::Error> {
+        let (mut page, intents) = <(Page, Option<Intents>)>::deserialize(from)?;
+        intents.into_iter().for_each(|intents| page.set_intents(intents));
+        Ok(page.into())
+    }
+}
+
 /// A [`Change`] where it lies in a delta. Most go from there straight into the packed rows.
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 enum StoredChange<'delta> {
-    Put(&'delta [u8]),
+    Put(#[serde(with = "serde_bytes")] &'delta [u8]),
     Delete,
     Edit(Edits),
 }

@@ -22,6 +22,11 @@ impl Page {
             Some("has keys outside its fences")
         } else if self.level() > 0 && keys.first() != Some(&&self.range.start[..]) {
             Some("has no link for its first keys")
+        } else if self
+            .rows()
+            .is_some_and(|it| it.intents().all().iter().any(|it| it.intent().is_none()))
+        {
+            Some("has a malformed intent")
         } else {
             None
         }

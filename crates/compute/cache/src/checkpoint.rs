@@ -207,6 +207,9 @@ impl Pool {
         for index in indexes {
             self.checkpoints.tidying_hand = index;
             let owned = &self.owned[index];
+            if owned.contents.page.has_intents() {
+                self.chores.with_intents.push(self.id(index));
+            }
             let is_clean = owned.contents.unsaved.is_none() && owned.writing.is_none();
             let is_loose = |leaf: &Leaf| leaf.loose_bytes() > 0 && leaf.wants_prune();
             if is_clean && owned.contents.page.leaf().is_some_and(is_loose) {

@@ -17,6 +17,7 @@ const MAX_NOTED: usize = 1 << 20;
 #[derive(Default)]
 pub struct Chores {
     pub to_split: Vec<PageId>,
+    pub with_intents: Vec<PageId>,
     /// Hollow pages whose reads have not been started (`hollow.rs`). These stay put.
     pub to_fill: Vec<PageId>,
     /// Leaves that had no rows, by their last deletions (`retire.rs`).

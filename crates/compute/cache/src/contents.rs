@@ -38,6 +38,7 @@ pub struct Unsaved {
 /// All that moves when a page changes hands.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Contents {
+    #[serde(with = "tidepool_btree::with_intents")]
     pub(crate) page: Page,
     pub(crate) locks: LockTable,
     pub(crate) stored: Stored,

@@ -255,7 +255,10 @@ impl PageCache {
             let is_away = from != self.site.homes.of(answer.page);
             self.site.owner_hints.note(answer.page, is_away.then_some(from));
         }
-        self.site.outbox.events.push_back(Event::Answer { from, answer });
+        match answer.transaction {
+            0 => self.handle_writer_state(answer),
+            _ => self.site.outbox.events.push_back(Event::Answer { from, answer }),
+        }
     }
 
     pub(crate) fn dispatch_all(&mut self, operations: impl IntoIterator<Item = Operation>) {

@@ -60,6 +60,7 @@ impl PageCache {
 
     fn forget_era(&mut self) {
         self.intake.clear();
+        self.writers.forget_era();
         self.programs.postponed.clear();
         self.pool.contended.clear();
         self.router.routes.fetching.clear();

@@ -2,12 +2,16 @@
 
 use std::borrow::Cow;
 
-use tidepool_base::{Change, KeyRange, PageId, Row, RowBatch, Timestamp, TransactionId, planted};
+use tidepool_base::{
+    Change, KeyRange, PageId, Row, RowBatch, Timestamp, TransactionId, mark, planted,
+};
 use tidepool_btree::{Leaf, Page};
+use tidepool_protocol::intent::WriterId;
 use tidepool_protocol::{LockMode, Premise};
 
 use crate::contents::Contents;
 use crate::hollow::is_blind_lock;
+use crate::intents::{WriterState, intend};
 use crate::locks::{LockTable, misses_row};
 use crate::message::{Action, Locks, Message, OfferId, Operation, Outcome, Ticket, Want};
 use crate::outbox::Caller;
@@ -15,6 +19,7 @@ use crate::page_cache::PageCache;
 use crate::placement::Advice;
 use crate::pool::Owned;
 use crate::programs::Programs;
+use crate::row_locks::committed;
 use crate::sample::continue_sample;
 use crate::sharers::Revoked;
 use crate::site::Site;
@@ -43,6 +48,10 @@ impl PageCache {
             owned.deferred.push(operation);
             self.pool.want_rows(index);
             return;
+        }
+        if owned.contents.page.has_intents() {
+            let Some(admitted) = self.admit_past_intents(index, operation) else { return };
+            operation = admitted;
         }
         if let Action::Sample { .. } = operation.action {
             let onward = continue_sample(
@@ -77,7 +86,7 @@ impl PageCache {
         let caller = Caller { moves_page, floor, ..operation.caller() };
         let outbox = &mut self.site.outbox;
         let mut unblocked = Vec::new();
-        let mut changed_at = None;
+        let (mut changed_at, mut has_waiter) = (None, false);
 
         match operation.action {
             Action::ReadNewest { ref key } if !locks.has_writer(key) => unblocked.push(operation),
@@ -86,7 +95,8 @@ impl PageCache {
             Action::ReadNewest { ref key } if locks.has_several_writers(key) => {
                 outbox.answer(caller, Outcome::NeedsSnapshot);
             }
-            Action::ReadNewest { .. }
+            Action::Inquire { .. }
+            | Action::ReadNewest { .. }
             | Action::Read { .. }
             | Action::Scan { .. }
             | Action::Validate { .. } => {
@@ -105,7 +115,7 @@ impl PageCache {
                 outbox.answer(caller, Outcome::TurnedAway(since));
             }
             Action::Lock { ref key, ref want, .. }
-                if reads_beside_writers(caller.transaction, key, want, page, locks) =>
+                if reads_beside_writers(key, want, page, locks) =>
             {
                 unblocked.extend(locks.admit_read(operation, outbox));
             }
@@ -124,8 +134,10 @@ impl PageCache {
             }
             Action::Lock { .. } => {
                 let admitted = locks.admit_follower(operation);
-                if admitted.is_none_or(|it| locks.lock(it, caller, leaf(page), outbox)) {
-                    self.pool.contended.insert(id);
+                if admitted
+                    .is_none_or(|it| self.writers.lock(locks, it, caller, leaf(page), outbox))
+                {
+                    has_waiter = true;
                 }
             }
             Action::LockFirst { .. } => {
@@ -177,6 +189,26 @@ impl PageCache {
                 unblocked = locks.release(key, (transaction, Locks::All), leaf, outbox);
                 outbox.answer(caller, Outcome::Installed);
             }
+            Action::Intend { mut intents, timestamp, principal, has_strayed } => {
+                let rest = intents
+                    .split_off(intents.partition_point(|(key, _)| page.range.ends_after(key)));
+                let rows = page.leaf_mut().expect("rows are on leaves");
+                unblocked =
+                    intend(intents, timestamp, (transaction, principal), rows, locks, outbox);
+                has_waiter = self.pool.contended.contains(&id);
+                changed_at = Some(Some(timestamp));
+                if rest.is_empty() {
+                    outbox.answer(
+                        caller,
+                        if has_strayed { Outcome::Strayed } else { Outcome::Installed },
+                    );
+                } else {
+                    mark!(intents_go_on_to_next_page);
+                    let action =
+                        Action::Intend { intents: rest, timestamp, principal, has_strayed: true };
+                    outbox.requeue(Operation::new(transaction, caller.ticket, id, action));
+                }
+            }
             Action::Clear { sight } => unblocked = locks.clear(transaction, sight),
             Action::Sample { .. } => unreachable!("it leaves no trace, and so has gone ahead"),
             Action::Survey { .. } => return survey(outbox, page, operation),
@@ -223,15 +255,32 @@ impl PageCache {
             let caller = Caller { moves_page, ..operation.caller() };
             if matches!(&operation.action, Action::ReadNewest { key } if locks.is_in_flux(key)) {
                 outbox.answer(caller, Outcome::NeedsSnapshot);
+            } else if let Action::Inquire { key } = &operation.action {
+                let holder = locks.holder_in(key, WriterId::AT_WORK);
+                outbox.answer(
+                    caller,
+                    Outcome::Writer(WriterState::of(committed(key, leaf(page)), holder)),
+                );
+            } else if page.has_intents()
+                && !operation.action.only_reads()
+                && !self.writers.still_admit(leaf(page), &operation)
+            {
+                outbox.requeue(operation);
             } else if matches!(operation.action, Action::LockFirst { .. }) {
                 takers.push(operation);
             } else if operation.action.only_reads() {
                 outbox.answer(caller, read(page, &operation.action, &mut self.programs));
-            } else if locks.lock(operation, caller, leaf(page), outbox) {
-                self.pool.contended.insert(id);
+            } else if self.writers.lock(locks, operation, caller, leaf(page), outbox) {
+                has_waiter = true;
             }
         }
         locks.resume_overtakers(outbox);
+        if has_waiter {
+            self.pool.contended.insert(id);
+            if page.has_intents() {
+                self.watch_writers(id);
+            }
+        }
         if let Some(timestamp) = changed_at {
             self.pool.note_change(&self.site, index, timestamp);
         }
@@ -279,7 +328,7 @@ fn rights_in_the_way(action: &Action, contents: &mut Contents) -> Option<Revoked
             contents.locks.first_free_row(range, *mode, &contents.page).is_some()
         }
         Action::Lock { want, .. } => want.mode.writes() && !planted!(copies_not_revoked),
-        other => matches!(other, Action::Install { .. } | Action::Fill { .. }),
+        other => other.installs(),
     };
     writes.then_some(Revoked::All)
 }
@@ -310,18 +359,12 @@ fn is_behind_an_install(owned: &Owned, operation: &Operation) -> bool {
 
 /// `KeyShare` doesn't wait for a writer's lock, and nor does an increment that misses its row. Yet
 /// a writer that has been acknowledged may not have installed. So where the answer depends on the
-/// row, they first wait as a read would. So does a large transaction, which passes its own batches' locks.
-fn reads_beside_writers(
-    asker: TransactionId,
-    key: &[u8],
-    want: &Want,
-    page: &Page,
-    locks: &LockTable,
-) -> bool {
+/// row, they first wait as a read would.
+fn reads_beside_writers(key: &[u8], want: &Want, page: &Page, locks: &LockTable) -> bool {
     match (want.mode, &want.premise) {
         (LockMode::KeyShare, _) if planted!(key_share_ignores_writers) => false,
         (LockMode::KeyShare, Premise::Fetch) => true,
-        (_, Premise::Fetch | Premise::FetchUnlessTaken) if locks.has_writer_for(key, asker) => true,
+
         (LockMode::KeyShare, _) => leaf(page).newest(key).0.is_none(),
         _ => locks.has_writer(key) && misses_row(key, want, leaf(page)),
     }
@@ -354,6 +397,9 @@ fn read(page: &Page, action: &Action, programs: &mut Programs) -> Outcome {
         {
             Outcome::WrongGuess
         }
+        Action::Read { key, snapshot, uncommitted: Some(shown), .. } => {
+            leaf(page).read_uncommitted(key, *snapshot, shown).map_or(Outcome::SnapshotTooOld, row)
+        }
         Action::Read { key, snapshot, .. } => {
             leaf(page).read(key, *snapshot).map_or(Outcome::SnapshotTooOld, row)
         }
@@ -366,7 +412,7 @@ fn read(page: &Page, action: &Action, programs: &mut Programs) -> Outcome {
                 false => Outcome::Unchanged { rest: to_the_right(range) },
             }
         }
-        Action::Scan { range, snapshot, reverse, program, .. } => {
+        Action::Scan { range, snapshot, reverse, program, uncommitted, .. } => {
             let mut rest = match reverse {
                 false => to_the_right(range),
                 true => Some(KeyRange {
@@ -388,7 +434,8 @@ fn read(page: &Page, action: &Action, programs: &mut Programs) -> Outcome {
                 }
                 Outcome::Rows { rows, rest: rest.filter(|rest| !rest.is_empty()) }
             };
-            if let Some(mut settled) = leaf(page).settled_rows(range, *snapshot)
+            if uncommitted.is_none()
+                && let Some(mut settled) = leaf(page).settled_rows(range, *snapshot)
                 && size(&settled) <= MAX_SCAN_BYTES
                 && !settled.iter().any(|(_, row)| is_held_back(row))
             {
@@ -398,7 +445,13 @@ fn read(page: &Page, action: &Action, programs: &mut Programs) -> Outcome {
                 return answer(&settled, rest);
             }
             let (mut visible, mut bytes) = (Vec::with_capacity(128), 0);
-            for found in leaf(page).scan(range, *snapshot, *reverse) {
+            let mut with_intents = uncommitted
+                .as_ref()
+                .map(|it| Box::new(leaf(page).scan_uncommitted(range, *snapshot, *reverse, it)));
+            let mut plain = leaf(page).scan(range, *snapshot, *reverse);
+            while let Some(found) =
+                with_intents.as_mut().map_or_else(|| plain.next(), Iterator::next)
+            {
                 let Ok((key, row)) = found else { return Outcome::SnapshotTooOld };
                 if bytes > MAX_SCAN_BYTES || is_held_back(&row) {
                     rest = Some(from_key(range, key, *reverse));

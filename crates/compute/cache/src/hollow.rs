@@ -115,6 +115,9 @@ impl Owned {
             Action::Install { key, change: Change::Put(row), .. } => {
                 has_room(Leaf::size_of_row(key, row))
             }
+            Action::Intend { intents, .. } => {
+                has_room(intents.iter().map(|(key, it)| Leaf::size_of_row(key, it)).sum())
+            }
             Action::Release { .. } | Action::Stamped { .. } | Action::Committing { .. } => true,
             Action::Read { .. } if planted!(hollow_page_is_read) => true,
             _ => false,

@@ -27,6 +27,7 @@ mod full_stores;
 mod handover;
 mod hollow;
 mod intake;
+mod intents;
 mod loads;
 mod locks;
 mod marks;

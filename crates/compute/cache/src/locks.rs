@@ -6,9 +6,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::{
-    Change, Key, KeyMap, KeyRange, PageId, RowBatch, Timestamp, TransactionId, is_intent, planted,
+    Change, Key, KeyMap, KeyRange, PageId, RowBatch, Timestamp, TransactionId, planted,
 };
 use tidepool_btree::{Leaf, Page};
+use tidepool_protocol::intent::WriterId;
 use tidepool_protocol::{LockMode, Premise, RowKey};
 
 use crate::escrow::Terms;
@@ -42,7 +43,7 @@ pub struct Reader {
 pub struct LockTable {
     locks: Held,
     readers: Vec<Reader>,
-    /// Locks that wait for a gap or a sweep. Its holder waits for no one, so they are in no deadlock.
+    /// Locks that wait for a gap. Its holder waits for no one, so they are in no deadlock.
     held_back: Vec<Operation>,
     overtakers: Overtakers,
     /// Where the last taker found no free row. Without it, each would scan all that the others took.
@@ -104,14 +105,6 @@ impl LockTable {
             || self.locks.gap_at(key).is_some()
     }
 
-    /// Whether one of the key's writers works for this transaction: see [`Want::principal`].
-    ///
-    /// [`Want::principal`]: crate::message::Want::principal
-    pub fn has_writer_for(&self, key: &[u8], principal: TransactionId) -> bool {
-        let row = self.locks.rows.get(key);
-        row.is_some_and(|row| row.writers().any(|holder| holder.principal == Some(principal)))
-    }
-
     pub fn keeps_a_reader_waiting(&self, writer: TransactionId) -> bool {
         self.readers.iter().any(|reader| reader.writers.binary_search(&writer).is_ok())
     }
@@ -150,7 +143,7 @@ impl LockTable {
     }
 
     /// Whether the row that had the key at `since` may have left it, or another of its keys. Its marks tell, unless
-    /// they are yet to be installed or swept, or have been forgotten, or lie on the next page.
+    /// they are yet to be installed, or have been forgotten, or lie on the next page.
     pub fn may_have_left(&self, key: &Key, since: Timestamp, page: &Page) -> bool {
         let leaf = page.leaf().expect("rows are on leaves");
         let (row, changed) = leaf.newest(key);
@@ -162,7 +155,7 @@ impl LockTable {
                 || self.has_writer(&marked)
         };
         changed > since
-            && (row.is_none_or(|row| is_intent(&row))
+            && (row.is_none()
                 || [RowKey::MOVED, RowKey::DELETED, RowKey::RENAMED].into_iter().any(is_marked))
     }
 
@@ -212,21 +205,12 @@ impl LockTable {
         }
         let row = self.locks.rows.get_or_insert_with(key, RowLocks::default);
         row.make_way_for(transaction);
-        // `Busy` would tell a client that someone has the row.
-        if !wait && matches!(want.premise, Premise::Fetch | Premise::Peek) && row.is_being_swept() {
-            self.held_back.push(operation);
-            return false;
-        }
-        row.has_had_deleter |= want.may_take_row;
+
+        row.has_had_deleter |= want.may_take_row();
         let is_upgrade = || row.is_upgrade(transaction, want);
-        let spilled = if row.is_empty() { None } else { spilled_lock(key, want, leaf) };
-        // Whoever conflicts with that lock has the key only until it has seen the intent.
-        let wait = *wait || spilled.is_some_and(|held| row.blocks_only_by(held, transaction, want));
+
         // As in PostgreSQL, a foreign key's check doesn't queue behind updates.
-        let has_turn = row.waiters.is_empty()
-            || want.mode == LockMode::KeyShare
-            || is_upgrade()
-            || spilled.is_some();
+        let has_turn = row.waiters.is_empty() || want.mode == LockMode::KeyShare || is_upgrade();
         let absentees = match want.mode == LockMode::Delete && is_upgrade() {
             true => row.waiters.iter().filter(|waiter| waiter.want().lacks_snapshot()).count(),
             false => 0,
@@ -242,9 +226,9 @@ impl LockTable {
             true => Outcome::Occupied(leaf.newest(key).1),
             false => Outcome::Busy,
         };
-        let Some(outcome) = outcome.or_else(|| (!wait).then(busy)) else {
+        let Some(outcome) = outcome.or_else(|| (!*wait).then(busy)) else {
             let key = key.clone();
-            let is_upgrade = row.is_upgrade(transaction, want) || spilled.is_some();
+            let is_upgrade = row.is_upgrade(transaction, want);
             let upgrades = row.waiters.iter().take_while(|waiter| waiter.is_upgrade).count();
             let place = if is_upgrade { upgrades } else { row.place_in_queue(want) };
             if let (Premise::Fetch, Some(deleter)) = (&want.premise, row.waiters.front_mut()) {
@@ -267,10 +251,10 @@ impl LockTable {
                 | Outcome::Chained { .. }
         );
         outbox.answer(caller, outcome);
-        if want.may_take_row && !row.waiters.is_empty() {
+        if want.may_take_row() && !row.waiters.is_empty() {
             row.turn_away_behind_deleter(transaction, leaf.newest(key).1, outbox);
         }
-        if !is_granted || want.may_take_row || matches!(want.premise, Premise::Peek) {
+        if !is_granted || want.may_take_row() || matches!(want.premise, Premise::Peek) {
             self.settle(key, leaf, outbox);
         }
         false
@@ -379,6 +363,7 @@ impl LockTable {
     ) -> Vec<Operation> {
         let is_released = |holder: &Holder| {
             holder.transaction == transaction
+                && holder.intent_of.is_none()
                 && match released {
                     Locks::All => true,
                     Locks::One(grant) => grant == holder.grant,
@@ -395,9 +380,8 @@ impl LockTable {
             self.reopen(&key, || gap.is_some() || leaf.newest(&key).0.is_some());
         }
         let has_readers = self.readers.iter().any(|reader| reader.range.contains(&key));
-        let mut was_sweep = false;
+
         if let Some(row) = self.locks.rows.get_mut(&key) {
-            was_sweep = row.holders.iter().any(|holder| holder.is_sweep && is_released(holder));
             if row.holders.iter().any(|holder| holder.is_chained && is_released(holder)) {
                 let dropped = row.chain.leave(transaction, outbox);
                 row.drop_followers(dropped);
@@ -411,11 +395,7 @@ impl LockTable {
                 self.locks.rows.remove(&key);
             }
         }
-        if was_sweep {
-            // They start again, since a taker or a reader must first look for other writers.
-            let is_freed = |it: &mut Operation| !matches!(&it.action, Action::Lock { key: wanted, .. } if *wanted != key);
-            self.held_back.extract_if(.., is_freed).for_each(|it| outbox.requeue(it));
-        }
+
         if !has_readers && gap.is_none() {
             return Vec::new();
         }
@@ -428,6 +408,71 @@ impl LockTable {
             unblocked.extend(self.held_back.extract_if(.., is_lock));
         }
         unblocked
+    }
+
+    /// Gives an intent of a writer at work a place among its key's holders, where a waiter can find it.
+    pub fn stand_in(&mut self, intent: &tidepool_btree::Pending, transaction: TransactionId) {
+        let row = self.locks.rows.get_or_insert_with(&intent.key, RowLocks::default);
+        let intent_of = Some(intent.writer);
+        if !row.holders.iter().any(|it| it.intent_of == intent_of && it.mode >= intent.mode) {
+            row.has_stand_ins = true;
+            row.has_had_deleter |= intent.mode == LockMode::Delete;
+            row.holders.push(Holder {
+                intent_of,
+                is_hastened: true,
+                ..Holder::of(transaction, Ticket::NONE, intent.mode)
+            });
+        }
+    }
+
+    pub fn drop_idle_stand_ins(&mut self, key: &Key) {
+        let Some(row) = self.locks.rows.get_mut(key) else { return };
+        row.drop_idle_stand_ins();
+        if row.is_empty() {
+            self.locks.rows.remove(key);
+        }
+    }
+
+    /// Those whose intents someone waits for. One may come more than once.
+    pub fn awaited_writers(&self) -> Vec<WriterId> {
+        let rows = self.locks.rows.values().filter(|row| row.has_stand_ins);
+        rows.flat_map(|row| &row.holders).filter_map(|holder| holder.intent_of).collect()
+    }
+
+    /// For a writer that has ended.
+    pub fn release_stand_ins(&mut self, writer: WriterId, leaf: &Leaf, outbox: &mut Outbox) {
+        self.taken.iter_mut().for_each(|taken| taken.0.end = Some(taken.0.start.clone()));
+        self.locks.rows.retain(|key, row| {
+            if row.has_stand_ins {
+                row.remove_holders(|holder| holder.intent_of == Some(writer));
+                row.wake(key, leaf, outbox);
+            }
+            !row.is_empty()
+        });
+    }
+
+    /// [`Self::release`], if that would set nothing going and leave the key free. Returns whether it has.
+    pub fn release_if_alone(
+        &mut self,
+        key: &Key,
+        is_released: impl Fn(TransactionId) -> bool,
+    ) -> bool {
+        let is_alone = |row: &RowLocks| {
+            row.waiters.is_empty()
+                && row.holders.iter().all(|it| is_released(it.transaction) && !it.is_chained)
+        };
+        let may = self.readers.is_empty()
+            && self.locks.gaps.iter().all(|(gap, _)| gap.start != *key)
+            && self.locks.rows.get(key).is_none_or(is_alone);
+        if may {
+            self.locks.rows.remove(key);
+        }
+        may
+    }
+
+    /// Who has the key in exactly this mode.
+    pub fn holder_in(&self, key: &[u8], mode: LockMode) -> Option<TransactionId> {
+        self.locks.rows.get(key)?.holders.iter().find(|it| it.mode == mode).map(|it| it.transaction)
     }
 
     fn settle(&mut self, key: &Key, leaf: &Leaf, outbox: &mut Outbox) {
@@ -458,16 +503,6 @@ impl LockTable {
             return self.admit(operation, matters, outbox);
         }
         Some(operation)
-    }
-
-    /// Gives an [`Action::LockFirst`] back, unless it would pass over a row that is only being swept.
-    pub fn await_sweeps(&mut self, operation: Operation, page: &Page) -> Option<Operation> {
-        let passed = self.passed_by(&operation, page);
-        if !self.locks.rows_in(&passed).any(RowLocks::is_being_swept) {
-            return Some(operation);
-        }
-        self.held_back.push(operation);
-        None
     }
 
     /// The keys that an [`Action::LockFirst`] would look at before the last row that it takes.
@@ -529,7 +564,9 @@ impl LockTable {
         let leaf = page.leaf().expect("rows are on leaves");
         let rows = leaf.scan(range, Timestamp::MAX, false).flatten();
         rows.filter(move |(key, _)| {
-            self.locks.rows.get(key).is_none_or(is_free) && self.locks.gap_at(key).is_none()
+            self.locks.rows.get(key).is_none_or(is_free)
+                && self.locks.gap_at(key).is_none()
+                && !leaf.intents().may_block(key, mode)
         })
     }
 
@@ -754,13 +791,6 @@ pub fn misses_row(key: &[u8], want: &Want, leaf: &Leaf) -> bool {
     };
     let Some(row) = leaf.newest(key).0 else { return true };
     Terms::of(increment, &row).is_none_or(|terms| !Terms::default().admits(&terms, &row))
-}
-
-/// The lock that the asker's transaction holds on this key by an intent.
-fn spilled_lock(key: &[u8], want: &Want, leaf: &Leaf) -> Option<LockMode> {
-    let writer = want.writer.filter(|_| !matches!(want.premise, Premise::Sweep))?;
-    let intent = tidepool_protocol::intent::Intent::decode(&leaf.newest(key).0?)?;
-    (intent.writer == writer).then_some(intent.mode)
 }
 
 /// Strikes `writer` off the lists of the readers that are `rid_of_it`, and takes out those readers

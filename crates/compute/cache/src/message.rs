@@ -8,9 +8,11 @@ use tidepool_base::{
     planted,
 };
 use tidepool_btree::{Link, Page, Position};
+use tidepool_protocol::intent::{Uncommitted, WriterId};
 use tidepool_protocol::{LockMode, LockedRow, Premise};
 
 use crate::contents::Contents;
+use crate::intents::WriterState;
 use crate::nomination::{Grant, Nomination};
 
 /// Numbers a transaction's operations. It also names the lock that an operation was granted.
@@ -51,6 +53,7 @@ pub enum Action {
         is_bulk: bool,
         /// One of many at once, so a large row gets [`Outcome::Large`].
         is_batched: bool,
+        uncommitted: Option<Arc<Uncommitted>>,
     },
     ReadNewest {
         key: Key,
@@ -71,6 +74,7 @@ pub enum Action {
         /// One of many at once, so it stops short of a large row.
         is_batched: bool,
         program: Option<Arc<[u8]>>,
+        uncommitted: Option<Arc<Uncommitted>>,
     },
     /// Looks on the first page of `range` for writes above `after` and at or below `through`.
     Validate {
@@ -167,6 +171,20 @@ pub enum Action {
         /// The nominee that it has given the row itself.
         answered: Option<Grant>,
     },
+    /// Installs durable intents in place of the locks on their keys, which are in order. It goes on to the right with those
+    /// that lie beyond the page.
+    Intend {
+        intents: Vec<(Key, Row)>,
+        timestamp: Timestamp,
+        /// See [`Want::principal`].
+        principal: Option<TransactionId>,
+        /// Some were installed on another page.
+        has_strayed: bool,
+    },
+    /// Asks how the writer with this outcome key stands. It waits for one that has asked for its timestamp.
+    Inquire {
+        key: Key,
+    },
 }
 
 impl Action {
@@ -185,6 +203,7 @@ impl Action {
             | Action::Offer { key, .. }
             | Action::Install { key, .. }
             | Action::Fill { key, .. }
+            | Action::Inquire { key }
             | Action::Retire { start: key }
             | Action::RemoveLink { link: Link { start: key, .. } }
             | Action::AddLink { link: Link { start: key, .. }, .. } => Some(Position::At(key)),
@@ -193,6 +212,7 @@ impl Action {
                 Some(Position::At(&range.start))
             }
             Action::Detour(detour) => Some(detour.position()),
+            Action::Intend { intents, .. } => intents.first().map(|(key, _)| Position::At(key)),
             Action::Clear { .. }
             | Action::Sample { .. }
             | Action::FetchRoute
@@ -230,7 +250,7 @@ impl Action {
     }
 
     pub(crate) fn installs(&self) -> bool {
-        matches!(self, Action::Install { .. } | Action::Fill { .. })
+        matches!(self, Action::Install { .. } | Action::Fill { .. } | Action::Intend { .. })
     }
 
     pub(crate) fn is_batched(&self) -> bool {
@@ -274,6 +294,7 @@ pub struct Detour {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Estate {
     pub(crate) number: u64,
+    #[serde(with = "tidepool_btree::with_intents")]
     pub(crate) page: Page,
 }
 
@@ -310,7 +331,7 @@ impl Operation {
             Action::Scan { range, is_guess: true, .. } if !planted!(guess_taken_for_snapshot) => {
                 (range.clone(), Sight::StampedBefore(self.transaction, self.ticket))
             }
-            Action::Read { key, .. } | Action::ReadNewest { key } => {
+            Action::Read { key, .. } | Action::ReadNewest { key } | Action::Inquire { key } => {
                 (KeyRange::only(key.clone()), Sight::StampedBefore(self.transaction, self.ticket))
             }
             Action::Scan { range, snapshot: through, .. }
@@ -363,15 +384,13 @@ pub struct Want {
     pub is_brief: bool,
     /// A commit asks for it, so no client hears of the answer or holds the lock.
     pub is_claim: bool,
-    /// The holder may take the row from its key without asking for more: a deleter, or the locker of
-    /// a transaction that spills. No one waits for it without a snapshot.
-    pub may_take_row: bool,
+
     /// One of very many: it is not to drag its page to a node that has all the SQL to do already.
     pub is_bulk: bool,
     /// The transaction that it writes intents for. Their locks are not in each other's way.
     pub principal: Option<TransactionId>,
     /// If its transaction spills: whose intents are locks that it holds already.
-    pub writer: Option<tidepool_protocol::intent::WriterId>,
+    pub writer: Option<WriterId>,
     /// For one that asks again after an eviction, or a wait for another row: only the row that had the key at this time will do.
     pub incumbent_at: Option<Timestamp>,
     pub handover: Handover,
@@ -394,13 +413,22 @@ impl Want {
             premise,
             is_brief: false,
             is_claim: false,
-            may_take_row: mode == LockMode::Delete,
             is_bulk: false,
             principal: None,
             writer: None,
             incumbent_at: None,
             handover: Handover::None,
         }
+    }
+
+    /// The holder may take the row from its key without asking for more. No one waits for it without a snapshot.
+    pub fn may_take_row(&self) -> bool {
+        self.mode == LockMode::Delete
+    }
+
+    /// It asks nothing of the row, and relies on some other lock. So intents are not in its way.
+    pub fn is_blind(&self) -> bool {
+        matches!(self.premise, Premise::Any | Premise::Entry)
     }
 
     /// Whether its statement has no snapshot, by which to tell its row from another that takes the key.
@@ -464,6 +492,9 @@ pub enum Outcome {
     TurnedAway(Timestamp),
     /// `GrantedInDemand`, beside this holder, which may have no timestamp yet.
     HandedOver(TransactionId),
+    /// `Installed`, but not all on one page.
+    Strayed,
+    Writer(WriterState),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -487,7 +518,7 @@ pub struct Location {
 }
 
 /// The commits that a read must see.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Sight {
     Through(Timestamp),
     /// Those that anyone could have heard of, or followed on a row, when this operation began.
@@ -597,6 +628,7 @@ pub enum Message {
     /// A read right.
     Copy {
         page: PageId,
+        #[serde(with = "tidepool_btree::with_intents")]
         copy: Box<Page>,
     },
     /// A lesser read right: this leaf has no rows.

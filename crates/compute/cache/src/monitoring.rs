@@ -16,7 +16,12 @@ impl Pool {
         let owned = self.owned.iter().map(|(&page, owned)| {
             let locks = &owned.contents.locks;
             let has_locks = !locks.is_empty() || !owned.deferred.is_empty();
-            HeldPage { page, is_copy: false, has_locks, has_writers: locks.has_writers() }
+            HeldPage {
+                page,
+                is_copy: false,
+                has_locks,
+                has_writers: locks.has_writers() || owned.contents.page.has_intents(),
+            }
         });
         let copy = |page| HeldPage { page, is_copy: true, has_locks: false, has_writers: false };
         owned.chain(self.copied_pages().map(copy))

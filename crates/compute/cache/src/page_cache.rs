@@ -12,6 +12,7 @@ use tidepool_protocol::Pushdown;
 use crate::config::Config;
 use crate::handover::Moves;
 use crate::intake::Intake;
+use crate::intents::Writers;
 use crate::loads::Loads;
 use crate::message::Message;
 use crate::outbox::{Event, Outbox};
@@ -32,6 +33,7 @@ pub struct PageCache {
     pub(crate) moves: Moves,
     pub(crate) splits: Splits,
     pub(crate) programs: Programs,
+    pub(crate) writers: Writers,
     next_upkeep: Moment,
     pub(crate) next_hastening: Moment,
 }
@@ -56,6 +58,7 @@ impl PageCache {
             moves: Moves::default(),
             splits: Splits::default(),
             programs: Programs::new(pushdown),
+            writers: Writers::default(),
             next_upkeep: now,
             next_hastening: now,
         }
@@ -198,6 +201,7 @@ impl PageCache {
             self.moves.renew_allowance();
             self.pool.write_due_pages(&mut self.site);
             self.pool.tidy(&self.site);
+            self.tidy_intents();
             self.splits.tails.watch_tails(&self.site, &mut self.pool);
             self.router.routes.ahead.expire(self.site.now);
             self.site.owner_hints.shrink();
@@ -253,6 +257,7 @@ impl PageCache {
             && self.router.routes.fetching.is_empty()
             && self.router.routes.surveying.is_empty()
             && !self.has_backlog()
+            && !self.writers.hold_operations()
             && self.moves.in_flight == 0
             && self.pool.checkpoints.handed_over.is_empty()
     }

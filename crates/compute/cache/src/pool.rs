@@ -55,7 +55,10 @@ pub struct Owned {
 impl Owned {
     /// Whether a read right may be granted now.
     pub fn may_share(&self) -> bool {
-        self.can_move() && !self.sharers.is_revoking() && self.contents.locks.is_empty()
+        self.can_move()
+            && !self.sharers.is_revoking()
+            && self.contents.locks.is_empty()
+            && (!self.contents.page.has_intents() || planted!(intent_page_is_copied))
     }
 
     #[inline]

@@ -27,10 +27,10 @@ impl Pool {
         &mut self,
         site: &mut Site,
         index: usize,
-        operation: Operation,
+        mut operation: Operation,
     ) -> Option<(Operation, Option<u64>)> {
         let Contents { page, locks, .. } = &mut self.owned[index].contents;
-        let mut operation = locks.await_sweeps(operation, page)?;
+
         let caller = operation.caller();
         let Action::LockFirst { range, mode, count } = &mut operation.action else {
             unreachable!()

@@ -45,6 +45,7 @@ impl PageCache {
     /// The lock waits on its pages that have lasted since the last report.
     pub fn report_waits(&mut self) -> Vec<Wait> {
         let waits = self.pool.report_waits(&mut self.site);
+        self.watch_all_writers();
         self.deliver_own_messages();
         waits
     }

@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tidepool_base::{Key, Row, Timestamp, TransactionId, is_intent, planted};
+use tidepool_base::{Key, Row, Timestamp, TransactionId, planted};
 use tidepool_btree::Leaf;
-use tidepool_protocol::intent::{is_new_row, is_surely_a_row};
+use tidepool_protocol::intent::WriterId;
 use tidepool_protocol::{LockMode, LockedRow, Premise};
 
 use crate::chain::{Chain, Tail};
@@ -23,8 +23,7 @@ pub struct Holder {
     pub grant: Ticket,
     pub mode: LockMode,
     pub is_brief: bool,
-    /// See [`Want::may_take_row`].
-    pub may_take_row: bool,
+
     /// It took the row from the head of a queue, or claims the key in order to delete it.
     pub only_takes: bool,
     /// It is in the row's chain, or was until a later writer's install.
@@ -33,8 +32,8 @@ pub struct Holder {
     pub is_entry: bool,
     /// See [`Want::principal`].
     pub principal: Option<TransactionId>,
-    /// See [`Premise::Sweep`].
-    pub is_sweep: bool,
+    /// It stands in for an intent of this writer, for as long as anyone waits for the row.
+    pub intent_of: Option<WriterId>,
     pub reservation: Option<Terms>,
     pub turn: Turn,
     /// Whether it has been told that the row is in demand, and so will install it at once.
@@ -57,17 +56,21 @@ pub enum Turn {
 
 impl Holder {
     pub fn new(caller: Caller, mode: LockMode) -> Holder {
+        Holder::of(caller.transaction, caller.ticket, mode)
+    }
+
+    pub fn of(transaction: TransactionId, grant: Ticket, mode: LockMode) -> Holder {
         Holder {
-            transaction: caller.transaction,
-            grant: caller.ticket,
+            transaction,
+            grant,
             mode,
             is_brief: false,
-            may_take_row: mode == LockMode::Delete,
+
             only_takes: false,
             is_chained: false,
             is_entry: false,
             principal: None,
-            is_sweep: false,
+            intent_of: None,
             reservation: None,
             turn: Turn::Exclusive,
             is_hastened: false,
@@ -85,6 +88,7 @@ impl Holder {
                 matches!(self.turn, Turn::Shared | Turn::Stamped)
             }
             Premise::Successor { may_follow, .. } => may_follow && self.is_chained,
+            Premise::Any | Premise::Entry if self.intent_of.is_some() => true,
             Premise::Entry => self.is_entry,
             _ => false,
         };
@@ -130,6 +134,7 @@ pub struct RowLocks {
     /// Whether anyone has waited for the row, or followed on it, since it was last free.
     pub has_had_queue: bool,
     pub has_had_deleter: bool,
+    pub has_stand_ins: bool,
 }
 
 impl RowLocks {
@@ -146,8 +151,8 @@ impl RowLocks {
             return None;
         }
         let mut outcome = Outcome::Granted(None);
-        let Want { mode, is_brief, may_take_row, principal, .. } = *want;
-        let mut holder = Holder { is_brief, may_take_row, principal, ..Holder::new(caller, mode) };
+        let Want { mode, is_brief, principal, .. } = *want;
+        let mut holder = Holder { is_brief, principal, ..Holder::new(caller, mode) };
         match &want.premise {
             // The asker's node has put these in other terms.
             Premise::Late | Premise::Mark | Premise::Held => return Some(Outcome::Refused),
@@ -156,13 +161,11 @@ impl RowLocks {
                 holder.is_entry = matches!(want.premise, Premise::Entry);
             }
             Premise::Vacant { .. } => unreachable!("a gap is not a row"),
-            Premise::Fetch
-            | Premise::Incumbent
-            | Premise::FetchUnlessTaken
-            | Premise::Sweep
-            | Premise::Peek => {
-                holder.is_sweep = matches!(want.premise, Premise::Sweep);
-                let row = committed(key, leaf);
+            Premise::Fetch | Premise::Incumbent | Premise::FetchUnlessTaken | Premise::Peek => {
+                let mut row = committed(key, leaf);
+                if let Some(writer) = want.writer {
+                    row.row = leaf.cover_with_own(key, row.row.as_deref(), writer).or(row.row);
+                }
                 if matches!(want.premise, Premise::Peek) {
                     return Some(Outcome::Granted(Some(row)));
                 }
@@ -183,8 +186,7 @@ impl RowLocks {
                 if let Some(row) = &row.row
                     && !self.chain.has(transaction)
                 {
-                    let forecast = forecast.as_ref().filter(|_| !is_intent(row));
-                    let forecast = forecast.and_then(|forecast| forecast.apply(row));
+                    let forecast = forecast.as_ref().and_then(|forecast| forecast.apply(row));
                     self.chain.join(OfferId { transaction, version: caller.ticket }, forecast);
                     holder.is_chained = true;
                 }
@@ -202,12 +204,7 @@ impl RowLocks {
                 }
             }
             Premise::Absent | Premise::Present => {
-                // An intent may stand for a row or for none, so it meets neither condition.
-                let is_there = leaf
-                    .newest(key)
-                    .0
-                    .map_or(Some(false), |row| (!is_intent(&row)).then_some(true));
-                if is_there != Some(matches!(want.premise, Premise::Present)) {
+                if leaf.newest(key).0.is_some() != matches!(want.premise, Premise::Present) {
                     return Some(Outcome::Refused);
                 }
             }
@@ -284,12 +281,6 @@ impl RowLocks {
         })
     }
 
-    /// Whether all who are in a request's way conflict with `held` too.
-    pub fn blocks_only_by(&self, held: LockMode, transaction: TransactionId, want: &Want) -> bool {
-        let mut blockers = self.holders.iter().filter(|holder| holder.blocks(transaction, want));
-        blockers.all(|holder| holder.mode.conflicts_with(held))
-    }
-
     pub fn drop_followers(&mut self, followers: Vec<TransactionId>) {
         if !followers.is_empty() {
             self.remove_holders(|holder| {
@@ -298,14 +289,13 @@ impl RowLocks {
         }
     }
 
-    /// Whether this is an insert of a key whose row its holders have only locked. Of a row that a large
-    /// transaction has inserted, the asker must find out whether that has committed.
+    /// Whether this is an insert of a key whose row its holders have only locked.
     pub fn is_taken(&self, key: &Key, want: &Want, leaf: &Leaf) -> bool {
         matches!(
             want.premise,
             Premise::Absent | Premise::AbsentSince(_) | Premise::FetchUnlessTaken
         ) && self.holders.iter().all(|holder| holder.mode.only_locks())
-            && leaf.newest(key).0.is_some_and(|row| is_surely_a_row(&row) || is_new_row(&row))
+            && leaf.newest(key).0.is_some()
     }
 
     pub fn admits(&mut self, terms: &Terms, row: &[u8]) -> bool {
@@ -319,12 +309,9 @@ impl RowLocks {
         }
     }
 
-    pub fn is_being_swept(&self) -> bool {
-        self.holders.iter().any(|holder| holder.is_sweep)
-    }
-
+    /// Those whose installs will come.
     pub fn writers(&self) -> impl Iterator<Item = &Holder> {
-        self.holders.iter().filter(|holder| holder.mode.writes())
+        self.holders.iter().filter(|holder| holder.mode.writes() && holder.intent_of.is_none())
     }
 
     pub fn remove_holders(&mut self, is_removed: impl Fn(&Holder) -> bool) {
@@ -367,6 +354,7 @@ impl RowLocks {
                 }
             }
         }
+        self.drop_idle_stand_ins();
         if !self.waiters.is_empty() {
             for holder in self.holders.iter_mut().filter(|it| it.mode.writes() && !it.is_hastened) {
                 holder.is_hastened = true;
@@ -376,8 +364,16 @@ impl RowLocks {
         }
     }
 
+    #[inline]
+    pub fn drop_idle_stand_ins(&mut self) {
+        if self.has_stand_ins && self.waiters.is_empty() {
+            self.has_stand_ins = false;
+            self.remove_holders(|holder| holder.intent_of.is_some());
+        }
+    }
+
     pub fn is_held_by_deleter(&self) -> bool {
-        self.holders.iter().any(|holder| holder.may_take_row)
+        self.holders.iter().any(|holder| holder.mode == LockMode::Delete)
     }
 
     /// For a request that has just been queued or granted. No one waits for a deleter, or behind one, without
@@ -390,7 +386,7 @@ impl RowLocks {
     ) {
         let mut is_behind = self.is_held_by_deleter();
         self.waiters.retain(|waiter| {
-            is_behind |= waiter.want().may_take_row;
+            is_behind |= waiter.want().may_take_row();
             let is_refused = is_behind && waiter.want().lacks_snapshot();
             if is_refused {
                 let outcome = match waiter.operation.transaction == newcomer {
@@ -435,7 +431,7 @@ pub fn refusal_of(want: &Want) -> Outcome {
     want.incumbent_at.map_or(Outcome::Refused, Outcome::TurnedAway)
 }
 
-fn committed(key: &Key, leaf: &Leaf) -> LockedRow {
+pub fn committed(key: &Key, leaf: &Leaf) -> LockedRow {
     let (row, changed) = leaf.newest(key);
     LockedRow { row: row.map(|row| Row::from(row.into_owned())), changed }
 }

@@ -87,7 +87,9 @@ impl Site {
                 return self.outbox.send(operation.transaction.node, surveyed);
             }
             Action::Detour(detour) => return self.refuse_dropped(detour.operation),
-            Action::Install { .. } | Action::Fill { .. } => Outcome::Installed,
+            Action::Install { .. } | Action::Fill { .. } | Action::Intend { .. } => {
+                Outcome::Installed
+            }
             Action::Release { .. } => Outcome::Released,
             _ => Outcome::TreeDropped,
         };

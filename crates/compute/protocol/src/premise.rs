@@ -59,8 +59,7 @@ pub enum Premise {
     /// and overlaps with others unless one of the two `is_exclusive` and the earlier has no
     /// timestamp yet.
     Allows { increment: Arc<Increment>, is_exclusive: bool },
-    /// `Fetch`, for a holder that no client may notice: see [`crate::WaitPolicy::Sweep`].
-    Sweep,
+
     /// `Absent`, for a key that later locks or draws have gone ahead of. That shows only if another transaction has
     /// had the key meanwhile, so the node makes it `AbsentSince` the transaction's beginning.
     Late,

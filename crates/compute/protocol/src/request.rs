@@ -8,6 +8,7 @@ use tidepool_base::{
 };
 
 use crate::Premise;
+use crate::intent::Uncommitted;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RowKey {
@@ -57,6 +58,12 @@ pub enum Request {
         snapshot: Timestamp,
         is_guess: bool,
     },
+    /// `ReadSome`, for a transaction that has spilled writes to these keys.
+    ReadOwn {
+        rows: Vec<RowKey>,
+        snapshot: Timestamp,
+        own: Arc<Uncommitted>,
+    },
     /// Reads the first rows of this many leaves, at least one, spread evenly over a tree.
     Sample {
         tree: TreeId,
@@ -75,8 +82,7 @@ pub enum Request {
     /// [`crate::Pushdown::attach`]. It waits for no one, and the reply is `Accompanied`.
     Attach(Arc<[u8]>),
     /// Locks keys, present or absent, and returns their newest committed rows. It takes them in
-    /// parallel, but never waits for one while holding a later one that it took itself. Nor does it
-    /// wait behind a row that is an intent: the keys that it has not locked are then `None`.
+    /// parallel, but never waits for one while holding a later one that it took itself.
     Lock {
         rows: Vec<RowKey>,
         mode: LockMode,
@@ -122,10 +128,12 @@ pub enum Request {
     /// Says that this transaction's client also runs that one, on the same node, so that whoever
     /// waits for one waits for both. It replaces any earlier companion, and costs no message.
     Accompany(TransactionId),
-    /// `Accompany`, for a transaction whose locks will become that one's intents. Like a deleter's,
-    /// they are not waited for without a snapshot, since the row may then be replaced unannounced.
-    /// It may lock the rows that that one holds.
-    LockFor(TransactionId),
+    /// In place of a commit: logs intents for another transaction of the same client, whose locks on their keys they
+    /// replace. The reply is `Committed`, once all are in their pages.
+    Spill {
+        writer: TransactionId,
+        writes: Vec<Write>,
+    },
     /// A call on the cluster's [`crate::Dispenser`], about the sequence with this tree. One round
     /// trip. [`crate::SequenceCall::GiveBack`] has its effect even if the transaction ends at once.
     Sequence(TreeId, crate::SequenceCall),
@@ -202,6 +210,7 @@ pub struct Scan {
     pub wanted_rows: usize,
     /// For [`crate::Pushdown`].
     pub program: Option<Arc<[u8]>>,
+    pub uncommitted: Option<Arc<Uncommitted>>,
 }
 
 impl Scan {
@@ -216,6 +225,7 @@ impl Scan {
             reverse: false,
             wanted_rows,
             program: None,
+            uncommitted: None,
         }
     }
 }
@@ -247,6 +257,16 @@ pub enum LockMode {
 }
 
 impl LockMode {
+    /// Weakest first. Intents store a mode as its place here.
+    pub const ALL: [LockMode; 6] = [
+        LockMode::KeyShare,
+        LockMode::Share,
+        LockMode::NoKeyUpdate,
+        LockMode::ForUpdate,
+        LockMode::Update,
+        LockMode::Delete,
+    ];
+
     pub fn conflicts_with(self, other: LockMode) -> bool {
         match self.max(other) {
             LockMode::ForUpdate | LockMode::Update | LockMode::Delete => true,
@@ -272,9 +292,7 @@ pub enum WaitPolicy {
     /// Fail with [`crate::EngineError::WouldWait`].
     Fail,
     Skip,
-    /// `Skip`, for a holder that changes no row's meaning, and will commit without waiting for a row.
-    /// To those who ask with `Skip`, `Fail` or `Peek` its locks are no locks: they wait until it is done.
-    Sweep,
+
     /// Answer as `Skip` would, but lock nothing.
     Peek,
     /// For an insert: rather than wait for those who have only locked a row that is there, the

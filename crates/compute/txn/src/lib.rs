@@ -18,5 +18,5 @@ pub use tokio::time::Instant;
 pub use transaction::{
     Doubt, DrawingHabit, Gate, GuessHabit, IncrementHabit, Increments, Interrupt, Isolation, Loan,
     Locked, RehearsalHabit, Savepoint, Scanner, Script, Source, Transaction, Verified, View,
-    ViewAge, sweep, unswept_tree,
+    ViewAge, clean_up_after_writers, noted_tree,
 };

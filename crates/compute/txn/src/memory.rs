@@ -12,13 +12,14 @@ use std::task::{Context, Poll, Waker};
 
 use tidepool_base::{
     Change, Edit, Incarnation, Increment, Key, KeyRange, Row, RowBatch, Timestamp, TransactionId,
-    TreeId, is_intent,
+    TreeId,
 };
 
+use crate::intent::{Covered, Intent, Step, Uncommitted, Undone, WriterId};
 use crate::{
     Commit, Cost, Dispenser, Engine, EngineError, KeyLock, LockMode, LockedRow, Premise, Pushdown,
     Reply, Request, RowKey, Scan, SchemaVersion, SequenceCall, TableLock, TableLockMode,
-    WaitPolicy,
+    WaitPolicy, Write,
 };
 
 /// A scan returns at most this many rows at a time, as if they were a page.
@@ -31,6 +32,8 @@ pub struct MemoryEngine(RefCell<Database>);
 struct Database {
     trees: BTreeMap<TreeId, BTreeMap<Key, Versions>>,
     dropped: BTreeSet<TreeId>,
+    /// Each key's intents, one for each transaction. They end with it, as its locks do.
+    intents: BTreeMap<(TransactionId, RowKey), Row>,
     locks: BTreeMap<RowKey, Vec<(TransactionId, Hold)>>,
     transactions: BTreeMap<TransactionId, Open>,
     /// Those that wait, longest first.
@@ -54,6 +57,8 @@ type Versions = Vec<(Timestamp, Option<Row>)>;
 enum Hold {
     Lock(LockMode),
     Reservation(Increment),
+    /// It is kept until the end.
+    Intent(LockMode),
 }
 
 #[derive(Default)]
@@ -344,6 +349,15 @@ impl Database {
                 let rows = rows.iter().map(|row| Ok(self.read(row, *snapshot)?.row));
                 Reply::Rows(rows.collect::<Result<_, _>>()?)
             }
+            Request::ReadOwn { rows, snapshot, own } => {
+                let rows = rows.iter().map(|row| {
+                    let committed = self.read(row, *snapshot)?.row;
+                    Ok(own_write(&self.intents, id, row.clone(), Some(own))
+                        .map_or(committed, |it| it.map(Row::from)))
+                });
+                Reply::Rows(rows.collect::<Result<_, _>>()?)
+            }
+            Request::Spill { writer, writes } => self.spill(id, *writer, writes)?,
             Request::ReadLatest(row) | Request::Glance(row) => {
                 Reply::Rows(vec![self.read(row, Timestamp::MAX)?.row])
             }
@@ -361,13 +375,15 @@ impl Database {
                 if scan.is_guess {
                     self.confirm(scan.tree, &scan.range, scan.snapshot)?;
                 }
-                self.scan(scan)?
+                self.scan(id, scan)?
             }
             Request::LockFirst { tree, range, mode, count } => {
                 let entries = entries_in(self.tree(*tree)?, range);
                 let keys = entries.map(|(key, _)| RowKey { tree: *tree, key: key.clone() });
-                let is_free =
-                    |row: &RowKey| self.peek(id, row, *mode).is_some_and(|it| it.row.is_some());
+                let is_free = |row: &RowKey| {
+                    !self.intents.contains_key(&(id, row.clone()))
+                        && self.peek(id, row, *mode).is_some_and(|it| it.row.is_some())
+                };
                 let taken: Vec<_> = keys.filter(is_free).take(*count as usize).collect();
                 let mut rows = RowBatch::default();
                 for row in &taken {
@@ -381,7 +397,7 @@ impl Database {
             }
             Request::Lock { rows, mode, wait } => {
                 let answers = rows.iter().map(|row| match (self.lock(id, row, *mode), wait) {
-                    (Err(Stop::Blocked(_)), WaitPolicy::Skip | WaitPolicy::Sweep) => Ok(None),
+                    (Err(Stop::Blocked(_)), WaitPolicy::Skip) => Ok(None),
                     (Err(_), WaitPolicy::UnlessTaken) if self.is_taken(row) => Err(Stop::Refused),
                     (answer, WaitPolicy::Fail) => answer.map(Some).map_err(or_fail),
                     (answer, _) => answer.map(Some),
@@ -423,8 +439,7 @@ impl Database {
                 self.pushdown.iter_mut().for_each(|pushdown| pushdown.attach(attachment));
                 Reply::Accompanied
             }
-            Request::Accompany(other) | Request::LockFor(other) => {
-                self.open(id).principal = matches!(request, Request::LockFor(_)).then_some(*other);
+            Request::Accompany(other) => {
                 self.open(id).companion = Some(*other);
                 Reply::Accompanied
             }
@@ -468,7 +483,7 @@ impl Database {
         Ok((0..count as usize).map(leaf).collect())
     }
 
-    fn scan(&mut self, scan: &Scan) -> Result<Reply, Stop> {
+    fn scan(&mut self, id: TransactionId, scan: &Scan) -> Result<Reply, Stop> {
         self.tree(scan.tree)?;
         let mut keys = entries_in(self.trees.get(&scan.tree), &scan.range);
         let page: Vec<_> =
@@ -481,7 +496,12 @@ impl Database {
             false => KeyRange { start: last.successor(), end },
         });
         let visible = page.iter().filter_map(|(key, versions)| {
-            Some((&key[..], version_at(versions, scan.snapshot)?.1.as_deref()?))
+            let row = RowKey { tree: scan.tree, key: Key::clone(key) };
+            let own = own_write(&self.intents, id, row, scan.uncommitted.as_deref());
+            Some((
+                &key[..],
+                own.or_else(|| Some(version_at(versions, scan.snapshot)?.1.as_deref()))??,
+            ))
         });
         let mut rows = RowBatch::default();
         match &scan.program {
@@ -514,13 +534,13 @@ impl Database {
 
     fn wait_to_lock(&self, id: TransactionId, row: &RowKey, mode: LockMode) -> Result<(), Stop> {
         self.wait_for(id, row, |hold| match hold {
-            Hold::Lock(held) => held.conflicts_with(mode),
+            Hold::Lock(held) | Hold::Intent(held) => held.conflicts_with(mode),
             Hold::Reservation(_) => LockMode::NoKeyUpdate.conflicts_with(mode),
         })
     }
 
     fn peek(&self, id: TransactionId, row: &RowKey, mode: LockMode) -> Option<LockedRow> {
-        self.wait_to_lock(id, row, mode).and_then(|()| self.read(row, Timestamp::MAX)).ok()
+        self.wait_to_lock(id, row, mode).and_then(|()| self.read_locked(id, row)).ok()
     }
 
     fn lock(&mut self, id: TransactionId, row: &RowKey, mode: LockMode) -> Result<LockedRow, Stop> {
@@ -534,7 +554,85 @@ impl Database {
                 self.wake_all(id);
             }
         }
-        self.read(row, Timestamp::MAX)
+        self.read_locked(id, row)
+    }
+
+    fn read_locked(&self, id: TransactionId, row: &RowKey) -> Result<LockedRow, Stop> {
+        let found = self.read(row, Timestamp::MAX)?;
+        let own = self.intents.get(&(id, row.clone())).and_then(|it| Intent::decode(it));
+        let covered =
+            own.map(|own| Covered { row: found.row.as_deref(), intents: [own].into() }.encode());
+        Ok(LockedRow { row: covered.or(found.row), ..found })
+    }
+
+    /// As in a cluster, a claim that asks nothing of its row passes intents.
+    fn claim_blindly(
+        &mut self,
+        id: TransactionId,
+        row: &RowKey,
+        mode: LockMode,
+    ) -> Result<(), Stop> {
+        self.wait_for(id, row, |hold| match hold {
+            Hold::Lock(held) => held.conflicts_with(mode),
+            Hold::Reservation(_) => true,
+            Hold::Intent(_) => false,
+        })?;
+        self.hold(id, row, Hold::Lock(mode));
+        Ok(())
+    }
+
+    fn spill(
+        &mut self,
+        id: TransactionId,
+        writer: TransactionId,
+        writes: &[Write],
+    ) -> Result<Reply, Stop> {
+        (self.open(id).principal, self.open(id).companion) = (Some(writer), Some(writer));
+        let (notes, intents): (Vec<_>, Vec<_>) =
+            writes.iter().cloned().partition(|it| it.row.tree == TreeId::SPILLS);
+        let mut decoded = Vec::new();
+        for Write { row, change, claim } in &intents {
+            let Change::Put(encoded) = change else { unreachable!("{change:?} in a batch") };
+            let intent = Intent::decode(encoded).expect("a batch has intents");
+            match claim {
+                Premise::Held => assert!(
+                    self.holders(row).any(|it| matches!(*it, (by, Hold::Lock(_)) if by == writer))
+                ),
+                _ => self.claim_blindly(
+                    id,
+                    row,
+                    intent.mode.clamp(LockMode::NoKeyUpdate, LockMode::Update),
+                )?,
+            }
+            self.tree(row.tree)?;
+            decoded.push((row, intent.mode, encoded));
+        }
+        let reply = self.commit(id, &Commit { writes: notes, ..Commit::default() })?;
+        for (row, mode, encoded) in decoded {
+            let earlier = self.intents.remove(&(writer, row.clone()));
+            self.unlock(writer, row);
+            self.hold(writer, row, Hold::Intent(mode));
+            let all = earlier
+                .iter()
+                .chain([encoded])
+                .filter_map(|it| Intent::decode(it))
+                .reduce(Intent::then);
+            self.intents.extend(all.map(|all| ((writer, row.clone()), all.encode())));
+            self.trees.entry(row.tree).or_default().entry(row.key.clone()).or_default();
+        }
+        Ok(reply)
+    }
+
+    /// What a commit with an outcome makes of its transaction's intents.
+    fn resolve(&self, id: TransactionId, commit: &Commit) -> Vec<Write> {
+        let outcome = commit.writes.iter().find(|it| WriterId::of_outcome_key(&it.row).is_some());
+        let Some(Write { change: Change::Put(undone), .. }) = outcome else { return Vec::new() };
+        let (undone, own) = (Undone::decode(undone), self.intents.iter().filter(|it| it.0.0 == id));
+        own.filter_map(|((_, row), intent)| {
+            let change = Intent::decode(intent)?.last_write(Step::MAX, &undone)?.into();
+            Some(Write { row: row.clone(), change, claim: Premise::Held })
+        })
+        .collect()
     }
 
     fn reserve(
@@ -601,7 +699,7 @@ impl Database {
             },
             Premise::Present if self.is_awaiting_deleter(id, row) => Err(Stop::Refused),
             Premise::Present => match self.lock(id, row, LockMode::KeyShare)?.row {
-                Some(row) if !is_intent(&row) => Ok(None),
+                Some(_) => Ok(None),
                 _ => Err(Stop::Refused),
             },
             Premise::Successor { forecast: Some(ref forecast), .. }
@@ -630,7 +728,9 @@ impl Database {
     }
 
     fn has_deleter(&self, row: &RowKey) -> bool {
-        self.holders(row).any(|(_, hold)| matches!(hold, Hold::Lock(LockMode::Delete)))
+        self.holders(row).any(|(_, hold)| {
+            matches!(hold, Hold::Lock(LockMode::Delete) | Hold::Intent(LockMode::Delete))
+        })
     }
 
     fn is_awaiting_deleter(&self, id: TransactionId, row: &RowKey) -> bool {
@@ -639,9 +739,10 @@ impl Database {
 
     /// Whether there is a row that no one has done more than lock.
     fn is_taken(&self, row: &RowKey) -> bool {
-        self.read(row, Timestamp::MAX)
-            .is_ok_and(|found| found.row.is_some_and(|it| crate::intent::is_surely_a_row(&it)))
-            && self.holders(row).all(|(_, hold)| matches!(hold, Hold::Lock(it) if it.only_locks()))
+        self.read(row, Timestamp::MAX).is_ok_and(|found| found.row.is_some())
+            && self.holders(row).all(
+                |(_, hold)| matches!(hold, Hold::Lock(it) | Hold::Intent(it) if it.only_locks()),
+            )
     }
 
     /// An increment doesn't wait for a writer to make its row fit, or to take it away.
@@ -659,13 +760,13 @@ impl Database {
         self.wait_for(
             id,
             row,
-            |hold| matches!(hold, Hold::Lock(mode) if *mode > LockMode::KeyShare),
+            |hold| matches!(hold, Hold::Lock(mode) | Hold::Intent(mode) if *mode > LockMode::KeyShare),
         )?;
         let committed = self.read(row, Timestamp::MAX)?.row.ok_or(Stop::Refused)?;
         let mut all = vec![increment];
         all.extend(self.holders(row).filter_map(|(_, hold)| match hold {
             Hold::Reservation(reserved) => Some(reserved),
-            Hold::Lock(_) => None,
+            Hold::Lock(_) | Hold::Intent(_) => None,
         }));
         let is_sound = |own: usize, sign: i128| {
             let edits = all.iter().enumerate().flat_map(|(position, each)| {
@@ -691,7 +792,7 @@ impl Database {
 
     fn unlock(&mut self, id: TransactionId, row: &RowKey) {
         if let Some(holders) = self.locks.get_mut(row) {
-            holders.retain(|(holder, _)| *holder != id);
+            holders.retain(|(holder, hold)| *holder != id || matches!(hold, Hold::Intent(_)));
             if holders.is_empty() {
                 self.locks.remove(row);
             }
@@ -774,10 +875,11 @@ impl Database {
                     *holder == id
                         && match hold {
                             Hold::Lock(held) => *held >= mode,
+                            Hold::Intent(_) => false,
                             Hold::Reservation(_) => matches!(change, Change::Edit(_)),
                         }
                 })),
-                (Premise::Any | Premise::Mark, _) => drop(self.lock(id, row, mode)?),
+                (Premise::Any | Premise::Mark, _) => self.claim_blindly(id, row, mode)?,
                 (Premise::Absent | Premise::Late, _)
                     if !self.is_taken(row) && self.lock(id, row, mode)?.row.is_none() => {}
                 (Premise::AbsentSince(snapshot), _)
@@ -799,10 +901,7 @@ impl Database {
             if self.is_awaiting_deleter(id, row) {
                 return Err(Stop::Refused);
             }
-            self.lock(id, row, LockMode::KeyShare)?
-                .row
-                .filter(|it| !is_intent(it))
-                .ok_or(Stop::Refused)?;
+            self.lock(id, row, LockMode::KeyShare)?.row.ok_or(Stop::Refused)?;
         }
         if commit.schema.is_some_and(|version| version != self.schema_version) {
             _ = commit
@@ -820,17 +919,18 @@ impl Database {
                 }
             }
         }
-        self.install(commit);
+        let resolved = self.resolve(id, commit);
+        self.install(resolved.iter().chain(&commit.writes));
         self.release_all(id);
         Ok(Reply::Committed)
     }
 
-    fn install(&mut self, commit: &Commit) {
+    fn install<'a>(&mut self, writes: impl Iterator<Item = &'a Write>) {
         let snapshots =
             self.transactions.values().flat_map(|open| open.snapshots.iter().chain(&open.guess));
         let oldest = snapshots.copied().min().unwrap_or(Timestamp::MAX);
         self.clock += 1;
-        for write in &commit.writes {
+        for write in writes {
             let tree = self.trees.entry(write.row.tree).or_default();
             let versions = tree.entry(write.row.key.clone()).or_default();
             let row = match &write.change {
@@ -850,7 +950,9 @@ impl Database {
 
     fn release_all(&mut self, id: TransactionId) {
         for row in std::mem::take(&mut self.open(id).locked) {
+            self.locks.entry(row.clone()).or_default().retain(|(holder, _)| *holder != id);
             self.unlock(id, &row);
+            self.intents.remove(&(id, row));
         }
         let table_locks = std::mem::take(&mut self.open(id).table_locks);
         if table_locks.iter().any(|(_, mode)| *mode == TableLockMode::Exclusive) {
@@ -907,4 +1009,14 @@ fn entries_in<'tree>(
     let end = range.end.clone().map_or(Bound::Unbounded, Bound::Excluded);
     let bounds = (Bound::Included(range.start.clone()), end);
     tree.filter(|_| !range.is_empty()).map(|tree| tree.range(bounds)).into_iter().flatten()
+}
+
+fn own_write<'a>(
+    intents: &'a BTreeMap<(TransactionId, RowKey), Row>,
+    id: TransactionId,
+    row: RowKey,
+    shown: Option<&Uncommitted>,
+) -> Option<Option<&'a [u8]>> {
+    let Uncommitted::Own { below, undone, .. } = shown? else { return None };
+    Intent::decode(intents.get(&(id, row))?)?.last_write(*below, undone)
 }

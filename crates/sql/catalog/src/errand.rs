@@ -105,7 +105,15 @@ impl Errand {
         wanted_rows: usize,
     ) -> Result<Option<RowBatch>> {
         let Some(range) = rest.take() else { return Ok(None) };
-        let scan = Scan::plain(tree, range, snapshot, wanted_rows);
+        self.scan_on(Scan::plain(tree, range, snapshot, wanted_rows), rest).await
+    }
+
+    /// [`Self::scan`], for any kind.
+    pub async fn scan_on(
+        &self,
+        scan: Scan,
+        rest: &mut Option<KeyRange>,
+    ) -> Result<Option<RowBatch>> {
         match self.inquire(Request::Scan(scan)).await? {
             Reply::Scanned { rows, rest: unread } => {
                 *rest = unread;
@@ -122,16 +130,7 @@ impl Errand {
         range: KeyRange,
         snapshot: Timestamp,
     ) -> Result<Option<Key>> {
-        let scan = Scan {
-            tree,
-            range,
-            snapshot,
-            is_guess: false,
-            reverse: true,
-            wanted_rows: 1,
-            program: None,
-            lender: None,
-        };
+        let scan = Scan { reverse: true, ..Scan::plain(tree, range, snapshot, 1) };
         match self.inquire(Request::Scan(scan)).await? {
             Reply::Scanned { rows, rest } => {
                 Ok(rows.iter().next().map(|(key, _)| key.into()).or(rest.and_then(|rest| rest.end)))

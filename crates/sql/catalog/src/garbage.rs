@@ -49,7 +49,7 @@ pub(crate) async fn free(engine: &Rc<dyn Engine>, trees: &[TreeId]) -> Result<()
 }
 
 /// Frees every listed tree whose transaction has ended, and says how many there were. Any node may
-/// call this at any time. It also sweeps the intents that big transactions have left. It costs three
+/// call this at any time. It also cleans up after large transactions. It costs three
 /// small reads when there is nothing to do.
 pub async fn collect_garbage(engine: &Rc<dyn Engine>) -> Result<usize, EngineError> {
     let freed = free_abandoned_trees(engine).await?;
@@ -59,7 +59,7 @@ pub async fn collect_garbage(engine: &Rc<dyn Engine>) -> Result<usize, EngineErr
     }
     // The writers of a standby's intents hold their locks at the first site, and would seem to have failed.
     if Errand::begin(engine)?.read(standby_mark(), None).await?.is_none() {
-        tidepool_txn::sweep(engine).await?;
+        tidepool_txn::clean_up_after_writers(engine).await?;
     }
     Ok(freed)
 }

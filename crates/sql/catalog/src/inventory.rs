@@ -11,7 +11,7 @@ use crate::{Errand, Index, Object, ObjectId, Table};
 
 /// The reserved trees whose rows must last. All are empty until the first DDL.
 pub const CATALOG_TREES: [TreeId; 5] =
-    [TreeId::OUTCOMES, TreeId::UNSWEPT, OBJECTS, OBJECT_IDS, TRANSACTION_NUMBERS];
+    [TreeId::OUTCOMES, TreeId::SPILLS, OBJECTS, OBJECT_IDS, TRANSACTION_NUMBERS];
 
 /// How far a restore, a standby or a backup has come. It is about this cluster, so it is never restored.
 pub const RESTORE_STATE: TreeId = TreeId(TreeId::FIRST_UNRESERVED.0 - 1);
@@ -104,8 +104,8 @@ pub async fn inventory(errand: &Errand, snapshot: Timestamp) -> Result<BTreeMap<
     }
     // A big transaction may be spilling to a table that it has yet to commit.
     let mut rest = Some(KeyRange::default());
-    while let Some(rows) = errand.scan(TreeId::UNSWEPT, &mut rest, snapshot, 256).await? {
-        let spilled = rows.iter().filter_map(|(key, _)| tidepool_txn::unswept_tree(key));
+    while let Some(rows) = errand.scan(TreeId::SPILLS, &mut rest, snapshot, 256).await? {
+        let spilled = rows.iter().filter_map(|(key, _)| tidepool_txn::noted_tree(key));
         trees.extend(spilled.map(|tree| (tree, "(unpublished)".into())));
     }
     for object in stored::load_all(errand, snapshot).await?.into_iter().map(|(_, object)| object) {

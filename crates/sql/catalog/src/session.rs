@@ -412,7 +412,6 @@ impl CatalogSession {
         draft: &Draft,
         seen: &Catalog,
     ) -> Result<Vec<TreeId>> {
-        transaction.finish_spilling().await?;
         let committed = self.cache.current().await?;
         let committed = self.temporary.borrow_mut().lay_over(committed, false);
         if let Some(first) = draft.first_draw {
@@ -506,7 +505,7 @@ impl CatalogSession {
         if let Some(spawn) = self.cache.spawner.as_ref().filter(|_| transaction.has_spilled()) {
             // A failure leaves the work to the garbage collector.
             let engine = self.cache.engine.clone();
-            spawn(Box::pin(async move { _ = tidepool_txn::sweep(&engine).await }));
+            spawn(Box::pin(async move { _ = tidepool_txn::clean_up_after_writers(&engine).await }));
         }
     }
 

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tidepool_base::{Fields, Key, RowBatch, TreeId, is_intent};
-use tidepool_txn::intent::Intent;
+use tidepool_base::{Fields, Key, TreeId};
+
 use tidepool_txn::{Instant, SampledLeaf};
 use tidepool_types::{KeyOrder, Value};
 
@@ -42,7 +42,7 @@ impl Statistics {
         let stands_for =
             |leaf: &SampledLeaf| (leaf.leaves / walks).max(1.0) * f64::from(leaf.row_count);
         let rows: f64 = leaves.iter().map(stands_for).sum();
-        leaves.iter_mut().for_each(look_behind_intents);
+
         leaves.retain(|leaf| !leaf.rows.is_empty());
         // Leaves that show no row are taken to be like the others.
         let scale = rows / leaves.iter().map(stands_for).sum::<f64>();
@@ -147,20 +147,6 @@ impl Statistics {
                 visit(number, *weight, &values);
             }
         }
-    }
-}
-
-/// A large transaction's intent is no row, and what it would write may never be committed.
-fn look_behind_intents(leaf: &mut SampledLeaf) {
-    if leaf.rows.iter().any(|(_, row)| is_intent(row)) {
-        let mut rows = RowBatch::default();
-        for (key, row) in leaf.rows.iter() {
-            match Intent::decode(row) {
-                Some(intent) => intent.base.row.iter().for_each(|base| rows.push(key, base)),
-                None => rows.push(key, row),
-            }
-        }
-        leaf.rows = rows;
     }
 }
 

@@ -99,7 +99,7 @@ async fn a_standby_sweeps_no_intents_until_it_is_promoted() {
     let errand = || Errand::begin(&engine).unwrap();
     let write = |row, change| vec![Write { row, change, claim: Premise::Any }];
     let key = Key::from([7, 1 << 40, 0].map(u64::to_be_bytes).as_flattened());
-    let note = RowKey { tree: TreeId::UNSWEPT, key };
+    let note = RowKey { tree: TreeId::SPILLS, key };
     errand().commit(write(note.clone(), Change::Put(Row::new()))).await.unwrap();
     for (mark, stays) in [(Change::Put(Row::new()), true), (Change::Delete, false)] {
         errand().commit(write(standby_mark(), mark)).await.unwrap();

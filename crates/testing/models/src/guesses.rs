@@ -14,7 +14,7 @@ pub enum Safeguard {
     RefuseNewer,
     /// or the page has forgotten a newer deletion,
     RefuseForgotten,
-    /// or the row is an intent.
+    /// or an intent. The code refuses only once an inquiry finds its commit, which `intents.rs` checks.
     RefuseIntent,
     /// A lock that writes first revokes the page's copies.
     RevokeCopies,

@@ -3,8 +3,8 @@
 use std::fmt::Debug;
 
 use tidepool_models::{
-    chains, ghosts, guesses, handover, healing, leases, refute, retiring, sealing, standing_in,
-    verify, voters, witnesses,
+    chains, ghosts, guesses, handover, healing, intents, leases, refute, retiring, sealing,
+    standing_in, verify, voters, witnesses,
 };
 
 fn expect_violation(without: impl Debug, found: Option<(&str, Vec<impl Debug>)>) {
@@ -201,5 +201,19 @@ fn a_guess_needs_each_safeguard() {
     let of_settling = [Rewind, FirstChange, AwaitInstalls, HoldVersions, SettleFirst];
     for safeguard in of_reads.into_iter().chain(of_settling) {
         expect_violation(safeguard, refute(guesses::Guesses { without: Some(safeguard) }));
+    }
+}
+
+#[test]
+fn intents_are_safe() {
+    println!("intents: {} states", verify(intents::Intents { without: None }));
+}
+
+#[test]
+fn intents_need_each_safeguard() {
+    use intents::Safeguard::*;
+    for safeguard in [LandFirst, UndoAttempt, FreshInquiry, IntentIsLock, PruningLimit, AwaitReplay]
+    {
+        expect_violation(safeguard, refute(intents::Intents { without: Some(safeguard) }));
     }
 }

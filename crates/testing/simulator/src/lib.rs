@@ -53,6 +53,7 @@ pub fn run(shape: &Shape, trace: bool) -> Result<Summary, Violation> {
     world.drop_tasks();
     played?;
     world.with(|world| {
+        world.check_intents()?;
         match shape.sql {
             Some(_) => sql::check(&world.sql.history, shape)?,
             None => check::check(&world.history, shape)?,

@@ -29,3 +29,15 @@ fn a_patron_answers_its_nominee_or_sends_it_back() {
     assert_reached("patron_answers_nominee", |seed| Shape::draw(seed, None));
     assert_reached("patron_locks_again", |seed| Shape::draw(seed, None));
 }
+
+#[test]
+fn intents_meet_lockers_splits_and_replays() {
+    for mark in [
+        "intent_keeps_a_locker_waiting",
+        "intents_go_on_to_next_page",
+        "intent_is_resolved_again",
+        "intent_is_resolved_under_later_write",
+    ] {
+        assert_reached(mark, |seed| Shape::draw(seed, None).with_spills());
+    }
+}

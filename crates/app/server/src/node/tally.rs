@@ -80,6 +80,7 @@ impl Cause {
             | Request::Sample { .. }
             | Request::Read { .. }
             | Request::ReadSome { .. }
+            | Request::ReadOwn { .. }
             | Request::ReadLatest(_)
             | Request::Glance(_)
             | Request::Glimpse(_) => Cause::Read,
@@ -94,7 +95,7 @@ impl Cause {
             | Request::Unfollow
             | Request::LetGo
             | Request::Accompany(_)
-            | Request::LockFor(_) => Cause::Lock,
+            | Request::Spill { .. } => Cause::Lock,
             Request::TableLock { .. } => Cause::TableLock,
             Request::Commit(_) => Cause::Commit,
             Request::DrawEarly(_) | Request::DiscardDraw | Request::Sequence(..) => Cause::Sequence,

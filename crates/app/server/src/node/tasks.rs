@@ -15,7 +15,8 @@ use tidepool_catalog::{
 use tidepool_net::Link;
 use tidepool_node::LiveShard;
 use tidepool_pgwire::Worker;
-use tidepool_txn::{Engine, EngineError, Premise, RowKey, Write};
+use tidepool_txn::intent::Uncommitted;
+use tidepool_txn::{Engine, EngineError, Premise, RowKey, Scan, Write};
 use tokio::time::sleep;
 
 use super::Process;
@@ -138,7 +139,18 @@ impl Tasks {
         // A request reads as many leaves as are usual for `wanted_rows`, however large they are.
         let (mut rows, mut wanted_rows) = (RowBatch::default(), 1);
         for _ in 0..MOST_SCANS_PER_PIECE {
-            match errand.scan(tree, &mut rest, snapshot, wanted_rows).await {
+            let scan = Scan::plain(
+                tree,
+                rest.clone().expect("it stops at the end"),
+                snapshot,
+                wanted_rows,
+            );
+            match errand
+                .scan_on(Scan { uncommitted: Some(Arc::new(Uncommitted::All)), ..scan }, &mut rest)
+                .await
+            {
+                // A large transaction has committed since. The next piece will have its rows.
+                Err(EngineError::SnapshotTooOld) if !rows.is_empty() => break,
                 Err(EngineError::TreeDropped) => return Ok(None),
                 more => rows.append(more?.unwrap_or_default()),
             }

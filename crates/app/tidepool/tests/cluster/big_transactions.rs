@@ -1,7 +1,11 @@
 //! Transactions that outgrow their memory.
 
-use tidepool_testbed::{Client, Cluster, PASSWORD, eventually, play_all, rows, sqlstate, succeed};
+use tidepool_testbed::{
+    Background, Client, Cluster, PASSWORD, eventually, play_all, rows, sqlstate, succeed,
+};
 
+use crate::backups::{follow, wait_for_the_archive};
+use crate::standby::eventually_has;
 use crate::{Load, start, start_with_bank};
 
 fn spilling(cluster: &Cluster, node: u16) -> Client {
@@ -101,4 +105,68 @@ fn skip_locked_passes_spilled_rows_a_batch_at_a_time() {
         let trips = plan.iter().find_map(|line| line.split_once("Round Trips: ")).expect("a count");
         assert!(trips.1.parse::<u32>().unwrap() < 500, "{plan:#?}");
     }
+}
+
+/// The base is read while three are open. Increments follow each at once, so a copy must have resolved it by then.
+#[test]
+fn a_restore_and_a_standby_have_each_big_transaction_whole_or_not_at_all() {
+    let (first, second, archive) =
+        (start("--nodes 2"), start("--nodes 2"), tempfile::tempdir().unwrap());
+    let (teller, mut batches) =
+        (&mut first.connect(1), [0, 1, 0].map(|node| spilling(&first, node)));
+    rows(teller, "CREATE TABLE t (id int PRIMARY KEY, n int, tag int); CREATE INDEX ON t (tag)");
+    rows(teller, "INSERT INTO t SELECT generate_series(1, 6000), 0, 0");
+    let begin = |batch: &mut Client, part: usize| {
+        rows(
+            batch,
+            &format!(
+                "BEGIN; UPDATE t SET n = n + 1000, tag = tag + 1 WHERE id % 3 = {part} AND id > 0;
+                 DELETE FROM t WHERE -id % 3 = {part} AND id < 0;
+                 INSERT INTO t SELECT -id, -n, tag FROM t WHERE id % 3 = {part} AND id > 0;
+                 SAVEPOINT s; UPDATE t SET n = 7 WHERE id % 6 = {part} AND id > 0; ROLLBACK TO s"
+            ),
+        );
+    };
+    let mut end = |batch: &mut Client, part: usize, ending: &str| {
+        rows(batch, ending);
+        rows(
+            teller,
+            &format!(
+                "UPDATE t SET n = n + 1 WHERE id = {}; UPDATE t SET n = n - 1 WHERE id = {}",
+                part + 3,
+                part + 5997
+            ),
+        );
+    };
+    let books = "SELECT sum(n), sum(id::bigint * n), count(*), (SELECT count(*) FROM t WHERE tag IN (1, 2)) FROM t";
+
+    batches.iter_mut().zip(0..).for_each(|(batch, part)| begin(batch, part));
+    let mut backup = follow(&first, archive.path());
+    backup.output_line();
+    end(&mut batches[0], 0, "COMMIT");
+    end(&mut batches[1], 1, "ROLLBACK");
+    begin(&mut batches[0], 0);
+    wait_for_the_archive(archive.path());
+    let mut standby =
+        Background::start(second.tidepool(&["standby", "--from"]).arg(archive.path()));
+    standby.output_line();
+    let reader = &mut second.connect(0);
+    eventually_has(reader, books, &rows(&mut first.connect(0), books));
+
+    for (part, ending) in [(2, "COMMIT"), (0, "COMMIT"), (2, "ROLLBACK"), (2, "COMMIT")] {
+        end(&mut batches[part], part, ending);
+        begin(&mut batches[part], part);
+        let expected = rows(&mut first.connect(0), books);
+        eventually("the standby has it", || {
+            let found = rows(reader, books);
+            assert!(found[0].starts_with("0|"), "it shows a part: {found:?}");
+            found == expected
+        });
+    }
+    drop((standby, second));
+    let third = start("--nodes 1");
+    succeed(third.tidepool(&["restore", "--from"]).arg(archive.path()));
+    rows(&mut third.connect(0), "UPDATE t SET n = n");
+    assert_eq!(rows(&mut third.connect(0), books), rows(&mut first.connect(0), books));
+    [first, third].iter().for_each(|cluster| _ = succeed(&mut cluster.tidepool(&["check"])));
 }

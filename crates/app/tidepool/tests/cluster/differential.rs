@@ -13,12 +13,14 @@ fn compare<T: Sync>(
     parts: &[T],
     run: impl Fn(&mut Pair, &T) -> std::io::Result<()> + Sync,
 ) -> Report {
-    compare_with(Postgres::start(), parts, run)
+    compare_with(Postgres::start(), parts, |_| String::new(), run)
 }
 
+/// `options` are those of a part's connection to the cluster.
 fn compare_with<T: Sync>(
     postgres: Postgres,
     parts: &[T],
+    options: impl Fn(&T) -> String,
     run: impl Fn(&mut Pair, &T) -> std::io::Result<()> + Sync,
 ) -> Report {
     let cluster = start("--nodes 2");
@@ -31,7 +33,10 @@ fn compare_with<T: Sync>(
     let mut report = Report::default();
     thread::scope(|scope| {
         let start = |(part, node)| {
-            let (mut pair, run) = (Pair::connect(&config, &cluster.config(node)).unwrap(), &run);
+            let (mut pair, run) = (
+                Pair::connect(&config, cluster.config(node).options(&options(part))).unwrap(),
+                &run,
+            );
             scope.spawn(move || run(&mut pair, part).map(|()| pair.report))
         };
         let running: Vec<_> = parts.iter().zip([0, 1].into_iter().cycle()).map(start).collect();
@@ -53,10 +58,21 @@ fn hand_written_statements_get_postgresqls_answers() {
 fn what_later_versions_added_gets_their_answers() {
     let Some(postgres) = Postgres::start_18() else { return };
     let script = [repository("crates/testing/differential/newer/features.sql")];
-    let report = compare_with(postgres, &script, |pair, path| {
-        pair.run_script(&std::fs::read_to_string(path)?)
-    });
+    let report = compare_with(
+        postgres,
+        &script,
+        |_| String::new(),
+        |pair, path| pair.run_script(&std::fs::read_to_string(path)?),
+    );
     assert_eq!(report.refused(), 0, "{report}");
+}
+
+#[test]
+fn generated_changes_get_postgresqls_answers_wherever_they_spill() {
+    let memory = |kib: &u64| format!("-c tidepool.transaction_memory={kib}");
+    compare_with(Postgres::start(), &[0, 1, 2, 4, 8, 32], memory, |pair, kib| {
+        pair.run_generated(Subject::Changes, 500, 20 + kib)
+    });
 }
 
 #[test]

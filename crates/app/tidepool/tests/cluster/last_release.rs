@@ -129,6 +129,47 @@ fn promote_its_standby(fixture: &str) {
     written.assert_is_whole(&cluster, "archived");
 }
 
+/// Three of its batches have committed, and three have not. None has been swept to its end.
+fn assert_batches_are_whole_or_gone(cluster: &Cluster, has_last: bool) {
+    let client = &mut cluster.connect(0);
+    for when in ["early", "late", "last"] {
+        for (ending, expected) in [("committed", "640|2880|320"), ("aborted", "400|400|0")] {
+            let table = format!("{ending}_{when}");
+            let totals = format!(
+                "SELECT count(*), sum(n), (SELECT count(*) FROM {table} WHERE n = 7) FROM {table}"
+            );
+            let found = rows(client, &totals);
+            // The last commit came too late for the archive to be sure of it.
+            assert!(
+                found == [expected] || when == "last" && !has_last && found == ["400|400|0"],
+                "{table}: {found:?}"
+            );
+            rows(client, &format!("UPDATE {table} SET n = n + 1 WHERE id = 301"));
+            rows(client, &format!("UPDATE {table} SET n = n - (id = 301)::int"));
+            assert_eq!(rows(client, &totals), found);
+        }
+    }
+    succeed(&mut cluster.tidepool(&["check"]));
+}
+
+#[test]
+fn its_intents_are_resolved_in_its_stores_and_in_those_that_it_restored() {
+    let written = Written::named("intents");
+    assert_batches_are_whole_or_gone(&written.start("first"), true);
+    assert_batches_are_whole_or_gone(&written.start("third"), false);
+}
+
+#[test]
+fn its_intents_are_resolved_in_its_archive_and_its_standby() {
+    let written = Written::named("intents");
+    for (cluster, command) in
+        [(start("--nodes 2"), "restore"), (written.start("second"), "promote")]
+    {
+        succeed(&mut written.archive(cluster.tidepool(&[command, "--from"])));
+        assert_batches_are_whole_or_gone(&cluster, false);
+    }
+}
+
 #[test]
 fn its_indexes_on_expressions_that_have_changed_are_not_trusted_until_the_upgrade_rebuilds_them() {
     let (written, cluster) = (Written::named("old-indexes"), start("--nodes 2"));

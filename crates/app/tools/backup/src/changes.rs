@@ -14,6 +14,7 @@ pub(crate) struct Changes {
     pub by_key: BTreeMap<RowKey, Change>,
     /// Of all that was added, though it may have been merged since.
     pub added_bytes: usize,
+    has_intents: bool,
 }
 
 /// A log adds to a row that is gone, or to a field that is no number.
@@ -26,8 +27,16 @@ impl Senseless {
 }
 
 impl Changes {
+    /// Whether it may be added. An intent and another change of its key must be written one after the other.
+    pub fn has_room_for(&self, row: &RowKey, change: &Change) -> bool {
+        let is_intent = |change| crate::large::intent_of(change).is_some();
+        !self.has_intents && !is_intent(change)
+            || self.by_key.get(row).is_none_or(|earlier| !is_intent(earlier) && !is_intent(change))
+    }
+
     pub fn add(&mut self, row: RowKey, change: Change) -> Result<(), Senseless> {
         self.added_bytes += size_bytes(&row, &change);
+        self.has_intents |= crate::large::intent_of(&change).is_some();
         match self.by_key.entry(row) {
             Entry::Vacant(entry) => _ = entry.insert(change),
             Entry::Occupied(mut entry) => {

@@ -8,6 +8,7 @@ mod envelope;
 mod error;
 mod former_log;
 mod history;
+mod large;
 mod moments;
 mod pace;
 mod pages;

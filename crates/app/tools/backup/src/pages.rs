@@ -16,6 +16,7 @@ use tidepool_server::Piece;
 use tokio::time::Instant;
 
 use crate::archive::{File, aside};
+use crate::large::Outcomes;
 use crate::plan::Plan;
 use crate::stores::Stores;
 use crate::target::{Lane, Target};
@@ -49,9 +50,11 @@ pub(crate) async fn write(
             let stores = idle.borrow_mut().pop();
             let mut stores = stores.unwrap_or_else(|| target.connect_to_stores());
             let (series, blueprints) = (plan.series.clone(), Arc::clone(&plan.blueprints));
+            let outcomes = Arc::clone(&plan.outcomes);
             let file = File::Rows { base: plan.goal.manifest.base, number };
             let writing = tokio::spawn(async move {
-                let images = series.read_with(file, move |it| images_of(&blueprints, it)).await?;
+                let images =
+                    series.read_with(file, move |it| images_of(&blueprints, &outcomes, it)).await?;
                 let images = images.ok_or_else(|| series.damaged(file, "has rows out of order"))?;
                 store(&mut stores, version, images).await.map(|()| stores)
             });
@@ -73,11 +76,13 @@ pub(crate) async fn write(
     target.apply(Lane::Trees, 1, Vec::new()).await.map(drop)
 }
 
-fn images_of(blueprints: &Blueprints, pieces: Vec<Piece>) -> Option<Images> {
+fn images_of(blueprints: &Blueprints, outcomes: &Outcomes, pieces: Vec<Piece>) -> Option<Images> {
     let mut images = Images::new();
     for Piece { tree, rows, .. } in pieces {
         if let Some(blueprint) = blueprints.get(&tree).filter(|_| !rows.is_empty()) {
-            images.extend(encode(tree, blueprint.pages_of(&rows)?));
+            let mut pages = blueprint.pages_of(&rows)?;
+            pages.iter_mut().for_each(|(_, page)| outcomes.resolve(page));
+            images.extend(encode(tree, pages));
         }
     }
     Some(images)

@@ -15,6 +15,7 @@ use tidepool_txn::RowKey;
 use crate::archive::{Archive, File, Manifest, Moment, Segment, Series};
 use crate::changes::Changes;
 use crate::history::{self, History};
+use crate::large::Outcomes;
 use crate::pages::Blueprints;
 use crate::survey::Survey;
 use crate::trees::Trees;
@@ -85,6 +86,8 @@ pub(crate) struct Plan {
     pub trees: Trees,
     /// Of the trees that are written early, and that have rows in the base.
     pub blueprints: Arc<Blueprints>,
+    /// Of the large transactions that have ended by the goal.
+    pub outcomes: Arc<Outcomes>,
     /// The snapshot of each piece, by its first key.
     snapshots: BTreeMap<RowKey, Timestamp>,
     history: History,
@@ -118,6 +121,7 @@ impl Plan {
             blueprints,
             snapshots,
             history,
+            outcomes: Arc::default(),
         };
         let (progress, mut catalog) = (plan.progress("Checking"), Changes::default());
 
@@ -139,6 +143,12 @@ impl Plan {
         }
         drop(files);
         plan.snapshots = snapshots;
+        let mut outcomes = Outcomes::default();
+        // Any that is not older than all pieces is in the log too.
+        catalog
+            .by_key
+            .iter()
+            .for_each(|(row, change)| outcomes.follow(Timestamp::ZERO, row, change));
 
         let (mut reached, mut newest) = (plan.goal.manifest.start, Incarnation(0));
         let mut segments = Box::pin(plan.segments());
@@ -149,6 +159,11 @@ impl Plan {
                     .damaged(File::Log(number), "does not follow the one before"));
             }
             newest = newest.max(segment.newest_incarnation);
+            for (timestamp, row, change) in
+                segment.writes.iter().filter(|it| it.0 <= plan.goal.through)
+            {
+                outcomes.follow(*timestamp, row, change);
+            }
             for (row, change) in plan.writes(number, segment).filter(|it| is_catalog(it.0.tree)) {
                 match change {
                     // The new cluster has no such row.
@@ -173,7 +188,13 @@ impl Plan {
         outlines.retain(|&tree, outlines| plan.is_written_early(tree) && !outlines.is_empty());
         let blueprints = outlines.into_iter().map(|(tree, it)| (tree, Blueprint::new(it)));
         let blueprints = Arc::new(blueprints.collect());
-        Ok(Plan { newest_incarnation: newest, catalog, blueprints, ..plan })
+        Ok(Plan {
+            newest_incarnation: newest,
+            catalog,
+            blueprints,
+            outcomes: Arc::new(outcomes),
+            ..plan
+        })
     }
 
     /// The catalog's trees are written last.
@@ -203,13 +224,16 @@ impl Plan {
     /// A segment's writes up to the goal, except those that their pieces have already seen.
     pub fn writes(&self, number: u64, segment: Segment) -> impl Iterator<Item = (RowKey, Change)> {
         let may_be_seen = number <= self.goal.manifest.first_restorable;
-        segment.writes.into_iter().filter_map(move |(timestamp, row, change)| {
-            let is_seen = || {
-                let piece = self.snapshots.range(..=&row).next_back();
-                piece.is_some_and(|(start, &at)| start.tree == row.tree && timestamp <= at)
-            };
-            (timestamp <= self.goal.through && !(may_be_seen && is_seen())).then_some((row, change))
-        })
+        segment.writes.into_iter().filter(|it| it.0 <= self.goal.through).filter_map(
+            move |(logged, row, change)| {
+                let (timestamp, change) = self.outcomes.decode(logged, change)?;
+                let is_seen = || {
+                    let piece = self.snapshots.range(..=&row).next_back();
+                    piece.is_some_and(|(start, &at)| start.tree == row.tree && timestamp <= at)
+                };
+                (!(may_be_seen && is_seen())).then_some((row, change))
+            },
+        )
     }
 }
 

@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
-use tidepool_base::{Change, KeyRange, Row, TreeId};
+use tidepool_base::{Change, KeyRange, Row};
 use tidepool_catalog::{OBJECTS, curtain, standby_mark};
 use tidepool_server::ClusterOptions;
 use tidepool_txn::RowKey;
@@ -156,28 +156,37 @@ async fn write_log(
 ) -> Result<(), Error> {
     let (mut segments, mut round) = (Box::pin(plan.segments()), Changes::default());
     while let Some((number, segment)) = segments.try_next().await? {
+        let mut lanes = 0..;
+        let mut write = async |round: Changes| {
+            let apply = |(part, lane)| target.apply(Lane::Log(lane), number + 1, part);
+            let parts = parts(round.by_key, BYTES_PER_PART).zip(&mut lanes);
+            stream::iter(parts)
+                .map(apply)
+                .buffer_unordered(jobs)
+                .try_for_each(async |_| Ok(()))
+                .await
+        };
         for (row, change) in plan.writes(number, segment) {
             if plan.is_written_early(row.tree) && plan.trees.keeps(&row, &change) {
+                if !round.has_room_for(&row, &change) {
+                    write(std::mem::take(&mut round)).await?;
+                }
                 round.add(row, change).map_err(|it| it.in_segment(&plan.series, number))?;
             }
         }
         if round.added_bytes >= BYTES_PER_ROUND || number == plan.goal.last_segment {
-            let parts = parts(std::mem::take(&mut round).by_key, BYTES_PER_PART);
-            let apply = |(lane, part)| target.apply(Lane::Log(lane), number + 1, part);
-            let turns = stream::iter((0..).zip(parts)).map(apply).buffer_unordered(jobs);
-            turns.try_for_each(async |_| Ok(())).await?;
+            write(std::mem::take(&mut round)).await?;
         }
         progress.inc(1);
     }
     Ok(())
 }
 
-/// The notes of intents follow the outcomes, since a sweep may start as soon as it finds one. The
-/// definitions come last. If they take several commits, a curtain hides them until the final one.
+/// The definitions come last. If they take several commits, a curtain hides them until the final one.
 async fn write_catalog(target: &Target, catalog: Changes, last: &State) -> Result<(), Error> {
-    let (definitions, mut others): (Vec<_>, Vec<_>) =
+    let (definitions, others): (Vec<_>, Vec<_>) =
         catalog.by_key.into_iter().partition(|(row, _)| row.tree == OBJECTS);
-    others.sort_by_key(|(row, _)| row.tree == TreeId::UNSWEPT);
+
     let mut definitions: Vec<_> = parts(definitions, BYTES_OF_DEFINITIONS).collect();
     let mut last_part = definitions.pop().unwrap_or_default();
     if !definitions.is_empty() {

@@ -50,6 +50,8 @@ pub(crate) async fn copy(
     jobs: usize,
     pace: &Pace,
 ) -> Result<CopiedRows, Error> {
+    // A read does not wait for intents that are on their way to its page. By now, those from before the log have arrived.
+    persist(async || Ok(operator.mark().await?)).await?;
     let (_, mut names) = persist(async || Ok(operator.inventory().await?)).await?;
     let whole = names.keys().map(|&tree| (tree, KeyRange::default()));
     let untaken = RefCell::new(whole.chain([(RESTORE_STATE, history::range())]).collect());

@@ -144,7 +144,7 @@ fn garbage(tree: TreeId) -> (RowKey, Change) {
 
 async fn trees_at(target: &Target, position: &Position) -> Result<Trees, Error> {
     let (mut rows, mut trees) = (Vec::new(), Trees::default());
-    for tree in [OBJECTS, TreeId::UNSWEPT] {
+    for tree in [OBJECTS, TreeId::SPILLS] {
         let put = |(key, row): (&[u8], &[u8])| {
             (RowKey { tree, key: key.into() }, Change::Put(row.into()))
         };
@@ -216,13 +216,20 @@ impl<'a> Follower<'a> {
             self.position.newest_incarnation.max(segment.newest_incarnation);
         let mut writes = segment.writes.into_iter().filter(|write| write.0 > applied).peekable();
         let (mut changes, mut dead, mut commit) = (Changes::default(), Vec::new(), Vec::new());
+        let mut follows_outcome = false;
         while let Some(&(timestamp, ..)) = writes.peek() {
             let of_commit = std::iter::from_fn(|| writes.next_if(|write| write.0 == timestamp));
             commit.extend(of_commit.map(|(_, row, change)| (row, change)));
             // A large commit goes alone: beside others it might not fit into a record.
             let bytes: usize = commit.iter().map(|(row, change)| size_bytes(row, change)).sum();
+            // So does an outcome: its intents must be in their pages before, and their rows must be older than the next.
+            let is_outcome = commit.iter().any(|(row, _)| row.tree == TreeId::OUTCOMES);
+            let must_wait = std::mem::replace(&mut follows_outcome, is_outcome)
+                || is_outcome
+                || changes.added_bytes + bytes > BYTES_PER_TURN
+                || !commit.iter().all(|(row, change)| changes.has_room_for(row, change));
             if changes.added_bytes > 0
-                && changes.added_bytes + bytes > BYTES_PER_TURN
+                && must_wait
                 && !self.take_turn(std::mem::take(&mut changes), std::mem::take(&mut dead)).await?
             {
                 return Ok(false);

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Change, Key, TreeId};
 use tidepool_catalog::{CATALOG_TREES, GARBAGE, OBJECTS, listed_tree, trees_named_by};
-use tidepool_txn::{RowKey, unswept_tree};
+use tidepool_txn::{RowKey, noted_tree};
 
 use crate::Error;
 
@@ -91,7 +91,7 @@ impl Trees {
                         if keeper.is_empty() { unkept } else { temporary }.insert(tree);
                     }
                 }
-                TreeId::UNSWEPT if let Some(tree) = unswept_tree(key) => {
+                TreeId::SPILLS if let Some(tree) = noted_tree(key) => {
                     let notes = self.spilled.entry(tree).or_default();
                     if row.is_some() {
                         notes.insert(key.clone());

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use tidepool_base::{Incarnation, TransactionId, planted};
 use tidepool_cache::{Action, Answer, Handover, Location, Locks, Outcome, Ticket, Want};
-use tidepool_protocol::{EngineError, LockMode, RowKey};
+use tidepool_protocol::{EngineError, RowKey};
 
 use crate::services::Services;
 use crate::standing::Step;
@@ -45,18 +45,11 @@ impl Relock {
         let gives = transaction.handover.is_under_way() && !planted!(predecessor_relocks_alone);
         let handover = if gives { Handover::Gives } else { Handover::Takes };
         for (row, location, (mode, premise)) in grants {
-            let may_take_row = mode == LockMode::Delete || transaction.writes_intents;
             let want = Want {
-                mode,
-                premise,
-                is_brief: false,
-                is_claim: false,
-                may_take_row,
                 is_bulk: true,
                 principal: transaction.principal(),
-                writer: None,
-                incumbent_at: None,
                 handover,
+                ..Want::new(mode, premise)
             };
             let lock = Action::Lock { key: row.key.clone(), want, wait: false };
             let (id, ticket) = (transaction.id, transaction.take_tickets(1));

@@ -12,7 +12,7 @@
 
 use std::ops::Range;
 
-use tidepool_base::{Increment, Moment, Timestamp, TransactionId, is_intent, planted};
+use tidepool_base::{Increment, Moment, Timestamp, TransactionId, planted};
 use tidepool_cache::{Action, Handover, Location, Locks, Outcome, Ticket, Want};
 use tidepool_protocol::intent::WriterId;
 use tidepool_protocol::{
@@ -243,19 +243,6 @@ impl Acquisition {
         self.stop.get_or_insert(Ok(Reply::Refused));
     }
 
-    /// Whether it must not wait for its next lock. An earlier row is an intent, whose writer it may have
-    /// to wait for first, and that writer may need the key again.
-    fn is_behind_intent(&self) -> bool {
-        let has_intent = |item: &Item| match &item.state {
-            State::Granted { fetched: Some(LockedRow { row: Some(row), .. }), .. } => {
-                is_intent(row)
-            }
-            _ => false,
-        };
-        matches!((&self.purpose, self.policy), (Purpose::Lock, WaitPolicy::Wait))
-            && self.items[..self.done].iter().any(has_intent)
-    }
-
     /// Whether it holds a key that has no row, though it wanted one. PostgreSQL would have locked nothing
     /// there. To wait with it could keep the holder of a later row from inserting it.
     fn is_behind_absent_row(&self) -> bool {
@@ -381,16 +368,16 @@ impl Transaction {
         let (premise, policy) = match policy {
             WaitPolicy::UnlessTaken => (Premise::FetchUnlessTaken, WaitPolicy::Wait),
             WaitPolicy::Peek => (Premise::Peek, WaitPolicy::Skip),
-            WaitPolicy::Sweep => (Premise::Sweep, WaitPolicy::Skip),
+
             _ => (Premise::Fetch, policy),
         };
-        let (writes_intents, writer) = (self.writes_intents, self.writer);
-        if let ([row], true) = (&rows[..], mode.writes()) {
+        let writer = self.writer;
+        if let ([row], WriterId::AT_WORK) = (&rows[..], mode) {
             self.writer = writer.or(WriterId::of_outcome_key(row));
         }
         let items = rows.into_iter().map(|row| {
             let mut item = Item::new(row, mode, premise.clone(), false);
-            item.want.may_take_row |= writes_intents;
+
             item.want.writer = writer;
             item
         });
@@ -599,9 +586,7 @@ impl Transaction {
                 return self.abandon_locks(shard, acquisition);
             }
             (Some(_), WaitPolicy::Skip) => return self.finish_acquiring(shard, acquisition),
-            _ if done == count
-                || acquisition.is_behind_intent() && !planted!(sql_waits_behind_intent) =>
-            {
+            _ if done == count => {
                 return self.finish_acquiring(shard, acquisition);
             }
             _ => {}

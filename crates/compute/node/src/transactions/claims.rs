@@ -1,6 +1,7 @@
 //! Which locks a commit has yet to take.
 
-use tidepool_base::{Change, RowBatch, Timestamp};
+use tidepool_base::{Change, RowBatch, Timestamp, is_intent};
+use tidepool_protocol::intent::Intent;
 use tidepool_protocol::{Commit, LockMode, Premise, Write};
 
 use crate::transactions::acquire::Item;
@@ -59,7 +60,16 @@ pub fn claim(Write { row, change, claim }: &Write, terms: Terms) -> Option<Item>
         Premise::Late => Premise::AbsentSince(terms.began),
         other => other.clone(),
     };
-    let mode = if *change == Change::Delete { LockMode::Update } else { LockMode::NoKeyUpdate };
+    let mode = match change {
+        Change::Delete => LockMode::Update,
+        Change::Put(row)
+            if is_intent(row)
+                && let Some(intent) = Intent::decode(row) =>
+        {
+            intent.mode.clamp(LockMode::NoKeyUpdate, LockMode::Update)
+        }
+        _ => LockMode::NoKeyUpdate,
+    };
     let mut item = Item::new(row.clone(), mode, premise, terms.is_brief);
     item.is_mark = matches!(claim, Premise::Mark);
     Some(item)

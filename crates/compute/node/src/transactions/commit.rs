@@ -48,9 +48,10 @@ pub enum Stage {
 }
 
 /// Where the next so many writes are locked. More than one share a gap.
-struct Place {
-    location: Location,
-    rows: usize,
+#[derive(Clone, Copy)]
+pub(super) struct Place {
+    pub location: Location,
+    pub rows: usize,
 }
 
 pub struct Committing {
@@ -62,7 +63,9 @@ pub struct Committing {
     /// Where it was forwarded to.
     pub sequencer: Incarnation,
     pub writes: Vec<Write>,
-    places: Vec<Place>,
+    pub(super) places: Vec<Place>,
+    /// While its intents are on their way: where each leaf's were sent (`spilling.rs`).
+    pub(super) landing: Vec<Incarnation>,
     /// The last `required` of these are on rows that only have to exist.
     claims: Vec<Item>,
     required: usize,
@@ -70,8 +73,8 @@ pub struct Committing {
     is_tentative: bool,
     /// Questions from readers, which the timestamp will settle.
     pub probes: Vec<Probe>,
-    first: Ticket,
-    outstanding: usize,
+    pub(super) first: Ticket,
+    pub(super) outstanding: usize,
     /// While `Announcing` or `Reopening`, the nodes that have yet to answer.
     pub awaited: Vec<Incarnation>,
 }
@@ -225,6 +228,7 @@ impl Transaction {
             reads,
             is_tentative,
             probes: Vec::new(),
+            landing: Vec::new(),
             first: Ticket::NONE,
             outstanding: 0,
             awaited: Vec::new(),
@@ -302,15 +306,20 @@ impl Transaction {
                 }
             }
             (Stage::Validating, other) => self.abort_commit(shard, error_of(&other)),
-            (Stage::Installing, _) => {
-                if committing.places[index].location.node != from
+            (Stage::Installing, outcome) => {
+                let owner = committing.landing.get(index).copied();
+                let owner = owner.unwrap_or_else(|| committing.places[index].location.node);
+                if (owner != from || matches!(outcome, Outcome::Strayed))
                     && !planted!(stray_install_trusted)
                 {
                     shard.log.strays.insert(committing.timestamp);
                 }
                 committing.outstanding -= 1;
                 if committing.outstanding == 0 {
-                    self.handle_installed(shard);
+                    match std::mem::take(&mut committing.landing).is_empty() {
+                        true => self.handle_installed(shard),
+                        false => self.install(shard),
+                    }
                 }
             }
             // It answers a request that was given up before the commit.
@@ -367,6 +376,9 @@ impl Transaction {
     }
 
     pub fn install(&mut self, shard: &mut Services) {
+        if self.committing().writes.iter().any(super::spilling::writes_intent) {
+            return self.install_intents(shard);
+        }
         let count = self.committing().places.len();
         let is_awaited = self.cost.contended_locks > 0 || !self.closed.is_empty();
         let (id, first) = (self.id, self.take_tickets(count));

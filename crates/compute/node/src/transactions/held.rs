@@ -4,33 +4,24 @@ use tidepool_base::planted;
 use tidepool_cache::Location;
 use tidepool_protocol::{LockMode, Premise};
 
-const MODES: [LockMode; 6] = [
-    LockMode::KeyShare,
-    LockMode::Share,
-    LockMode::NoKeyUpdate,
-    LockMode::ForUpdate,
-    LockMode::Update,
-    LockMode::Delete,
-];
-
 /// All of one transaction's grants on one key.
 pub struct Held {
     pub location: Location,
     /// One bit for each mode. The weaker ones count too, since a savepoint may go back to them.
     modes: u8,
-    pub is_sweep: bool,
+
     /// Each is a [`Premise::Allows`].
     reservations: Vec<Premise>,
 }
 
 impl Held {
     pub fn at(location: Location) -> Held {
-        Held { location, modes: 0, is_sweep: false, reservations: Vec::new() }
+        Held { location, modes: 0, reservations: Vec::new() }
     }
 
     pub fn add(&mut self, mode: LockMode, premise: Premise, location: Location) {
         self.location = location;
-        self.is_sweep |= matches!(premise, Premise::Sweep);
+
         match premise {
             reservation @ Premise::Allows { .. } => self.reservations.push(reservation),
             _ => self.modes |= 1 << mode as u8,
@@ -50,10 +41,10 @@ impl Held {
     }
 
     pub fn grants(&self) -> impl Iterator<Item = (LockMode, Premise)> {
-        let locks = MODES.into_iter().filter(|&mode| self.modes & 1 << mode as u8 != 0);
+        let locks = LockMode::ALL.into_iter().filter(|&mode| self.modes & 1 << mode as u8 != 0);
         let reservations = self.reservations.iter().map(|it| (LockMode::NoKeyUpdate, it.clone()));
-        let premise = if self.is_sweep { Premise::Sweep } else { Premise::Any };
+
         let reservations = reservations.filter(|_| !planted!(survivor_forgets_reservations));
-        locks.map(move |mode| (mode, premise.clone())).chain(reservations)
+        locks.map(|mode| (mode, Premise::Any)).chain(reservations)
     }
 }

@@ -20,6 +20,7 @@ pub(crate) mod queue;
 pub(crate) mod read;
 pub(crate) mod rewind;
 pub(crate) mod sample;
+pub(crate) mod spilling;
 pub(crate) mod stamping;
 pub(crate) mod surviving;
 pub(crate) mod table_locks;
@@ -28,7 +29,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId, planted};
 use tidepool_cache::{Action, Answer, Location, Locks, Ticket};
-use tidepool_protocol::{Cost, EngineError, Reply, Request, RowKey, TableLock, WaitPolicy};
+use tidepool_protocol::{Cost, EngineError, Reply, Request, RowKey, TableLock};
 
 use crate::services::Services;
 use crate::transactions::acquire::Acquisition;
@@ -115,9 +116,9 @@ pub struct Transaction {
     pub closed: Vec<TableLock>,
     /// Another transaction of the same client.
     pub companion: Option<TransactionId>,
-    /// See [`Request::LockFor`].
+    /// It is a batch of its companion: see [`Request::Spill`].
     pub writes_intents: bool,
-    /// Whose outcome key it holds, or else the transaction that it locks for does.
+    /// Whose outcome key it holds.
     pub writer: Option<tidepool_protocol::intent::WriterId>,
     /// How many scans have borrowed its snapshots. For a borrower, [`Self::extent`] of its lender.
     pub lent_operations: u64,
@@ -201,29 +202,13 @@ impl Transaction {
         }
     }
 
-    /// A sweep waits for room before it locks, and not as it commits: NOWAIT waits for its locks.
-    fn lacks_log_room(&self, shard: &Services, request: &Request) -> bool {
-        let (log, max_bytes) = (&shard.log, shard.config.max_log_bytes);
-        let is_sweeping = || self.held.values().any(|held| held.is_sweep);
-        let has_room = match request {
-            Request::Commit(it) => it.writes.is_empty() || log.has_room_for(&it.writes, max_bytes),
-            // A statement that sweeps a row in order to lock it may be a NOWAIT itself.
-            Request::Lock { wait: WaitPolicy::Sweep, .. } => match self.companion {
-                Some(_) if !self.writes_intents => log.has_room(max_bytes),
-                _ => log.has_bulk_room(max_bytes),
-            },
-            _ => true,
-        };
-        !has_room && !is_sweeping()
-    }
-
     pub fn start(&mut self, shard: &mut Services, request: Request) {
         // "Committed" is the one reply that is not checked against the lease, so its request is.
         let lacks_lease = matches!(&request, Request::Commit(it) if !it.writes.is_empty())
             && shard.now >= shard.standing.lease_until
             && !planted!(commit_without_lease);
         let must_wait = lacks_lease || self.handover.predecessor.is_some();
-        if !shard.standing.is_open() || must_wait || self.lacks_log_room(shard, &request) {
+        if !shard.standing.is_open() || must_wait || lacks_log_room(shard, &request) {
             self.work = Work::Parked(request);
             return;
         }
@@ -239,9 +224,9 @@ impl Transaction {
             Request::Snapshot => self.start_snapshot(shard, None),
             Request::Guess => self.start_guess(shard),
             Request::Rewind { snapshot, reads } => self.start_rewind(shard, snapshot, reads),
-            request @ (Request::Read { .. } | Request::ReadSome { .. }) => {
-                self.start_reading(shard, request)
-            }
+            request @ (Request::Read { .. }
+            | Request::ReadSome { .. }
+            | Request::ReadOwn { .. }) => self.start_reading(shard, request),
             Request::Sample { tree, leaves } => self.start_sample(shard, tree, leaves as usize),
             Request::Glimpse(rows) => self.start_glimpse(shard, rows),
             Request::ReadLatest(row) | Request::Glance(row) => self.start_read_latest(shard, row),
@@ -278,12 +263,12 @@ impl Transaction {
             Request::DiscardDraw => self.reply(shard, Ok(Reply::Noted)),
             Request::DrawEarly(sequence) => self.draw_early(shard, sequence),
             Request::Sequence(sequence, call) => self.call_dispenser(shard, sequence, call),
-            Request::Accompany(other) | Request::LockFor(other) => {
-                self.writes_intents = matches!(request, Request::LockFor(_));
+            Request::Accompany(other) => {
                 self.companion = Some(other);
                 self.reply(shard, Ok(Reply::Accompanied));
             }
             Request::Commit(commit) => self.start_commit(shard, commit),
+            Request::Spill { .. } => unreachable!("it has become a commit"),
             Request::LetGo => unreachable!("it is never put off"),
         }
     }
@@ -422,6 +407,7 @@ impl Transaction {
         self.waste_early_draw(shard);
         self.forget_drawn_value(shard);
         (self.early, self.chains) = Default::default();
+        self.release_for_principal(shard);
         for (row, Held { location, .. }) in self.held.drain() {
             let release = Action::Release { key: row.key.clone(), locks: Locks::All };
             shard.cache.submit(self.id, Ticket::NONE, row.tree, Some(location), release);
@@ -454,3 +440,7 @@ impl Transaction {
 
 /// The `failure` of a transaction that has simply had its commit.
 const COMMIT_IS_OVER: EngineError = EngineError::NotServing("the transaction is over");
+
+fn lacks_log_room(shard: &Services, request: &Request) -> bool {
+    matches!(request, Request::Commit(it) if !it.writes.is_empty() && !shard.log.has_room_for(&it.writes, shard.config.max_log_bytes))
+}

@@ -133,11 +133,13 @@ impl Transactions {
             lender.lent_operations += 1;
             lender.extent()
         });
-        let principal = if let Request::LockFor(id) = request { self.get(id.number) } else { None };
-        let writer = principal.and_then(|principal| principal.writer);
+        let request = match request {
+            Request::Spill { writer, writes } => self.prepare_batch(number, writer, writes),
+            other => other,
+        };
         self.with(number, |transaction| {
             transaction.lent_operations += inherited;
-            transaction.writer = transaction.writer.or(writer);
+
             assert!(transaction.asked_at.is_none() && transaction.reply.is_none());
             transaction.asked_at = Some(now);
             match transaction.failure {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidepool_base::Moment;
 use tidepool_cache::{Action, Ticket};
-use tidepool_protocol::{EngineError, Request, WaitPolicy};
+use tidepool_protocol::{EngineError, Request};
 
 use crate::services::Services;
 use crate::transactions::commit::Stage;
@@ -89,7 +89,7 @@ impl Transaction {
             Work::Parked(Request::Commit(commit)) if crate::wal::is_bulk(&commit.writes) => {
                 has_waited(patience * 4)
             }
-            Work::Parked(Request::Lock { wait: WaitPolicy::Sweep, .. }) => has_waited(patience * 4),
+
             _ => has_waited(patience),
         };
         is_overdue.then_some(Due::Failure(EngineError::NO_ANSWER))

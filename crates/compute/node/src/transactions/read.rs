@@ -41,9 +41,10 @@ pub struct Reading {
 
 fn keys_of(request: &Request) -> &[RowKey] {
     match request {
-        Request::Read { rows, .. } | Request::ReadSome { rows, .. } | Request::Glimpse(rows) => {
-            rows
-        }
+        Request::Read { rows, .. }
+        | Request::ReadSome { rows, .. }
+        | Request::ReadOwn { rows, .. }
+        | Request::Glimpse(rows) => rows,
         Request::ReadLatest(row) => std::slice::from_ref(row),
         other => unreachable!("{other:?} reads no rows"),
     }
@@ -54,8 +55,24 @@ impl Reading {
         let RowKey { tree, key } = keys_of(&self.request)[index].clone();
         let action = match self.request {
             Request::Read { snapshot, is_guess, .. }
-            | Request::ReadSome { snapshot, is_guess, .. } => {
-                Action::Read { key, snapshot, is_guess, is_bulk: self.is_bulk, is_batched }
+            | Request::ReadSome { snapshot, is_guess, .. } => Action::Read {
+                key,
+                snapshot,
+                is_guess,
+                is_bulk: self.is_bulk,
+                is_batched,
+                uncommitted: None,
+            },
+            Request::ReadOwn { snapshot, ref own, .. } => {
+                let uncommitted = Some(own.clone());
+                Action::Read {
+                    key,
+                    snapshot,
+                    is_guess: false,
+                    is_bulk: self.is_bulk,
+                    is_batched,
+                    uncommitted,
+                }
             }
             Request::Glimpse(_) => Action::Glimpse { key, is_batched },
             _ => Action::ReadNewest { key },
@@ -66,7 +83,9 @@ impl Reading {
     /// The next few, unless the request can do without them.
     fn ask_for_large_rows(&mut self, shard: &mut Services, id: TransactionId) {
         let Some((&first, _)) = self.large.first_key_value() else { return };
-        if self.has_large_rows && matches!(self.request, Request::ReadSome { .. }) {
+        if self.has_large_rows
+            && matches!(self.request, Request::ReadSome { .. } | Request::ReadOwn { .. })
+        {
             return self.rows.truncate(first);
         }
         let mut bytes = 0;
@@ -304,8 +323,16 @@ impl Scanning {
         let is_bulk = self.is_bulk;
         // A scan that borrows its snapshot is itself one of many.
         let (is_batched, program) = (index > 0 || self.scan.lender.is_some(), program.clone());
-        let action =
-            Action::Scan { range, snapshot, is_guess, reverse, is_bulk, is_batched, program };
+        let action = Action::Scan {
+            range,
+            snapshot,
+            is_guess,
+            reverse,
+            is_bulk,
+            is_batched,
+            program,
+            uncommitted: self.scan.uncommitted.clone(),
+        };
         shard.cache.submit(id, ticket_at(self.first, index), tree, None, action);
     }
 

@@ -97,21 +97,6 @@ fn a_table_lock_stays_closed_and_its_waiter_waits_on() {
     assert!(matches!(cluster.answer(waiter), Ok(Reply::Entered(_))));
 }
 
-/// Its holder could replace the row and commit before the waiter had taken a snapshot.
-#[test]
-fn no_one_waits_without_a_snapshot_for_a_lock_that_will_become_an_intent() {
-    let (mut cluster, [owner, own, other]) = start();
-    let (spilling, locker) = (cluster.begin(own), cluster.begin(own));
-    cluster.ask(locker, Request::LockFor(spilling)).unwrap();
-    take(&mut cluster, locker, 0, LockMode::NoKeyUpdate);
-    for dead in [&[owner][..], &[]] {
-        let waiter = cluster.begin(other);
-        let need = (key(0), LockMode::NoKeyUpdate, Premise::Incumbent);
-        assert_eq!(cluster.ask(waiter, Request::Acquire(vec![need])), Ok(Reply::Refused));
-        cluster.replace(dead, []);
-    }
-}
-
 /// Whatever the owner had told it is lost with the era.
 #[test]
 fn a_waiter_that_asks_again_is_given_only_the_row_that_it_waited_for() {

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use tidepool_base::{Change, KeyRange, Row, Timestamp, TreeId};
 
 pub(super) use crate::intent::Step;
-use crate::intent::{Intent, WriterId};
+use crate::intent::{Intent, Undone, WriterId};
 use crate::{EngineError, LockMode, LockedRow, MAX_TRANSACTION_BYTES, Premise, RowKey, Write};
 
 /// Up to this many slots are searched one by one, so that a short transaction builds no index.
@@ -32,12 +32,10 @@ pub(super) struct Buffer {
     written_bytes: usize,
     /// Of rows remembered with their locks.
     remembered_bytes: usize,
-    /// While new slots are spillable: how many slots at the start are not.
-    residents: Option<usize>,
 }
 
 /// A slot that is to be spilled, with its marks.
-pub(super) type Evicted = (Slot, Vec<(Step, u8)>);
+pub(super) type Evicted = (Slot, SmallVec<[(Step, u8); 1]>);
 
 #[derive(Clone)]
 pub(super) struct Slot {
@@ -63,12 +61,8 @@ pub(super) struct Slot {
     pub required_at: Step,
     /// If its reservation has become a lock: when the row that it was added to was written.
     pub rebased_at: Timestamp,
-    /// Its lock is the locker's, not the transaction's own. See `spill/README.md`.
-    pub is_spillable: bool,
-    /// The writer of another's intent that a lock has found here, and when its base was written. A
-    /// later write may be only its sweep.
-    pub met_intent: Option<(WriterId, Timestamp)>,
-    /// That of the intent which it was restored from.
+
+    /// If it has all that was spilled of the key: that intent's mode.
     spilled_mode: Option<LockMode>,
 }
 
@@ -111,34 +105,43 @@ impl Slot {
         }
     }
 
-    /// Whether the locker holds the key so that it may write there, and has said what is there.
-    pub fn is_locked_for_spilling(&self) -> bool {
-        self.is_spillable && self.stable().is_some()
-    }
-
-    /// Whether it is a table's, and has the transaction's own `Share` lock and no write.
-    pub fn only_shares(&self) -> bool {
+    /// Whether it is a table's, and stands for nothing but a foreign key's lock.
+    pub fn only_shares_key(&self) -> bool {
         self.row.tree >= TreeId::FIRST_UNRESERVED
-            && !self.is_spillable
-            && self.mode == Some(LockMode::Share)
+            && self.mode == Some(LockMode::KeyShare)
             && self.newest().is_none()
     }
 
-    pub fn into_intent(self, writer: WriterId, marks: Vec<(Step, u8)>) -> (RowKey, Intent) {
-        let needed = self.newest().map(|(_, change)| match change {
-            Change::Delete => LockMode::Update,
-            _ => LockMode::NoKeyUpdate,
-        });
-        let mode = self.mode.max(self.spilled_mode).max(needed).expect("it is locked or written");
-        let base = self.committed.filter(|_| self.mode >= Some(LockMode::Share));
-        let base = base.unwrap_or(LockedRow { row: None, changed: Default::default() });
-        let version = |(step, change)| match change {
-            Change::Put(row) => (step, Some(row)),
-            Change::Delete => (step, None),
-            _ => unreachable!("a transaction that spills makes no more increments"),
+    fn stays_in_memory(&self) -> bool {
+        self.row.tree < TreeId::FIRST_UNRESERVED || self.is_increment() || self.only_shares_key()
+    }
+
+    /// The lock that its writes need, whichever of them comes to count.
+    pub fn mode_to_write(&self) -> Option<LockMode> {
+        let mode = |(_, change): &(Step, Change)| {
+            if *change == Change::Delete { LockMode::Update } else { LockMode::NoKeyUpdate }
         };
-        let versions = self.versions.into_iter().map(version).collect();
-        (self.row, Intent { writer, mode, base, versions, marks })
+        self.versions.iter().map(mode).max()
+    }
+
+    /// Without its marks.
+    pub fn intent(&self, writer: WriterId) -> Intent<'_> {
+        let mode = self
+            .mode
+            .max(self.spilled_mode)
+            .max(self.mode_to_write())
+            .expect("it is locked or written");
+        let versions = self
+            .versions
+            .iter()
+            .map(|(step, change)| (*step, super::locks::own_row(change).map(|row| &row[..])));
+        Intent {
+            writer,
+            mode,
+            is_whole: self.spilled_mode.is_some(),
+            versions: versions.collect(),
+            marks: SmallVec::new(),
+        }
     }
 
     /// Of its versions and its committed row.
@@ -221,8 +224,7 @@ impl Buffer {
             premise: None,
             required_at: 0,
             rebased_at: Timestamp::ZERO,
-            is_spillable: self.residents.is_some() && row.tree >= TreeId::FIRST_UNRESERVED,
-            met_intent: None,
+
             spilled_mode: None,
         });
         if !self.index.is_empty() || self.slots.len() > UNINDEXED_SLOTS {
@@ -311,6 +313,7 @@ impl Buffer {
     pub fn forget_unused(&mut self, position: usize) {
         self.undo_writes(position, 0);
         self.forget_lock(position);
+        self.slots[position].spilled_mode = None;
     }
 
     /// Drops a slot that has no lock and no write. The last slot takes its position.
@@ -364,91 +367,59 @@ impl Buffer {
         overhead + self.written_bytes + self.remembered_bytes
     }
 
-    /// Makes the slots spillable that stand for nothing, and all that are made from now on.
-    pub fn make_blank_slots_spillable(&mut self) {
-        for slot in self.slots.iter_mut().filter(|slot| slot.row.tree >= TreeId::FIRST_UNRESERVED) {
-            slot.is_spillable |= !slot.may_be_held() && slot.newest().is_none();
+    /// Takes out the slots that can become intents, in key order, and drops those that stand for nothing. Also returns where
+    /// each slot that stays has gone.
+    pub fn evict(&mut self) -> (Vec<Evicted>, impl Fn(usize) -> Option<usize> + use<>) {
+        let first = self.slots.iter().take_while(|slot| slot.stays_in_memory()).count();
+        // It has the first so many slots, and is completed below.
+        match 4 * first < self.slots.len() {
+            true => self.index.clear(),
+            false => self.slots[first..].iter().for_each(|slot| _ = self.index.remove(&slot.row)),
         }
-        let first = self.slots.iter().position(|slot| slot.is_spillable);
-        self.residents = first.or(Some(self.slots.len()));
-    }
-
-    /// Makes the written slots spillable whose locks the transaction holds itself, as writes that took
-    /// no lock. Returns the keys that it holds. They must be evicted next.
-    pub fn dislodge_residents(&mut self) -> Vec<RowKey> {
-        let mut held = Vec::new();
-        for position in 0..self.slots.len() {
-            let slot = &mut self.slots[position];
-            if slot.row.tree >= TreeId::FIRST_UNRESERVED
-                && slot.newest().is_some()
-                && !slot.is_increment()
-            {
-                slot.is_spillable = true;
-                held.extend(slot.requested_at.map(|_| slot.row.clone()));
-                self.remember(position, None);
-            }
-        }
-        self.residents = Some(0);
-        held
-    }
-
-    pub fn finish_spilling(&mut self) {
-        self.residents = None;
-    }
-
-    /// Takes out the spillable slots that are locked or written, in key order, and drops the other
-    /// spillable ones. Also returns where each slot that stays has gone.
-    pub fn evict(
-        &mut self,
-        with_blind_writes: bool,
-    ) -> (Vec<Evicted>, impl Fn(usize) -> Option<usize> + use<>) {
-        let first = self.residents.unwrap_or(self.slots.len());
-        self.complete_index();
         let mut marks = self.marks.split_off(&(first, 0)).into_iter().peekable();
-        let (mut evicted, mut places) = (Vec::with_capacity(self.slots.len() - first), Vec::new());
-        for (position, mut slot) in (first..).zip(self.slots.split_off(first)) {
+        let (mut evicted, mut staying, mut places) =
+            (Vec::with_capacity(self.slots.len() - first), Vec::new(), Vec::new());
+        for (position, slot) in (first..).zip(self.slots.drain(first..)) {
             let own = std::iter::from_fn(|| marks.next_if(|((at, _), _)| *at == position));
-            let own: Vec<_> = own.map(|((_, mark), step)| (step, mark)).collect();
-            let is_blind = slot.newest().is_some() && !slot.is_locked_for_spilling();
-            self.index.remove(&slot.row);
-            self.remembered_bytes -= slot.remembered_bytes();
-            if slot.is_spillable && is_blind && !with_blind_writes {
-                (slot.is_spillable, slot.mode, slot.committed) = (false, None, None);
+            let own: SmallVec<_> = own.map(|((_, mark), step)| (step, mark)).collect();
+            let place = slot.stays_in_memory().then_some(first + staying.len());
+            places.push(place);
+            if let Some(place) = place {
+                self.marks.extend(own.iter().map(|&(step, mark)| ((place, mark), step)));
+                staying.push(slot);
+                continue;
             }
-            places.push((!slot.is_spillable).then_some(self.slots.len()));
-            if !slot.is_spillable {
-                self.remembered_bytes += slot.remembered_bytes();
-                self.marks.extend(own.iter().map(|&(step, mark)| ((self.slots.len(), mark), step)));
-                self.index.insert(slot.row.clone(), self.slots.len());
-                self.slots.push(slot);
-            } else if is_blind || slot.is_locked_for_spilling() {
-                self.written_bytes -= slot.written_bytes() + own.len() * (slot.row.key.len() + 1);
+            self.remembered_bytes -= slot.remembered_bytes();
+            self.written_bytes -= slot.written_bytes() + own.len() * (slot.row.key.len() + 1);
+            if slot.mode.is_some() || slot.newest().is_some() {
                 evicted.push((slot, own));
             }
         }
-        self.residents = self.residents.map(|_| self.slots.len());
-        evicted.sort_by(|left, right| left.0.row.cmp(&right.0.row));
+        self.slots.append(&mut staying);
+        self.complete_index();
+        evicted.sort_by(|left: &Evicted, right| left.0.row.cmp(&right.0.row));
         (evicted, move |position: usize| {
             position.checked_sub(first).map_or(Some(position), |it| places[it])
         })
     }
 
-    /// Takes back what a slot had when it was spilled. Returns the committed row.
-    pub fn restore(&mut self, position: usize, intent: Intent) -> LockedRow {
-        for (step, mark) in intent.marks {
+    /// Takes back what a slot had when it was spilled, except what has been undone since.
+    pub fn restore(&mut self, position: usize, intent: &Intent<'_>, undone: &Undone) {
+        for &(step, mark) in intent.marks.iter().rev().filter(|(step, _)| !undone.contains(*step)) {
             if self.marks.insert((position, mark), step).is_none() {
                 self.written_bytes += self.slots[position].row.key.len() + 1;
             }
         }
         self.edit(position, |slot| {
-            let first = slot.versions.first().map_or(Step::MAX, |(step, _)| *step);
-            let earlier = intent.versions.into_iter().filter(|(step, _)| *step < first);
-            let earlier =
-                earlier.map(|(step, row)| (step, row.map_or(Change::Delete, Change::Put)));
-            slot.versions.insert_many(0, earlier);
+            for &(step, row) in
+                intent.versions.iter().rev().filter(|(step, _)| !undone.contains(*step))
+            {
+                if slot.versions.first().is_none_or(|(first, _)| step < *first) {
+                    slot.versions.insert(0, (step, row.into()));
+                }
+            }
             slot.spilled_mode = Some(intent.mode);
         });
-        intent.base
     }
 
     pub fn check_size(&self) -> Result<(), EngineError> {

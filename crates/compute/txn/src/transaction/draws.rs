@@ -248,6 +248,7 @@ pub(super) fn may_end_streak(request: &Request) -> bool {
         Request::Sample { .. }
         | Request::Read { .. }
         | Request::ReadSome { .. }
+        | Request::ReadOwn { .. }
         | Request::Scan(_)
         | Request::DrawEarly(_)
         | Request::Sequence(..) => false,

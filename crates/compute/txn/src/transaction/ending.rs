@@ -92,7 +92,7 @@ impl Transaction {
         let schema =
             state.attempt.premises.schema.filter(|_| !planted!(sql_definitions_not_checked));
         let schema = schema.map(|(version, _)| version);
-        let may_pass_on = state.increments != Increments::Locked;
+        let may_pass_on = state.increments != Increments::Locked && !state.has_spilled;
         Ok(Some(Commit {
             writes,
             required,
@@ -108,7 +108,7 @@ impl Transaction {
     /// transaction's locks taken.
     pub async fn let_go(&self) {
         if self.has_spilled() {
-            Box::pin(self.dismiss_locker()).await;
+            _ = Box::pin(self.land_batches()).await;
         }
         let may_hold_locks = self.has_closed_table_lock()
             || self.has_spilled()

@@ -7,8 +7,7 @@
 //! 1. It waits for every writer of those keys that has asked for its timestamp.
 //! 2. It refuses if any of the keys has been written since the guess.
 //!
-//! A large transaction commits without writing at its keys, so an intent counts as a refusal too.
-//!
+
 //! **Invariant.** The next change to a key that was read at a guess gets its timestamp after that read. So all that the
 //! query has read holds from its start until just before the first such change, and any moment in between is a
 //! snapshot that it could have been given.
@@ -167,11 +166,7 @@ impl View {
     pub(super) async fn ask(&self, request: impl Fn(Timestamp, bool) -> Request) -> Result<Reply> {
         let (moment, is_guess) = self.read_time().await?;
         let reply = self.transaction().request(request(moment, is_guess)).await;
-        let is_refused = is_guess
-            && match &reply {
-                Ok(reply) => shows_intent(reply),
-                Err(error) => *error == EngineError::WrongGuess,
-            };
+        let is_refused = is_guess && matches!(reply, Err(EngineError::WrongGuess));
         if !is_refused {
             return reply;
         }
@@ -187,10 +182,4 @@ impl View {
             guess.steps += 1;
         }
     }
-}
-
-/// Whether a scan has met one. An entry with no key is a program's result.
-pub(super) fn shows_intent(reply: &Reply) -> bool {
-    let is_intent = |(key, row): (&[u8], &[u8])| tidepool_base::is_intent(row) && !key.is_empty();
-    matches!(reply, Reply::Scanned { rows, .. } if rows.iter().any(is_intent))
 }

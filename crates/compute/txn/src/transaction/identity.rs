@@ -95,13 +95,10 @@ impl View {
         }
         let is_own = |it: &mut Awaited| it.row == *row && !it.is_behind;
         let awaited = transaction.state().awaited.extract_if(.., is_own).min_by_key(|it| it.since);
-        let (Some(Awaited { since, .. }), Some(snapshot)) = (&awaited, self.known_snapshot())
-        else {
+        let (Some(Awaited { since, .. }), true) = (&awaited, self.has_snapshot()) else {
             return Ok(awaited);
         };
-        // An intent's marks are written only once someone locks it.
-        let is_in_doubt = transaction.intent_at(row, snapshot).await?.is_some()
-            || transaction.is_marked_after(row, *since).await?;
+        let is_in_doubt = transaction.is_marked_after(row, *since).await?;
         Ok(awaited.filter(|_| is_in_doubt))
     }
 

@@ -27,8 +27,7 @@ impl Attempt {
         self.inherited.get_or_insert_default().extend(slots.map(|slot| slot.row.clone()));
     }
 
-    /// Takes the inherited keys out of a request that gives up locks, and says whether that was all. A key that turns out
-    /// to hold an intent does not come by here, since the intent's writer may be waiting for it.
+    /// Takes the inherited keys out of a request that gives up locks, and says whether that was all.
     #[inline]
     pub fn puts_off(&self, request: &mut Request) -> bool {
         match (&self.inherited, request) {

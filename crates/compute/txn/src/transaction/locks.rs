@@ -7,6 +7,7 @@ use tidepool_base::{Change, Edit, Increment, Row, Timestamp, TreeId, planted};
 
 use super::buffer::Slot;
 use super::{Increments, Isolation, Result, Source, State, Transaction};
+use crate::intent::Covered;
 use crate::{
     EngineError, KeyLock, LockMode, LockedRow, Premise, Reply, Request, RowKey, WaitPolicy,
 };
@@ -59,13 +60,11 @@ impl Transaction {
         self.approach(std::slice::from_ref(row), false).await?;
         match self.acquire(row, LockMode::NoKeyUpdate, WaitPolicy::UnlessTaken).await? {
             Some(position) => Ok(Some(self.describe_newest(position))),
-            // The owner can't tell whether an intent's row is there.
-            None if Box::pin(self.latest_view().get_alone(row)).await?.is_some() => {
+            None => {
                 self.state()
                     .note_check(row.tree, || tidepool_base::KeyRange::only(row.key.clone()));
                 Ok(None)
             }
-            None => Box::pin(self.lock_newest(row, LockMode::NoKeyUpdate)).await.map(Some),
         }
     }
 
@@ -245,7 +244,6 @@ impl Transaction {
                 state.buffer.forget_lock(position);
                 unused.push(row.clone());
             } else if slot.newest().is_none()
-                && !slot.is_spillable
                 && let Some((mode, _)) = slot.weaker.take_if(|it| it.1 >= slot.users)
                 && slot.mode > Some(mode)
             {
@@ -445,10 +443,7 @@ impl Transaction {
         {
             return Ok(None);
         }
-        let outrun = self.state().snapshot_before(position);
-        if let Some(snapshot) = outrun {
-            Box::pin(self.overlook_sweeps(position, snapshot)).await?;
-        }
+
         self.state().buffer.slot(position).users += 1;
         Ok(Some(position))
     }
@@ -464,7 +459,7 @@ impl Transaction {
         if positions.is_empty() {
             return Ok(true);
         }
-        let rows = {
+        let rows: Vec<_> = {
             let mut state = self.usable_state()?;
             let mut key_of = |position| {
                 state.note_requested(position);
@@ -472,8 +467,13 @@ impl Transaction {
             };
             positions.iter().copied().map(&mut key_of).collect()
         };
-        let Some(answers) = self.ask_for_locks(positions, rows, mode, wait).await? else {
-            return Ok(false);
+        if self.has_spilled() {
+            Box::pin(self.wait_for_batches_with(&rows)).await?;
+        }
+        let answers = match self.request(Request::Lock { rows, mode, wait }).await? {
+            Reply::Locked(answers) => answers,
+            Reply::Refused => return Ok(false),
+            reply => unreachable!("{reply:?} to a lock"),
         };
         assert_eq!(answers.len(), positions.len());
         let mut all_locked = true;
@@ -577,9 +577,7 @@ impl Transaction {
             Err(_) => return Err(self.fail(EngineError::Rerun)),
         };
         assert_eq!(answers.len(), positions.len());
-        if super::spill::has_intents(&answers) {
-            return Box::pin(self.retreat_from_intents(&positions)).await.map(|()| false);
-        }
+
         let mut all_hold = true;
         for ((position, mode), answer) in positions.into_iter().zip(modes).zip(answers) {
             let mut state = self.state();
@@ -619,13 +617,6 @@ impl State {
     /// How many of a tree's rows one request may lock ahead.
     fn locking_pace(&self, tree: TreeId) -> usize {
         self.locking_paces.get(&tree).copied().unwrap_or(FIRST_LOCKS_AHEAD)
-    }
-
-    /// The transaction's snapshot, if the slot has another's row that was written after it.
-    fn snapshot_before(&self, position: usize) -> Option<Timestamp> {
-        let (snapshot, slot) = (self.snapshot?, &self.buffer.slots()[position]);
-        let locked = slot.committed().filter(|_| slot.newest().is_none())?;
-        (locked.row.is_some() && locked.changed > snapshot).then_some(snapshot)
     }
 
     /// Whether locking a row again would tell nothing new, so that no assumption need be settled first.
@@ -761,8 +752,15 @@ impl State {
         &mut self,
         position: usize,
         mode: LockMode,
-        locked: LockedRow,
+        mut locked: LockedRow,
     ) -> bool {
+        if let Some(spill) = &self.spill
+            && let Some(found) = locked.row.take_if(|row| Covered::decode(row).is_some())
+        {
+            let own = Covered::decode(&found).expect("it was just decoded");
+            self.buffer.restore(position, &own.intents[0], &spill.undone);
+            locked.row = own.row.map(Row::from);
+        }
         self.attempt.premises.is_following |= locked.is_provisional();
 
         let is_unchanged = self.snapshot.is_none_or(|snapshot| locked.changed <= snapshot);

@@ -49,8 +49,8 @@ pub use savepoints::Savepoint;
 use savepoints::Savepoints;
 pub use scanner::Scanner;
 use smallvec::SmallVec;
-use spill::{Allowance, Outcomes, Spill};
-pub use spill::{sweep, unswept_tree};
+use spill::{Allowance, Spill};
+pub use spill::{clean_up_after_writers, noted_tree};
 use table_locks::TableLocks;
 use tidepool_base::{Change, Row, Timestamp, TransactionId, TreeId};
 pub use view::{Loan, View, ViewAge};
@@ -121,7 +121,7 @@ struct State {
     allowance: Allowance,
     spill: Option<Box<Spill>>,
     has_spilled: bool,
-    outcomes: Outcomes,
+
     /// See `identity.rs`.
     awaited: Vec<crate::Awaited>,
     /// What every call fails with from now on.
@@ -301,7 +301,6 @@ impl Transaction {
 
     /// Deletes a row, and at the commit also [`RowKey::marked`], a key that must never have a row.
     /// [`View::were_written`] then tells others of the deletion, whatever has taken the row's key.
-    /// Mark 255 is taken.
     pub fn delete_and_mark(&self, row: &RowKey, mark: u8) -> Result<()> {
         self.delete(row)?;
         let buffer = &mut self.state().buffer;
@@ -373,8 +372,7 @@ impl State {
         let rerun_point = self.attempt.midway.map(|rerun_point| rerun_point.step);
         let is_older =
             |step| self.buffer.slots()[position].requested_at.is_some_and(|it| it < step);
-        let is_needed = self.buffer.slots()[position].is_spillable || !self.savepoints.is_empty();
-        if !is_needed && !rerun_point.is_some_and(is_older) {
+        if self.savepoints.is_empty() && !rerun_point.is_some_and(is_older) {
             self.buffer.remember(position, None);
         }
         let (views, savepoints) = (&self.views, &self.savepoints);

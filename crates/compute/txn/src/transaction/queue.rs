@@ -1,6 +1,6 @@
 //! SKIP LOCKED, without a round trip for each row that is skipped.
 
-use tidepool_base::{KeyRange, RowBatch, Timestamp, TreeId, is_intent};
+use tidepool_base::{KeyRange, RowBatch, Timestamp, TreeId};
 
 use super::{Isolation, Result, View};
 use crate::{LockMode, LockedRow, Reply, Request, RowKey, WaitPolicy};
@@ -29,17 +29,13 @@ impl View {
         transaction.wait_for_batches(0).await?;
         let reply = transaction.request(Request::LockFirst { tree, range, mode, count }).await?;
         let Reply::Scanned { rows, rest } = reply else { unreachable!("{reply:?} to a lock") };
-        let (mut intents, mut taken) = (Vec::new(), Vec::new());
+        let mut taken = Vec::new();
         transaction.state().has_taken = true;
         for (key, row) in rows.iter() {
             let (at, mut state) = (RowKey { tree, key: key.into() }, transaction.usable_state()?);
-            if is_intent(row) {
-                intents.push(at);
-                continue;
-            }
+
             let position = state.buffer.touch(&at)?;
-            // The transaction has this lock itself, even if it has begun to spill meanwhile.
-            state.buffer.slot(position).is_spillable = false;
+
             state.note_requested(position);
             // Any snapshot that is taken after the lock sees this row.
             let locked = LockedRow { row: Some(row.into()), changed: Timestamp::ZERO };
@@ -50,38 +46,7 @@ impl View {
         if transaction.state().views.iter().any(|view| view.has_own_snapshot()) {
             Box::pin(transaction.lock_slots(&taken, mode, WaitPolicy::Wait)).await?;
         }
-        if intents.is_empty() {
-            return Ok((rows, rest));
-        }
-        Ok((Box::pin(self.lock_past_intents(tree, rows, intents, mode)).await?, rest))
-    }
-
-    /// The owner took these intents for free rows. Only an ordinary lock tells what they are.
-    async fn lock_past_intents(
-        &self,
-        tree: TreeId,
-        rows: RowBatch,
-        intents: Vec<RowKey>,
-        mode: LockMode,
-    ) -> Result<RowBatch> {
-        let (transaction, mut taken) = (self.transaction(), RowBatch::default());
-        transaction.request_raw(Request::Unlock(intents.clone())).await?;
-        // All of them, however wide: one that is not locked will pass for another's.
-        let touch = |at| transaction.usable_state()?.buffer.touch(at);
-        let positions = intents.iter().map(touch).collect::<Result<Vec<_>>>()?;
-        transaction.lock_slots(&positions, mode, WaitPolicy::Skip).await?;
-        let mut absent = Vec::new();
-        for (key, stored) in rows.iter() {
-            let (at, state) = (RowKey { tree, key: key.into() }, transaction.state());
-            let locked = state.buffer.find(&at).filter(|slot| slot.mode >= Some(mode));
-            match locked.and_then(|slot| slot.committed()).map(|locked| &locked.row) {
-                _ if !is_intent(stored) => taken.push(key, stored),
-                Some(Some(row)) => taken.push(key, row),
-                Some(None) => absent.push(at),
-                None => {}
-            }
-        }
-        transaction.unlock_all_unused(&absent).await.map(|()| taken)
+        Ok((rows, rest))
     }
 
     /// Whether the view's snapshot has a row at a key, whatever the transaction has found there.
@@ -105,13 +70,10 @@ impl View {
         let reply =
             transaction.request(Request::Lock { rows, mode, wait: WaitPolicy::Peek }).await?;
         let Reply::Locked(answers) = reply else { unreachable!("{reply:?} to a lock") };
-        let (mut free, mut at_work) = (Vec::with_capacity(answers.len()), Vec::new());
-        for (answer, is_own) in answers.into_iter().zip(is_own) {
-            free.push(match answer.and_then(|it| it.row) {
-                Some(row) => !transaction.is_held_by_intent(&row, mode, &mut at_work).await?,
-                None => is_own,
-            });
-        }
-        Ok(free)
+        Ok(answers
+            .into_iter()
+            .zip(is_own)
+            .map(|(answer, is_own)| is_own || answer.is_some_and(|it| it.row.is_some()))
+            .collect())
     }
 }

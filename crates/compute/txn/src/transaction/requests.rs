@@ -2,9 +2,6 @@
 
 use std::future::poll_fn;
 
-use tidepool_base::is_intent;
-
-use super::spill::Reading;
 use super::{Result, Shared, Source, Transaction, draws};
 use crate::{EngineError, Reply, Request, TableLockMode};
 
@@ -27,24 +24,12 @@ fn may_go_ahead(request: &Request) -> bool {
 }
 
 impl Transaction {
-    /// Rows that are read come back as they are committed. Intents among locked or scanned rows are
-    /// left to the caller.
     pub(super) async fn request(&self, mut request: Request) -> Result<Reply> {
         if self.state().attempt.puts_off(&mut request) {
             return Ok(Reply::Unlocked);
         }
         self.enter_to_delete(&request).await?;
-        if self.has_spilled() {
-            request = Box::pin(self.share_release(request)).await?;
-        }
-        let asked = Reading::of(&request);
-        let mut reply = self.request_raw(request).await?;
-        if let (Reply::Rows(rows), Some(asked)) = (&mut reply, asked)
-            && rows.iter().flatten().any(|row| is_intent(row))
-        {
-            Box::pin(self.resolve_rows(rows, asked)).await?;
-        }
-        Ok(reply)
+        self.request_raw(request).await
     }
 
     pub(super) async fn request_raw(&self, request: Request) -> Result<Reply> {
@@ -63,11 +48,7 @@ impl Transaction {
         self.keep_to_script(&request)?;
         let mut interruptible = !matches!(
             request,
-            Request::Unlock(_)
-                | Request::Weaken(_)
-                | Request::Unfollow
-                | Request::Accompany(_)
-                | Request::LockFor(_)
+            Request::Unlock(_) | Request::Weaken(_) | Request::Unfollow | Request::Accompany(_)
         );
         if interruptible {
             interrupt.check()?;

@@ -142,7 +142,7 @@ impl Transaction {
                 memo: _,
                 reads: _,
                 checks: _,
-                outcomes: _,
+
                 awaited: _,
                 locking_paces: _,
                 table_locks: _,

@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use tidepool_base::{KeyRange, Row, RowBatch, Timestamp, TransactionId, TreeId};
 
-use super::guess::shows_intent;
 use super::locks::own_row;
 use super::{Result, View};
 use crate::{Cost, Engine, Reply, Request, Scan};
@@ -41,20 +40,15 @@ impl Scanner {
     }
 
     /// Has the pages' owners run a [`crate::Pushdown`] program, whose output is then what the scan
-    /// returns. Refuses if the transaction has written in the range, since they can't see that.
+    /// returns. Refuses if the transaction has writes in memory there, since they can't see that.
     #[must_use]
     pub fn push_down(&mut self, program: Arc<[u8]>) -> bool {
         let step = self.view.step();
-        let is_spilled =
-            self.rest.as_ref().is_some_and(|it| self.view.may_see_spilled(self.tree, it));
+
         let mut state = self.view.transaction().state();
-        let is_written = is_spilled
-            || self.rest.as_ref().is_some_and(|range| {
-                state
-                    .buffer
-                    .range(self.tree, range)
-                    .any(|(_, slot)| slot.visible_at(step).is_some())
-            });
+        let is_written = self.rest.as_ref().is_some_and(|range| {
+            state.buffer.range(self.tree, range).any(|(_, slot)| slot.visible_at(step).is_some())
+        });
         self.program = Some(program).filter(|_| !is_written);
         !is_written
     }
@@ -69,7 +63,11 @@ impl Scanner {
             (first.view.read_time().await?, first.view.transaction().clone());
         let (engine, mut pending) = (&transaction.0.engine, Vec::new());
         for scanner in scanners {
-            let Some(range) = scanner.rest.clone() else { continue };
+            let Some(range) =
+                scanner.rest.clone().filter(|it| !scanner.view.may_see_spilled(scanner.tree, it))
+            else {
+                continue;
+            };
             let carrier = Carrier(engine.clone(), engine.begin()?);
             let scan = scanner.scan(range, snapshot, wanted_rows);
             let lender = Some(transaction.id());
@@ -83,7 +81,7 @@ impl Scanner {
                 engine.poll_reply(carrier.1, context)
             });
             // The transaction asks again itself, and so learns of any failure in the usual way.
-            scanner.ahead = reply.await.ok().filter(|reply| !(snapshot.1 && shows_intent(reply)));
+            scanner.ahead = reply.await.ok();
             scanner.ahead.iter().for_each(|reply| scanner.note_guessed(reply));
             together = together.beside(engine.cost(carrier.1));
         }
@@ -113,7 +111,17 @@ impl Scanner {
         wanted_rows: usize,
     ) -> Scan {
         let (tree, reverse, program) = (self.tree, self.reverse, self.program.clone());
-        Scan { tree, range, snapshot, is_guess, lender: None, reverse, wanted_rows, program }
+        Scan {
+            tree,
+            range,
+            snapshot,
+            is_guess,
+            lender: None,
+            reverse,
+            wanted_rows,
+            program,
+            uncommitted: None,
+        }
     }
 
     /// For the reply to its next request.
@@ -134,45 +142,33 @@ impl Scanner {
             if transaction.0.slice.is_over() {
                 transaction.yield_thread().await;
             }
-            let reply = match self.ahead.take() {
+            // Writes that were in memory when it read ahead may have been spilled since.
+            let sees_spilled = self.view.may_see_spilled(self.tree, &range);
+            let reply = match self.ahead.take().filter(|_| !sees_spilled) {
                 Some(reply) => reply,
                 None => {
-                    if transaction.has_spilled() {
-                        Box::pin(self.view.await_spilled(self.tree, &range)).await?;
-                    }
+                    let own = if sees_spilled {
+                        Some(Box::pin(self.view.spilled_writes()).await?)
+                    } else {
+                        None
+                    };
                     let scan = |at, is_guess| {
-                        Request::Scan(self.scan(range.clone(), (at, is_guess), wanted_rows))
+                        Request::Scan(Scan {
+                            uncommitted: own.clone(),
+                            ..self.scan(range.clone(), (at, is_guess), wanted_rows)
+                        })
                     };
                     self.view.ask(scan).await.inspect(|reply| self.note_guessed(reply))?
                 }
             };
-            let (rows, rest) = match reply {
+            let (mut rows, mut rest) = match reply {
                 Reply::Scanned { rows, rest } => (rows, rest.filter(|rest| !rest.is_empty())),
                 reply => unreachable!("{reply:?} to a scan"),
             };
-            let (snapshot, is_guess) = self.view.read_time().await?;
-            let is_plain = self.program.is_none() && !is_guess;
-            let at_hand = is_plain.then(|| self.view.spilled_among(&rows, snapshot)).flatten();
-            let (mut rows, mut rest) = (transaction.resolve_batch(rows, snapshot).await?, rest);
             let Some(mut covered) = self.before(&range, &rest) else { continue };
-            if self.program.is_none() && self.view.may_see_spilled(self.tree, &covered) {
-                let (own, unread) = match at_hand {
-                    Some(own) => (own, None),
-                    None => {
-                        Box::pin(self.view.spilled_in(self.tree, &covered, self.reverse)).await?
-                    }
-                };
-                if let Some(KeyRange { start, end }) = unread {
-                    rest = Some(match self.reverse {
-                        true => KeyRange { start: range.start.clone(), end },
-                        false => KeyRange { start, end: range.end.clone() },
-                    });
-                    covered = self.before(&range, &rest).expect("some was read");
-                }
-                let own = own.iter().map(|(key, row)| (&key[..], row.as_ref()));
-                rows = self.merge(rows.iter().filter(|(key, _)| covered.contains(key)), own);
-            }
-            if let Some(unread) = self.surplus_writes(&range, &covered, wanted_rows.max(rows.len()))
+            if self.program.is_none()
+                && let Some(unread) =
+                    self.surplus_writes(&range, &covered, wanted_rows.max(rows.len()))
             {
                 rest = Some(unread);
                 covered = self.before(&range, &rest).expect("some was read");
@@ -181,7 +177,8 @@ impl Scanner {
             if transaction.state().has_reserved {
                 self.view.lock_reserved(self.tree, &covered).await?;
             }
-            let rows = self.overlay(rows, &covered);
+            // Any slot that a program's view sees has come back from an intent, which the owner has shown it.
+            let rows = if self.program.is_some() { rows } else { self.overlay(rows, &covered) };
             self.view.note_read(self.tree, || covered);
             self.rest = rest;
             if !rows.is_empty() {

@@ -55,10 +55,6 @@ pub struct Loan {
 pub struct ViewAge(Step);
 
 impl ViewState {
-    pub fn live_step(&self) -> Option<Step> {
-        (self.handles > 0).then_some(self.step)
-    }
-
     pub fn has_own_snapshot(&self) -> bool {
         self.snapshot.is_some()
     }
@@ -189,10 +185,7 @@ impl Transaction {
 
     pub(super) async fn take_snapshot(&self) -> Result<Timestamp> {
         match self.request(Request::Snapshot).await? {
-            Reply::Snapshot(snapshot) => {
-                self.note_snapshot(snapshot);
-                Ok(snapshot)
-            }
+            Reply::Snapshot(snapshot) => Ok(snapshot),
             reply => unreachable!("{reply:?} to a snapshot"),
         }
     }
@@ -375,23 +368,23 @@ impl View {
         let are_own = missing.iter().any(|row| row.tree < TreeId::FIRST_UNRESERVED);
         if self.transaction.is_rehearsing() && self.is_timeless() && !are_own {
             fetched = Box::pin(self.transaction.glimpse(&missing)).await?.into_iter();
+        } else if self.transaction.has_spilled()
+            && let Some(rows) = Box::pin(self.read_spilled(&missing, may_stop)).await?
+        {
+            fetched = rows.into_iter();
         } else if !missing.is_empty() {
             let request = |snapshot, is_guess| match may_stop {
                 true => Request::ReadSome { rows: missing.clone(), snapshot, is_guess },
                 false => Request::Read { rows: missing.clone(), snapshot, is_guess },
             };
-            let mut rows = match self.ask(request).await? {
+            let rows = match self.ask(request).await? {
                 Reply::Rows(rows) => rows,
                 reply => unreachable!("{reply:?} to a read"),
             };
             missing.truncate(rows.len());
-            if self.transaction.has_spilled() {
-                Box::pin(self.overlay_spilled_rows(missing, &mut rows)).await?;
-            } else {
-                missing
-                    .into_iter()
-                    .for_each(|at| self.note_guessed(at.tree, || KeyRange::only(at.key)));
-            }
+            missing
+                .into_iter()
+                .for_each(|at| self.note_guessed(at.tree, || KeyRange::only(at.key)));
             fetched = rows.into_iter();
         }
         let or_fetched = |known: Option<_>| known.or_else(|| fetched.next());
@@ -525,12 +518,12 @@ impl View {
         if written.iter().all(|at| *at <= snapshot) {
             return Ok([false; N]);
         }
-        let late = Box::pin(self.late_marking(&rows[0])).await?;
+
         // A leaf that has forgotten deletions dates every absent key by the last of them. If that is
         // after the snapshot, the marks say nothing, and this fails: the snapshot is too old.
         let read = Request::Read { rows: rows.into(), snapshot, is_guess: false };
         Box::pin(self.transaction.request_raw(read)).await?;
-        Ok(std::array::from_fn(|at| written[at] > snapshot && Some(written[at]) != late))
+        Ok(std::array::from_fn(|at| written[at] > snapshot))
     }
 
     /// Like [`Self::were_written`] for many locked rows at once, but it may say yes in error. `None`

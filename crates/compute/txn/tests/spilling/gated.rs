@@ -49,9 +49,11 @@ impl Engine for Gated {
         if self.wanted.borrow_mut().take_if(|is_wanted| is_wanted(&request)).is_some() {
             self.held.borrow_mut().insert(transaction);
         }
-        if let Request::Commit(commit) = &request {
+        if let Request::Commit(tidepool_txn::Commit { writes, .. })
+        | Request::Spill { writes, .. } = &request
+        {
             let bytes = |change: &Change| if let Change::Put(row) = change { row.len() } else { 0 };
-            let bytes = commit.writes.iter().map(|write| bytes(&write.change)).sum();
+            let bytes = writes.iter().map(|write| bytes(&write.change)).sum();
             self.largest_commit_bytes.update(|largest| largest.max(bytes));
         }
         if let (Request::LetGo, Some(all)) = (&request, &mut *self.have_let_go.borrow_mut()) {

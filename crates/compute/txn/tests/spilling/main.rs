@@ -9,7 +9,8 @@ use std::task::{Context, Poll, Waker};
 use gated::Gated;
 use tidepool_base::{Field, Fields, KeyRange, Row, TreeId};
 use tidepool_txn::{
-    Engine, EngineError, Isolation, LockMode, Request, RowKey, Transaction, WaitPolicy, sweep,
+    Engine, EngineError, Isolation, LockMode, Request, RowKey, Transaction, WaitPolicy,
+    clean_up_after_writers,
 };
 
 const TABLE: TreeId = TreeId(2000);
@@ -88,12 +89,12 @@ fn committed(engine: &Rc<Gated>, number: u8) -> Option<i64> {
     balance(now(begin(engine, Isolation::ReadCommitted).view().get(&key(number))))
 }
 
-fn sweep_all(engine: &Rc<Gated>) {
-    now(sweep(&(engine.clone() as Rc<dyn Engine>)));
+fn clean_up(engine: &Rc<Gated>) {
+    now(clean_up_after_writers(&(engine.clone() as Rc<dyn Engine>)));
 }
 
-fn is_commit(request: &Request) -> bool {
-    matches!(request, Request::Commit(_))
+fn is_batch(request: &Request) -> bool {
+    matches!(request, Request::Spill { .. })
 }
 
 #[test]
@@ -137,7 +138,7 @@ fn a_batch_does_not_overtake_an_earlier_one() {
     let writer = large(&engine);
     set(&writer, 70);
     writer.put(&key(ENTRY), row(1)).unwrap();
-    engine.hold(is_commit);
+    engine.hold(is_batch);
     spill(&writer);
     let savepoint = writer.savepoint();
     writer.delete(&key(ENTRY)).unwrap();
@@ -157,7 +158,7 @@ fn a_rollback_keeps_a_row_until_its_entries_have_landed() {
     first.set_memory(0);
     spill(&first);
     first.put(&key(ENTRY), row(1)).unwrap();
-    engine.hold(is_commit);
+    engine.hold(is_batch);
     spill(&first);
 
     let mut rollback = pin!(first.rollback_to(savepoint));
@@ -165,42 +166,12 @@ fn a_rollback_keeps_a_row_until_its_entries_have_landed() {
     assert_eq!((attempt(rollback.as_mut()), attempt(locking.as_mut())), (None, None));
     engine.open();
     now(rollback);
+    now(first.commit());
     now(locking);
     second.put(&key(ENTRY), row(2)).unwrap();
     spill(&second);
-    now(first.commit());
     now(second.commit());
     assert_eq!(committed(&engine, ENTRY), Some(2));
-}
-
-/// The reader has fetched an intent, and is held up before it asks how the writer has ended.
-fn read_across_a_commit(read: impl AsyncFn(&Transaction) -> Result<Option<i64>, EngineError>) {
-    let engine = bank();
-    let (writer, reader) = (large(&engine), begin(&engine, Isolation::ReadCommitted));
-    set(&writer, -1);
-    spill(&writer);
-    engine.hold(|request| match request {
-        Request::ReadLatest(row) => row.tree == TreeId::OUTCOMES,
-        Request::Lock { rows, .. } => rows[0].tree == TreeId::OUTCOMES,
-        _ => false,
-    });
-    let mut reading = pin!(read(&reader));
-    assert_eq!(attempt(reading.as_mut()), None);
-    set(&writer, 70);
-    now(writer.commit());
-    engine.open();
-    assert_eq!(now(reading), Some(70));
-}
-
-#[test]
-fn a_read_without_a_snapshot_sees_no_version_that_was_replaced() {
-    read_across_a_commit(async |it| it.view().get_alone(&key(ACCOUNT)).await.map(balance));
-    read_across_a_commit(async |it| it.glance(&key(ACCOUNT)).await.map(balance));
-}
-
-#[test]
-fn a_key_share_lock_sees_no_version_that_was_replaced() {
-    read_across_a_commit(async |it| lock(it, LockMode::KeyShare).await);
 }
 
 #[test]
@@ -232,7 +203,7 @@ fn a_transaction_does_not_skip_its_own_row_in_a_batch() {
     let engine = bank();
     let writer = large(&engine);
     set(&writer, 70);
-    engine.hold(is_commit);
+    engine.hold(is_batch);
     spill(&writer);
     let view = writer.view();
     let mut asking = pin!(view.are_free(vec![key(ACCOUNT)], LockMode::ForUpdate));
@@ -252,11 +223,11 @@ fn a_late_mark_is_no_deletion_to_one_who_has_read_no_intent() {
 
     let view = begin(&engine, Isolation::ReadCommitted).view();
     now(view.snapshot());
-    sweep_all(&engine);
+    clean_up(&engine);
     assert_eq!(now(view.were_written([key(ACCOUNT).marked(DELETED)])), [false]);
 }
 
-/// What a large transaction, a sweep or a small transaction does to the account.
+/// What a large transaction, the cleaning up or a small transaction does to the account.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Event {
     Snapshot,
@@ -264,7 +235,7 @@ enum Event {
     PutsBack,
     Commits,
     RollsBack,
-    Sweep,
+    CleanUp,
     SmallPutsBack,
 }
 
@@ -283,7 +254,7 @@ fn is_changed_after(events: &[Event]) -> bool {
             }
             Event::Commits => now(writer.take().unwrap().commit()),
             Event::RollsBack => writer.take().unwrap().rollback(),
-            Event::Sweep => sweep_all(&engine),
+            Event::CleanUp => clean_up(&engine),
             Event::SmallPutsBack => {
                 let small = begin(&engine, Isolation::ReadCommitted);
                 set(&small, 100);
@@ -303,25 +274,25 @@ fn repeatable_read_notices_a_write_that_leaves_the_same_bytes() {
     use Event::*;
     for events in [
         &[Locks, Snapshot, RollsBack, SmallPutsBack][..],
-        &[Locks, Snapshot, Commits, Sweep, SmallPutsBack],
+        &[Locks, Snapshot, Commits, CleanUp, SmallPutsBack],
         &[Snapshot, SmallPutsBack, Locks, RollsBack],
         &[Locks, Snapshot, PutsBack, Commits],
-        &[Locks, Snapshot, PutsBack, Commits, Sweep],
-        &[Locks, Snapshot, Commits, PutsBack, Commits, Sweep],
+        &[Locks, Snapshot, PutsBack, Commits, CleanUp],
+        &[Locks, Snapshot, Commits, PutsBack, Commits, CleanUp],
     ] {
         assert!(is_changed_after(events), "{events:?}");
     }
 }
 
 #[test]
-fn repeatable_read_overlooks_a_sweep() {
+fn repeatable_read_overlooks_intents_that_changed_nothing() {
     use Event::*;
     for events in [
-        &[Locks, Snapshot, Commits, Sweep][..],
-        &[PutsBack, Snapshot, RollsBack, Sweep],
-        &[PutsBack, Commits, Snapshot, Sweep],
+        &[Locks, Snapshot, Commits, CleanUp][..],
+        &[PutsBack, Snapshot, RollsBack, CleanUp],
+        &[PutsBack, Commits, Snapshot, CleanUp],
         &[Snapshot, PutsBack, RollsBack],
-        &[PutsBack, Commits, Snapshot, Sweep, Locks, Commits],
+        &[PutsBack, Commits, Snapshot, CleanUp, Locks, Commits],
     ] {
         assert!(!is_changed_after(events), "{events:?}");
     }
@@ -349,13 +320,13 @@ fn no_intent_is_larger_than_a_commit() {
     now(loader.commit());
 
     let writer = large(&engine);
-    let outcomes = [1, 2, 3, 4].map(|byte| {
+    let outcomes = [1, 2, 3, 4, 5].map(|byte| {
         writer.savepoint();
         now(writer.lock_newest(&key(ACCOUNT), LockMode::NoKeyUpdate));
-        writer.put(&key(ACCOUNT), wide(byte)).unwrap();
+        writer.put(&key(ACCOUNT), wide(byte))?;
         attempt(pin!(writer.breathe())).expect("it should not wait")
     });
-    assert_eq!(outcomes, [Ok(()), Ok(()), Ok(()), Err(EngineError::TooLarge)]);
+    assert_eq!(outcomes, [Ok(()), Ok(()), Ok(()), Ok(()), Err(EngineError::TooLarge)]);
 }
 
 #[test]
@@ -379,7 +350,7 @@ fn rows_that_were_locked_before_the_first_spill_may_grow_to_any_size() {
 }
 
 #[test]
-fn wide_rows_are_spilled_and_swept_a_few_at_a_time() {
+fn wide_rows_are_spilled_a_few_at_a_time() {
     let (engine, keys) = (Gated::new(), Vec::from_iter((0..80).map(key)));
     let wide = |byte: u8| Row::from(vec![byte; 1 << 20]);
     let rewrite = |writer: &Transaction, keys: &[RowKey], row: &Row| {
@@ -396,7 +367,7 @@ fn wide_rows_are_spilled_and_swept_a_few_at_a_time() {
         rewrite(&loader, std::slice::from_ref(high), &wide(0));
     }
     now(loader.commit());
-    sweep_all(&engine);
+    clean_up(&engine);
 
     // Its first writes are small, and stay in memory until the last ones have grown.
     let writer = begin(&engine, Isolation::ReadCommitted);
@@ -449,7 +420,7 @@ fn is_free(engine: &Rc<Gated>) -> bool {
 }
 
 #[test]
-fn a_rollback_is_answered_only_when_the_locker_and_the_intents_hold_no_row() {
+fn a_rollback_is_answered_only_when_its_locks_and_intents_hold_no_row() {
     for is_spilled in [false, true] {
         let engine = bank();
         let writer = large(&engine);
@@ -469,7 +440,7 @@ fn a_rollback_or_a_cancelled_commit_is_answered_only_when_no_batch_holds_a_row()
         let engine = bank();
         let writer = large(&engine);
         set(&writer, 70);
-        engine.hold(is_commit);
+        engine.hold(is_batch);
         spill(&writer);
         engine.delay_releases();
         writer.interrupt().raise(EngineError::Cancelled);
@@ -523,7 +494,7 @@ fn large_transactions_share_rows_with_each_other_and_with_small_ones() {
 }
 
 #[test]
-fn locks_that_no_one_else_shares_leave_the_memory_and_are_swept() {
+fn locks_that_no_one_else_shares_leave_the_memory() {
     let engine = Gated::new();
     let keys = ledger(&engine);
     let sharer = large(&engine);
@@ -532,7 +503,7 @@ fn locks_that_no_one_else_shares_leave_the_memory_and_are_swept() {
     assert_eq!(sharer.memory_bytes(), 0);
     assert_eq!(free_rows(&engine, &keys, LockMode::NoKeyUpdate), 0);
     now(sharer.commit());
-    assert_eq!(now(sweep(&(engine.clone() as Rc<dyn Engine>))), 1);
+    assert_eq!(now(clean_up_after_writers(&(engine.clone() as Rc<dyn Engine>))), 1);
     assert_eq!(committed(&engine, 59), Some(1));
 }
 
@@ -551,7 +522,7 @@ fn an_insert_waits_only_for_an_intent_that_may_free_its_key() {
 }
 
 #[test]
-fn an_insert_does_not_wait_for_a_mere_lock_on_a_row_that_is_not_swept_yet() {
+fn an_insert_does_not_wait_for_a_mere_lock_on_a_row_that_was_spilled() {
     let engine = bank();
     let writer = large(&engine);
     set(&writer, 70);
@@ -562,11 +533,11 @@ fn an_insert_does_not_wait_for_a_mere_lock_on_a_row_that_is_not_swept_yet() {
 }
 
 #[test]
-fn small_batches_share_their_notes_in_whichever_order_they_commit() {
+fn small_batches_share_one_note() {
     let engine = Gated::new();
     let (keys, writer) = (ledger(&engine), large(&engine));
     for pair in keys.chunks(2) {
-        engine.hold(is_commit);
+        engine.hold(is_batch);
         for at in pair {
             now(writer.lock_newest(at, LockMode::NoKeyUpdate));
             spill(&writer);
@@ -576,16 +547,11 @@ fn small_batches_share_their_notes_in_whichever_order_they_commit() {
     }
     now(writer.commit());
     let view = begin(&engine, Isolation::ReadCommitted).view();
-    let (mut notes, mut count) = (view.scan(TreeId::UNSWEPT, KeyRange::default(), false), 0);
+    let (mut notes, mut count) = (view.scan(TreeId::SPILLS, KeyRange::default(), false), 0);
     while let Some(batch) = now(notes.next_batch(100)) {
         count += batch.len();
     }
-    assert_eq!(count, 2);
-
-    // This kind of lock gives up at an intent.
-    sweep_all(&engine);
-    let holder = begin(&engine, Isolation::ReadCommitted);
-    assert!(keys.chunks(10).all(|rows| now(holder.lock_incumbents(rows, LockMode::NoKeyUpdate))));
+    assert_eq!(count, 1);
 }
 
 #[test]

@@ -85,10 +85,6 @@ impl SqlPushdown {
 
     /// `None` declines the page.
     fn attempt(&mut self, bytes: &[u8], rows: &Rows<'_>) -> Option<RowBatch> {
-        // Only the reader can tell which row an intent stands for.
-        if rows.iter().any(|(_, row)| tidepool_base::is_intent(row)) {
-            return None;
-        }
         self.decode(bytes)?;
         let Decoded { fragment, program, filters, time_zone, declined_in_a_row, .. } =
             &mut self.recent[0];

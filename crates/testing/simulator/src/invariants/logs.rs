@@ -41,7 +41,9 @@ impl World {
             "node {node} appended {index} after {}",
             log.end()
         );
-        log.append(now, entry.clone(), records(entry));
+        let records = records(entry);
+        records.iter().for_each(|record| _ = self.stored_pages.outcomes.follow(record));
+        log.append(now, entry.clone(), records);
         Ok(())
     }
 
@@ -120,10 +122,10 @@ impl World {
             .flat_map(|record| record.writes.iter().map(move |write| (record, write)))
             .collect();
         for _ in 0..WRITES_SAMPLED_PER_TRIM.min(writes.len()) {
-            let (record, (row, _)) = self.random.pick(&writes);
+            let (record, (row, change)) = self.random.pick(&writes);
             require!(
                 self.history.dropped_trees.contains_key(&row.tree)
-                    || self.stored_pages.have(row, record.timestamp),
+                    || self.stored_pages.have(row, record.timestamp, change),
                 "horizon",
                 now,
                 "log {name} was trimmed, but no stored page has what {} wrote to {row:?} at {}",

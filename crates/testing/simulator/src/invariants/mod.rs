@@ -1,6 +1,7 @@
 //! The design's invariants, checked while the run goes on by looking inside the nodes and at what
 //! they say to the stores. They catch a bug when it happens, even if no client would have noticed.
 
+mod intents;
 mod logs;
 mod membership;
 mod ownership;

@@ -7,11 +7,14 @@ use tidepool_base::{Change, Incarnation, PageId, Timestamp};
 use tidepool_btree::{FIRST_LEAF, Leaf, Page, Position, ROOT};
 use tidepool_txn::RowKey;
 
+use super::intents::{Outcomes, intent_of};
 use crate::check::{Verdict, require};
 use crate::time::Time;
 
 #[derive(Default)]
 pub struct StoredPages {
+    /// Those that have been appended.
+    pub(super) outcomes: Outcomes,
     promised: FxHashMap<PageId, (PageVersion, Bytes)>,
     /// The newest that a writer was told of. A version that was only found may be the lower of two
     /// ghosts, and so must not be relied on until it has been written again.
@@ -156,7 +159,31 @@ impl StoredPages {
     }
 
     /// Whether a recovery from the stored pages alone would find this write.
-    pub(super) fn have(&self, row: &RowKey, timestamp: Timestamp) -> bool {
+    pub(super) fn have(&self, row: &RowKey, timestamp: Timestamp, change: &Change) -> bool {
+        let Some(intent) = intent_of(change) else {
+            return self.have_change(row, timestamp, |_| false);
+        };
+        let is_pending = |leaf: &Leaf| {
+            leaf.intents()
+                .at(&row.key)
+                .iter()
+                .any(|it| it.writer == intent.writer && it.timestamp >= timestamp)
+        };
+        match self.outcomes.of(&intent) {
+            Some(Some(committed)) => self.have_change(row, committed, is_pending),
+            Some(None) => true,
+            None => self.have_change(row, timestamp, |leaf| {
+                is_pending(leaf) || leaf.newest(&row.key).1 > timestamp
+            }),
+        }
+    }
+
+    fn have_change(
+        &self,
+        row: &RowKey,
+        timestamp: Timestamp,
+        or_else: impl Fn(&Leaf) -> bool,
+    ) -> bool {
         let (mut number, position) = (ROOT, Position::At(&row.key));
         let mut is_on_chain = false;
         loop {
@@ -183,7 +210,7 @@ impl StoredPages {
                 // A leaf declines a write that it has already.
                 (None, None) => {
                     let leaf = page.leaf_mut().expect("it is not an inner page");
-                    return !leaf.install(&row.key, timestamp, Change::Delete);
+                    return or_else(leaf) || !leaf.install(&row.key, timestamp, Change::Delete);
                 }
             };
         }

@@ -25,11 +25,13 @@ impl World {
             let entries = log.entries.iter().take(log.durable_end as usize);
             let records = entries.skip(log.trimmed_before as usize).flat_map(|it| &it.records);
             let writes = (records.rev().filter(|record| record.timestamp <= retired.forgotten))
-                .flat_map(|record| record.writes.iter().map(|(row, _)| (row, record.timestamp)))
-                .filter(|(row, _)| row.tree == page.tree);
-            for (row, timestamp) in writes.take(WRITES_SAMPLED_PER_LOG) {
+                .flat_map(|record| {
+                    record.writes.iter().map(|(row, change)| (row, record.timestamp, change))
+                })
+                .filter(|(row, ..)| row.tree == page.tree);
+            for (row, timestamp, change) in writes.take(WRITES_SAMPLED_PER_LOG) {
                 require!(
-                    self.stored_pages.have(row, timestamp),
+                    self.stored_pages.have(row, timestamp, change),
                     "retired",
                     self.now(),
                     "page {page} was retired, but no stored page has {row:?} at {timestamp}"

@@ -5,8 +5,7 @@
 //! keeps an old snapshot, and others watch for a value that is never committed. Every answer and
 //! the final tables must be PostgreSQL's, and each index must agree with its table.
 //!
-//! The documents allow two differences, and so does this: a transaction that spills may hold more
-//! locks, and a writer under REPEATABLE READ may get a needless 40001.
+//! The documents allow one difference, and so does this: a transaction that spills may hold more locks.
 
 mod statements;
 
@@ -24,7 +23,6 @@ use crate::start;
 const TRANSACTIONS: usize = 6;
 const STEPS: usize = 25;
 const STALL: Duration = Duration::from_millis(30);
-const RETRY: &str = "ERROR 40001";
 
 #[derive(Clone, Copy, Debug)]
 enum Who {
@@ -200,10 +198,7 @@ impl Play {
             _ => statements.write(),
         };
         let ours = self.ask(Who::Batch, 0, &sql, input.as_deref());
-        if batch.is_repeatable && ours.last().is_some_and(|line| line == RETRY) {
-            self.both(Who::Batch, "ROLLBACK; BEGIN");
-            return false;
-        }
+
         self.compare(Who::Batch, &sql, input.as_deref(), &ours);
         if has_failed(&ours) && batch.savepoints > 0 {
             self.both(Who::Batch, &format!("ROLLBACK TO s{}", batch.savepoints));
@@ -246,10 +241,7 @@ impl Play {
             let write = "SAVEPOINT s; UPDATE accounts SET balance = 5 WHERE id = <id>";
             let write = self.statements.fill(write);
             let ours = self.ask(Who::Reporter, 0, &write, None);
-            match ours.last().is_some_and(|line| line == RETRY) {
-                true => _ = self.ask(Who::Reporter, 0, "ROLLBACK TO s", None),
-                false => self.compare(Who::Reporter, &write, None, &ours),
-            }
+            self.compare(Who::Reporter, &write, None, &ours);
         }
         self.both(Who::Reporter, "COMMIT");
     }

@@ -1,28 +1,23 @@
 //! Transactions of any size: those that outgrow their memory *spill* their locks and writes to the
-//! rows' own pages, as intents. `README.md` here has the design and the argument.
+//! rows' own pages, as intents. `README.md` here has the writer's side of that.
 
 mod batch;
-mod locking;
+mod guards;
 mod notes;
-mod reading;
-mod sharing;
-mod signatures;
-mod sweep;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
+use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
-use batch::{Batch, Outgoing};
-pub(super) use locking::{Outcomes, has_intents};
-use notes::{Lane, Notes};
-pub(super) use reading::Reading;
-pub use sweep::{sweep, unswept_tree};
-use tidepool_base::{Change, KeyRange, Timestamp, TreeId};
+use batch::Batches;
+use notes::Notes;
+pub use notes::{clean_up_after_writers, noted_tree};
+use tidepool_base::{Change, Key, KeyRange, Row, TreeId};
 
-use super::{Isolation, Result, Source, State, Transaction};
-use crate::intent::{Step, Undone, WriterId};
-use crate::{EngineError, LockMode, Premise, Request, RowKey, Write};
+use super::{Isolation, Result, Source, State, Transaction, View};
+use crate::intent::{Step, Uncommitted, Undone, WriterId};
+use crate::{EngineError, Premise, Reply, Request, RowKey, WaitPolicy, Write};
 
 /// What a transaction keeps in memory before it spills, unless it is told otherwise.
 const DEFAULT_MEMORY_BYTES: usize = 16 << 20;
@@ -31,10 +26,8 @@ const BATCH_BYTES: usize = 1 << 20;
 /// Between two runs of locks is the best time to spill. Elsewhere it waits for this many batches.
 const BATCHES_UNTIL_URGENT: usize = 8;
 const BATCHES_IN_FLIGHT: usize = 4;
-/// Blind writes land one batch after another. Rather than wait its turn, a batch may grow by this much.
+/// Rather than wait its turn, a small batch may grow by this much.
 const SLACK_BYTES: usize = 16 << 10;
-/// So much may always stay in memory. Handing a lock over makes its waiters start their waits again.
-const LEAST_RESIDENT_BYTES: usize = 1 << 10;
 
 /// When a transaction next spills.
 pub(super) struct Allowance {
@@ -42,8 +35,6 @@ pub(super) struct Allowance {
     /// The buffer's footprint at which a spill is due, and at which it can't be put off.
     due_at: usize,
     urgent_at: usize,
-    /// The footprint of the slots that stay in memory, at which their `Share` locks are spilled.
-    shares_due_at: usize,
 }
 
 impl Default for Allowance {
@@ -54,28 +45,20 @@ impl Default for Allowance {
 
 impl Allowance {
     fn of(memory_bytes: usize) -> Allowance {
-        let (due_at, urgent_at, shares_due_at) = (memory_bytes, memory_bytes, memory_bytes);
-        Allowance { memory_bytes, due_at, urgent_at, shares_due_at }
+        Allowance { memory_bytes, due_at: memory_bytes, urgent_at: memory_bytes }
     }
 }
 
 /// The state of a transaction that has begun to spill.
 pub(super) struct Spill {
     writer: WriterId,
-    /// Takes the locks of the slots that will be spilled next. Its commit turns them into intents.
-    locker: Option<Transaction>,
-    /// Oldest first.
-    in_flight: VecDeque<Batch>,
+    batches: Batches,
     notes: Notes,
     trees: BTreeMap<TreeId, Extent>,
     /// Every spilled write is below this step.
     through: Step,
-    undone: Undone,
+    pub undone: Undone,
     written_bytes: usize,
-    /// A snapshot that sees all intents so far, and the transaction that holds it.
-    reader: Option<(Transaction, Timestamp)>,
-    /// The first of the transaction's own snapshots that sees them all too.
-    landed_by: Option<Timestamp>,
     /// The trees in which no one else can delete a row.
     guarded: BTreeSet<TreeId>,
 }
@@ -95,7 +78,7 @@ impl Transaction {
         }
     }
 
-    /// If so, [`sweep`] has work to do once it has ended.
+    /// If so, [`clean_up_after_writers`] has work to do once it has ended.
     pub fn has_spilled(&self) -> bool {
         self.state().has_spilled
     }
@@ -114,7 +97,7 @@ impl Transaction {
 
     /// Makes room. This moves slots, so no caller may be holding a position.
     pub(super) async fn relieve(&self) -> Result<()> {
-        // Its own intents would fail the validation of its reads.
+        // An owner's inquiry waits for a writer that is committing, so that one must wait for no validation.
         if self.isolation() == Isolation::Serializable {
             self.state().allowance = Allowance::of(usize::MAX);
             return Ok(());
@@ -124,9 +107,8 @@ impl Transaction {
             return Ok(());
         } else {
             self.wait_for_batches(BATCHES_IN_FLIGHT - 1).await?;
-            self.send_batch(true)?;
-            self.limit_residents().await?;
-            self.limit_shared_locks().await?;
+            self.send_batches()?;
+            self.limit_key_shares().await?;
         }
         let state = &mut *self.state();
         let (kept, batch) =
@@ -139,94 +121,58 @@ impl Transaction {
     fn may_put_batch_off(&self) -> Result<bool> {
         self.nudge_batches()?;
         let State { spill, buffer, allowance, .. } = &*self.state();
-        Ok(spill.as_ref().is_some_and(|spill| spill.in_flight.len() >= BATCHES_IN_FLIGHT)
+        Ok(spill.as_ref().is_some_and(|spill| spill.batches.len() >= BATCHES_IN_FLIGHT)
             && buffer.footprint() < allowance.due_at + SLACK_BYTES)
     }
 
-    /// The slots that stay in memory can be written again, and so grow without bound. Their writes are then
-    /// spilled under this transaction's own locks, which it gives up once the intents stand for them.
-    async fn limit_residents(&self) -> Result<()> {
-        let held = {
-            let State { buffer, allowance: Allowance { memory_bytes, .. }, .. } =
-                &mut *self.state();
-            if buffer.written_bytes()
-                <= *memory_bytes + (*memory_bytes).clamp(LEAST_RESIDENT_BYTES, BATCH_BYTES)
-            {
-                return Ok(());
-            }
-            buffer.dislodge_residents()
-        };
-        self.send_batch(true)?;
-        self.wait_for_batches(0).await?;
-        self.request_raw(Request::Unlock(held)).await.map(drop)
-    }
-
-    /// The slots so far stay in memory, since this transaction holds their locks itself.
     async fn begin_spilling(&self) -> Result<()> {
         self.observe(Source::Anything).await?;
         self.disinherit().await?;
         let writer = WriterId(self.0.engine.new_tree()?.0);
-        let (rows, wait) = (vec![writer.outcome_key()], crate::WaitPolicy::Wait);
-        self.request_raw(Request::Lock { rows, mode: LockMode::Update, wait }).await?;
+        let (rows, wait) = (vec![writer.outcome_key()], WaitPolicy::Wait);
+        self.request_raw(Request::Lock { rows, mode: WriterId::AT_WORK, wait }).await?;
         let state = &mut *self.state();
-        state.buffer.make_blank_slots_spillable();
-        state.allow_more_shares();
         state.has_spilled = true;
         state.spill = Some(Box::new(Spill {
             writer,
-            locker: None,
-            in_flight: VecDeque::new(),
+            batches: Batches::new(self.0.engine.clone(), self.id()),
             notes: Notes::default(),
             trees: BTreeMap::new(),
             through: 0,
             undone: Undone::default(),
             written_bytes: 0,
-            reader: None,
-            landed_by: None,
             guarded: BTreeSet::new(),
         }));
         Ok(())
     }
 
-    /// Turns the spillable slots into intents, in the background. Writes that took no lock can stay.
-    fn send_batch(&self, with_blind_writes: bool) -> Result<()> {
-        // The batch's own requests will wait for the lease.
-        self.vouch()
-            .or_else(|error| (error == EngineError::LEASE_LAPSED).then_some(()).ok_or(error))?;
-        let state = &mut *self.usable_state()?;
-        let (before, now) = (state.buffer.written_bytes(), state.buffer.now());
-        let slots = state.evict(with_blind_writes);
-        let cuts = state.steps_in_use();
-        let spill = state.spill.as_mut().expect("it is spilling");
-        spill.written_bytes += before - state.buffer.written_bytes();
-        spill.through = now;
-        if !slots.is_empty() {
-            (spill.reader, spill.landed_by) = (None, None);
+    /// Turns all slots that can be into intents, in the background.
+    fn send_batches(&self) -> Result<()> {
+        {
+            let State { buffer, savepoints, spill, .. } = &mut *self.usable_state()?;
+            let (spill, before) = (spill.as_mut().expect("it is spilling"), buffer.written_bytes());
+            let (slots, moved) = buffer.evict();
+            savepoints.follow_slots(moved);
+            spill.written_bytes += before - buffer.written_bytes();
+            spill.through = buffer.now();
+            for (slot, _) in &slots {
+                let only = || Extent {
+                    keys: KeyRange::only(slot.row.key.clone()),
+                    first_write: Step::MAX,
+                };
+                let extent = spill.trees.entry(slot.row.tree).or_insert_with(only);
+                widen(&mut extent.keys, &slot.row.key);
+                extent.first_write = extent.first_write.min(slot.first_step().unwrap_or(Step::MAX));
+            }
+            spill.batches.add(spill.writer, slots, &mut spill.notes);
         }
-        slots.iter().for_each(|(slot, _)| spill.extend_to(&slot.row, slot.first_step()));
-        let ranges = batch::ranges_of(slots.iter().map(|(slot, _)| &slot.row));
-        let lane = spill.free_lane();
-        let notes = spill.notes.for_batch(spill.writer, lane, slots.len(), &ranges);
-        let outgoing = Outgoing {
-            lane,
-            writer: spill.writer,
-            main: self.id(),
-            engine: self.0.engine.clone(),
-            locker: spill.locker.take(),
-            undone: spill.undone.clone(),
-            cuts,
-        };
-        let progress = outgoing.start(slots, ranges, notes).and_then(|batch| {
-            spill.in_flight.push_back(batch);
-            spill.poll_batches(&mut Context::from_waker(Waker::noop()))
-        });
-        progress.map_err(|error| *state.failure.get_or_insert(error))
+        self.nudge_batches()
     }
 
     /// Lets the batches take their next steps.
     pub(super) fn nudge_batches(&self) -> Result<()> {
         let context = &mut Context::from_waker(Waker::noop());
-        let progress = self.state().spill.as_mut().map(|spill| spill.poll_batches(context));
+        let progress = self.state().spill.as_mut().map(|spill| spill.batches.poll(context));
         progress.unwrap_or(Ok(())).map_err(|error| self.fail(error))
     }
 
@@ -235,19 +181,22 @@ impl Transaction {
         self.wait_for_batches_unless(most, |_| true).await
     }
 
+    /// Comes before a lock. It must find the key's intent, and must not be released along with the batch's.
+    pub(super) async fn wait_for_batches_with(&self, rows: &[RowKey]) -> Result<()> {
+        let later =
+            self.state().spill.as_ref().and_then(|it| it.batches.after_last_with(rows.iter()));
+        match later {
+            Some(later) if !tidepool_base::planted!(spill_lock_overtakes_batch) => {
+                self.wait_for_batches(later).await
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Comes before a rollback gives up locks. A blind write relies on its row's lock until it has landed.
     pub(super) async fn land_batches(&self) -> Result<()> {
         let landed = self.wait_for_batches_unless(0, |reason| reason == EngineError::Terminated);
         landed.await.map_err(|error| self.fail(error))
-    }
-
-    /// For a transaction that is about to end, and must then hold no row by way of others.
-    pub(super) async fn dismiss_locker(&self) {
-        _ = self.land_batches().await;
-        let locker = self.state().spill.as_mut().and_then(|spill| spill.locker.take());
-        if let Some(locker) = locker {
-            locker.await_releases().await;
-        }
     }
 
     async fn wait_for_batches_unless(
@@ -258,8 +207,8 @@ impl Transaction {
         poll_fn(|context| {
             let state = &mut *self.usable_state()?;
             let Some(spill) = state.spill.as_mut() else { return Poll::Ready(Ok(())) };
-            spill.poll_batches(context).map_err(|error| *state.failure.get_or_insert(error))?;
-            if spill.in_flight.len() <= most {
+            spill.batches.poll(context).map_err(|error| *state.failure.get_or_insert(error))?;
+            if spill.batches.len() <= most {
                 return Poll::Ready(Ok(()));
             }
             match self.interrupt().watch(context.waker()) {
@@ -270,52 +219,53 @@ impl Transaction {
         .await
     }
 
-    /// From here on all writes stay in memory, and are plain rows once committed. It is for those
-    /// that come just before the commit, and whose readers know nothing of intents.
-    pub async fn finish_spilling(&self) -> Result<()> {
-        self.observe(Source::Rows).await?;
-        if self.state().spill.is_none() {
-            self.state().allowance = Allowance::of(usize::MAX);
-            return Ok(());
-        }
-        self.send_batch(false)?;
-        {
-            let state = &mut *self.state();
-            state.buffer.finish_spilling();
-            state.allowance = Allowance::of(usize::MAX);
-        }
+    /// Comes before the commit, which must write no key that has an intent: both would have one timestamp.
+    pub(super) async fn finish_spilling(&self) -> Result<()> {
+        self.send_batches()?;
         self.wait_for_batches(0).await
     }
 }
 
-impl Spill {
-    /// A batch that fails has lost locks, and so the whole transaction has.
-    fn poll_batches(&mut self, context: &mut Context<'_>) -> Result<()> {
-        let outcome = batch::advance(&mut self.in_flight, context);
-        if outcome.is_err() {
-            self.in_flight.clear();
+impl View {
+    /// Whether it may see spilled writes in a range.
+    pub(super) fn may_see_spilled(&self, tree: TreeId, range: &KeyRange) -> bool {
+        let (step, state) = (self.step(), self.transaction().state());
+        let extent = state.spill.as_ref().and_then(|spill| spill.trees.get(&tree));
+        extent.is_some_and(|it| it.first_write < step && !it.keys.intersection(range).is_empty())
+    }
+
+    /// What the owners need in order to show it those. It first lets them land.
+    pub(super) async fn spilled_writes(&self) -> Result<Arc<Uncommitted>> {
+        self.transaction().wait_for_batches(0).await?;
+        let (below, state) = (self.step(), self.transaction().state());
+        let spill = state.spill.as_ref().expect("it is spilling");
+        Ok(Arc::new(Uncommitted::Own { writer: spill.writer, below, undone: spill.undone.clone() }))
+    }
+
+    /// Reads rows that have no slots, unless none of them can have been spilled.
+    pub(super) async fn read_spilled(
+        &self,
+        rows: &[RowKey],
+        may_stop: bool,
+    ) -> Result<Option<Vec<Option<Row>>>> {
+        if !rows.iter().any(|at| self.may_see_spilled(at.tree, &KeyRange::only(at.key.clone()))) {
+            return Ok(None);
         }
-        outcome.map_err(|error| match error {
-            // Whatever became of the batch, the transaction itself has not committed.
-            EngineError::OutcomeUnknown(_) => EngineError::Recovery,
-            other => other,
-        })
+        let (snapshot, own, mut found) =
+            (self.snapshot().await?, self.spilled_writes().await?, Vec::new());
+        while found.len() < if may_stop { 1 } else { rows.len() } {
+            let read =
+                Request::ReadOwn { rows: rows[found.len()..].to_vec(), snapshot, own: own.clone() };
+            match self.transaction().request(read).await? {
+                Reply::Rows(more) => found.extend(more),
+                reply => unreachable!("{reply:?} to a read"),
+            }
+        }
+        Ok(Some(found))
     }
+}
 
-    /// Notes a key that is being spilled.
-    fn extend_to(&mut self, row: &RowKey, first_write: Option<Step>) {
-        let only = || Extent { keys: KeyRange::only(row.key.clone()), first_write: Step::MAX };
-        let extent = self.trees.entry(row.tree).or_insert_with(only);
-        batch::widen(&mut extent.keys, &row.key);
-        extent.first_write = extent.first_write.min(first_write.unwrap_or(Step::MAX));
-    }
-
-    /// The first that no batch in flight has.
-    fn free_lane(&self) -> Lane {
-        let is_free = |lane: &Lane| self.in_flight.iter().all(|batch| batch.lane != *lane);
-        (0..Lane::MAX).find(is_free).expect("few are in flight")
-    }
-
+impl Spill {
     pub fn has_touched(&self, tree: TreeId) -> bool {
         self.trees.contains_key(&tree)
     }
@@ -331,26 +281,17 @@ impl Spill {
 
     /// The write that makes all the intents count.
     pub fn outcome(&self) -> Write {
-        assert!(self.in_flight.is_empty() && self.locker.is_none());
+        assert_eq!(self.batches.len(), 0);
         let change = Change::Put(self.undone.encode());
         Write { row: self.writer.outcome_key(), change, claim: Premise::Held }
     }
 }
 
-impl State {
-    /// Takes the spillable slots out of the buffer, and mends the lists that name positions.
-    fn evict(&mut self, with_blind_writes: bool) -> Vec<super::buffer::Evicted> {
-        let (slots, moved) = self.buffer.evict(with_blind_writes);
-        self.savepoints.follow_slots(moved);
-        slots
-    }
-
-    /// The steps of all views and savepoints, in order.
-    fn steps_in_use(&self) -> Vec<Step> {
-        let mut steps: Vec<Step> = self.views.iter().filter_map(|view| view.live_step()).collect();
-        steps.extend(self.savepoints.steps());
-        steps.extend(self.attempt.midway.map(|point| point.step));
-        steps.sort_unstable();
-        steps
+/// Makes a range, which has an end, include a key.
+fn widen(range: &mut KeyRange, key: &Key) {
+    if *key < range.start {
+        range.start = key.clone();
+    } else if !range.ends_after(key) {
+        range.end = Some(key.successor());
     }
 }

@@ -8,13 +8,16 @@
 //! recent     later changes, individually stamped
 //! ```
 
+mod uncommitted;
+
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tidepool_base::{Change, Key, KeyMap, KeyRange, Row, RowBatch, Timestamp, planted};
+use tidepool_base::{Change, Key, KeyMap, KeyRange, Row, RowBatch, Timestamp, is_intent, planted};
 
 use crate::history::{History, Version};
+use crate::intents::{Intents, by_key};
 use crate::packed::{Builder, Entry, Kind, Packed, Step};
 
 const INSERTS_PER_PRUNE: usize = 8;
@@ -75,6 +78,9 @@ pub struct Leaf {
     /// About how much of its stored form is rows that have been deleted, and when the last was.
     deleted_bytes: usize,
     last_deletion: Timestamp,
+    /// They follow the rest, in an image and on the wire: see `page.rs`.
+    #[serde(skip)]
+    pub(crate) intents: Intents,
 }
 
 /// All that a leaf has for one key.
@@ -128,11 +134,11 @@ impl Pruned {
 impl Leaf {
     /// The size of its rows, which decides when it splits.
     pub fn size_bytes(&self) -> usize {
-        self.packed.size_bytes() + self.growth_bytes
+        self.packed.size_bytes() + self.growth_bytes + self.intents.growth_bytes
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.packed.memory_bytes() + self.loose_bytes
+        self.packed.memory_bytes() + self.loose_bytes + self.intents.memory_bytes
     }
 
     /// The memory that a prune might give back.
@@ -185,6 +191,7 @@ impl Leaf {
     /// Installs the changes of a leaf that was never pruned, as saved or unsaved as they are there.
     pub fn add_changes_of(&mut self, other: &Leaf) {
         assert_eq!(other.packed.len(), 0);
+        self.add_intents_of(other);
         for (key, history) in other.recent.iter() {
             history.versions().iter().for_each(|version| _ = self.insert(key, version.clone()));
         }
@@ -195,9 +202,29 @@ impl Leaf {
         Entry::size_of(key, row)
     }
 
+    #[inline]
     pub(crate) fn insert(&mut self, key: &Key, version: Version) -> bool {
+        match version.change {
+            Change::Put(row) if is_intent(&row) => {
+                self.insert_tagged(key, version.timestamp, row, version.saved)
+            }
+            _ => self.insert_committed(key, version),
+        }
+    }
+
+    /// Whether a key with this packed entry has had every install through `timestamp`.
+    fn has_pruned(&self, entry: Option<Entry<'_>>, timestamp: Timestamp) -> bool {
+        timestamp <= entry.map_or(self.forgotten, |entry| Timestamp(entry.stamp))
+    }
+
+    fn insert_committed(&mut self, key: &Key, version: Version) -> bool {
+        self.add_version(key, version, true)
+    }
+
+    /// One that comes of an intent is no repeat, even if the leaf has forgotten later deletions of other keys.
+    fn add_version(&mut self, key: &Key, version: Version, may_be_repeat: bool) -> bool {
         let entry = self.packed.find(key);
-        if version.timestamp <= entry.map_or(self.forgotten, |entry| Timestamp(entry.stamp)) {
+        if may_be_repeat && self.has_pruned(entry, version.timestamp) {
             return false;
         }
         let base = entry.and_then(Entry::live_row);
@@ -301,11 +328,14 @@ impl Leaf {
 
     /// Whether the leaf has no trace of any key in `range`.
     pub fn is_vacant(&self, range: &KeyRange) -> bool {
-        self.merged(range, false).next().is_none()
+        self.merged(range, false).next().is_none() && self.intents.within(range).is_empty()
     }
 
     /// See [`crate::Page::sparse_since`].
     pub(crate) fn sparse_since(&self, most_bytes: usize) -> Option<Timestamp> {
+        if !self.intents.is_empty() {
+            return None;
+        }
         let has_lost_rows =
             self.has_deletions || self.forgotten.max(self.last_deletion) > Timestamp::ZERO;
         let mut room = if has_lost_rows { most_bytes } else { 0 };
@@ -326,6 +356,7 @@ impl Leaf {
 
     /// An image is rid of the deleted rows, unless some snapshot may still see them.
     pub(crate) fn note_image(&mut self) {
+        self.intents.need_image = false;
         let mut versions = self.recent.values().flat_map(History::versions);
         if !self.has_deletions && !versions.any(|it| matches!(it.change, Change::Delete)) {
             (self.deleted_bytes, self.last_deletion) = (0, Timestamp::ZERO);
@@ -334,7 +365,10 @@ impl Leaf {
 
     /// Whether it has nothing but packed rows.
     pub(crate) fn has_no_past(&self) -> bool {
-        self.kept.is_empty() && self.recent.is_empty() && !self.has_deletions
+        self.kept.is_empty()
+            && self.recent.is_empty()
+            && !self.has_deletions
+            && self.intents.is_empty()
     }
 
     pub(crate) fn forgotten(&self) -> Timestamp {
@@ -343,9 +377,14 @@ impl Leaf {
 
     /// Adds the rows of a leaf that has no past, and whose keys all lie above this one's.
     pub(crate) fn append(&mut self, other: &Leaf) {
-        assert!(other.has_no_past());
+        assert!(other.kept.is_empty() && other.recent.is_empty());
+        self.intents.resolved_through =
+            self.intents.resolved_through.max(other.intents.resolved_through);
         let end = Err(self.packed.len());
         self.pack((0..other.packed.len()).map(|index| (end, other.packed.get(index))));
+        // Only a bequest of formats 4 to 9 has any.
+        self.has_deletions |= other.has_deletions;
+        self.add_intents_of(other);
     }
 
     pub(crate) fn forget_through(&mut self, deletion: Timestamp) {
@@ -378,9 +417,23 @@ impl Leaf {
 
     /// Every key, with the size of its entry and when it was last written.
     pub(crate) fn sizes(&self) -> impl Iterator<Item = (&[u8], usize, Timestamp)> {
-        self.merged(&KeyRange::default(), false).map(|versions| {
+        let row = |versions: Versions<'_>| {
             let size = Entry::size_of(versions.key, &versions.newest_row().unwrap_or_default());
-            (versions.key, size, versions.changed_through(Timestamp::MAX).unwrap_or_default())
+            (size, versions.changed_through(Timestamp::MAX).unwrap_or_default())
+        };
+        let mut rows = self.merged(&KeyRange::default(), false).peekable();
+        let mut intents = by_key(self.intents.all()).peekable();
+        std::iter::from_fn(move || {
+            let next = [rows.peek().map(|it| it.key), intents.peek().map(|&it| &*it[0].key)];
+            let key = next.into_iter().flatten().min()?;
+            let (size, changed) = rows.next_if(|it| it.key == key).map(row).unwrap_or_default();
+            let pending = intents.next_if(|it| *it[0].key == *key).unwrap_or_default();
+            let growth: usize = pending.iter().map(|it| it.growth_bytes as usize).sum();
+            Some((
+                key,
+                size + growth,
+                pending.last().map_or(changed, |it| it.timestamp.max(changed)),
+            ))
         })
     }
 
@@ -431,6 +484,7 @@ impl Leaf {
 
     pub fn has_unsaved(&self) -> bool {
         self.recent.values().flat_map(History::versions).any(|version| !version.saved)
+            || self.intents.all().iter().any(|intent| !intent.saved)
     }
 
     /// Merges changes into the packed rows and drops what no snapshot sees. A pruned change can no
@@ -493,7 +547,10 @@ impl Leaf {
         // A new key's insert hides no other version, so it need not wait for the horizon. But
         // writers in a chain share a key, and an earlier one may have yet to install.
         let inserts = entry.is_none() && matches!(history.versions()[0].change, Change::Put(_));
-        let count = history.count_through(horizon.through).max((inserts && !has_writer).into());
+        let count = match self.pruning_limit(key) {
+            Some(limit) => history.count_through(horizon.through.min(limit)),
+            None => history.count_through(horizon.through).max((inserts && !has_writer).into()),
+        };
         let timestamp = history.versions()[..count].last()?.timestamp;
         let kind = match history.row_after(base, count) {
             None => Kind::Deleted,
@@ -536,7 +593,10 @@ impl Leaf {
         row: &'a [u8],
     ) -> Option<(Place, Entry<'a>)> {
         let place = self.packed.search(key);
-        let is_new = place.is_err() && self.recent.get(key).is_none() && timestamp > self.forgotten;
+        let is_new = place.is_err()
+            && self.recent.get(key).is_none()
+            && timestamp > self.forgotten
+            && self.pruning_limit(key).is_none();
         (is_new && key.len() <= Key::MAX_BYTES)
             .then_some((place, Entry { key, kind: Kind::FirstRow, stamp: timestamp.0, row }))
     }
@@ -606,6 +666,7 @@ impl Leaf {
             packed: self.packed.slice(self.indexes(range)),
             recent: self.recent.range(range).map(copy).collect(),
             kept: self.kept.range::<[u8], _>(range.bounds()).map(copy).collect(),
+            intents: self.intents.slice(range),
             ..*self
         };
         slice.measure();

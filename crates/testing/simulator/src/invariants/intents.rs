@@ -1,0 +1,78 @@
+//! What the logs must show of large transactions. Owners, restores and standbys all rely on it.
+
+use std::collections::BTreeMap;
+
+use tidepool_base::{Change, Timestamp};
+use tidepool_txn::RowKey;
+use tidepool_txn::intent::{Intent, Step, Undone, WriterId};
+
+use crate::check::{Verdict, require};
+use crate::history::Record;
+use crate::world::World;
+
+#[derive(Default)]
+pub struct Outcomes(BTreeMap<WriterId, (Timestamp, Undone)>);
+
+pub(super) fn intent_of(change: &Change) -> Option<Intent<'_>> {
+    if let Change::Put(row) = change { Intent::decode(row) } else { None }
+}
+
+impl Outcomes {
+    /// Returns false if the record has a writer's second outcome.
+    pub(super) fn follow(&mut self, record: &Record) -> bool {
+        record.writes.iter().all(|(row, change)| match (WriterId::of_outcome_key(row), change) {
+            (Some(writer), Change::Put(undone)) => {
+                self.0.insert(writer, (record.timestamp, Undone::decode(undone))).is_none()
+            }
+            _ => true,
+        })
+    }
+
+    /// `None` while its writer has no outcome. Then the commit's timestamp, if any of its writes counts.
+    pub(super) fn of(&self, intent: &Intent<'_>) -> Option<Option<Timestamp>> {
+        let (committed, undone) = self.0.get(&intent.writer)?;
+        Some(intent.last_write(Step::MAX, undone).map(|_| *committed))
+    }
+}
+
+impl World {
+    /// A writer has one outcome, and nothing else is committed at a key between an intent that counts and its commit.
+    pub(crate) fn check_intents(&self) -> Verdict {
+        let entries =
+            self.history.logs.values().flat_map(|log| &log.entries[..log.durable_end as usize]);
+        let mut records = Vec::from_iter(entries.flat_map(|entry| &entry.records));
+        records.sort_unstable_by_key(|record| record.timestamp);
+        let (now, mut outcomes) = (self.now(), Outcomes::default());
+        for record in &records {
+            require!(
+                outcomes.follow(record),
+                "intent",
+                now,
+                "{} wrote a second outcome",
+                record.transaction
+            );
+        }
+        let mut held_until = BTreeMap::<&RowKey, (WriterId, Timestamp)>::new();
+        for Record { transaction, timestamp, writes } in records {
+            for (row, change) in writes {
+                let holder = match intent_of(change) {
+                    Some(intent) => match outcomes.of(&intent).flatten() {
+                        Some(committed) => Some((intent.writer, committed)),
+                        None => continue,
+                    },
+                    None => None,
+                };
+                let earlier = held_until.get(row).copied().filter(|it| it.1 >= *timestamp);
+                require!(
+                    (earlier.is_none() || earlier == holder)
+                        && holder.is_none_or(|it| it.1 > *timestamp),
+                    "intent",
+                    now,
+                    "{transaction} wrote {row:?} at {timestamp} for {holder:?}, while it was held by {earlier:?}"
+                );
+                held_until.extend(holder.map(|holder| (row, holder)));
+            }
+        }
+        Ok(())
+    }
+}
