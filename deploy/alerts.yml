@@ -13,7 +13,7 @@ groups:
         expr: up{job="tidepool-store"} == 0 or tidepool_ready{job="tidepool-store"} == 0
         for: 5m
         labels: {severity: page}
-        annotations: {summary: "{{ $labels.instance }} is out. One more in its group stops the cluster."}
+        annotations: {summary: "{{ $labels.instance }} is out. One more may stop the cluster."}
 
       - alert: TidepoolStoreFull
         expr: max_over_time(tidepool_store_full[1m]) == 1

@@ -1,14 +1,15 @@
 //! Questions and commands for one process: a link of its own for each, one frame each way.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tidepool_base::StoreId;
 use tidepool_base::control::Member;
-use tidepool_base::{ClusterId, StoreId};
 use tidepool_membership::Command;
 use tidepool_net::{Greeting, Link, NetError, Party, Secret, Service, connect, resolve};
-use tidepool_store_client::Spread;
+use tidepool_store_client::StoreMap;
 use tokio::time::timeout;
 
 use crate::ServerError;
@@ -27,8 +28,6 @@ pub(crate) enum Question {
 /// Each names the type of its answer.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum ForStore {
-    /// `u64`, drawn at boot. A store finds itself in the list of stores by it.
-    Identify,
     /// [`crate::StoreStatus`]
     Status,
     /// `()`
@@ -36,12 +35,12 @@ pub(crate) enum ForStore {
     /// `Option<State>`, which is `None` unless the store leads.
     Commit(Option<Command>),
     /// `Result<(), String>`
-    Found(ClusterId),
-    /// `Result<(), String>`
-    Enrol(ClusterId, Spread),
+    Found(Arc<StoreMap>),
+    /// `Option<Amended>`, which is `None` unless the store leads.
+    Amend(crate::store::Amendment),
     /// `()`. No time forgets it.
     Note(crate::Milestone, Option<std::time::SystemTime>),
-    /// `Option<Vec<u64>>`
+    /// `Option<PageCounts>`
     CountPages(Vec<tidepool_base::TreeId>),
     /// `()`
     AcceptLoss { without: Vec<StoreId>, leap: Option<u64> },

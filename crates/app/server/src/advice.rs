@@ -1,15 +1,20 @@
-//! What an operator should know or do about a group of stores that is not well.
+//! What an operator should know or do about stores that are not well.
 
 use tidepool_base::StoreId;
-use tidepool_store::Condition;
+use tidepool_store::{Condition, Lane};
 
 use crate::StoreStatus;
+use crate::margin::Margin;
 
-/// `group` has each store's status, or `None` if it does not answer.
-pub(crate) fn about_group(group: &[(StoreId, Option<&StoreStatus>)]) -> Option<String> {
-    let running = || group.iter().filter_map(|(_, status)| *status);
-    let missing: Vec<StoreId> =
-        group.iter().filter(|(_, status)| status.is_none()).map(|(store, _)| *store).collect();
+pub(crate) fn about(margin: &Margin) -> Option<String> {
+    let Margin { map, stores, voters } = margin;
+    let running = || stores.keys().filter_map(|store| margin.status(*store));
+    let is_needed = |it: &StoreId| {
+        voters.contains(it) || map.all_placements().any(|(.., slice)| slice.role_of(*it).is_some())
+    };
+    let missing = Vec::from_iter(
+        stores.keys().copied().filter(|it| margin.status(*it).is_none()).filter(is_needed),
+    );
     let mut conditions = running().flat_map(|status| status.data.conditions());
     let is_bereft = conditions.any(|it| matches!(it, Condition::Bereft { .. }));
     let waits_for = |store: StoreId, status: &StoreStatus| {
@@ -17,8 +22,13 @@ pub(crate) fn about_group(group: &[(StoreId, Option<&StoreStatus>)]) -> Option<S
             || status.control.as_ref().is_some_and(|it| it.waiting_for.is_some())
     };
     let does_without = |store: StoreId, status: &StoreStatus| {
-        status.data.stands_in_for() == Some(store)
-            && status.control.as_ref().is_none_or(|it| it.does_without == Some(store))
+        let is_covered = |lane: Lane| {
+            let mut shared =
+                map.seats_of(lane, store).map(|(slice, _)| &map.placements(lane)[slice]);
+            status.data.lane(lane).stands_in_for.contains(&store)
+                || !shared.any(|slice| slice.holders().any(|holder| Some(holder) == status.id))
+        };
+        !voters.contains(&store) && Lane::ALL.into_iter().all(is_covered)
     };
     match missing[..] {
         [] if is_bereft => Some(

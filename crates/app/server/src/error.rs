@@ -2,22 +2,24 @@
 
 use std::io;
 
-use tidepool_base::ClusterId;
+use tidepool_base::{ClusterId, StoreId};
 use tidepool_net::{NetError, SecretError};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ServerError {
     #[error(transparent)]
     Secret(#[from] SecretError),
-    #[error("--stores must list one store, or a multiple of three, not {0}")]
+    #[error("a cluster has one store, or from three to 300, and not {0}")]
     StoreCount(usize),
-    #[error("the cluster has {0} stores, and --stores must list them all")]
-    UnlistedStores(usize),
+    #[error("this is the directory of store {id}, which is running at {address}")]
+    Twin { id: StoreId, address: String },
     #[error("--stores lists {0} twice")]
     DuplicateStore(String),
     #[error("the store at {0} was given a different --stores")]
     OtherStores(String),
-    #[error("this store listens on {0}, but none of the addresses in --stores leads there")]
+    #[error(
+        "this store listens on {0}, but none of the addresses in --stores leads there; add its own, or give it with --advertise"
+    )]
     NotListed(String),
     #[error("peers can't call {0}; say with --advertise where they can reach this node")]
     Unadvertised(String),

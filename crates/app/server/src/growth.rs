@@ -1,89 +1,90 @@
-//! `tidepool add-stores`: spreading the pages over more stores while the cluster works.
+//! `tidepool add-stores` and `remove-store`. The stores move the data by themselves, so either may be interrupted
+//! and run again.
 
 use std::time::Duration;
 
-use tidepool_store::{Growth, Status};
-use tidepool_store_client::Layout;
+use tidepool_base::StoreId;
+use tidepool_store_client::map::StoreState;
 use tokio::time::{Instant, sleep};
 
-use crate::admin::{ForStore, ask_store};
-use crate::{ClusterOptions, ClusterStatus, ServerError, cluster_status};
+use crate::admin::ForStore;
+use crate::store::Amendment;
+use crate::{ClusterOptions, ClusterStatus, ServerError, cluster_status, operate};
 
 const POLL: Duration = Duration::from_millis(100);
 const REMINDER: Duration = Duration::from_secs(3);
+/// Longer than the planner waits before it gives a new store its share.
+const QUIET: Duration = Duration::from_secs(3);
 
-/// Returns once the pages are spread over all of `--stores`. It waits for every process for as
-/// long as that takes, and may be interrupted and run again.
+/// Returns once all of `--stores` have joined, and nothing moves any more.
 pub async fn add_stores(options: &ClusterOptions) -> Result<(), ServerError> {
-    let secret = options.admission()?;
-    let layout = Layout::new(options.stores.len()).expect("the list has been checked");
-    let mut reminder = Instant::now() + REMINDER;
-    loop {
-        let cluster = cluster_status(options).await?;
-        check_lists(&cluster, layout)?;
-        let awaited = match gather(&cluster) {
-            Err(silent) => silent,
-            Ok(statuses) => match Growth::next(layout, &statuses) {
-                Growth::Done => return Ok(()),
-                Growth::Tell { store, cluster, spread } => {
-                    let (address, question) =
-                        (&options.stores[usize::from(store.0)], ForStore::Enrol(cluster, spread));
-                    match ask_store::<Result<(), String>>(address, &secret, question).await {
-                        Ok(Ok(())) => continue,
-                        Ok(Err(why)) => {
-                            return Err(ServerError::Refused(format!("{address}: {why}")));
-                        }
-                        Err(error) => error.to_string(),
-                    }
-                }
-                Growth::Wait(store) => match &statuses[usize::from(store.0)] {
-                    status if status.is_ready() => {
-                        format!("store {store} has fetched {} pages", status.pages.items)
-                    }
-                    status => format!("store {store} {status}"),
-                },
-            },
+    let mut last_change = (0, Instant::now());
+    wait(options, |cluster| {
+        if cluster.map.stores.len() == 1 {
+            return Err(ServerError::Refused(tidepool_store::planner::Refusal::Alone.to_string()));
+        } else if cluster.map.version != last_change.0 {
+            last_change = (cluster.map.version, Instant::now());
+        }
+        let is_ready = |address: &String| {
+            let mut stores = cluster.stores.values().filter(|store| store.address == *address);
+            stores.any(|store| store.status.as_ref().is_ok_and(|it| it.obstacle().is_none()))
         };
+        let missing = options.stores.iter().find(|address| !is_ready(address));
+        let missing = missing.map(|address| format!("waiting for the store at {address} to join"));
+        let settling =
+            (last_change.1.elapsed() < QUIET).then(|| "waiting for the stores to settle".into());
+        Ok(missing.or(cluster.health.healing.as_ref().map(ToString::to_string)).or(settling))
+    })
+    .await
+}
+
+/// Returns once the store at `address` holds nothing and has no vote.
+pub async fn remove_store(options: &ClusterOptions, address: &str) -> Result<StoreId, ServerError> {
+    let (secret, book) = (options.admission()?, options.book());
+    let (stores, map) = (book.ask_all(&secret).await?, book.map());
+    map.cluster.ok_or(ServerError::Refused("no store of a cluster answers".into()))?;
+    let reached = stores.iter().find(|(_, it)| it.address == address).map(|(store, _)| *store);
+    let named = map.stores.iter().rposition(|entry| entry.address == address);
+    let Some(store) = reached.or(named.map(|id| StoreId(id as u16))) else {
+        let all = Vec::from_iter(stores.into_values().map(|store| store.address)).join(", ");
+        return Err(ServerError::Refused(format!(
+            "no store of the cluster is at {address}; they are at {all}"
+        )));
+    };
+    let answer = operate::ask_leader(options, || ForStore::Amend(Amendment::Remove(store))).await?;
+    Amendment::outcome(answer).map_err(|why| {
+        ServerError::Refused(format!("cannot remove store {store} at {address}: {why}"))
+    })?;
+
+    wait(options, |cluster| {
+        let is_removed = cluster.map.store(store).is_some_and(|it| it.state == StoreState::Removed);
+        let has_no_vote = cluster.voters.as_ref().is_some_and(|voters| !voters.contains(&store));
+        let held =
+            cluster.map.all_placements().filter(|(.., it)| it.role_of(store).is_some()).count();
+        Ok((!is_removed || !has_no_vote).then(|| match &cluster.health.healing {
+            _ if held == 0 => format!("waiting for store {store} to hand over its vote"),
+            Some(healing) => format!("store {store} still has {held} slices. {healing}"),
+            None => {
+                format!("store {store} still has {held} slices, and no other can take them yet")
+            }
+        }))
+    })
+    .await?;
+    Ok(store)
+}
+
+/// Until `obstacle` finds none.
+async fn wait(
+    options: &ClusterOptions,
+    mut obstacle: impl FnMut(&ClusterStatus) -> Result<Option<String>, ServerError>,
+) -> Result<(), ServerError> {
+    let mut reminder = Instant::now() + REMINDER;
+    while let Some(obstacle) = obstacle(&cluster_status(options).await?)? {
         if Instant::now() >= reminder {
             reminder = Instant::now() + REMINDER;
-            tracing::info!("{awaited}");
+            tracing::info!("{obstacle}");
         }
         sleep(POLL).await;
     }
-}
-
-/// Every store's status, or who does not answer. Nodes must too, or their lists are unchecked.
-fn gather(cluster: &ClusterStatus) -> Result<Vec<Status>, String> {
-    let silent = |address| format!("{address} does not answer");
-    if let Some(node) = cluster.nodes.iter().find(|node| node.status.is_err()) {
-        return Err(silent(&node.address));
-    }
-    let statuses = cluster.stores.iter().map(|store| match &store.status {
-        Ok(status) => Ok(status.data.clone()),
-        Err(_) => Err(silent(&store.address)),
-    });
-    statuses.collect()
-}
-
-fn check_lists(cluster: &ClusterStatus, layout: Layout) -> Result<(), ServerError> {
-    let refuse = |why| Err(ServerError::Refused(why));
-    for (id, store) in layout.stores().zip(&cluster.stores) {
-        let (address, Ok(status)) = (&store.address, &store.status) else { continue };
-        if status.id != id || (status.stores == 1) != (layout.quorum() == 1) {
-            return refuse(format!("the store at {address} was given a different --stores"));
-        } else if status.data.cluster().zip(cluster.cluster).is_some_and(|(its, ours)| its != ours)
-        {
-            return refuse(format!("the store at {address} belongs to another cluster"));
-        } else if let Some(spread) = status.data.spread().filter(|spread| !spread.fits(layout)) {
-            return Err(ServerError::UnlistedStores(spread.store_count()));
-        }
-    }
-    let mut nodes = cluster.nodes.iter().filter_map(|node| node.status.as_ref().ok());
-    match nodes.find(|node| node.stores < layout.store_count()) {
-        Some(node) => refuse(format!(
-            "{} lists only {} stores; restart the nodes, one at a time, with the longer --stores",
-            node.name, node.stores
-        )),
-        None => Ok(()),
-    }
+    Ok(())
 }

@@ -1,15 +1,19 @@
 //! `tidepool init`: the only thing that ever creates a cluster.
 //!
-//! It commits the cluster's id, tells it to every store, and then commits the first password,
+//! It commits the cluster's id, gives every store the first map, and then commits the first password,
 //! which lets nodes join. An `init` that was interrupted before that last step can be run again;
 //! no node has written anything yet. Any later one is refused.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
-use tidepool_base::ClusterId;
+use tidepool_base::{ClusterId, StoreId};
 use tidepool_membership::{Command, State, voters};
 use tidepool_net::Secret;
+use tidepool_store::{Config, planner};
+use tidepool_store_client::COPIES;
+use tidepool_store_client::map::{MAX_STORES, StoreEntry};
 use tokio::time::{Instant, sleep};
 
 use crate::admin::{ForStore, ask_store};
@@ -29,6 +33,9 @@ pub fn init(options: InitOptions) -> Result<Initialized, ServerError> {
     let given = std::env::var("TIDEPOOL_PASSWORD").ok().filter(|password| !password.is_empty());
     let password = given.clone().unwrap_or_else(|| hex::encode(rand::random::<[u8; 12]>()));
     let secret = options.cluster.admission()?;
+    if !matches!(options.cluster.stores.len(), 1 | COPIES..=MAX_STORES) {
+        return Err(ServerError::StoreCount(options.cluster.stores.len()));
+    }
     let reminder = Instant::now() + REMINDER;
     let mut founder = Founder { stores: options.cluster.stores, secret, reminder };
     let cluster = process::run(founder.create(tidepool_pgwire::scram_verifier(&password)))?;
@@ -60,8 +67,28 @@ impl Founder {
         } else if state.verifier.is_some() {
             return Err(ServerError::AlreadyInitialized(cluster));
         }
+        let entry = |it: &StoreStatus| StoreEntry {
+            address: it.address.clone(),
+            zone: it.zone.clone(),
+            ..StoreEntry::default()
+        };
+        let drawn = || {
+            let section_mask = Config::new(StoreId(0), 0).section_mask;
+            Arc::new(planner::first_map(
+                cluster,
+                statuses.iter().map(entry).collect(),
+                section_mask,
+            ))
+        };
+        // An `init` that was interrupted may have handed one out, and zones may have changed since.
+        let map = statuses
+            .iter()
+            .map(|it| &it.map)
+            .find(|it| it.cluster.is_some())
+            .map_or_else(drawn, Arc::clone);
         for store in 0..self.stores.len() {
-            let found: Result<(), String> = self.ask(store, || ForStore::Found(cluster)).await?;
+            let found: Result<(), String> =
+                self.ask(store, || ForStore::Found(map.clone())).await?;
             found.map_err(|why| ServerError::Refused(format!("{}: {why}", self.stores[store])))?;
         }
         let known = statuses.iter().map(|status| status.newest_format);
@@ -84,10 +111,10 @@ impl Founder {
             {
                 return Err(ServerError::AlreadyInitialized(cluster));
             } else if status.stores != self.stores.len()
-                || usize::from(status.id.0) != statuses.len()
+                || status.id.is_some_and(|id| usize::from(id.0) != statuses.len())
             {
                 return Err(ServerError::OtherStores(address));
-            } else if status.is_starting() || control.is_some_and(|each| each.waiting_for.is_some())
+            } else if status.is_starting() || control.is_none_or(|each| each.waiting_for.is_some())
             {
                 self.pause(&format!("the store at {address} to start")).await;
             } else {

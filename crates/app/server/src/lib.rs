@@ -5,10 +5,12 @@
 
 mod admin;
 mod advice;
+mod book;
 mod error;
 mod growth;
 mod http;
 mod init;
+mod margin;
 mod metrics;
 mod node;
 mod operate;
@@ -20,10 +22,12 @@ mod status;
 mod store;
 mod watcher;
 
+pub use book::StoreBook;
 pub use error::ServerError;
-pub use growth::add_stores;
+pub use growth::{add_stores, remove_store};
 pub use http::HttpCaller;
 pub use init::{Initialized, init};
+pub use margin::Healing;
 pub use metrics::Histogram;
 pub use node::run_node;
 pub use operate::{accept_loss, drain, upgrade};
@@ -35,4 +39,5 @@ pub use status::{
     ClusterStatus, Health, Milestone, NodeStatus, Reached, StoreStatus, cluster_status,
 };
 pub use store::{Recorder, run_store};
+pub use tidepool_store::Lane;
 pub use watcher::run_watcher;

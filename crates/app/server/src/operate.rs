@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
+use serde::de::DeserializeOwned;
 use tidepool_base::{Format, StoreId};
-use tidepool_membership::{Command, State, voters};
+use tidepool_membership::{Command, State};
 use tokio::time::{Instant, sleep};
 
 use crate::admin::{ForNode, ForStore, ask_node, ask_store};
-use crate::status::ask_stores;
 use crate::{ClusterOptions, ClusterStatus, ServerError, cluster_status};
 
 const POLL: Duration = Duration::from_millis(50);
@@ -18,16 +18,20 @@ pub(crate) async fn commit(
     options: &ClusterOptions,
     command: Command,
 ) -> Result<State, ServerError> {
-    let (secret, began) = (options.admission()?, Instant::now());
+    ask_leader(options, || ForStore::Commit(Some(command.clone()))).await
+}
+
+/// Waits for an election, if need be.
+pub(crate) async fn ask_leader<Answer: DeserializeOwned>(
+    options: &ClusterOptions,
+    question: impl Fn() -> ForStore,
+) -> Result<Answer, ServerError> {
+    let (secret, book, began) = (options.admission()?, options.book(), Instant::now());
     while began.elapsed() < ELECTION_PATIENCE {
-        for voter in voters(options.stores.len()) {
-            let (address, command) = (&options.stores[usize::from(voter.0)], command.clone());
-            if let Ok(Some(state)) =
-                ask_store(address, &secret, ForStore::Commit(Some(command))).await
-            {
-                return Ok(state);
-            }
+        if let Some(answer) = book.ask_leader(&secret, &question).await {
+            return Ok(answer);
         }
+        book.ask_all(&secret).await?;
         sleep(POLL).await;
     }
     Err(ServerError::Refused("the stores have no leader".into()))
@@ -37,7 +41,6 @@ pub(crate) async fn commit(
 pub async fn upgrade(options: &ClusterOptions) -> Result<Format, ServerError> {
     let format = *options.admission()?.formats().end();
     let status = cluster_status(options).await?;
-    status.health.check_list()?;
     let obstacles = status.newest_formats().filter_map(|(name, known)| match known {
         None => Some(format!("{name} does not answer")),
         Some(known) => (known < format).then(|| format!("{name} knows no format after {known}")),
@@ -51,8 +54,7 @@ pub async fn upgrade(options: &ClusterOptions) -> Result<Format, ServerError> {
 /// Has the node called `name` hand over its work and exit, and waits until it is no member.
 /// Returns whether the others were spared a recovery. A dead node is just no longer expected back.
 pub async fn drain(options: &ClusterOptions, name: &str) -> Result<bool, ServerError> {
-    let ClusterStatus { view: before, dead, health, .. } = cluster_status(options).await?;
-    health.check_list()?;
+    let ClusterStatus { view: before, dead, .. } = cluster_status(options).await?;
     if dead.iter().any(|member| member.name == name) {
         commit(options, Command::Forget { name: name.to_owned() }).await?;
         return Ok(false);
@@ -69,8 +71,8 @@ pub async fn drain(options: &ClusterOptions, name: &str) -> Result<bool, ServerE
     let secret = options.admission()?;
     ask_node::<()>(&member.peer_address, &secret, ForNode::Drain).await?;
     loop {
-        let stores = ask_stores(&options.stores, &secret).await?;
-        let mut states = stores.into_iter().filter_map(|it| Some(it.status.ok()?.control?.state));
+        let stores = options.book().ask_all(&secret).await?;
+        let mut states = stores.into_values().filter_map(|it| Some(it.status.ok()?.control?.state));
         let is_gone = |state: &State| {
             state.view.epoch > before.epoch
                 && members.iter().all(|member| state.member(member.incarnation).is_none())
@@ -90,19 +92,24 @@ pub async fn accept_loss(
     without: &[StoreId],
 ) -> Result<Vec<StoreId>, ServerError> {
     let secret = options.admission()?;
-    let stores = ask_stores(&options.stores, &secret).await?;
-    if let Some(store) = without.iter().find(|store| usize::from(store.0) >= stores.len()) {
-        return Err(ServerError::Refused(format!("--stores has no store {store}")));
+    let stores = options.book().ask_all(&secret).await?;
+    if let Some(store) = without.iter().find(|store| !stores.contains_key(store)) {
+        return Err(ServerError::Refused(format!("the cluster has no store {store}")));
     }
     let mut remaining = Vec::new();
-    for (id, store) in (0..).map(StoreId).zip(stores) {
+    let map = options.book().map();
+    let is_needed = |store| {
+        map.store(store).is_none_or(|it| it.votes)
+            || map.all_placements().any(|(.., it)| it.role_of(store).is_some())
+    };
+    for (id, store) in stores {
         let refuse =
             |why| Err(ServerError::Refused(format!("store {id} at {} {why}", store.address)));
         match (store.status, without.contains(&id)) {
             (Ok(status), false) => remaining.push((store.address, status)),
-            (Err(_), true) => {}
+            (Err(_), is_given_up) if is_given_up || !is_needed(id) => {}
             (Ok(_), true) => return refuse("is running, so there is no need to give it up"),
-            (Err(_), false) => return refuse("does not answer; start it, or give it up too"),
+            (Err(_), _) => return refuse("does not answer; start it, or give it up too"),
         }
     }
 
@@ -117,5 +124,5 @@ pub async fn accept_loss(
         ask_store::<()>(address, &secret, question).await?;
     }
     let waiting = remaining.iter().filter(|(_, status)| status.obstacle().is_some());
-    Ok(waiting.map(|(_, status)| status.id).collect())
+    Ok(waiting.filter_map(|(_, status)| status.id).collect())
 }

@@ -14,15 +14,15 @@ use tidepool_base::{
     Change, ClusterId, Incarnation, Key, KeyRange, RowBatch, StoreId, Timestamp, TreeId,
 };
 use tidepool_catalog::{ObjectId, Verifier};
-use tidepool_membership::{Command, State, voters};
+use tidepool_membership::{Command, State};
 use tidepool_net::{Dialer, Greeting, Party, Secret, Service};
 use tidepool_node::{HotPage, QueuedRow};
-use tidepool_store_client::{Lane, Layout, Spread};
+use tidepool_store_client::{Lane, StoreMap};
 use tidepool_txn::RowKey;
 use tokio::time::{Instant, sleep};
 
 use crate::admin::{self, ForNode, ForStore, ask_store};
-use crate::status::{ask_listed_stores, ask_nodes, ask_stores, spread_of};
+use crate::status::ask_nodes;
 use crate::{ClusterOptions, Milestone, ServerError, cluster_status};
 
 const READ_PATIENCE: Duration = Duration::from_secs(5);
@@ -59,8 +59,6 @@ pub(crate) enum Task {
     Snapshot,
     /// `Option<Verifier>`, of a role that may log in and monitor.
     Verifier(String),
-    /// `Vec<String>`, the node's `--stores`.
-    Stores,
 }
 
 /// The rows of a tree from `start` up to `next`, as of one snapshot.
@@ -120,25 +118,29 @@ impl Operator {
         })
     }
 
+    /// Another of the same cluster.
+    pub fn colleague(&self) -> Operator {
+        let (options, secret) = (self.options.clone(), self.secret.clone());
+        Operator { options, secret, turns: Mutex::default(), listed: Instant::now().into() }
+    }
+
     pub fn options(&self) -> &ClusterOptions {
         &self.options
     }
 
     /// Tells the stores how far a backup or a standby has come, for monitoring.
     pub async fn note(&self, milestone: Milestone, time: SystemTime) {
-        self.tell_voters(|| ForStore::Note(milestone, Some(time))).await;
+        self.tell_stores(|| ForStore::Note(milestone, Some(time))).await;
     }
 
     pub async fn forget(&self, milestone: Milestone) {
-        self.tell_voters(|| ForStore::Note(milestone, None)).await;
+        self.tell_stores(|| ForStore::Note(milestone, None)).await;
     }
 
     /// One that is slow to answer gets the news all the same.
-    async fn tell_voters(&self, news: impl Fn() -> ForStore) {
-        let telling = voters(self.options.stores.len()).map(|voter| {
-            let (address, secret) =
-                (self.options.stores[usize::from(voter.0)].clone(), self.secret.clone());
-            let news = news();
+    async fn tell_stores(&self, news: impl Fn() -> ForStore) {
+        let telling = self.options.book().addresses().all().into_values().map(|address| {
+            let (secret, news) = (self.secret.clone(), news());
             tokio::spawn(async move { ask_store::<()>(&address, &secret, news).await })
         });
         let all = futures_util::future::join_all(telling);
@@ -147,9 +149,12 @@ impl Operator {
 
     /// From the [`crate::Recorder`] of each voter that answers.
     pub async fn histories(&self) -> Vec<String> {
-        let asking = voters(self.options.stores.len()).map(|voter| {
-            ask_store(&self.options.stores[usize::from(voter.0)], &self.secret, ForStore::History)
-        });
+        let (map, addresses) = (self.options.book().map(), self.options.book().addresses().all());
+        let voters =
+            addresses.iter().filter(|(store, _)| map.store(**store).is_none_or(|it| it.votes));
+        let asking = Vec::from_iter(
+            voters.map(|(_, address)| ask_store(address, &self.secret, ForStore::History)),
+        );
         futures_util::future::join_all(asking).await.into_iter().flatten().collect()
     }
 
@@ -158,41 +163,18 @@ impl Operator {
         Incarnation(rand::random_range(1 << 31..u32::MAX))
     }
 
-    pub fn layout(&self) -> Layout {
-        Layout::new(self.options.stores.len()).expect("the list has been checked")
+    /// Which stores hold what.
+    pub async fn map(&self) -> Result<Arc<StoreMap>, ServerError> {
+        self.options.book().ask_all(&self.secret).await?;
+        let map = Some(self.options.book().map()).filter(|map| map.cluster.is_some());
+        map.ok_or(ServerError::Refused("no store answers".into()))
     }
 
-    /// For the start of a command, which must be given every store. More may be added while it runs.
-    pub async fn check_list(&self) -> Result<(), ServerError> {
-        ask_stores(&self.options.stores, &self.secret).await.map(drop)
-    }
-
-    /// Which stores hold which pages.
-    pub async fn spread(&self) -> Result<Spread, ServerError> {
-        let stores = ask_stores(&self.options.stores, &self.secret).await?;
-        spread_of(&stores).ok_or(ServerError::Refused("no store answers".into()))
-    }
-
-    /// Its own list, and then the stores that have been added since that was made.
-    pub async fn all_stores(&self) -> Result<Vec<String>, ServerError> {
-        let mut stores = self.options.stores.clone();
-        if let Err(ServerError::UnlistedStores(_)) = self.spread().await {
-            let listed: Vec<String> = self.ask_any(Task::Stores).await?;
-            stores.extend(listed.into_iter().skip(stores.len()));
-        }
-        Ok(stores)
-    }
-
-    pub fn store_dialer(
-        &self,
-        visitor: Incarnation,
-        (store, address): (StoreId, &str),
-        lane: Lane,
-    ) -> Dialer {
+    pub fn store_dialer(&self, visitor: Incarnation, store: StoreId, lane: Lane) -> Dialer {
         let service = if lane == Lane::Log { Service::Log } else { Service::Page };
         let (caller, callee) = (Party::Node(visitor), Party::Store(store));
         let greeting = Greeting { service, caller, callee, cluster: None };
-        Dialer::new(address, self.secret.clone(), greeting)
+        Dialer::to_store(self.options.book().addresses(), store, self.secret.clone(), greeting)
     }
 
     pub async fn cluster(&self) -> Result<ClusterId, ServerError> {
@@ -208,10 +190,9 @@ impl Operator {
         Ok(self.state().await?.view)
     }
 
-    /// The voters come first in any list, so one from before the cluster grew will do.
     async fn state(&self) -> Result<State, ServerError> {
-        let stores = ask_listed_stores(&self.options.stores, &self.secret).await?;
-        let states = stores.into_iter().filter_map(|it| Some(it.status.ok()?.control?.state));
+        let stores = self.options.book().ask_all(&self.secret).await?;
+        let states = stores.into_values().filter_map(|it| Some(it.status.ok()?.control?.state));
         let newest = states.max_by_key(|state| state.revision);
         newest.ok_or(ServerError::Refused("no store answers".into()))
     }

@@ -3,15 +3,15 @@
 use std::net::SocketAddr;
 use std::num::{NonZeroU16, NonZeroUsize};
 use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
 
 use clap::{Args, ValueEnum};
 use tidepool_base::Format;
 use tidepool_membership::timing::TOLERATED_SILENCE;
 use tidepool_net::Secret;
 use tidepool_node::Placement;
-use tidepool_store_client::Layout;
 
-use crate::ServerError;
+use crate::{ServerError, StoreBook};
 
 const MAX_DEFAULT_THREADS: usize = 32;
 /// What a thread's share of the cache must come to, unless `--threads` is given. It is more on
@@ -22,7 +22,8 @@ const LEAST_SHARD_MIB_ON_LOOPBACK: usize = 256;
 /// How any process or tool finds a cluster and is admitted to it.
 #[derive(Args, Clone, Debug)]
 pub struct ClusterOptions {
-    /// Every store's address, in the same order everywhere
+    /// Addresses of the cluster's stores, from which it learns the rest; for a new cluster all of them, in the
+    /// same order everywhere
     #[arg(long, env = "TIDEPOOL_STORES", value_name = "HOST:PORT,...")]
     #[arg(required = true, value_delimiter = ',', value_parser = address)]
     pub stores: Vec<String>,
@@ -37,6 +38,9 @@ pub struct ClusterOptions {
     #[arg(long, env = "TIDEPOOL_NEWEST_FORMAT", value_name = "NUMBER")]
     #[arg(value_parser = clap::value_parser!(u8).range(i64::from(Format::OLDEST.0)..=Format::NEWEST.0.into()))]
     pub newest_format: Option<u8>,
+    /// Clones share it, so that all parts of a process know what one has learned.
+    #[arg(skip)]
+    book: Arc<OnceLock<StoreBook>>,
 }
 
 #[derive(Args, Clone, Debug)]
@@ -44,10 +48,16 @@ pub struct StoreOptions {
     /// Where the data lives; it is created if missing
     #[arg(long, env = "TIDEPOOL_DIR")]
     pub dir: PathBuf,
-    /// Where to listen for nodes and other stores; one of --stores must lead here
+    /// Where to listen for nodes and other stores
     #[arg(long, env = "TIDEPOOL_LISTEN", value_name = "HOST:PORT", value_parser = address)]
     #[arg(default_value = "0.0.0.0:7400")]
     pub listen: String,
+    /// Where others reach this store [default: the address in --stores that leads here, or else --listen]
+    #[arg(long, env = "TIDEPOOL_STORE_ADVERTISE", value_name = "HOST:PORT", value_parser = address)]
+    pub advertise: Option<String>,
+    /// What this store may fail together with, such as a rack or a site; copies are kept in different ones
+    #[arg(long, env = "TIDEPOOL_ZONE", value_name = "NAME", value_parser = zone)]
+    pub zone: Option<String>,
     /// Where to serve /ready, /metrics and the console
     #[arg(long, env = "TIDEPOOL_HTTP", value_name = "HOST:PORT", value_parser = address)]
     #[arg(default_value = "127.0.0.1:7480")]
@@ -60,8 +70,8 @@ pub struct StoreOptions {
     /// Memory for the index of pages; the rest of it is read from disk when it is needed
     #[arg(long, env = "TIDEPOOL_INDEX_MIB", default_value = "2048")]
     pub index_mib: NonZeroUsize,
-    /// How much a second to copy from a peer while the cluster is at work, after a restart or onto
-    /// a new disk; lower it if commits feel it
+    /// How much a second to copy from other stores while the cluster is at work, to catch up, heal or
+    /// rebalance; lower it if commits feel it
     #[arg(long, env = "TIDEPOOL_CATCH_UP_MIB", default_value = "100")]
     pub catch_up_mib: std::num::NonZeroU32,
     /// Open files of format 3 even where their last records could be a value that a hostile client
@@ -95,6 +105,9 @@ pub struct NodeOptions {
     /// Where other nodes reach this one [default: --listen]
     #[arg(long, env = "TIDEPOOL_ADVERTISE", value_name = "HOST:PORT", value_parser = address)]
     pub advertise: Option<String>,
+    /// What this node may fail together with, so that `tidepool status` can tell which zones may be lost
+    #[arg(long, env = "TIDEPOOL_ZONE", value_name = "NAME", value_parser = zone)]
+    pub zone: Option<String>,
     /// Where to listen for SQL clients
     #[arg(long, env = "TIDEPOOL_SQL", value_name = "HOST:PORT", value_parser = address)]
     #[arg(default_value = "127.0.0.1:5433")]
@@ -172,10 +185,24 @@ impl NodeOptions {
     }
 }
 
+impl StoreOptions {
+    pub(crate) fn copy_bytes_per_second(&self) -> u64 {
+        u64::from(self.catch_up_mib.get()) << 20
+    }
+}
+
 impl ClusterOptions {
+    pub fn new(stores: Vec<String>, secret_file: PathBuf) -> ClusterOptions {
+        let (encrypt_loopback, newest_format, book) = Default::default();
+        ClusterOptions { stores, secret_file, encrypt_loopback, newest_format, book }
+    }
+
+    pub fn book(&self) -> &StoreBook {
+        self.book.get_or_init(|| StoreBook::new(&self.stores))
+    }
+
     /// Checks the list of stores, and reads the secret.
     pub fn admission(&self) -> Result<Secret, ServerError> {
-        Layout::new(self.stores.len()).ok_or(ServerError::StoreCount(self.stores.len()))?;
         for (position, store) in self.stores.iter().enumerate() {
             if self.stores[..position].contains(store) {
                 return Err(ServerError::DuplicateStore(store.clone()));
@@ -184,6 +211,14 @@ impl ClusterOptions {
         let secret =
             Secret::from_file(&self.secret_file)?.encrypting_loopback(self.encrypt_loopback);
         Ok(secret.knowing_formats_up_to(self.newest_format.map_or(Format::NEWEST, Format)))
+    }
+}
+
+fn zone(text: &str) -> Result<String, &'static str> {
+    let is_plain = |it: char| it.is_alphanumeric() || ".-_:/".contains(it);
+    match text.trim() {
+        name if (1..=63).contains(&name.len()) && name.chars().all(is_plain) => Ok(name.into()),
+        _ => Err("expected up to 63 letters, digits and . - _ : /"),
     }
 }
 

@@ -1,6 +1,7 @@
 //! What every process says about itself, and what that means for the cluster.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures_util::future::join_all;
@@ -12,9 +13,11 @@ use tidepool_net::Secret;
 use tidepool_node::Wait;
 use tidepool_raft::ControlStatus;
 use tidepool_store::Condition;
-use tidepool_store_client::{COPIES, Layout, Spread};
+use tidepool_store_client::StoreMap;
 
-use crate::admin::{ForNode, ForStore, ask_node, ask_store};
+use crate::admin::{ForNode, ask_node};
+use crate::book::StoreStatuses;
+use crate::margin::{Healing, Margin};
 use crate::{ClusterOptions, Histogram, ServerError, advice};
 
 #[derive(Clone, Debug, Serialize)]
@@ -30,8 +33,10 @@ pub struct ClusterStatus {
     pub on_probation: Vec<ProbationReport>,
     pub leader: Option<StoreId>,
     pub leases: Vec<LeaseReport>,
-    /// In the order of `--stores`.
-    pub stores: Vec<Reached<StoreStatus>>,
+    pub map: Arc<StoreMap>,
+    /// The leader's, unless they are changing.
+    pub voters: Option<BTreeSet<StoreId>>,
+    pub stores: StoreStatuses,
     /// In the order of the view's members.
     pub nodes: Vec<Reached<NodeStatus>>,
 }
@@ -49,12 +54,14 @@ pub struct Health {
     pub is_up: bool,
     /// Nodes serve, but the stores are too full for a commit.
     pub is_read_only: bool,
-    /// How many stores the cluster has, if `--stores` lists too few.
-    pub unlisted_stores: Option<usize>,
     /// How many more stores, whichever they are, may fail before the cluster stops.
     pub spare_stores: usize,
     /// How many more nodes may fail before none serves.
     pub spare_nodes: usize,
+    /// How many zones the stores name, and those of which any one may fail with all its stores and nodes.
+    pub zones: usize,
+    pub spare_zones: Vec<String>,
+    pub healing: Option<Healing>,
     /// A sentence for each process that is not well, and then what to do, where that is not plain.
     pub problems: Vec<String>,
 }
@@ -71,7 +78,7 @@ pub enum Milestone {
 impl ClusterStatus {
     /// The newest format that each process knows, by its name, unless it does not answer.
     pub fn newest_formats(&self) -> impl Iterator<Item = (String, Option<Format>)> {
-        let stores = self.stores.iter().enumerate().map(|(id, store)| {
+        let stores = self.stores.iter().map(|(id, store)| {
             (format!("store {id}"), store.status.as_ref().ok().map(|it| it.newest_format))
         });
         stores.chain(self.view.members.iter().zip(&self.nodes).map(|(member, node)| {
@@ -80,7 +87,7 @@ impl ClusterStatus {
     }
 
     pub fn age_of(&self, milestone: Milestone) -> Option<Duration> {
-        let stores = self.stores.iter().filter_map(|store| store.status.as_ref().ok());
+        let stores = self.stores.values().filter_map(|store| store.status.as_ref().ok());
         let newest = stores.filter_map(|store| store.milestones.get(&milestone)).max()?;
         Some(newest.elapsed().unwrap_or_default())
     }
@@ -88,15 +95,23 @@ impl ClusterStatus {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StoreStatus {
-    pub id: StoreId,
+    /// `None` until it knows.
+    pub id: Option<StoreId>,
+    /// Drawn at its start. A store finds itself in a list of addresses by it.
+    pub mark: u64,
+    /// Where it takes itself to be.
+    pub address: String,
+    pub zone: Option<String>,
     pub newest_format: Format,
     /// How many its `--stores` lists.
     pub stores: usize,
     pub uptime: Duration,
     pub processor_time: Duration,
     pub data: tidepool_store::Status,
+    pub map: Arc<StoreMap>,
     /// On the disk that holds its pages.
     pub free_bytes: u64,
+    pub copy_bytes_per_second: u64,
     /// What it has been told since it started.
     pub milestones: BTreeMap<Milestone, SystemTime>,
     /// Without the password's verifier.
@@ -118,8 +133,7 @@ pub struct NodeStatus {
     pub processor_time: Duration,
     pub time_without_a_core: Duration,
     pub threads: usize,
-    /// How many its `--stores` lists.
-    pub stores: usize,
+    pub zone: Option<String>,
     /// The counters and gauges of `/metrics`, by their names without the prefix `tidepool_`.
     pub metrics: BTreeMap<String, u64>,
     /// How long SQL waited for the engine, by what it had asked for, such as `commit` or `lock`.
@@ -142,16 +156,6 @@ impl StoreStatus {
         Some(format!("its control plane waits for {waiting_for}"))
     }
 
-    /// Whether it can be at this place in a list of `listed` stores. Lists differ while stores are added.
-    pub(crate) fn fits(&self, position: usize, listed: usize) -> bool {
-        usize::from(self.id.0) == position && (self.stores == 1) == (listed == 1)
-    }
-
-    /// Whether so many stores hold all the pages, as far as it knows.
-    pub(crate) fn is_covered_by(&self, listed: usize) -> bool {
-        self.data.spread().zip(Layout::new(listed)).is_none_or(|(spread, list)| spread.fits(list))
-    }
-
     pub(crate) fn is_starting(&self) -> bool {
         [&self.data.logs, &self.data.pages].iter().any(|lane| lane.condition == Condition::Starting)
     }
@@ -160,78 +164,34 @@ impl StoreStatus {
 /// Asks every store, and then every member. Fails only if the options are wrong.
 pub async fn cluster_status(options: &ClusterOptions) -> Result<ClusterStatus, ServerError> {
     let secret = options.admission()?;
-    // A store's own console may well have a list from before the cluster grew.
-    let stores = ask_listed_stores(&options.stores, &secret).await?;
+    let (stores, map) = (options.book().ask_all(&secret).await?, options.book().map());
     let controls =
-        || stores.iter().filter_map(|store| store.status.as_ref().ok()?.control.as_ref());
+        || stores.values().filter_map(|store| store.status.as_ref().ok()?.control.as_ref());
     let state = controls().map(|control| &control.state).max_by_key(|state| state.revision);
     let view = state.map(|state| state.view.clone()).unwrap_or_default();
     let leading = controls().filter(|control| control.leases.is_some()).max_by_key(|it| it.term);
     let nodes = ask_nodes(&view.members, &secret, || ForNode::Status).await;
+    let voters = leading.and_then(|control| control.voters.clone());
+    let margin = Margin {
+        map: &map,
+        stores: &stores,
+        voters: voters.clone().unwrap_or(map.voters().collect()),
+    };
     let on_probation = leading.map(|control| control.on_probation.clone()).unwrap_or_default();
     Ok(ClusterStatus {
         cluster: state.and_then(|state| state.cluster),
         format: state.map(State::format),
-        health: Health::of(state, &on_probation, &stores, &nodes),
+        health: Health::of(state, &on_probation, &margin, &nodes),
         on_probation,
         leader: leading.and_then(|control| control.leader),
         leases: leading.and_then(|control| control.leases.clone()).unwrap_or_default(),
         view,
         dead: state.map(|state| state.dead().to_vec()).unwrap_or_default(),
+        map,
+        voters,
         stores,
         nodes,
     })
-}
-
-/// Refuses a list that is not the cluster's.
-pub(crate) async fn ask_stores(
-    addresses: &[String],
-    secret: &Secret,
-) -> Result<Vec<Reached<StoreStatus>>, ServerError> {
-    let stores = ask_listed_stores(addresses, secret).await?;
-    unlisted_stores(&stores).map_or(Ok(stores), |count| Err(ServerError::UnlistedStores(count)))
-}
-
-fn unlisted_stores(stores: &[Reached<StoreStatus>]) -> Option<usize> {
-    let layout = Layout::new(stores.len())?;
-    spread_of(stores).filter(|spread| !spread.fits(layout)).map(Spread::store_count)
-}
-
-/// The same, but the list may stop short of the last groups.
-pub(crate) async fn ask_listed_stores(
-    addresses: &[String],
-    secret: &Secret,
-) -> Result<Vec<Reached<StoreStatus>>, ServerError> {
-    let asking = addresses.iter().map(|address| ask_store(address, secret, ForStore::Status));
-    let mut answers: Vec<Result<StoreStatus, _>> = join_all(asking).await;
-    let positions = Vec::from_iter(0..addresses.len());
-    for group in positions.chunks(COPIES) {
-        let answering = group.iter().filter_map(|&at| Some((at, answers[at].as_ref().ok()?)));
-        let (fitting, misplaced): (Vec<_>, Vec<_>) =
-            answering.partition(|(at, status)| status.fits(*at, addresses.len()));
-        // If more agree with the list, it is the other that is wrong.
-        let is_list_wrong = misplaced.len() >= fitting.len();
-        for at in Vec::from_iter(misplaced.into_iter().map(|(at, _)| at)) {
-            let error = ServerError::OtherStores(addresses[at].clone());
-            if is_list_wrong {
-                return Err(error);
-            }
-            answers[at] = Err(error);
-        }
-    }
-    let is_our_fault =
-        |answer: &Result<_, _>| answer.as_ref().is_err_and(ServerError::is_misconfiguration);
-    if !answers.iter().any(Result::is_ok)
-        && let Some(position) = answers.iter().position(is_our_fault)
-    {
-        answers.swap_remove(position)?;
-    }
-    Ok(addresses.iter().zip(answers).map(Reached::new).collect())
-}
-
-/// The latest that any store knows.
-pub(crate) fn spread_of(stores: &[Reached<StoreStatus>]) -> Option<Spread> {
-    stores.iter().filter_map(|store| store.status.as_ref().ok()?.data.spread()).max()
 }
 
 pub(crate) async fn ask_nodes<Answer: serde::de::DeserializeOwned>(
@@ -245,7 +205,7 @@ pub(crate) async fn ask_nodes<Answer: serde::de::DeserializeOwned>(
 }
 
 impl<Status> Reached<Status> {
-    fn new((address, answer): (&String, Result<Status, ServerError>)) -> Self {
+    pub(crate) fn new((address, answer): (&String, Result<Status, ServerError>)) -> Self {
         let status = answer.map_err(|error| match error {
             ServerError::Unreachable { source, .. } => source.to_string(),
             other => other.to_string(),
@@ -262,14 +222,16 @@ impl<Status> Reached<Status> {
 }
 
 /// A sentence for each pair of running voters that could not elect a leader without the third.
-fn cuts_between_voters(statuses: &[(StoreId, Option<&StoreStatus>)]) -> Vec<String> {
-    let control = |store: StoreId| statuses.get(usize::from(store.0))?.1?.control.as_ref();
+fn cuts_between_voters(margin: &Margin) -> Vec<String> {
+    let control = |store: StoreId| margin.status(store)?.control.as_ref();
+    let voting =
+        || margin.map.voters().filter(|it| control(*it).is_some_and(|it| it.waiting_for.is_none()));
     let mut cuts = Vec::new();
-    for (store, own) in statuses.iter().filter_map(|(store, _)| Some((store, control(*store)?))) {
-        let votes = |other: &&StoreId| control(**other).is_some_and(|it| it.waiting_for.is_none());
-        let unreached = own.unreached.iter().filter(votes);
+    for (store, own) in margin.map.voters().filter_map(|store| Some((store, control(store)?))) {
+        let unreached = voting().filter(|other| own.unreached.contains(other));
         cuts.extend(unreached.map(|other| format!("store {store} can't reach store {other}")));
-        let out = own.does_without.iter().filter(votes);
+        let out =
+            voting().filter(|other| own.voters.as_ref().is_some_and(|it| !it.contains(other)));
         cuts.extend(out.map(|other| format!("store {store} takes store {other} for dead")));
     }
     cuts
@@ -292,28 +254,20 @@ fn about_probation(ProbationReport { name, failures, time_left }: &ProbationRepo
 }
 
 impl Health {
-    /// For a command, which must know of every store.
-    pub fn check_list(&self) -> Result<(), ServerError> {
-        self.unlisted_stores.map_or(Ok(()), |count| Err(ServerError::UnlistedStores(count)))
-    }
-
     fn of(
         state: Option<&State>,
         on_probation: &[ProbationReport],
-        stores: &[Reached<StoreStatus>],
+        margin: &Margin,
         nodes: &[Reached<NodeStatus>],
     ) -> Health {
-        let of_stores: Vec<_> = stores.iter().map(|it| it.problem(StoreStatus::obstacle)).collect();
+        let of_stores: Vec<_> =
+            margin.stores.values().map(|it| it.problem(StoreStatus::obstacle)).collect();
         let of_nodes: Vec<_> =
             nodes.iter().map(|node| node.problem(|status| status.obstacle.clone())).collect();
         let healthy =
             |problems: &[Option<String>]| problems.iter().filter(|it| it.is_none()).count();
 
-        let layout = Layout::new(stores.len()).expect("the list has been checked");
-        let in_use = spread_of(stores).map_or(usize::MAX, |spread| spread.groups().count());
-        let groups = of_stores.chunks(layout.seats().len()).take(in_use);
-        let weakest_group = groups.map(healthy).min().unwrap_or(0);
-        let store_names = layout.stores().map(|store| format!("store {store}"));
+        let store_names = margin.stores.keys().map(|store| format!("store {store}"));
         let members = || state.into_iter().flat_map(|it| &it.view.members);
         let others = members().zip(&of_nodes).filter(|(it, _)| !it.is_demoted());
         let named = store_names.zip(&of_stores).chain(others.map(|(it, of)| (it.name.clone(), of)));
@@ -328,7 +282,7 @@ impl Health {
         );
         let no_node = nodes.is_empty().then(|| "no node has joined".to_owned());
         let statuses: Vec<_> =
-            layout.stores().zip(stores.iter().map(|store| store.status.as_ref().ok())).collect();
+            margin.stores.keys().map(|&store| (store, margin.status(store))).collect();
         let full = statuses.iter().filter_map(|(store, status)| {
             let data = &status.filter(|it| it.data.is_ready() && it.data.is_full())?.data;
             Some(format!("store {store} {data}; add space, or drop a table"))
@@ -344,11 +298,6 @@ impl Health {
             })
         });
         let damaged = Vec::from_iter(damaged);
-        let groups = || statuses.chunks(layout.seats().len()).take(in_use);
-        let takes_data = |(_, status): &&(StoreId, Option<&StoreStatus>)| {
-            status.is_some_and(|it| it.obstacle().is_none() && !it.data.is_full())
-        };
-        let with_space = groups().map(|group| group.iter().filter(takes_data).count()).min();
         let numbers = state.map(State::percent_of_numbers_used).filter(|used| *used >= 50);
         let numbers = numbers.map(|used| {
             format!(
@@ -357,14 +306,23 @@ impl Health {
                 State::LAST_PERCENT
             )
         });
-        let advice = groups().filter_map(advice::about_group);
-        let (cuts, unlisted_stores) = (cuts_between_voters(&statuses), unlisted_stores(stores));
-        let serves = healthy(&of_nodes) > 0 && weakest_group >= layout.quorum();
-        let spare_stores = with_space.unwrap_or(0).checked_sub(layout.quorum());
+        let (advice, cuts) = (advice::about(margin), cuts_between_voters(margin));
+        let serves = healthy(&of_nodes) > 0 && margin.spare(|_| true).is_some();
+        let spare_stores = margin.spare(|status| !status.data.is_full());
+        let mut spare_zones = margin.spare_zones();
+        spare_zones.retain(|zone| {
+            let mut serving =
+                nodes.iter().flat_map(|node| &node.status).filter(|it| it.obstacle.is_none());
+            cuts.is_empty()
+                && damaged.is_empty()
+                && serving.any(|it| it.zone.as_ref() != Some(zone))
+        });
         Health {
             is_up: serves && spare_stores.is_some(),
             is_read_only: serves && spare_stores.is_none(),
-            unlisted_stores,
+            zones: margin.zones().len(),
+            spare_zones,
+            healing: margin.healing(),
             spare_stores: spare_stores
                 .filter(|_| cuts.is_empty() && damaged.is_empty())
                 .unwrap_or(0),

@@ -1,39 +1,37 @@
 //! The store process. This thread answers calls and runs the control plane; logs and pages have a
 //! thread each, so that no load on them can delay a lease.
 
+mod lobby;
+mod placing;
+
 use std::collections::BTreeMap;
-use std::path::PathBuf;
-use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+use std::time::SystemTime;
 
-use futures_util::future::join_all;
 use tidepool_base::{ClusterId, StoreId};
-use tidepool_membership::{State, voters};
+use tidepool_membership::State;
 use tidepool_net::{Link, Listener, Party, Secret, Service};
-use tidepool_raft::ControlPlane;
-use tidepool_store::{DataDirectory, DataPath, LaneStatus, Marker};
-use tokio::time::sleep;
+use tidepool_raft::{ControlError, ControlPlane};
+use tidepool_store::{Condition, DataDirectory, DataPath, LaneStatus, Marker};
 
-use crate::admin::{self, ForStore, Question, ask_store};
+use self::lobby::Arrival;
+pub(crate) use self::placing::Amendment;
+use crate::admin::{self, ForStore, Question};
 use crate::http::{self, Monitored};
 use crate::metrics::Exposition;
 use crate::process::{self, StopSignals};
-use crate::{Milestone, ServerError, StoreOptions, StoreStatus};
-
-/// How long a store looks for itself among the addresses of `--stores`.
-const SEARCH_LIMIT: Duration = Duration::from_secs(10);
+use crate::{Milestone, ServerError, StoreBook, StoreOptions, StoreStatus};
 
 struct Store {
     id: StoreId,
-    stores: usize,
-    secret: Secret,
-    started: Instant,
-    directory: PathBuf,
+    arrival: Arrival,
     marker: Marker,
     data: DataPath,
     milestones: parking_lot::Mutex<BTreeMap<Milestone, SystemTime>>,
-    /// Only the first three stores have it.
-    control: Option<ControlPlane>,
+    control: ControlPlane,
+    /// Held from reading the map until its next version is committed.
+    planning: tokio::sync::Mutex<()>,
     recorder: Arc<dyn Recorder>,
 }
 
@@ -51,39 +49,29 @@ pub fn run_store(
 ) -> Result<(), ServerError> {
     tidepool_txn::panics::abort_unless_contained();
     process::run(async {
-        let StoreOptions {
-            dir,
-            listen,
-            http,
-            cluster,
-            key_file,
-            index_mib,
-            catch_up_mib,
-            trust_old_files,
-            tolerated_silence_ms,
-        } = options;
-        let secret = cluster.admission()?;
-        let mut listener = Listener::bind(&listen, secret.clone()).await?;
-        let http = process::listen(&http).await?;
-        let id = find_self(&listen, &mut listener, &cluster.stores, &secret).await?;
-        let key = key_file.as_deref().map(Secret::from_file).transpose()?;
-        let directory = DataDirectory::open(&dir)?.with_key(key.as_ref())?;
-        let mut signals = StopSignals::catch()?;
-        let config = tidepool_store::Config {
-            index_bytes: index_mib.get().saturating_mul(1 << 20),
-            copy_bytes_per_second: u64::from(catch_up_mib.get()) << 20,
-            trusts_old_files: trust_old_files,
-            ..tidepool_store::Config::new(id, cluster.stores.len(), rand::random())
+        let secret = options.cluster.admission()?;
+        let mut listener = Listener::bind(&options.listen, secret.clone()).await?;
+        let http = process::listen(&options.http).await?;
+        let key = options.key_file.as_deref().map(Secret::from_file).transpose()?;
+        let directory = DataDirectory::open(&options.dir)?.with_key(key.as_ref())?;
+        let (mut signals, monitored) = (StopSignals::catch()?, Arc::new(OnceLock::new()));
+        http::start(http, monitored.clone(), console, tidepool_pgwire::self_signed_tls()?)?;
+
+        let mut arrival = Arrival::new(options, secret.clone());
+        let id = tokio::select! {
+            id = arrival.find_id(&mut listener, &directory) => id?,
+            () = signals.next() => return Ok(()),
         };
-        let silence = Duration::from_millis(tolerated_silence_ms);
-        let store = Store::start(config, silence, directory, cluster.stores, secret, recorder)?;
+        let store = Store::start(id, arrival, directory, recorder)?;
+        let StoreOptions { listen, dir, .. } =
+            &monitored.get_or_init(|| store.clone()).arrival.options;
         tracing::info!(store = %id, listen, dir = %dir.display(), "the store has started");
 
-        http::start(http, store.clone(), console, tidepool_pgwire::self_signed_tls()?)?;
-        if let Some(control) = &store.control {
-            tokio::spawn(keep_out_old_releases(control.states(), store.secret.clone()));
-            store.recorder.clone().start()?;
-        }
+        tokio::spawn(keep_out_old_releases(store.control.states(), secret.clone()));
+        tokio::spawn(store.clone().share_maps());
+        tokio::spawn(store.clone().stay_enlisted());
+        tokio::spawn(store.clone().keep_planning());
+        let looking = store.book().keep_up(&secret, || !store.data.status().is_ready());
         let answering = async {
             loop {
                 store.accept(listener.accept().await);
@@ -92,20 +80,14 @@ pub fn run_store(
         let stopping = async {
             signals.next().await;
             tracing::info!("stopping");
-            if let Some(control) = &store.control {
-                control.step_down().await;
-            }
-        };
-        let voting = async {
-            match &store.control {
-                Some(control) => control.run().await,
-                None => std::future::pending().await,
-            }
+            store.control.step_down().await;
         };
         tokio::select! {
             () = answering => unreachable!(),
             () = stopping => Ok(()),
-            error = voting => Err(error.into()),
+            () = looking => unreachable!(),
+            Err(error) = store.settle_in() => Err(error.into()),
+            error = store.vote() => Err(error.into()),
             error = store.data.failure() => Err(error.into()),
         }
     })
@@ -119,98 +101,76 @@ async fn keep_out_old_releases(mut states: tokio::sync::watch::Receiver<State>, 
     }
 }
 
-/// A store's id is its position in the list of stores. If it listens on a wildcard, or behind a
-/// name or a proxy, it calls each address and sees where it answers itself.
-async fn find_self(
-    listen: &str,
-    listener: &mut Listener,
-    stores: &[String],
-    secret: &Secret,
-) -> Result<StoreId, ServerError> {
-    if let Some(position) = stores.iter().position(|store| store == listen) {
-        return Ok(StoreId(position as u16));
-    }
-    let mark: u64 = rand::random();
-    let answering = async {
-        loop {
-            let mut link = listener.accept().await;
-            tokio::spawn(async move {
-                if link.greeting.service == Service::Admin
-                    && let Ok(Question::Store(ForStore::Identify)) = link.receiver.message().await
-                {
-                    admin::answer(link, &mark).await;
-                }
-            });
-        }
-    };
-    let searching = async {
-        loop {
-            let ask = |store| ask_store::<u64>(store, secret, ForStore::Identify);
-            let answers = join_all(stores.iter().map(String::as_str).map(ask)).await;
-            match answers.iter().position(|answer| answer.as_ref().ok() == Some(&mark)) {
-                Some(position) => return StoreId(position as u16),
-                None => sleep(SEARCH_LIMIT / 50).await,
-            }
-        }
-    };
-    tokio::select! {
-        () = answering => unreachable!(),
-        id = searching => Ok(id),
-        () = sleep(SEARCH_LIMIT) => Err(ServerError::NotListed(listen.to_owned())),
-    }
-}
-
 impl Store {
     fn start(
-        config: tidepool_store::Config,
-        tolerated_silence: Duration,
+        id: StoreId,
+        arrival: Arrival,
         directory: DataDirectory,
-        stores: Vec<String>,
-        secret: Secret,
         recorder: Arc<dyn Recorder>,
     ) -> Result<Arc<Store>, ServerError> {
-        let (id, count, control_directory) = (config.me, stores.len(), directory.control());
-        let pages = directory.lane(tidepool_store_client::Lane::Page);
-        let marker = directory.marker();
-        if count == 1 {
+        let Arrival { options, secret, .. } = &arrival;
+        let (book, marker) = (options.cluster.book(), directory.marker());
+        if options.cluster.stores.len() == 1 {
             marker.raise()?;
         }
-        let data = DataPath::start(directory, config, &stores, &secret)?;
-        let config = tidepool_raft::Config {
+        if book.map().cluster.is_some() && !directory.has_segments()? {
+            directory.set_id(id)?;
+        }
+        let control = ControlPlane::open(tidepool_raft::Config {
             me: id,
-            stores,
+            addresses: book.addresses().clone(),
+            maps: book.maps(),
             secret: secret.clone(),
-            directory: control_directory,
-            tolerated_silence,
+            directory: directory.control(),
+            tolerated_silence: Duration::from_millis(options.tolerated_silence_ms),
+        })?;
+        let config = tidepool_store::Config {
+            index_bytes: options.index_mib.get().saturating_mul(1 << 20),
+            copy_bytes_per_second: options.copy_bytes_per_second(),
+            trusts_old_files: options.trust_old_files,
+            ..tidepool_store::Config::new(id, rand::random())
         };
-        let votes = voters(count).any(|voter| voter == id);
-        let control = votes.then(|| ControlPlane::open(config)).transpose()?;
-        Ok(Arc::new(Store {
-            id,
-            stores: count,
-            secret,
-            started: Instant::now(),
-            directory: pages,
-            marker,
-            data,
-            milestones: Default::default(),
-            control,
-            recorder,
-        }))
+        let data = DataPath::start(directory, config, book.addresses(), secret)?;
+        let (milestones, planning) = Default::default();
+        Ok(Arc::new(Store { id, arrival, marker, data, milestones, control, planning, recorder }))
+    }
+
+    fn book(&self) -> &StoreBook {
+        self.arrival.options.cluster.book()
+    }
+
+    /// Without a map, only a list that has the stores in the order of their ids tells where the voters are.
+    async fn vote(&self) -> ControlError {
+        if !self.arrival.is_listed_as(self.id) {
+            self.book().maps().wait_for(|map| map.cluster.is_some()).await.ok();
+        }
+        self.control.run().await
+    }
+
+    /// Names the directory once its journals have a cluster, and keeps the history once the store is a voter.
+    async fn settle_in(&self) -> std::io::Result<()> {
+        while self.data.status().cluster().is_none() {
+            tokio::time::sleep(placing::PLANNING_INTERVAL).await;
+        }
+        if let Err(error) = self.data.directory().set_id(self.id) {
+            tracing::warn!(%error, "could not note the store's id in its directory");
+        }
+        self.book().maps().wait_for(|map| map.voters().any(|voter| voter == self.id)).await.ok();
+        self.recorder.clone().start()
     }
 
     fn accept(self: &Arc<Self>, link: Link) {
         let greeting = link.greeting;
         let is_foreign =
             |theirs: ClusterId| self.data.status().cluster().is_some_and(|it| it != theirs);
-        match (greeting.service, &self.control) {
-            (Service::Admin, _) => drop(tokio::spawn(self.clone().answer(link))),
+        match greeting.service {
+            Service::Admin => drop(tokio::spawn(self.clone().answer(link))),
             _ if greeting.callee != Party::Store(self.id) => {
                 let (caller, callee) = (greeting.caller, greeting.callee);
                 tracing::warn!(?caller, ?callee, "refused a call for another; compare --stores");
             }
-            (Service::Lease | Service::Consensus, Some(control)) => control.accept(link),
-            (Service::Log | Service::Page, _) if !greeting.cluster.is_some_and(is_foreign) => {
+            Service::Lease | Service::Consensus => self.control.accept(link),
+            Service::Log | Service::Page if !greeting.cluster.is_some_and(is_foreign) => {
                 // One that is alone among stores of the last release serves no one, and may go back.
                 let may_serve = matches!(greeting.caller, Party::Store(_));
                 match if may_serve { self.marker.raise() } else { Ok(()) } {
@@ -224,10 +184,11 @@ impl Store {
 
     async fn answer(self: Arc<Self>, mut link: Link) {
         let Ok(Question::Store(question)) = link.receiver.message().await else { return };
-        match (question, &self.control) {
-            (ForStore::Status, _) => admin::answer(link, &self.status()).await,
-            (ForStore::History, _) => admin::answer(link, &self.recorder.history()).await,
-            (ForStore::Note(milestone, time), _) => {
+        let control = &self.control;
+        match question {
+            ForStore::Status => admin::answer(link, &self.status()).await,
+            ForStore::History => admin::answer(link, &self.recorder.history()).await,
+            ForStore::Note(milestone, time) => {
                 // One in the future came from a wrong clock, and must not hide later news.
                 let known = self.milestones.lock().remove(&milestone);
                 let known = known.filter(|known| known.elapsed().is_ok());
@@ -236,50 +197,42 @@ impl Store {
                     .extend(time.map(|it| (milestone, known.map_or(it, |known| it.max(known)))));
                 admin::answer(link, &()).await;
             }
-            (ForStore::CountPages(trees), _) => {
+            ForStore::CountPages(trees) => {
                 admin::answer(link, &self.data.count_pages(trees).await).await;
             }
-            (ForStore::Found(cluster), _) => {
-                let outcome = self.data.found(cluster).await.map_err(|error| error.to_string());
+            ForStore::Found(map) => {
+                let outcome = self.data.found(&map).await.map_err(|error| error.to_string());
                 admin::answer(link, &outcome).await;
             }
-            (ForStore::Enrol(cluster, spread), _) => {
-                let outcome = self.data.enrol(cluster, spread).await;
-                admin::answer(link, &outcome.map_err(|error| error.to_string())).await;
-            }
-            (ForStore::AcceptLoss { without, leap }, control) => {
+            ForStore::Amend(amendment) => admin::answer(link, &self.amend(amendment).await).await,
+            ForStore::AcceptLoss { without, leap } => {
                 if let Err(error) = self.marker.raise() {
                     return tracing::error!(%error, "cannot mark the directory's format");
                 }
                 self.data.accept_loss(&without);
-                control.iter().for_each(|control| control.accept_loss(&without, leap));
+                control.accept_loss(&without, leap);
                 admin::answer(link, &()).await;
             }
-            (ForStore::Bootstrap, Some(control)) => {
+            ForStore::Bootstrap => {
                 control.bootstrap().await;
                 admin::answer(link, &()).await;
             }
-            (ForStore::Commit(command), Some(control)) => {
+            ForStore::Commit(command) => {
                 admin::answer(link, &control.commit(command).await).await;
             }
-            (ForStore::Identify | ForStore::Bootstrap | ForStore::Commit(_), _) => {}
         }
     }
 
     fn status(&self) -> StoreStatus {
-        let mut control = self.control.as_ref().map(ControlPlane::status);
-        control.iter_mut().flat_map(|it| &mut it.state.verifier).for_each(String::clear);
-        let disk = rustix::fs::statvfs(&self.directory).ok();
+        let mut control = self.control.status();
+        control.state.verifier.iter_mut().for_each(String::clear);
         StoreStatus {
-            free_bytes: disk.map_or(0, |disk| disk.f_bavail * disk.f_frsize),
-            id: self.id,
-            newest_format: *self.secret.formats().end(),
-            stores: self.stores,
-            uptime: self.started.elapsed(),
-            processor_time: process::processor_time(),
+            id: Some(self.id),
             data: self.data.status(),
+            map: self.data.map(),
             milestones: self.milestones.lock().clone(),
-            control,
+            control: Some(control),
+            ..self.arrival.status()
         }
     }
 }
@@ -300,6 +253,7 @@ const COUNTERS: &[LaneMetric] = &[
 ];
 
 const GAUGES: &[LaneMetric] = &[
+    ("store_slices", "Slices that it serves.", |lane| lane.serving.len() as u64),
     ("store_items", "Log entries or pages.", |lane| lane.items),
     ("store_lost_items", "Damaged items that await repair.", |lane| lane.lost_items),
     ("store_file_bytes", "Disk space taken.", |lane| lane.file_bytes),
@@ -308,13 +262,24 @@ const GAUGES: &[LaneMetric] = &[
     ("store_index_bytes", "Memory taken by the index.", |lane| lane.index_bytes),
 ];
 
+/// Empty until the store knows which one it is.
+impl Monitored for OnceLock<Arc<Store>> {
+    fn obstacle(&self) -> Option<String> {
+        self.get().map_or(Some(format!("it {}", Condition::Unfounded)), |store| store.obstacle())
+    }
+
+    fn export(&self, metrics: &mut Exposition) {
+        self.get().inspect(|store| store.export(metrics));
+    }
+}
+
 impl Monitored for Store {
     fn obstacle(&self) -> Option<String> {
         self.status().obstacle()
     }
 
     fn export(&self, metrics: &mut Exposition) {
-        let StoreStatus { data, control, free_bytes, milestones, .. } = self.status();
+        let StoreStatus { data, map, control, free_bytes, milestones, .. } = self.status();
         let reached = |milestone| {
             let since = milestones.get(&milestone)?.duration_since(SystemTime::UNIX_EPOCH);
             Some(since.ok()?.as_secs())
@@ -332,6 +297,12 @@ impl Monitored for Store {
             standby,
         );
         metrics.gauge("store_free_bytes", "Disk space that is left.", free_bytes);
+        let moving = map.all_placements().filter(|(.., it)| it.handover.is_some()).count();
+        metrics.gauge(
+            "moving_slices",
+            "Slices of which a copy is on its way to another store.",
+            moving as u64,
+        );
         let lanes = [(("lane", "logs"), &data.logs), (("lane", "pages"), &data.pages)];
         for (name, help, read) in COUNTERS {
             metrics.counters(name, help, lanes.map(|(labels, lane)| (labels, read(lane))));
@@ -339,10 +310,8 @@ impl Monitored for Store {
         for (name, help, read) in GAUGES {
             metrics.gauges(name, help, lanes.map(|(labels, lane)| (labels, read(lane))));
         }
-        if let Some(control) = &self.control {
-            let (help, patience) = ("The silence that gets a node evicted.", control.patience());
-            metrics.gauge("control_patience_milliseconds", help, patience.as_millis() as u64);
-        }
+        let (help, patience) = ("The silence that gets a node evicted.", self.control.patience());
+        metrics.gauge("control_patience_milliseconds", help, patience.as_millis() as u64);
         if let Some(control) = control {
             let (view, leads) = (&control.state.view, u8::from(control.leases.is_some()));
             metrics.gauge("control_leader", "Whether this store leads the control plane.", leads);

@@ -10,11 +10,11 @@ use std::sync::mpsc;
 use std::time::Duration;
 use std::{fs, thread};
 
-use futures_util::future::select_all;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
 use tidepool_base::StoreId;
+use tidepool_membership::Death;
 use tidepool_membership::timing::REQUEST_LIFE;
-use tidepool_membership::{Death, voters};
 use tidepool_net::{Dialer, Greeting, Link, Party, Secret, Service};
 use tokio::io::AsyncWriteExt;
 use tokio::process::Command;
@@ -36,6 +36,8 @@ struct Word {
     /// The node's process id. It may have ended before the watcher could ask for its parent's.
     node: u32,
     death: Option<Death>,
+    /// With their addresses.
+    voters: Vec<(StoreId, String)>,
 }
 
 /// In the node: keeps a watcher running, and tells it of each incarnation.
@@ -68,11 +70,18 @@ async fn start_and_inform(
         .stdout(Stdio::null())
         .spawn()?;
     let mut pipe = child.stdin.take().expect("it was asked for");
+    let (addresses, mut maps) = (options.book().addresses(), options.book().maps());
     loop {
-        let word = Word { node: std::process::id(), death: *watched.borrow_and_update() };
+        let voters = maps
+            .borrow_and_update()
+            .voters()
+            .filter_map(|it| Some((it, addresses.get(it)?)))
+            .collect();
+        let word = Word { node: std::process::id(), death: *watched.borrow_and_update(), voters };
         pipe.write_all((serde_json::to_string(&word)? + "\n").as_bytes()).await?;
         tokio::select! {
             status = child.wait() => return Err(io::Error::other(status?.to_string())),
+            _ = maps.changed() => {}
             changed = watched.changed() => if changed.is_err() { return Ok(()) },
         }
     }
@@ -84,16 +93,14 @@ pub fn run_watcher(options: ClusterOptions) -> Result<(), ServerError> {
         // A terminal and systemd signal all of a node's processes.
         let _ignored = StopSignals::catch()?;
         let secret = options.admission()?;
-        let Some(death) = await_death()? else { return Ok(()) };
-        let stores = voters(options.stores.len()).zip(&options.stores);
-        let calls =
-            stores.map(|(store, address)| Box::pin(announce(death, store, address, &secret)));
-        timeout(REQUEST_LIFE, select_all(calls)).await.ok();
+        let Some(Word { death: Some(death), voters, .. }) = await_death()? else { return Ok(()) };
+        let calls = voters.iter().map(|(store, address)| announce(death, *store, address, &secret));
+        timeout(REQUEST_LIFE, FuturesUnordered::from_iter(calls).next()).await.ok();
         Ok(())
     })
 }
 
-fn await_death() -> io::Result<Option<Death>> {
+fn await_death() -> io::Result<Option<Word>> {
     let (sender, lines) = mpsc::channel();
     thread::spawn(move || io::stdin().lock().lines().try_for_each(|line| sender.send(line)));
     let Ok(first) = lines.recv() else { return Ok(None) };
@@ -107,7 +114,7 @@ fn await_death() -> io::Result<Option<Death>> {
             Err(mpsc::RecvTimeoutError::Disconnected) => thread::sleep(Duration::from_millis(1)),
         }
     }
-    Ok(word.death)
+    Ok(Some(word))
 }
 
 /// The kernel frees a process's memory before it reports its end, which takes most of a second for 64 GB.

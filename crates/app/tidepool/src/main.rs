@@ -42,7 +42,7 @@ enum Command {
     Status(operate::Status),
     /// Print a link that logs in to the web console
     Console(operate::Console),
-    /// Run a store, which keeps one copy of the logs and pages, in the foreground
+    /// Run a store, which keeps its share of the logs and pages, in the foreground
     Store(Logged<StoreOptions>),
     /// Create a cluster on stores that are empty, once they all run
     ///
@@ -57,8 +57,10 @@ enum Command {
     Drain(operate::Drain),
     /// Start to use a new release's format, once every process runs it; there is no way back
     Upgrade(operate::Upgrade),
-    /// Spread the pages over the stores that were added to the end of --stores
+    /// Wait until all of --stores have joined and have their share, which they get by themselves
     AddStores(Logged<operate::AddStores>),
+    /// Move a store's share to the others, and return when it may be stopped for good
+    RemoveStore(Logged<operate::RemoveStore>),
     /// Back up a running cluster, and optionally go on archiving its commits
     Backup(Logged<backup::Backup>),
     /// Fill a new cluster from a backup
@@ -101,6 +103,7 @@ fn main() -> ExitCode {
         Command::Drain(drain) => drain.run(),
         Command::Upgrade(upgrade) => upgrade.run(),
         Command::AddStores(add) => add.start_logging().and_then(operate::AddStores::run),
+        Command::RemoveStore(remove) => remove.start_logging().and_then(operate::RemoveStore::run),
         Command::Backup(backup) => backup.start_logging().and_then(backup::Backup::run),
         Command::Restore(restore) => restore.start_logging().and_then(backup::Restore::run),
         Command::Standby(standby) => standby.start_logging().and_then(backup::Standby::run),

@@ -19,7 +19,7 @@ pub struct Whereabouts {
     /// The directory of a cluster on this machine
     #[arg(long, env = "TIDEPOOL_DIR")]
     dir: Option<PathBuf>,
-    /// Or else every store's address, in the same order as everywhere
+    /// Or else the addresses of some of its stores
     #[arg(long, env = "TIDEPOOL_STORES", value_name = "HOST:PORT,...", value_delimiter = ',')]
     #[arg(value_parser = tidepool_server::address)]
     stores: Vec<String>,
@@ -40,7 +40,7 @@ impl Whereabouts {
             }
             _ => bail!("say which cluster, with --dir or with --stores and --secret-file"),
         };
-        Ok(ClusterOptions { stores, secret_file, encrypt_loopback: false, newest_format: None })
+        Ok(ClusterOptions::new(stores, secret_file))
     }
 }
 
@@ -61,7 +61,6 @@ pub struct Status {
 impl Status {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let overview = block_on(Overview::take(&self.cluster.find()?))?;
-        overview.health.check_list()?;
         let text = match self.json {
             true => serde_json::to_string_pretty(&overview)? + "\n",
             false => overview.to_string(),
@@ -138,14 +137,35 @@ impl AddStores {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let cluster = self.cluster.find()?;
         block_on(tidepool_server::add_stores(&cluster))?;
-        println!("The pages are spread over all {} stores.", cluster.stores.len());
+        println!(
+            "The pages are spread over all {} stores.",
+            cluster.book().map().members().count()
+        );
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+#[derive(Args)]
+pub struct RemoveStore {
+    /// The store's address; it may be running or dead
+    #[arg(env = "TIDEPOOL_REMOVE_STORE", value_name = "HOST:PORT", value_parser = tidepool_server::address)]
+    address: String,
+    #[command(flatten)]
+    cluster: Whereabouts,
+}
+
+impl RemoveStore {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let RemoveStore { address, cluster } = self;
+        let store = block_on(tidepool_server::remove_store(&cluster.find()?, &address))?;
+        println!("Store {store} at {address} has been removed, and may be stopped.");
         Ok(ExitCode::SUCCESS)
     }
 }
 
 #[derive(Args)]
 pub struct AcceptLoss {
-    /// Stores that will never come back with their data, by their places in --stores, from 0
+    /// Stores that will never come back with their data, by their numbers in `tidepool status`
     #[arg(long, env = "TIDEPOOL_WITHOUT", value_name = "NUMBER,...", value_delimiter = ',')]
     #[arg(value_parser = |text: &str| text.trim().parse::<u16>())]
     without: Vec<u16>,

@@ -31,7 +31,7 @@ id! {
 }
 
 id! {
-    /// A store, by its position in the list of stores.
+    /// A store. The first are numbered in the order of the list that `init` is given, and later ones as they join.
     StoreId(u16)
 }
 

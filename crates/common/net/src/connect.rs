@@ -6,12 +6,13 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidepool_base::StoreId;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::{Greeting, Link, NetError, Secret, handshake, resolve};
+use crate::{Addresses, Greeting, Link, NetError, Party, Secret, handshake, resolve};
 
 /// Just under the kernel's first retransmission, after which it would back off for ever longer.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
@@ -59,9 +60,14 @@ async fn connect_to_any(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
     }
 }
 
-/// Makes one link after another to the same address.
+enum Target {
+    Address(String),
+    Store(Addresses, StoreId),
+}
+
+/// Makes one link after another to the same address, or to the same store wherever it is.
 pub struct Dialer {
-    address: String,
+    target: Target,
     secret: Secret,
     greeting: Greeting,
     last_attempt: Option<Instant>,
@@ -71,8 +77,23 @@ pub struct Dialer {
 
 impl Dialer {
     pub fn new(address: impl Into<String>, secret: Secret, greeting: Greeting) -> Dialer {
-        let (address, complaints) = (address.into(), Complaints::default());
-        Dialer { address, secret, greeting, last_attempt: None, pause: MIN_REDIAL, complaints }
+        Dialer::to(Target::Address(address.into()), secret, greeting)
+    }
+
+    /// It names the store as the greeting's callee.
+    pub fn to_store(
+        addresses: &Addresses,
+        store: StoreId,
+        secret: Secret,
+        greeting: Greeting,
+    ) -> Dialer {
+        let greeting = Greeting { callee: Party::Store(store), ..greeting };
+        Dialer::to(Target::Store(addresses.clone(), store), secret, greeting)
+    }
+
+    fn to(target: Target, secret: Secret, greeting: Greeting) -> Dialer {
+        let complaints = Complaints::default();
+        Dialer { target, secret, greeting, last_attempt: None, pause: MIN_REDIAL, complaints }
     }
 
     /// Calls until someone answers. Calls in quick succession are spaced out, also those that
@@ -90,16 +111,20 @@ impl Dialer {
                 self.pause = if lasted { MIN_REDIAL } else { (2 * self.pause).min(MAX_REDIAL) };
                 sleep_until(last_attempt + self.pause).await;
             }
+            let address = match &self.target {
+                Target::Address(address) => address.clone(),
+                Target::Store(addresses, store) => addresses.wait_for(*store).await,
+            };
             self.last_attempt = Some(Instant::now());
-            match connect(&self.address, &self.secret, self.greeting).await {
+            match connect(&address, &self.secret, self.greeting).await {
                 Ok(link) => return link,
                 Err(NetError::Io(error)) if error.kind() == ErrorKind::ConnectionRefused => {
                     refused();
                 }
                 Err(error) if error.is_misconfiguration() && self.complaints.is_due() => {
-                    tracing::error!(address = self.address, %error, "could not connect");
+                    tracing::error!(address, %error, "could not connect");
                 }
-                Err(error) => tracing::debug!(address = self.address, %error, "could not connect"),
+                Err(error) => tracing::debug!(address, %error, "could not connect"),
             }
         }
     }

@@ -9,6 +9,7 @@
 //! [`Sender::queue`] makes none, [`Sender::flush`] makes one on the calling thread, and
 //! [`Receiver::receive`] makes one, and only once the kernel has said that there is input.
 
+mod addresses;
 mod clock;
 mod connect;
 mod encryption;
@@ -18,6 +19,7 @@ mod link;
 mod names;
 mod secret;
 
+pub use addresses::Addresses;
 pub use clock::now;
 pub use connect::{Dialer, Listener, connect, room_for_strangers};
 pub use error::NetError;

@@ -75,6 +75,11 @@ impl Supervisor {
         }
     }
 
+    /// See [`LeaseClient::handle_map`].
+    pub fn handle_map(&mut self, map: &tidepool_store_client::StoreMap) {
+        self.lease.handle_map(map);
+    }
+
     pub fn incarnation(&self) -> Option<Incarnation> {
         self.incarnation
     }

@@ -6,21 +6,25 @@
 //! idempotent, and every response states a fact that stays true for as long as the store's boot
 //! lasts.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use tidepool_base::storage::{LogIndex, PageVersion, PageWrite, Urgency};
-use tidepool_base::{ClusterId, Incarnation, PageId, TreeId};
+use tidepool_base::{ClusterId, Incarnation, PageId, StoreId, TreeId};
 
-use crate::{COPIES, RangeSet, Spread};
+use crate::map::Version;
+use crate::{COPIES, RangeSet, Slice, StoreMap};
 
 /// The first byte of every frame.
-pub const VERSION: u8 = 4;
+pub const VERSION: u8 = 5;
 pub const MAX_ENTRY_BYTES: usize = 128 << 20;
 /// A read of a log stops at the first entry that takes it past this size.
 pub const RUN_BYTES: usize = 1 << 20;
 
-/// For each seat of a group, the number of the latest boot that the sender has heard of.
+/// For each seat of a slice, the number of the latest boot that the sender has heard of.
 ///
 /// A store that boots may have forgotten what it acknowledged. It tells its peers its new number
 /// before it copies from them, and they pass that on in every reply. So a node never completes a
@@ -29,12 +33,32 @@ pub const RUN_BYTES: usize = 1 << 20;
 /// Boots have even numbers. An odd one means that the store's peers have written it off.
 pub type Boots = [u64; COPIES];
 
+/// Below every boot of a seat's holder in that generation, and above those of earlier holders.
+pub fn boot_before(generation: Version) -> u64 {
+    u64::from(generation) << 32
+}
+
+/// Which map the sender has, and the map itself if the receiver is not known to have it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MapNews {
+    pub cluster: Option<ClusterId>,
+    pub version: Version,
+    pub whole: Option<Arc<StoreMap>>,
+}
+
+impl MapNews {
+    pub fn of(map: &Arc<StoreMap>, receivers_version: Version) -> MapNews {
+        let whole = (receivers_version < map.version).then(|| map.clone());
+        MapNews { cluster: map.cluster, version: map.version, whole }
+    }
+}
+
 /// No boot has an odd number. A store's peers give it one when they take it for dead.
 pub fn is_written_off(boot: u64) -> bool {
     boot % 2 == 1
 }
 
-/// How far a store's disk has come: its last boot that served, and a count of its synced batches.
+/// How far a store's disk has come: a number that rises with its boots, and a count of its synced batches.
 /// A store that hears of more than its disk has knows that the disk is old.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Progress {
@@ -49,13 +73,11 @@ pub struct Ticket(pub u64);
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Call {
     pub number: u64,
-    /// The cluster whose stores have answered this node so far.
-    pub cluster: Option<ClusterId>,
-    /// A store that knows a later one ignores the requests for pages.
-    pub spread: Option<Spread>,
-    pub boots: Boots,
-    /// The most that the node has heard of each seat.
-    pub progress: [Progress; COPIES],
+    pub map: MapNews,
+    /// For the slices in which the store has answered for an earlier boot, or not at all.
+    pub boots: Vec<(Slice, Boots)>,
+    /// The most that the node has heard of this store, and of others in turn.
+    pub progress: SmallVec<[(StoreId, Progress); COPIES]>,
     /// Incarnations to fence before the requests are served. This is how a read fences.
     pub fenced: RangeSet,
     pub requests: Vec<(Ticket, Request)>,
@@ -66,18 +88,18 @@ pub struct Reply {
     pub number: u64,
     /// The store is working on no call below this. If one is unanswered, it or its reply was lost.
     pub oldest_owed: u64,
-    pub progress: [Progress; COPIES],
+    pub map: MapNews,
+    pub progress: Progress,
     pub outcome: Outcome,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     Served {
-        cluster: ClusterId,
-        /// The cluster has one store, where others have three in each group.
-        is_alone: bool,
-        spread: Spread,
-        boots: Boots,
+        /// How many the lane has in the store's map.
+        slice_count: usize,
+        /// The slices that it serves, in order. Its responses count only for those.
+        seats: SmallVec<[(Slice, Boots); 1]>,
         /// Its disk is full, so it passes over routine page writes, and soon over all data.
         is_full: bool,
         /// The largest write that it has space for, if some would be too large.
@@ -129,7 +151,7 @@ pub enum Request {
     DeleteLogs {
         logs: RangeSet,
     },
-    /// Asks only for an acknowledgment of [`Call::fenced`] and [`Call::spread`].
+    /// Asks only for an acknowledgment of [`Call::fenced`].
     Fence,
     ReadPage {
         page: PageId,

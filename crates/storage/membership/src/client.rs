@@ -8,6 +8,8 @@ use bytes::Bytes;
 use tidepool_base::control::{ControlCommand, ControlEvent, Member};
 use tidepool_base::storage::Reach;
 use tidepool_base::{Epoch, Incarnation, Moment, StoreId, planted};
+use tidepool_store_client::StoreMap;
+use tidepool_store_client::map::Version;
 
 use crate::lease::Lease;
 use crate::message::{Appeal, Departure, Renewal, Request, Response, encode};
@@ -39,6 +41,8 @@ pub struct LeaseClient {
     identity: Identity,
     /// For each voter, how many of our regular requests in a row it has not answered.
     unanswered: BTreeMap<StoreId, u32>,
+    /// Of the map that names those voters.
+    map_version: Version,
     /// The newest that any keeper has sent.
     state: State,
     phase: Phase,
@@ -96,6 +100,7 @@ impl LeaseClient {
         LeaseClient {
             identity,
             unanswered: voters(stores).map(|store| (store, MAX_UNANSWERED + 1)).collect(),
+            map_version: 0,
             state: State::default(),
             phase: Phase::Outside(Outside::default()),
             token: seed.wrapping_mul(0x9e37_79b9_7f4a_7c15),
@@ -113,6 +118,17 @@ impl LeaseClient {
 
     pub fn state(&self) -> &State {
         &self.state
+    }
+
+    /// Turns to the voters that the map names, if it is newer. The state has a map too, but only a voter can tell it.
+    pub fn handle_map(&mut self, map: &StoreMap) {
+        if map.version > self.map_version {
+            let at_first = if self.is_cut_off() { MAX_UNANSWERED + 1 } else { 0 };
+            let count_of =
+                |voter| (voter, self.unanswered.get(&voter).copied().unwrap_or(at_first));
+            (self.unanswered, self.map_version) =
+                (map.voters().map(count_of).collect(), map.version);
+        }
     }
 
     pub fn has_output(&self) -> bool {
@@ -325,6 +341,7 @@ impl LeaseClient {
             return;
         }
         let is_new_epoch = state.view.epoch > self.state.view.epoch;
+        self.handle_map(&state.map());
         self.state = state;
         self.surrendered.take_if(|incarnation| self.state.member(*incarnation).is_none());
         let view = LeaseEvent::Control(ControlEvent::View(self.state.view.clone()));

@@ -37,7 +37,7 @@ pub use reports::{Observations, PeerReport, Strain};
 pub use standalone::Standalone;
 pub use state::{Application, Changes, Command, Identity, Proposal, State, Term};
 
-/// The control plane runs on the first few stores.
+/// The control plane's voters, until there is a map that names them.
 pub fn voters(stores: usize) -> impl Iterator<Item = tidepool_base::StoreId> + Clone {
     (0..stores.min(3) as u16).map(tidepool_base::StoreId)
 }

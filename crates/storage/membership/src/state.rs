@@ -1,10 +1,12 @@
 //! The replicated state: a pure function of the commands that consensus has committed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::control::{Duty, Member, View};
 use tidepool_base::{ClusterId, Epoch, Format, Incarnation, planted};
+use tidepool_store_client::StoreMap;
 
 /// Numbers the leaderships of one store. Consensus supplies it.
 pub type Term = u64;
@@ -30,14 +32,44 @@ pub struct State {
     additions: Additions,
 }
 
-/// What each [`Format`] has added to the state. Which variant it is *is* the cluster's format.
+/// What later releases have added to the state.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-enum Additions {
-    #[default]
+#[serde(from = "StoredAdditions", into = "StoredAdditions")]
+struct Additions {
+    /// Since format 11. Whether it is there *is* the cluster's format.
+    dead: Option<Vec<Member>>,
+    map: Arc<StoreMap>,
+}
+
+/// Variants are only ever added, at the end.
+#[derive(Serialize, Deserialize)]
+enum StoredAdditions {
     Format10,
-    Format11 {
-        dead: Vec<Member>,
-    },
+    Format11 { dead: Vec<Member> },
+    Placed { dead: Option<Vec<Member>>, map: Arc<StoreMap> },
+}
+
+impl From<StoredAdditions> for Additions {
+    fn from(stored: StoredAdditions) -> Additions {
+        match stored {
+            StoredAdditions::Format10 => Additions::default(),
+            StoredAdditions::Format11 { dead } => {
+                Additions { dead: Some(dead), map: Arc::default() }
+            }
+            StoredAdditions::Placed { dead, map } => Additions { dead, map },
+        }
+    }
+}
+
+/// Without a map it stays as an earlier release can read it.
+impl From<Additions> for StoredAdditions {
+    fn from(Additions { dead, map }: Additions) -> StoredAdditions {
+        match dead {
+            _ if map.cluster.is_some() => StoredAdditions::Placed { dead, map },
+            Some(dead) => StoredAdditions::Format11 { dead },
+            None => StoredAdditions::Format10,
+        }
+    }
 }
 
 /// How a node presents itself.
@@ -114,6 +146,8 @@ pub enum Command {
         /// In which that was decided. In any other it is void.
         epoch: Epoch,
     },
+    /// The next map of the stores. Of two that were made from the same one, only the first counts.
+    Place(Arc<StoreMap>),
 }
 
 /// Changes that make one epoch between them. Any that no longer applies is skipped.
@@ -164,6 +198,10 @@ impl State {
             }
             Command::Upgrade { format } => self.upgrade(*format),
             Command::Forget { name } => self.forget(name),
+            Command::Place(map) if map.succeeds(&self.additions.map) => {
+                self.additions.map = map.clone()
+            }
+            Command::Place(_) => {}
             Command::NextEpoch { spent } => {
                 self.view.epoch = self.view.epoch.max(Epoch(spent.0 + 1))
             }
@@ -176,37 +214,36 @@ impl State {
     }
 
     pub fn format(&self) -> Format {
-        match self.additions {
-            Additions::Format10 => Format(10),
-            Additions::Format11 { .. } => Format(11),
-        }
+        Format(if self.additions.dead.is_some() { 11 } else { 10 })
+    }
+
+    /// Empty until a leader has taken over the one that its store was founded with.
+    pub fn map(&self) -> Arc<StoreMap> {
+        self.additions.map.clone()
     }
 
     fn upgrade(&mut self, format: Format) {
         // The consensus log may be from when format 11 was called 5, 7 or 9.
-        if self.additions == Additions::Format10 && matches!(format, Format(5 | 7 | 9 | 11..)) {
-            self.additions = Additions::Format11 { dead: Vec::new() };
+        if matches!(format, Format(5 | 7 | 9 | 11..)) {
+            self.additions.dead.get_or_insert_default();
         }
     }
 
     /// The nodes that were evicted and have not joined again, oldest first. Only operators care.
     pub fn dead(&self) -> &[Member] {
-        match &self.additions {
-            Additions::Format10 => &[],
-            Additions::Format11 { dead } => dead,
-        }
+        self.additions.dead.as_deref().unwrap_or_default()
     }
 
     fn remember(&mut self, evicted: Incarnation) {
         let member = self.member(evicted).cloned();
-        if let Additions::Format11 { dead } = &mut self.additions {
+        if let Some(dead) = &mut self.additions.dead {
             dead.extend(member);
             dead.drain(..dead.len().saturating_sub(MOST_DEAD));
         }
     }
 
     fn forget(&mut self, name: &str) {
-        if let Additions::Format11 { dead } = &mut self.additions {
+        if let Some(dead) = &mut self.additions.dead {
             dead.retain(|member| member.name != name);
         }
     }

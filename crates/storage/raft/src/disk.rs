@@ -40,15 +40,12 @@ impl Record {
         self.entries.last().map(|entry| entry.log_id).max(self.purged).max(snapshot)
     }
 
-    /// Who votes, by the last word in it. `None` before `init`, and while that changes.
-    pub fn voters(&self) -> Option<&BTreeSet<u16>> {
-        match &self.membership()?.get_joint_config()[..] {
-            [voters] => Some(voters),
-            _ => None,
-        }
+    /// Who votes, by the last word in it. There are two lists while that changes, and none before `init`.
+    pub fn lists_of_voters(&self) -> &[BTreeSet<u16>] {
+        self.membership().map_or(&[], |it| it.get_joint_config())
     }
 
-    pub fn membership(&self) -> Option<&Membership<u16, EmptyNode>> {
+    fn membership(&self) -> Option<&Membership<u16, EmptyNode>> {
         let meta = self.snapshot.as_ref().map(|(meta, _)| meta);
         let is_later =
             |entry: &&EntryOf<Types>| Some(entry.log_id) > meta.and_then(|it| it.last_log_id);

@@ -1,6 +1,6 @@
 //! Drives the [`Keeper`]: gives it time, requests and Raft's news, and carries out what it asks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,8 +21,8 @@ const ACKNOWLEDGMENT_POLL: Duration = Duration::from_millis(1);
 
 pub(crate) struct Leases {
     pub keeper: Keeper,
-    /// The log's count of changes, and the voters' processes, as the keeper was last told.
-    told: Option<(u64, BTreeMap<StoreId, ProcessId>)>,
+    /// The log's count of changes, and the voters, as the keeper was last told.
+    told: Option<(u64, Electorate)>,
     /// From nodes and from other voters, numbered from 1.
     links: BTreeMap<u32, Sender>,
     last_link: u32,
@@ -69,7 +69,7 @@ impl Plane {
             match (output, self.raft.get().cloned()) {
                 (KeeperOutput::Send(caller, frame), _) => leases.send(caller, &frame),
                 (KeeperOutput::Consult(store, frame), _) => {
-                    self.peers.0.get(&store).into_iter().for_each(|peer| peer.consult(&frame));
+                    self.peers.get(store).consult(&frame);
                 }
                 (KeeperOutput::Propose(proposal), Some(raft)) => {
                     let write = async move { raft.client_write(Decree(proposal)).await };
@@ -82,21 +82,26 @@ impl Plane {
 
     /// Until Raft runs, the log may be an old one, and the keeper grants nothing.
     fn tell_log(&self, leases: &mut Leases) {
-        let others =
-            self.peers.0.iter().filter_map(|(store, peer)| Some((*store, peer.process()?)));
-        let processes: BTreeMap<_, _> = others.chain([self.identity()]).collect();
-        let news = Some((self.log.changes(), processes.clone()));
-        if self.raft.get().is_some() && leases.told != news {
-            let record = self.log.record();
-            let sets = record.membership().into_iter().flat_map(|it| it.get_joint_config());
-            let sets = sets.map(|set| set.iter().copied().map(StoreId).collect()).collect();
-            leases.keeper.handle_log(
-                now(),
-                &record.tentative_state(),
-                Electorate { sets, processes },
-            );
-            leases.told = news;
+        if self.raft.get().is_none() {
+            return;
         }
+        let changes = self.log.changes();
+        let is_current = |(told, electorate): &(u64, Electorate)| {
+            *told == changes && electorate.processes == self.processes_of(&electorate.sets)
+        };
+        if !leases.told.as_ref().is_some_and(is_current) {
+            let record = self.log.record();
+            let sets = record.lists_of_voters().iter();
+            let sets = Vec::from_iter(sets.map(|set| set.iter().copied().map(StoreId).collect()));
+            let electorate = Electorate { processes: self.processes_of(&sets), sets };
+            leases.keeper.handle_log(now(), &record.tentative_state(), electorate.clone());
+            leases.told = Some((changes, electorate));
+        }
+    }
+
+    fn processes_of(&self, voters: &[BTreeSet<StoreId>]) -> BTreeMap<StoreId, ProcessId> {
+        let known = |&store: &StoreId| Some((store, self.peers.get(store).process()?));
+        voters.iter().flatten().filter_map(known).chain([self.identity()]).collect()
     }
 
     /// Every answer to an append waits for this, at the follower and again at the leader. So nothing is committed
@@ -150,7 +155,7 @@ impl Plane {
             while let Some(frame) = link.receiver.next_frame() {
                 self.with_keeper(|keeper| keeper.handle_frame(now(), caller(id, None), frame));
                 if wants_relay(frame)
-                    && let Some(leader) = self.leader().and_then(|store| self.peers.0.get(&store))
+                    && let Some(leader) = self.leader().map(|store| self.peers.get(store))
                 {
                     leader.relay(id, frame);
                 }

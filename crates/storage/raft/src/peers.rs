@@ -223,9 +223,16 @@ impl RaftNetworkV2<Types> for Callee {
     }
 }
 
-/// The other voters.
-#[derive(Clone)]
-pub(crate) struct Peers(pub BTreeMap<StoreId, Peer>);
+/// The other stores.
+#[derive(Clone, Default)]
+pub(crate) struct Peers(Arc<Mutex<BTreeMap<StoreId, Peer>>>);
+
+impl Peers {
+    /// One whose address is not known has no link.
+    pub fn get(&self, store: StoreId) -> Peer {
+        self.0.lock().entry(store).or_default().clone()
+    }
+}
 
 pub(crate) struct Network(pub Peers, pub Weak<Plane>);
 
@@ -234,8 +241,6 @@ impl RaftNetworkFactory<Types> for Network {
 
     async fn new_client(&mut self, target: u16, _: &EmptyNode) -> Callee {
         let Network(peers, plane) = self;
-        // A voter that our list of stores lacks is one that we never reach.
-        let peer = peers.0.get(&StoreId(target)).cloned().unwrap_or_default();
-        Callee { peer, plane: plane.clone() }
+        Callee { peer: peers.get(StoreId(target)), plane: plane.clone() }
     }
 }

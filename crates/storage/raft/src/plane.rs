@@ -1,4 +1,4 @@
-//! One voter of the control plane, from boot to shutdown.
+//! One store's part of the control plane, from boot to shutdown.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
@@ -16,27 +16,28 @@ use tidepool_base::StoreId;
 use tidepool_membership::{
     Command, Keeper, LeaseReport, ProbationReport, ProcessId, Proposal, State, Term, voters,
 };
-use tidepool_net::{Dialer, Greeting, Link, Party, Secret, Service, now};
+use tidepool_net::{Addresses, Dialer, Greeting, Link, Party, Secret, Service, now};
+use tidepool_store_client::StoreMap;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::disk::{Disk, Record};
 use crate::leases::{Leases, caller};
-use crate::peers::{Call, FromVoter, Network, Peer, Peers, ToVoter};
-use crate::recovery::{Recovery, recover, reinstate};
+use crate::peers::{Call, FromVoter, Network, Peers, ToVoter};
+use crate::recovery::{Answers, Recovery, recover};
 use crate::storage::{Log, Machine};
-use crate::voters::{follow_attendance, settled_voters};
+use crate::voters::settled_voters;
 use crate::{ControlError, Decree, Raft};
 
 const RETRY: Duration = Duration::from_millis(20);
 const PATIENCE: Duration = Duration::from_secs(1);
 
 pub struct Config {
-    /// One of [`tidepool_membership::voters`].
     pub me: StoreId,
-    /// The addresses of all stores.
-    pub stores: Vec<String>,
+    pub addresses: Addresses,
+    /// The newest that the process knows, from wherever.
+    pub maps: watch::Receiver<Arc<StoreMap>>,
     pub secret: Secret,
     pub directory: PathBuf,
     /// A node that is silent for less is not evicted.
@@ -48,11 +49,11 @@ pub struct ControlPlane(Arc<Plane>);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ControlStatus {
-    /// Why this store doesn't vote yet, if it doesn't.
+    /// Why this store doesn't vote yet, if it is meant to.
     pub waiting_for: Option<String>,
-    /// A dead store that the other can now boot without.
-    pub does_without: Option<StoreId>,
-    /// The other voters to which it has no link.
+    /// Raft's, unless they are changing. The dead are not among them.
+    pub voters: Option<BTreeSet<StoreId>>,
+    /// The other stores to which it has no link.
     pub unreached: Vec<StoreId>,
     /// Nothing has ever been written to its log.
     pub is_blank: bool,
@@ -81,11 +82,10 @@ pub(crate) struct Plane {
 impl ControlPlane {
     pub fn open(config: Config) -> Result<ControlPlane, ControlError> {
         let (disk, record) = Disk::open(&config.directory)?;
-        let others = voters(config.stores.len()).filter(|&store| store != config.me);
         Ok(ControlPlane(Arc::new(Plane {
             process: ProcessId(RandomState::new().hash_one(config.me)),
             log: Log::new(disk, record),
-            peers: Peers(others.map(|store| (store, Peer::default())).collect()),
+            peers: Peers::default(),
             raft: OnceLock::new(),
             state: watch::Sender::default(),
             leases: Mutex::new(Leases::new(Keeper::new(config.me, config.tolerated_silence))),
@@ -97,11 +97,11 @@ impl ControlPlane {
 
     /// Returns only if the control plane can't go on, and then the process must end.
     pub async fn run(&self) -> ControlError {
-        let mut tasks = self.0.connect_to_peers();
+        let mut tasks = JoinSet::new();
+        tasks.spawn(self.0.clone().connect_to_peers());
         match self.0.start_raft().await {
             Ok(raft) => {
-                let (me, peers) = (self.0.config.me.0, self.0.peers.clone());
-                tasks.spawn(follow_attendance(raft.clone(), me, peers));
+                tasks.spawn(self.0.clone().follow_attendance(raft.clone()));
                 ControlError::Stopped(self.0.keep_leases(raft).await)
             }
             Err(error) => error,
@@ -119,20 +119,18 @@ impl ControlPlane {
 
     pub fn status(&self) -> ControlStatus {
         let raft = self.0.raft.get();
-        let (me, settled) = (self.0.config.me, raft.and_then(settled_voters));
-        let is_out = |store: &StoreId| settled.as_ref().is_some_and(|it| !it.contains(&store.0));
+        let settled = raft.and_then(settled_voters);
         let leases = self.0.leases.lock().keeper.leases(now());
         let on_probation = self.0.leases.lock().keeper.on_probation(now());
         ControlStatus {
             waiting_for: match raft {
+                _ if !self.0.named_voters().contains(&self.0.me().0) => None,
                 None => Some(self.0.waiting_for.lock().clone()),
                 Some(raft) => (self.0.is_being_readmitted(raft))
-                    .then(|| "both other stores to make it a voter again".to_owned()),
+                    .then(|| "the other stores to make it a voter again".to_owned()),
             },
-            does_without: voters(self.0.config.stores.len()).filter(|it| *it != me).find(is_out),
-            unreached: (self.0.peers.0.iter())
-                .filter_map(|(store, peer)| (!peer.is_connected()).then_some(*store))
-                .collect(),
+            voters: settled.map(|voters| voters.into_iter().map(StoreId).collect()),
+            unreached: self.0.others().filter(|it| !self.0.peers.get(*it).is_connected()).collect(),
             is_blank: self.0.log.record().last_log_id().is_none(),
             term: raft.map_or(0, |raft| raft.metrics().borrow_watched().current_term),
             leader: self.0.leader(),
@@ -147,6 +145,10 @@ impl ControlPlane {
         self.0.leases.lock().keeper.patience()
     }
 
+    pub fn leads(&self) -> bool {
+        self.0.leader() == Some(self.0.me())
+    }
+
     /// The state, as it changes.
     pub fn states(&self) -> watch::Receiver<State> {
         self.0.state.subscribe()
@@ -155,7 +157,7 @@ impl ControlPlane {
     /// Lets the voters elect their first leader. Harmless if they already have.
     pub async fn bootstrap(&self) {
         if let Some(raft) = self.0.raft.get()
-            && let Err(error) = raft.initialize(self.0.all_voters()).await
+            && let Err(error) = raft.initialize(self.0.named_voters()).await
         {
             tracing::debug!(%error, "did not bootstrap the control plane");
         }
@@ -187,28 +189,48 @@ impl ControlPlane {
 
     /// Before a planned stop: passes on the leadership, so that no election has to time out.
     pub async fn step_down(&self) {
-        let out = self.status().does_without;
-        let successor =
-            self.0.peers.0.iter().find(|(store, peer)| Some(**store) != out && peer.is_connected());
-        let leads = || self.0.leader() == Some(self.0.config.me);
-        if let (Some(raft), Some((successor, _)), true) = (self.0.raft.get(), successor, leads()) {
+        self.0.step_down().await;
+    }
+}
+
+impl Plane {
+    pub fn me(&self) -> StoreId {
+        self.config.me
+    }
+
+    pub fn map(&self) -> Arc<StoreMap> {
+        self.config.maps.borrow().clone()
+    }
+
+    pub fn named_voters(&self) -> BTreeSet<u16> {
+        match self.map() {
+            map if map.cluster.is_some() => map.voters().map(|store| store.0).collect(),
+            _ => voters(self.config.addresses.stores().len()).map(|store| store.0).collect(),
+        }
+    }
+
+    pub async fn step_down(&self) {
+        let leads = || self.leader() == Some(self.me());
+        let Some(raft) = self.raft.get().filter(|_| leads()) else { return };
+        let staying = &self.named_voters() & &settled_voters(raft).unwrap_or_default();
+        if let Some(successor) =
+            staying.into_iter().find(|it| *it != self.me().0 && self.is_there(*it))
+        {
             let handing_over = async {
-                while raft.trigger().transfer_leader(successor.0).await.is_ok() && leads() {
+                while raft.trigger().transfer_leader(successor).await.is_ok() && leads() {
                     sleep(RETRY).await;
                 }
             };
             timeout(PATIENCE / 4, handing_over).await.ok();
         }
     }
-}
 
-impl Plane {
     pub fn identity(&self) -> (StoreId, ProcessId) {
         (self.config.me, self.process)
     }
 
-    fn all_voters(&self) -> BTreeSet<u16> {
-        voters(self.config.stores.len()).map(|store| store.0).collect()
+    fn others(&self) -> impl Iterator<Item = StoreId> {
+        self.config.addresses.stores().into_iter().filter(|store| *store != self.me())
     }
 
     fn is_being_readmitted(&self, raft: &Raft) -> bool {
@@ -218,22 +240,25 @@ impl Plane {
         lists.iter().any(|voters| !voters.contains(&self.config.me.0))
     }
 
-    fn connect_to_peers(self: &Arc<Self>) -> JoinSet<()> {
-        let Config { me, stores, secret, .. } = &self.config;
-        let connect = |(&store, peer): (&StoreId, &Peer)| {
-            let (caller_party, callee) = (Party::Store(*me), Party::Store(store));
-            let greeting = Greeting {
-                caller: caller_party,
-                callee,
-                ..Greeting::anonymous(Service::Consensus)
-            };
-            let dialer = Dialer::new(&stores[usize::from(store.0)], secret.clone(), greeting);
-            let plane = self.clone();
-            peer.clone().stay_connected(self.process, dialer, move |link, frame| {
-                plane.leases.lock().send(caller(link, None), frame);
-            })
-        };
-        self.peers.0.iter().map(connect).collect()
+    async fn connect_to_peers(self: Arc<Self>) {
+        let (mut called, mut links) = (BTreeSet::new(), JoinSet::new());
+        let Config { me, addresses, secret, .. } = &self.config;
+        let greeting =
+            Greeting { caller: Party::Store(*me), ..Greeting::anonymous(Service::Consensus) };
+        loop {
+            for store in self.others().filter(|store| called.insert(*store)) {
+                let (dialer, plane) =
+                    (Dialer::to_store(addresses, store, secret.clone(), greeting), self.clone());
+                links.spawn(self.peers.get(store).stay_connected(
+                    self.process,
+                    dialer,
+                    move |link, frame| {
+                        plane.leases.lock().send(caller(link, None), frame);
+                    },
+                ));
+            }
+            sleep(5 * RETRY).await;
+        }
     }
 
     async fn start_raft(self: &Arc<Self>) -> Result<&Raft, ControlError> {
@@ -251,29 +276,36 @@ impl Plane {
     }
 
     async fn recover(&self) -> Result<Record, ControlError> {
+        // A store that is silent, and need not be heard, must not hold up the others.
+        let (mut records, mut asked, mut asking) =
+            (BTreeMap::new(), BTreeSet::new(), JoinSet::new());
         loop {
-            let given_up = self.given_up.lock().clone();
-            let mut others = BTreeMap::new();
-            for (store, peer) in &self.peers.0 {
-                let record = peer.call(Call::Recover).await.ok();
-                if record.is_some() || !given_up.as_ref().is_some_and(|all| all.contains(store)) {
-                    others.insert(*store, record);
-                }
+            for store in self.others().filter(|store| asked.insert(*store)) {
+                let peer = self.peers.get(store);
+                asking.spawn(async move { (store, peer.call::<Record>(Call::Recover).await) });
             }
-            match recover(self.config.me, &self.log.record(), &others, given_up.is_some())? {
-                Recovery::Done(mut record) => {
-                    if others.len() < self.peers.0.len() {
-                        reinstate(&mut record, self.config.me, self.all_voters());
-                    }
-                    return Ok(*record);
-                }
+            sleep(RETRY).await;
+            while let Some(Ok((store, record))) = asking.try_join_next() {
+                asked.remove(&store);
+                records.remove(&store);
+                records.extend(record.map(|record| (store, record)));
+            }
+            let (map, has_heard) =
+                (self.map(), |store| store == self.me() || records.contains_key(&store));
+            let answers = Answers {
+                are_all: map.cluster.is_some() && map.members().all(|(store, _)| has_heard(store)),
+                records: records.clone(),
+                named_voters: self.named_voters(),
+                given_up: self.given_up.lock().clone(),
+            };
+            match recover(self.me(), &self.log.record(), &answers)? {
+                Recovery::Done(record) => return Ok(*record),
                 Recovery::Waiting(reason) => {
                     if std::mem::replace(&mut *self.waiting_for.lock(), reason.clone()) != reason {
                         tracing::info!("the control plane waits for {reason}");
                     }
                 }
             }
-            sleep(RETRY).await;
         }
     }
 
@@ -285,7 +317,7 @@ impl Plane {
             return;
         };
         // Only whoever answers at a store's address speaks for it. Our own call there may still be on its way.
-        let is_that_store = || self.peers.0.get(&store).is_some_and(|peer| peer.is(process));
+        let is_that_store = || self.peers.get(store).is(process);
         let identifying = async {
             while !is_that_store() {
                 sleep(RETRY / 4).await;
@@ -326,9 +358,7 @@ impl Plane {
         let raft = self.raft.get();
         match call {
             Call::Recover => encode::<()>(Ok(self.log.record())),
-            Call::Reaches(store) => {
-                encode::<()>(Ok(self.peers.0.get(&store).is_some_and(Peer::is_connected)))
-            }
+            Call::Reaches(store) => encode::<()>(Ok(self.peers.get(store).is_connected())),
             Call::Append(request) => {
                 let answer = raft?.append_entries(request).await;
                 self.outlast_grants().await;

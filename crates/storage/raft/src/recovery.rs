@@ -4,7 +4,10 @@
 //! acknowledged by the leader. So the highest vote and the most recent log among all voters cover
 //! every promise that it may have forgotten, and taking on more than one has promised is harmless.
 //!
-//! A store that was taken out of the voters has been promised nothing since, and is not waited for.
+//! Who the voters are is in the most recent log. Had they changed since, one of them would have a later log. It takes all
+//! of them, since the one that is not heard may be that candidate or leader.
+//!
+//! A store that was taken out of the voters is not waited for, unless it could still be elected.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,65 +24,94 @@ pub(crate) enum Recovery {
     Waiting(String),
 }
 
-/// `others` has an entry for each other voter: its record, if it has told it since we booted.
-/// With `accepting_loss`, an operator has said to go on even if promises may have been forgotten.
+/// What the other stores have told since we booted.
+pub(crate) struct Answers {
+    pub records: BTreeMap<StoreId, Record>,
+    /// Whether that is every store, voter or not.
+    pub are_all: bool,
+    /// The voters that the map names, or the first stores.
+    pub named_voters: BTreeSet<u16>,
+    /// If an operator has said to go on even though promises may have been forgotten: without whom.
+    pub given_up: Option<Vec<StoreId>>,
+}
+
 pub(crate) fn recover(
     me: StoreId,
     own: &Record,
-    others: &BTreeMap<StoreId, Option<Record>>,
-    accepting_loss: bool,
+    answers: &Answers,
 ) -> Result<Recovery, ControlError> {
+    let Answers { records: others, named_voters, given_up, .. } = answers;
+    let records: Vec<_> = [own].into_iter().chain(others.values()).collect();
+    // The last of equals wins, and that should be our own.
+    let newest = *records.iter().rev().max_by_key(|record| record.last_log_id()).unwrap_or(&own);
+    let voters_in =
+        |record: &Record| BTreeSet::from_iter(record.lists_of_voters().iter().flatten().copied());
+    let voters =
+        Some(voters_in(newest)).filter(|it| !it.is_empty()).unwrap_or(named_voters.clone());
+    let voting = || others.iter().filter(|(store, _)| voters.contains(&store.0)).map(|it| it.1);
+
     // Only another's word counts. If our disk is old then theirs is not, and if ours is not then
     // we have forgotten nothing.
-    let is_out = |store: &StoreId| {
-        let mut lists = others.values().flatten().filter_map(Record::voters);
-        lists.any(|voters| voters.contains(&me.0) && !voters.contains(&store.0))
+    let could_be_elected = |store: &u16| {
+        1 + voting().filter(|record| voters_in(record).contains(store)).count() > voters.len() / 2
     };
-    let silent: Vec<_> =
-        others.iter().filter(|(store, record)| record.is_none() && !is_out(store)).collect();
-    if !silent.is_empty() {
-        let stores: Vec<_> = silent.iter().map(|(store, _)| format!("store {store}")).collect();
-        return Ok(Recovery::Waiting(format!("{} to answer", stores.join(" and "))));
-    }
-    let records: Vec<_> = [own].into_iter().chain(others.values().flatten()).collect();
+    let awaited = &voters | &voting().flat_map(voters_in).filter(could_be_elected).collect();
+    let unheard =
+        awaited.into_iter().map(StoreId).filter(|it| *it != me && !others.contains_key(it));
+    let (abandoned, silent): (Vec<_>, Vec<_>) =
+        unheard.partition(|store| given_up.as_ref().is_some_and(|all| all.contains(store)));
 
     // Until `init` has finished, a leader's own attempt at an id may be in its log, uncommitted.
     let states = records.iter().map(|record| record.tentative_state());
     let clusters: Vec<_> = states.map(|state| state.verifier.and(state.cluster)).collect();
     let known: Vec<_> = clusters.iter().flatten().collect();
     if known.iter().any(|cluster| *cluster != known[0]) {
-        return match clusters[..] {
-            [Some(ours), Some(theirs), Some(same)] if theirs == same => {
-                Err(ControlError::ForeignDirectory { ours, theirs })
+        return match clusters[0] {
+            Some(ours) if known.len() > 2 && known[2..].iter().all(|same| *same == known[1]) => {
+                Err(ControlError::ForeignDirectory { ours, theirs: *known[1] })
             }
             _ => Ok(Recovery::Waiting("stores of another cluster to go away".to_owned())),
         };
+    } else if !silent.is_empty() {
+        let stores: Vec<_> = silent.iter().map(|store| format!("store {store}")).collect();
+        return Ok(Recovery::Waiting(format!("{} to answer", stores.join(" and "))));
     }
-    let voting = others.iter().filter(|(store, _)| !is_out(store)).flat_map(|(_, record)| record);
-    let blank = voting.chain([own]).filter(|record| record.last_log_id().is_none()).count();
-    if !known.is_empty() && blank > 1 && !accepting_loss {
-        let reason = "an operator's decision: two stores are empty, so commits may have been lost";
+    let voting = voting().chain(voters.contains(&me.0).then_some(own));
+    let blank = voting.filter(|record| record.last_log_id().is_none()).count();
+    if !known.is_empty() && blank > voters.len() / 2 && given_up.is_none() {
+        let reason = "an operator's decision: most voters are empty, so commits may have been lost";
         return Ok(Recovery::Waiting(reason.to_owned()));
     }
 
-    // The last of equals wins, and that should be our own.
-    let newest = records.iter().rev().max_by_key(|record| record.last_log_id()).unwrap_or(&own);
     let votes = records.iter().filter_map(|record| record.vote);
     let vote = votes.reduce(|highest, vote| if vote > highest { vote } else { highest });
     // A store that was not heard may hold entries that we sent as its leader and have forgotten.
     // To lead on in that term would give their places to others.
-    let has_heard_all = others.len() != 1 && records.len() > others.len();
-    let vote = vote.map(|vote| match vote.leader_id.node_id == me.0 && !has_heard_all {
+    let vote = vote.map(|vote| match vote.leader_id.node_id == me.0 && !answers.are_all {
         true => Vote::new(vote.leader_id.term.saturating_add(1), me.0),
         false => vote,
     });
-    Ok(Recovery::Done(Box::new(Record { vote, ..Record::clone(newest) })))
+    let mut record = Record { vote, ..newest.clone() };
+    if !abandoned.is_empty() {
+        let heard = BTreeSet::from_iter(others.keys().map(|store| store.0).chain([me.0]));
+        let can_elect = 2 * (&heard & named_voters).len() > named_voters.len();
+        reinstate(
+            &mut record,
+            me,
+            if can_elect || heard.len() < 2 { named_voters.clone() } else { heard },
+        );
+    }
+    Ok(Recovery::Done(Box::new(record)))
 }
 
 /// Makes `all` the voters without a quorum's consent, in a term of its own. An operator who gives
 /// up one of only two voters needs this, or the others could never elect a leader.
-pub(crate) fn reinstate(record: &mut Record, me: StoreId, all: BTreeSet<u16>) {
-    let Some(last) = record.last_log_id().filter(|_| record.voters() != Some(&all)) else { return };
+fn reinstate(record: &mut Record, me: StoreId, all: BTreeSet<u16>) {
+    let Some(last) =
+        record.last_log_id().filter(|_| record.lists_of_voters() != std::slice::from_ref(&all))
+    else {
+        return;
+    };
     let term = 1 + record.vote.map_or(0, |vote| vote.leader_id.term).max(last.leader_id.term);
     record.vote = Some(Vote::new(term, me.0));
     record.entries.push(EntryOf::<Types> {
@@ -114,9 +146,19 @@ mod tests {
         Record { vote: Some(Vote::new(term, 0)), entries, ..Record::default() }
     }
 
-    fn outcome(own: Record, others: [Option<Record>; 2], accepting_loss: bool) -> String {
-        let others = [StoreId(1), StoreId(2)].into_iter().zip(others).collect();
-        match recover(StoreId(0), &own, &others, accepting_loss) {
+    fn outcome<const N: usize>(
+        own: Record,
+        others: [Option<Record>; N],
+        accepting_loss: bool,
+    ) -> String {
+        let heard = (1..).map(StoreId).zip(others).filter_map(|(store, it)| Some((store, it?)));
+        let records = BTreeMap::from_iter(heard);
+        let (are_all, given_up) = (records.len() == N, accepting_loss.then(Vec::new));
+        match recover(
+            StoreId(0),
+            &own,
+            &Answers { records, are_all, named_voters: [0, 1, 2].into(), given_up },
+        ) {
             Ok(Recovery::Done(record)) => {
                 let term = record.vote.map_or(0, |vote| vote.leader_id().term);
                 format!("term {term}, {} entries", record.entries.len())
@@ -154,6 +196,39 @@ mod tests {
     fn one_answer_is_not_enough_however_good_it_looks() {
         let others = [Some(record(1, 1, &[1, 1])), None];
         assert_eq!(outcome(record(1, 1, &[1, 1]), others, false), "waits for store 2 to answer");
+    }
+
+    /// A record in which the voters were each of these in turn.
+    fn with_voters(history: &[&[u16]]) -> Option<Record> {
+        let mut record = record(1, 1, &[1, 1]);
+        history
+            .iter()
+            .for_each(|it| reinstate(&mut record, StoreId(1), it.iter().copied().collect()));
+        Some(record)
+    }
+
+    #[test]
+    fn three_of_four_other_voters_are_not_enough() {
+        let five = || with_voters(&[&[0, 1, 2], &[0, 1, 2, 3, 4]]);
+        let old = with_voters(&[&[0, 1, 2]]).unwrap();
+        assert_eq!(
+            outcome(old, [five(), five(), five(), None], false),
+            "waits for store 4 to answer"
+        );
+    }
+
+    #[test]
+    fn a_former_voter_is_waited_for_while_it_could_be_elected() {
+        let (four, three) =
+            (|| with_voters(&[&[0, 1, 2, 3]]), || with_voters(&[&[0, 1, 2, 3], &[0, 1, 2]]));
+        assert_eq!(
+            outcome(Record::default(), [three(), four(), None], false),
+            "waits for store 3 to answer"
+        );
+        assert_eq!(
+            outcome(Record::default(), [three(), three(), None], false),
+            "term 3, 4 entries"
+        );
     }
 
     #[test]

@@ -1,22 +1,25 @@
 //! Three voters on real sockets and disks, each on a thread that can be stopped or held up.
 
 use std::path::PathBuf;
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use tidepool_base::{ClusterId, StoreId};
 use tidepool_membership::timing::TOLERATED_SILENCE;
 use tidepool_membership::{Changes, Command, State};
-use tidepool_net::{Listener, Secret};
+use tidepool_net::{Addresses, Listener, Secret};
 use tidepool_raft::{Config, ControlPlane, ControlStatus};
+use tidepool_store_client::StoreMap;
 use tidepool_testbed::{Ports, Relay};
 use tokio::runtime::{Builder, Runtime};
+use tokio::sync::watch;
 
 struct Voters {
     directory: tempfile::TempDir,
     addresses: Vec<String>,
     running: Vec<Option<(Runtime, ControlPlane)>>,
+    maps: watch::Sender<Arc<StoreMap>>,
     leaps: u64,
     _ports: Ports,
 }
@@ -26,7 +29,14 @@ impl Voters {
         let ports = Ports::reserve();
         let addresses = (ports.first..).take(3).map(|port| format!("127.0.0.1:{port}")).collect();
         let (directory, running) = (tempfile::tempdir().unwrap(), vec![None, None, None]);
-        Voters { directory, addresses, running, leaps: 0, _ports: ports }
+        Voters {
+            directory,
+            addresses,
+            running,
+            maps: watch::Sender::default(),
+            leaps: 0,
+            _ports: ports,
+        }
     }
 
     fn created() -> Voters {
@@ -56,7 +66,8 @@ impl Voters {
         let me = StoreId(store as u16);
         let plane = ControlPlane::open(Config {
             me,
-            stores,
+            addresses: Addresses::in_order(&stores),
+            maps: self.maps.subscribe(),
             secret,
             directory: self.path(store),
             tolerated_silence: TOLERATED_SILENCE,
@@ -142,7 +153,9 @@ impl Voters {
 
     fn write_off(&mut self, store: usize) {
         self.stop(store);
-        let is_out = |status: ControlStatus| status.does_without == Some(StoreId(store as u16));
+        let is_out = |status: ControlStatus| {
+            status.voters.is_some_and(|it| !it.contains(&StoreId(store as u16)))
+        };
         eventually(|| (0..3).filter_map(|other| self.status(other)).all(is_out));
     }
 
@@ -291,7 +304,7 @@ fn a_voter_that_only_the_leader_cannot_reach_keeps_its_vote() {
     relays[leader].refuse();
     eventually(|| !voters.status(leader).unwrap().unreached.is_empty());
     thread::sleep(Duration::from_millis(500));
-    assert_eq!(voters.status(third).unwrap().does_without, None);
+    assert_eq!(voters.status(third).unwrap().voters.unwrap().len(), 3);
 
     voters.stop(leader);
     voters.advance();

@@ -11,7 +11,7 @@ use anyhow::{Result, ensure};
 use clap::Parser;
 use tidepool_base::storage::{PageVersion, PageWrite};
 use tidepool_base::{ClusterId, Epoch, Incarnation, Moment, PageId, StoreId, TreeId};
-use tidepool_store::{Condition, Config, Files, Lane, Party, Replica};
+use tidepool_store::{Condition, Config, Files, Lane, Party, Replica, planner};
 use tidepool_store_client::protocol::{
     self, Call, Outcome, PageCopy, Piece, Reply, Request, Response, Ticket,
 };
@@ -43,11 +43,11 @@ struct Store {
 impl Store {
     fn boot(options: &Options) -> Result<Store> {
         let started = Instant::now();
-        let config =
-            Config { index_bytes: options.index_mib << 20, ..Config::new(StoreId(0), 1, 0) };
+        let config = Config { index_bytes: options.index_mib << 20, ..Config::new(StoreId(0), 0) };
         let files = Files::open(options.dir.clone(), config.page_segment_bytes, false)?;
         let mut replica = Replica::open(config, Lane::Page, Box::new(files), Moment::ZERO)?;
-        replica.found(ClusterId(1))?;
+        let map = planner::first_map(ClusterId(1), vec![Default::default()], config.section_mask);
+        replica.found(Moment::ZERO, &map.into())?;
         let mut store = Store { replica, started };
         while store.replica.status().condition != Condition::Serving {
             store.call(Vec::new())?;
@@ -57,15 +57,7 @@ impl Store {
 
     fn call(&mut self, requests: Vec<Request>) -> Result<Vec<(Ticket, Response)>> {
         let now = Moment::ZERO + self.started.elapsed();
-        let call = Call {
-            number: 0,
-            cluster: None,
-            spread: self.replica.status().spread,
-            boots: Default::default(),
-            fenced: Default::default(),
-            requests: (1..).map(Ticket).zip(requests).collect(),
-            ..Call::default()
-        };
+        let call = Call { requests: (1..).map(Ticket).zip(requests).collect(), ..Call::default() };
         self.replica.handle_tick(now);
         self.replica.handle_frame(now, NODE, &protocol::encode(&call, 0));
         self.replica.flush(now)?;

@@ -4,12 +4,11 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tidepool_base::{Incarnation, StoreId};
-use tidepool_store_client::{Lane, Layout};
+use tidepool_store_client::Lane;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
     pub me: StoreId,
-    pub layout: Layout,
     /// Must differ between boots: it keeps a late answer to one from being taken by the next. No
     /// client may be able to guess it, since a new journal marks its batches with it.
     pub seed: u64,
@@ -30,13 +29,15 @@ pub struct Config {
     pub index_bytes: usize,
     /// How much one answer to a peer carries.
     pub transfer_bytes: usize,
-    /// How fast it copies from a peer while nodes are writing.
+    /// How fast it copies from all its peers together while nodes are writing.
     pub copy_bytes_per_second: u64,
     /// The pause between two comparisons with a peer, unless a write was visibly missed.
     pub comparison_interval: Duration,
     pub scrub_bytes_per_second: u64,
     /// A peer that is silent for this long is taken for dead. Each speaks ten times as often.
     pub silence_limit: Duration,
+    /// By lane: after how long a silence a store's seats go to others. Logs are small, so they go early.
+    pub healing_delays: [Duration; 2],
     /// If two stores boot at once, only the nodes may know that a disk is old. They have this long
     /// to say so, which must be more than the time between their heartbeats.
     pub hearing: Duration,
@@ -45,12 +46,9 @@ pub struct Config {
 }
 
 impl Config {
-    /// Panics unless [`Layout::new`] accepts the number of stores and `me` is one of them.
-    pub fn new(me: StoreId, stores: usize, seed: u64) -> Config {
-        assert!(usize::from(me.0) < stores, "store {me} is not one of {stores}");
+    pub fn new(me: StoreId, seed: u64) -> Config {
         Config {
             me,
-            layout: Layout::new(stores).expect("one store, or a multiple of three"),
             seed,
             log_segment_bytes: 16 << 20,
             least_page_segment_bytes: 4 << 20,
@@ -65,13 +63,14 @@ impl Config {
             comparison_interval: Duration::from_secs(2),
             scrub_bytes_per_second: 8 << 20,
             silence_limit: Duration::from_secs(5),
+            healing_delays: [3, 15].map(Duration::from_secs),
             hearing: Duration::from_millis(800),
             trusts_old_files: false,
         }
     }
 
     /// So small that a short test fills segments, cleans them and catches up in many steps.
-    pub fn small(me: StoreId, stores: usize, seed: u64) -> Config {
+    pub fn small(me: StoreId, seed: u64) -> Config {
         Config {
             log_segment_bytes: 16 << 10,
             least_page_segment_bytes: 32 << 10,
@@ -84,8 +83,9 @@ impl Config {
             copy_bytes_per_second: 1 << 20,
             comparison_interval: Duration::from_millis(300),
             scrub_bytes_per_second: 1 << 20,
+            healing_delays: [1600, 2500].map(Duration::from_millis),
             hearing: Duration::from_millis(80),
-            ..Config::new(me, stores, seed)
+            ..Config::new(me, seed)
         }
     }
 

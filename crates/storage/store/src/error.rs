@@ -30,10 +30,10 @@ pub enum StoreError {
     WrongPlace { found: StoreId, expected: StoreId },
 
     #[error(
-        "a cluster of one store can't become a larger one, nor the reverse; check --dir and \
-         --stores, or back up and restore"
+        "an earlier release had begun to move pages to new stores; finish `tidepool add-stores` \
+         with that release, and upgrade then"
     )]
-    WrongQuorum,
+    UnfinishedGrowth,
 
     #[error("the store already belongs to cluster {0}")]
     AlreadyFounded(ClusterId),

@@ -1,36 +1,78 @@
-//! What the stores of a group say to each other. A store only ever pulls: it repeats each question
+//! What stores say to each other. A store only ever pulls: it repeats each question
 //! until it is answered.
+
+use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::storage::{LogIndex, PageVersion};
-use tidepool_base::{Incarnation, PageId};
-use tidepool_store_client::protocol::{LogState, PageCopy, Progress, Run};
-use tidepool_store_client::{COPIES, RangeSet, Seat};
+use tidepool_base::{Incarnation, PageId, StoreId};
+use tidepool_store_client::map::Version;
+use tidepool_store_client::protocol::{LogState, MapNews, PageCopy, Progress, Run};
+use tidepool_store_client::{RangeSet, Seat, Slice};
 
-use crate::record::Standing;
+use crate::journal::Space;
+use crate::record::{Doubts, ShareStanding};
 use crate::tree_set::TreeSet;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct PeerMessage {
-    /// An answer repeats its question's.
-    pub number: u64,
-    pub sender: Standing,
-    pub progress: [Progress; COPIES],
-    /// The sender serves, and has lost no entry or page.
-    pub is_whole: bool,
-    /// The one peer that the sender takes for dead.
-    pub misses: Option<Seat>,
+    pub sender: StoreId,
+    pub map: MapNews,
+    pub doubts: Doubts,
+    pub fenced: RangeSet,
+    /// The most that the sender has heard of each store, by id.
+    pub progress: Vec<Progress>,
+    /// Nodes are writing to the sender.
+    pub is_busy: bool,
     pub body: Body,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
-    Question(Question),
-    Answer(Answer),
-    /// Between neighbouring groups: the counts that the sender has kept of the receiver's.
-    Witness {
-        yours: [Progress; COPIES],
+    Question {
+        number: u64,
+        word: Word,
+        question: Question,
     },
+    /// Repeats its question's number.
+    Answer {
+        number: u64,
+        word: Word,
+        answer: Answer,
+    },
+    Heartbeat(Arc<Report>),
+    /// Only for what every message carries.
+    Count,
+}
+
+/// How the sender stands with one slice.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Word {
+    pub slice: Slice,
+    /// Of the slice's placement. The word means nothing to a store that has another.
+    pub revision: Version,
+    pub standing: ShareStanding,
+    /// It serves. Of a former holder: it did so up to the moment when it lost its seat.
+    pub serves: bool,
+    /// That, and it has lost no entry or page of the slice.
+    pub is_whole: bool,
+    /// It serves, and what it has lost the former holder lacks too.
+    pub has_swept_former: bool,
+    /// The one peer that it takes for dead.
+    pub misses: Option<Seat>,
+    /// Of a successor that has copied ahead: a number for this run of it.
+    pub heir: Option<u64>,
+}
+
+/// What every store tells every other about one lane, and the planner goes by.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub words: Vec<Word>,
+    pub space: Space,
+    pub has_doubts: bool,
+    /// For each store that it has heard since it started, how long ago that last was.
+    pub silences: Vec<(StoreId, Duration)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,10 +95,6 @@ pub(crate) enum Question {
     },
     /// Each page with the version that the asker has, so that deltas may be enough.
     FetchPages(Vec<(PageId, Option<PageVersion>)>),
-    /// From a store of a new group: all pages, from this section on, that are moving there.
-    ListMoving {
-        from: PageId,
-    },
     ListDropped,
     /// As [`Question::ComparePages`], but only for the pages that the peer has written since about
     /// when the asker stopped. The answer is a hint, and proves nothing.

@@ -3,20 +3,24 @@
 //! Changing any of these types, or any that they hold, changes the format of the data directory.
 //! Variants are only ever added, at the end, so that the earlier format can still be read.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use tidepool_base::storage::{LogIndex, PageVersion};
-use tidepool_base::{ClusterId, Incarnation, PageId, StoreId, TreeId};
+use tidepool_base::{Incarnation, PageId, StoreId, TreeId};
+use tidepool_store_client::map::Version;
 use tidepool_store_client::protocol::{Boots, LogMarks, Progress};
-use tidepool_store_client::{RangeSet, Seat, Spread};
+use tidepool_store_client::{RangeSet, Seat, Slice, StoreMap};
 
 use crate::FileId;
+use crate::groups::GroupStanding;
 use crate::journal::Location;
 use crate::tree_set::TreeSet;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Record {
-    /// Replaces the previous one.
-    Standing(Standing),
+    /// What releases without a map wrote for [`Record::Placed`].
+    Standing(GroupStanding),
 
     /// Has the entry as its payload.
     Entry {
@@ -85,9 +89,11 @@ pub(crate) enum Record {
 
     /// The closed segments that a boot replays, with their lengths. Replaces the previous one.
     Segments(Vec<(FileId, u64)>),
-    /// Of the replica itself, which every batch has, of a peer, or of a store that it is a witness for.
-    Progress(Seat, Progress),
+    /// Of the replica itself, which every batch has, or of another store. See [`crate::groups::store_of_count`].
+    Progress(usize, Progress),
     TreeRangesDropped(TreeSet),
+    /// Replaces the previous one.
+    Placed(Standing),
 }
 
 impl Record {
@@ -118,38 +124,50 @@ pub(crate) struct Tally {
     pub lost_pages: u32,
 }
 
-/// Who a replica is, and whom it no longer listens to. Peers tell each other in every message.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Who a replica is, what it holds, and whom it no longer listens to.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Standing {
-    pub cluster: Option<ClusterId>,
     pub store: StoreId,
-    pub is_alone: bool,
-    /// Means nothing until there is a cluster.
-    pub spread: Spread,
+    pub map: Arc<StoreMap>,
+    pub doubts: Doubts,
+    /// [`Disk::birth`](crate::Disk::birth) as of its last boot.
+    pub birth: u64,
+    pub fenced: RangeSet,
+    pub shares: Vec<(Slice, ShareStanding)>,
+}
+
+/// What speaks against a disk, until it has caught up with all of its slices.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Doubts {
+    /// It knows that it has forgotten something, but not what.
+    pub has_lost_data: bool,
+    /// Its files are a copy, which may be an old one.
+    pub is_copy: bool,
+}
+
+impl Doubts {
+    pub fn any(self) -> bool {
+        self.has_lost_data || self.is_copy
+    }
+
+    /// Whether the two may have lost the only copies of something. Two copied directories pass,
+    /// since moving a cluster makes those, and nothing shows that either lacks anything.
+    pub fn shares_a_loss_with(self, other: Doubts) -> bool {
+        self.any() && other.any() && (self.has_lost_data || other.has_lost_data)
+    }
+}
+
+/// What a replica knows of one slice's seats. Peers tell each other in every message.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ShareStanding {
     pub boots: Boots,
     /// The latest of those boots whose disk was not known to lack anything. Only such a boot can
     /// have acknowledged a write, so only it makes an earlier disk an old one.
     pub sound_boots: Boots,
-    /// It knows that it has forgotten something, but not what, and has not caught up since.
-    pub has_lost_data: bool,
-    /// [`Disk::birth`](crate::Disk::birth) as of its last boot.
-    pub birth: u64,
-    /// Its files are a copy, which may be an old one, and it has not caught up since.
-    pub is_copy: bool,
-    /// While this peer stays written off, the replica holds all that the group has acknowledged.
+    /// That of the tenure in which the replica last caught up.
+    pub generation: Option<Version>,
+    /// While this seat stays written off, the replica holds all that the slice has acknowledged.
     pub stands_in_for: Option<Seat>,
-    pub fenced: RangeSet,
-}
-
-impl Standing {
-    /// Whether the two may have lost the only copies of something. Two copied directories pass,
-    /// since moving a cluster makes those, and nothing shows that either lacks anything.
-    pub fn shares_a_loss_with(&self, other: &Standing) -> bool {
-        let is_doubtful = |it: &Standing| it.has_lost_data || it.is_copy;
-        is_doubtful(self) && is_doubtful(other) && (self.has_lost_data || other.has_lost_data)
-    }
-
-    pub fn note_damage(&mut self) {
-        (self.has_lost_data, self.stands_in_for) = (true, None);
-    }
+    /// It holds all that was acknowledged by the store that lost its seat to this generation.
+    pub covers: Option<Version>,
 }

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::{ClusterId, StoreId};
-use tidepool_store_client::Spread;
+use tidepool_store_client::{Lane, Slice};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
@@ -16,11 +16,11 @@ pub struct Status {
 pub struct LaneStatus {
     pub condition: Condition,
     pub cluster: Option<ClusterId>,
-    pub spread: Option<Spread>,
-    /// A dead peer that the other can now boot without.
-    pub stands_in_for: Option<StoreId>,
-    /// While pages move into this store's group: whether it has them all.
-    pub has_moved_in: bool,
+    /// The slices that it serves, of how many in its map.
+    pub serving: Vec<Slice>,
+    pub slice_count: usize,
+    /// The dead peers that the others can now boot without, in every slice that it shares with them.
+    pub stands_in_for: Vec<StoreId>,
     /// Log entries or pages.
     pub items: u64,
     /// Those of them that failed their checksum and await repair.
@@ -31,6 +31,9 @@ pub struct LaneStatus {
     pub index_bytes: u64,
     pub counters: Counters,
 }
+
+/// By slice, for those that a store holds, and then by tree.
+pub type PageCounts = Vec<Option<Vec<u64>>>;
 
 /// Totals since the boot.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,16 +86,23 @@ pub enum Condition {
     Serving,
     /// Its disk has not finished a write, or its thread has not come back from one.
     Stalled,
+    Removed,
 }
 
 impl LaneStatus {
+    /// `slice` may be a half of one that it knows.
+    pub fn serves(&self, slice: Slice) -> bool {
+        let answers = !matches!(self.condition, Condition::DiskFull | Condition::Stalled);
+        answers && self.serving.contains(&(slice % self.slice_count.max(1)))
+    }
+
     pub fn is_full(&self) -> bool {
         matches!(self.condition, Condition::ShortOfSpace | Condition::DiskFull)
     }
 }
 
 impl Status {
-    /// Whether the store has caught up with both of its peers since it booted, and answers.
+    /// Whether the store has caught up with all of its peers since it booted, and answers.
     pub fn is_ready(&self) -> bool {
         [&self.logs, &self.pages]
             .iter()
@@ -107,13 +117,8 @@ impl Status {
         [&self.logs.condition, &self.pages.condition]
     }
 
-    /// A dead peer whose logs and pages this store is known to hold.
-    pub fn stands_in_for(&self) -> Option<StoreId> {
-        self.logs.stands_in_for.filter(|store| self.pages.stands_in_for == Some(*store))
-    }
-
-    pub fn spread(&self) -> Option<Spread> {
-        self.logs.spread.max(self.pages.spread)
+    pub fn lane(&self, lane: Lane) -> &LaneStatus {
+        [&self.logs, &self.pages][lane as usize]
     }
 
     pub fn cluster(&self) -> Option<ClusterId> {
@@ -137,8 +142,9 @@ impl fmt::Display for Condition {
         match self {
             Condition::Starting => write!(formatter, "is reading its files"),
             Condition::Unfounded => {
-                write!(formatter, "waits for `tidepool init`, or `tidepool add-stores`")
+                write!(formatter, "waits for `tidepool init`, or for a store of its cluster")
             }
+            Condition::Removed => write!(formatter, "has been removed, and may be stopped"),
             Condition::WaitingFor(peer) => write!(
                 formatter,
                 "waits for store {peer}, which may hold acknowledged writes that it lacks"

@@ -1,9 +1,12 @@
 //! Both lanes of a store behind one interface, for callers that have one thread.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use tidepool_base::{ClusterId, Moment, StoreId};
-use tidepool_store_client::{Lane, Spread};
+use tidepool_store_client::{Lane, StoreMap};
 
+use crate::planner::Survey;
 use crate::{Config, Disk, Party, Replica, Status, StoreError};
 
 /// Driven like a [`Replica`], whose methods say more.
@@ -24,15 +27,19 @@ impl Store {
         Ok(Store { replicas: [logs, pages] })
     }
 
-    pub fn found(&mut self, cluster: ClusterId) -> Result<(), StoreError> {
+    pub fn found(&mut self, now: Moment, map: &Arc<StoreMap>) -> Result<(), StoreError> {
         match self.cluster() {
-            Some(ours) if ours != cluster => Err(StoreError::AlreadyFounded(ours)),
-            _ => self.replicas.iter_mut().try_for_each(|replica| replica.found(cluster)),
+            Some(ours) if Some(ours) != map.cluster => Err(StoreError::AlreadyFounded(ours)),
+            _ => self.replicas.iter_mut().try_for_each(|replica| replica.found(now, map)),
         }
     }
 
-    pub fn enrol(&mut self, cluster: ClusterId, spread: Spread) -> Result<(), StoreError> {
-        self.replicas.iter_mut().try_for_each(|replica| replica.enrol(cluster, spread))
+    pub fn handle_map(&mut self, now: Moment, map: &Arc<StoreMap>) {
+        self.replicas.iter_mut().for_each(|replica| replica.handle_map(now, map));
+    }
+
+    pub fn surveys(&self) -> [Survey; 2] {
+        self.replicas.each_ref().map(Replica::survey)
     }
 
     pub fn accept_loss(&mut self, now: Moment, without: &[StoreId]) {

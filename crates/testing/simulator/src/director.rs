@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::check::{Verdict, require};
 use crate::client::{Ambush, Client, Job, audit};
 use crate::faults::Saboteur;
-use crate::full::{Trial, add_stores};
+use crate::full::{Trial, change_stores};
 use crate::random::Random;
 use crate::shape::{Shape, Stack, Weather};
 use crate::sql;
@@ -31,9 +31,9 @@ impl Director {
     pub async fn run(mut self) -> Verdict {
         self.start().await?;
         let grows =
-            self.shape.stack == Stack::Full && self.shape.stores > self.shape.founding_stores;
+            self.shape.stack == Stack::Full && self.shape.stores > tidepool_store_client::COPIES;
         let growth = grows
-            .then(|| self.world.spawn(None, add_stores(self.world.clone(), self.random.fork())));
+            .then(|| self.world.spawn(None, change_stores(self.world.clone(), self.random.fork())));
         self.make_trouble().await;
         for ambush in self.shape.ambushes.clone() {
             self.boot_nodes().await;
@@ -47,7 +47,7 @@ impl Director {
         if let Some(task) = growth {
             let obstacle =
                 |world: &mut World| (!world.tasks.has_ended(task)).then(|| "not done".to_owned());
-            self.demand("adding stores", obstacle).await?;
+            self.demand("adding and removing stores", obstacle).await?;
         }
         for trial in self.shape.trials.clone() {
             self.hold(trial).await?;

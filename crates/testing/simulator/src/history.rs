@@ -7,7 +7,6 @@ use std::ops::Range;
 use bytes::Bytes;
 use tidepool_base::storage::{LogIndex, PageWrite, StorageCommand, StorageEvent, StoredPage};
 use tidepool_base::{Change, Incarnation, Timestamp, TransactionId, TreeId};
-use tidepool_store_client::COPIES;
 use tidepool_txn::{Commit, EngineError, LockedRow, Premise, Reply, Request, RowKey, WaitPolicy};
 
 use crate::time::{NEVER, Time, seconds};
@@ -140,16 +139,14 @@ impl History {
             .flat_map(|attempt| attempt.calls.iter().map(move |call| (attempt, call)))
     }
 
-    /// Whether two stores of one group are full, or one is and another is dead, or that was so lately
+    /// Whether two stores are full, or one is and another is dead, or that was so lately
     /// that a node may not know better.
     pub fn lacks_space(&self, at: Time) -> bool {
         let is_recent =
             |time: &Range<Time>| time.start < at && at.saturating_sub(seconds(2)) < time.end;
         let full = || self.full_disks.iter().filter(|(_, time)| is_recent(time)).map(|it| it.0);
         let dead = || self.dead_stores.iter().filter(|(_, time)| is_recent(time)).map(|it| it.0);
-        full().any(|one| {
-            full().chain(dead()).any(|other| one != other && one / COPIES == other / COPIES)
-        })
+        full().any(|one| full().chain(dead()).any(|other| one != other))
     }
 
     pub fn log(&mut self, log: Incarnation) -> &mut Log {

@@ -48,6 +48,7 @@ pub struct Shape {
     pub(crate) stores: usize,
     /// The others are added while the run goes on.
     pub(crate) founding_stores: usize,
+    pub(crate) has_zones: bool,
     /// How often stores compare themselves. If seldom, their differences have time to matter.
     pub(crate) comparison_interval: Duration,
     pub(crate) node: Config,
@@ -131,7 +132,8 @@ impl Shape {
         let (network, disk) = (latency(30..=1000, 1..=20), latency(100..=4000, 5..=50));
         let founding_stores = if random.percent(10) { 6 } else { 3 };
         let of_stores = &mut Random::new(seed.rotate_left(32) ^ 1);
-        let stores = founding_stores + if of_stores.percent(20) { 3 } else { 0 };
+        let stores =
+            founding_stores + if of_stores.percent(20) { 1 + seed as usize % 3 } else { 0 };
         Shape {
             seed,
             drawn_from: seed,
@@ -141,12 +143,12 @@ impl Shape {
             nodes,
             stores,
             founding_stores,
+            has_zones: seed.is_multiple_of(2),
             comparison_interval: of_stores.pick(&[millis(300), seconds(8)]),
             node: node_config(random, seed),
             quorum: tidepool_store_client::Config {
                 window_bytes: random.pick(&[8 << 10, 2 << 20]),
                 backlog_bytes: random.pick(&[16 << 10, 4 << 20]),
-                ..tidepool_store_client::Config::new(stores)
             },
             broken_clocks,
             network,

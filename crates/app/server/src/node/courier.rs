@@ -5,7 +5,8 @@ use std::sync::Arc;
 use futures_util::future::join_all;
 use tidepool_base::TreeId;
 use tidepool_pgwire::{Answering, Courier, Delivery, Finding, Inquiry, Signal};
-use tidepool_store_client::Layout;
+use tidepool_store::PageCounts;
+use tidepool_store_client::Lane;
 
 use super::Process;
 use super::views::{Locks, ask_members};
@@ -37,23 +38,20 @@ impl Courier for Calls {
     }
 }
 
-/// The stores of a group hold the same pages, but one may be behind.
+/// The holders of a slice have the same pages, but one may be behind.
 pub(super) async fn stored_pages(process: &Process, trees: &[TreeId]) -> Option<Vec<u64>> {
-    let stores = &process.options.cluster.stores;
+    let book = process.options.cluster.book();
+    let addresses = Vec::from_iter(book.addresses().all().into_values());
     let ask = |address| ask_store(address, &process.secret, ForStore::CountPages(trees.to_vec()));
-    let answers: Vec<Result<Option<Vec<u64>>, _>> =
-        join_all(stores.iter().map(String::as_str).map(ask)).await;
-    let groups = answers.chunks(Layout::new(stores.len())?.seats().len());
+    let answers: Vec<Result<Option<PageCounts>, _>> =
+        join_all(addresses.iter().map(String::as_str).map(ask)).await;
+    let slices = book.map().placements(Lane::Page).len();
     let of_tree = |position: usize| {
-        let of_group = |group: &[Result<Option<Vec<u64>>, _>]| {
-            group
-                .iter()
-                .flatten()
-                .flatten()
-                .filter_map(|counts| counts.get(position).copied())
-                .max()
+        let of_slice = |slice: usize| {
+            let counts = answers.iter().flatten().flatten().filter(|counts| counts.len() == slices);
+            counts.filter_map(|counts| counts[slice].as_ref()?.get(position).copied()).max()
         };
-        groups.clone().map(of_group).sum()
+        (0..slices).map(of_slice).sum()
     };
     (0..trees.len()).map(of_tree).collect()
 }

@@ -15,10 +15,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidepool_base::control::Member;
-use tidepool_base::{Epoch, Incarnation, StoreId};
+use tidepool_base::{Epoch, Incarnation};
 use tidepool_net::{Dialer, Greeting, Link, Party, Sender, Service};
 use tidepool_node::{Shard, StorageRoute};
-use tidepool_store_client::Lane;
+use tidepool_store_client::map::Version;
+use tidepool_store_client::{Lane, StoreMap};
 use tokio::runtime::Handle;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::MissedTickBehavior;
@@ -51,7 +52,7 @@ impl Drop for HangUp {
 #[derive(Default)]
 struct Dialing {
     /// What `tasks` was last brought in line with.
-    membership: Option<([Option<Incarnation>; 3], Epoch)>,
+    membership: Option<([Option<Incarnation>; 3], Epoch, Version)>,
     tasks: BTreeMap<Route, JoinHandle<()>>,
 }
 
@@ -76,19 +77,23 @@ impl Links {
 
     /// Dials exactly the routes that the shard now has.
     pub fn follow_membership(self: &Arc<Self>) {
-        let core = &mut *self.hub.core.lock();
+        let (core, map) = (&mut *self.hub.core.lock(), self.process.options.cluster.book().map());
         let (me, view) = (core.shard.member(), core.shard.view());
         let mut dialing = self.dialing.lock();
         let storage_caller = core.shard.storage_caller();
-        let membership =
-            ([me, storage_caller, self.hub.shared.switch.latest_incarnation()], view.epoch);
+        let membership = (
+            [me, storage_caller, self.hub.shared.switch.latest_incarnation()],
+            view.epoch,
+            map.version,
+        );
         if dialing.membership.replace(membership) == Some(membership) {
             return;
         }
+        core.shard.handle_map(tidepool_net::now(), &map);
         core.outlets
             .retain(|it| matches!(it, Route::Pages(it) if Some(it.caller) == storage_caller));
         self.hub.shared.outbox.follow_membership();
-        let mut calls = self.calls(&core.shard);
+        let mut calls = self.calls(&core.shard, &map);
         for (_, task) in dialing.tasks.extract_if(.., |route, _| calls.remove(route).is_none()) {
             task.abort();
         }
@@ -100,7 +105,7 @@ impl Links {
     }
 
     /// The routes on which this thread is the caller.
-    fn calls(&self, shard: &Shard) -> BTreeMap<Route, Dialer> {
+    fn calls(&self, shard: &Shard, map: &StoreMap) -> BTreeMap<Route, Dialer> {
         let (secret, options) = (&self.process.secret, &self.process.options);
         let cluster = self.process.supervisor.lock().cluster().cluster;
         let dialer = |address: &str, service, caller, callee| {
@@ -109,8 +114,16 @@ impl Links {
         };
         let mut calls = BTreeMap::new();
         let threads = self.process.hubs.len();
-        for (store, address) in (0..).map(StoreId).zip(&options.cluster.stores) {
-            let to_store = |service, caller| dialer(address, service, caller, Party::Store(store));
+        for (store, _) in map.members() {
+            let to_store = |service, caller| {
+                let greeting = Greeting { caller, cluster, ..Greeting::anonymous(service) };
+                Dialer::to_store(
+                    options.cluster.book().addresses(),
+                    store,
+                    secret.clone(),
+                    greeting,
+                )
+            };
             if let Some(caller) = shard.storage_caller() {
                 let route = Route::Pages(StorageRoute { caller, store, lane: Lane::Page });
                 calls.insert(route, to_store(Service::Page, Party::Node(caller)));

@@ -54,7 +54,6 @@ use self::links::{Links, reader_of};
 use crate::admin;
 use crate::http::Monitored;
 use crate::process::{self, StopSignals};
-use crate::status::ask_stores;
 use crate::{NodeOptions, ServerError, http, watcher};
 
 /// A shard's buffers and untrimmed log. All but the first pay for them out of `--cache-mib`.
@@ -123,10 +122,6 @@ pub fn run_node(options: NodeOptions, console: Router) -> Result<(), ServerError
         tokio::select! {
             () = signals.next() => {}
             () = node.drain_requested.notified() => {}
-            count = node.find_unlisted_stores() => {
-                node.quit().await;
-                return Err(ServerError::UnlistedStores(count));
-            }
             error = node.refusal_by_the_stores() => {
                 node.quit().await;
                 return Err(error);
@@ -240,24 +235,12 @@ impl Process {
         }
     }
 
-    /// A node that can't reach all pages would only hold the others up.
-    async fn find_unlisted_stores(&self) -> usize {
-        loop {
-            let core = self.hubs[0].core.try_lock_for(POLL);
-            if let Some(count) = core.and_then(|core| core.shard.unlisted_stores()) {
-                return count;
-            }
-            sleep(20 * POLL).await;
-        }
-    }
-
     /// A node that the stores refuse from the start has a wrong flag or file, and would wait for
     /// ever. Once it has heard of a cluster, it is the stores that must be put right.
     async fn refusal_by_the_stores(&self) -> ServerError {
-        let stores = &self.options.cluster.stores;
         loop {
             let has_heard_of_cluster = self.supervisor.lock().cluster().cluster.is_some();
-            match ask_stores(stores, &self.secret).await {
+            match self.options.cluster.book().ask_all(&self.secret).await {
                 Err(error) if !(has_heard_of_cluster && error.is_misconfiguration()) => {
                     return error;
                 }
@@ -278,7 +261,7 @@ fn shard_config(options: &NodeOptions, threads: usize) -> ShardConfig {
     node.cache.cache_bytes = page_bytes / threads;
     node.cache.deltas_per_image = options.deltas_per_image.into();
     node.cache.checkpoint_lag = Duration::from_secs(options.checkpoint_seconds.into());
-    ShardConfig { node, storage: tidepool_store_client::Config::new(options.cluster.stores.len()) }
+    ShardConfig { node, storage: tidepool_store_client::Config::default() }
 }
 
 fn is_wildcard(address: &str) -> bool {

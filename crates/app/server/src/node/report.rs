@@ -168,7 +168,7 @@ impl Process {
             obstacle: self.obstacle(),
             is_coordinator: statuses.iter().any(|status| status.is_coordinator),
             lease_left: statuses.iter().map(|status| status.lease_left).min().unwrap_or_default(),
-            stores: self.options.cluster.stores.len(),
+            zone: self.options.zone.clone(),
             uptime: self.started.elapsed(),
             processor_time: process::processor_time(),
             time_without_a_core: process::time_without_a_core(),

@@ -2,29 +2,25 @@
 //! nothing which a client does can keep it from renewing the lease.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::stream::{FuturesUnordered, StreamExt};
 use tidepool_base::{Moment, StoreId};
-use tidepool_membership::voters;
 use tidepool_net::{Dialer, Greeting, Link, Party, Sender, Service, now};
 use tidepool_node::{Observations, Probe, Report, Supervisor};
 use tokio::runtime::{Builder, LocalOptions};
 use tokio::sync::mpsc;
 use tokio::task::spawn_local;
-use tokio::time::{MissedTickBehavior, sleep, timeout};
+use tokio::time::{MissedTickBehavior, timeout};
 
 use super::Process;
 use super::bell::News;
 use super::strain::StrainGauge;
 use super::watchdog::outlast_a_long_step;
-use crate::StoreStatus;
-use crate::admin::{ForStore, ask_store};
 
 const TICK: Duration = Duration::from_millis(20);
 const PROBE_PATIENCE: Duration = Duration::from_secs(2);
@@ -48,6 +44,7 @@ struct Supervision {
     voters: RefCell<BTreeMap<StoreId, Sender>>,
     /// The newest request for each voter that has had no link yet.
     held: RefCell<BTreeMap<StoreId, Bytes>>,
+    last_answer: Cell<Moment>,
     breakdown: Breakdown,
     gauge: RefCell<StrainGauge>,
 }
@@ -60,7 +57,14 @@ pub(super) fn start(
         let event_loop =
             Builder::new_current_thread().enable_all().build_local(LocalOptions::default());
         let (voters, held, breakdown, gauge) = Default::default();
-        let supervision = Rc::new(Supervision { process, voters, held, breakdown, gauge });
+        let supervision = Rc::new(Supervision {
+            process,
+            last_answer: now().into(),
+            voters,
+            held,
+            breakdown,
+            gauge,
+        });
         event_loop.expect("the supervisor needs an event loop").block_on(supervision.run(reports));
     })?;
     Ok(())
@@ -109,6 +113,7 @@ impl Supervision {
             process.shared.bells.iter().for_each(|it| it.post(News::Notice(notice.clone())));
             has_notices = true;
         }
+        process.options.cluster.book().learn(&supervisor.cluster().map());
         process.secret.require_format(supervisor.cluster().format());
         process.clients.set_demoted(supervisor.is_demoted(now()));
         if has_notices {
@@ -138,36 +143,38 @@ impl Supervision {
         }
     }
 
-    /// A node whose list of stores is not the cluster's must not join, so it asks a majority first.
+    /// Keeps a link to each store that is or has been a voter.
     async fn call_voters(self: Rc<Self>) {
-        let (stores, secret) = (&self.process.options.cluster.stores, &self.process.secret);
-        let confirmation = async |store: StoreId| {
-            let position = usize::from(store.0);
-            let fits =
-                |it: StoreStatus| it.fits(position, stores.len()) && it.is_covered_by(stores.len());
-            while !ask_store(&stores[position], secret, ForStore::Status).await.is_ok_and(fits) {
-                sleep(TICK).await;
+        let (book, secret) = (self.process.options.cluster.book(), &self.process.secret);
+        book.find(secret).await;
+        let following = async {
+            let (mut maps, mut called) = (book.maps(), BTreeSet::new());
+            maps.mark_changed();
+            while maps.changed().await.is_ok() {
+                let map = maps.borrow_and_update().clone();
+                self.input(|supervisor, _| supervisor.handle_map(&map));
+                for store in map.voters().filter(|store| called.insert(*store)) {
+                    spawn_local(self.clone().stay_connected(store));
+                }
             }
         };
-        let asking: FuturesUnordered<_> = voters(stores.len()).map(confirmation).collect();
-        let majority = asking.len() / 2 + 1;
-        asking.take(majority).count().await;
-        for store in voters(stores.len()) {
-            spawn_local(self.clone().stay_connected(store));
-        }
+        // The voters that it knows may all have been replaced.
+        let is_lost = || now() - self.last_answer.get() > PROBE_PATIENCE;
+        tokio::join!(following, book.keep_up(secret, is_lost));
     }
 
     async fn stay_connected(self: Rc<Self>, store: StoreId) {
-        let address = &self.process.options.cluster.stores[usize::from(store.0)];
-        let greeting =
-            Greeting { callee: Party::Store(store), ..Greeting::anonymous(Service::Lease) };
-        let mut dialer = Dialer::new(address, self.process.secret.clone(), greeting);
+        let (book, greeting) =
+            (self.process.options.cluster.book(), Greeting::anonymous(Service::Lease));
+        let mut dialer =
+            Dialer::to_store(book.addresses(), store, self.process.secret.clone(), greeting);
         loop {
             let Link { sender, mut receiver, .. } = dialer.dial().await;
             self.held.borrow_mut().remove(&store).inspect(|frame| sender.send(frame));
             self.voters.borrow_mut().insert(store, sender);
             while receiver.receive().await.is_ok() {
                 self.input(|supervisor, now| {
+                    self.last_answer.set(now);
                     receiver.frames().for_each(|frame| supervisor.handle_frame(now, store, frame));
                 });
             }

@@ -85,7 +85,6 @@ pub(super) async fn perform(
         Task::Query(database, sql) => {
             reply(link, worker.query(database, &sql).await.map_err(Into::into)).await
         }
-        Task::Stores => reply(link, Ok(&tasks.process.options.cluster.stores)).await,
         Task::StartOver => {
             let outcome = tasks.with_live(|_, _| ());
             if outcome.is_ok() {

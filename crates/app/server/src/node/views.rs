@@ -19,7 +19,7 @@ use super::Process;
 use super::report::{Session, Sessions};
 use crate::NodeStatus;
 use crate::admin::ForNode;
-use crate::status::{Reached, ask_nodes, ask_stores};
+use crate::status::{Reached, ask_nodes};
 
 /// Between the ids of `information_schema` and those of users' objects.
 const FIRST_ID: u32 = 16000;
@@ -127,8 +127,8 @@ async fn members(process: &Process, _: &Viewer) -> Rows {
 }
 
 async fn stores(process: &Process, _: &Viewer) -> Rows {
-    let stores = ask_stores(&process.options.cluster.stores, &process.secret).await;
-    let make = |(id, Reached { address, status })| {
+    let stores = process.options.cluster.book().ask_all(&process.secret).await;
+    let make = |(tidepool_base::StoreId(id), Reached { address, status })| {
         let state = state(&status, crate::StoreStatus::obstacle);
         let status = status.as_ref().ok();
         row![
@@ -141,7 +141,7 @@ async fn stores(process: &Process, _: &Viewer) -> Rows {
             status.map(|status| status.data.pages.items as i64),
         ]
     };
-    (0_u16..).zip(stores.unwrap_or_default()).map(make).collect()
+    stores.unwrap_or_default().into_iter().map(make).collect()
 }
 
 fn state<Status>(

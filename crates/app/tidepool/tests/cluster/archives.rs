@@ -29,13 +29,7 @@ pub fn stop(tool: Background) {
 fn operator_of(cluster: &Cluster) -> Operator {
     let stores = cluster.manifest().shape.store_addresses().split(',').map(String::from).collect();
     let secret_file = cluster.dir().join("secret");
-    Operator::new(ClusterOptions {
-        stores,
-        secret_file,
-        encrypt_loopback: false,
-        newest_format: None,
-    })
-    .unwrap()
+    Operator::new(ClusterOptions::new(stores, secret_file)).unwrap()
 }
 
 pub fn now() -> String {

@@ -89,7 +89,8 @@ fn up_restarts_only_what_is_dead() {
     assert_note_is_kept(&cluster, 1);
 
     fails_with(&mut cluster.tidepool(&["up", "--cache-mib", "99"]), "running with other settings");
-    fails_with(&mut cluster.tidepool(&["up", "--stores", "6"]), "created with --stores 3");
+    assert!(succeed(&mut cluster.tidepool(&["up", "--stores", "4"])).contains("(started store3)"));
+    fails_with(&mut cluster.tidepool(&["up", "--stores", "3"]), "--stores 4, and that cannot");
 }
 
 #[test]

@@ -507,7 +507,7 @@ fn mistakes_get_clear_errors() {
     complains(&mut again("node0"), "could not listen on 127.0.0.1");
     complains(&mut again("store0"), "could not listen on 127.0.0.1");
     complains(&mut remote(&cluster, &["init"]), "already hold cluster");
-    complains(&mut remote(&cluster, &["init", "--stores", "a:1,b:1"]), "a multiple of three");
+    complains(&mut remote(&cluster, &["init", "--stores", "a:1,b:1"]), "from three to 300");
     complains(&mut remote(&cluster, &["drain", "node0"]), "no one to hand over to");
 
     let secret = cluster.scratch().join("secret");

@@ -97,7 +97,7 @@ fn go_on_with_its_stores(fixture: &str) {
     succeed(&mut written.archive(cluster.tidepool(&["backup", "--to"])));
     written.assert_is_whole(&cluster, "acknowledged");
     assert!(
-        cluster.dir().join("store0/tidepool-store-5").exists(),
+        cluster.dir().join("store0/tidepool-store-6").exists(),
         "the last release would open it"
     );
 

@@ -1,37 +1,35 @@
-//! Whatever is given a list of stores that is not the cluster's is refused. One that is only untidy is not.
+//! Any of the cluster's stores lead to all the others, however untidy the list.
 
-use tidepool_testbed::{Background, eventually, fail, succeed};
+use tidepool_testbed::postgres::NoTls;
+use tidepool_testbed::{Background, eventually, fail, rows, succeed};
 
 use crate::{TIDEPOOL, start, words};
 
 #[test]
-fn a_list_that_is_short_or_out_of_order_is_refused() {
+fn a_list_that_is_short_or_out_of_order_will_do() {
     let cluster = start("--nodes 1 --stores 6");
-    let archive = cluster.scratch().join("archive").display().to_string();
-    succeed(&mut cluster.tidepool(&["backup", "--to", &archive]));
-    let [listen, sql, http] = [50, 51, 52].map(|offset| cluster.port(offset));
-    let commands = [
-        "status".to_owned(),
-        "check".to_owned(),
-        "upgrade".to_owned(),
-        "drain node0".to_owned(),
-        "accept-loss --commits-may-be-lost".to_owned(),
-        format!("backup --to {archive}-again"),
-        format!("restore --from {archive}"),
-        format!(
+    let notes = "CREATE TABLE notes AS SELECT n FROM generate_series(1, 5000) n";
+    cluster.connect(0).batch_execute(notes).unwrap();
+    for (offset, list) in [(50, &[4][..]), (60, &[0, 1, 2]), (70, &[1, 2, 0, 4, 5, 3])] {
+        let list = list.iter().map(|number| cluster.process(&format!("store{number}")).listen);
+        let list = list.collect::<Vec<_>>().join(",").replace("127.0.0.1", "localhost");
+        let with_list = |arguments: &str| {
+            let mut command = cluster.command(TIDEPOOL);
+            command.args(words(arguments)).env("TIDEPOOL_STORES", &list);
+            command.env("TIDEPOOL_SECRET_FILE", cluster.dir().join("secret"));
+            command
+        };
+        let [sql, listen, http] = [0, 1, 2].map(|more| cluster.port(offset + more));
+        let _node = Background::start(&mut with_list(&format!(
             "node --name stray --threads 1 --listen 127.0.0.1:{listen} --sql 127.0.0.1:{sql} \
              --http 127.0.0.1:{http}"
-        ),
-    ];
-    for list in [&[0][..], &[0, 1, 2], &[1, 2, 0, 4, 5, 3]] {
-        let list = list.iter().map(|number| cluster.process(&format!("store{number}")).listen);
-        let list = list.collect::<Vec<_>>().join(",");
-        for arguments in &commands {
-            let mut command = cluster.command("timeout");
-            command.args(["60", TIDEPOOL]).args(words(arguments)).env("TIDEPOOL_STORES", &list);
-            let complaint = fail(command.env("TIDEPOOL_SECRET_FILE", cluster.dir().join("secret")));
-            let last = complaint.lines().last().unwrap_or_default();
-            assert!(last.contains("--stores"), "{arguments} with {list}: {complaint}");
+        )));
+        eventually("the node serves", || cluster.config(offset).connect(NoTls).is_ok());
+        assert_eq!(rows(&mut cluster.connect(offset), "SELECT count(*) FROM notes"), ["5000"]);
+        assert!(succeed(&mut with_list("status")).contains("store 5"));
+        let backup = format!("backup --to {}/{offset}", cluster.scratch().display());
+        for arguments in ["check", "upgrade", &backup, "drain stray"] {
+            succeed(&mut with_list(arguments));
         }
     }
 }

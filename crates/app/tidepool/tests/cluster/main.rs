@@ -28,6 +28,7 @@ mod generated_transactions;
 mod greedy_clients;
 mod greedy_reads;
 mod growth;
+mod healing;
 mod import_differences;
 mod importing;
 mod interleavings;

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use tidepool_local::{Manifest, Process, Role};
-use tidepool_testbed::{Cluster, eventually, fail, rows, succeed};
+use tidepool_testbed::{Cluster, eventually, rows, succeed};
 
 use crate::{Load, start_with_bank};
 
@@ -101,7 +101,6 @@ fn three_stores_are_added() {
         manifest.shape.stores = 6;
     });
     ["store3", "store4", "store5"].into_iter().for_each(|name| cluster.restart(name));
-    assert!(fail(&mut cluster.tidepool(&["add-stores"])).contains("lists only 3 stores"));
     for node in ["node0", "node1"] {
         restart_with(node, &long_list);
         cluster.wait_until_ready(node);
@@ -110,15 +109,14 @@ fn three_stores_are_added() {
     succeed(&mut cluster.tidepool(&["add-stores"]));
     load.finish();
 
-    eventually("the old stores have freed about half of their pages", || {
+    eventually("each store has half of the slices", || {
+        let slices = |store| pages_metric(&cluster, &format!("store{store}"), "slices");
         let (old, new) = (pages_on(&cluster, "store0"), pages_on(&cluster, "store3"));
-        old < new * 3 / 2 && new < old * 3 / 2
+        (0..6).all(|store| slices(store) == 16) && old > 0 && new > 0
     });
     succeed(&mut cluster.tidepool(&["check"]));
     restart_with("node1", &short_list);
-    eventually("the node gives up", || {
-        cluster.process("node1").log_tail(5).contains("the cluster has 6 stores")
-    });
+    cluster.wait_until_ready("node1");
     cluster.kill_all();
     cluster.up();
     Load::start(&cluster, "--clients 4 --seconds 1").finish();

@@ -13,7 +13,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 
 /// All its untrimmed entries. A log that has been retired has none.
 pub(crate) async fn read(operator: &Operator, log: Incarnation) -> Result<Vec<Bytes>, ServerError> {
-    let mut stores = Stores::connect(operator, &operator.all_stores().await?);
+    let mut stores = Stores::connect(operator);
     let mut all_entries = Vec::new();
     stores.command(StorageCommand::Seal { log });
     loop {

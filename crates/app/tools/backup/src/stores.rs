@@ -1,13 +1,13 @@
 //! A tool's own way to the stores: the nodes' quorum client, with links and a clock.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidepool_base::StoreId;
 use tidepool_base::storage::{StorageCommand, StorageEvent};
+use tidepool_base::{Incarnation, StoreId};
 use tidepool_net::{Link, Sender, now};
 use tidepool_server::{Operator, ServerError};
-use tidepool_store_client::{Config, Lane, QuorumClient};
+use tidepool_store_client::{Config, Heard, Lane, QuorumClient};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
@@ -22,21 +22,45 @@ enum News {
 }
 
 pub(crate) struct Stores {
+    operator: Operator,
+    me: Incarnation,
     client: QuorumClient,
+    report: mpsc::Sender<(StoreId, Lane, News)>,
     news: mpsc::Receiver<(StoreId, Lane, News)>,
     senders: BTreeMap<(StoreId, Lane), Sender>,
     ticked: Instant,
-    _links: JoinSet<()>,
+    called: BTreeSet<StoreId>,
+    links: JoinSet<()>,
 }
 
 impl Stores {
-    pub fn connect(operator: &Operator, addresses: &[String]) -> Stores {
-        let (me, config) = (Operator::visitor(), Config::new(addresses.len()));
-        let ((report, news), mut links) = (mpsc::channel(16), JoinSet::new());
-        let stores = config.layout.stores().zip(addresses.iter().map(String::as_str));
-        for (to @ (store, _), lane) in stores.flat_map(|it| Lane::ALL.map(|lane| (it, lane))) {
-            let (mut dialer, report) = (operator.store_dialer(me, to, lane), report.clone());
-            links.spawn(async move {
+    pub fn connect(operator: &Operator) -> Stores {
+        let (me, heard) = (Operator::visitor(), Heard::of(&operator.options().book().map()));
+        let config = Config { backlog_bytes: BACKLOG_BYTES, ..Config::default() };
+        let (client, (report, news)) =
+            (QuorumClient::new(config, me, heard, now()), mpsc::channel(16));
+        let (operator, (senders, called, links)) = (operator.colleague(), Default::default());
+        Stores {
+            operator,
+            me,
+            client,
+            report,
+            news,
+            senders,
+            ticked: Instant::now(),
+            called,
+            links,
+        }
+    }
+
+    fn call_new_stores(&mut self) {
+        let map = self.client.map();
+        self.operator.options().book().learn(map);
+        let new = map.members().map(|(store, _)| store).filter(|store| self.called.insert(*store));
+        for (store, lane) in new.flat_map(|store| Lane::ALL.map(|lane| (store, lane))) {
+            let (mut dialer, report) =
+                (self.operator.store_dialer(self.me, store, lane), self.report.clone());
+            self.links.spawn(async move {
                 loop {
                     let Link { sender, mut receiver, .. } = dialer.dial().await;
                     report.send((store, lane, News::Connected(sender))).await.ok();
@@ -47,9 +71,6 @@ impl Stores {
                 }
             });
         }
-        let config = Config { backlog_bytes: BACKLOG_BYTES, ..config };
-        let client = QuorumClient::new(config, me, now());
-        Stores { client, news, senders: BTreeMap::new(), ticked: Instant::now(), _links: links }
     }
 
     pub fn command(&mut self, command: StorageCommand) {
@@ -80,6 +101,7 @@ impl Stores {
     async fn exchange(&mut self) {
         if self.ticked.elapsed() >= TICK {
             self.ticked = Instant::now();
+            self.call_new_stores();
             self.client.handle_tick(now());
         }
         self.client.flush(now());

@@ -94,14 +94,13 @@ pub(crate) struct Target {
 impl Target {
     pub async fn open(cluster: ClusterOptions) -> Result<Target, Error> {
         let operator = Operator::new(cluster)?;
-        operator.check_list().await?;
         // If nothing answers now, the addresses are more likely wrong than the cluster briefly down.
         operator.view().await?;
         Ok(Target { operator })
     }
 
     pub fn connect_to_stores(&self) -> Stores {
-        Stores::connect(&self.operator, &self.operator.options().stores)
+        Stores::connect(&self.operator)
     }
 
     pub async fn shards(&self) -> Result<usize, Error> {

@@ -35,15 +35,11 @@ pub struct Findings {
 
 pub async fn check(cluster: ClusterOptions) -> Result<Findings, ServerError> {
     let operator = Operator::new(cluster)?;
-    let spread = operator.spread().await?;
-    if spread.newcomer().is_some() {
-        let reason = "pages are moving to new stores; let `tidepool add-stores` finish first";
-        return Err(ServerError::Refused(reason.into()));
-    }
+    let map = operator.map().await?;
     let (_, trees) = operator.inventory().await?;
     let progress = progress_bar("{spinner} {human_pos} pages: {wide_msg}", "pages");
     let mut findings = Findings::default();
-    let mut stores = Stores::connect(&operator, spread, &mut findings).await;
+    let mut stores = Stores::connect(&operator, map, &mut findings).await;
     for (tree, name) in trees {
         progress.set_message(name.clone());
         walk::check_tree(tree, &name, &mut stores, &mut findings, &progress).await;

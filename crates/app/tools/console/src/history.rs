@@ -84,8 +84,9 @@ impl History {
                 _ => {}
             }
         }
-        for (was, store) in before.stores.iter().zip(&after.stores) {
-            if was.state != store.state {
+        for store in &after.stores {
+            let was = before.stores.iter().find(|was| was.name == store.name);
+            if was.is_none_or(|was| was.state != store.state) {
                 note(format!("{}: {}", store.name, store.state), false);
             }
         }

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use serde::Serialize;
+use tidepool_base::StoreId;
 use tidepool_base::control::Member;
 use tidepool_server::{
-    ClusterOptions, ClusterStatus, Health, Milestone, NodeStatus, Operator, Reached, ServerError,
-    StoreStatus, cluster_status,
+    ClusterOptions, ClusterStatus, Health, Lane, Milestone, NodeStatus, Operator, Reached,
+    ServerError, StoreStatus, cluster_status,
 };
 
 const DEAD: &str = "dead";
@@ -91,8 +92,13 @@ pub struct Node {
 pub struct Store {
     pub name: String,
     pub address: String,
+    pub zone: Option<String>,
     pub state: &'static str,
     pub leads: bool,
+    pub votes: bool,
+    /// How many the map gives it.
+    pub log_slices: usize,
+    pub page_slices: usize,
     /// In cores.
     pub processor: f64,
     pub disk_bytes: u64,
@@ -110,11 +116,12 @@ struct Readings<'a, Status> {
 
 impl<'a, Status> Readings<'a, Status> {
     fn of(
-        earlier: &'a [Reached<Status>],
+        earlier: impl IntoIterator<Item = &'a Reached<Status>>,
         later: &'a Reached<Status>,
         uptime: fn(&Status) -> Duration,
     ) -> Option<Self> {
-        let before = earlier.iter().find(|it| it.address == later.address)?.status.as_ref().ok()?;
+        let before =
+            earlier.into_iter().find(|it| it.address == later.address)?.status.as_ref().ok()?;
         let after = later.status.as_ref().ok()?;
         let seconds = uptime(after).checked_sub(uptime(before))?.as_secs_f64();
         Some(Readings { before, after, seconds })
@@ -262,9 +269,7 @@ impl Overview {
                 .map(|node| node.name.clone())
                 .collect(),
             nodes,
-            stores: (0..after.stores.len())
-                .map(|index| Store::between(before, after, index))
-                .collect(),
+            stores: after.stores.keys().map(|id| Store::between(before, after, *id)).collect(),
         };
         overview.sort_nodes();
         overview.limit = overview.find_limit();
@@ -390,10 +395,11 @@ impl Node {
 }
 
 impl Store {
-    fn between(before: &ClusterStatus, after: &ClusterStatus, index: usize) -> Store {
-        let reached = &after.stores[index];
+    fn between(before: &ClusterStatus, after: &ClusterStatus, id: StoreId) -> Store {
+        let reached = &after.stores[&id];
         let mut store = Store {
-            name: format!("store {index}"),
+            name: format!("store {id}"),
+            zone: after.map.store(id).and_then(|entry| entry.zone.clone()),
             address: reached.address.clone(),
             state: match &reached.status {
                 Err(_) => "unreachable",
@@ -401,10 +407,15 @@ impl Store {
                 Ok(status) if status.obstacle().is_some() => "not ready",
                 Ok(_) => "serving",
             },
-            leads: after.leader.is_some_and(|leader| usize::from(leader.0) == index),
+            leads: after.leader == Some(id),
+            votes: after.voters.as_ref().is_some_and(|voters| voters.contains(&id)),
+            log_slices: after.map.seats_of(Lane::Log, id).count(),
+            page_slices: after.map.seats_of(Lane::Page, id).count(),
             ..Store::default()
         };
-        if let Some(readings) = Readings::of(&before.stores, reached, |status| status.uptime) {
+        if let Some(readings) =
+            Readings::of(before.stores.values(), reached, |status| status.uptime)
+        {
             let data = &readings.after.data;
             store.processor = readings.rate(|status| status.processor_time.as_secs_f64());
             store.disk_bytes = data.logs.file_bytes + data.pages.file_bytes;

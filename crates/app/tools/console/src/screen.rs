@@ -16,12 +16,19 @@ impl Display for Overview {
                 "UP: {commits:.0} commits a second, p50 {commit_p50_ms:.1} ms, p99 {commit_p99_ms:.1} ms"
             )?;
             writeln!(out, "Can still lose {stores} and {nodes}.")?;
+            match &health.spare_zones[..] {
+                _ if health.zones == 0 => {}
+                [] => writeln!(out, "Can lose no whole zone.")?,
+                all if all.len() == health.zones => writeln!(out, "Or can lose any one zone.")?,
+                some => writeln!(out, "Or can lose zone {}.", some.join(" or "))?,
+            }
             writeln!(out, "Limited by {limit}.")?;
         } else if health.is_read_only {
             writeln!(out, "READ-ONLY: the stores are full")?;
         } else {
             writeln!(out, "DOWN")?;
         }
+        health.healing.iter().try_for_each(|healing| writeln!(out, "{healing}"))?;
         match (self.standby_lag, self.restorable_age) {
             (Some(lag), _) => writeln!(out, "A standby, {} behind the first site.", age(lag))?,
             (None, Some(old)) => {
@@ -65,15 +72,21 @@ impl Display for Overview {
         }
 
         let heading = start("STORE", false, "ADDRESS", "STATE");
-        writeln!(out, "\n{heading}  CPU     DISK     FREE  WRITTEN/S  LOG SYNCS/S")?;
+        writeln!(
+            out,
+            "\n{heading}  CPU     DISK     FREE  WRITTEN/S  LOG SYNCS/S  SLICES{}",
+            if health.zones > 0 { "  ZONE" } else { "" }
+        )?;
         for store in &self.stores {
             let Store { name, leads, address, state, log_syncs, .. } = store;
             let (start, percent) = (start(name, *leads, address, state), store.processor * 100.0);
+            let slices = store.log_slices + store.page_slices;
+            let zone = store.zone.as_ref().map(|zone| format!("  {zone}")).unwrap_or_default();
             let free = size(store.free_bytes as f64);
             let (disk, written) = (size(store.disk_bytes as f64), size(store.written_bytes));
             writeln!(
                 out,
-                "{start} {percent:3.0}% {disk:>8} {free:>8} {written:>10} {log_syncs:12.0}"
+                "{start} {percent:3.0}% {disk:>8} {free:>8} {written:>10} {log_syncs:12.0} {slices:7}{zone}"
             )?;
         }
         if let (Some(cluster), Some(format)) = (&self.cluster, self.format) {

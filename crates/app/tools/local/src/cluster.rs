@@ -13,6 +13,8 @@ use crate::{Error, Manifest, Process, Role, Shape, Signal, Wishes};
 /// How `tidepool init` exits when the stores already hold a cluster.
 pub const EXIT_ALREADY_INITIALIZED: u8 = 3;
 
+/// What a store says that will never be ready again, and is not needed.
+const REMOVED: &str = "has been removed";
 const POLL: Duration = Duration::from_millis(20);
 const REMINDER: Duration = Duration::from_secs(5);
 /// Long enough to replay the logs of a busy cluster on a slow machine.
@@ -99,8 +101,8 @@ impl Cluster {
     fn plan(&mut self, program: &Path, wishes: Wishes) -> Result<(), Error> {
         let before = &self.manifest.shape;
         let shape = before.clone().amended(wishes)?;
-        // The stores know each other by address.
-        if self.manifest.initialized && shape.stores != before.stores {
+        let may_change = before.stores > 1 && shape.stores > before.stores;
+        if self.manifest.initialized && shape.stores != before.stores && !may_change {
             return Err(Error::Unchangeable { flag: "stores", value: before.stores });
         }
         if self.manifest.initialized && shape.port != before.port {
@@ -113,9 +115,12 @@ impl Cluster {
             let Some(pid) = old.find() else { continue };
             match processes.iter_mut().find(|new| new.name == old.name) {
                 None => surplus.push(old),
-                // When only the count of nodes changes, running ones keep their share of the
+                // When only the count of processes changes, running ones keep their share of the
                 // machine.
-                Some(new) if (Shape { nodes: before.nodes, ..shape.clone() }) == *before => {
+                Some(new)
+                    if (Shape { nodes: before.nodes, stores: before.stores, ..shape.clone() })
+                        == *before =>
+                {
                     *new = Process { pid, ..old.clone() }
                 }
                 Some(new) if new.arguments() == old.arguments() => new.pid = pid,
@@ -154,7 +159,8 @@ impl Cluster {
             self.supervise()?;
             // A store that is not ready is the likelier cause.
             let mut processes = self.manifest.processes.iter().rev();
-            let Some((late, obstacle)) = processes.find_map(|it| Some((it, it.obstacle()?))) else {
+            let obstacle = |it: &Process| it.obstacle().filter(|why| !why.contains(REMOVED));
+            let Some((late, obstacle)) = processes.find_map(|it| Some((it, obstacle(it)?))) else {
                 return Ok(generated_password);
             };
             if Instant::now() > next_reminder {

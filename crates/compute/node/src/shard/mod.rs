@@ -18,7 +18,7 @@ use tidepool_base::control::{ControlEvent, View};
 use tidepool_base::storage::{Reach, StorageCommand, StorageEvent};
 use tidepool_base::{Incarnation, Moment, StoreId, TransactionId, planted};
 use tidepool_protocol::{EngineError, Pushdown, Reply, SchemaVersion};
-use tidepool_store_client::{Heard, Lane, QuorumClient, RangeSet, Sounding};
+use tidepool_store_client::{Heard, Lane, QuorumClient, RangeSet, Sounding, StoreMap};
 
 use crate::config::Config;
 use crate::live::LiveShard;
@@ -59,8 +59,8 @@ pub struct Shard {
     life: Option<Life>,
     /// Between two lives, if the first ended out of reach of the stores.
     sounding: Option<Sounding>,
-    /// What the last life had heard from the stores.
-    heard: Option<Heard>,
+    /// What the next life starts out with.
+    heard: Heard,
     is_leaving: bool,
     /// As last reported.
     reach: Reach,
@@ -101,7 +101,7 @@ impl Shard {
             make_pushdown,
             life: None,
             sounding: None,
-            heard: None,
+            heard: Heard::default(),
             is_leaving: false,
             reach: Reach::Prompt,
             reports: VecDeque::new(),
@@ -142,9 +142,12 @@ impl Shard {
         self.live().map_or(&self.last_view, LiveShard::view)
     }
 
-    /// See [`QuorumClient::unlisted_stores`].
-    pub fn unlisted_stores(&self) -> Option<usize> {
-        self.life.as_ref()?.storage.unlisted_stores()
+    /// See [`QuorumClient::handle_map`].
+    pub fn handle_map(&mut self, now: Moment, map: &Arc<StoreMap>) {
+        if self.heard.learn(map) {
+            self.sounding.iter_mut().for_each(|sounding| sounding.handle_map(map));
+            self.life.iter_mut().for_each(|life| life.storage.handle_map(now, map));
+        }
     }
 
     /// For operators: why the shard doesn't serve, if it doesn't.
@@ -318,17 +321,15 @@ impl Shard {
         if self.is_leaving {
             live.start_leaving(now);
         }
-        let storage = QuorumClient::new(self.config.storage, live.incarnation(), now);
+        let storage =
+            QuorumClient::new(self.config.storage, live.incarnation(), self.heard.clone(), now);
         self.sounding = None;
         self.life = Some(Life { member, live, storage, asking: FxHashSet::default(), logs: None });
-        if let Some((life, heard)) = self.life.as_mut().zip(self.heard.take()) {
-            life.storage.inherit(heard);
-        }
     }
 
     fn end_life(&mut self, now: Moment) {
         let Some(Life { mut live, asking, storage, .. }) = self.life.take() else { return };
-        self.heard = Some(storage.heard());
+        self.heard = storage.heard();
         self.sounding = (storage.reach(now) == Reach::Lost).then(|| storage.into_sounding());
         self.report_reach(now);
         live.abandon();

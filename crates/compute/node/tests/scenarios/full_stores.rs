@@ -8,8 +8,9 @@ use tidepool_base::storage::Urgency;
 use tidepool_base::{Change, ClusterId, Epoch, Incarnation, Moment, Row, TreeId};
 use tidepool_node::{Notice, Report, Shard, ShardConfig, Switch};
 use tidepool_protocol::{EngineError, Reply, Request, RowKey, TableLock, TableLockMode, Write};
+use tidepool_store_client::StoreMap;
+use tidepool_store_client::map::Placement;
 use tidepool_store_client::protocol::{self, Call, Outcome, PageCopy, Response};
-use tidepool_store_client::{Layout, Spread};
 
 use crate::cluster::{Cluster, LEASE, NoPrograms, commit, delete, key, put};
 
@@ -82,21 +83,27 @@ fn reply_to(frame: &[u8]) -> Bytes {
     let is_full = requests.iter().any(|it| !is_read(it)) || requests.is_empty() && number > 0;
     let reads = requests.into_iter().filter(is_read);
     let outcome = Outcome::Served {
-        cluster: ClusterId(1),
-        is_alone: true,
-        spread: Spread::over(Layout::new(1).unwrap()),
-        boots: [2, 0, 0],
+        slice_count: 1,
+        seats: [(0, [2, 0, 0])].into(),
         is_full,
         room: None,
         responses: reads.map(|(ticket, _)| (ticket, Response::Page(PageCopy::Absent))).collect(),
     };
-    let progress = Default::default();
-    protocol::encode(&protocol::Reply { number, oldest_owed: number, progress, outcome }, 0)
+    let map = StoreMap {
+        cluster: Some(ClusterId(1)),
+        version: 1,
+        stores: vec![Default::default()],
+        section_mask: 0,
+        page_groups: 1,
+        slices: std::array::repeat(vec![Placement::founded_on([tidepool_base::StoreId(0)])]),
+    };
+    let (map, progress) = (protocol::MapNews::of(&map.into(), 0), Default::default());
+    protocol::encode(&protocol::Reply { number, oldest_owed: number, map, progress, outcome }, 0)
 }
 
 #[test]
 fn a_shard_whose_commit_finds_no_space_makes_way_for_one_that_can_read() {
-    let storage = tidepool_store_client::Config::new(1);
+    let storage = tidepool_store_client::Config::default();
     let config = ShardConfig { node: Default::default(), storage };
     let (mut shard, mut now) = (
         Shard::new(config, 0, Switch::new(1).into(), Box::new(|| Box::new(NoPrograms))),

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use tidepool_base::Moment;
 
+use crate::map::Version;
 use crate::protocol::{RUN_BYTES, Request, Ticket};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
@@ -45,8 +46,12 @@ pub(super) struct Channel {
     pub room: Option<u64>,
     /// Whether page writes were kept from it, because its peers had no space for them.
     pub has_withheld: bool,
-    /// Whether it abstained, was overdue or was written off, at the last tick.
+    /// Whether it abstained or was overdue, at the last tick.
     pub is_away: bool,
+    /// The version of its map, as of its last reply.
+    pub map_version: Option<Version>,
+    /// Whether that reply left out a slice that it holds, or spoke for an earlier boot.
+    pub has_idle_seats: bool,
     next_reminder: Moment,
 }
 
@@ -153,8 +158,8 @@ impl Channel {
     }
 
     pub fn is_probe_due(&self, now: Moment) -> bool {
-        let interval =
-            if self.is_calm() && !self.is_full { HEARTBEAT_INTERVAL } else { PROBE_INTERVAL };
+        let is_well = self.is_calm() && !self.is_full && !self.has_idle_seats;
+        let interval = if is_well { HEARTBEAT_INTERVAL } else { PROBE_INTERVAL };
         self.last_call.is_none_or(|last_call| now - last_call >= interval)
     }
 

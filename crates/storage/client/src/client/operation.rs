@@ -1,4 +1,4 @@
-//! What the client's operations have in common. Each talks to one lane of one group.
+//! What the client's operations have in common. Each talks to the holders of one slice.
 
 use std::ops::Range;
 
@@ -72,16 +72,7 @@ pub(super) enum Step {
 pub(super) enum Conclusion {
     Silent,
     Event(StorageEvent),
-    /// One group refuses nodes that have not heard that pages are moving out of it.
-    SourceClosed,
-    /// One group's pages are closed to `log`'s writer.
-    PagesFenced {
-        log: Incarnation,
-    },
-    Settled {
-        log: Incarnation,
-        end: LogIndex,
-    },
+    Settled { log: Incarnation, end: LogIndex },
 }
 
 pub(super) enum Operation {
@@ -138,14 +129,13 @@ impl Operation {
 
 /// A request that a quorum has only to acknowledge.
 pub(super) struct Notice {
-    pub request: Request,
+    request: Request,
     done: Seats,
-    conclusion: Conclusion,
 }
 
 impl Notice {
-    pub fn operation(request: Request, conclusion: Conclusion) -> Operation {
-        Operation::Notify(Box::new(Notice { request, done: Seats::default(), conclusion }))
+    pub fn operation(request: Request) -> Operation {
+        Operation::Notify(Box::new(Notice { request, done: Seats::default() }))
     }
 
     fn handle(&mut self, context: &Context, seat: Seat, response: Response) -> Step {
@@ -153,7 +143,7 @@ impl Notice {
             self.done.set(seat, true);
         }
         match self.done.count() >= context.quorum {
-            true => Step::Finish(std::mem::replace(&mut self.conclusion, Conclusion::Silent)),
+            true => Step::Finish(Conclusion::Silent),
             false => Step::Wait,
         }
     }

@@ -4,6 +4,7 @@
 //! its lease, and the control plane evicts it if others do get through.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,26 +13,27 @@ use tidepool_base::{Incarnation, Moment};
 
 use super::channel::Channel;
 use super::{Heard, QuorumClient};
-use crate::protocol::{self, Call, Outcome, Reply};
-use crate::{Group, Lane, Layout, StoreId};
+use crate::map::Placement;
+use crate::protocol::{self, Call, MapNews, Outcome, Reply};
+use crate::{Lane, StoreId, StoreMap};
 
 const PROMPT: Duration = Duration::from_millis(250);
+/// A store that owes a reply for this long is reported as missing.
+const MISSING_AFTER: Duration = Duration::from_secs(1);
 const SOUNDING_INTERVAL: Duration = Duration::from_millis(100);
 /// How long an answer to a sounding counts.
 const ECHO_LIFE: Duration = Duration::from_secs(1);
 
 impl QuorumClient {
-    /// The worst over all lanes and groups.
+    /// The worst over all slices.
     pub fn reach(&self, now: Moment) -> Reach {
-        let layout = self.config.layout;
-        let of_place = |(lane, group): (Lane, Group)| {
+        let of_slice = |(lane, slice, placement): (_, _, &Placement)| {
             let has_quorum = |counts: &dyn Fn(&Channel) -> bool| {
-                let stores = layout.seats().map(|seat| layout.store_at(group, seat));
-                let channels = stores.map(|it| &self.channels[lane as usize][usize::from(it.0)]);
-                channels.filter(|it| it.abstention.is_none() && counts(it)).count()
-                    >= layout.quorum()
+                let seats =
+                    self.seats_where(lane, slice, |it| it.abstention.is_none() && counts(it));
+                seats.count() >= placement.quorum()
             };
-            if self.spread.is_some() && has_quorum(&|channel| channel.silent_for(now) < PROMPT) {
+            if has_quorum(&|it| it.map_version.is_some() && it.silent_for(now) < PROMPT) {
                 Reach::Prompt
             } else if has_quorum(&|channel| !channel.is_overdue(now)) {
                 Reach::Slow
@@ -39,16 +41,44 @@ impl QuorumClient {
                 Reach::Lost
             }
         };
-        self.places().map(of_place).max().expect("the first group is in use")
+        let without_map = || match self.channels.iter().flatten().all(|channel| channel.is_away) {
+            true => Reach::Lost,
+            false => Reach::Slow,
+        };
+        self.map().all_placements().map(of_slice).max().unwrap_or_else(without_map)
+    }
+
+    /// If some slice has no quorum, a sentence that says which stores are missed and why.
+    pub fn waiting_for(&self, now: Moment) -> Option<String> {
+        let trouble = |lane: Lane, store: StoreId, abstains: bool| {
+            let channel = &self.channels[lane as usize][usize::from(store.0)];
+            let why = match &channel.abstention {
+                _ if channel.silent_for(now) >= MISSING_AFTER => "does not answer",
+                Some(reason) => reason,
+                None => abstains.then_some("has yet to catch up with one of its slices")?,
+            };
+            Some(format!("store {store} {why}"))
+        };
+        let mut troubles = self.map().all_placements().map(|(lane, slice, placement)| {
+            let (state, holders) = (&self.slices[lane as usize][slice], placement.holders());
+            let of_seat = |(seat, store)| trouble(lane, store, state.abstains(seat));
+            (lane, placement.quorum(), Vec::from_iter(holders.enumerate().filter_map(of_seat)))
+        });
+        let (lane, _, troubles) = match self.map().cluster {
+            Some(_) => troubles.find(|(_, quorum, troubles)| troubles.len() >= *quorum)?,
+            None => {
+                let all = self.heard.stores().into_iter().map(|it| trouble(Lane::Log, it, false));
+                (Lane::Log, 0, all.collect::<Option<_>>()?)
+            }
+        };
+        Some(format!("no quorum of stores for {lane}: {}", troubles.join("; ")))
     }
 
     /// For an incarnation that has ended.
     pub fn into_sounding(self) -> Sounding {
         Sounding {
             incarnation: self.me,
-            layout: self.config.layout,
-            places: self.places().collect(),
-            heard: self.heard(),
+            heard: self.heard,
             echoes: BTreeMap::new(),
             next_calls: Moment::ZERO,
             frames: VecDeque::new(),
@@ -61,8 +91,6 @@ impl QuorumClient {
 /// one, and to hear them say so is proof enough.
 pub struct Sounding {
     pub incarnation: Incarnation,
-    layout: Layout,
-    places: Vec<(Lane, Group)>,
     heard: Heard,
     echoes: BTreeMap<(Lane, StoreId), Moment>,
     next_calls: Moment,
@@ -75,21 +103,26 @@ impl Sounding {
             return;
         }
         self.next_calls = now + SOUNDING_INTERVAL;
-        let (Heard { cluster, progress }, layout) = (&self.heard, self.layout);
-        for &(lane, group) in &self.places {
-            let progress = progress[lane as usize][usize::from(group.0)];
-            let frame =
-                protocol::encode(&Call { cluster: *cluster, progress, ..Call::default() }, 0);
-            let stores = layout.seats().map(|seat| layout.store_at(group, seat));
-            self.frames.extend(stores.map(|store| (store, lane, frame.clone())));
+        for (store, lane) in
+            self.heard.stores().into_iter().flat_map(|it| Lane::ALL.map(|lane| (it, lane)))
+        {
+            let map = MapNews::of(&self.heard.map, self.heard.map.version);
+            let call =
+                Call { map, progress: self.heard.counts_for(lane, store, 0), ..Call::default() };
+            self.frames.push_back((store, lane, protocol::encode(&call, 0)));
         }
     }
 
+    pub fn handle_map(&mut self, map: &Arc<StoreMap>) {
+        self.heard.learn(map);
+    }
+
     pub fn handle_frame(&mut self, now: Moment, store: StoreId, lane: Lane, frame: &[u8]) {
-        if let Ok(Reply { outcome: Outcome::Fenced | Outcome::Served { .. }, .. }) =
+        if let Ok(Reply { outcome: Outcome::Fenced | Outcome::Served { .. }, map, .. }) =
             protocol::decode(frame)
         {
             self.echoes.insert((lane, store), now);
+            map.whole.inspect(|map| self.handle_map(map));
         }
     }
 
@@ -98,10 +131,12 @@ impl Sounding {
     }
 
     pub fn has_found_stores(&self, now: Moment) -> bool {
-        self.places.iter().all(|&(lane, group)| {
-            let stores = self.layout.seats().map(|seat| self.layout.store_at(group, seat));
-            let echoes = stores.filter_map(|store| self.echoes.get(&(lane, store)));
-            echoes.filter(|&&at| now - at < ECHO_LIFE).count() >= self.layout.quorum()
-        })
+        let map = &self.heard.map;
+        let is_fresh = |at: &&Moment| now - **at < ECHO_LIFE;
+        self.echoes.values().any(|at| is_fresh(&at))
+            && map.all_placements().all(|(lane, _, placement)| {
+                let echoes = placement.holders().filter_map(|it| self.echoes.get(&(lane, it)));
+                echoes.filter(is_fresh).count() >= placement.quorum()
+            })
     }
 }

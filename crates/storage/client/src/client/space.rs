@@ -6,44 +6,46 @@
 use tidepool_base::storage::Urgency;
 use tidepool_base::{Moment, planted};
 
-use super::QuorumClient;
-use super::channel::Channel;
-use super::operation::Operation;
+use super::operation::{Operation, Seats};
+use super::{QuorumClient, Task};
 use crate::protocol::{self, Request, Ticket};
-use crate::{Group, Lane, StoreId};
+use crate::{COPIES, Lane, Slice, StoreId};
 
 impl QuorumClient {
-    /// Whether some group can take no more data, because of full disks.
+    /// Whether some slice can take no more data, because of full disks.
     pub fn is_out_of_space(&self) -> bool {
-        self.places().any(|(lane, group)| self.lacks_space(lane, group))
+        let slices = |lane| 0..self.map().placements(lane).len();
+        (Lane::ALL.into_iter().filter(|lane| self.has_full_store(*lane)))
+            .any(|lane| slices(lane).any(|slice| self.lacks_space(lane, slice)))
     }
 
     /// The size of the largest entry that a quorum of the own log's stores has space for.
     pub fn room_in_log(&self) -> usize {
-        let Some(spread) = self.usable_spread() else { return usize::MAX };
-        let present = self.channels_of(Lane::Log, spread.group_of_log(self.me));
-        let present = present.filter(|it| !it.is_away);
-        let mut rooms: Vec<u64> = present.map(|it| it.room.unwrap_or(u64::MAX)).collect();
+        if self.channels[Lane::Log as usize].iter().all(|channel| channel.room.is_none()) {
+            return usize::MAX;
+        }
+        let slice = self.own_slice();
+        let (present, mut rooms) = (self.present(Lane::Log, slice), [None; COPIES]);
+        for (seat, channel) in self.channels_of(Lane::Log, slice).enumerate() {
+            rooms[seat] = present.has(seat).then_some(channel.room.unwrap_or(u64::MAX));
+        }
         rooms.sort_unstable();
-        let position = rooms.len().checked_sub(self.config.layout.quorum());
-        position.and_then(|it| rooms[it].try_into().ok()).unwrap_or(usize::MAX)
+        let room = rooms[COPIES - self.map().placements(Lane::Log)[slice].quorum()];
+        room.and_then(|room| room.try_into().ok()).unwrap_or(usize::MAX)
     }
 
-    /// Notes who is away, and sends what was withheld if the group has space again.
-    pub(super) fn review_space(&mut self, now: Moment, lane: Lane, group: Group) {
-        let (layout, boots) = (self.config.layout, self.boots[lane as usize][usize::from(group.0)]);
-        for seat in layout.seats() {
-            let channel = self.channel(lane, layout.store_at(group, seat));
+    /// Notes who is away, and sends what was withheld to the stores whose slices have space again.
+    pub(super) fn review_space(&mut self, now: Moment, lane: Lane) {
+        for channel in &mut self.channels[lane as usize] {
             let is_silent = channel.abstention.is_some() || channel.is_overdue(now);
-            channel.is_away = protocol::is_written_off(boots[seat])
-                || (is_silent && !planted!(silent_store_counts_as_space));
+            channel.is_away = is_silent && !planted!(silent_store_counts_as_space);
         }
-        if !self.lacks_space(lane, group) {
-            for seat in layout.seats() {
-                let channel = self.channel(lane, layout.store_at(group, seat));
-                if std::mem::take(&mut channel.has_withheld) {
-                    self.ask_again(lane, group, seat);
-                }
+        for store in (0..self.channels[lane as usize].len() as u16).map(StoreId) {
+            if self.channel(lane, store).has_withheld
+                && !self.map().seats_of(lane, store).any(|(slice, _)| self.lacks_space(lane, slice))
+            {
+                self.channel(lane, store).has_withheld = false;
+                self.ask_again(lane, store);
             }
         }
     }
@@ -56,18 +58,18 @@ impl QuorumClient {
         store: StoreId,
         requests: &mut [(Ticket, Request)],
     ) {
-        let (layout, is_full) = (self.config.layout, self.channel(lane, store).is_full);
-        let (group, seat) = layout.place_of(store);
-        let has_space_alone = lane == Lane::Page && !is_full && self.lacks_space(lane, group);
-        if !has_space_alone || planted!(last_store_runs_ahead) {
+        let is_beside_full = self.has_full_store(lane) && !self.channel(lane, store).is_full;
+        if lane != Lane::Page || !is_beside_full || planted!(last_store_runs_ahead) {
             return;
         }
         for (ticket, request) in requests {
             if let Request::WritePage { urgency: Urgency::Routine, .. } = request
-                && let Some(Operation::WritePage(it)) =
-                    self.tasks.get(ticket).map(|it| &it.operation)
-                && let Some(reminder) = it.reminder(seat)
-                && !it.is_nearly_done(layout.quorum())
+                && let Some(Task { slice, operation: Operation::WritePage(it), .. }) =
+                    self.tasks.get(ticket)
+                && self.lacks_space(lane, *slice)
+                && let placement = &self.map().placements(lane)[*slice]
+                && let Some(reminder) = placement.seat_of(store).and_then(|seat| it.reminder(seat))
+                && !it.is_nearly_done(placement.quorum())
             {
                 *request = reminder;
                 self.channel(lane, store).has_withheld = true;
@@ -75,15 +77,21 @@ impl QuorumClient {
         }
     }
 
-    fn lacks_space(&self, lane: Lane, group: Group) -> bool {
-        let channels = || self.channels_of(lane, group);
-        let with_space = || channels().filter(|it| !it.is_full && !it.is_away).count();
-        channels().any(|it| it.is_full) && with_space() < self.config.layout.quorum()
+    fn has_full_store(&self, lane: Lane) -> bool {
+        self.channels[lane as usize].iter().any(|channel| channel.is_full)
     }
 
-    fn channels_of(&self, lane: Lane, group: Group) -> impl Iterator<Item = &Channel> {
-        let layout = self.config.layout;
-        let stores = layout.seats().map(move |seat| layout.store_at(group, seat));
-        stores.map(move |store| &self.channels[lane as usize][usize::from(store.0)])
+    fn present(&self, lane: Lane, slice: Slice) -> Seats {
+        let boots = self.slices[lane as usize][slice].boots;
+        let answering = self.seats_where(lane, slice, |channel| !channel.is_away);
+        Seats(std::array::from_fn(|it| answering.has(it) && !protocol::is_written_off(boots[it])))
+    }
+
+    fn lacks_space(&self, lane: Lane, slice: Slice) -> bool {
+        let (channels, present) = (|| self.channels_of(lane, slice), self.present(lane, slice));
+        let with_space =
+            channels().enumerate().filter(|(seat, it)| present.has(*seat) && !it.is_full);
+        channels().any(|channel| channel.is_full)
+            && with_space.count() < self.map().placements(lane)[slice].quorum()
     }
 }

@@ -16,8 +16,8 @@ use anyhow::{Context, Result};
 use clap::Parser;
 use parking_lot::Mutex;
 use tidepool_base::{ClusterId, StoreId};
-use tidepool_net::{Listener, Secret};
-use tidepool_store::{Config, DataDirectory, DataPath, Status};
+use tidepool_net::{Addresses, Listener, Secret};
+use tidepool_store::{Config, DataDirectory, DataPath, Status, planner};
 use tokio::io::AsyncReadExt;
 
 use self::node::{Measures, Phase};
@@ -83,11 +83,16 @@ fn main() -> Result<()> {
 #[tokio::main(flavor = "current_thread")]
 async fn serve(me: StoreId, options: &Options) -> Result<()> {
     let directory = options.dir.join(me.to_string());
-    let config = Config::new(me, options.addresses.len(), rand::random());
-    let data =
-        DataPath::start(DataDirectory::open(&directory)?, config, &options.addresses, &secret())?;
+    let config = Config::new(me, rand::random());
+    let data = DataPath::start(
+        DataDirectory::open(&directory)?,
+        config,
+        &Addresses::in_order(&options.addresses),
+        &secret(),
+    )?;
     let mut listener = Listener::bind(&options.addresses[usize::from(me.0)], secret()).await?;
-    data.found(ClusterId(1)).await?;
+    let stores = vec![Default::default(); options.addresses.len()];
+    data.found(&planner::first_map(ClusterId(1), stores, config.section_mask).into()).await?;
     let (mut reports, mut parent) =
         (tokio::time::interval(Duration::from_millis(100)), tokio::io::stdin());
     let report = std::fs::File::create(directory.with_extension("status"))?;

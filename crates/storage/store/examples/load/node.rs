@@ -162,7 +162,7 @@ impl Node {
             me,
             options: options.clone(),
             measures: measures.clone(),
-            client: QuorumClient::new(Config::new(options.stores), me, Moment::ZERO),
+            client: QuorumClient::new(Config::default(), me, Default::default(), Moment::ZERO),
             senders: vec![[None, None]; options.stores],
             noise: noise.clone(),
             born: Instant::now(),

@@ -9,8 +9,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rustc_hash::FxHashMap;
 use tidepool_base::{PageId, TreeId};
-use tidepool_store_client::{Group, Spread};
+use tidepool_store_client::{Lane, Slice};
 
+use super::Holdings;
 use super::section::{Change, Page, Section};
 use crate::journal::{Journal, Location};
 use crate::record::{Record, Tally};
@@ -24,7 +25,7 @@ const REVIEW_PAGES: u32 = 16 << 10;
 pub(super) struct Index {
     section_mask: u64,
     budget_bytes: usize,
-    /// Each under the first page that it spans. An empty one stays, unless its tree was dropped.
+    /// Each under the first page that it spans. An empty one goes at the next review.
     sections: BTreeMap<PageId, Section>,
     ledger: Ledger,
     /// The sections during a replay, which needs no order and looks one up for each record.
@@ -35,8 +36,7 @@ pub(super) struct Index {
 
 /// All that is shared between the sections.
 struct Ledger {
-    group: Group,
-    spread: Spread,
+    holdings: Holdings,
     dropped: TreeSet,
     pages: u64,
     lost_pages: u64,
@@ -49,9 +49,8 @@ struct Ledger {
 }
 
 impl Ledger {
-    fn keeps(&self, id: PageId) -> bool {
-        self.spread.group_of_page(id) == self.group
-            || self.spread.source_of_page(id) == Some(self.group)
+    fn group_of(&self, id: PageId) -> usize {
+        self.holdings.map.slice_of_page(id) % usize::from(self.holdings.map.page_groups)
     }
 
     fn enter(&mut self, section: &Section) {
@@ -87,13 +86,23 @@ impl Ledger {
         if !section.is_counted {
             section.count(journal, first);
         }
+        let Ledger { holdings, dropped, .. } = &*self;
+        let mut has_given_up_pages = false;
         if !section.is_purged {
-            let (is_dropped, has_grown) =
-                (self.dropped.contains(first.tree), self.spread.has_grown());
-            section.purge(journal, first.tree, |id| !is_dropped && (!has_grown || self.keeps(id)));
+            let (is_dropped, keeps_all) = (dropped.contains(first.tree), holdings.keeps_all());
+            let keeps = |id| keeps_all || holdings.keeps(holdings.map.slice_of_page(id));
+            let before = section.tally.pages;
+            section.purge(journal, first.tree, |id| !is_dropped && keeps(id));
+            has_given_up_pages = !is_dropped && section.tally.pages < before;
         }
-        if !is_intact {
+        // The slice may come back, and a replay must not build its new pages on the old ones.
+        if !is_intact || has_given_up_pages {
             section.save(journal, first);
+        }
+        if holdings.map.page_groups > 1 {
+            section.digest_by_group(first.tree, holdings.map.page_groups.into(), |id| {
+                self.group_of(id)
+            });
         }
         self.has_found_loss |= section.tally.lost_pages > 0;
         self.enter(section);
@@ -113,8 +122,7 @@ impl Index {
             budget_bytes: config.index_bytes,
             sections: BTreeMap::new(),
             ledger: Ledger {
-                group: config.layout.place_of(config.me).0,
-                spread: Spread::over(config.layout),
+                holdings: Holdings::default(),
                 dropped: TreeSet::default(),
                 pages: 0,
                 lost_pages: 0,
@@ -159,20 +167,23 @@ impl Index {
         self.sections.values().for_each(|section| self.ledger.enter(section));
     }
 
-    /// Whether the page belongs in this group, or is still on its way out of it.
-    pub fn keeps(&self, id: PageId) -> bool {
-        self.ledger.keeps(id)
+    pub fn slice_of(&self, id: PageId) -> Slice {
+        self.ledger.holdings.map.slice_of_page(id)
     }
 
-    pub fn is_leaving(&self, id: PageId) -> bool {
-        self.ledger.spread.source_of_page(id) == Some(self.ledger.group)
-    }
-
-    pub fn respread(&mut self, spread: Spread) {
-        self.ledger.spread = spread;
-        if spread.has_grown() {
-            self.sections.values_mut().for_each(|section| section.is_purged = false);
-            self.wants_review = true;
+    pub fn hold(&mut self, holdings: Holdings) {
+        let earlier = std::mem::replace(&mut self.ledger.holdings, holdings);
+        let is_regrouped = earlier.map.page_groups != self.ledger.holdings.map.page_groups;
+        if !is_regrouped && !self.ledger.holdings.lacks_some_of(&earlier) {
+            return;
+        }
+        let holdings = &self.ledger.holdings;
+        for (&first, section) in &mut self.sections {
+            let is_lost = |slice| earlier.keeps(slice) && !holdings.keeps(slice);
+            if is_regrouped || slices_in(holdings, first).any(is_lost) {
+                (section.is_purged, section.group_digests) = (false, Box::default());
+                self.wants_review = true;
+            }
         }
     }
 
@@ -180,9 +191,17 @@ impl Index {
         &self.ledger.dropped
     }
 
-    pub fn pages_in(&self, tree: TreeId) -> u64 {
+    /// By slice. A section that spans several is shared out evenly among those that are kept.
+    pub fn pages_in(&self, tree: TreeId) -> Vec<u64> {
+        let holdings = &self.ledger.holdings;
+        let mut counts = vec![0; holdings.kept.len().max(1)];
         let sections = PageId { tree, number: 0 }..=PageId { tree, number: u64::MAX };
-        self.sections.range(sections).map(|(_, section)| u64::from(section.tally.pages)).sum()
+        for (&first, section) in self.sections.range(sections) {
+            let kept = slices_in(holdings, first).filter(|slice| holdings.keeps(*slice));
+            let share = u64::from(section.tally.pages) / kept.clone().count().max(1) as u64;
+            kept.for_each(|slice| counts[slice] += share);
+        }
+        counts
     }
 
     /// Returns whether that is news.
@@ -232,7 +251,11 @@ impl Index {
         });
         ledger.open(journal, first, section);
         ledger.strike(section);
+        let before = section.tally.digest;
         let fits = section.change(first, id, change, |old| journal.release(old));
+        if !section.group_digests.is_empty() {
+            section.group_digests[ledger.group_of(id)] ^= before ^ section.tally.digest;
+        }
         assert!(fits, "page {id} never goes back, and has what a change builds on");
         ledger.enter(section);
         location
@@ -257,12 +280,31 @@ impl Index {
         tallies.filter(|(first, _)| !self.ledger.dropped.contains(first.tree))
     }
 
+    /// Those of them that may have pages of `slice`. The second digest is of just those pages, if that is known.
+    pub fn tallies_in(
+        &self,
+        slice: Slice,
+        from: PageId,
+    ) -> impl Iterator<Item = (PageId, Tally, u64)> {
+        let Ledger { holdings, dropped, .. } = &self.ledger;
+        let is_in = move |first: PageId| {
+            !dropped.contains(first.tree) && slices_in(holdings, first).contains(&slice)
+        };
+        let group = slice % usize::from(holdings.map.page_groups.max(1));
+        self.sections.range(from..).filter(move |(first, _)| is_in(**first)).map(
+            move |(&first, it)| {
+                (first, it.tally, it.group_digests.get(group).copied().unwrap_or(it.tally.digest))
+            },
+        )
+    }
+
     pub fn section_after(&self, first: PageId) -> Option<PageId> {
         self.sections.range(first..).map(|(each, _)| *each).find(|each| *each != first)
     }
 
-    pub fn section_count(&self) -> usize {
-        self.sections.len()
+    /// An estimate.
+    pub fn sections_per_slice(&self) -> usize {
+        self.sections.len() / self.ledger.holdings.kept.iter().filter(|it| **it).count().max(1)
     }
 
     pub fn open(&mut self, journal: &mut Journal, first: PageId) -> Option<&mut Section> {
@@ -357,7 +399,13 @@ impl Index {
         for first in due {
             let section = self.sections.get_mut(&first).expect("it was just found");
             self.ledger.open(journal, first, section);
-            if self.ledger.dropped.contains(first.tree) {
+            let is_dropped = self.ledger.dropped.contains(first.tree);
+            if is_dropped || section.tally.pages == 0 {
+                if !is_dropped {
+                    let (tally, tables) = Default::default();
+                    journal.note(&Record::TablesAt { section: first, tally, tables });
+                    self.ledger.resident.pop_back_if(|last| *last == first);
+                }
                 section.tables.iter().for_each(|table| journal.release(*table));
                 self.ledger.strike(section);
                 self.sections.remove(&first);
@@ -373,7 +421,9 @@ impl Index {
         for _ in 0..ledger.resident.len() {
             let is_crowded = ledger.resident_bytes > self.budget_bytes;
             let Some(first) = ledger.resident.pop_front_if(|_| is_crowded) else { return };
-            let Some(section) = self.sections.get_mut(&first) else { continue };
+            // One that went and came back may be listed twice.
+            let section = self.sections.get_mut(&first).filter(|section| section.pages.is_some());
+            let Some(section) = section else { continue };
             let can_save = section.is_counted && !journal.is_short();
             if std::mem::take(&mut section.is_referenced) || (section.is_dirty() && !can_save) {
                 ledger.resident.push_back(first);
@@ -421,6 +471,16 @@ impl Index {
     pub fn memory_bytes(&self) -> usize {
         self.ledger.resident_bytes + self.sections.len() * size_of::<(PageId, Section)>() * 3 / 2
     }
+}
+
+/// The slices that the pages of a section fall into: one for each of the map's `page_groups`.
+fn slices_in(holdings: &Holdings, first: PageId) -> std::ops::Range<Slice> {
+    if holdings.map.placements(Lane::Page).len() <= 1 {
+        return 0..1;
+    }
+    let groups = usize::from(holdings.map.page_groups);
+    let start = holdings.map.slice_of_page(first) / groups * groups;
+    start..start + groups
 }
 
 fn empty_section() -> Section {

@@ -8,11 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use tidepool_base::Incarnation;
 use tidepool_base::storage::LogIndex;
-use tidepool_store_client::RangeSet;
 use tidepool_store_client::protocol::{LogMarks, LogState, RUN_BYTES, Request, Response, Run};
+use tidepool_store_client::{RangeSet, Slice};
 
-use super::log_sweep::LogSweep;
-use super::{Contents, Cursor, Doomed, Purpose};
+use super::{Contents, Cursor, Doomed, Holdings, Sweep, SweepOf};
 use crate::FileId;
 use crate::journal::{Journal, Location, Position};
 use crate::peer::{Answer, Question};
@@ -23,7 +22,7 @@ pub(super) struct Logs {
     logs: BTreeMap<Incarnation, Log>,
     deleted: RangeSet,
     is_suspicious: bool,
-    pub(super) sweep: LogSweep,
+    holdings: Holdings,
 }
 
 #[derive(Default)]
@@ -123,10 +122,14 @@ impl Logs {
     }
 
     fn forget(&mut self, journal: &mut Journal, logs: &RangeSet) -> bool {
-        for (_, stored) in self.logs.extract_if(.., |log, _| logs.contains(log.0.into())) {
+        self.release(journal, |log| logs.contains(log.0.into()));
+        self.deleted.merge(logs)
+    }
+
+    fn release(&mut self, journal: &mut Journal, is_gone: impl Fn(Incarnation) -> bool) {
+        for (_, stored) in self.logs.extract_if(.., |log, _| is_gone(*log)) {
             stored.entries.into_values().for_each(|location| journal.release(location));
         }
-        self.deleted.merge(logs)
     }
 
     fn append(
@@ -276,13 +279,18 @@ impl Contents for Logs {
     fn answer(
         &mut self,
         journal: &mut Journal,
+        slice: Slice,
         question: Question,
         budget: usize,
         _level: Position,
     ) -> Option<Answer> {
         match question {
             Question::ListLogs => {
-                let logs = self.logs.iter().map(|(log, stored)| (*log, stored.state.clone()));
+                let logs = self
+                    .logs
+                    .iter()
+                    .filter(|(log, _)| self.holdings.map.slice_of_log(**log) == slice);
+                let logs = logs.map(|(log, stored)| (*log, stored.state.clone()));
                 Some(Answer::Logs { deleted: self.deleted.clone(), logs: logs.collect() })
             }
             Question::FetchEntries { log, from, end } => {
@@ -294,22 +302,32 @@ impl Contents for Logs {
         }
     }
 
-    fn start_sweep(&mut self, purpose: Purpose) {
-        self.sweep = LogSweep::new(purpose == Purpose::Recover);
+    fn question(
+        &mut self,
+        _: &mut Journal,
+        sweep: &mut Sweep,
+        are_all_answered: bool,
+    ) -> Option<Question> {
+        let SweepOf::Logs(sweep) = &sweep.0 else { return None };
+        sweep.question().filter(|_| are_all_answered)
     }
 
-    fn question(&mut self, _journal: &mut Journal, are_all_answered: bool) -> Option<Question> {
-        self.sweep.question().filter(|_| are_all_answered)
+    fn absorb(
+        &mut self,
+        journal: &mut Journal,
+        sweep: &mut Sweep,
+        question: Question,
+        answer: Answer,
+    ) {
+        if let SweepOf::Logs(sweep) = &mut sweep.0 {
+            sweep.absorb(self, journal, question, answer);
+        }
     }
 
-    fn absorb(&mut self, journal: &mut Journal, question: Question, answer: Answer) {
-        let mut sweep = std::mem::take(&mut self.sweep);
-        sweep.absorb(self, journal, question, answer);
-        self.sweep = sweep;
-    }
-
-    fn sweep_percent(&self) -> u8 {
-        self.sweep.percent()
+    /// It needs no record. What a boot finds again of such a log is true, though it may not be all.
+    fn hold(&mut self, journal: &mut Journal, holdings: Holdings) {
+        self.release(journal, |log| !holdings.keeps(holdings.map.slice_of_log(log)));
+        self.holdings = holdings;
     }
 
     /// Rarely has anything to do: entries are trimmed within seconds, unless a log is idle.
@@ -343,6 +361,11 @@ impl Contents for Logs {
         if let Some(entry) = self.read_entry(journal, log, index) {
             self.log(log).expect("it has an entry").write(journal, log, index, &entry);
         }
+    }
+
+    fn has_losses_in(&self, slice: Slice) -> bool {
+        let mut damaged = self.logs.iter().filter(|(_, stored)| !stored.state.lost.is_empty());
+        damaged.any(|(log, _)| self.holdings.map.slice_of_log(*log) == slice)
     }
 
     fn count(&self) -> (u64, u64) {

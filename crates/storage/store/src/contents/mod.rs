@@ -8,12 +8,15 @@ mod pages;
 mod section;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use tidepool_base::storage::PageVersion;
-use tidepool_base::{Incarnation, PageId, TreeId};
+use tidepool_base::{Incarnation, PageId, StoreId, TreeId};
 use tidepool_store_client::protocol::{Request, Response};
-use tidepool_store_client::{Lane, Spread};
+use tidepool_store_client::{Lane, Slice, StoreMap};
 
+use self::log_sweep::LogSweep;
+use self::page_sweep::PageSweep;
 use crate::journal::{Journal, Location, Position};
 use crate::peer::{Answer, Body, Question};
 use crate::record::Record;
@@ -35,8 +38,57 @@ pub(crate) enum Purpose {
     /// What the peer has lost may be what this replica has forgotten, so it counts as lost here
     /// too.
     Recover,
-    /// From this store of another group, and only for the pages that are moving here.
-    MoveIn(tidepool_base::StoreId),
+}
+
+/// Fetching all of one slice that a peer held at the start and this replica lacks.
+pub(crate) struct Sweep(SweepOf);
+
+enum SweepOf {
+    Logs(LogSweep),
+    Pages(PageSweep),
+}
+
+impl Sweep {
+    pub fn new(lane: Lane, slice: Slice, purpose: Purpose) -> Sweep {
+        Sweep(match lane {
+            Lane::Log => SweepOf::Logs(LogSweep::new(purpose == Purpose::Recover)),
+            Lane::Page => SweepOf::Pages(PageSweep::new(slice, purpose)),
+        })
+    }
+
+    pub fn percent(&self) -> u8 {
+        match &self.0 {
+            SweepOf::Logs(sweep) => sweep.percent(),
+            SweepOf::Pages(sweep) => sweep.percent(),
+        }
+    }
+}
+
+/// The slices of a lane in which a store has any role.
+#[derive(Default)]
+pub(crate) struct Holdings {
+    map: Arc<StoreMap>,
+    kept: Vec<bool>,
+}
+
+impl Holdings {
+    pub fn of(store: StoreId, lane: Lane, map: &Arc<StoreMap>) -> Holdings {
+        let kept = map.placements(lane).iter().map(|it| it.role_of(store).is_some());
+        Holdings { kept: kept.collect(), map: map.clone() }
+    }
+
+    /// Without a map it keeps everything. `slice` may be a half of one that the map has.
+    fn keeps(&self, slice: Slice) -> bool {
+        self.kept.is_empty() || self.kept[slice % self.kept.len()]
+    }
+
+    fn keeps_all(&self) -> bool {
+        !self.kept.contains(&false)
+    }
+
+    fn lacks_some_of(&self, earlier: &Holdings) -> bool {
+        (0..self.kept.len()).any(|slice| earlier.keeps(slice) && !self.keeps(slice))
+    }
 }
 
 /// How far a pass over all contents has come. It starts at the default.
@@ -68,8 +120,9 @@ pub(crate) trait Contents: Send {
 
     fn finish_replay(&mut self) {}
 
-    fn pages_in(&self, _tree: TreeId) -> u64 {
-        0
+    /// By slice.
+    fn pages_in(&self, _tree: TreeId) -> Vec<u64> {
+        Vec::new()
     }
 
     /// Notes again all that is known from records without a payload, so old segments can go.
@@ -121,23 +174,29 @@ pub(crate) trait Contents: Send {
     fn answer(
         &mut self,
         journal: &mut Journal,
+        slice: Slice,
         question: Question,
         budget: usize,
         level: Position,
     ) -> Option<Answer>;
 
-    /// Begins a *sweep*, which fetches all that one peer held at its start and this replica lacks.
-    fn start_sweep(&mut self, purpose: Purpose);
-
     /// The sweep's next question. If there is none though all the others are answered, it is complete.
-    fn question(&mut self, journal: &mut Journal, are_all_answered: bool) -> Option<Question>;
+    fn question(
+        &mut self,
+        _: &mut Journal,
+        _: &mut Sweep,
+        are_all_answered: bool,
+    ) -> Option<Question>;
 
-    fn absorb(&mut self, journal: &mut Journal, question: Question, answer: Answer);
+    fn absorb(&mut self, _: &mut Journal, _: &mut Sweep, question: Question, answer: Answer);
 
-    fn sweep_percent(&self) -> u8;
-
-    /// Some of the pages that are lost, with their versions. Calls take all of them in turn.
-    fn next_lost_pages(&mut self, _journal: &mut Journal) -> Vec<(PageId, PageVersion)> {
+    /// Some of the slice's pages that are lost, with their versions. It moves the cursor, to take all in turn.
+    fn next_lost_pages(
+        &mut self,
+        _: &mut Journal,
+        _: Slice,
+        _: &mut Cursor,
+    ) -> Vec<(PageId, PageVersion)> {
         Vec::new()
     }
 
@@ -175,8 +234,8 @@ pub(crate) trait Contents: Send {
         None
     }
 
-    /// Frees, in time, what has moved to another group.
-    fn respread(&mut self, _spread: Spread) {}
+    /// Frees, in time, all that is not among the holdings.
+    fn hold(&mut self, journal: &mut Journal, holdings: Holdings);
 
     /// What the next step of the *review* would read, if one is due. A review counts what is in use
     /// after a boot, and frees what was dropped or has moved away.
@@ -191,6 +250,8 @@ pub(crate) trait Contents: Send {
 
     /// How many entries or pages there are, and how many of them are lost.
     fn count(&self) -> (u64, u64);
+
+    fn has_losses_in(&self, slice: Slice) -> bool;
 
     /// Whether the journal has been told of all that is in use.
     fn is_counted(&self) -> bool {

@@ -11,7 +11,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use tidepool_base::storage::PageVersion;
-use tidepool_base::{PageId, StoreId, planted};
+use tidepool_base::{PageId, planted};
+use tidepool_store_client::Slice;
 use tidepool_store_client::protocol::PageCopy;
 
 use super::Purpose;
@@ -36,6 +37,7 @@ type Stretch = (PageId, Option<PageId>);
 
 #[derive(Default)]
 pub(super) struct PageSweep {
+    slice: Slice,
     purpose: Purpose,
     /// It is in the first pass, for recent pages only.
     is_skimming: bool,
@@ -56,23 +58,6 @@ pub(super) struct PageSweep {
     is_complete: bool,
 }
 
-/// For each moving page that some old store has lost: the newest version lost, and by which.
-///
-/// An acknowledged write is on two of the three, and all three are swept. So what only one has lost
-/// is either had from another, or was never acknowledged and must not hide the version that was.
-#[derive(Default)]
-pub(super) struct SourceLosses(BTreeMap<PageId, (PageVersion, StoreId)>);
-
-impl SourceLosses {
-    /// Returns a version that two stores may both have held and lost.
-    fn note(&mut self, id: PageId, source: StoreId, version: PageVersion) -> Option<PageVersion> {
-        let newest = self.0.entry(id).or_insert((version, source));
-        let shared = (newest.1 != source).then_some(version.min(newest.0));
-        *newest = (version, source).max(*newest);
-        shared
-    }
-}
-
 /// Whether an intact copy of `version` would be an improvement on `ours`.
 fn would_improve(ours: &PageCopy, version: PageVersion) -> bool {
     match *ours {
@@ -85,6 +70,7 @@ fn would_improve(ours: &PageCopy, version: PageVersion) -> bool {
 
 /// The peer's side: the start of a stretch of sections, as far as one listing goes.
 pub(super) struct Comparison {
+    slice: Slice,
     /// Those whose digest the asker does not have too.
     differing: Vec<PageId>,
     compared: usize,
@@ -94,19 +80,24 @@ pub(super) struct Comparison {
 impl Comparison {
     pub fn of(
         index: &Index,
+        slice: Slice,
         from: PageId,
         until: Option<PageId>,
         their_digests: &[(PageId, [u8; 8])],
         is_for_recent: bool,
     ) -> Comparison {
         let most_pages = if is_for_recent { PAGES_PER_SEARCH } else { PAGES_PER_LISTING };
-        let mut comparison = Comparison { differing: Vec::new(), compared: 0, next: until };
+        let mut comparison = Comparison { slice, differing: Vec::new(), compared: 0, next: until };
         let (is_asked_for, mut pages) = (|first| until.is_none_or(|until| first < until), 0);
-        for (first, tally) in index.tallies(from).take_while(|(first, _)| is_asked_for(*first)) {
+        for (first, tally, digest) in
+            index.tallies_in(slice, from).take_while(|it| is_asked_for(it.0))
+        {
+            let is_theirs =
+                |it: u64| their_digests.binary_search(&(first, it.to_le_bytes())).is_ok();
             if pages >= most_pages {
                 comparison.next = Some(first);
                 break;
-            } else if their_digests.binary_search(&(first, tally.digest.to_le_bytes())).is_err() {
+            } else if !is_theirs(digest) && !is_theirs(tally.digest) {
                 pages += tally.pages as usize;
                 comparison.differing.push(first);
             }
@@ -122,7 +113,7 @@ impl Comparison {
         journal: &mut Journal,
         wanted: impl Fn(&Page) -> bool,
     ) -> Answer {
-        let Comparison { differing, compared, next } = self;
+        let Comparison { slice, differing, compared, next } = self;
         let mut pages = Vec::new();
         for first in differing {
             let held = index.open(journal, first).and_then(|section| section.pages.as_ref());
@@ -132,24 +123,22 @@ impl Comparison {
             // Pages that were made in a row often lie in a row, and are then read together.
             pages[start..].sort_unstable_by_key(|(id, _)| id.number);
         }
+        pages.retain(|(id, _)| index.slice_of(*id) == slice);
         journal.counters.listed_pages += pages.len() as u64;
-        Answer::Listing { pages, next, compared, total: index.section_count() }
+        Answer::Listing { pages, next, compared, total: index.sections_per_slice() }
     }
 }
 
 /// The sections that a peer's message will open.
 pub(super) fn sections_for(index: &Index, body: &Body) -> Vec<PageId> {
     let mut sections = match body {
-        Body::Question(Question::ComparePages { from, until, digests }) => {
-            Comparison::of(index, *from, *until, digests, false).differing
-        }
-        Body::Question(Question::CompareRecent { from, until, digests }) => {
-            Comparison::of(index, *from, *until, digests, true).differing
-        }
-        Body::Question(Question::ListMoving { from }) => {
-            Comparison::of(index, *from, None, &[], false).differing
-        }
-        Body::Answer(Answer::Listing { pages, .. }) => {
+        Body::Question {
+            word, question: Question::ComparePages { from, until, digests }, ..
+        } => Comparison::of(index, word.slice, *from, *until, digests, false).differing,
+        Body::Question {
+            word, question: Question::CompareRecent { from, until, digests }, ..
+        } => Comparison::of(index, word.slice, *from, *until, digests, true).differing,
+        Body::Answer { answer: Answer::Listing { pages, .. }, .. } => {
             pages.iter().map(|(id, _)| index.section_of(*id)).collect()
         }
         _ => Vec::new(),
@@ -159,9 +148,9 @@ pub(super) fn sections_for(index: &Index, body: &Body) -> Vec<PageId> {
 }
 
 impl PageSweep {
-    pub fn new(purpose: Purpose) -> PageSweep {
+    pub fn new(slice: Slice, purpose: Purpose) -> PageSweep {
         let is_skimming = purpose == Purpose::Resume && !planted!(recent_pages_not_first);
-        PageSweep { purpose, is_skimming, next: Some(FIRST_PAGE), ..PageSweep::default() }
+        PageSweep { slice, purpose, is_skimming, next: Some(FIRST_PAGE), ..PageSweep::default() }
     }
 
     pub fn question(
@@ -177,12 +166,9 @@ impl PageSweep {
         let may_compare = self.comparing < MAX_COMPARISONS && self.wanted.len() < MAX_WANTED;
         if let Some((from, until)) = may_compare.then(|| self.next_stretch(index)).flatten() {
             self.comparing += 1;
-            if matches!(self.purpose, Purpose::MoveIn(_)) {
-                return Some(Question::ListMoving { from });
-            }
-            let digests = (index.tallies(from).take(SECTIONS_PER_QUESTION))
-                .take_while(|(first, _)| until.is_none_or(|until| *first < until))
-                .map(|(first, tally)| (first, tally.digest.to_le_bytes()));
+            let digests = (index.tallies_in(self.slice, from).take(SECTIONS_PER_QUESTION))
+                .take_while(|(first, ..)| until.is_none_or(|until| *first < until))
+                .map(|(first, _, digest)| (first, digest.to_le_bytes()));
             let digests = digests.collect();
             return Some(match self.is_skimming {
                 true => Question::CompareRecent { from, until, digests },
@@ -220,9 +206,6 @@ impl PageSweep {
             ) => {
                 self.absorb_listing(pages, journal, (from, until), answer);
             }
-            (Question::ListMoving { from }, answer) => {
-                self.absorb_listing(pages, journal, (from, None), answer);
-            }
             (Question::FetchPages(asked), answer) => {
                 let copies = if let Answer::Pages(copies) = answer { copies } else { Vec::new() };
                 for &(id, _) in asked.iter().skip(copies.len()).rev() {
@@ -234,7 +217,7 @@ impl PageSweep {
                 for ((id, _), copy) in asked.into_iter().zip(copies) {
                     let Some(listed) = self.asked.remove(&id) else { continue };
                     match copy {
-                        _ if !pages.index.keeps(id) => {}
+                        _ if pages.index.slice_of(id) != self.slice => {}
                         // The deltas don't fit if a node's write has moved our copy on meanwhile.
                         PageCopy::Sent(piece) if !pages.write(journal, id, &piece) => {
                             self.consider(
@@ -259,9 +242,8 @@ impl PageSweep {
     fn next_stretch(&mut self, index: &Index) -> Option<Stretch> {
         self.unfinished.pop().or_else(|| {
             let from = self.next.take()?;
-            if !matches!(self.purpose, Purpose::MoveIn(_)) {
-                self.next = index.tallies(from).nth(SECTIONS_PER_QUESTION).map(|(first, _)| first);
-            }
+            self.next =
+                index.tallies_in(self.slice, from).nth(SECTIONS_PER_QUESTION).map(|it| it.0);
             Some((from, self.next))
         })
     }
@@ -300,22 +282,16 @@ impl PageSweep {
     ) {
         let ours = pages.summary(journal, id);
         match *theirs {
-            _ if !pages.index.keeps(id) => {}
+            _ if pages.index.slice_of(id) != self.slice => {}
             PageCopy::Held(version) if would_improve(&ours, version) => {
                 self.wanted.push_back((id, version));
             }
-            PageCopy::Lost(version) => {
-                let lost = match self.purpose {
-                    Purpose::Compare | Purpose::Resume => None,
-                    Purpose::Recover => Some(version),
-                    Purpose::MoveIn(source) => pages.source_losses.note(id, source, version),
-                };
-                if let Some(lost) = lost
-                    && ours != PageCopy::Lost(lost)
-                    && would_improve(&ours, lost)
-                {
-                    pages.lose(journal, id, lost);
-                }
+            PageCopy::Lost(lost)
+                if self.purpose == Purpose::Recover
+                    && ours != *theirs
+                    && would_improve(&ours, lost) =>
+            {
+                pages.lose(journal, id, lost);
             }
             _ => {}
         }

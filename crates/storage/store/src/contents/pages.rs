@@ -13,13 +13,13 @@ use std::ops::Range;
 use smallvec::SmallVec;
 use tidepool_base::storage::PageVersion;
 use tidepool_base::{Incarnation, PageId, TreeId};
-use tidepool_store_client::Spread;
+use tidepool_store_client::Slice;
 use tidepool_store_client::protocol::{PageCopy, Piece, Request, Response};
 
-use super::index::{FIRST_PAGE, Index};
-use super::page_sweep::{self, Comparison, PageSweep, SourceLosses};
+use super::index::Index;
+use super::page_sweep::{self, Comparison};
 use super::section::Page;
-use super::{Contents, Cursor, Doomed, Purpose};
+use super::{Contents, Cursor, Doomed, Holdings, Sweep, SweepOf};
 use crate::journal::{Journal, Location, Position};
 use crate::peer::{Answer, Body, Question};
 use crate::record::{Former, Record};
@@ -48,12 +48,8 @@ type Chain = SmallVec<[Location; 32]>;
 pub(super) struct Pages {
     pub(super) index: Index,
     is_suspicious: bool,
-    sweep: PageSweep,
-    pub(super) source_losses: SourceLosses,
     deltas_to_keep: usize,
     losses: u64,
-    /// The section at which the next search for lost pages starts.
-    next_lost: PageId,
 }
 
 /// A piece's version, its number of deltas, and its bytes. An empty one has the lowest version.
@@ -100,15 +96,7 @@ fn position_after(
 
 impl Pages {
     pub fn new(config: &Config) -> Pages {
-        Pages {
-            index: Index::new(config),
-            is_suspicious: false,
-            sweep: PageSweep::default(),
-            source_losses: SourceLosses::default(),
-            deltas_to_keep: 0,
-            losses: 0,
-            next_lost: FIRST_PAGE,
-        }
+        Pages { index: Index::new(config), is_suspicious: false, deltas_to_keep: 0, losses: 0 }
     }
 
     /// What the index says of a page.
@@ -290,7 +278,7 @@ fn runs_to_move(
 }
 
 impl Contents for Pages {
-    fn pages_in(&self, tree: TreeId) -> u64 {
+    fn pages_in(&self, tree: TreeId) -> Vec<u64> {
         self.index.pages_in(tree)
     }
 
@@ -405,27 +393,22 @@ impl Contents for Pages {
     fn answer(
         &mut self,
         journal: &mut Journal,
+        slice: Slice,
         question: Question,
         budget: usize,
         level: Position,
     ) -> Option<Answer> {
         let index = &mut self.index;
         Some(match question {
-            Question::ComparePages { from, until, digests } => {
-                Comparison::of(index, from, until, &digests, false).list(index, journal, |_| true)
-            }
+            Question::ComparePages { from, until, digests } => Comparison::of(
+                index, slice, from, until, &digests, false,
+            )
+            .list(index, journal, |_| true),
             Question::CompareRecent { from, until, digests } => {
                 let is_recent =
                     |it: &Page| it.pieces.last().is_some_and(|at| at.position() >= level);
-                Comparison::of(index, from, until, &digests, true).list(index, journal, is_recent)
-            }
-            Question::ListMoving { from } => {
-                let mut answer =
-                    Comparison::of(index, from, None, &[], false).list(index, journal, |_| true);
-                if let Answer::Listing { pages, .. } = &mut answer {
-                    pages.retain(|(id, _)| index.is_leaving(*id));
-                }
-                answer
+                Comparison::of(index, slice, from, until, &digests, true)
+                    .list(index, journal, is_recent)
             }
             Question::FetchPages(wanted) => Answer::Pages(self.fetch(journal, &wanted, budget)),
             Question::ListDropped => Answer::Dropped(index.dropped().clone()),
@@ -433,39 +416,49 @@ impl Contents for Pages {
         })
     }
 
-    fn start_sweep(&mut self, purpose: Purpose) {
-        self.sweep = PageSweep::new(purpose);
+    fn question(
+        &mut self,
+        journal: &mut Journal,
+        sweep: &mut Sweep,
+        are_all_answered: bool,
+    ) -> Option<Question> {
+        let SweepOf::Pages(sweep) = &mut sweep.0 else { return None };
+        sweep.question(&mut self.index, journal, are_all_answered)
     }
 
-    fn question(&mut self, journal: &mut Journal, are_all_answered: bool) -> Option<Question> {
-        self.sweep.question(&mut self.index, journal, are_all_answered)
+    fn absorb(
+        &mut self,
+        journal: &mut Journal,
+        sweep: &mut Sweep,
+        question: Question,
+        answer: Answer,
+    ) {
+        if let SweepOf::Pages(sweep) = &mut sweep.0 {
+            sweep.absorb(self, journal, question, answer);
+        }
     }
 
-    fn absorb(&mut self, journal: &mut Journal, question: Question, answer: Answer) {
-        let mut sweep = std::mem::take(&mut self.sweep);
-        sweep.absorb(self, journal, question, answer);
-        self.sweep = sweep;
-    }
-
-    fn sweep_percent(&self) -> u8 {
-        self.sweep.percent()
-    }
-
-    fn next_lost_pages(&mut self, journal: &mut Journal) -> Vec<(PageId, PageVersion)> {
+    fn next_lost_pages(
+        &mut self,
+        journal: &mut Journal,
+        slice: Slice,
+        cursor: &mut Cursor,
+    ) -> Vec<(PageId, PageVersion)> {
         let mut lost = Vec::new();
         while lost.len() < STEP_PAGES {
-            let found = self.index.tallies(self.next_lost).find(|(_, it)| it.lost_pages > 0);
-            let next = found.and_then(|(first, _)| {
+            let found = self.index.tallies_in(slice, cursor.page()).find(|it| it.1.lost_pages > 0);
+            let next = found.and_then(|(first, ..)| {
                 let pages = self.index.open(journal, first)?.pages.as_ref()?.iter();
                 let pages = pages.filter(|(_, page)| page.pieces.is_empty());
                 lost.extend(pages.map(|(&number, it)| (PageId { number, ..first }, it.version)));
                 self.index.section_after(first)
             });
-            self.next_lost = next.unwrap_or(FIRST_PAGE);
+            *cursor = next.map(Cursor::at).unwrap_or_default();
             if next.is_none() {
                 break;
             }
         }
+        lost.retain(|(id, _)| self.index.slice_of(*id) == slice);
         lost
     }
 
@@ -540,8 +533,8 @@ impl Contents for Pages {
         self.index.take_inventory(journal, cursor.page(), budget).map(Cursor::at)
     }
 
-    fn respread(&mut self, spread: Spread) {
-        self.index.respread(spread);
+    fn hold(&mut self, _journal: &mut Journal, holdings: Holdings) {
+        self.index.hold(holdings);
     }
 
     fn locate_review(&mut self, journal: &Journal) -> Option<Vec<Location>> {
@@ -561,6 +554,11 @@ impl Contents for Pages {
 
     fn is_counted(&self) -> bool {
         self.index.is_counted()
+    }
+
+    fn has_losses_in(&self, slice: Slice) -> bool {
+        let mut tallies = self.index.tallies_in(slice, Cursor::default().page());
+        self.count().1 > 0 && tallies.any(|(_, tally, _)| tally.lost_pages > 0)
     }
 
     fn count(&self) -> (u64, u64) {

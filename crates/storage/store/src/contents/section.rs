@@ -171,6 +171,8 @@ pub(super) struct Section {
     /// It is known to hold no page that was dropped or has moved away.
     pub is_purged: bool,
     pub is_referenced: bool,
+    /// Its digest for each of the map's `page_groups`, if there are several, once it has been opened.
+    pub group_digests: Box<[u64]>,
 }
 
 impl Section {
@@ -187,6 +189,7 @@ impl Section {
             is_counted: false,
             is_purged: false,
             is_referenced: false,
+            group_digests: Box::default(),
         }
     }
 
@@ -282,6 +285,19 @@ impl Section {
         }
         pages.shrink_to(2 * pages.len());
         self.is_purged = true;
+    }
+
+    pub fn digest_by_group(
+        &mut self,
+        tree: TreeId,
+        groups: usize,
+        group_of: impl Fn(PageId) -> usize,
+    ) {
+        self.group_digests = vec![0; groups].into();
+        for (&number, page) in self.pages.as_ref().expect("a section is digested in memory") {
+            let id = PageId { tree, number };
+            self.group_digests[group_of(id)] ^= digest(id, page.as_former());
+        }
     }
 
     fn table_bytes(&self) -> usize {

@@ -27,6 +27,7 @@ pub(crate) use self::jobs::{Fetched, Outcome, Scrubbed, Written};
 use self::kept::Kept;
 pub(crate) use self::scan::Scrub;
 use self::space::Refusal;
+pub(crate) use self::space::Space;
 use crate::record::Record;
 use crate::{Counters, Disk, FileId, StoreError};
 
@@ -105,6 +106,7 @@ pub(crate) struct Journal {
     free_bytes: u64,
     refusal: Option<Refusal>,
     batch: Batch,
+    is_note_owed: bool,
     sealed: Option<Sealed>,
     synced: BatchNumber,
     /// What a job has read for the work that is being done.
@@ -156,6 +158,7 @@ impl Journal {
             free_bytes: 0,
             refusal: None,
             batch: Batch::new(head),
+            is_note_owed: false,
             sealed: None,
             synced: BatchNumber(0),
             fetched: Fetched::default(),
@@ -175,6 +178,15 @@ impl Journal {
 
     pub fn note(&mut self, record: &Record) {
         self.batch.push(record, &[]);
+    }
+
+    /// Counts the open batch as holding a record that will be noted just before it is sealed.
+    pub fn owe_note(&mut self) {
+        self.is_note_owed = true;
+    }
+
+    pub fn is_note_owed(&self) -> bool {
+        self.is_note_owed
     }
 
     /// Appends a record whose payload is the concatenation of `parts`.
@@ -272,7 +284,7 @@ impl Journal {
 
     /// Whether the open batch holds anything.
     pub fn wants_seal(&self) -> bool {
-        !self.batch.is_empty() || self.failure.is_some()
+        !self.batch.is_empty() || self.is_note_owed || self.failure.is_some()
     }
 
     pub fn open_bytes(&self) -> usize {
@@ -300,6 +312,7 @@ impl Journal {
         if self.is_at_segment_start() || !leaving.is_empty() {
             self.list_segments(leaving);
         }
+        self.is_note_owed = false;
         let next = self.batch.finish(self.mark);
         let batch = std::mem::replace(&mut self.batch, next);
         self.counters.written_bytes += batch.bytes().len() as u64;

@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
 
+use serde::{Deserialize, Serialize};
 use tidepool_base::planted;
 
 use super::{Journal, Segment, failed};
@@ -37,7 +38,43 @@ pub(crate) struct Tail {
     pub has_damage: bool,
 }
 
+/// How a lane's disk stands. A store sheds slices at one level of it, and takes them only well above that.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Space {
+    pub live_bytes: u64,
+    pub file_bytes: u64,
+    /// None while the journal is short.
+    pub free_bytes: u64,
+    pub segment_bytes: u64,
+}
+
+impl Space {
+    /// Whether less than about a tenth would be free, even once the cleaner has caught up.
+    pub fn is_scarce(self) -> bool {
+        let kept = (self.live_bytes / 2).saturating_add(self.segment_bytes).saturating_mul(3);
+        let free_bytes = self.free_bytes.saturating_add(self.file_bytes.saturating_sub(kept));
+        self.free_bytes == 0 || !Space { free_bytes, ..self }.has_room(0, 10)
+    }
+
+    /// Whether, with `bytes` more of live data, what is free would still be `percent` of the files, and a few segments.
+    pub fn has_room(self, bytes: u64, percent: u64) -> bool {
+        let added = bytes.saturating_add(bytes / 3);
+        let files = self.file_bytes.saturating_add(added);
+        let base = files.saturating_add(self.segment_bytes.saturating_mul(10));
+        self.free_bytes >= (base / 100 * percent).saturating_add(added)
+    }
+}
+
 impl Journal {
+    pub fn space(&self) -> Space {
+        Space {
+            live_bytes: self.live_bytes,
+            file_bytes: self.file_bytes,
+            free_bytes: if self.is_short { 0 } else { self.free_bytes },
+            segment_bytes: self.segment_bytes(),
+        }
+    }
+
     pub fn is_short(&self) -> bool {
         self.is_short
     }

@@ -1,8 +1,9 @@
 //! A store's data directory.
 //!
 //! ```text
-//! tidepool-store-5    empty; its name gives the format, so no flipped bit can; holds the lock
+//! tidepool-store-6    empty; its name gives the format, so no flipped bit can; holds the lock
 //! encrypted-1a2b...   empty; its name tells which key, if there is one
+//! id-7                empty; its name gives the store's id, which the journals confirm
 //! logs/  pages/       the segments of each lane
 //! control/            the control plane's
 //! ```
@@ -15,14 +16,16 @@ use std::time::Duration;
 use rustix::io::Errno;
 
 use parking_lot::Mutex;
+use tidepool_base::StoreId;
 use tidepool_net::Secret;
 use tidepool_store_client::Lane;
 
 const MARKER_PREFIX: &str = "tidepool-store-";
-const FORMAT: &str = "5";
+const FORMAT: &str = "6";
 /// Are read as they are, until [`Marker::raise`].
-const OLD_FORMATS: [&str; 2] = ["3", "4"];
+const OLD_FORMATS: [&str; 3] = ["3", "4", "5"];
 const KEY_PREFIX: &str = "encrypted-";
+const ID_PREFIX: &str = "id-";
 const CONTROL: &str = "control";
 /// A fresh file system is not quite empty.
 const LOST_AND_FOUND: &str = "lost+found";
@@ -128,6 +131,22 @@ impl DataDirectory {
             _ => {}
         }
         Ok(DataDirectory { key: key.map(|key| key.derive("store", &[])), ..self })
+    }
+
+    /// `None` in a new directory, and in one of a release that went by the order of `--stores`.
+    pub fn id(&self) -> io::Result<Option<StoreId>> {
+        let names = entry_names(&self.path)?;
+        Ok(names.iter().find_map(|name| name.strip_prefix(ID_PREFIX)?.parse().ok().map(StoreId)))
+    }
+
+    pub fn set_id(&self, id: StoreId) -> io::Result<()> {
+        File::create(self.path.join(format!("{ID_PREFIX}{id}")))?;
+        sync_directory(&self.path)
+    }
+
+    pub fn has_segments(&self) -> io::Result<bool> {
+        let names = [entry_names(&self.lane(Lane::Log))?, entry_names(&self.lane(Lane::Page))?];
+        Ok(names.iter().flatten().any(|name| name.ends_with(super::files::SEGMENT_SUFFIX)))
     }
 
     pub fn marker(&self) -> Marker {

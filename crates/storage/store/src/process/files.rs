@@ -25,7 +25,7 @@ use super::directory::{entry_names, open_patiently, sync_directory};
 use super::read_errors::ReadErrors;
 use crate::{Disk, FileId};
 
-const SEGMENT_SUFFIX: &str = ".segment";
+pub(super) const SEGMENT_SUFFIX: &str = ".segment";
 const SPARE_SUFFIX: &str = ".spare";
 /// An empty file, without which the loss of the newest segment would leave no trace.
 const BEGUN_SUFFIX: &str = ".begun";

@@ -6,16 +6,20 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidepool_base::{ClusterId, Incarnation, Moment, StoreId, TreeId};
-use tidepool_net::{Dialer, Greeting, Link, Receiver, Secret, Sender, Service, shard_of};
-use tidepool_store_client::{Lane, Spread};
+use tidepool_base::{Incarnation, Moment, StoreId, TreeId};
+use tidepool_net::{
+    Addresses, Dialer, Greeting, Link, Receiver, Secret, Sender, Service, shard_of,
+};
+use tidepool_store_client::{Lane, StoreMap};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::task::{LocalSet, spawn_local, yield_now};
 use tokio::time::{MissedTickBehavior, timeout};
 
 use super::workers::{Report, Workers};
+use crate::planner::Survey;
 use crate::{Condition, Config, Disk, Job, LaneStatus, Party, Replica, StoreError};
 
 const TICK: Duration = Duration::from_millis(10);
@@ -24,16 +28,17 @@ const SLOW_SYNC: Duration = Duration::from_millis(10);
 
 pub(super) enum Command {
     Accept(Link),
-    CountPages(Vec<TreeId>, oneshot::Sender<Vec<u64>>),
-    /// Without a spread, the cluster is a new one.
-    Enrol(ClusterId, Option<Spread>, Enrolment),
+    CountPages(Vec<TreeId>, oneshot::Sender<crate::PageCounts>),
+    Found(Arc<StoreMap>, Enrolment),
+    Map(Arc<StoreMap>),
+    Survey(oneshot::Sender<Survey>),
     AcceptLoss(Vec<StoreId>),
 }
 
 pub(super) struct LaneThread {
     pub config: Config,
     pub lane: Lane,
-    pub addresses: Vec<String>,
+    pub addresses: Addresses,
     pub secret: Secret,
     pub commands: mpsc::UnboundedReceiver<Command>,
     pub status: watch::Sender<Published>,
@@ -46,6 +51,7 @@ pub(super) struct LaneThread {
 #[derive(Clone, Default)]
 pub(super) struct Published {
     status: LaneStatus,
+    pub map: Arc<StoreMap>,
     /// When the write that is under way began, or else when this was published.
     busy_since: Option<Instant>,
 }
@@ -107,7 +113,6 @@ impl LaneThread {
     }
 
     async fn serve(mut self, shared: Rc<Shared>) -> Result<(), StoreError> {
-        self.call(&shared, self.config.layout.peers_of(self.config.me));
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -115,7 +120,7 @@ impl LaneThread {
                 biased;
                 _ = ticks.tick() => {
                     shared.replica.borrow_mut().handle_tick(shared.now());
-                    self.call(&shared, shared.replica.borrow().sources());
+                    self.call_new_stores(&shared);
                     self.status.send_replace(shared.status());
                     // If ticks are slow, one is always due. The links must be read all the same.
                     yield_now().await;
@@ -174,15 +179,12 @@ impl LaneThread {
                 Err(error) => tracing::debug!(%error, "lost a link before it was used"),
             },
             Command::CountPages(trees, reply) => {
-                let replica = shared.replica.borrow();
-                _ = reply.send(trees.into_iter().map(|tree| replica.pages_in(tree)).collect());
+                _ = reply.send(shared.replica.borrow().count_pages(&trees));
             }
-            Command::Enrol(cluster, spread, reply) => {
-                let result = match spread {
-                    Some(spread) => shared.replica.borrow_mut().enrol(cluster, spread),
-                    None => shared.replica.borrow_mut().found(cluster),
-                };
-                match result {
+            Command::Map(map) => shared.replica.borrow_mut().handle_map(shared.now(), &map),
+            Command::Survey(reply) => drop(reply.send(shared.replica.borrow().survey())),
+            Command::Found(map, reply) => {
+                match shared.replica.borrow_mut().found(shared.now(), &map) {
                     Ok(()) => shared.enrolments.borrow_mut().push(reply),
                     refusal => drop(reply.send(refusal)),
                 }
@@ -193,7 +195,8 @@ impl LaneThread {
         }
     }
 
-    fn call(&self, shared: &Rc<Shared>, stores: impl Iterator<Item = StoreId>) {
+    fn call_new_stores(&self, shared: &Rc<Shared>) {
+        let stores = self.addresses.stores().into_iter().filter(|store| *store != self.config.me);
         for store in stores.filter(|store| shared.called.borrow_mut().insert(*store)) {
             spawn_local(shared.clone().keep_link(store, self.dialer(store)));
         }
@@ -210,7 +213,7 @@ impl LaneThread {
             callee: tidepool_net::Party::Store(peer),
             cluster: None,
         };
-        Dialer::new(&self.addresses[usize::from(peer.0)], self.secret.clone(), greeting)
+        Dialer::to_store(&self.addresses, peer, self.secret.clone(), greeting)
     }
 }
 
@@ -232,7 +235,8 @@ impl Shared {
         let mut status = self.replica.borrow().status();
         status.counters.sync_microseconds = self.sync_time.get().as_micros() as u64;
         status.counters.slow_syncs = self.slow_syncs.get();
-        Published { status, busy_since: self.writing_since.get().or(Some(Instant::now())) }
+        let map = self.replica.borrow().map().clone();
+        Published { status, map, busy_since: self.writing_since.get().or(Some(Instant::now())) }
     }
 
     /// One system call for each link, however many frames it gets.

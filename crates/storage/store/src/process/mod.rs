@@ -13,9 +13,9 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
-use tidepool_base::{ClusterId, StoreId};
-use tidepool_net::{Link, Secret, Service};
-use tidepool_store_client::{Lane, Spread};
+use tidepool_base::StoreId;
+use tidepool_net::{Addresses, Link, Secret, Service};
+use tidepool_store_client::{Lane, StoreMap};
 use tokio::sync::{mpsc, oneshot, watch};
 
 pub use self::directory::{DataDirectory, DirectoryError, Marker};
@@ -23,6 +23,7 @@ use self::encrypted::Encrypted;
 pub use self::files::Files;
 use self::lane::{Command, LaneThread, Published};
 use self::workers::Workers;
+use crate::planner::Survey;
 use crate::{Config, Disk, Status, StoreError};
 
 /// Each has several reads at the disk at once, so together they keep it busy.
@@ -43,23 +44,21 @@ struct LaneHandle {
 }
 
 impl DataPath {
-    /// Returns at once: the lanes read their files in the background. `addresses` are those of all
-    /// stores, in order.
+    /// Returns at once: the lanes read their files in the background.
     pub fn start(
         directory: DataDirectory,
         mut config: Config,
-        addresses: &[String],
+        addresses: &Addresses,
         secret: &Secret,
     ) -> io::Result<DataPath> {
         // An encrypted file shows nothing of what it held before.
         config.trusts_old_files |= directory.key.is_some();
-        assert_eq!(addresses.len(), config.layout.store_count());
         let (fail, failure) = watch::channel(None);
         let mut path = DataPath { lanes: Vec::new(), failure, directory };
         for lane in Lane::ALL {
             let (commands, inbox) = mpsc::unbounded_channel();
             let (publish, status) = watch::channel(Published::default());
-            let (addresses, secret, fail) = (addresses.to_vec(), secret.clone(), fail.clone());
+            let (addresses, secret, fail) = (addresses.clone(), secret.clone(), fail.clone());
             let (report, reports) = mpsc::unbounded_channel();
             let reader_count = if lane == Lane::Log { 1 } else { PAGE_READERS };
             let work = LaneThread {
@@ -110,26 +109,36 @@ impl DataPath {
     }
 
     /// Makes the store part of a new cluster, and returns once that is synced.
-    pub async fn found(&self, cluster: ClusterId) -> Result<(), StoreError> {
-        self.enrol_lanes(cluster, None).await
-    }
-
-    /// See [`Replica::enrol`](crate::Replica::enrol). Returns once that is synced.
-    pub async fn enrol(&self, cluster: ClusterId, spread: Spread) -> Result<(), StoreError> {
-        self.enrol_lanes(cluster, Some(spread)).await
-    }
-
-    async fn enrol_lanes(
-        &self,
-        cluster: ClusterId,
-        spread: Option<Spread>,
-    ) -> Result<(), StoreError> {
+    pub async fn found(&self, map: &Arc<StoreMap>) -> Result<(), StoreError> {
         for lane in Lane::ALL {
             let (reply, result) = oneshot::channel();
-            self.command(lane, Command::Enrol(cluster, spread, reply));
+            self.command(lane, Command::Found(map.clone(), reply));
             result.await.map_err(|_| StoreError::Stopped)??;
         }
         Ok(())
+    }
+
+    /// Hands the map to the lanes that had an older one at their last tick.
+    pub fn handle_map(&self, map: &Arc<StoreMap>) {
+        for lane in Lane::ALL.into_iter().filter(|lane| self.map_of(*lane).version < map.version) {
+            self.command(lane, Command::Map(map.clone()));
+        }
+    }
+
+    /// The newer of the lanes' maps, as of their last ticks.
+    pub fn map(&self) -> Arc<StoreMap> {
+        let [logs, pages] = Lane::ALL.map(|lane| self.map_of(lane));
+        std::cmp::max_by_key(logs, pages, |map| map.version)
+    }
+
+    /// By lane.
+    pub async fn surveys(&self) -> Option<[Survey; 2]> {
+        let [logs, pages] = Lane::ALL.map(|lane| {
+            let (reply, survey) = oneshot::channel();
+            self.command(lane, Command::Survey(reply));
+            survey
+        });
+        Some([logs.await.ok()?, pages.await.ok()?])
     }
 
     /// See [`Replica::accept_loss`](crate::Replica::accept_loss).
@@ -140,7 +149,10 @@ impl DataPath {
     }
 
     /// How many pages of each tree this store has.
-    pub async fn count_pages(&self, trees: Vec<tidepool_base::TreeId>) -> Option<Vec<u64>> {
+    pub async fn count_pages(
+        &self,
+        trees: Vec<tidepool_base::TreeId>,
+    ) -> Option<crate::PageCounts> {
         let (reply, counts) = oneshot::channel();
         self.command(Lane::Page, Command::CountPages(trees, reply));
         counts.await.ok()
@@ -158,6 +170,10 @@ impl DataPath {
         let mut failure = self.failure.clone();
         let error = failure.wait_for(Option::is_some).await.ok().and_then(|error| error.clone());
         error.expect("a lane stops without an error only when this is dropped")
+    }
+
+    fn map_of(&self, lane: Lane) -> Arc<StoreMap> {
+        self.lanes[lane as usize].status.borrow().map.clone()
     }
 
     fn command(&self, lane: Lane, command: Command) {

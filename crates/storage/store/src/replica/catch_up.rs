@@ -1,4 +1,4 @@
-//! Catching up after a boot, and staying level with the peers from then on.
+//! Catching up with one slice after a boot, and staying level with the peers from then on.
 //!
 //! A store can't tell that its disk is old, so every boot follows the same plan:
 //!
@@ -8,40 +8,31 @@
 //! 3. *Sweep* each peer for what that one holds. Every quorum that it was part of had one of them.
 //!
 //! Only then does it answer nodes. It goes on sweeping its peers in turn, for what it missed. A peer
-//! that was written off beforehand is left out of all three steps; see [`super::write_off`].
-//!
-//! A sweep has a few questions under way at once, or a slow network would set its pace. While nodes
-//! are writing it keeps to a set number of bytes a second, since it shares their disks and links.
+//! that was written off beforehand is left out of all three steps; see [`super::write_off`]. A store
+//! that is new in its seat has more to do, or less; see [`super::succession`].
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidepool_base::{Moment, StoreId, planted};
-use tidepool_store_client::{Seat, protocol};
+use tidepool_base::{Moment, StoreId, mark, planted};
+use tidepool_store_client::Seat;
+use tidepool_store_client::map::Role;
+use tidepool_store_client::protocol::boot_before;
 
+use super::Replica;
 use super::inquest::Inquest;
-use super::outbox::Frame;
+use super::questions::Questions;
+use super::share::Share;
+use super::succession::Sources;
 use super::write_off::boot_after;
-use super::{Party, Replica};
 use crate::Condition;
-use crate::contents::Purpose;
-use crate::peer::{Answer, Body, PeerMessage, Question};
-use crate::record::Standing;
+use crate::contents::{Purpose, Sweep};
+use crate::journal::BatchNumber;
+use crate::peer::{Answer, Question, Word};
+use crate::record::Doubts;
 
-/// Questions that cost the peer nothing are repeated sooner.
-const QUICK_RETRY: Duration = Duration::from_millis(25);
-const RETRY: Duration = Duration::from_millis(400);
-/// How often those two waits may be doubled, on a link that is slow.
-const MAX_SLOWNESS: u32 = 4;
 /// After this long without an answer the peer is reported as missing, or is passed over.
-const PATIENCE: Duration = Duration::from_secs(1);
-/// A move that is given up must list its source again from the start.
-const MOVE_PATIENCE: Duration = Duration::from_secs(5);
-/// Copying makes way for the nodes for this long after one has sent data.
-const BUSY: Duration = Duration::from_millis(100);
-/// A copy that has fallen behind its pace may make up for this much time at once.
-const MAX_BURST: Duration = Duration::from_millis(20);
-const MAX_PENDING: usize = 6;
+pub(super) const PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Step {
@@ -50,15 +41,15 @@ pub(super) enum Step {
     Announce(StoreId),
     Sweep(StoreId),
     Serve,
-    /// These two are for [`super::moving_in`].
-    Close(StoreId),
-    MoveFrom(StoreId),
+    /// This is for [`super::succession`].
+    Claim(StoreId),
     /// And these for [`super::inquest`].
     OpenInquest,
     Inquire(StoreId),
     CloseInquest,
 }
 
+/// A successor that copies ahead stays at the first. A former holder stays at the last, if it was there.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Stage {
     #[default]
@@ -73,517 +64,416 @@ pub(super) enum Stage {
 #[derive(Default)]
 pub(super) struct CatchUp {
     pub stage: Stage,
-    /// The highest number that others have for this replica's boot.
+    /// The batch that ends [`Stage::Syncing`].
+    last_batch: BatchNumber,
+    /// The highest numbers that others have for this seat's boot.
     pub rumoured_boot: u64,
-    rumoured_sound_boot: u64,
+    pub rumoured_sound_boot: u64,
     /// A peer was not whole, so this replica's own disk may have to be relied on.
-    has_unwell_peer: bool,
-    plan: VecDeque<Step>,
-    is_sweeping: bool,
-    /// Oldest first, and all for the step at the front of the plan.
-    pending: Vec<Pending>,
-    last_number: u64,
-    /// When an answer last came that was awaited, and when its question was first asked.
-    last_answer: (Moment, Moment),
-    /// The last question that was answered after it had been repeated. A second answer shows that the
-    /// first was only slow, and raises `slowness`.
-    repeated: Option<u64>,
-    slowness: u32,
-    obstacle: Option<Condition>,
+    pub has_unwell_peer: bool,
+    pub plan: VecDeque<Step>,
+    pub is_inheriting: bool,
+    /// Both are for the step at the front of the plan.
+    pub sweep: Option<Sweep>,
+    pub questions: Questions,
+    pub obstacle: Option<Condition>,
+    pub sources: Sources,
     /// Set by an operator, for this catch-up only: the peers to do without.
     excused: Option<Vec<StoreId>>,
-    /// The written-off peer that this catch-up does without.
-    spared: Option<StoreId>,
+    /// The written-off seat that this catch-up does without.
+    pub spared: Option<Seat>,
     /// What the sweep that is under way will earn, if its source stays whole.
     pub would_stand_in_for: Option<Seat>,
-    last_swept: Option<StoreId>,
+    pub last_swept: Option<StoreId>,
     last_start: Moment,
     last_end: Moment,
     is_suspicious: bool,
-    is_turn_to_move: bool,
-    /// When a node last sent data.
-    pub last_write: Option<Moment>,
-    /// A sweep asks nothing before this.
-    rest_until: Moment,
     pub inquest: Inquest,
 }
 
-struct Pending {
-    number: u64,
-    peer: StoreId,
-    question: Question,
-    first_asked: Moment,
-    last_asked: Moment,
-}
-
 impl CatchUp {
-    pub fn forget_move(&mut self) {
-        if self.is_moving() {
-            self.abandon_plan();
-        }
-    }
-
     /// Gives up a background sweep for one that starts soon.
     pub fn compare_afresh(&mut self) {
-        if self.stage == Stage::Serving && !self.is_moving() {
-            self.abandon_plan();
+        if self.stage == Stage::Serving {
+            self.plan.clear();
+            self.abandon_step();
         }
         self.is_suspicious = true;
     }
 
-    fn abandon_plan(&mut self) {
-        self.plan.clear();
-        (self.pending, self.is_sweeping) = (Vec::new(), false);
+    pub fn abandon_step(&mut self) {
+        self.questions.clear();
+        self.sweep = None;
     }
 
-    fn is_moving(&self) -> bool {
-        matches!(self.plan.front(), Some(Step::Close(_) | Step::MoveFrom(_)))
+    pub fn is_at_work(&self) -> bool {
+        !self.plan.is_empty()
+    }
+
+    /// What it knows, without what it is doing.
+    pub fn without_work(&self) -> CatchUp {
+        let CatchUp { stage, last_batch, rumoured_boot, rumoured_sound_boot, .. } = *self;
+        CatchUp {
+            stage,
+            last_batch,
+            rumoured_boot,
+            rumoured_sound_boot,
+            excused: self.excused.clone(),
+            is_suspicious: true,
+            inquest: Inquest::at_boot(self.inquest.losses_at_boot),
+            ..CatchUp::default()
+        }
     }
 }
 
 impl Replica {
-    pub(super) fn start_catching_up(&mut self, now: Moment) {
-        self.promise_progress();
-        let peers = || self.config.layout.peers_of(self.config.me);
-        let plan = (peers().map(Step::Introduce))
-            .chain([Step::ChooseBoot])
-            .chain(peers().map(Step::Announce))
-            .chain(peers().map(Step::Sweep).filter(|_| !planted!(wiped_store_says_absent)))
-            .chain([Step::Serve]);
-        let CatchUp { rumoured_boot, rumoured_sound_boot, last_number, .. } = self.catch_up;
-        let (plan, excused) = (plan.collect(), self.catch_up.excused.take());
-        self.catch_up = CatchUp {
-            plan,
-            rumoured_boot,
-            rumoured_sound_boot,
-            last_number,
-            excused,
-            inquest: Inquest::at_boot(self.contents.losses()),
-            ..CatchUp::default()
-        };
-        self.advance(now);
-    }
-
     /// The operator's override: finish catching up without these peers, and even if a second store
     /// has lost data too. Writes that only the missing copies held are lost, acknowledged or not.
     pub fn accept_loss(&mut self, now: Moment, without: &[StoreId]) {
-        if self.catch_up.stage < Stage::Syncing && self.is_writable() {
-            tracing::warn!(lane = %self.lane, ?without, "an operator accepts the loss of data");
-            self.catch_up.excused = Some(without.to_vec());
-            self.start_catching_up(now);
-        }
-    }
-
-    pub(super) fn condition(&self, now: Moment) -> Condition {
-        let CatchUp { stage, obstacle, pending, .. } = &self.catch_up;
-        match (stage, obstacle, pending.first()) {
-            _ if self.is_disk_full() => Condition::DiskFull,
-            (Stage::Serving, ..) if self.journal.is_short() => Condition::ShortOfSpace,
-            (Stage::Serving, ..) => Condition::Serving,
-            _ if self.journal.is_desperate() => Condition::DiskFull,
-            (_, Some(obstacle), _) => obstacle.clone(),
-            (Stage::Copying, _, Some(pending)) if now - pending.first_asked < PATIENCE => {
-                Condition::Copying { from: pending.peer, percent: self.contents.sweep_percent() }
+        self.now = now;
+        self.for_each_share(|share, replica| {
+            let is_booting = share.role == Role::Holder && share.catch_up.stage < Stage::Syncing;
+            if is_booting && replica.is_writable() {
+                let (lane, slice) = (replica.lane, share.slice);
+                tracing::warn!(%lane, slice, ?without, "an operator accepts the loss of data");
+                share.catch_up.excused = Some(without.to_vec());
+                share.boot(replica);
             }
-            (_, _, Some(pending)) => Condition::WaitingFor(pending.peer),
-            (_, _, None) => match self.catch_up.plan.front() {
-                Some(&Step::Sweep(from)) => {
-                    Condition::Copying { from, percent: self.contents.sweep_percent() }
-                }
-                _ => Condition::Starting,
-            },
+        });
+        self.review_doubts();
+    }
+}
+
+impl Share {
+    pub fn boot(&mut self, replica: &mut Replica) {
+        self.catch_up = CatchUp {
+            stage: Stage::Introducing,
+            last_start: replica.now,
+            is_suspicious: false,
+            inquest: Inquest::at_boot(Some(replica.contents.losses())),
+            ..self.catch_up.without_work()
+        };
+        if self.role != Role::Holder {
+            return;
+        } else if let Some(plan) = self.plan_inheritance(replica) {
+            (self.catch_up.plan, self.catch_up.is_inheriting) = (plan.into(), true);
+            self.catch_up.inquest = Inquest::at_boot(None);
+        } else {
+            let peers = || self.peers().map(|(_, peer)| peer);
+            let sources = || peers().chain(self.predecessor());
+            let plan = (sources().map(Step::Introduce))
+                .chain([Step::ChooseBoot])
+                .chain(peers().map(Step::Announce))
+                .chain(sources().map(Step::Sweep).filter(|_| !planted!(wiped_store_says_absent)))
+                .chain([Step::Serve]);
+            self.catch_up.plan = plan.collect();
         }
+        self.advance(replica);
     }
 
-    pub(super) fn tick_catch_up(&mut self, now: Moment) {
-        let is_serving = self.catch_up.stage == Stage::Serving;
-        self.catch_up.is_suspicious |= self.contents.take_suspicion();
-        let patience = if self.catch_up.is_moving() { MOVE_PATIENCE } else { PATIENCE };
-        let CatchUp { last_answer: (answered, answered_question), slowness, .. } = self.catch_up;
-        let (patience, retry) = (patience * (1 << slowness), RETRY * (1 << slowness));
-        match self.catch_up.pending.first() {
-            Some(pending) if is_serving && now - pending.first_asked.max(answered) >= patience => {
+    /// Why it does not serve, if that is worth telling. A handover that goes well is not.
+    pub fn trouble(&self, replica: &Replica) -> Option<Condition> {
+        let CatchUp { stage, obstacle, questions, sweep, plan, .. } = &self.catch_up;
+        let percent = sweep.as_ref().map_or(0, Sweep::percent);
+        let trouble = match (stage, obstacle, questions.oldest(), plan.front()) {
+            (Stage::Serving, ..) => return None,
+            _ if self.role != Role::Holder => {
+                return self.awaited_successor().map(Condition::WaitingFor);
+            }
+            (_, Some(obstacle), ..) => obstacle.clone(),
+            (Stage::Copying, _, Some((from, asked)), _) if replica.now - asked < PATIENCE => {
+                Condition::Copying { from, percent }
+            }
+            (_, _, Some((peer, _)), _) => {
+                let foreign = self.peers().find_map(|(_, peer)| {
+                    let theirs = replica.attendance.get(peer)?.foreign_cluster?;
+                    Some(Condition::Foreign { peer, theirs, ours: replica.map.cluster? })
+                });
+                foreign.unwrap_or(Condition::WaitingFor(peer))
+            }
+            (_, _, None, Some(&Step::Sweep(from))) => Condition::Copying { from, percent },
+            _ => Condition::Starting,
+        };
+        let is_handover = self.placement.former_in(self.seat).is_some()
+            && !replica.counts.is_disk_on_trial()
+            && !replica.doubts.any();
+        let goes_well = match trouble {
+            Condition::WaitingFor(peer) => {
+                replica.is_in_touch_with(peer) || self.catch_up.is_inheriting
+            }
+            _ => matches!(trouble, Condition::Copying { .. } | Condition::Starting),
+        };
+        (!(is_handover && goes_well)).then_some(trouble)
+    }
+
+    pub fn tick(&mut self, replica: &mut Replica, is_suspicious: bool) {
+        self.catch_up.is_suspicious |= is_suspicious;
+        let is_background = self.is_in_background();
+        let is_overdue = self.catch_up.questions.is_overdue(replica.now);
+        let has_other_way = self.catch_up.stage == Stage::Introducing
+            && replica.now - self.catch_up.last_start >= PATIENCE
+            && self.testator(replica).is_some();
+        match self.catch_up.plan.front() {
+            None if is_background => self.plan_sweep(replica),
+            None => {}
+            Some(_) if is_background && is_overdue => {
                 self.catch_up.plan.clear();
                 self.catch_up.is_suspicious = true;
-                self.finish_step(now);
+                self.finish_step(replica.now);
             }
-            Some(_) if self.catch_up.is_sweeping => {
-                for position in 0..self.catch_up.pending.len() {
-                    // Answers are large, and wait for each other. One is missed when a later one has
-                    // overtaken it, or when it is the next and none has come for a while.
-                    let asked = self.catch_up.pending[position].last_asked;
-                    let is_missed = match asked < answered_question {
-                        true => now - asked >= retry,
-                        false => position == 0 && now - asked.max(answered) >= retry,
-                    };
-                    if is_missed {
-                        self.ask(now, position);
-                    }
-                }
-                self.advance(now);
+            Some(_)
+                if self.catch_up.is_inheriting
+                    && (is_overdue || self.testator(replica).is_none()) =>
+            {
+                self.boot(replica);
             }
-            Some(Pending { question, last_asked, .. }) => {
-                let is_cheap = matches!(question, Question::Introduce | Question::Announce);
-                let is_due = now - *last_asked >= if is_cheap { QUICK_RETRY } else { RETRY };
-                match self.catch_up.plan.get(1) {
-                    _ if !is_due => {}
-                    // The other peer may know that this one need not be waited for.
-                    Some(Step::Introduce(_)) if self.catch_up.obstacle.is_none() => {
-                        self.catch_up.plan.swap(0, 1);
-                        self.catch_up.pending.clear();
-                        self.advance(now);
-                    }
-                    _ => self.ask(now, 0),
-                }
-            }
-            None if is_serving && self.catch_up.plan.is_empty() => self.plan_next(now),
-            None => self.advance(now),
-        }
-    }
-
-    pub(super) fn handle_peer(&mut self, now: Moment, peer: StoreId, message: PeerMessage) {
-        let PeerMessage { number, sender, progress, is_whole, misses, body } = message;
-        if let Body::Witness { yours } = body {
-            return self.hear_witness(now, &sender, progress, yours);
-        }
-        let seat = self.seat_of_peer(peer);
-        let is_peer = seat.is_some();
-        let is_kin = sender.store == peer && self.hear_from(now, &sender, is_peer);
-        if let Some(seat) = seat.filter(|_| is_kin) {
-            self.attendance.hear(now, seat);
-            self.learn_progress(now, progress);
-            self.catch_up.has_unwell_peer |= !is_whole;
-            self.write_off(now, misses.filter(|_| is_whole));
-        }
-        // Another group gets only what this replica would tell a node.
-        let least_stage = if is_peer { Stage::Announcing } else { Stage::Serving };
-        match body {
-            Body::Witness { .. } => {}
-            Body::Question(question) => {
-                let answer = match question {
-                    Question::Introduce => Some(Answer::Noted),
-                    _ if !is_kin || self.catch_up.stage < least_stage => None,
-                    Question::Announce => Some(Answer::Noted),
-                    _ => self.contents.answer(
-                        &mut self.journal,
-                        question,
-                        self.config.transfer_bytes,
-                        seat.map(|seat| self.counts.last_level_with(seat)).unwrap_or_default(),
-                    ),
-                };
-                if let Some(answer) = answer {
-                    self.send_to_peer(peer, number, Body::Answer(answer));
-                }
-            }
-            Body::Answer(answer) => {
-                if self.catch_up.repeated.take_if(|it| *it == number).is_some() {
-                    self.catch_up.slowness = MAX_SLOWNESS.min(self.catch_up.slowness + 1);
-                }
-                let mut pending = self.catch_up.pending.iter();
-                let awaited = pending.position(|it| (it.number, it.peer) == (number, peer));
-                if let Some(position) = awaited.filter(|_| self.has_room_for(&answer)) {
-                    self.catch_up.obstacle = self.obstacle(peer, &sender);
-                    self.catch_up.would_stand_in_for.take_if(|_| !is_whole);
-                    if self.catch_up.obstacle.is_none() {
-                        let Pending { question, first_asked, last_asked, .. } =
-                            self.catch_up.pending.remove(position);
-                        self.catch_up.last_answer = (now, first_asked);
-                        if self.catch_up.is_sweeping && last_asked > first_asked {
-                            self.catch_up.repeated = Some(number);
-                        }
-                        self.handle_answer(now, &sender, question, answer);
-                    }
-                } else if awaited.is_some() && self.catch_up.stage == Stage::Copying {
-                    // A sweep begins with what the peer has dropped or trimmed, which may make room.
-                    let catch_up = &mut self.catch_up;
-                    (catch_up.pending, catch_up.is_sweeping) = (Vec::new(), false);
-                    catch_up.rest_until = now + RETRY;
-                }
+            Some(_) if has_other_way => self.boot(replica),
+            Some(_) => {
+                self.repeat_questions(replica);
+                self.advance(replica);
             }
         }
     }
 
-    /// Copies may draw on the reserve only to finish a boot. Otherwise three full stores could
-    /// never again serve the request that frees their space.
-    fn has_room_for(&self, answer: &Answer) -> bool {
-        let is_booting = self.catch_up.stage < Stage::Serving;
-        let bytes = answer.payload_bytes().filter(|_| self.journal.is_short());
-        bytes.is_none_or(|bytes| is_booting && self.journal.has_room_to_boot(bytes))
-    }
-
-    /// Takes on what the other store knows. Returns whether it is of this cluster.
-    fn hear_from(&mut self, now: Moment, theirs: &Standing, is_peer: bool) -> bool {
-        // An empty store learns its cluster only from a peer. A whole group that is empty has no
-        // way to learn what it once held.
-        if is_peer && self.standing.cluster.is_none() && theirs.cluster.is_some() {
-            self.standing.cluster = theirs.cluster;
-            self.respread(theirs.spread);
-        }
-        let is_kin = theirs.cluster.is_some() && theirs.cluster == self.standing.cluster;
-        if is_kin {
-            self.learn_fences(Some(theirs.spread), &theirs.fenced);
-        }
-        if is_kin && is_peer {
-            self.learn_sound_boots(theirs);
-            self.learn_boots(now, theirs.boots);
-        }
-        is_kin
-    }
-
-    fn learn_sound_boots(&mut self, theirs: &Standing) {
-        let before = self.standing.sound_boots;
-        for (seat, heard) in theirs.sound_boots.into_iter().enumerate() {
-            let known = match seat == self.seat {
-                true => &mut self.catch_up.rumoured_sound_boot,
-                false => &mut self.standing.sound_boots[seat],
-            };
-            *known = heard.max(*known);
-        }
-        if self.standing.sound_boots != before {
-            self.save_standing();
+    /// Whether nothing waits for its sweeps, so that they may be given up.
+    pub fn is_in_background(&self) -> bool {
+        match self.role {
+            Role::Holder => self.catch_up.stage == Stage::Serving,
+            role => role == Role::Successor,
         }
     }
 
-    /// Why this peer's answers can't bring the replica up to date.
-    fn obstacle(&self, peer: StoreId, sender: &Standing) -> Option<Condition> {
-        if let (Some(ours), Some(theirs)) = (self.standing.cluster, sender.cluster)
-            && ours != theirs
-        {
-            return Some(Condition::Foreign { peer, theirs, ours });
+    pub fn handle_sync(&mut self, replica: &mut Replica) {
+        let CatchUp { stage, last_batch, .. } = &mut self.catch_up;
+        if *stage == Stage::Syncing && *last_batch <= replica.journal.last_synced() {
+            let (slice, boot) = (self.slice, self.standing.boots[self.seat]);
+            tracing::info!(lane = %replica.lane, slice, boot, "caught up");
+            (*stage, replica.attendance.has_news) = (Stage::Serving, true);
         }
-        (self.standing.shares_a_loss_with(sender)
+    }
+
+    /// Whether only the doubts about the whole disk keep it from serving.
+    pub fn has_copied_all(&self, doubts: Doubts) -> bool {
+        let is_done = self.catch_up.plan.front() == Some(&Step::Serve);
+        self.catch_up.stage >= Stage::Syncing || (is_done && !self.is_bereft_alone(doubts))
+    }
+
+    fn is_bereft_alone(&self, doubts: Doubts) -> bool {
+        self.placement.seats.len() == 1 && doubts.has_lost_data && self.catch_up.excused.is_none()
+    }
+
+    /// Why this store's answers can't bring the share up to date.
+    pub fn obstacle(
+        &self,
+        own: Doubts,
+        (peer, theirs, word): (StoreId, Doubts, &Word),
+    ) -> Option<Condition> {
+        let shares_a_loss = match self.placement.seat_of(peer) {
+            Some(_) => own.shares_a_loss_with(theirs),
+            None => self.is_bereft_with_former(word),
+        };
+        (shares_a_loss
             && self.catch_up.stage > Stage::Introducing
             && self.catch_up.excused.is_none())
         .then_some(Condition::Bereft { with: Some(peer) })
     }
 
-    fn handle_answer(
+    /// Takes the answer to a step that has just one question.
+    pub fn conclude_step(
         &mut self,
-        now: Moment,
-        sender: &Standing,
-        question: Question,
+        replica: &mut Replica,
+        (peer, doubts, word): (StoreId, Doubts, &Word),
         answer: Answer,
     ) {
-        if self.catch_up.is_sweeping {
-            let before = self.journal.open_bytes();
-            self.contents.absorb(&mut self.journal, question, answer);
-            let copied = self.journal.open_bytes() - before;
-            self.journal.counters.copied_bytes += copied as u64;
-            let is_busy = self.catch_up.last_write.is_some_and(|last| now - last < BUSY);
-            if is_busy {
-                let micros = copied as u64 * 1_000_000 / self.config.copy_bytes_per_second;
-                let earliest = Moment::ZERO + (now - Moment::ZERO).saturating_sub(MAX_BURST);
-                let rest_until = &mut self.catch_up.rest_until;
-                *rest_until = earliest.max(*rest_until) + Duration::from_micros(micros);
+        let dispensable = self.dispensable_beside(replica, (peer, doubts), &word.standing);
+        match self.catch_up.plan.front() {
+            Some(Step::Introduce(_)) => self.catch_up.spared = self.catch_up.spared.or(dispensable),
+            // The third store has returned, and may not have heard of this boot.
+            Some(Step::Announce(_)) if self.catch_up.spared.is_some() && dispensable.is_none() => {
+                return self.boot(replica);
             }
-        } else {
-            let dispensable = self.dispensable_beside(sender);
-            match self.catch_up.stage {
-                Stage::Introducing => self.catch_up.spared = self.catch_up.spared.or(dispensable),
-                // The third store has returned, and may not have heard of this boot.
-                Stage::Announcing if self.catch_up.spared.is_some() && dispensable.is_none() => {
-                    return self.start_catching_up(now);
-                }
-                _ if matches!(self.catch_up.plan.front(), Some(Step::Inquire(_))) => {
-                    self.catch_up.inquest.hear(sender, answer);
-                }
-                _ if self.catch_up.is_moving() => {
-                    self.moving_in.closed.insert(sender.store, sender.boots);
-                }
-                _ => {}
-            }
-            self.finish_step(now);
+            Some(Step::Claim(_)) => self.claim(word),
+            Some(Step::Inquire(_)) => self.catch_up.inquest.hear(doubts, answer),
+            _ => {}
         }
-        self.advance(now);
+        self.finish_step(replica.now);
     }
 
     /// Follows the plan until it must wait for an answer, or rest.
-    fn advance(&mut self, now: Moment) {
+    pub fn advance(&mut self, replica: &mut Replica) {
         while let Some(&step) = self.catch_up.plan.front() {
-            let CatchUp { is_sweeping, rest_until, ref pending, .. } = self.catch_up;
-            let most_pending = if is_sweeping { MAX_PENDING } else { 1 };
-            if pending.len() >= most_pending || (is_sweeping && now < rest_until) {
+            if self.can_skip(step) {
+                self.finish_step(replica.now);
+                continue;
+            } else if !self.may_ask(replica) {
                 return;
             }
-            let is_answered = pending.is_empty();
-            let excused = self.catch_up.excused.as_deref().unwrap_or_default();
+            let is_answered = self.catch_up.questions.oldest().is_none();
             let next = match step {
-                Step::Introduce(peer) | Step::Announce(peer) | Step::Sweep(peer)
-                    if excused.contains(&peer) || self.catch_up.spared == Some(peer) =>
-                {
-                    None
-                }
                 Step::Introduce(peer) => Some((peer, Question::Introduce)),
-                Step::Announce(peer) | Step::Close(peer) => Some((peer, Question::Announce)),
-                Step::Sweep(peer) => {
-                    let recovers = self.standing.has_lost_data && self.catch_up.excused.is_none();
-                    let purpose = match self.catch_up.stage {
-                        _ if recovers => Purpose::Recover,
-                        Stage::Serving => Purpose::Compare,
-                        _ if self.standing.has_lost_data => Purpose::Compare,
-                        _ => Purpose::Resume,
-                    };
-                    let question = self.next_of_sweep(purpose);
-                    let is_complete = is_answered && question.is_none();
-                    let earned = self.catch_up.would_stand_in_for.take_if(|_| is_complete);
-                    earned.into_iter().for_each(|seat| self.stand_in_for(seat));
-                    question.map(|question| (peer, question))
-                }
-                Step::MoveFrom(source) => {
-                    let question = self.next_of_sweep(Purpose::MoveIn(source));
-                    if is_answered && question.is_none() {
-                        self.moving_in.swept.insert(source);
-                        // The move counts as complete at a sync, so see that there is one.
-                        self.save_standing();
-                    }
-                    question.map(|question| (source, question))
-                }
+                Step::Announce(peer) | Step::Claim(peer) => Some((peer, Question::Announce)),
+                Step::Sweep(peer) => self.next_of_sweep(replica).map(|question| (peer, question)),
                 Step::OpenInquest => {
-                    self.open_inquest();
+                    self.open_inquest(replica);
                     None
                 }
                 Step::Inquire(peer) => self.catch_up.inquest.question().map(|it| (peer, it)),
-                Step::CloseInquest if !self.close_inquest() => return self.start_catching_up(now),
-                Step::ChooseBoot if !self.choose_boot(now) => return,
-                Step::Serve if !self.finish_catching_up() => return,
+                Step::CloseInquest if !self.close_inquest(replica) => return self.boot(replica),
+                Step::ChooseBoot if !self.choose_boot(replica) => return,
+                Step::Serve if !self.finish_catching_up(replica) => return,
                 Step::CloseInquest | Step::ChooseBoot | Step::Serve => None,
             };
             match next {
-                Some((peer, question)) => {
-                    let number = self.next_question_number();
-                    let pending = &mut self.catch_up.pending;
-                    pending.push(Pending {
-                        number,
-                        peer,
-                        question,
-                        first_asked: now,
-                        last_asked: now,
-                    });
-                    self.ask(now, self.catch_up.pending.len() - 1);
-                }
+                Some((peer, question)) => self.ask(replica, peer, question),
                 None if is_answered => {
-                    self.catch_up.slowness = self.catch_up.slowness.saturating_sub(1);
-                    self.finish_step(now);
+                    self.catch_up.questions.note_success();
+                    self.finish_step(replica.now);
                 }
                 None => return,
             }
         }
     }
 
+    fn can_skip(&self, step: Step) -> bool {
+        let CatchUp { excused, spared, is_inheriting, .. } = &self.catch_up;
+        let is_predecessor = |store| self.predecessor() == Some(store);
+        match step {
+            Step::Sweep(_) if *is_inheriting => planted!(copy_ahead_counts),
+            Step::Introduce(store) if is_predecessor(store) && !self.expects_to_need_former() => {
+                true
+            }
+            Step::Sweep(store) if is_predecessor(store) && !self.needs_former() => true,
+            Step::Introduce(store) | Step::Announce(store) | Step::Sweep(store) => {
+                excused.as_ref().is_some_and(|all| all.contains(&store))
+                    || spared.is_some_and(|seat| self.placement.seats[seat].store == store)
+            }
+            _ => false,
+        }
+    }
+
     fn finish_step(&mut self, now: Moment) {
-        let catch_up = &mut self.catch_up;
-        catch_up.plan.pop_front();
-        (catch_up.pending, catch_up.is_sweeping, catch_up.last_end) = (Vec::new(), false, now);
+        self.catch_up.plan.pop_front();
+        self.catch_up.abandon_step();
+        self.catch_up.last_end = now;
     }
 
-    fn next_of_sweep(&mut self, purpose: Purpose) -> Option<Question> {
-        if !std::mem::replace(&mut self.catch_up.is_sweeping, true) {
-            self.catch_up.stage = self.catch_up.stage.max(Stage::Copying);
-            self.contents.start_sweep(purpose);
+    fn next_of_sweep(&mut self, replica: &mut Replica) -> Option<Question> {
+        let may_have_forgotten = replica.doubts.has_lost_data || self.is_new_in_seat();
+        let purpose = match may_have_forgotten {
+            _ if self.is_in_background() => Purpose::Compare,
+            true if self.catch_up.excused.is_some() => Purpose::Compare,
+            true => Purpose::Recover,
+            false => Purpose::Resume,
+        };
+        let CatchUp { stage, sweep, questions, last_start, .. } = &mut self.catch_up;
+        if self.role == Role::Holder {
+            *stage = Stage::Copying.max(*stage);
         }
-        self.contents.question(&mut self.journal, self.catch_up.pending.is_empty())
+        let sweep = sweep.get_or_insert_with(|| Sweep::new(replica.lane, self.slice, purpose));
+        let (is_answered, taken) = (questions.oldest().is_none(), replica.now - *last_start);
+        let question = replica.contents.question(&mut replica.journal, sweep, is_answered);
+        if is_answered && question.is_none() {
+            self.succession.has_swept_former |=
+                self.is_in_background() && self.catch_up.last_swept == self.former();
+            if let Some(seat) = self.catch_up.would_stand_in_for.take() {
+                self.stand_in_for(replica, seat);
+            } else if self.role == Role::Successor {
+                self.finish_copy_ahead(replica, taken);
+            }
+        }
+        question
     }
 
-    /// An empty store waits here until it is founded, or a peer that was introduces itself.
-    fn choose_boot(&mut self, now: Moment) -> bool {
-        self.catch_up.obstacle = self.standing.cluster.is_none().then_some(Condition::Unfounded);
-        let has_served = self.standing.boots[self.seat].max(self.catch_up.rumoured_boot) > 0;
-        let needs_witnesses = has_served && self.catch_up.has_unwell_peer;
-        if needs_witnesses && self.catch_up.excused.is_none() {
-            let awaited = self.awaited_witness().map(Condition::WaitingFor);
-            self.catch_up.obstacle = self.catch_up.obstacle.take().or(awaited);
-        }
-        if self.catch_up.obstacle.is_some() || (needs_witnesses && now < self.hearing_ends) {
+    fn choose_boot(&mut self, replica: &mut Replica) -> bool {
+        let (seat, floor) = (self.seat, boot_before(self.tenure().generation));
+        let latest = self.standing.boots[seat].max(self.catch_up.rumoured_boot);
+        let needs_witnesses = self.catch_up.has_unwell_peer && self.catch_up.excused.is_none();
+        let awaited = replica
+            .awaited_witness()
+            .filter(|_| needs_witnesses && (latest > 0 || replica.was_empty));
+        self.catch_up.obstacle = awaited.map(Condition::WaitingFor);
+        let is_hearing =
+            latest > 0 && self.catch_up.has_unwell_peer && replica.now < replica.hearing_ends;
+        if awaited.is_some() || is_hearing {
             return false;
         }
-        // A number is saved before it is announced, so a peer that knows a higher one proves that
-        // the disk is old or empty.
-        let (standing, seat) = (&mut self.standing, self.seat);
-        standing.has_lost_data |= self.catch_up.rumoured_sound_boot > standing.sound_boots[seat];
-        standing.boots[seat] = boot_after(standing.boots[seat].max(self.catch_up.rumoured_boot));
-        if !standing.has_lost_data {
-            standing.sound_boots[seat] = standing.boots[seat];
+        // A number is saved before it is announced, so a peer that knows a higher one of this store's
+        // proves that the disk is old or empty.
+        let is_old = self.catch_up.rumoured_sound_boot > self.standing.sound_boots[seat].max(floor);
+        if is_old && !replica.doubts.has_lost_data {
+            replica.has_found_damage = true;
+            return false;
         }
-        self.save_standing();
-        self.catch_up.stage = Stage::Announcing;
-        if self.standing.has_lost_data {
-            tracing::warn!(lane = %self.lane, "the disk is empty, old or damaged");
+        self.standing.boots[seat] = boot_after(latest.max(floor));
+        if replica.doubts.has_lost_data {
+            tracing::warn!(lane = %replica.lane, slice = self.slice, "the disk is empty, old or damaged");
+        } else if !self.is_new_in_seat() {
+            self.standing.sound_boots[seat] = self.standing.boots[seat];
         }
+        mark!(seat_taken_by_a_boot, self.is_succeeding());
+        replica.save_standing();
+        (self.catch_up.stage, self.succession.heir) = (Stage::Announcing, None);
         true
     }
 
-    fn finish_catching_up(&mut self) -> bool {
-        if self.standing.is_alone && self.standing.has_lost_data && self.catch_up.excused.is_none()
-        {
-            self.catch_up.obstacle = Some(Condition::Bereft { with: None });
+    fn finish_catching_up(&mut self, replica: &mut Replica) -> bool {
+        if replica.doubts.any() {
+            let is_bereft = self.is_bereft_alone(replica.doubts);
+            self.catch_up.obstacle = is_bereft.then_some(Condition::Bereft { with: None });
             return false;
         }
-        (self.standing.has_lost_data, self.standing.is_copy) = (false, false);
         self.standing.sound_boots[self.seat] = self.standing.boots[self.seat];
-        self.save_standing();
+        (self.standing.generation, self.succession.heir) = (Some(self.tenure().generation), None);
+        self.note_cover();
+        replica.save_standing();
+        replica.counts.begin();
+        let catch_up = &mut self.catch_up;
+        catch_up.is_suspicious |= catch_up.spared.take().is_some() || catch_up.is_inheriting;
+        (catch_up.stage, catch_up.last_batch) = (Stage::Syncing, replica.journal.last_used());
+        (catch_up.excused, catch_up.is_inheriting, catch_up.sources) = Default::default();
+        catch_up.last_start = catch_up.last_end;
         // From here on every earlier disk of this store is an old one, and the peers should know.
-        for peer in self.config.layout.peers_of(self.config.me) {
-            self.send_to_peer(peer, 0, Body::Answer(Answer::Noted));
+        for (_, peer) in self.peers() {
+            self.reply(replica, peer, 0, Answer::Noted);
         }
-        self.catch_up.is_suspicious |= self.catch_up.spared.take().is_some();
-        (self.catch_up.stage, self.catch_up.excused) = (Stage::Syncing, None);
-        self.catch_up.last_start = self.catch_up.last_end;
         true
     }
 
-    /// A move takes turns with the peers, so that a source that is down does not hold up repairs.
-    fn plan_next(&mut self, now: Moment) {
-        let plan = self.plan_move().unwrap_or_default();
-        self.catch_up.is_suspicious |= !plan.is_empty();
-        if self.catch_up.is_turn_to_move && !plan.is_empty() {
-            (self.catch_up.plan, self.catch_up.is_turn_to_move) = (plan.into(), false);
-            self.advance(now);
-        } else {
-            self.plan_sweep(now);
-        }
-    }
-
-    /// Sweeps take at most a fifth of the time, unless there is a sign that something is missing.
-    fn plan_sweep(&mut self, now: Moment) {
+    /// Sweeps take about a fifth of the time at most, unless there is a sign that something is missing.
+    fn plan_sweep(&mut self, replica: &mut Replica) {
         let CatchUp { last_start, last_end, last_swept, is_suspicious, .. } = self.catch_up;
-        let interval = self.config.comparison_interval;
-        let pause =
-            if is_suspicious { interval / 20 } else { interval.max(4 * (last_end - last_start)) };
-        let peers =
-            || self.config.layout.peers_of(self.config.me).filter(|it| !self.is_absent(*it));
-        let peer = peers().find(|peer| Some(*peer) > last_swept).or_else(|| peers().next());
-        if let Some(peer) = peer.filter(|_| now - last_end >= pause) {
+        let (interval, rested) = (replica.config.comparison_interval, replica.now - last_end);
+        let is_due = match is_suspicious || self.role == Role::Successor {
+            true => rested >= interval / 20,
+            false if rested < interval => false,
+            false => {
+                let (pause, slices) =
+                    (4 * (last_end - last_start), 1 + replica.holders().count() as u32);
+                // One that was slow for a bad link must not put off the next for long.
+                rested >= pause.max((pause * slices).min(4 * interval))
+            }
+        };
+        let peer = match self.role {
+            _ if !is_due => None,
+            Role::Successor => self.plan_copy_ahead(replica),
+            _ => {
+                // What this store has lost, the former holder may still have.
+                let former = self.former().filter(|_| replica.contents.has_losses_in(self.slice));
+                let all = self.peers().map(|(_, peer)| peer).chain(former);
+                let present = all.filter(|peer| !self.is_absent(replica, *peer));
+                present.min_by_key(|peer| (Some(*peer) <= last_swept, *peer))
+            }
+        };
+        let Some(peer) = peer else { return };
+        self.catch_up.plan.push_back(Step::Sweep(peer));
+        if self.role == Role::Holder {
             self.catch_up.would_stand_in_for = self.written_off_beside(peer);
-            let inquest = self.plan_inquest();
-            let catch_up = &mut self.catch_up;
-            (catch_up.last_swept, catch_up.last_start, catch_up.is_suspicious) =
-                (Some(peer), now, false);
-            catch_up.is_turn_to_move = true;
-            catch_up.plan.push_back(Step::Sweep(peer));
-            catch_up.plan.extend(inquest);
-            self.advance(now);
+            let inquest = self.plan_inquest(replica);
+            self.catch_up.plan.extend(inquest);
         }
-    }
-
-    fn next_question_number(&mut self) -> u64 {
-        self.catch_up.last_number += 1;
-        self.config.seed.wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(self.catch_up.last_number)
-    }
-
-    fn ask(&mut self, now: Moment, position: usize) {
-        let pending = &mut self.catch_up.pending[position];
-        pending.last_asked = now;
-        let (peer, number, question) = (pending.peer, pending.number, pending.question.clone());
-        self.send_to_peer(peer, number, Body::Question(question));
-    }
-
-    pub(super) fn send_to_peer(&mut self, peer: StoreId, number: u64, body: Body) {
-        let is_whole = self.catch_up.stage == Stage::Serving && self.contents.count().1 == 0;
-        let (sender, misses) = (self.standing.clone(), self.missed_seat());
-        let progress = self.progress_to_tell(true);
-        let message = PeerMessage { number, sender, progress, is_whole, misses, body };
-        let frame =
-            Frame { to: Party::Store(peer), call: None, bytes: protocol::encode(&message, 0) };
-        self.send(frame, !matches!(message.body, Body::Witness { .. }));
+        let catch_up = &mut self.catch_up;
+        (catch_up.last_swept, catch_up.last_start, catch_up.is_suspicious) =
+            (Some(peer), replica.now, false);
+        self.advance(replica);
     }
 }

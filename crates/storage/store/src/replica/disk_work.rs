@@ -11,9 +11,9 @@ use tidepool_store_client::Lane;
 use tidepool_store_client::protocol::Call;
 
 use super::Replica;
-use super::catch_up::Stage;
 use crate::journal::{Done, Fetched, Job, Location, Outcome, Written};
-use crate::peer::PeerMessage;
+use crate::peer::{Body, PeerMessage};
+use crate::record::Record;
 use crate::{FileId, StoreError};
 
 const FULL_DISK_RETRY: Duration = Duration::from_millis(100);
@@ -55,7 +55,11 @@ pub(super) struct DiskWork {
 
 impl DiskWork {
     pub fn has_errand_for(&self, peer: StoreId, message: &PeerMessage) -> bool {
-        let name = |it: &PeerMessage| (it.number, std::mem::discriminant(&it.body));
+        let name = |it: &PeerMessage| match it.body {
+            Body::Question { number, .. } => Some((number, true)),
+            Body::Answer { number, .. } => Some((number, false)),
+            Body::Heartbeat(_) | Body::Count => None,
+        };
         self.errands.values().any(|errand| match errand {
             Errand::PeerLookup(from, it) | Errand::Question(from, it) => {
                 *from == peer && name(it) == name(message)
@@ -173,10 +177,10 @@ impl Replica {
     fn run_errand(&mut self, now: Moment, errand: Errand) {
         match errand {
             Errand::Lookup(node, call) => self.look_up(now, node, call),
-            Errand::Call(node, call) => self.answer_call(now, node, call),
+            Errand::Call(node, call) => self.answer_call(node, call),
             Errand::PeerLookup(peer, message) => self.look_up_for_peer(now, peer, message),
             Errand::Question(..) if self.is_disk_full() => {}
-            Errand::Question(peer, message) => self.handle_peer(now, peer, *message),
+            Errand::Question(peer, message) => self.handle_peer(peer, *message),
             Errand::Review => {
                 self.disk_work.is_reviewing = false;
                 if !self.is_disk_full() {
@@ -211,9 +215,10 @@ impl Replica {
             // still held. From here on it is as if the replica had booted from a damaged disk.
             tracing::error!(lane = %self.lane, "a part of the index is damaged; catching up");
             self.outbox.discard_held();
-            self.standing.note_damage();
-            self.save_standing();
-            self.start_catching_up(now);
+            self.note_damage();
+        }
+        if self.journal.is_note_owed() {
+            self.journal.note(&Record::Placed(self.standing()));
         }
         self.disk_work.dead_segments = self.upkeep.finish_batch();
         self.disk_work.is_urgent = false;
@@ -244,16 +249,9 @@ impl Replica {
 
     fn finish_sync(&mut self) -> Result<(), StoreError> {
         self.disk_work.disk_full_at = None;
-        self.confirm_progress();
+        self.counts.confirm();
         self.outbox.release_through(self.journal.last_synced());
-        if self.is_standing_synced() {
-            if self.catch_up.stage == Stage::Syncing {
-                let boot = self.standing.boots[self.seat];
-                tracing::info!(lane = %self.lane, boot, "caught up");
-                self.catch_up.stage = Stage::Serving;
-            }
-            self.moving_in.is_complete = self.plan_move().is_some_and(|plan| plan.is_empty());
-        }
+        self.for_each_share(|share, replica| share.handle_sync(replica));
         self.disk_work.dead_segments.drain(..).try_for_each(|file| self.journal.remove(file))
     }
 }

@@ -12,19 +12,20 @@
 
 use tidepool_base::PageId;
 use tidepool_base::storage::PageVersion;
-use tidepool_store_client::Spread;
 use tidepool_store_client::protocol::PageCopy;
 
 use super::Replica;
 use super::catch_up::Step;
+use super::share::Share;
+use crate::contents::Cursor;
 use crate::peer::{Answer, Question};
-use crate::record::Standing;
+use crate::record::Doubts;
 
 #[derive(Default)]
 pub(super) struct Inquest {
-    losses_at_boot: u64,
-    /// As of its opening. None in a move, when a peer may lack a page that has yet to get there.
-    spread: Option<Spread>,
+    /// `None` in a boot that was inherited, and with it the losses of another store.
+    pub losses_at_boot: Option<u64>,
+    next: Cursor,
     /// The lost pages for which no peer has vouched so far.
     cases: Vec<Case>,
 }
@@ -37,7 +38,7 @@ struct Case {
 }
 
 impl Inquest {
-    pub fn at_boot(losses: u64) -> Inquest {
+    pub fn at_boot(losses: Option<u64>) -> Inquest {
         Inquest { losses_at_boot: losses, ..Inquest::default() }
     }
 
@@ -47,10 +48,10 @@ impl Inquest {
         (!self.cases.is_empty()).then(|| Question::FetchPages(pages.collect()))
     }
 
-    pub fn hear(&mut self, peer: &Standing, answer: Answer) {
+    pub fn hear(&mut self, doubts: Doubts, answer: Answer) {
         // A peer that may have forgotten the write proves nothing by not having it.
         let mut copies = match answer {
-            Answer::Pages(copies) if !peer.has_lost_data && !peer.is_copy => copies.into_iter(),
+            Answer::Pages(copies) if !doubts.any() => copies.into_iter(),
             _ => Vec::new().into_iter(),
         };
         self.cases.retain_mut(|case| match copies.next() {
@@ -64,34 +65,35 @@ impl Inquest {
     }
 }
 
-impl Replica {
-    pub(super) fn plan_inquest(&self) -> Vec<Step> {
-        let is_due = self.contents.count().1 > 0 && self.missed_seat().is_none();
-        let inquiries = self.config.layout.peers_of(self.config.me).map(Step::Inquire);
+impl Share {
+    pub fn plan_inquest(&self, replica: &Replica) -> Vec<Step> {
+        let is_due =
+            replica.contents.has_losses_in(self.slice) && self.missed_seat(replica).is_none();
+        // In a handover the only other copy may be the former holder's.
+        let inquiries = self.peers().map(|(_, peer)| peer).chain(self.former()).map(Step::Inquire);
         let steps = [Step::OpenInquest].into_iter().chain(inquiries).chain([Step::CloseInquest]);
         steps.filter(|_| is_due).collect()
     }
 
-    pub(super) fn open_inquest(&mut self) {
-        let lost = self.contents.next_lost_pages(&mut self.journal).into_iter();
+    pub fn open_inquest(&mut self, replica: &mut Replica) {
         let inquest = &mut self.catch_up.inquest;
-        inquest.cases = lost.map(|(page, lost)| Case { page, lost, remains: None }).collect();
-        inquest.spread = Some(self.standing.spread).filter(|it| it.newcomer().is_none());
+        let lost =
+            replica.contents.next_lost_pages(&mut replica.journal, self.slice, &mut inquest.next);
+        inquest.cases =
+            lost.into_iter().map(|(page, lost)| Case { page, lost, remains: None }).collect();
     }
 
-    /// Returns false if the replica must boot first.
-    pub(super) fn close_inquest(&mut self) -> bool {
+    /// Returns false if the share must boot first.
+    pub fn close_inquest(&mut self, replica: &mut Replica) -> bool {
         let inquest = &mut self.catch_up.inquest;
         let cases = std::mem::take(&mut inquest.cases);
-        if cases.is_empty() || inquest.spread != Some(self.standing.spread) {
-            return true;
-        } else if inquest.losses_at_boot != self.contents.losses() {
+        if !cases.is_empty() && inquest.losses_at_boot != Some(replica.contents.losses()) {
             tracing::warn!(pages = cases.len(), "no peer has these lost writes; booting in place");
             return false;
         }
         for Case { page, lost, remains } in cases {
             tracing::info!(%page, "the lost write was never acknowledged");
-            self.contents.lower_loss(&mut self.journal, page, lost, remains);
+            replica.contents.lower_loss(&mut replica.journal, page, lost, remains);
         }
         true
     }

@@ -3,38 +3,48 @@
 //! Requests take effect in memory at once. A frame that the replica makes is held back until all
 //! that was appended before it is synced, so no one hears of anything that a crash could undo. Only
 //! a reply that tells of nothing but synced pages goes at once.
+//!
+//! All of its slices share the journal, the index, the fences and each sync. Boots and catching up are
+//! for each slice alone: see [`share`].
 
+mod attendance;
 mod catch_up;
 mod disk_work;
+mod gossip;
 mod inquest;
-mod moving_in;
 mod outbox;
 mod progress;
+mod questions;
+mod share;
+mod succession;
 mod upkeep;
 mod witness;
 mod write_off;
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use tidepool_base::storage::Urgency;
-use tidepool_base::{ClusterId, Incarnation, Moment, StoreId, planted};
+use tidepool_base::{Incarnation, Moment, StoreId, planted};
+use tidepool_store_client::map::{Role, StoreState};
 use tidepool_store_client::protocol::{
-    self, Boots, Call, MAX_ENTRY_BYTES, Outcome, Progress, Reply, Request, is_written_off,
+    self, Call, MAX_ENTRY_BYTES, MapNews, Outcome, Reply, Request,
 };
-use tidepool_store_client::{COPIES, Lane, RangeSet, Seat, Spread};
+use tidepool_store_client::{Lane, RangeSet, Slice, StoreMap};
 
-use self::catch_up::{CatchUp, Stage};
+use self::attendance::Attendance;
+use self::catch_up::Stage;
 use self::disk_work::{DiskWork, Errand};
-use self::moving_in::MovingIn;
 use self::outbox::{Frame, Outbox};
 use self::progress::Counts;
+use self::questions::Pace;
+use self::share::Share;
 use self::upkeep::Upkeep;
-use self::witness::Witnessing;
-use self::write_off::Attendance;
 use crate::contents::{self, Contents};
 use crate::journal::{BatchNumber, Journal, Location};
 use crate::peer::{Body, PeerMessage};
-use crate::record::{Record, Standing};
-use crate::{Condition, Config, Disk, LaneStatus, StoreError};
+use crate::record::{Doubts, Record, Standing};
+use crate::{Condition, Config, Disk, LaneStatus, PageCounts, StoreError, groups};
 
 /// A reply takes no more pages or entries once it holds this much.
 const REPLY_BYTES: usize = 8 << 20;
@@ -53,19 +63,26 @@ pub enum Party {
 pub struct Replica {
     config: Config,
     lane: Lane,
-    seat: Seat,
     journal: Journal,
     contents: Box<dyn Contents>,
-    standing: Standing,
-    /// The batch that has its last change.
+    map: Arc<StoreMap>,
+    doubts: Doubts,
+    birth: u64,
+    fenced: RangeSet,
+    /// By slice, for those in which it has a role. One is missing while it is at work.
+    shares: Vec<Option<Box<Share>>>,
+    /// A share has found that the disk is old.
+    has_found_damage: bool,
+    /// The batch that has the last change to its [`Standing`].
     standing_batch: BatchNumber,
     counts: Counts,
     /// Until then it finishes no boot beside a peer that is not whole. See [`Config::hearing`].
     hearing_ends: Moment,
-    catch_up: CatchUp,
+    /// It has learned its cluster from another store.
+    was_empty: bool,
     attendance: Attendance,
-    witnessing: Witnessing,
-    moving_in: MovingIn,
+    pace: Pace,
+    last_number: u64,
     upkeep: Upkeep,
     disk_work: DiskWork,
     outbox: Outbox,
@@ -83,24 +100,10 @@ impl Replica {
         disk: Box<dyn Disk>,
         now: Moment,
     ) -> Result<Replica, StoreError> {
-        let (me, is_alone) = (config.me, config.layout.quorum() == 1);
+        let (me, birth) = (config.me, disk.birth());
         let mut contents = contents::for_lane(lane, &config);
-        let birth = disk.birth();
-        let mut standing = Standing {
-            cluster: None,
-            store: me,
-            is_alone,
-            spread: Spread::over(config.layout),
-            boots: Boots::default(),
-            sound_boots: Boots::default(),
-            has_lost_data: false,
-            birth,
-            is_copy: false,
-            stands_in_for: None,
-            fenced: RangeSet::default(),
-        };
-        let (seat, mut progress) = (config.layout.place_of(me).1, [Progress::default(); COPIES]);
-        let mut witnessing = Witnessing::default();
+        let mut standing = Ok(Standing { store: me, birth, ..Standing::default() });
+        let mut counts = Counts::new(me);
         let mut journal = Journal::open(
             disk,
             config.segment_sizes(lane),
@@ -108,37 +111,41 @@ impl Replica {
             config.seed,
             config.trusts_old_files,
             |journal, record, location| match record {
-                Record::Standing(saved) => standing = saved,
-                Record::Progress(seat, saved) if seat < COPIES => progress[seat] = saved,
-                Record::Progress(seat, saved) => witnessing.replay(seat, saved),
+                Record::Placed(saved) => standing = Ok(saved),
+                Record::Standing(saved) => standing = saved.migrate(lane, config.section_mask),
+                Record::Progress(key, saved) => {
+                    counts.replay(groups::store_of_count(me, key), saved)
+                }
                 record => contents.replay(journal, record, location),
             },
         )?;
-        if standing.store != me {
-            return Err(StoreError::WrongPlace { found: standing.store, expected: me });
-        } else if standing.is_alone != is_alone {
-            return Err(StoreError::WrongQuorum);
+        let Standing { store, map, mut doubts, birth: last_birth, fenced, shares } = standing?;
+        if store != me {
+            return Err(StoreError::WrongPlace { found: store, expected: me });
         }
-        contents.respread(standing.spread);
         contents.finish_replay();
-        standing.is_copy |= std::mem::replace(&mut standing.birth, birth) != birth;
+        counts.finish_replay(journal.position());
+        doubts.is_copy |= birth != last_birth;
         let is_damaged = contents.take_amnesia(&mut journal) | journal.has_damage();
 
-        let counts = Counts::replayed(progress, progress[seat], journal.position());
         let mut replica = Replica {
             config,
             lane,
-            seat,
             journal,
             contents,
-            standing,
+            map: Arc::default(),
+            doubts,
+            birth,
+            fenced,
+            shares: Vec::new(),
+            has_found_damage: false,
             standing_batch: BatchNumber::default(),
             counts,
             hearing_ends: now + config.hearing,
-            catch_up: CatchUp::default(),
-            attendance: Attendance::new(now),
-            witnessing,
-            moving_in: MovingIn::default(),
+            was_empty: false,
+            attendance: Attendance::default(),
+            pace: Pace::default(),
+            last_number: 0,
             upkeep: Upkeep::new(now),
             disk_work: DiskWork::default(),
             outbox: Outbox::default(),
@@ -148,32 +155,36 @@ impl Replica {
         };
         if is_damaged {
             // In the first batch, whose list of segments covers up what is missing.
-            replica.standing.note_damage();
-            replica.save_standing();
+            replica.note_damage();
         }
-        replica.start_catching_up(now);
+        replica.restore_shares(&map, &shares);
         Ok(replica)
     }
 
-    /// Makes the replica part of a new cluster over all listed stores, durably by the next flush.
-    pub fn found(&mut self, cluster: ClusterId) -> Result<(), StoreError> {
-        let spread = Spread::over(self.config.layout);
-        self.enrol(cluster, self.standing.cluster.map_or(spread, |_| self.standing.spread))
-    }
-
-    /// Makes the replica part of a cluster, or tells it of a step in that cluster's growth. Its
-    /// peers learn from it.
-    pub fn enrol(&mut self, cluster: ClusterId, spread: Spread) -> Result<(), StoreError> {
-        match self.standing.cluster {
-            Some(ours) if ours != cluster => return Err(StoreError::AlreadyFounded(ours)),
-            Some(_) if spread <= self.standing.spread => {}
-            _ if !self.is_writable() => return Err(StoreError::Stopped),
-            _ => {
-                self.standing.cluster = Some(cluster);
-                self.respread(spread);
+    /// Makes the replica part of a new cluster, durably by the next flush. Its peers learn from it.
+    pub fn found(&mut self, now: Moment, map: &Arc<StoreMap>) -> Result<(), StoreError> {
+        self.now = now;
+        match self.map.cluster {
+            Some(ours) if Some(ours) != map.cluster => {
+                return Err(StoreError::AlreadyFounded(ours));
             }
+            _ if !self.is_writable() => return Err(StoreError::Stopped),
+            _ => self.follow_map(map),
         }
         Ok(())
+    }
+
+    /// For a map that the control plane has committed. The replica passes it on to all others.
+    pub fn handle_map(&mut self, now: Moment, map: &Arc<StoreMap>) {
+        self.now = now;
+        // An empty disk must learn its cluster from a store that also knows what it once held.
+        if (self.map.cluster.is_some() || self.doubts.has_lost_data) && self.is_writable() {
+            self.follow_map(map);
+        }
+    }
+
+    pub fn map(&self) -> &Arc<StoreMap> {
+        &self.map
     }
 
     pub fn handle_frame(&mut self, now: Moment, from: Party, frame: &[u8]) {
@@ -198,14 +209,15 @@ impl Replica {
         if !self.is_writable() {
             return;
         }
-        self.tick_catch_up(now);
-        self.send_heartbeats(now);
-        self.report_to_witnesses(now);
-        self.go_on_reviewing(now);
+        let is_suspicious = self.contents.take_suspicion();
+        self.for_each_share(|share, replica| share.tick(replica, is_suspicious));
+        self.review_doubts();
+        self.send_heartbeats();
+        self.report_to_witnesses();
         // Until a peer has answered, the files stay as they were found: the last release may need them.
-        if self.catch_up.stage > Stage::Introducing || self.attendance.has_heard_a_peer {
-            let Replica { config, journal, contents, standing, .. } = self;
-            self.upkeep.tick(now, config, journal, &mut **contents, standing);
+        if self.attendance.has_heard_anyone() || self.map.stores.len() == 1 {
+            self.go_on_reviewing(now);
+            self.upkeep.tick(now, &self.config, &mut self.journal, &mut *self.contents);
         }
         self.go_on_cleaning(now);
         self.disk_work.jobs.extend(self.upkeep.scrub(now, &self.config, &self.journal));
@@ -216,7 +228,7 @@ impl Replica {
         }
     }
 
-    /// Whether its cluster, fences and boot numbers are on the disk as they are in memory.
+    /// Whether its map, fences and boot numbers are on the disk as they are in memory.
     pub fn is_standing_synced(&self) -> bool {
         self.standing_batch <= self.journal.last_synced()
     }
@@ -225,24 +237,53 @@ impl Replica {
         self.outbox.poll()
     }
 
-    pub fn pages_in(&self, tree: tidepool_base::TreeId) -> u64 {
-        self.contents.pages_in(tree)
+    pub fn count_pages(&self, trees: &[tidepool_base::TreeId]) -> PageCounts {
+        let by_tree = Vec::from_iter(trees.iter().map(|tree| self.contents.pages_in(*tree)));
+        let mut counts = vec![None; self.shares.len()];
+        for &Share { slice, .. } in self.holders() {
+            counts[slice] = by_tree.iter().map(|by_slice| by_slice.get(slice).copied()).collect();
+        }
+        counts
     }
 
     pub fn status(&self) -> LaneStatus {
         let (items, lost_items) = self.contents.count();
         LaneStatus {
-            condition: self.condition(self.now),
-            cluster: self.standing.cluster,
-            spread: self.standing.cluster.and(Some(self.standing.spread)),
-            stands_in_for: self.standing.stands_in_for.map(|seat| self.store_in(seat)),
-            has_moved_in: self.moving_in.is_complete,
+            condition: self.condition(),
+            cluster: self.map.cluster,
+            serving: self.serving().map(|share| share.slice).collect(),
+            slice_count: self.shares.len(),
+            stands_in_for: self.stood_in_for(),
             items,
             lost_items,
             file_bytes: self.journal.file_bytes(),
             live_bytes: self.journal.live_bytes(),
             index_bytes: (self.contents.memory_bytes() + self.journal.kept_bytes()) as u64,
             counters: self.journal.counters,
+        }
+    }
+
+    /// That of the seat which is worst off.
+    fn condition(&self) -> Condition {
+        let troubles = self.shares().filter_map(|share| share.trouble(self));
+        let gravity = |condition: &Condition| match condition {
+            Condition::Foreign { .. } => 3,
+            Condition::Bereft { .. } => 2,
+            Condition::WaitingFor(_) => 1,
+            _ => 0,
+        };
+        let state = self.map.store(self.config.me).map(|entry| entry.state);
+        match troubles.max_by_key(gravity) {
+            _ if self.is_disk_full() => Condition::DiskFull,
+            _ if state.is_none() && self.doubts.has_lost_data => Condition::Bereft { with: None },
+            _ if state.is_none() => Condition::Unfounded,
+            _ if state == Some(StoreState::Removed) => Condition::Removed,
+            Some(_) if self.journal.is_desperate() => Condition::DiskFull,
+            Some(trouble) => trouble,
+            None if self.journal.is_short() => Condition::ShortOfSpace,
+            // Its map may be an old one, which gives it fewer seats than it has.
+            None if self.counts.is_disk_on_trial() => Condition::Starting,
+            None => Condition::Serving,
         }
     }
 
@@ -256,38 +297,41 @@ impl Replica {
 
     fn look_up_for_peer(&mut self, now: Moment, peer: StoreId, message: Box<PeerMessage>) {
         let wanted = match &message.body {
-            Body::Question(question) => {
+            Body::Question { question, .. } => {
                 self.contents.locate_answer(&mut self.journal, question, self.config.transfer_bytes)
             }
-            Body::Answer(_) | Body::Witness { .. } => Vec::new(),
+            _ => Vec::new(),
         };
         self.fetch_for(now, Errand::Question(peer, message), wanted);
     }
 
     fn handle_call(&mut self, now: Moment, node: Incarnation, call: Call) {
-        let tables = self.locate(&call, Stage::Copying, |contents, journal, request, wanted| {
-            contents.locate_index(journal, request, wanted);
-        });
+        let tables =
+            self.locate(node, &call, Stage::Copying, |contents, journal, request, wanted| {
+                contents.locate_index(journal, request, wanted);
+            });
         self.fetch_for(now, Errand::Lookup(node, call), tables);
     }
 
     fn look_up(&mut self, now: Moment, node: Incarnation, call: Call) {
-        let pieces = self.locate(&call, Stage::Serving, Contents::locate);
+        let pieces = self.locate(node, &call, Stage::Serving, Contents::locate);
         self.fetch_for(now, Errand::Call(node, call), pieces);
     }
 
     /// What `add` finds for the call's requests, up to about a reply's worth.
     fn locate(
         &mut self,
+        node: Incarnation,
         call: &Call,
         least_stage: Stage,
         add: impl Fn(&mut (dyn Contents + 'static), &mut Journal, &Request, &mut Vec<Location>),
     ) -> Vec<Location> {
         let (mut wanted, mut wanted_bytes) = (Vec::new(), 0);
-        let serves = self.catch_up.stage >= least_stage && self.is_writable();
         for (_, request) in &call.requests {
-            if !serves || wanted_bytes >= REPLY_BYTES {
+            if self.lane == Lane::Log || !self.is_writable() || wanted_bytes >= REPLY_BYTES {
                 break;
+            } else if self.stage_for(node, request) < least_stage {
+                continue;
             }
             let before = wanted.len();
             add(&mut *self.contents, &mut self.journal, request, &mut wanted);
@@ -296,7 +340,7 @@ impl Replica {
         wanted
     }
 
-    fn answer_call(&mut self, now: Moment, node: Incarnation, call: Call) {
+    fn answer_call(&mut self, node: Incarnation, call: Call) {
         let (number, requests) = (call.number, || call.requests.iter().map(|(_, request)| request));
         // That includes a probe, which is to tell whether the disk works.
         let can_wait = requests().all(|request| matches!(request, Request::WritePage { .. }));
@@ -305,7 +349,8 @@ impl Replica {
             && requests().all(|request| self.contents.is_settled(&mut self.journal, request));
         let failures = self.journal.counters.checksum_failures;
 
-        let outcome = self.serve(now, node, call);
+        let callers_version = call.map.version;
+        let outcome = self.serve(node, call);
         let size = match &outcome {
             Outcome::Served { responses, .. } => {
                 responses.iter().map(|(_, response)| 32 + response.payload_bytes()).sum()
@@ -317,7 +362,8 @@ impl Replica {
             self.is_disk_full() || (is_settled && !has_found_damage && self.is_standing_synced());
         let (oldest_owed, progress) =
             (self.outbox.oldest_owed(node, number), self.progress_to_tell(!goes_at_once));
-        let reply = Reply { number, oldest_owed, progress, outcome };
+        let map = MapNews::of(&self.map, callers_version);
+        let reply = Reply { number, oldest_owed, map, progress, outcome };
         let (to, bytes) = (Party::Node(node), protocol::encode(&reply, size));
         let frame = Frame { to, call: Some(number), bytes };
         if goes_at_once {
@@ -327,42 +373,38 @@ impl Replica {
         }
     }
 
-    fn serve(&mut self, now: Moment, node: Incarnation, mut call: Call) -> Outcome {
-        let abstain = |condition: Condition| Outcome::Abstained { reason: condition.to_string() };
-        let Some(cluster) = self.standing.cluster.filter(|_| self.is_writable()) else {
-            return abstain(self.condition(now));
-        };
-        if call.cluster.is_some_and(|theirs| theirs != cluster) {
+    fn serve(&mut self, node: Incarnation, call: Call) -> Outcome {
+        let abstain = |it: &Replica| Outcome::Abstained { reason: it.condition().to_string() };
+        if self.map.cluster.is_none() || !self.is_writable() {
+            return abstain(self);
+        } else if call.map.cluster.is_some() && call.map.cluster != self.map.cluster {
             return Outcome::Abstained { reason: "belongs to another cluster".to_owned() };
         }
         // A node that has been fenced is as good a witness as any.
-        self.learn_progress(now, call.progress);
-        if self.standing.fenced.contains(node.0.into()) && !planted!(no_fence) {
+        call.map.whole.iter().for_each(|map| self.follow_map(map));
+        self.learn_progress(call.progress);
+        if self.fenced.contains(node.0.into()) && !planted!(no_fence) {
             // A node that has lost the stores takes `Fenced` for a sign that it has them back.
-            let serves = self.catch_up.stage == Stage::Serving;
-            return if serves { Outcome::Fenced } else { abstain(self.condition(now)) };
+            return if self.has_a_say() { Outcome::Fenced } else { abstain(self) };
         }
-        self.learn_boots(now, call.boots);
-        self.learn_fences(call.spread, &call.fenced);
-        let spread = self.standing.spread;
-        if self.lane == Lane::Page && call.spread < Some(spread) {
-            call.requests.clear();
+        if call.map.version == self.map.version {
+            for (slice, boots) in call.boots {
+                self.with_share(slice, |share, replica| share.learn_boots(replica, boots));
+            }
         }
+        self.learn_fences(&call.fenced);
 
-        let stage = self.catch_up.stage;
         let mut responses = Vec::with_capacity(call.requests.len());
         let mut reply_bytes = 0;
         for (ticket, request) in call.requests {
             // While it copies, a replica takes the nodes' writes, so that it is level when done.
             let is_write = matches!(request, Request::Append { .. } | Request::WritePage { .. });
             if is_write {
-                self.catch_up.last_write = Some(now);
+                self.pace.last_write = Some(self.now);
             }
             let least_stage = if is_write { Stage::Copying } else { Stage::Serving };
-            if stage >= least_stage && self.can_afford(&request) {
-                if request.fences().is_some_and(|logs| self.standing.fenced.merge(&logs)) {
-                    self.save_standing();
-                }
+            if self.stage_for(node, &request) >= least_stage && self.can_afford(&request) {
+                request.fences().inspect(|logs| self.learn_fences(logs));
                 let has_room = reply_bytes < REPLY_BYTES;
                 if let Some(response) =
                     self.contents.serve(&mut self.journal, node, request, has_room)
@@ -372,15 +414,42 @@ impl Replica {
                 }
             }
         }
-        match stage {
-            Stage::Serving => {
-                let Standing { is_alone, boots, .. } = self.standing;
-                let is_full = self.journal.is_short();
-                let room = Some(self.journal.room()).filter(|it| *it < MAX_ENTRY_BYTES as u64);
-                Outcome::Served { cluster, is_alone, spread, boots, is_full, room, responses }
-            }
-            _ => abstain(self.condition(now)),
+        if !self.has_a_say() {
+            return abstain(self);
         }
+        Outcome::Served {
+            slice_count: self.shares.len(),
+            seats: self.serving().map(|share| (share.slice, share.standing.boots)).collect(),
+            is_full: self.journal.is_short(),
+            room: Some(self.journal.room()).filter(|it| *it < MAX_ENTRY_BYTES as u64),
+            responses,
+        }
+    }
+
+    /// Whether it serves some slice, or has only seats that it has just been given.
+    fn has_a_say(&self) -> bool {
+        self.serving().next().is_some() || self.holders().all(Share::is_succeeding)
+    }
+
+    /// How far it is with the slice that the request is for. One for all slices needs any to be served.
+    fn stage_for(&self, node: Incarnation, request: &Request) -> Stage {
+        let slice = match *request {
+            _ if self.shares.len() == 1 => 0,
+            Request::Append { .. } | Request::Trim { .. } => self.map.slice_of_log(node),
+            Request::Promise { log, .. }
+            | Request::Copy { log, .. }
+            | Request::Accept { log, .. }
+            | Request::Settle { log, .. }
+            | Request::ReadLog { log, .. } => self.map.slice_of_log(log),
+            Request::ReadPage { page, .. } | Request::WritePage { page, .. } => {
+                self.map.slice_of_page(page)
+            }
+            Request::DeleteLogs { .. } | Request::Fence | Request::DropTree { .. } => {
+                self.serving().next().map_or(Slice::MAX, |share| share.slice)
+            }
+        };
+        let share = self.shares.get(slice).and_then(Option::as_ref);
+        share.filter(|it| it.role == Role::Holder).map(|it| it.catch_up.stage).unwrap_or_default()
     }
 
     /// Whether there is space for the request, or it is worth what it would take of the reserve.
@@ -405,52 +474,33 @@ impl Replica {
         is_worth_it && self.journal.make_room(request.size_bytes())
     }
 
-    /// A later spread is a fence too: against nodes that would look for pages where they were.
-    fn learn_fences(&mut self, spread: Option<Spread>, fenced: &RangeSet) {
-        if self.standing.fenced.merge(fenced) {
+    fn learn_fences(&mut self, fenced: &RangeSet) {
+        if self.fenced.merge(fenced) {
             self.save_standing();
         }
-        if let Some(spread) = spread.filter(|spread| *spread > self.standing.spread) {
-            self.respread(spread);
+    }
+
+    fn standing(&self) -> Standing {
+        Standing {
+            store: self.config.me,
+            map: self.map.clone(),
+            doubts: self.doubts,
+            birth: self.birth,
+            fenced: self.fenced.clone(),
+            shares: self.shares().map(|share| (share.slice, share.standing)).collect(),
         }
     }
 
-    fn respread(&mut self, spread: Spread) {
-        self.standing.spread = spread;
-        self.save_standing();
-        self.contents.respread(spread);
-        self.moving_in = MovingIn::default();
-        self.catch_up.forget_move();
-    }
-
-    fn learn_boots(&mut self, now: Moment, boots: Boots) {
-        let mut has_changed = false;
-        for (seat, (known, heard)) in self.standing.boots.iter_mut().zip(boots).enumerate() {
-            if seat != self.seat && heard > *known {
-                (*known, has_changed) = (heard, true);
-                self.standing.stands_in_for.take_if(|absent| *absent == seat);
-                self.catch_up.would_stand_in_for = None;
-                if is_written_off(heard) {
-                    self.catch_up.compare_afresh();
-                }
-            }
-        }
-        if has_changed {
-            self.save_standing();
-        }
-        // The announcement of a boot that this disk has forgotten can arrive late, and void this
-        // one.
-        self.catch_up.rumoured_boot = self.catch_up.rumoured_boot.max(boots[self.seat]);
-        if self.catch_up.stage > Stage::Introducing
-            && boots[self.seat] > self.standing.boots[self.seat]
-        {
-            self.start_catching_up(now);
-        }
-    }
-
+    /// It is written once, as it is when the open batch is sealed.
     fn save_standing(&mut self) {
-        self.journal.note(&Record::Standing(self.standing.clone()));
+        self.journal.owe_note();
         (self.standing_batch, self.disk_work.is_urgent) = (self.journal.last_used(), true);
+    }
+
+    /// One that no other run of this store has drawn.
+    fn next_number(&mut self) -> u64 {
+        self.last_number += 1;
+        self.config.seed.wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(self.last_number)
     }
 
     fn send(&mut self, frame: Frame, is_urgent: bool) {

@@ -1,18 +1,18 @@
 //! Telling an old disk by what others have heard from it.
 //!
 //! A replica counts the batches that it writes while it serves, and puts the count in each of them
-//! and in all that it says. Peers and nodes keep the highest count that they have heard for each
+//! and in all that it says. Other stores and nodes keep the highest count that they have heard for each
 //! store, and pass it on. No count is told before it is synced. So a replica that boots, and hears of
 //! a higher one than its disk has, knows that it has lost data.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidepool_base::{Moment, planted};
+use tidepool_base::{Moment, StoreId, planted};
+use tidepool_store_client::COPIES;
 use tidepool_store_client::protocol::Progress;
-use tidepool_store_client::{COPIES, Seat};
 
 use super::Replica;
-use super::catch_up::Stage;
 use crate::journal::Position;
 use crate::record::Record;
 
@@ -23,66 +23,120 @@ const MOST_LAG: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Counts {
-    /// By seat. The replica's own is that of its last sealed batch.
-    known: [Progress; COPIES],
-    /// Its own as of the last synced batch.
+    me: StoreId,
+    /// Its own, as of the last sealed batch and the last synced one.
+    sealed: Progress,
     synced: Progress,
-    /// Its own as it may have been told when it last stopped serving.
-    promised: Progress,
+    /// The number that it counts under, once it has served.
+    run: u64,
+    has_served: bool,
+    /// What its disk had, until every seat has caught up.
+    on_trial: Option<Progress>,
+    others: BTreeMap<StoreId, Other>,
+    /// Where the journal was when it was opened.
+    start: Position,
     unsaved_since: Option<Moment>,
-    /// By seat: where this journal was at two moments when that store's count rose, the older first.
-    levels: [[(Moment, Position); 2]; COPIES],
+    pub last_report: (Moment, Progress),
+}
+
+#[derive(Default)]
+struct Other {
+    count: Progress,
+    /// Where this journal was at two moments when that count rose, the older first.
+    levels: [(Moment, Position); 2],
 }
 
 impl Counts {
-    pub fn replayed(known: [Progress; COPIES], own: Progress, head: Position) -> Counts {
-        let levels = [[(Moment::ZERO, head); 2]; COPIES];
-        Counts { known, synced: own, levels, ..Counts::default() }
+    pub fn new(me: StoreId) -> Counts {
+        Counts { me, ..Counts::default() }
+    }
+
+    pub fn replay(&mut self, store: StoreId, count: Progress) {
+        match store == self.me {
+            true => self.sealed = count,
+            false => self.others.entry(store).or_default().count = count,
+        }
+    }
+
+    pub fn finish_replay(&mut self, head: Position) {
+        (self.synced, self.on_trial, self.start) = (self.sealed, Some(self.sealed), head);
+        self.run = self.sealed.boot.saturating_add(1);
+    }
+
+    /// Batches are counted from the moment that a seat has caught up. Earlier ones would hide what the disk lacked.
+    pub fn begin(&mut self) {
+        self.has_served = true;
+    }
+
+    pub fn confirm(&mut self) {
+        self.synced = self.sealed;
+    }
+
+    pub fn is_disk_on_trial(&self) -> bool {
+        self.on_trial.is_some()
+    }
+
+    pub fn end_trial(&mut self) {
+        self.on_trial = None;
     }
 
     /// For what it keeps as a witness, which waits for half of the usual time.
     pub fn save_soon(&mut self, now: Moment) {
         let since = Moment::ZERO + (now - Moment::ZERO).saturating_sub(SAVE_INTERVAL / 2);
-        self.unsaved_since = Some(self.unsaved_since.map_or(since, |it| it.min(since)));
+        self.unsaved_since = self.unsaved_since.map(|it| it.min(since));
     }
 
-    /// A guess at how much of this journal the store in `seat` has too. Its count rises only while it serves.
-    pub fn last_level_with(&self, seat: Seat) -> Position {
-        self.levels[seat][0].1
+    /// A guess at how much of this journal `store` has too. Its count rises only while it serves.
+    pub fn last_level_with(&self, store: StoreId) -> Position {
+        self.others.get(&store).map_or(self.start, |other| other.levels[0].1.max(self.start))
     }
 }
 
 impl Replica {
     /// For a frame that goes at once, or one that `is_held` until all that has gathered is synced.
-    pub(super) fn progress_to_tell(&self, is_held: bool) -> [Progress; COPIES] {
-        let mut told = self.counts.known;
-        told[self.seat] = if is_held { self.progress_of_open_batch() } else { self.counts.synced };
-        told
+    pub(super) fn progress_to_tell(&self, is_held: bool) -> Progress {
+        if is_held { self.progress_of_open_batch() } else { self.counts.synced }
     }
 
-    pub(super) fn learn_progress(&mut self, now: Moment, heard: [Progress; COPIES]) {
-        for (seat, known) in self.counts.known.iter_mut().enumerate() {
-            if seat != self.seat && heard[seat] > *known {
-                *known = heard[seat];
-                self.counts.unsaved_since.get_or_insert(now);
-                let levels = &mut self.counts.levels[seat];
-                if now - levels[1].0 >= MOST_LAG {
-                    *levels = [levels[1], (now, self.journal.position())];
+    /// By store, for a frame that is held.
+    pub(super) fn counts_to_tell(&self) -> Vec<Progress> {
+        let count_of = |store| match self.counts.others.get(&store) {
+            _ if store == self.config.me => self.progress_of_open_batch(),
+            other => other.map(|other| other.count).unwrap_or_default(),
+        };
+        (0..self.map.stores.len() as u16).map(StoreId).map(count_of).collect()
+    }
+
+    pub(super) fn learn_progress(&mut self, counts: impl IntoIterator<Item = (StoreId, Progress)>) {
+        for (store, heard) in counts {
+            if store == self.config.me {
+                self.hear_own_count(heard);
+                continue;
+            }
+            let Other { count, levels } = self.counts.others.entry(store).or_default();
+            if heard > *count {
+                *count = heard;
+                self.counts.unsaved_since.get_or_insert(self.now);
+                if self.now - levels[1].0 >= MOST_LAG {
+                    *levels = [levels[1], (self.now, self.journal.position())];
                 }
             }
         }
-        // Or its next boot could be taken for an earlier one, if the peers have forgotten too.
-        if self.catch_up.stage == Stage::Introducing {
-            self.catch_up.rumoured_boot = self.catch_up.rumoured_boot.max(heard[self.seat].boot);
+    }
+
+    fn hear_own_count(&mut self, heard: Progress) {
+        let counts = &mut self.counts;
+        // Or this run could be taken for an earlier one, and its disk for old at every later boot.
+        if heard > counts.sealed {
+            counts.run = counts.run.max(heard.boot.saturating_add(1));
         }
-        let is_old =
-            heard[self.seat] > self.counts.known[self.seat] && !planted!(old_disk_unnoticed);
-        if is_old && self.catch_up.stage < Stage::Syncing && !self.standing.has_lost_data {
-            self.standing.note_damage();
-            self.save_standing();
-            if self.catch_up.stage > Stage::Introducing {
-                self.start_catching_up(now);
-            }
+        let is_forgotten =
+            |had: Progress| heard > counts.sealed || (heard > had && heard.boot == had.boot);
+        if counts.on_trial.is_some_and(is_forgotten)
+            && !self.doubts.has_lost_data
+            && !planted!(old_disk_unnoticed)
+        {
+            self.note_damage();
         }
     }
 
@@ -92,35 +146,22 @@ impl Replica {
 
     /// For the batch that is about to be sealed.
     pub(super) fn note_progress(&mut self) {
-        self.counts.known[self.seat] = self.progress_of_open_batch();
+        self.counts.sealed = self.progress_of_open_batch();
         let has_all = self.is_progress_due() || self.journal.is_at_segment_start();
         self.counts.unsaved_since.take_if(|_| has_all);
-        for (seat, progress) in self.counts.known.into_iter().enumerate() {
-            if seat == self.seat || has_all {
-                self.journal.note(&Record::Progress(seat, progress));
-            }
+        let others =
+            self.counts.others.iter().take_while(|_| has_all).map(|(id, it)| (*id, it.count));
+        for (store, count) in others.chain([(self.config.me, self.counts.sealed)]) {
+            self.journal.note(&Record::Progress(COPIES + usize::from(store.0), count));
         }
-        if has_all {
-            self.witnessing.records().for_each(|record| self.journal.note(&record));
-        }
-    }
-
-    /// Comes before it stops serving. Frames that are held have told the open batch's count.
-    pub(super) fn promise_progress(&mut self) {
-        self.counts.promised = self.progress_of_open_batch();
-    }
-
-    pub(super) fn confirm_progress(&mut self) {
-        self.counts.synced = self.counts.known[self.seat];
     }
 
     /// A batch that has nothing but counts is not counted, or idle stores would keep each other writing.
-    /// Nor is one of a boot that has yet to serve, which would hide what its disk had lacked.
     fn progress_of_open_batch(&self) -> Progress {
-        let (own, boot) = (self.counts.known[self.seat], self.standing.boots[self.seat]);
-        match self.catch_up.stage >= Stage::Syncing && self.journal.wants_seal() {
-            true => Progress { boot, batches: own.batches + 1 },
-            false => own.max(self.counts.promised),
+        let Counts { sealed, run, has_served, .. } = self.counts;
+        match has_served && self.journal.wants_seal() {
+            true => Progress { boot: run, batches: sealed.batches.saturating_add(1) },
+            false => sealed,
         }
     }
 }

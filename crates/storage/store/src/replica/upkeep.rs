@@ -12,7 +12,6 @@ use tidepool_base::Moment;
 
 use crate::contents::{Contents, Cursor, Doomed};
 use crate::journal::{Job, Journal, Location, Scrub, Scrubbed};
-use crate::record::{Record, Standing};
 use crate::{Config, FileId};
 
 const SURVEY_INTERVAL: Duration = Duration::from_millis(100);
@@ -80,14 +79,14 @@ impl Upkeep {
         }
     }
 
-    /// When old records are about to be forgotten, this repeats those that have no payload.
+    /// When old records are about to be forgotten, this repeats those that have no payload, and has
+    /// the replica repeat its standing.
     pub fn tick(
         &mut self,
         now: Moment,
         config: &Config,
         journal: &mut Journal,
         contents: &mut dyn Contents,
-        standing: &Standing,
     ) {
         contents.tidy(journal);
         let written = std::mem::take(&mut self.written_since_tick);
@@ -105,7 +104,7 @@ impl Upkeep {
         // Where there are inventories, a boot never replays a segment that can be removed.
         if has_finished || !(self.dead_segments.is_empty() || journal.takes_inventories()) {
             let before = journal.open_bytes();
-            journal.note(&Record::Standing(standing.clone()));
+            journal.owe_note();
             contents.checkpoint(journal);
             // It counts as a part of the inventory, or each could call for the next.
             self.inventory_bytes +=

@@ -5,7 +5,7 @@ use tidepool_base::{ClusterId, Moment, StoreId};
 use tidepool_store::{Condition, Config, Store, StoreError};
 use tidepool_store_client::Lane;
 
-use crate::cluster::{A, B, C, Cluster, Weather, append, delta, image, node, page};
+use crate::cluster::{A, B, C, Cluster, Weather, append, delta, first_map, image, node, page};
 
 /// An entry and a page that only stores A and B have.
 pub fn save_without_c(cluster: &mut Cluster) {
@@ -20,12 +20,16 @@ fn only_init_creates_a_cluster_and_one_store_is_enough_to_pass_it_on() {
     cluster.run(1000);
     assert_eq!(
         cluster.status(A).to_string(),
-        "waits for `tidepool init`, or `tidepool add-stores`"
+        "waits for `tidepool init`, or for a store of its cluster"
     );
 
+    let now = cluster.now;
     let store = cluster.machine(B).store.as_mut().unwrap();
-    store.found(ClusterId(5)).unwrap();
-    assert!(matches!(store.found(ClusterId(6)), Err(StoreError::AlreadyFounded(ClusterId(5)))));
+    store.found(now, &first_map(5, &[None; 3])).unwrap();
+    assert!(matches!(
+        store.found(now, &first_map(6, &[None; 3])),
+        Err(StoreError::AlreadyFounded(ClusterId(5)))
+    ));
     cluster.await_ready();
     assert_eq!(cluster.status(C).cluster(), Some(ClusterId(5)));
 }
@@ -226,7 +230,7 @@ fn a_disk_from_elsewhere_is_never_served() {
     assert_eq!(cluster.read(2, 0), "ours");
 
     let (logs, pages) = (cluster.disk(B, Lane::Log), cluster.disk(B, Lane::Page));
-    let misplaced = Store::open(Config::small(StoreId(2), 3, 0), logs, pages, Moment::ZERO);
+    let misplaced = Store::open(Config::small(StoreId(2), 0), logs, pages, Moment::ZERO);
     assert!(matches!(misplaced, Err(StoreError::WrongPlace { found: StoreId(1), .. })));
 }
 

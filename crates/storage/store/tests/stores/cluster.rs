@@ -1,6 +1,7 @@
 //! Stores and quorum clients in memory, on a clock that moves a millisecond a step.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,8 +11,9 @@ use tidepool_base::storage::{
     LogIndex, PageVersion, PageWrite, StorageCommand, StorageEvent, StoredPage,
 };
 use tidepool_base::{ClusterId, Epoch, Incarnation, Moment, PageId, StoreId, TreeId};
-use tidepool_store::{Config, Growth, Job, Party, Status, Store};
-use tidepool_store_client::{Lane, Layout, QuorumClient, Spread};
+use tidepool_store::{Condition, Config, Job, Party, Status, Store, planner};
+use tidepool_store_client::map::StoreEntry;
+use tidepool_store_client::{Heard, Lane, QuorumClient, StoreMap};
 
 use crate::memory_disk::{MemoryDisk, Platter};
 
@@ -73,6 +75,7 @@ struct Wire {
     carried: [usize; 2],
 }
 
+#[derive(Default)]
 pub struct Machine {
     pub store: Option<Store>,
     pub disks: [MemoryDisk; 2],
@@ -114,9 +117,24 @@ pub struct Cluster {
     compares: bool,
     /// For the same stores, in place of next to none.
     pub index_bytes: Option<usize>,
+    /// What the control plane has committed.
+    pub map: Arc<StoreMap>,
+    /// The store that plans, if any does.
+    pub leader: Option<Party>,
 }
 
-fn store_id(party: Party) -> StoreId {
+pub fn first_map(cluster: u64, zones: &[Option<&str>]) -> Arc<StoreMap> {
+    let entry =
+        |zone: &Option<&str>| StoreEntry { zone: zone.map(str::to_owned), ..StoreEntry::default() };
+    let section_mask = Config::small(StoreId(0), 0).section_mask;
+    Arc::new(planner::first_map(
+        ClusterId(cluster),
+        zones.iter().map(entry).collect(),
+        section_mask,
+    ))
+}
+
+pub fn store_id(party: Party) -> StoreId {
     let Party::Store(id) = party else { panic!("{party:?} is not a store") };
     id
 }
@@ -128,44 +146,21 @@ impl Cluster {
 
     /// Founded, and with every store ready.
     pub fn with(stores: usize, seed: u64) -> Cluster {
-        let mut cluster = Cluster::unfounded(stores, seed);
+        Cluster::in_zones(&vec![None; stores], seed)
+    }
+
+    pub fn in_zones(zones: &[Option<&str>], seed: u64) -> Cluster {
+        Cluster::founded_with(first_map(seed, zones), seed)
+    }
+
+    pub fn founded_with(map: Arc<StoreMap>, seed: u64) -> Cluster {
+        let mut cluster = Cluster::unfounded(map.stores.len(), seed);
         for machine in &mut cluster.machines {
-            machine.store.as_mut().unwrap().found(ClusterId(seed)).unwrap();
+            machine.store.as_mut().unwrap().found(cluster.now, &map).unwrap();
         }
+        cluster.map = map;
         cluster.await_ready();
         cluster
-    }
-
-    /// Only the first `founders` of the `listed` stores are part of it.
-    pub fn with_spares(founders: usize, listed: usize, seed: u64) -> Cluster {
-        let mut cluster = Cluster::unfounded(listed, seed);
-        let spread = Spread::over(Layout::new(founders).unwrap());
-        for machine in &mut cluster.machines[..founders] {
-            machine.store.as_mut().unwrap().enrol(ClusterId(seed), spread).unwrap();
-        }
-        cluster.run(100);
-        cluster
-    }
-
-    /// One move of an operator who adds the spare stores. Returns whether that is done.
-    pub fn grow(&mut self) -> bool {
-        let statuses = Vec::from_iter(self.stores().into_iter().map(|store| self.status(store)));
-        let growth = Growth::next(Layout::new(statuses.len()).unwrap(), &statuses);
-        if let Growth::Tell { store, cluster, spread } = growth
-            && let Some(store) = &mut self.machine(Party::Store(store)).store
-        {
-            let _ = store.enrol(cluster, spread);
-        }
-        growth == Growth::Done
-    }
-
-    #[track_caller]
-    pub fn finish_growing(&mut self) {
-        let is_done = |_| {
-            self.step();
-            self.grow()
-        };
-        assert!((0..20_000).any(is_done));
     }
 
     pub fn without_comparisons(seed: u64) -> Cluster {
@@ -176,17 +171,18 @@ impl Cluster {
     }
 
     pub fn unfounded(stores: usize, seed: u64) -> Cluster {
-        let machine = |_| Machine { store: None, disks: Default::default(), jobs: Vec::new() };
         let mut cluster = Cluster {
             now: Moment::ZERO,
             random: StdRng::seed_from_u64(seed),
-            machines: (0..stores).map(machine).collect(),
+            machines: (0..stores).map(|_| Machine::default()).collect(),
             nodes: BTreeMap::new(),
             wires: BTreeMap::new(),
             steps: 0,
             disk_speed: None,
             compares: true,
             index_bytes: None,
+            map: Arc::default(),
+            leader: None,
         };
         cluster.stores().into_iter().for_each(|store| cluster.boot(store));
         cluster
@@ -231,7 +227,7 @@ impl Cluster {
 
     pub fn boot(&mut self, store: Party) {
         self.crash(store);
-        let mut config = Config::small(store_id(store), self.machines.len(), self.random.random());
+        let mut config = Config::small(store_id(store), self.random.random());
         config.index_bytes = self.index_bytes.unwrap_or(config.index_bytes);
         if !self.compares {
             config.comparison_interval = Duration::from_secs(3600);
@@ -263,10 +259,17 @@ impl Cluster {
 
     /// Leaves what `store` holds as the only copy, to show that it is complete.
     pub fn keep_only(&mut self, store: Party) {
-        let group = usize::from(store_id(store).0) / 3;
-        for other in self.stores().into_iter().skip(3 * group).take(3).filter(|each| *each != store)
-        {
+        let map = self.map.clone();
+        let placements = map.all_placements().map(|(.., placement)| placement);
+        let is_always_beside = |other: &Party| {
+            let mut held = placements.clone().filter(|it| it.seat_of(store_id(*other)).is_some());
+            *other != store && held.all(|placement| placement.seat_of(store_id(store)).is_some())
+        };
+        for other in Vec::from_iter(self.members().into_iter().filter(is_always_beside)) {
             self.boot_empty(other);
+            self.run_until(|cluster| {
+                cluster.status(other).conditions().iter().all(|it| **it != Condition::Unfounded)
+            });
             self.accept_loss(other, &[]);
         }
         self.await_ready();
@@ -295,17 +298,10 @@ impl Cluster {
     }
 
     pub fn node(&mut self, number: u32) -> &mut Node {
-        self.node_that_lists(self.machines.len(), number)
-    }
-
-    pub fn node_that_lists(&mut self, stores: usize, number: u32) -> &mut Node {
-        let config = tidepool_store_client::Config {
-            window_bytes: 4 << 10,
-            backlog_bytes: 4 << 10,
-            ..tidepool_store_client::Config::new(stores)
-        };
+        let config =
+            tidepool_store_client::Config { window_bytes: 4 << 10, backlog_bytes: 4 << 10 };
         self.nodes.entry(Incarnation(number)).or_insert_with(|| Node {
-            client: QuorumClient::new(config, Incarnation(number), self.now),
+            client: QuorumClient::new(config, Incarnation(number), Heard::of(&self.map), self.now),
             events: VecDeque::new(),
         })
     }
@@ -377,17 +373,19 @@ impl Cluster {
 
     #[track_caller]
     pub fn await_ready(&mut self) {
-        let stores = self.stores();
+        self.run_until(|it| it.members().into_iter().all(|store| it.status(store).is_ready()));
+    }
+
+    /// Gives it ten seconds.
+    #[track_caller]
+    pub fn run_until(&mut self, mut is_done: impl FnMut(&mut Cluster) -> bool) {
         for _ in 0..10_000 {
             self.step();
-            if stores.iter().all(|store| self.status(*store).is_ready()) {
+            if is_done(self) {
                 return;
             }
         }
-        panic!(
-            "not ready: {:#?}",
-            Vec::from_iter(stores.into_iter().map(|each| self.status(each)))
-        );
+        panic!("it never happened: {}", self.describe());
     }
 
     pub fn run(&mut self, steps: u64) {
@@ -399,6 +397,9 @@ impl Cluster {
         self.steps += 1;
         self.now += Duration::from_millis(1);
         let (now, is_tick) = (self.now, self.steps.is_multiple_of(TICK_STEPS));
+        if self.steps.is_multiple_of(4 * TICK_STEPS) {
+            self.plan();
+        }
         let mut sent = Vec::new();
         for (me, machine) in self.stores().into_iter().zip(&mut self.machines) {
             if let Some(percent) = self.disk_speed {

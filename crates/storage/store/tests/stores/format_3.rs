@@ -76,7 +76,7 @@ fn open(platters: [Platter; 2], trusts_old_files: bool) -> Result<(), StoreError
         *disk.platter() = platter;
         disk
     });
-    let config = Config { trusts_old_files, ..Config::small(StoreId(0), 1, 0) };
+    let config = Config { trusts_old_files, ..Config::small(StoreId(0), 0) };
     Store::open(config, logs, pages, Moment::default()).map(drop)
 }
 
@@ -94,7 +94,7 @@ fn they_are_refused_if_a_clients_batch_could_lie_exactly_at_their_end() {
 
 #[test]
 fn they_are_opened_if_their_end_is_certain() {
-    let filled = Config::small(StoreId(0), 1, 0).least_page_segment_bytes as usize;
+    let filled = Config::small(StoreId(0), 0).least_page_segment_bytes as usize;
     let mut never_reused = recorded();
     never_reused[1].files.values_mut().next_back().unwrap().extend(b"a torn batch");
     for platters in [

@@ -110,7 +110,7 @@ fn garbled_files() {
         let [logs, pages] = Lane::ALL.map(|lane| cluster.disk(A, lane));
         [*logs.platter(), *pages.platter()] = platters;
         cluster.machine(A).store =
-            Store::open(Config::small(StoreId(0), 3, !seed), logs, pages, cluster.now).ok();
+            Store::open(Config::small(StoreId(0), !seed), logs, pages, cluster.now).ok();
         exercise(&mut cluster, 3);
     }
 }

@@ -2,15 +2,16 @@
 
 mod catching_up;
 mod cluster;
+mod control_plane;
 mod damage;
 mod dropped_trees;
 mod forgery;
 mod format_3;
 mod fuzz;
 mod good_disks;
-mod growth;
+mod handovers;
+mod healing;
 mod index;
-mod lists;
 mod logs;
 mod memory_disk;
 mod old_disks;

@@ -77,8 +77,8 @@ fn a_store_does_not_boot_without_a_dead_peer_on_its_own_word() {
     cluster.refuse_calls(A, true);
     cluster.heal();
     cluster.run(1000);
-    assert_eq!(cluster.status(B).logs.stands_in_for, Some(StoreId(0)));
-    assert_eq!(cluster.status(C).logs.stands_in_for, None);
+    assert_eq!(cluster.status(B).logs.stands_in_for, [StoreId(0)]);
+    assert_eq!(cluster.status(C).logs.stands_in_for, []);
 
     cluster.boot(B);
     cluster.run(2000);

@@ -28,8 +28,8 @@ impl Stalled {
     /// Returns the numbers of the calls that are answered, each with the oldest that is owed.
     fn call(&mut self, number: u64, fenced: RangeSet, request: Request) -> Vec<(u64, u64)> {
         let (replica, now) = self.replica();
-        let (spread, requests) = (replica.status().spread, vec![(Ticket(1), request)]);
-        let call = Call { number, spread, fenced, requests, ..Call::default() };
+        let requests = vec![(Ticket(1), request)];
+        let call = Call { number, fenced, requests, ..Call::default() };
         replica.handle_frame(now, node(2), &protocol::encode(&call, 0));
         self.replies()
     }

@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidepool_base::storage::{StorageCommand, StorageEvent, StoredPage};
-use tidepool_base::{ClusterId, Incarnation, Moment, StoreId};
-use tidepool_net::{Dialer, Greeting, Listener, Party, Secret, Sender, Service};
+use tidepool_base::{Incarnation, Moment, StoreId};
+use tidepool_net::{Addresses, Dialer, Greeting, Listener, Party, Secret, Sender, Service};
 use tidepool_store::{Config, DataDirectory, DataPath};
-use tidepool_store_client::{Lane, QuorumClient};
+use tidepool_store_client::{Heard, Lane, QuorumClient};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
-use crate::cluster::{append, image, page};
+use crate::cluster::{append, first_map, image, page};
 
 fn secret() -> Secret {
     Secret::new(&[b's'; 32]).unwrap()
@@ -43,8 +43,9 @@ impl Machine {
     fn boot(&self, me: u16, addresses: &[String]) {
         self.running.send_replace(None);
         let directory = DataDirectory::open(&self.directory).unwrap();
-        let config = Config::small(StoreId(me), addresses.len(), rand::random());
-        let path = DataPath::start(directory, config, addresses, &secret()).unwrap();
+        let config = Config::small(StoreId(me), rand::random());
+        let path =
+            DataPath::start(directory, config, &Addresses::in_order(addresses), &secret()).unwrap();
         self.running.send_replace(Some(Arc::new(path)));
     }
 
@@ -96,8 +97,9 @@ impl Node {
             }
         }
         let client = QuorumClient::new(
-            tidepool_store_client::Config::new(addresses.len()),
+            tidepool_store_client::Config::default(),
             me,
+            Heard::default(),
             Moment::ZERO,
         );
         Node { client, senders, frames, started: Instant::now() }
@@ -140,7 +142,7 @@ async fn wipe_in_turn() {
         addresses.push(address);
     }
     (0..).zip(&machines).for_each(|(me, machine)| machine.boot(me, &addresses));
-    machines[0].path().found(ClusterId(1)).await.unwrap();
+    machines[0].path().found(&first_map(1, &[None; 3])).await.unwrap();
 
     // Enough to fill, clean and recycle segments.
     let mut writer = Node::connect(Incarnation(1), &addresses);

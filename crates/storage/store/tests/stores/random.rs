@@ -64,6 +64,8 @@ struct Run {
     /// never after a flipped bit, which can lie unnoticed.
     scapegoat: Party,
     has_flipped: bool,
+    /// A store that is left down for long enough to be replaced.
+    absentee: Option<Party>,
     snapshots: BTreeMap<Party, [Platter; 2]>,
 }
 
@@ -74,8 +76,8 @@ fn entry(log: Incarnation, index: LogIndex) -> Bytes {
 impl Run {
     fn new(seed: u64) -> Run {
         let cluster = match seed % 8 {
-            5 => Cluster::with_spares(3, 6, seed),
-            6 => Cluster::with_spares(3, 9, seed),
+            4 => Cluster::with(4, seed),
+            6 => Cluster::in_zones(&["a", "b", "c", "a", "b"].map(Some), seed),
             7 => Cluster::with(6, seed),
             _ => Cluster::with(3, seed),
         };
@@ -87,6 +89,7 @@ impl Run {
             logs: BTreeMap::new(),
             pages: BTreeMap::new(),
             has_flipped: false,
+            absentee: None,
             snapshots: BTreeMap::new(),
         };
         (0..SLOTS).for_each(|slot| run.replace_writer(slot));
@@ -252,7 +255,9 @@ impl Run {
 
     fn disturb_store(&mut self, seed: u64) {
         let (store, lane) = (self.pick(&self.cluster.stores()), self.pick(&Lane::ALL));
-        if !self.has_flipped && self.cluster.status(self.scapegoat).is_ready() {
+        let has_recovered = self.cluster.status(self.scapegoat).is_ready()
+            || !self.cluster.members().contains(&self.scapegoat);
+        if !self.has_flipped && has_recovered {
             self.scapegoat = store;
         }
         let scapegoat = self.scapegoat;
@@ -275,12 +280,35 @@ impl Run {
         }
     }
 
+    /// Stores come, go and stay away, and the leader changes, so that seats are always changing hands.
+    fn change_stores(&mut self) {
+        let store = self.pick(&self.cluster.members());
+        let is_running = self.cluster.machine(store).store.is_some();
+        match self.cluster.random.random_range(0..6000) {
+            0..30 => self.cluster.leader = Some(store),
+            30..32 if self.cluster.members().len() < 7 => {
+                let zone = self.pick(&["a", "b", "c"]);
+                self.cluster.add_store(self.cluster.map.stores[0].zone.as_ref().and(Some(zone)));
+            }
+            32..35 if is_running => _ = self.cluster.remove_store(store),
+            35 => {
+                self.cluster.crash(store);
+                self.absentee = Some(store);
+            }
+            36..40 => {
+                let is_refused = self.chance(2);
+                self.cluster.refuse_calls(store, is_refused);
+            }
+            _ => {}
+        }
+    }
+
     fn repair_stores(&mut self) {
         for store in self.cluster.stores() {
             Lane::ALL
                 .into_iter()
                 .for_each(|lane| self.cluster.disk(store, lane).platter().is_full = false);
-            if self.cluster.machine(store).store.is_none() {
+            if self.cluster.machine(store).store.is_none() && self.absentee != Some(store) {
                 self.cluster.boot(store);
             }
         }
@@ -299,7 +327,7 @@ impl Run {
                 return;
             }
         }
-        panic!("commands stay unanswered");
+        panic!("commands stay unanswered: {}", self.cluster.describe());
     }
 
     fn run(mut self, seed: u64) {
@@ -318,8 +346,8 @@ impl Run {
             if self.chance(100) {
                 self.repair_stores();
             }
-            if self.chance(20) {
-                self.cluster.grow();
+            if seed % 8 >= 4 {
+                self.change_stores();
             }
             if self.chance(400) {
                 let slot = self.cluster.random.random_range(0..SLOTS);
@@ -327,9 +355,10 @@ impl Run {
             }
         }
         self.cluster.heal();
+        self.absentee = None;
         self.repair_stores();
         self.settle();
-        self.cluster.finish_growing();
+        self.cluster.await_balance();
 
         // Left alone, every store gets a copy of everything: any one of them must do for the audit.
         (0..6000).for_each(|_| self.step(false));
@@ -381,12 +410,13 @@ fn nor_if_the_disks_take_their_time_and_finish_in_any_order() {
 fn storm(disk_speed: fn(u64) -> Option<u32>) {
     let seeds = std::env::var("STORE_SEEDS").unwrap_or_else(|_| "0..48".to_owned());
     let (first, last) = seeds.split_once("..").expect("STORE_SEEDS=first..last");
-    for seed in first.parse().unwrap()..last.parse().unwrap() {
-        let outcome = std::panic::catch_unwind(|| {
+    let fails = |&seed: &u64| {
+        let run = || {
             let mut run = Run::new(seed);
             run.cluster.disk_speed = disk_speed(seed);
             run.run(seed);
-        });
-        assert!(outcome.is_ok(), "seed {seed} failed");
-    }
+        };
+        std::panic::catch_unwind(run).inspect_err(|_| eprintln!("that was seed {seed}")).is_err()
+    };
+    assert_eq!(Vec::from_iter((first.parse().unwrap()..last.parse().unwrap()).filter(fails)), []);
 }

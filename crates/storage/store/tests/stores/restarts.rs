@@ -97,7 +97,7 @@ fn stores_that_seldom_compare_know_who_is_alive() {
         assert!(matches!(event, StorageEvent::PageWritten { .. }));
         cluster.crash(A);
         cluster.run(200_000);
-        cluster.status(C).stands_in_for().is_some()
+        cluster.stood_in_for(C) == [A]
     };
     assert!(stands_in());
     let _bug = Planted::new("no_store_heartbeats");

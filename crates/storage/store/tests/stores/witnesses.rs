@@ -3,7 +3,7 @@
 use tidepool_base::switches::Planted;
 use tidepool_base::{Incarnation, StoreId};
 use tidepool_store::{Condition, Party};
-use tidepool_store_client::{Config, QuorumClient};
+use tidepool_store_client::{Config, Heard, QuorumClient};
 
 use crate::cluster::{A, B, C, Cluster, append, node};
 
@@ -51,8 +51,10 @@ fn another_group_notices_the_loss_of_a_tenth_of_a_second() {
 
 #[test]
 fn so_does_a_group_that_was_added() {
-    let mut cluster = Cluster::with_spares(3, 6, 0);
-    cluster.finish_growing();
+    let mut cluster = Cluster::new();
+    (0..3).for_each(|_| _ = cluster.add_store(None));
+    cluster.await_balance();
+    cluster.leader = None;
     assert!(is_noticed_after_a_power_cut(cluster, 120));
 }
 
@@ -135,10 +137,9 @@ fn a_node_is_a_witness_in_its_next_incarnation_too() {
         let old = cluster.snapshot(B);
         cluster.save(2, append(0, "on two"));
         let heard = cluster.nodes.pop_first().unwrap().1.client.heard();
-        cluster.node(3).client = QuorumClient::new(Config::new(3), Incarnation(3), cluster.now);
-        if inherits {
-            cluster.node(3).client.inherit(heard);
-        }
+        let heard = if inherits { heard } else { Heard::default() };
+        cluster.node(3).client =
+            QuorumClient::new(Config::default(), Incarnation(3), heard, cluster.now);
         cluster.boot_empty(A);
         cluster.boot_from(B, old);
         cluster.boot(C);

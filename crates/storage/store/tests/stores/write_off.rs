@@ -14,7 +14,7 @@ fn write_off_a(cluster: &mut Cluster) {
     cluster.refuse_calls(A, true);
     cluster.heal();
     cluster.run(300);
-    assert_eq!(cluster.status(C).stands_in_for(), Some(StoreId(0)));
+    assert_eq!(cluster.stood_in_for(C), [A]);
 }
 
 #[test]
@@ -46,12 +46,12 @@ fn a_silent_store_is_written_off_in_the_end_and_catches_up_by_itself() {
     let mut cluster = Cluster::new();
     cluster.cut(A, &[B, C]);
     cluster.run(4000);
-    assert_eq!(cluster.status(C).stands_in_for(), None);
+    assert_eq!(cluster.stood_in_for(C), []);
     cluster.run(2500);
-    assert_eq!(cluster.status(C).stands_in_for(), Some(StoreId(0)));
+    assert_eq!(cluster.stood_in_for(C), [A]);
     cluster.heal();
     cluster.run(1500);
-    assert_eq!(cluster.status(C).stands_in_for(), None);
+    assert_eq!(cluster.stood_in_for(C), []);
     cluster.crash(C);
     cluster.save(1, append(0, "on A and B"));
 }
@@ -106,9 +106,9 @@ fn no_race_of_write_offs_and_wipes_loses_an_entry() {
                 16 => *snapshot = cluster.snapshot(store),
                 17 => cluster.boot(store),
                 choice @ (18 | 19) if cluster.status(scapegoat).is_ready() => {
-                    let mut statuses = [A, B, C].map(|it| cluster.status(it)).into_iter();
+                    let mut stores = [A, B, C].into_iter();
                     boots_without_a_peer +=
-                        u32::from(statuses.any(|it| it.stands_in_for().is_some()));
+                        u32::from(stores.any(|it| !cluster.stood_in_for(it).is_empty()));
                     scapegoat = store;
                     let disks = if choice == 18 { snapshot.clone() } else { Default::default() };
                     cluster.boot_from(store, disks);

@@ -48,15 +48,11 @@ impl StoreFault {
 }
 
 impl World {
-    /// Promise 6 covers the loss of one disk, so no second of a group may lose data until the
+    /// Promise 6 covers the loss of one disk, so no second may lose data until the
     /// first has recovered. In fair weather, no second may be harmed at all.
     fn may_harm(&self, store: usize, fault: StoreFault, is_stormy: bool) -> bool {
-        let group = &self.stores[store - store % COPIES..][..COPIES];
-        let mut peers = group
-            .iter()
-            .enumerate()
-            .filter(|(seat, _)| *seat != store % COPIES)
-            .map(|(_, peer)| peer);
+        let others = self.stores.iter().enumerate().filter(|(other, _)| *other != store);
+        let mut peers = others.map(|(_, peer)| peer);
         match fault.destroys_data() {
             _ if !is_stormy
                 && self.stores.iter().any(|each| each.is_harmed || !each.is_sound()) =>
@@ -90,6 +86,7 @@ impl Saboteur {
             StoreFault::Crash => self.crash_stores(&[store]).await,
             StoreFault::CrashTwo => {
                 let other = store - store % COPIES + (store + 1) % COPIES;
+                let other = other % self.world.with(|world| world.stores.len());
                 self.crash_stores(&[store, other]).await;
             }
             StoreFault::Pause => {
@@ -163,7 +160,10 @@ impl Saboteur {
     async fn take_turns(&mut self, first_of_group: usize) {
         let mut accomplices = Vec::new();
         for _ in 0..self.random.between(4..=16) {
-            let from = Place::Store(first_of_group + self.random.below(COPIES));
+            let from = Place::Store(
+                (first_of_group + self.random.below(COPIES))
+                    % self.world.with(|world| world.stores.len()),
+            );
             let nodes = (0..self.world.with(|world| world.nodes.len())).map(Place::Node);
             let outward = nodes.map(|to| Route { from, to });
             let routes: Vec<Route> = outward.flat_map(|route| [route, route.reversed()]).collect();

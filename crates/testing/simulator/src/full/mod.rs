@@ -3,15 +3,15 @@
 mod consensus;
 mod disk;
 mod faults;
-mod growth;
 mod node;
+mod placing;
 mod stores;
 mod trials;
 mod zombies;
 
 pub use self::consensus::Consensus;
 pub use self::faults::StoreFault;
-pub use self::growth::add_stores;
 pub use self::node::FullNode;
+pub use self::placing::change_stores;
 pub use self::stores::{StoreEvent, StoreProcess};
 pub use self::trials::Trial;

@@ -7,7 +7,6 @@ use tidepool_base::{ClusterId, Moment, StoreId};
 use tidepool_membership::Keeper;
 use tidepool_membership::timing::TOLERATED_SILENCE;
 use tidepool_store::{Condition, Config, Job, Lane, LaneStatus, Party, Replica};
-use tidepool_store_client::{Layout, Spread};
 
 use super::consensus::{VOTERS, caller};
 use super::disk::SimulatedDisk;
@@ -81,8 +80,10 @@ impl StoreProcess {
     }
 
     pub(super) fn is_sound(&self) -> bool {
-        let is_sound =
-            |lane: &LaneStatus| lane.condition == Condition::Serving && lane.lost_items == 0;
+        let is_sound = |lane: &LaneStatus| {
+            matches!(lane.condition, Condition::Serving | Condition::Removed)
+                && lane.lost_items == 0
+        };
         self.statuses().is_some_and(|lanes| lanes.iter().all(is_sound))
     }
 }
@@ -99,9 +100,9 @@ impl World {
         note!(self, "store{store} boots");
         let config = Config {
             comparison_interval: self.shape.comparison_interval,
-            ..Config::small(StoreId(store as u16), self.stores.len(), self.random.bits())
+            ..Config::small(StoreId(store as u16), self.random.bits())
         };
-        let founders = Layout::new(self.shape.founding_stores).expect("they come in threes");
+        let first_map = self.first_map();
         let clock = self.any_clock();
         let (now, process) = (clock.read(self.now()), &mut self.stores[store]);
         let replicas = Lane::ALL.map(|lane| {
@@ -109,10 +110,8 @@ impl World {
             disk.state().fuse = None;
             let mut replica =
                 Replica::open(config, lane, Box::new(disk), now).expect("a store can boot");
-            if process.boot == 0 && store < founders.store_count() {
-                replica
-                    .enrol(CLUSTER, Spread::over(founders))
-                    .expect("an empty store can be founded");
+            if process.boot == 0 && store < first_map.stores.len() {
+                replica.found(now, &first_map).expect("an empty store can be founded");
                 replica.flush(now).expect("a new disk works");
             }
             replica
@@ -176,7 +175,12 @@ impl World {
 
     pub fn handle_store_event(&mut self, event: StoreEvent) {
         match event {
-            StoreEvent::Heartbeat => self.heartbeat(),
+            StoreEvent::Heartbeat => {
+                self.heartbeat();
+                if self.stores.len() > VOTERS && self.random.percent(30) {
+                    self.plan();
+                }
+            }
             StoreEvent::Timer { store, boot, .. } if self.stores[store].boot != boot => {}
             StoreEvent::Timer { store, .. } if self.stores[store].pauses > 0 => {
                 self.stores[store].held.push(Event::Store(event));
@@ -189,7 +193,10 @@ impl World {
         let (running, now) = self.running(store).expect("timers end with their boot");
         match timer {
             Timer::Tick => {
-                running.replicas.iter_mut().for_each(|replica| replica.handle_tick(now));
+                for replica in &mut running.replicas {
+                    replica.handle_map(now, &running.keeper.state().map());
+                    replica.handle_tick(now);
+                }
                 running.keeper.handle_tick(now);
                 let had_caught_up = running.has_caught_up;
                 running.has_caught_up = had_caught_up
@@ -259,6 +266,7 @@ impl World {
                         let to = Place::Node(self.membership.process_of(node));
                         self.send(here, to, Packet::Storage { node, lane, frame });
                     }
+                    Party::Store(peer) if usize::from(peer.0) >= self.stores.len() => {}
                     Party::Store(peer) => {
                         self.send(
                             here,
@@ -309,11 +317,15 @@ impl World {
 
     /// At rest, every store serves, has repaired its damage, and holds no log entry.
     pub fn why_stores_are_busy(&self) -> Option<String> {
-        self.stores.iter().enumerate().find_map(|(number, store)| {
-            let is_idle =
-                store.is_sound() && store.statuses().is_some_and(|[logs, _]| logs.items == 0);
-            (!is_idle).then(|| format!("store{number} is unsound, or still keeps log entries"))
-        })
+        self.stores
+            .iter()
+            .enumerate()
+            .find_map(|(number, store)| {
+                let is_idle =
+                    store.is_sound() && store.statuses().is_some_and(|[logs, _]| logs.items == 0);
+                (!is_idle).then(|| format!("store{number} is unsound, or still keeps log entries"))
+            })
+            .or_else(|| self.why_slices_move())
     }
 
     pub fn describe_stores(&self) -> String {

@@ -25,6 +25,8 @@ pub enum Trial {
     FullDisks,
     /// All nodes are slow, and then only one. That one must be demoted, and no other.
     SlowNodes,
+    /// A store stays dead until the others have its share, and then a second dies. Commits must go on.
+    TwoDeadStores,
 }
 
 impl Trial {
@@ -36,7 +38,7 @@ impl Trial {
             Trial::FullDisks,
             Trial::SlowNodes,
         ];
-        all.into_iter().filter(|_| random.percent(20)).collect()
+        all.into_iter().filter(|_| random.percent(20)).chain([Trial::TwoDeadStores]).collect()
     }
 }
 
@@ -46,13 +48,13 @@ fn zone_of(place: Place) -> usize {
 }
 
 impl World {
-    /// Whether the first group may lose a disk.
+    /// Whether a disk may be lost.
     fn has_good_disks(&self) -> bool {
-        self.stores[..COPIES].iter().all(|store| !store.has_flipped_bits && !store.is_harmed)
+        self.stores.iter().all(|store| !store.has_flipped_bits && !store.is_harmed)
     }
 
     fn why_stores_are_unsound(&mut self) -> Option<String> {
-        let unsound = self.stores[..COPIES].iter().position(|store| !store.is_sound())?;
+        let unsound = self.stores.iter().position(|store| !store.is_sound())?;
         Some(format!("store{unsound} is unsound"))
     }
 
@@ -86,6 +88,9 @@ impl World {
 
 impl Director {
     pub async fn hold(&mut self, trial: Trial) -> Verdict {
+        if trial == Trial::TwoDeadStores && self.world.with(|world| world.stores.len() <= COPIES) {
+            return Ok(());
+        }
         self.world.with(|world| note!(world, "FAULT {trial:?}"));
         self.demand("sound stores", World::why_stores_are_unsound).await?;
         let mut seats = [0, 1, 2];
@@ -96,6 +101,7 @@ impl Director {
             _ if !self.world.with(|world| world.has_good_disks()) => Ok(()),
             Trial::OneBadDisk => self.damage_files(seats[0]).await,
             Trial::TwoBadDisks => self.lose_two_disks(seats).await,
+            Trial::TwoDeadStores => self.lose_two_stores().await,
             Trial::FullDisks => Ok(()),
         }
     }
@@ -122,7 +128,7 @@ impl Director {
         self.demand_progress().await?;
         self.world.sleep(seconds(2)).await;
         // The store that will lag has then heard of more than the snapshot has.
-        let has_moved_on = self.world.with(|world| world.shape.founding_stores == COPIES);
+        let has_moved_on = self.world.with(|world| world.stores.len() == COPIES);
 
         let routes =
             self.world.with(|world| world.routes_where(|it, _| it == Place::Store(lagging)));

@@ -1,0 +1,236 @@
+//! Finding all the stores, given any of them.
+//!
+//! The map has each store's own address. But a process may have its own way to a store, by another name or a
+//! proxy, so an address in its `--stores` comes first.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use tidepool_base::StoreId;
+use tidepool_net::{Addresses, Secret};
+use tidepool_store_client::{COPIES, StoreMap};
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use crate::admin::{ForStore, ask_store};
+use crate::{Reached, ServerError, StoreStatus};
+
+const QUICK_RETRY: Duration = Duration::from_millis(20);
+const RETRY: Duration = Duration::from_secs(1);
+
+/// By address.
+type Answers = BTreeMap<String, Result<StoreStatus, ServerError>>;
+
+pub type StoreStatuses = BTreeMap<StoreId, Reached<StoreStatus>>;
+
+#[derive(Debug)]
+pub struct StoreBook {
+    listed: Vec<String>,
+    /// Who has answered at each of those.
+    found: Mutex<Vec<Option<StoreId>>>,
+    map: watch::Sender<Arc<StoreMap>>,
+    addresses: Addresses,
+}
+
+impl StoreBook {
+    pub(crate) fn new(listed: &[String]) -> StoreBook {
+        StoreBook {
+            listed: listed.to_vec(),
+            found: Mutex::new(vec![None; listed.len()]),
+            map: watch::Sender::default(),
+            addresses: Addresses::in_order(listed),
+        }
+    }
+
+    /// The newest that this process has heard of.
+    pub fn map(&self) -> Arc<StoreMap> {
+        self.map.borrow().clone()
+    }
+
+    pub(crate) fn maps(&self) -> watch::Receiver<Arc<StoreMap>> {
+        self.map.subscribe()
+    }
+
+    /// Of the map's members. Without a map, each listed address goes by its position.
+    pub fn addresses(&self) -> &Addresses {
+        &self.addresses
+    }
+
+    pub fn learn(&self, map: &Arc<StoreMap>) {
+        if map.version > self.map.borrow().version {
+            let found = self.found.lock();
+            if map.succeeds(&self.map()) {
+                self.addresses.replace(choose_addresses(map, &self.listed, &found));
+                self.map.send_replace(map.clone());
+            }
+        }
+    }
+
+    /// Asks every member, and whoever else is listed. Fails only if the options are wrong.
+    pub(crate) async fn ask_all(&self, secret: &Secret) -> Result<StoreStatuses, ServerError> {
+        let mut answers = self.ask_until(secret, |_| false).await;
+        let is_our_fault =
+            |it: &Result<_, _>| it.as_ref().is_err_and(ServerError::is_misconfiguration);
+        if !answers.values().any(Result::is_ok)
+            && let Some((_, Err(error))) = answers.extract_if(.., |_, it| is_our_fault(it)).next()
+        {
+            return Err(error);
+        }
+        let reach = |(store, address): (StoreId, String)| {
+            let answer = answers.remove(&address)?.and_then(|status| match status.id {
+                Some(other) if other != store => Err(ServerError::OtherStores(address.clone())),
+                _ => Ok(status),
+            });
+            Some((store, Reached::new((&address, answer))))
+        };
+        Ok(self.addresses.all().into_iter().filter_map(reach).collect())
+    }
+
+    /// The same, until the answers so far are enough or there are no more to wait for.
+    pub(crate) async fn ask_until(
+        &self,
+        secret: &Secret,
+        is_enough: impl Fn(&Answers) -> bool,
+    ) -> Answers {
+        let ask = async |address: String| {
+            let answer = ask_store(&address, secret, ForStore::Status).await;
+            (address, answer)
+        };
+        let (mut answers, mut asked, mut asking) =
+            (Answers::new(), Vec::new(), FuturesUnordered::new());
+        loop {
+            let wanted = Vec::from_iter(self.addresses.all().into_values().chain(self.strangers()));
+            if is_enough(&answers) || wanted.iter().all(|address| answers.contains_key(address)) {
+                return answers;
+            }
+            for address in wanted {
+                if !asked.contains(&address) {
+                    asked.push(address.clone());
+                    asking.push(ask(address));
+                }
+            }
+            answers.extend(asking.next().await);
+            self.hear(&answers);
+        }
+    }
+
+    /// Returns once there is a map.
+    pub(crate) async fn find(&self, secret: &Secret) {
+        let has_map = || self.map().cluster.is_some();
+        self.ask_until(secret, |_| has_map()).await;
+        while !has_map() {
+            sleep(QUICK_RETRY).await;
+            self.ask_until(secret, |_| has_map()).await;
+        }
+    }
+
+    /// Keeps asking for as long as the process `is_lost`, or has a listed address that it can't place.
+    pub(crate) async fn keep_up(&self, secret: &Secret, is_lost: impl Fn() -> bool) {
+        loop {
+            if is_lost() || !self.strangers().is_empty() {
+                self.ask_until(secret, |_| false).await;
+            }
+            sleep(RETRY).await;
+        }
+    }
+
+    /// For a question that only the control plane's leader answers.
+    pub(crate) async fn ask_leader<Answer: DeserializeOwned>(
+        &self,
+        secret: &Secret,
+        question: impl Fn() -> ForStore,
+    ) -> Option<Answer> {
+        let addresses = self.addresses.all();
+        let mut asking = FuturesUnordered::new();
+        for address in addresses.values() {
+            asking.push(ask_store::<Option<Answer>>(address, secret, question()));
+        }
+        loop {
+            if let Ok(Some(answer)) = asking.next().await? {
+                return Some(answer);
+            }
+        }
+    }
+
+    /// The listed addresses that are not in the map, and where no store has answered yet.
+    fn strangers(&self) -> Vec<String> {
+        let (map, found) = (self.map(), self.found.lock());
+        let is_stranger = |(address, found): &(&String, &Option<StoreId>)| {
+            found.is_none() && map.stores.iter().all(|entry| entry.address != **address)
+        };
+        self.listed.iter().zip(&*found).filter(is_stranger).map(|it| it.0.clone()).collect()
+    }
+
+    fn hear(&self, answers: &Answers) {
+        let statuses = || answers.values().flatten();
+        // One store with another cluster's directory must not lead the process there.
+        let votes_for = |cluster| statuses().filter(|it| it.map.cluster == Some(cluster)).count();
+        let voices = match self.listed.iter().all(|address| answers.contains_key(address)) {
+            true => statuses().filter(|status| status.map.cluster.is_some()).count(),
+            false => self.listed.len(),
+        };
+        let mut clusters = statuses().filter_map(|status| status.map.cluster);
+        let cluster =
+            self.map().cluster.or_else(|| clusters.find(|it| 2 * votes_for(*it) > voices));
+        let is_kin = |status: &&StoreStatus| cluster.is_some() && status.map.cluster == cluster;
+        for (address, found) in self.listed.iter().zip(&mut *self.found.lock()) {
+            let status = answers.get(address).and_then(|answer| answer.as_ref().ok());
+            *found = status.filter(is_kin).and_then(|status| status.id).or(*found);
+        }
+        statuses().filter(is_kin).for_each(|status| self.learn(&status.map));
+        if cluster.is_some() {
+            let found = self.found.lock();
+            self.addresses.replace(choose_addresses(&self.map(), &self.listed, &found));
+        }
+    }
+}
+
+/// A listed address where no one has answered yet goes by its position, if the whole list seems to.
+fn choose_addresses(
+    map: &StoreMap,
+    listed: &[String],
+    found: &[Option<StoreId>],
+) -> BTreeMap<StoreId, String> {
+    let in_map = |address: &String| map.stores.iter().rposition(|entry| entry.address == *address);
+    let known = listed.iter().zip(found).map(|(address, found): (&String, _)| {
+        found.or_else(|| Some(StoreId(in_map(address)? as u16)))
+    });
+    let known = Vec::from_iter(known);
+    let is_in_order = listed.len() >= COPIES.min(map.stores.len())
+        && (0..).zip(&known).all(|(position, store)| store.is_none_or(|it| it.0 == position));
+    let address_of = |(store, own): (StoreId, &String)| {
+        let position = known.iter().position(|it| *it == Some(store));
+        let position = position.or(is_in_order.then_some(store.0.into()));
+        let address = position.and_then(|position| listed.get(position)).unwrap_or(own);
+        (!address.is_empty()).then(|| (store, address.clone()))
+    };
+    map.members().map(|(store, entry)| (store, &entry.address)).filter_map(address_of).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use tidepool_store_client::map::StoreEntry;
+
+    use super::*;
+
+    fn chosen(listed: &[(&str, Option<u16>)]) -> Vec<String> {
+        let entry = |address: &str| StoreEntry { address: address.into(), ..StoreEntry::default() };
+        let map =
+            StoreMap { stores: ["a", "b", "c", "d"].map(entry).into(), ..StoreMap::default() };
+        let (listed, found): (Vec<_>, Vec<_>) =
+            listed.iter().map(|(address, found)| (address.to_string(), found.map(StoreId))).unzip();
+        choose_addresses(&map, &listed, &found).into_values().collect()
+    }
+
+    #[test]
+    fn a_listed_address_is_preferred_once_it_is_known_whose_it_is() {
+        assert_eq!(chosen(&[("c", None)]), ["a", "b", "c", "d"]);
+        assert_eq!(chosen(&[("x", None), ("y", Some(0))]), ["y", "b", "c", "d"]);
+        assert_eq!(chosen(&[("x", None), ("y", Some(1)), ("c", None)]), ["x", "y", "c", "d"]);
+        assert_eq!(chosen(&[("x", None), ("b", None), ("d", None)]), ["a", "b", "c", "d"]);
+    }
+}

@@ -1,0 +1,105 @@
+//! What the stores can still lose, and how long until they can lose more.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use serde::Serialize;
+use tidepool_base::StoreId;
+use tidepool_store_client::StoreMap;
+use tidepool_store_client::map::{Cause, Handover};
+
+use crate::StoreStatus;
+use crate::book::StoreStatuses;
+
+pub(crate) struct Margin<'a> {
+    pub map: &'a StoreMap,
+    pub stores: &'a StoreStatuses,
+    /// Those of the control plane.
+    pub voters: BTreeSet<StoreId>,
+}
+
+/// Copies on their way to other stores.
+#[derive(Clone, Debug, Serialize)]
+pub struct Healing {
+    pub slices: usize,
+    /// Those of them that replace a dead store's.
+    pub missing_copies: usize,
+    /// At most, and by the pace that the stores are allowed.
+    pub bytes: u64,
+    pub seconds: u64,
+}
+
+impl fmt::Display for Healing {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let what = if self.missing_copies > 0 { "Healing" } else { "Rebalancing" };
+        let (slices, mib) = (self.slices, self.bytes.div_ceil(1 << 20));
+        write!(out, "{what}: {slices} slices and {mib} MiB to copy, in about ")?;
+        match self.seconds {
+            seconds @ ..120 => write!(out, "{seconds} s."),
+            seconds => write!(out, "{} min.", seconds / 60),
+        }
+    }
+}
+
+impl Margin<'_> {
+    pub fn status(&self, store: StoreId) -> Option<&StoreStatus> {
+        self.stores.get(&store)?.status.as_ref().ok()
+    }
+
+    /// How many of the stores that `count` may fail, whichever they are. `None` if they are too few as it is.
+    pub fn spare(&self, counts: impl Fn(&StoreStatus) -> bool) -> Option<usize> {
+        let status = |store| self.status(store).filter(|status| counts(status));
+        let of_slices = self.map.all_placements().map(|(lane, slice, placement)| {
+            let serves = |it: &&StoreStatus| it.data.lane(lane).serves(slice);
+            // A handover takes a moment, and any one store may fail in it.
+            let is_in_handover = |&(seat, holder): &(_, StoreId)| {
+                let former = placement.former_in(seat).and_then(|former| status(former.store));
+                former.is_some()
+                    && status(holder).is_some_and(|it| it.data.is_ready() && !serves(&it))
+            };
+            let serving = placement.holders().filter_map(status).filter(serves).count();
+            (serving + placement.holders().enumerate().filter(is_in_handover).count())
+                .checked_sub(placement.quorum())
+        });
+        let votes =
+            |it: &&StoreStatus| it.control.as_ref().is_some_and(|it| it.waiting_for.is_none());
+        let voting = self.voters.iter().copied().filter_map(status).filter(votes).count();
+        of_slices.chain([voting.checked_sub(self.voters.len() / 2 + 1)]).min().flatten()
+    }
+
+    pub fn zones(&self) -> BTreeSet<&String> {
+        self.map.members().filter_map(|(_, entry)| entry.zone.as_ref()).collect()
+    }
+
+    /// The zones that could fail whole, one at a time.
+    pub fn spare_zones(&self) -> Vec<String> {
+        let can_fail = |zone: &&String| {
+            self.spare(|status| status.zone.as_ref() != Some(zone) && !status.data.is_full())
+                .is_some()
+        };
+        self.zones().into_iter().filter(can_fail).cloned().collect()
+    }
+
+    pub fn healing(&self) -> Option<Healing> {
+        let mut healing = Healing { slices: 0, missing_copies: 0, bytes: 0, seconds: 1 };
+        let mut incoming = BTreeMap::<StoreId, u64>::new();
+        for (lane, _, placement) in self.map.all_placements() {
+            healing.slices += usize::from(placement.handover.is_some());
+            let Some(Handover::Copying { successor, cause, .. }) = placement.handover else {
+                continue;
+            };
+            let lanes =
+                placement.holders().filter_map(|store| Some(self.status(store)?.data.lane(lane)));
+            let bytes =
+                lanes.filter_map(|it| it.live_bytes.checked_div(it.serving.len() as u64)).min();
+            healing.missing_copies += usize::from(cause == Cause::Silence);
+            *incoming.entry(successor).or_default() += bytes.unwrap_or(0);
+        }
+        for (successor, bytes) in incoming {
+            let pace = self.status(successor).map(|status| status.copy_bytes_per_second.max(1));
+            healing.bytes += bytes;
+            healing.seconds = healing.seconds.max(pace.map_or(0, |pace| bytes.div_ceil(pace)));
+        }
+        (healing.slices > 0).then_some(healing)
+    }
+}

@@ -1,0 +1,217 @@
+//! Finding out which store this process is. Until it knows, it only says that it waits.
+//!
+//! A directory that has been used says so itself. A store with an empty one asks the listed stores. If they have a
+//! cluster, it is the member at its address, or else a new one. If none has, it goes by its place in the list.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use tidepool_base::StoreId;
+use tidepool_net::{Listener, Secret, Service};
+use tidepool_store::planner::Refusal;
+use tidepool_store::{Condition, DataDirectory, LaneStatus, Status, StoreError};
+use tidepool_store_client::map::StoreState;
+use tokio::time::{sleep, timeout};
+
+use super::placing::Amendment;
+use crate::admin::{self, ForStore, Question, ask_store};
+use crate::{ServerError, StoreOptions, StoreStatus, process};
+
+const RETRY: Duration = Duration::from_millis(20);
+/// Stores that are added together wait this long for those before them in the list, to be numbered in its order.
+const COURTESY: Duration = Duration::from_secs(3);
+/// How long a store looks for itself among the addresses of `--stores`.
+const SEARCH_LIMIT: Duration = Duration::from_secs(10);
+/// How long it waits for listed stores that it can do without.
+const GLANCE: Duration = Duration::from_secs(1);
+
+/// What a store knows of itself from its start.
+#[derive(Clone)]
+pub(super) struct Arrival {
+    pub options: StoreOptions,
+    pub secret: Secret,
+    mark: u64,
+    started: Instant,
+    /// Where others reach it, and its place in `--stores`.
+    pub address: String,
+    position: Option<StoreId>,
+}
+
+impl Arrival {
+    pub fn new(options: StoreOptions, secret: Secret) -> Arrival {
+        let address = options.advertise.clone().unwrap_or(options.listen.clone());
+        let position = options.cluster.stores.iter().position(|listed| *listed == address);
+        let position = position.map(|position| StoreId(position as u16));
+        Arrival {
+            options,
+            secret,
+            mark: rand::random(),
+            started: Instant::now(),
+            address,
+            position,
+        }
+    }
+
+    pub fn is_listed_as(&self, id: StoreId) -> bool {
+        self.position == Some(id)
+    }
+
+    pub fn status(&self) -> StoreStatus {
+        let lane = LaneStatus { condition: Condition::Unfounded, ..LaneStatus::default() };
+        let disk =
+            rustix::fs::statvfs(self.options.dir.join(tidepool_store::Lane::Page.to_string())).ok();
+        StoreStatus {
+            id: None,
+            mark: self.mark,
+            address: self.address.clone(),
+            zone: self.options.zone.clone(),
+            newest_format: *self.secret.formats().end(),
+            stores: self.options.cluster.stores.len(),
+            uptime: self.started.elapsed(),
+            processor_time: process::processor_time(),
+            data: Status { logs: lane.clone(), pages: lane },
+            map: Default::default(),
+            free_bytes: disk.map_or(0, |disk| disk.f_bavail * disk.f_frsize),
+            copy_bytes_per_second: self.options.copy_bytes_per_second(),
+            milestones: Default::default(),
+            control: None,
+        }
+    }
+
+    pub async fn find_id(
+        &mut self,
+        listener: &mut Listener,
+        directory: &DataDirectory,
+    ) -> Result<StoreId, ServerError> {
+        let waiting = self.clone();
+        let answering = async {
+            loop {
+                let (mut link, status) = (listener.accept().await, waiting.status());
+                tokio::spawn(async move {
+                    if link.greeting.service == Service::Admin
+                        && let Ok(Question::Store(ForStore::Status)) = link.receiver.message().await
+                    {
+                        admin::answer(link, &status).await;
+                    }
+                });
+            }
+        };
+        let searching = async {
+            let known = directory.id()?;
+            self.find_self(if known.is_some() { Duration::ZERO } else { GLANCE }).await?;
+            match known {
+                Some(id) if self.is_listed_as(id) => Ok(id),
+                Some(id) => timeout(GLANCE, self.confirm(id)).await.unwrap_or(Ok(id)),
+                // The journals of an earlier release will tell if the position is wrong.
+                None if directory.has_segments()? && self.position.is_some() => {
+                    Ok(self.position.expect("it was just seen"))
+                }
+                None => self.join().await,
+            }
+        };
+        tokio::select! {
+            () = answering => unreachable!(),
+            id = searching => id,
+        }
+    }
+
+    /// Whether another process answers as `id` at the address that the map has for it.
+    pub async fn has_twin(&self, id: StoreId) -> Option<String> {
+        let map = self.options.cluster.book().map();
+        let address =
+            map.store(id).map(|it| it.address.clone()).filter(|it| *it != self.address)?;
+        let other: StoreStatus = ask_store(&address, &self.secret, ForStore::Status).await.ok()?;
+        (other.id == Some(id) && other.map.cluster == map.cluster && other.mark != self.mark)
+            .then_some(address)
+    }
+
+    /// If it listens on a wildcard, or behind a name or a proxy, it calls each listed address and sees where it
+    /// answers itself. One that knows an address of its own need not be listed, and waits only for `patience`.
+    async fn find_self(&mut self, patience: Duration) -> Result<(), ServerError> {
+        let is_wildcard =
+            self.address.parse::<SocketAddr>().is_ok_and(|it| it.ip().is_unspecified());
+        while self.position.is_none() {
+            let (listed, secret) = (self.options.cluster.stores.clone(), self.secret.clone());
+            let ask = async |(position, address): (u16, String)| {
+                let asking = ask_store::<StoreStatus>(&address, &secret, ForStore::Status);
+                let answer = timeout(if is_wildcard { SEARCH_LIMIT } else { GLANCE }, asking).await;
+                Some((answer.ok()?.ok()?.mark, position, address))
+            };
+            let (mut asking, mut have_all_answered) =
+                ((0..).zip(listed).map(ask).collect::<FuturesUnordered<_>>(), true);
+            while let Some(answer) = asking.next().await {
+                have_all_answered &= answer.is_some();
+                if let Some((_, position, address)) = answer.filter(|it| it.0 == self.mark) {
+                    self.position = Some(StoreId(position));
+                    self.address = self.options.advertise.clone().unwrap_or(address);
+                    return Ok(());
+                }
+            }
+            if !is_wildcard && (have_all_answered || self.started.elapsed() >= patience) {
+                break;
+            } else if self.started.elapsed() > SEARCH_LIMIT {
+                return Err(ServerError::NotListed(self.address.clone()));
+            }
+            sleep(SEARCH_LIMIT / 50).await;
+        }
+        Ok(())
+    }
+
+    /// Refuses a directory that is another store's, as far as those who answer can tell.
+    async fn confirm(&self, id: StoreId) -> Result<StoreId, ServerError> {
+        let book = self.options.cluster.book();
+        book.ask_until(&self.secret, |_| book.map().cluster.is_some()).await;
+        let map = book.map();
+        let here = map.members().find(|(_, entry)| entry.address == self.address).map(|it| it.0);
+        if map.store(id).is_some_and(|entry| entry.state == StoreState::Removed) {
+            Err(ServerError::Refused(Refusal::Removed(id).to_string()))
+        } else if let Some(expected) = here.filter(|here| *here != id) {
+            Err(ServerError::Store(StoreError::WrongPlace { found: id, expected }.into()))
+        } else if let Some(address) = self.has_twin(id).await {
+            Err(ServerError::Twin { id, address })
+        } else {
+            Ok(id)
+        }
+    }
+
+    async fn join(&self) -> Result<StoreId, ServerError> {
+        let (book, listed) = (self.options.cluster.book(), &self.options.cluster.stores);
+        loop {
+            let had_map = book.map().cluster.is_some();
+            let answers =
+                book.ask_until(&self.secret, |_| !had_map && book.map().cluster.is_some()).await;
+            let map = book.map();
+            let is_unfounded = |address| {
+                let status = answers.get(address).and_then(|answer| answer.as_ref().ok());
+                status.is_some_and(|it| it.data.cluster().is_none() && !it.is_starting())
+            };
+            // After an upgrade, the map lacks the address of a store that has not run since.
+            let is_unnamed = |it: &StoreId| {
+                map.members().any(|(id, entry)| id == *it && entry.address.is_empty())
+            };
+            let here =
+                map.members().find(|(_, entry)| entry.address == self.address).map(|it| it.0);
+            let is_early = self.position.is_some_and(|it| usize::from(it.0) > map.stores.len())
+                && self.started.elapsed() < COURTESY;
+            if let Some(id) = here
+                .or(self.position.filter(|it| is_unnamed(it) || listed.iter().all(is_unfounded)))
+            {
+                return Ok(id);
+            } else if map.cluster.is_some()
+                && !is_early
+                && let Some(outcome) = book.ask_leader(&self.secret, || self.enlistment(None)).await
+            {
+                let (id, map) = Amendment::outcome(outcome)?;
+                book.learn(&map);
+                return Ok(id);
+            }
+            sleep(RETRY).await;
+        }
+    }
+
+    pub fn enlistment(&self, store: Option<StoreId>) -> ForStore {
+        let (address, zone) = (self.address.clone(), self.options.zone.clone());
+        ForStore::Amend(Amendment::Enlist { store, address, zone })
+    }
+}

@@ -1,0 +1,144 @@
+//! Carrying the map between the control plane and a store's lanes, and, on the leader, changing it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidepool_base::StoreId;
+use tidepool_membership::Command;
+use tidepool_store::planner::{self, Survey};
+use tidepool_store_client::map::{Handover, StoreState};
+use tidepool_store_client::{COPIES, StoreMap};
+use tokio::time::{sleep, timeout};
+
+use super::Store;
+use crate::ServerError;
+
+pub(super) const PLANNING_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Amendment {
+    Enlist { store: Option<StoreId>, address: String, zone: Option<String> },
+    Remove(StoreId),
+}
+
+/// The store that it concerned and a map that has it, or why it was refused.
+pub(crate) type Amended = Result<(StoreId, Arc<StoreMap>), String>;
+
+impl Amendment {
+    pub fn outcome(answer: Amended) -> Result<(StoreId, Arc<StoreMap>), ServerError> {
+        answer.map_err(ServerError::Refused)
+    }
+}
+
+impl Store {
+    /// Whichever of the control plane, the lanes and the other stores has the newest, all get it.
+    pub(super) async fn share_maps(self: Arc<Self>) {
+        let (book, mut states) = (self.book(), self.control.states());
+        loop {
+            book.learn(&self.data.map());
+            book.learn(&states.borrow_and_update().map());
+            self.data.handle_map(&book.map());
+            timeout(PLANNING_INTERVAL, states.changed()).await.ok();
+        }
+    }
+
+    /// Sees to it that the map has this store's address and zone.
+    pub(super) async fn stay_enlisted(self: Arc<Self>) {
+        let (book, arrival) = (self.book(), &self.arrival);
+        let (mut maps, mut pause) = (book.maps(), PLANNING_INTERVAL);
+        let is_wrong = |map: &Arc<StoreMap>| {
+            let is_right = map.store(self.id).is_some_and(|it| {
+                it.state == StoreState::Removed
+                    || (it.address == arrival.address && it.zone == arrival.options.zone)
+            });
+            map.cluster.is_some() && !is_right
+        };
+        while maps.wait_for(is_wrong).await.is_ok() {
+            let asking = book.ask_leader(&arrival.secret, || arrival.enlistment(Some(self.id)));
+            let outcome = match arrival.has_twin(self.id).await {
+                // The journals have yet to confirm which store this is.
+                _ if self.status().is_starting() => None,
+                Some(address) => Some(Err(ServerError::Twin { id: self.id, address })),
+                None => asking.await.map(Amendment::outcome),
+            };
+            match outcome {
+                Some(Ok((_, map))) => book.learn(&map),
+                Some(Err(error)) => {
+                    tracing::warn!(%error, "could not enter this store's address and zone in the map");
+                    pause = (2 * pause).min(600 * PLANNING_INTERVAL);
+                }
+                None => {}
+            }
+            sleep(pause).await;
+        }
+    }
+
+    pub(super) async fn keep_planning(self: Arc<Self>) {
+        loop {
+            sleep(PLANNING_INTERVAL).await;
+            // Three stores have nowhere to move anything.
+            if self.book().map().members().count() > COPIES
+                || self.committed_map() != self.book().map()
+            {
+                self.plan().await;
+            }
+        }
+    }
+
+    /// `None` unless this store leads.
+    pub(super) async fn amend(&self, amendment: Amendment) -> Option<Amended> {
+        let _turn = self.planning.lock().await;
+        let (surveys, committed) = (self.surveys_as_leader().await?, self.committed_map());
+        let base = planner::newest(&committed, &surveys);
+        base.cluster?;
+        let next = match amendment {
+            Amendment::Enlist { store, address, zone } => {
+                planner::enlist(base, store, &address, zone.as_deref())
+            }
+            Amendment::Remove(store) => {
+                planner::remove(base, store, &surveys).map(|map| (map, store))
+            }
+        };
+        Some(match next {
+            Ok((map, store)) => Ok((store, self.commit(map).await?)),
+            Err(refusal) => Err(refusal.to_string()),
+        })
+    }
+
+    async fn plan(&self) -> Option<Arc<StoreMap>> {
+        let _turn = self.planning.lock().await;
+        let surveys = self.surveys_as_leader().await?;
+        self.commit(planner::next_map(&self.committed_map(), &surveys)?).await
+    }
+
+    /// A leader whose own disk hangs can plan nothing, so it makes way.
+    async fn surveys_as_leader(&self) -> Option<[Survey; 2]> {
+        let is_open = self.control.states().borrow().verifier.is_some();
+        (is_open && self.control.leads()).then_some(())?;
+        let surveys = timeout(20 * PLANNING_INTERVAL, self.data.surveys()).await.ok().flatten();
+        if surveys.is_none() && self.book().map().members().count() > COPIES {
+            self.control.step_down().await;
+        }
+        surveys
+    }
+
+    fn committed_map(&self) -> Arc<StoreMap> {
+        self.control.states().borrow().map()
+    }
+
+    async fn commit(&self, map: StoreMap) -> Option<Arc<StoreMap>> {
+        let map = Arc::new(map);
+        let state = self.control.commit(Some(Command::Place(map.clone()))).await?;
+        (state.map() == map).then_some(())?;
+        for (lane, slice, placement) in
+            map.all_placements().filter(|it| it.2.revision == map.version)
+        {
+            if let Some(Handover::Copying { seat, successor: to, cause }) = placement.handover {
+                let from = placement.seats[seat].store;
+                tracing::info!(%lane, slice, %from, %to, ?cause, "moving a copy");
+            }
+        }
+        Some(map)
+    }
+}

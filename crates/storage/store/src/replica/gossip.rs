@@ -1,0 +1,99 @@
+//! What every message between stores carries: the map, the fences and the counts.
+
+use tidepool_base::StoreId;
+use tidepool_store_client::protocol::{self, MapNews};
+
+use super::outbox::Frame;
+use super::share::Share;
+use super::{Party, Replica};
+use crate::peer::{Body, PeerMessage, Word};
+
+impl Replica {
+    pub(super) fn handle_peer(&mut self, peer: StoreId, message: PeerMessage) {
+        let PeerMessage { sender, map, doubts, fenced, progress, is_busy, body } = message;
+        if sender != peer || peer == self.config.me || !self.hear_map(peer, &map, &body) {
+            return;
+        }
+        self.note_presence(peer);
+        self.learn_fences(&fenced);
+        self.hear_counts(peer, progress);
+        match body {
+            Body::Count => {}
+            Body::Heartbeat(report) => {
+                report.words.iter().for_each(|word| self.hear_word(peer, word, |_, _| {}));
+                self.attendance.of(self.now, peer).report = Some((self.now, report));
+            }
+            Body::Question { number, word, question } => {
+                self.hear_word(peer, &word, |share, it| share.answer(it, peer, number, question));
+            }
+            Body::Answer { number, word, answer } => {
+                if is_busy {
+                    self.pace.last_busy_source = Some(self.now);
+                }
+                self.hear_word(peer, &word, |share, replica| {
+                    share.handle_answer(replica, (peer, doubts, &word), number, answer);
+                });
+            }
+        }
+        self.review_doubts();
+    }
+
+    pub(super) fn send_to_peer(&mut self, peer: StoreId, body: Body) {
+        let theirs = self.attendance.get(peer).and_then(|presence| presence.map_version);
+        let message = PeerMessage {
+            sender: self.config.me,
+            map: MapNews::of(&self.map, theirs.unwrap_or(self.map.version)),
+            doubts: self.doubts,
+            fenced: self.fenced.clone(),
+            progress: self.counts_to_tell(),
+            is_busy: self.pace.is_busy(self.now),
+            body,
+        };
+        let frame =
+            Frame { to: Party::Store(peer), call: None, bytes: protocol::encode(&message, 0) };
+        self.send(frame, !matches!(message.body, Body::Count));
+    }
+
+    /// Returns whether the peer is of this cluster, and this replica's map is now as new as the peer's.
+    fn hear_map(&mut self, peer: StoreId, theirs: &MapNews, body: &Body) -> bool {
+        if let Some(map) = theirs.whole.as_ref().filter(|map| map.succeeds(&self.map)) {
+            // Only a store that `init` has yet to reach is empty for a good reason.
+            if self.map.cluster.is_none() {
+                self.was_empty = true;
+                self.doubts.has_lost_data |= map.version > 1;
+            }
+            self.follow_map(map);
+        }
+        let (ours, presence) = (&self.map, self.attendance.of(self.now, peer));
+        let foreign = theirs.cluster.filter(|it| ours.cluster.is_some_and(|ours| ours != *it));
+        presence.foreign_cluster = foreign;
+        presence.map_version = Some(theirs.version).filter(|_| foreign.is_none());
+        let is_level = theirs.cluster.is_some()
+            && theirs.cluster == ours.cluster
+            && theirs.version <= ours.version;
+        // The newer sends its map once it knows the other's version. A map that was refused gets no reply.
+        let owes_reply = match foreign {
+            Some(_) => !matches!(body, Body::Count),
+            None => theirs.version != ours.version && theirs.whole.is_none(),
+        };
+        if owes_reply {
+            self.send_to_peer(peer, Body::Count);
+        }
+        is_level
+    }
+
+    fn hear_word(
+        &mut self,
+        peer: StoreId,
+        word: &Word,
+        then: impl FnOnce(&mut Share, &mut Replica),
+    ) {
+        self.with_share(word.slice, |share, replica| {
+            if word.revision == share.placement.revision && share.placement.role_of(peer).is_some()
+            {
+                share.hear(replica, peer, word);
+                then(share, replica);
+            }
+        });
+    }
+}

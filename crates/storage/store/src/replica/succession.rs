@@ -1,0 +1,172 @@
+//! Taking over a seat from another store. Healing, removal and rebalancing are all this one move.
+//!
+//! The successor first *copies ahead*, which proves nothing. Then the map gives it the seat, and the former
+//! holder, once it hears of that, acknowledges no more. Now the successor must come to hold all that the seat
+//! has acknowledged, and it answers no peer until it does. It has two ways, so any one other store may die meanwhile:
+//!
+//! - It **inherits** the former holder's boot, if that was serving when it lost the seat and has not restarted.
+//!   It sweeps that store alone, and serves under the same number. To everyone else the boot has only moved to
+//!   another machine. The map names the one run of the successor that may do this.
+//! - It **boots** like a store with an empty disk, under a number of its new generation. That makes it the
+//!   slice's one bad disk, so a peer's disk can't be taken on trust. Unless both peers serve, or one is known to
+//!   hold all that the former holder acknowledged, it sweeps the former holder too.
+
+use std::time::Duration;
+
+use tidepool_base::{StoreId, mark, planted};
+use tidepool_store_client::map::{Handover, Role, Version};
+use tidepool_store_client::{COPIES, Seat};
+
+use super::Replica;
+use super::catch_up::{Stage, Step};
+use super::share::Share;
+use crate::peer::Word;
+
+/// Slices are copied a few at a time, so that some are safe early.
+const MAX_COPIES_AHEAD: usize = 2;
+/// A sweep that took longer has left much behind, and is followed by another, up to so many.
+const SHORT_SWEEP: Duration = Duration::from_secs(1);
+const MAX_SWEEPS: u32 = 4;
+
+#[derive(Default)]
+pub(super) struct Succession {
+    sweeps_ahead: u32,
+    /// Drawn once it has copied ahead, and given up once it has served or chosen a boot.
+    pub heir: Option<u64>,
+    /// While it served, for what it has lost.
+    pub has_swept_former: bool,
+    /// The last attempt was to inherit, so the next is to boot.
+    has_tried_to_inherit: bool,
+    /// By seat, as last heard.
+    serving_peers: [bool; COPIES],
+    is_former_covered: bool,
+}
+
+impl Succession {
+    pub fn hear(&mut self, seat: Seat, word: &Word, generation: Version) {
+        self.serving_peers[seat] = word.serves;
+        self.is_former_covered |= word.standing.covers == Some(generation);
+    }
+}
+
+/// What the peers' answers in the sweeps of one boot have shown of their disks.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Sources {
+    has_unproven_disk: bool,
+    has_lost_data: bool,
+    /// By seat: whether every answer has said that it covers the former holder.
+    covers: [Option<bool>; COPIES],
+}
+
+impl Share {
+    /// Whether it has the seat, and has yet to catch up with the former holder.
+    pub fn is_succeeding(&self) -> bool {
+        self.predecessor().is_some()
+    }
+
+    pub fn predecessor(&self) -> Option<StoreId> {
+        let former = self.placement.former_in(self.seat).filter(|_| self.is_new_in_seat());
+        former.map(|former| former.store)
+    }
+
+    pub fn is_new_in_seat(&self) -> bool {
+        let generation = self.tenure().generation;
+        self.role == Role::Holder && generation > 0 && self.standing.generation != Some(generation)
+    }
+
+    /// For a former holder that has restarted. Its disk may be the slice's bad one until this store serves.
+    pub fn awaited_successor(&self) -> Option<StoreId> {
+        let is_awaited = self.role == Role::Former && !self.succession.serving_peers[self.seat];
+        is_awaited.then(|| self.tenure().store)
+    }
+
+    pub fn plan_copy_ahead(&mut self, replica: &Replica) -> Option<StoreId> {
+        let is_copying = |it: &&Share| it.role == Role::Successor && it.catch_up.is_at_work();
+        let is_due = self.succession.heir.is_none()
+            && replica.shares().filter(is_copying).count() < MAX_COPIES_AHEAD;
+        let present = self.placement.holders().filter(|it| replica.is_in_touch_with(*it));
+        let present = Vec::from_iter(present.filter(|_| is_due));
+        // Each successor has slices whose numbers are evenly apart, so the number alone would pick one source.
+        let first = self.slice.count_ones() as usize;
+        let last = present.iter().position(|it| Some(*it) == self.catch_up.last_swept);
+        present.get(last.map_or(first, |last| last + 1).checked_rem(present.len())?).copied()
+    }
+
+    pub fn finish_copy_ahead(&mut self, replica: &mut Replica, taken: Duration) {
+        self.succession.sweeps_ahead += 1;
+        if taken <= SHORT_SWEEP || self.succession.sweeps_ahead >= MAX_SWEEPS {
+            self.succession.heir = Some(replica.next_number());
+            replica.attendance.has_news = true;
+        }
+    }
+
+    /// The steps of inheriting, if it is the turn of that way.
+    pub fn plan_inheritance(&mut self, replica: &Replica) -> Option<[Step; 3]> {
+        let has_tried = std::mem::take(&mut self.succession.has_tried_to_inherit);
+        let former = self.testator(replica).filter(|_| !has_tried)?;
+        self.succession.has_tried_to_inherit = true;
+        Some([Step::Claim(former), Step::Sweep(former), Step::Serve])
+    }
+
+    /// The former holder, if this run may inherit from it.
+    pub fn testator(&self, replica: &Replica) -> Option<StoreId> {
+        let Some(Handover::Seated { heir, .. }) = self.placement.handover else { return None };
+        let is_heir = self.succession.heir == Some(heir) && !planted!(seat_never_inherited);
+        self.predecessor().filter(|former| is_heir && replica.is_in_touch_with(*former))
+    }
+
+    /// Whether the former holder's boot, as it says in `word`, can still be carried on.
+    pub fn may_inherit(&mut self, word: &Word) -> bool {
+        let latest = self.standing.boots[self.seat].max(self.catch_up.rumoured_boot);
+        self.succession.heir.take_if(|_| !word.serves || word.standing.boots[self.seat] < latest);
+        self.succession.heir.is_some()
+    }
+
+    pub fn claim(&mut self, word: &Word) {
+        mark!(seat_inherited);
+        self.standing.boots[self.seat] = word.standing.boots[self.seat];
+        self.catch_up.stage = Stage::Copying;
+    }
+
+    /// Whether the boot is likely to need the former holder. It then announces nothing before that has
+    /// answered, so that its peers can still boot without this seat.
+    pub fn expects_to_need_former(&self) -> bool {
+        let Succession { serving_peers, is_former_covered, .. } = self.succession;
+        let is_dispensable = |seat| serving_peers[seat] || self.catch_up.spared == Some(seat);
+        !is_former_covered
+            && !self.peers().all(|(seat, _)| is_dispensable(seat))
+            && !planted!(successor_trusts_booting_peers)
+    }
+
+    /// For each answer in a sweep of a peer.
+    pub fn judge_source(&mut self, peer: StoreId, word: &Word, has_lost_data: bool) {
+        let Some(seat) = self.placement.seat_of(peer) else { return };
+        let covers = word.standing.covers == Some(self.tenure().generation);
+        let sources = &mut self.catch_up.sources;
+        sources.has_unproven_disk |= !word.serves;
+        sources.has_lost_data |= has_lost_data;
+        sources.covers[seat] = Some(covers && sources.covers[seat] != Some(false));
+    }
+
+    /// Once the peers have been swept.
+    pub fn needs_former(&self) -> bool {
+        let Sources { has_unproven_disk, covers, .. } = self.catch_up.sources;
+        let is_needed = has_unproven_disk && !covers.contains(&Some(true));
+        mark!(successor_needs_former_holder, is_needed);
+        is_needed && !planted!(successor_trusts_booting_peers)
+    }
+
+    /// Whether the former holder, as it says in `word`, and a peer may have lost the only copies of something.
+    pub fn is_bereft_with_former(&self, word: &Word) -> bool {
+        let generation = self.placement.former_in(self.seat).map(|former| former.generation);
+        self.catch_up.sources.has_lost_data && word.standing.generation != generation
+    }
+
+    /// Standing in ends when the seat boots again, but a former holder never will.
+    pub fn note_cover(&mut self) {
+        let is_handed_over = |seat: &Seat| self.placement.former_in(*seat).is_some();
+        if let Some(seat) = self.standing.stands_in_for.filter(is_handed_over) {
+            self.standing.covers = Some(self.placement.seats[seat].generation);
+        }
+    }
+}
