@@ -16,8 +16,10 @@ mod encryption;
 mod error;
 mod handshake;
 mod link;
+mod loss;
 mod names;
 mod secret;
+pub mod tcp;
 
 pub use addresses::Addresses;
 pub use clock::now;
