@@ -29,6 +29,7 @@ pub struct Homes {
     /// The shards of the members that are neither leaving nor demoted.
     staying: Vec<Incarnation>,
     nodes: Vec<Node>,
+    are_alike: bool,
     /// An index into `nodes`, from 1, or 0 until it is needed.
     buckets: Vec<Cell<u16>>,
 }
@@ -53,11 +54,28 @@ impl Homes {
             let homes = member.shards - u16::from(Some(member.incarnation) == spared);
             Node { seed, first_shard: member.incarnation, shards: member.shards, homes }
         };
+        let nodes = Vec::from_iter(staying().map(node));
+        let weights = || nodes.iter().map(|node| node.homes).filter(|&homes| homes > 0);
         Homes {
             everyone: members.iter().flat_map(Member::shards).collect(),
             staying: shards,
-            nodes: staying().map(node).collect(),
+            are_alike: weights().min() == weights().max(),
+            nodes,
             buckets: vec![Cell::new(0); BUCKETS],
+        }
+    }
+
+    /// Takes over the buckets that `former` has worked out. Only a newcomer can win one from a node that stays.
+    pub fn inherit(&mut self, former: &Homes) {
+        let place_of = |node: &Node| self.nodes.iter().position(|it| (it.first_shard, it.homes) == (node.first_shard, node.homes));
+        let places = Vec::from_iter(former.nodes.iter().map(place_of));
+        let newcomers = Vec::from_iter((0..self.nodes.len()).filter(|&it| !places.contains(&Some(it))));
+        for (bucket, known) in former.buckets.iter().enumerate() {
+            if let Some(holder) = known.get().checked_sub(1).and_then(|it| places[usize::from(it)])
+                && self.are_alike == former.are_alike
+            {
+                self.draw(bucket, newcomers.iter().copied().chain([holder]));
+            }
         }
     }
 
@@ -66,7 +84,7 @@ impl Homes {
         let hash = page.stable_hash();
         let bucket = hash as usize % BUCKETS;
         let node = match self.buckets[bucket].get() {
-            0 => self.assign(bucket),
+            0 => self.draw(bucket, 0..self.nodes.len()),
             known => known,
         };
         let node = &self.nodes[usize::from(node - 1)];
@@ -74,20 +92,18 @@ impl Homes {
         Incarnation(first_home + (((hash >> 32) * u64::from(node.homes)) >> 32) as u32)
     }
 
-    /// Each node draws a lot, which is weighted by its homes unless all have as many.
+    /// Each of the `rivals` draws a lot, which is weighted by its homes unless all have as many.
     #[cold]
-    fn assign(&self, bucket: usize) -> u16 {
-        let drawing = || (1..).zip(&self.nodes).filter(|(_, node)| node.homes > 0);
-        let last = self.nodes.last().expect("some node stays");
-        let are_alike = drawing().all(|(_, node)| node.homes == last.homes);
+    fn draw(&self, bucket: usize, rivals: impl Iterator<Item = usize>) -> u16 {
         let lot = |node: &Node| {
             let hash = PageId { tree: node.seed, number: bucket as u64 }.stable_hash();
             let fraction = (hash >> 11) as f64 / (1u64 << 53) as f64;
             // The standard library's logarithm may differ between machines.
-            if are_alike { fraction } else { libm::log(fraction) / f64::from(node.homes) }
+            if self.are_alike { fraction } else { libm::log(fraction) / f64::from(node.homes) }
         };
-        let lots = drawing().map(|(number, node)| (number, lot(node)));
-        let (winner, _) = lots.max_by(|a, b| a.1.total_cmp(&b.1)).expect("some node stays");
+        let rivals = rivals.filter(|&place| self.nodes[place].homes > 0);
+        let lots = rivals.map(|place| (place as u16 + 1, lot(&self.nodes[place])));
+        let (winner, _) = lots.max_by(|a, b| a.1.total_cmp(&b.1).then(a.0.cmp(&b.0))).expect("some node stays");
         self.buckets[bucket].set(winner);
         winner
     }
@@ -196,12 +212,31 @@ impl Directory {
         }
     }
 
-    /// Forgets everything, and returns the operations that were waiting.
-    pub fn clear(&mut self) -> impl Iterator<Item = Operation> {
-        self.entries.drain().flat_map(|(_, entry)| match entry {
-            Entry::Owner(_) => Vec::new(),
-            Entry::Moving(operations) => operations,
-        })
+    /// For an entry that it may have kept from an earlier epoch.
+    pub fn confirm(&mut self, page: PageId, owner: Incarnation) {
+        let previous = self.entries.insert(page, Entry::Owner(owner));
+        let is_same = |entry| matches!(entry, Entry::Owner(known) if known == owner);
+        assert!(previous.is_none_or(is_same), "page {page} has two owners");
+    }
+
+    /// For an entry that it may have dropped with an earlier epoch.
+    pub fn forget(&mut self, page: PageId, owner: Incarnation) {
+        if self.entries.contains_key(&page) {
+            self.remove(page, owner);
+        }
+    }
+
+    /// Also forgets the pages that are moving, and returns the operations that waited for those.
+    pub fn retain(&mut self, is_kept: impl Fn(PageId) -> bool) -> Vec<Operation> {
+        let mut waiting = Vec::new();
+        self.entries.retain(|&page, entry| match entry {
+            Entry::Owner(_) => is_kept(page),
+            Entry::Moving(operations) => {
+                waiting.append(operations);
+                false
+            }
+        });
+        waiting
     }
 }
 
@@ -231,6 +266,19 @@ mod tests {
             pages(4000 * shares.len()).for_each(|it| shares[homes.of(it).0 as usize - 1] += 1);
             assert_eq!(shares.remove(0), 0);
             assert!(shares.iter().all(|share| (3300..4700).contains(share)), "{shards:?}");
+        }
+    }
+
+    #[test]
+    fn inherited_homes_are_those_that_a_newcomer_works_out() {
+        for all in [members([4; 6]), members([4, 4, 4, 4, 9, 1])] {
+            let mut former = Homes::default();
+            for range in [1..4, 0..4, 0..5, 2..6, 0..6, 0..3] {
+                let (mut heir, fresh) = (Homes::new(&all[range.clone()]), Homes::new(&all[range]));
+                heir.inherit(&former);
+                assert!(pages(50_000).all(|page| heir.of(page) == fresh.of(page)));
+                former = heir;
+            }
         }
     }
 

@@ -1,7 +1,12 @@
-//! The cache's part in a change of members. Each epoch's directory is made anew from the caches.
+//! The cache's part in a change of members. An era's first directory is made anew from the caches.
 //!
-//! Within an era no message is lost and no page, so copies and their revocations go on as if nothing
-//! had happened, and so do the outlines of pages that keep their home.
+//! Within an era no message is lost and no page. So copies and their revocations go on as if nothing
+//! had happened, and a page that keeps its home keeps its entry there, or its outline.
+//!
+//! **Invariant.** When a shard opens, its directory has an entry for just those of its pages that others own.
+//! A home keeps its entries true by the messages that come late from earlier epochs, and an owner lists each page
+//! whose entry may be missing: one with a new home, or whose move the epoch cut short. An owner that was not open
+//! in the very last epoch can't know what the homes have dropped meanwhile, and lists everything.
 //!
 //! A node calls these in order: [`PageCache::enter`], then [`PageCache::holdings`] once every member has
 //! entered, so that no page is still on its way here, and [`PageCache::open`] once every member's
@@ -24,34 +29,31 @@ impl PageCache {
     /// and the transactions that go on ask for theirs again.
     pub fn enter(&mut self, view: &View, is_new_era: bool) {
         assert!(view.epoch > self.site.epoch);
-        (self.site.epoch, self.site.era) = (view.epoch, view.era);
-        self.site.homes = Homes::new(&view.members);
-        self.site.floors = Floors::enter(view.epoch);
-        self.site.is_open = false;
-        self.loads.listed = false;
-        self.loads.vanished.clear();
-        self.intake.held.extend(self.site.directory.clear());
-        let is_staying = self.site.homes.is_staying(self.site.me);
-        self.site.is_staying = is_staying;
-        if is_new_era || !is_staying && !planted!(demoted_node_keeps_copies) {
-            // No operation runs until every member has been through here, so no copy outlives this.
-            self.pool.remove_copies();
-        }
-        // A page's new home may load it and change it. With every member leaving, it has none.
-        let Site { homes, me, .. } = &self.site;
-        let may_keep = !is_new_era && is_staying;
+        let PageCache { site, pool, moves, .. } = self;
+        let is_next = view.epoch.0 == site.epoch.0 + 1 || planted!(skipped_epoch_lists_little);
+        let former = std::mem::replace(&mut site.homes, Homes::new(&view.members));
+        site.homes.inherit(&former);
+        self.listed_homes = Some(former).filter(|_| site.is_open && is_next && !is_new_era);
+        (site.epoch, site.era, site.floors) = (view.epoch, view.era, Floors::enter(view.epoch));
+        (site.is_open, site.is_staying) = (false, site.homes.is_staying(site.me));
+
+        // A page's new home may load it and change it.
+        let Site { homes, me, is_staying, directory, .. } = site;
+        let keeps_home = |page| !is_new_era && *is_staying && homes.of(page) == *me;
+        self.intake.held.extend(directory.retain(keeps_home));
         if !planted!(outline_outlives_epoch) {
-            self.pool.outlines.retain(|page| may_keep && homes.of(page) == *me);
+            pool.outlines.retain(keeps_home);
         }
-        mark!(copy_meets_epoch, !self.pool.copies.is_empty());
+        if is_new_era || !site.is_staying && !planted!(demoted_node_keeps_copies) {
+            // No operation runs until every member has been through here, so no copy outlives this.
+            pool.remove_copies();
+        }
+        mark!(copy_meets_epoch, !pool.copies.is_empty());
         // An heir revokes the vacancies only of those that stay (`queue.rs`).
         self.router.vacancies = Default::default();
-        for owned in self.pool.owned.values_mut() {
-            self.moves.in_flight -= usize::from(owned.departing_to.take().is_some());
-            if is_new_era || planted!(epoch_forgets_sharers) {
-                owned.sharers = Default::default();
-            }
-            self.intake.held.extend(owned.deferred.drain(..));
+        moves.call_off(pool);
+        if planted!(epoch_forgets_sharers) {
+            pool.owned.values_mut().for_each(|owned| owned.sharers = Default::default());
         }
         if is_new_era {
             self.forget_era();
@@ -72,34 +74,42 @@ impl PageCache {
         self.pool.checkpoints.forget_marks();
         for owned in self.pool.owned.values_mut() {
             owned.contents.locks = LockTable::default();
+            (owned.sharers, owned.deferred) = Default::default();
             let unsaved = owned.contents.unsaved.map(|unsaved| unsaved.mark);
             let writing = owned.writing.as_ref().map(|writing| writing.mark);
             unsaved.into_iter().chain(writing).for_each(|mark| self.pool.checkpoints.hold(mark));
         }
     }
 
-    /// This node's pages whose homes are elsewhere, by home.
+    /// This shard's pages of which their homes may not know, by home.
     pub fn holdings(&mut self) -> BTreeMap<Incarnation, Vec<PageId>> {
-        self.loads.listed = true;
+        let (listed, unsettled) = (self.listed_homes.take(), std::mem::take(&mut self.moves.unsettled));
+        let Site { homes, me, .. } = &self.site;
+        let has_new_home = |page: &&PageId| listed.as_ref().is_none_or(|it| it.of(**page) != homes.of(**page));
+        mark!(directory_meets_epoch, listed.is_some() && !unsettled.is_empty());
+        let owned = self.pool.owned.keys().filter(has_new_home).chain(&unsettled);
         let mut by_home = BTreeMap::<_, Vec<_>>::new();
-        for &page in self.pool.owned.keys().chain(self.pool.awaited.keys()) {
-            let home = self.site.homes.of(page);
-            if home != self.site.me {
+        for &page in owned.chain(self.pool.awaited.keys()).chain(&self.loads.vanished) {
+            let home = homes.of(page);
+            if home != *me {
                 by_home.entry(home).or_default().push(page);
             }
         }
         by_home
     }
 
-    pub fn add_holdings(&mut self, owner: Incarnation, pages: Vec<PageId>) {
+    /// Also for those of an earlier epoch of this era, since their owner may not list them again.
+    pub fn add_holdings(&mut self, owner: Incarnation, pages: impl IntoIterator<Item = PageId>) {
         for page in pages {
-            assert!(!self.pool.owned.contains_key(&page), "page {page} has two owners");
-            self.site.directory.insert(page, owner);
+            if self.site.is_staying && self.site.homes.of(page) == self.site.me {
+                assert!(!self.pool.owned.contains_key(&page), "page {page} has two owners");
+                self.site.directory.confirm(page, owner);
+            }
         }
     }
 
     pub fn open(&mut self) {
-        assert!(self.loads.listed && !self.site.is_open);
+        assert!(!self.site.is_open);
         self.site.is_open = true;
         for page in std::mem::take(&mut self.loads.vanished) {
             self.site.tell_home_of_eviction(page);

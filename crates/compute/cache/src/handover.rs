@@ -8,6 +8,7 @@
 //! the move, which is the usual case, the order of messages on one channel does the same job, and
 //! `Page` is all there is.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidepool_base::{Incarnation, PageId, Timestamp, planted};
@@ -32,6 +33,10 @@ pub struct Moves {
     pub in_flight: usize,
     /// How many more pages may go home for the sake of balance, until the next step of upkeep.
     pub homeward_allowance: u32,
+    /// Those that wait for their home's consent.
+    asking: BTreeSet<PageId>,
+    /// Those that are here after a move which a change of epochs overtook, until they are listed.
+    pub unsettled: Vec<PageId>,
     pub departures: Departures,
     pub appetites: crate::appetite::Appetites,
 }
@@ -62,13 +67,24 @@ impl Moves {
         if home == site.me || home == to {
             self.ship(site, pool, page);
         } else {
+            self.asking.insert(page);
             site.outbox.send(home, Message::MayMove { page });
+        }
+    }
+
+    /// For a new epoch, in which no home's consent counts.
+    pub fn call_off(&mut self, pool: &mut Pool) {
+        for page in std::mem::take(&mut self.asking) {
+            pool.owned[&page].departing_to = None;
+            self.in_flight -= 1;
+            self.unsettled.push(page);
         }
     }
 
     pub fn ship(&mut self, site: &mut Site, pool: &mut Pool, page: PageId) {
         let index = pool.owned.get_index_of(&page).expect("a departing page stays put");
         let to = pool.owned[index].departing_to.expect("the page asked to move");
+        self.asking.remove(&page);
         let (_, mut contents) = pool.remove(index);
         // The page's mark stays held here until the new owner is sure to be counting it.
         if let Some(unsaved) = contents.unsaved {
@@ -86,7 +102,7 @@ impl Moves {
     }
 
     pub fn handle_page(
-        &self,
+        &mut self,
         site: &mut Site,
         pool: &mut Pool,
         from: Incarnation,
@@ -110,6 +126,9 @@ impl Moves {
                 home if home != from => site.outbox.send(home, Message::Arrived { page }),
                 _ => {}
             }
+        } else {
+            site.directory.forget(page, from);
+            self.unsettled.extend((!planted!(late_page_not_listed)).then_some(page));
         }
     }
 

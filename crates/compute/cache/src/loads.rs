@@ -25,9 +25,7 @@ pub struct Loads {
     queued: VecDeque<PageId>,
     /// Pages that are being written before they are used, each as it will then be stored.
     repeating: FxHashMap<PageId, StoredPage>,
-    /// Whether this shard has listed its pages for this epoch's directory.
-    pub listed: bool,
-    /// Listed pages that turned out, before the directory was complete, to have been dropped.
+    /// Pages that turned out, before the directory was complete, to have been dropped.
     pub vanished: Vec<PageId>,
 }
 
@@ -105,7 +103,7 @@ impl Loads {
                 waiting.into_iter().for_each(|operation| site.refuse_dropped(operation));
                 if site.is_open {
                     site.tell_home_of_eviction(id);
-                } else if self.listed {
+                } else {
                     self.vanished.push(id);
                 }
                 return Vec::new();

@@ -10,6 +10,7 @@ use tidepool_base::{Incarnation, KeyRange, Moment, PageId, Timestamp, TreeId, pl
 use tidepool_protocol::Pushdown;
 
 use crate::config::Config;
+use crate::directory::Homes;
 use crate::handover::Moves;
 use crate::intake::Intake;
 use crate::intents::Writers;
@@ -34,6 +35,8 @@ pub struct PageCache {
     pub(crate) splits: Splits,
     pub(crate) programs: Programs,
     pub(crate) writers: Writers,
+    /// During a change of epochs: the homes at which all its pages had their entries, if it is sure of that.
+    pub(crate) listed_homes: Option<Homes>,
     next_upkeep: Moment,
     pub(crate) next_hastening: Moment,
 }
@@ -59,6 +62,7 @@ impl PageCache {
             splits: Splits::default(),
             programs: Programs::new(pushdown),
             writers: Writers::default(),
+            listed_homes: None,
             next_upkeep: now,
             next_hastening: now,
         }
@@ -134,7 +138,11 @@ impl PageCache {
                 let deferred = self.pool.handle_revoked(&self.site, from, page);
                 self.dispatch_all(deferred);
             }
-            // The rest is about the directory and vacancies, which each epoch makes anew.
+            Message::Arrived { page } if !is_current => self.add_holdings(from, [page]),
+            Message::Evicted { page } if !is_current && !planted!(late_eviction_ignored) => {
+                self.site.directory.forget(page, from)
+            }
+            // An epoch calls off the moves that have not begun, lists the new pages, and forgets vacancies.
             _ if !is_current => {}
             Message::MayMove { page } => {
                 self.site.directory.start_move(page, from);
@@ -252,14 +260,17 @@ impl PageCache {
         assert!(self.site.is_open && !self.site.is_staying);
         self.moves.send_some_home(&mut self.site, &mut self.pool);
         self.deliver_own_messages();
-        self.pool.owned.is_empty()
-            && self.pool.awaited.is_empty()
+        !self.has_pages()
             && self.router.routes.fetching.is_empty()
             && self.router.routes.surveying.is_empty()
             && !self.has_backlog()
             && !self.writers.hold_operations()
             && self.moves.in_flight == 0
             && self.pool.checkpoints.handed_over.is_empty()
+    }
+
+    pub fn has_pages(&self) -> bool {
+        !self.pool.owned.is_empty() || !self.pool.awaited.is_empty()
     }
 
     /// The busiest first.

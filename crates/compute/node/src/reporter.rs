@@ -51,6 +51,7 @@ impl Reporter {
             saved_through: shard.cache.report_saved().min(held_after),
             has_long_log: shard.log.size_bytes() > shard.config.max_log_bytes / 3,
             has_full_log: shard.log.ordinary_bytes() > shard.config.max_log_bytes / 8 * 7,
+            has_pages: shard.cache.has_pages(),
             waits: self.waits.iter().copied().chain(transactions.successions()).collect(),
             giving_back: transactions.giving_back(),
             companions: transactions.companions(),

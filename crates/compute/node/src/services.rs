@@ -51,6 +51,8 @@ pub struct Services {
     pub config: Config,
     pub me: Incarnation,
     pub now: Moment,
+    /// When it last began a transaction, or got any message but a round.
+    pub last_needed: Moment,
     pub standing: Standing,
     pub progress: Progress,
     pub cache: PageCache,
@@ -88,6 +90,7 @@ impl Services {
             patience: Patience::default(),
             me,
             now,
+            last_needed: now,
             standing: Standing::new(now),
             progress: Progress::default(),
             log: Log::default(),
@@ -123,8 +126,13 @@ impl Services {
 
     /// To every shard, this one included.
     pub fn broadcast(&mut self, message: Message) {
+        self.broadcast_except(message, &[]);
+    }
+
+    /// The same, but not to the shards of these other nodes.
+    pub fn broadcast_except(&mut self, message: Message, nodes: &[Incarnation]) {
         self.forward_cache_messages();
-        self.outbox.messages.broadcast(&message);
+        self.outbox.messages.broadcast(&message, nodes);
         self.outbox.own.push_back(message);
     }
 

@@ -17,6 +17,12 @@ pub enum Safeguard {
     AwaitEntering,
     /// A page that is being read is listed too.
     ListLoading,
+    /// So is one whose move a change of epochs overtook, though it keeps its home.
+    ListUnsettled,
+    /// And every page of a node that has skipped a view.
+    ListAfterSkipping,
+    /// A home heeds what it is told in an earlier epoch of the era.
+    HeedLateNews,
     /// A page does not move while it is being written.
     StayWhileWriting,
     /// The sender of a dirty page keeps its mark until the page has arrived.
@@ -86,6 +92,8 @@ struct Node {
     listed: [bool; NODES],
     directory: Entry,
     page: Option<Page>,
+    /// Its page has an entry at its home, and need not be listed.
+    is_known: bool,
     is_loading: bool,
     writing: Option<Image>,
     departing_to: Option<NodeId>,
@@ -120,7 +128,7 @@ pub struct State {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
     Evict(NodeId),
-    /// A join or a leave, which starts an epoch and moves the page's bucket.
+    /// A join or a leave, which starts an epoch and may move the page's bucket.
     Rehome(NodeId),
     LearnView(NodeId),
     Fence(NodeId),
@@ -178,10 +186,18 @@ impl State {
         }
     }
 
-    fn enter(&mut self, me: NodeId, epoch: Epoch) {
+    fn enter(&mut self, model: &Handover, me: NodeId, epoch: Epoch) {
         let (before, view) = (self.view_of(me), self.views[usize::from(epoch)]);
-        let node = &mut self.nodes[me];
-        (node.epoch, node.directory, node.departing_to) = (epoch, Entry::Nobody, None);
+        let (was_open, node) = (self.has_directory(me), &mut self.nodes[me]);
+        let keeps_home = (view.era, view.home) == (before.era, before.home);
+        if !keeps_home || node.directory == Entry::Moving {
+            node.directory = Entry::Nobody;
+        }
+        node.is_known = keeps_home
+            && was_open
+            && (epoch == node.epoch + 1 || !model.has(Safeguard::ListAfterSkipping))
+            && (node.departing_to.is_none() || !model.has(Safeguard::ListUnsettled));
+        (node.epoch, node.departing_to) = (epoch, None);
         (node.entered, node.listed) = Default::default();
         node.entered[me] = true;
         if view.era > before.era {
@@ -204,7 +220,7 @@ impl Handover {
     fn deliver(&self, state: &mut State, from: NodeId, me: NodeId) {
         let (epoch, message) = state.nodes[me].inbox[from].remove(0);
         if message == Message::Enter && epoch > state.nodes[me].epoch {
-            state.enter(me, epoch);
+            state.enter(self, me, epoch);
         }
         let View { era, home, .. } = state.view_of(me);
         let node = &mut state.nodes[me];
@@ -213,7 +229,8 @@ impl Handover {
             _ if epoch < era => {}
             Message::Page(page) => {
                 node.page = Some(page);
-                if is_current && home == me {
+                node.is_known &= is_current || !self.has(Safeguard::ListUnsettled);
+                if home == me {
                     node.directory = Entry::Nobody;
                 } else if is_current && home != from {
                     state.send(me, home, Message::Arrived);
@@ -224,21 +241,22 @@ impl Handover {
                 node.marks_in_transit -= u8::from(was_dirty);
                 node.has_handed_over |= was_dirty && self.has(Safeguard::OneMoreReport);
             }
-            _ if !is_current => {}
-            Message::Enter => node.entered[from] = true,
+            _ if !is_current && (home != me || !self.has(Safeguard::HeedLateNews)) => {}
+            Message::Arrived => node.directory = Entry::Owner(from),
+            Message::Evicted => node.directory = Entry::Nobody,
             Message::Holdings { has_page } => {
-                node.listed[from] = true;
+                node.listed[from] |= is_current;
                 if has_page {
                     node.directory = Entry::Owner(from);
                 }
             }
+            _ if !is_current => {}
+            Message::Enter => node.entered[from] = true,
             Message::MayMove => {
                 node.directory = Entry::Moving;
                 state.send(me, from, Message::Move);
             }
             Message::Move => self.ship(state, me),
-            Message::Arrived => node.directory = Entry::Owner(from),
-            Message::Evicted => node.directory = Entry::Nobody,
         }
     }
 
@@ -252,7 +270,8 @@ impl Handover {
     fn list(&self, state: &mut State, me: NodeId) {
         let (home, node) = (state.view_of(me).home, &mut state.nodes[me]);
         node.listed[me] = true;
-        let holds = node.page.is_some() || node.is_loading && self.has(Safeguard::ListLoading);
+        let is_known = std::mem::take(&mut node.is_known);
+        let holds = node.page.is_some() && !is_known || node.is_loading && self.has(Safeguard::ListLoading);
         for peer in (0..NODES).filter(|&peer| peer != me) {
             state.send(me, peer, Message::Holdings { has_page: holds && peer == home });
         }
@@ -341,7 +360,7 @@ impl Model for Handover {
         let newest = state.newest();
         if state.views.len() <= self.view_changes && state.members().count() > 1 {
             actions.extend(state.members().map(Action::Evict));
-            actions.extend(state.members().filter(|&node| node != newest.home).map(Action::Rehome));
+            actions.extend(state.members().map(Action::Rehome));
         }
         for me in (0..NODES).filter(|&node| !state.fenced[node]) {
             let node = &state.nodes[me];
@@ -381,7 +400,7 @@ impl Model for Handover {
                 state.views.push(View { home, ..state.newest() });
                 state.round = None;
             }
-            Action::LearnView(me) => state.enter(me, epoch - 1),
+            Action::LearnView(me) => state.enter(self, me, epoch - 1),
             // All that it can still do is to deliver what it has sent.
             Action::Fence(me) => {
                 state.fenced[me] = true;
@@ -468,6 +487,14 @@ impl Model for Handover {
                     .filter(|&node| state.is_open(node))
                     .filter_map(|node| state.nodes[node].page);
                 served.all(|page| page.image.commits == state.committed)
+            }),
+            Property::always("no entry outlasts its page", |_, state: &State| {
+                let is_quiet = |node: NodeId| state.nodes[node].inbox.iter().all(Vec::is_empty);
+                match state.nodes[state.newest().home].directory {
+                    _ if !state.all_have_the_newest_directory() || !state.members().all(is_quiet) => true,
+                    Entry::Owner(owner) => state.nodes[owner].page.is_some() || state.nodes[owner].is_loading,
+                    entry => entry == Entry::Nobody,
+                }
             }),
             Property::sometimes(
                 "a page moves, is recovered, and its log is trimmed",

@@ -44,7 +44,7 @@ impl Coordinator {
                 sequencer.handle_passed_verdict(shard, numbers, from, verdict)
             }
             Message::PassedProbe(probe) => sequencer.handle_passed_probe(shard, probe),
-            Message::Report(report) => rounds.handle_report(shard, *report),
+            Message::Report(report) => rounds.handle_report(shard, from, *report),
             other => unreachable!("{other:?} is not for the coordinator"),
         }
     }

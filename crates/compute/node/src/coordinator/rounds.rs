@@ -8,9 +8,15 @@
 //!
 //! A round starts only when all reports of the last are in. That is what lets a dirty page change
 //! hands without slipping between the reports of its two owners.
+//!
+//! The exception is a *bystander*: a demoted node that has no pages left, and so gets none in this epoch. Its last
+//! report stands until its next, which only holds the three marks back. Nor does a floor rest on its count of
+//! rounds (`cache/src/floor.rs`). It is waited for only while it may be part of a deadlock.
+
+use std::collections::BTreeMap;
 
 use tidepool_base::control::ControlCommand;
-use tidepool_base::{Moment, Timestamp};
+use tidepool_base::{Incarnation, Moment, Timestamp, mark, planted};
 use tidepool_cache::Wait;
 
 use crate::coordinator::deadlock;
@@ -20,7 +26,11 @@ use crate::transport::message::{Message, Report, Round, TableLockMessage};
 #[derive(Default)]
 pub struct Rounds {
     findings: Round,
-    reports_awaited: usize,
+    is_running: bool,
+    /// The nodes that have yet to answer the last round that they were sent.
+    owing: Vec<Incarnation>,
+    /// Each with its last report.
+    bystanders: BTreeMap<Incarnation, Report>,
     reports: Option<Report>,
     next_round: Moment,
     previous_waits: Vec<Wait>,
@@ -30,21 +40,42 @@ pub struct Rounds {
 impl Rounds {
     /// `issued` is the newest timestamp.
     pub fn start_if_due(&mut self, shard: &mut Services, issued: Timestamp) {
-        if shard.standing.is_open() && self.reports_awaited == 0 && shard.now >= self.next_round {
+        if shard.standing.is_open() && !self.is_running && shard.now >= self.next_round {
             self.next_round = shard.now + shard.config.round_interval;
-            self.reports_awaited = shard.standing.view.members.len();
-            self.findings.issued = issued;
-            shard.broadcast(Message::Round(Box::new(self.findings.clone())));
+            (self.is_running, self.findings.issued) = (true, issued);
+            shard.broadcast_except(Message::Round(Box::new(self.findings.clone())), &self.owing);
+            self.owing = shard.standing.view.members.iter().map(|it| it.incarnation).collect();
         }
     }
 
-    pub fn handle_report(&mut self, shard: &mut Services, report: Report) {
-        let mut all = self.reports.take().into_iter().fold(report, Report::merge);
-        self.reports_awaited -= 1;
-        if self.reports_awaited > 0 {
-            self.reports = Some(all);
+    pub fn handle_report(&mut self, shard: &mut Services, from: Incarnation, report: Report) {
+        let view = &shard.standing.view;
+        self.owing.retain(|&node| node != from);
+        if !report.has_pages && view.member_with(from).is_some_and(|it| it.is_demoted()) {
+            self.bystanders.insert(from, report.clone());
+        }
+        if !self.is_running {
             return;
         }
+        let all = self.reports.take().into_iter().fold(report, Report::merge);
+        let stand_in = |node: &Incarnation| {
+            let last = self.bystanders.get(node).filter(|it| it.waits.is_empty())?;
+            let mut parties = all.waits.iter().flat_map(|it| [it.waiter.node, it.blocker.node]);
+            let is_its = |shard| view.member_with(shard).is_some_and(|it| it.incarnation == *node);
+            (!parties.any(is_its)).then(|| last.clone())
+        };
+        match self.owing.iter().map(stand_in).collect::<Option<Vec<_>>>() {
+            Some(_) if planted!(round_forgets_bystander) => self.finish(shard, all),
+            Some(earlier) => {
+                mark!(round_passes_bystander, !earlier.is_empty());
+                self.finish(shard, earlier.into_iter().fold(all, Report::merge));
+            }
+            None => self.reports = Some(all),
+        }
+    }
+
+    fn finish(&mut self, shard: &mut Services, mut all: Report) {
+        self.is_running = false;
         all.horizon.pinned.sort_unstable();
         all.horizon.pinned.dedup();
         self.findings = Round {

@@ -8,6 +8,7 @@ mod requests;
 mod status;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidepool_base::control::{ControlCommand, ControlEvent, View};
 use tidepool_base::storage::{LogIndex, StorageCommand, StorageEvent};
@@ -29,6 +30,8 @@ use crate::transport::message::Message;
 use crate::transport::outgoing::Outgoing;
 use crate::transport::switch::Switch;
 use crate::wal::Appended;
+
+const IDLE_AFTER: Duration = Duration::from_millis(200);
 
 pub struct LiveShard {
     services: Services,
@@ -118,6 +121,9 @@ impl LiveShard {
     fn handle_message(&mut self, from: Incarnation, epoch: Epoch, message: Message) {
         let LiveShard { services: shard, transactions, recovery, reporter, coordinator, .. } = self;
         let is_current = epoch == shard.standing.view.epoch;
+        if !matches!(message, Message::Round(_)) {
+            shard.last_needed = shard.now;
+        }
         match message {
             Message::View(view) => self.enter(*view),
             _ if !is_current && shard.standing.view.member_with(from).is_none() => {}
@@ -171,10 +177,10 @@ impl LiveShard {
                     coordinator.handle_message(shard, from, message);
                 }
             }
+            Message::Holdings(pages) => shard.cache.add_holdings(from, pages),
             // The rest are repeated in each epoch.
             _ if !is_current => {}
             Message::Custody(custody) => recovery.replay.note_custody(from, *custody),
-            Message::Holdings(pages) => shard.cache.add_holdings(from, pages),
             Message::Reached { barrier, has_recovered } => {
                 recovery.note_reached(barrier, has_recovered);
                 recovery.take_next_steps(shard, transactions);
@@ -366,6 +372,12 @@ impl LiveShard {
             || !outbox.storage.is_empty()
             || cache.has_storage_commands()
             || !outbox.control.is_empty()
+    }
+
+    /// Whether no one has needed it for a while, so that its ticks may be rare until that changes.
+    pub fn is_idle(&self) -> bool {
+        let Services { now, last_needed, standing, .. } = &self.services;
+        *now - *last_needed > IDLE_AFTER && self.transactions.iter().len() == 0 && standing.is_open()
     }
 
     /// Whether a queue for a hot row moves only as fast as this shard handles its input.

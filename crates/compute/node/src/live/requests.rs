@@ -11,6 +11,7 @@ use super::LiveShard;
 impl LiveShard {
     pub fn begin(&mut self, now: Moment) -> Result<TransactionId, EngineError> {
         self.services.advance(now);
+        self.services.last_needed = now;
         self.transactions.begin(&self.services)
     }
 

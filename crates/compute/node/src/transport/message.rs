@@ -287,13 +287,14 @@ pub struct Round {
 }
 
 /// One shard's answer, or several merged.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     pub installed_through: Timestamp,
     pub horizon: Horizon,
     pub saved_through: Timestamp,
     pub has_long_log: bool,
     pub has_full_log: bool,
+    pub has_pages: bool,
     pub waits: Vec<Wait>,
     /// Transactions that wait for one lock while others are still on their way back. A cycle
     /// through one of these may be about to open by itself.
@@ -310,6 +311,7 @@ impl Report {
         self.saved_through = self.saved_through.min(other.saved_through);
         self.has_long_log |= other.has_long_log;
         self.has_full_log |= other.has_full_log;
+        self.has_pages |= other.has_pages;
         self.waits.extend(other.waits);
         self.giving_back.extend(other.giving_back);
         self.companions.extend(other.companions);

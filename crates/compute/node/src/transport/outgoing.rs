@@ -123,12 +123,12 @@ impl Outgoing {
         }
     }
 
-    /// To every shard but this one. It crosses each link once.
-    pub fn broadcast(&mut self, message: &Message) {
+    /// To every shard but this one, and those of the nodes in `except`. It crosses each link once.
+    pub fn broadcast(&mut self, message: &Message, except: &[Incarnation]) {
         let (address, kind, mut encoded) =
             (self.address(EVERY_SHARD), Kind::of(message), Vec::new());
         encode(message, &mut encoded);
-        for parcel in &mut self.parcels {
+        for parcel in self.parcels.iter_mut().filter(|it| !except.contains(&it.node)) {
             parcel.sections.push(address, kind, |bytes| bytes.extend_from_slice(&encoded));
             parcel.raise(Urgency::Now);
         }

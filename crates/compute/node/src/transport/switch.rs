@@ -399,7 +399,7 @@ mod tests {
         for to in [2, 5].map(Incarnation) {
             shards[0].send(to, stamps(1));
         }
-        shards[0].broadcast(&stamps(2));
+        shards[0].broadcast(&stamps(2), &[]);
         for to in [2, 5].map(Incarnation) {
             shards[0].send(to, stamps(3));
         }
@@ -490,7 +490,7 @@ mod tests {
         let mut shards = shards();
         shards[0].switch.quit(NODES[0]);
         shards[3].send(Incarnation(2), stamps(1));
-        shards[1].broadcast(&stamps(2));
+        shards[1].broadcast(&stamps(2), &[]);
         shards.iter_mut().for_each(|shard| shard.flush(NOW));
         deliver(frames(&shards[3], NOW), &shards[0], NOW);
         assert!(frames(&shards[0], NOW).is_empty());
