@@ -238,9 +238,9 @@ fn cuts_between_voters(margin: &Margin) -> Vec<String> {
 }
 
 fn about_demotion(Member { name, duty, .. }: &Member) -> Option<String> {
-    let Duty::Demoted { round_trip_ms } = duty else { return None };
+    let Duty::Demoted(slowness) = duty else { return None };
     Some(format!(
-        "{name} is slow, and was demoted: its answers took {round_trip_ms} ms. The others have taken over its \
+        "{name} is slow, and was demoted: {slowness}. The others have taken over its \
          pages and roles, and it turns clients away until it is prompt again"
     ))
 }

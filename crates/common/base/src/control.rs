@@ -26,10 +26,24 @@ pub enum Duty {
     Full,
     /// It is handing over its pages, and takes no new work.
     Leaving,
-    /// Its peers took this long to get its answers. It keeps only its lease and its open transactions.
-    Demoted {
-        round_trip_ms: u16,
-    },
+    /// It keeps only its lease and its open transactions.
+    Demoted(Slowness),
+}
+
+/// What a member was demoted for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Slowness {
+    Loss { per_mille: u16 },
+    Delay { millis: u16 },
+}
+
+impl std::fmt::Display for Slowness {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match *self {
+            Slowness::Loss { per_mille } => write!(out, "its links lost {:.1}% of their packets", f64::from(per_mille) / 10.0),
+            Slowness::Delay { millis } => write!(out, "its answers took {millis} ms"),
+        }
+    }
 }
 
 impl Default for Member {

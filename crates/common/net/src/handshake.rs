@@ -120,6 +120,7 @@ struct Handshake<'secret> {
 impl<'secret> Handshake<'secret> {
     fn new(stream: TcpStream, secret: &'secret Secret) -> Result<Self, NetError> {
         stream.set_nodelay(true)?;
+        crate::loss::shorten_timeout(&stream);
         let on_loopback = stream.peer_addr()?.ip().to_canonical().is_loopback();
         if on_loopback {
             // No link is congested here, and the cleverer algorithms cost CPU on every frame.

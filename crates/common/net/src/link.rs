@@ -8,7 +8,7 @@ use std::io::{self, Read};
 use std::net::Shutdown;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU32};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -69,6 +69,7 @@ struct Shared {
     drained: Notify,
     receiver_waits: AtomicBool,
     silent_beats: AtomicU32,
+    loss_per_mille: AtomicU16,
 }
 
 #[derive(Default)]
@@ -97,6 +98,7 @@ impl Link {
             drained: Notify::new(),
             receiver_waits: AtomicBool::new(false),
             silent_beats: AtomicU32::new(0),
+            loss_per_mille: AtomicU16::new(0),
         });
         tokio::spawn(shared.clone().keep_up());
         let sender = Sender(shared.clone());
@@ -178,6 +180,11 @@ impl Sender {
     pub fn send_message(&self, message: &impl Serialize) {
         self.queue_message(message);
         self.flush();
+    }
+
+    /// How many in a thousand of its last packets had to be sent again.
+    pub fn loss_per_mille(&self) -> u16 {
+        self.0.loss_per_mille.load(Relaxed)
     }
 
     pub fn unsent_bytes(&self) -> usize {
@@ -311,7 +318,7 @@ impl Shared {
         });
         match written {
             Ok(false) if !socket_is_full => self.upkeep.notify_one(),
-            Ok(true) if is_network_lossy() && crate::loss::mode() & 2 != 0 => {
+            Ok(true) if is_network_lossy() => {
                 if output.unconfirmed_write.replace(Instant::now()).is_none() {
                     self.upkeep.notify_one();
                 }
@@ -344,11 +351,11 @@ impl Shared {
             tokio::select! {
                 () = self.upkeep.notified() => {}
                 _ = beats.tick() => {
-                    losses.update(&self.socket);
+                    let per_mille = tcp::info(&self.socket).map_or(0, |info| losses.update(&info));
+                    self.loss_per_mille.store(per_mille, Relaxed);
                     self.beat();
                 }
                 () = async { sleep(FIRST_PATIENCE).await }, if is_unconfirmed => {
-                    losses.adjust_timeout(&self.socket);
                     patience = self.nudge_if_overdue(patience);
                 }
                 _ = self.socket.writable(), if has_backlog => self.write_backlog(),
@@ -471,7 +478,7 @@ impl Receiver {
     }
 
     fn take_in(&mut self, bytes: usize) -> Result<(), NetError> {
-        if is_network_lossy() && crate::loss::mode() & 2 != 0 {
+        if is_network_lossy() {
             _ = SockRef::from(&self.shared.socket).set_tcp_quickack(true);
         }
         if self.ciphertext.is_empty() {

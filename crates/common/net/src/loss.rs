@@ -18,7 +18,7 @@ const LOSSY_SCORE: i64 = 3 * PACKETS_PER_LOSS;
 const MAX_SCORE: i64 = 20 * PACKETS_PER_LOSS;
 /// A kernel takes none that is shorter than two of its ticks.
 const SHORT_TIMEOUTS_MICROS: [i32; 3] = [5_000, 8_000, 20_000];
-const USUAL_TIMEOUT_MICROS: i32 = 200_000;
+const PACKETS_REMEMBERED: i32 = 200;
 
 /// As many as TCP takes for proof of a loss.
 pub(crate) const NUDGES: usize = 3;
@@ -28,42 +28,38 @@ pub(crate) const LAST_PATIENCE: Duration = Duration::from_millis(64);
 
 static SCORE: AtomicI64 = AtomicI64::new(0);
 
-pub(crate) fn mode() -> u8 {
-    static M: std::sync::LazyLock<u8> = std::sync::LazyLock::new(|| std::env::var("TP_LOSS").map_or(3, |it| it.parse().unwrap()));
-    *M
-}
-
 #[inline]
 pub(crate) fn is_network_lossy() -> bool {
-    SCORE.load(Relaxed) >= LOSSY_SCORE
+    SCORE.load(Relaxed) >= LOSSY_SCORE && std::env::var_os("TP_NO_NUDGE").is_none()
 }
 
-/// What one link has added to the score.
+/// The kernel's timer is left with rare losses, and with those that leave the window no room for heartbeats.
+pub(crate) fn shorten_timeout(socket: &TcpStream) {
+    if std::env::var("TP_NO_RTO").is_ok() { return; }
+    SHORT_TIMEOUTS_MICROS.into_iter().find(|&it| tcp::set_timer(socket, Timer::ShortestTimeoutMicros, it));
+}
+
+/// Of one link.
 #[derive(Default)]
 pub(crate) struct LossCount {
     packets: u32,
     losses: u32,
-    has_short_timeout: bool,
+    share: f64,
 }
 
 impl LossCount {
-    pub fn update(&mut self, socket: &TcpStream) {
-        let Some(info) = tcp::info(socket) else { return };
-        let packets = info.tcpi_data_segs_out.wrapping_add(info.tcpi_data_segs_in);
+    /// Adds to the process's score, and returns how many in a thousand of the link's last packets were lost.
+    pub fn update(&mut self, info: &tcp::Info) -> u16 {
+        let rise = |last: &mut u32, new: u32| new.wrapping_sub(std::mem::replace(last, new)) as i32;
+        let packets = rise(&mut self.packets, info.tcpi_data_segs_out);
         // A packet that arrived twice was only late.
-        let losses = info.tcpi_total_retrans.wrapping_sub(info.tcpi_dsack_dups);
-        let rise = |last: &mut u32, new: u32| i64::from(new.wrapping_sub(std::mem::replace(last, new)) as i32);
-        let change = PACKETS_PER_LOSS * rise(&mut self.losses, losses) - rise(&mut self.packets, packets);
+        let losses = rise(&mut self.losses, info.tcpi_total_retrans.wrapping_sub(info.tcpi_dsack_dups));
+        let change = PACKETS_PER_LOSS * i64::from(losses) - i64::from(packets);
         SCORE.update(Relaxed, Relaxed, |score| (score + change).clamp(0, MAX_SCORE));
-        self.adjust_timeout(socket);
-    }
-
-    /// The kernel's timer is the last resort, when the window has no room for heartbeats.
-    pub fn adjust_timeout(&mut self, socket: &TcpStream) {
-        let is_lossy = is_network_lossy() && mode() & 1 != 0;
-        if std::mem::replace(&mut self.has_short_timeout, is_lossy) != is_lossy {
-            let choices = if is_lossy { &SHORT_TIMEOUTS_MICROS[..] } else { &[USUAL_TIMEOUT_MICROS] };
-            choices.iter().find(|&&it| tcp::set_timer(socket, Timer::ShortestTimeoutMicros, it));
-        }
+        let surprise = f64::from(losses) - self.share * f64::from(packets);
+        self.share += surprise / f64::from(packets.max(PACKETS_REMEMBERED));
+        // So that a link which is nearly idle is not blamed for minutes.
+        self.share *= if losses == 0 { 0.95 } else { 1.0 };
+        (1000.0 * self.share) as u16
     }
 }

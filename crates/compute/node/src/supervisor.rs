@@ -149,10 +149,10 @@ impl Supervisor {
 
     /// For operators: why a node with a lease takes no new clients, if it doesn't.
     pub fn demotion(&self) -> Option<String> {
-        let Duty::Demoted { round_trip_ms } = self.cluster().member(self.incarnation?)?.duty else {
+        let Duty::Demoted(slowness) = self.cluster().member(self.incarnation?)?.duty else {
             return None;
         };
-        Some(format!("it was demoted, because its answers took {round_trip_ms} ms"))
+        Some(format!("it was demoted, because {slowness}"))
     }
 
     /// Whether it has been denied its share, for being slow or for flapping.

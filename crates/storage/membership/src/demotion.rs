@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidepool_base::control::{Duty, Member, View};
+use tidepool_base::control::{Duty, Member, Slowness, View};
 use tidepool_base::{Epoch, Incarnation, Moment, planted};
 
 use crate::reports::{Reports, Strain};
@@ -15,8 +15,9 @@ use crate::timing::{FIRST_DEMOTION, LONGEST_DEMOTION, RELAPSE_MEMORY, SETTLING, 
 use crate::{Command, State};
 
 const INTERVAL: Duration = Duration::from_millis(50);
-/// An outlier's answers take at least this long, and so many times as long as is usual.
+/// An outlier's answers take at least this long, or it loses so many packets, and so many times what is usual.
 const LEAST_SLOW: Duration = Duration::from_millis(10);
+const LEAST_LOSS_PER_MILLE: u32 = 25;
 const OUTLIER_RATIO: u32 = 4;
 
 #[derive(Default)]
@@ -41,7 +42,7 @@ struct Case {
 enum Pace {
     Prompt,
     Unclear,
-    Slow(Duration),
+    Slow(Slowness),
 }
 
 impl Demotions {
@@ -63,11 +64,11 @@ impl Demotions {
         let (field, mut due) = (Field::of(view, reports), Vec::new());
         for member in view.members.iter().filter(|it| !it.is_leaving()) {
             let case = self.cases.entry(member.incarnation).or_default();
-            match (field.pace_of(member.incarnation), case.is_demoted) {
-                (Pace::Slow(round_trip), false) => {
+            match (field.pace_of(member.incarnation).unwrap_or(Pace::Unclear), case.is_demoted) {
+                (Pace::Slow(slowness), false) => {
                     case.evidence = (case.evidence + elapsed).min(SLOW_STANDING);
                     if case.evidence == SLOW_STANDING && state.can_spare(0, 1) {
-                        due.push((Some(round_trip), member.incarnation));
+                        due.push((Some(slowness), member.incarnation));
                     }
                 }
                 // So that a node which is slow by fits and starts is caught too.
@@ -80,10 +81,8 @@ impl Demotions {
                 (Pace::Slow(_), true) => case.evidence = case.evidence.saturating_sub(8 * elapsed),
             }
         }
-        let (round_trip, member) = due.into_iter().max()?;
-        let duty = round_trip.map_or(Duty::Full, |it| Duty::Demoted {
-            round_trip_ms: it.as_millis().try_into().unwrap_or(u16::MAX),
-        });
+        let (slowness, member) = due.into_iter().max()?;
+        let duty = slowness.map_or(Duty::Full, Duty::Demoted);
         Some(Command::Assign { member, duty, epoch: view.epoch })
     }
 
@@ -95,13 +94,13 @@ impl Demotions {
                 continue;
             }
             case.evidence = Duration::ZERO;
-            if let Duty::Demoted { round_trip_ms } = duty {
+            if let Duty::Demoted(slowness) = duty {
                 // It may be slow only under load, and so look well whenever it has none.
                 case.term = match case.restored_at.is_some_and(|at| now - at < RELAPSE_MEMORY) {
                     true => (2 * case.term).min(LONGEST_DEMOTION),
                     false => FIRST_DEMOTION,
                 };
-                tracing::warn!(name, round_trip_ms, "demoted a node that answers slowly");
+                tracing::warn!(name, "demoted a node, because {slowness}");
             } else {
                 case.restored_at = Some(now);
                 tracing::info!(name, "gave a demoted node its share back");
@@ -110,38 +109,50 @@ impl Demotions {
     }
 }
 
-/// How long most of its peers wait for each member.
+/// How most of its peers find a member.
+struct Reading<'a> {
+    member: &'a Member,
+    round_trip: Duration,
+    loss_per_mille: u16,
+}
+
 struct Field<'a> {
     reports: &'a Reports,
-    round_trips: Vec<(&'a Member, Duration)>,
+    readings: Vec<Reading<'a>>,
 }
 
 impl<'a> Field<'a> {
     fn of(view: &'a View, reports: &'a Reports) -> Field<'a> {
-        let timed = |member: &'a Member| {
-            Some((member, reports.agreed(view, member.incarnation, |it| it.round_trip)?))
+        let read = |member: &'a Member| {
+            let round_trip = reports.agreed(view, member.incarnation, |it| it.round_trip)?;
+            let inward = reports.agreed(view, member.incarnation, |it| Some(it.loss_per_mille));
+            let outward = median(reports.made_by(member.incarnation).iter().map(|it| it.loss_per_mille));
+            Some(Reading { member, round_trip, loss_per_mille: inward.max(outward)? })
         };
-        Field { reports, round_trips: view.members.iter().filter_map(timed).collect() }
+        Field { reports, readings: view.members.iter().filter_map(read).collect() }
     }
 
-    fn others(&self, member: Incarnation) -> impl Iterator<Item = (Incarnation, Duration)> {
-        let staying = self.round_trips.iter().filter(|(it, _)| it.is_staying());
-        staying.map(|(it, time)| (it.incarnation, *time)).filter(move |(it, _)| *it != member)
+    fn others(&self, member: Incarnation) -> impl Iterator<Item = &Reading<'a>> {
+        self.readings.iter().filter(move |it| it.member.is_staying() && it.member.incarnation != member)
     }
 
-    fn pace_of(&self, member: Incarnation) -> Pace {
-        let own = self.round_trips.iter().find(|(it, _)| it.incarnation == member);
-        let usual = median(self.others(member).map(|(_, time)| time));
-        let (Some(&(_, round_trip)), Some(usual)) = (own, usual) else { return Pace::Unclear };
-        let limit = match planted!(slow_among_the_slow) {
-            true => LEAST_SLOW,
-            false => LEAST_SLOW.max(usual.saturating_mul(OUTLIER_RATIO)),
-        };
-        match round_trip.saturating_sub(self.excuse(member)) {
-            time if time >= limit => Pace::Slow(round_trip),
-            time if time > limit / 2 => Pace::Unclear,
-            _ => Pace::Prompt,
-        }
+    fn pace_of(&self, member: Incarnation) -> Option<Pace> {
+        let own = self.readings.iter().find(|it| it.member.incarnation == member)?;
+        let usual_time = median(self.others(member).map(|it| it.round_trip))?;
+        let usual_loss = median(self.others(member).map(|it| u32::from(it.loss_per_mille)))?;
+        let ratio = if planted!(slow_among_the_slow) { 0 } else { OUTLIER_RATIO };
+        let most_time = LEAST_SLOW.max(usual_time.saturating_mul(ratio));
+        let most_loss = LEAST_LOSS_PER_MILLE.max(usual_loss * ratio);
+        let (time, loss) = (own.round_trip.saturating_sub(self.excuse(member)), u32::from(own.loss_per_mille));
+        Some(if time >= most_time {
+            Pace::Slow(Slowness::Delay { millis: own.round_trip.as_millis().try_into().unwrap_or(u16::MAX) })
+        } else if loss >= most_loss {
+            Pace::Slow(Slowness::Loss { per_mille: own.loss_per_mille })
+        } else if time > most_time / 2 || loss > most_loss / 2 {
+            Pace::Unclear
+        } else {
+            Pace::Prompt
+        })
     }
 
     /// The delay that a member's own work explains. A big statement or a hot page would slow any node
@@ -149,7 +160,7 @@ impl<'a> Field<'a> {
     fn excuse(&self, member: Incarnation) -> Duration {
         let Some(own) = self.reports.strain(member) else { return Duration::ZERO };
         let usual = |of: fn(Strain) -> Duration| {
-            let strains = self.others(member).filter_map(|(it, _)| self.reports.strain(it));
+            let strains = self.others(member).filter_map(|it| self.reports.strain(it.member.incarnation));
             median(strains.map(of)).unwrap_or_default()
         };
         let is_starved = own.ran / 2 < usual(|it| it.ran)
@@ -178,12 +189,14 @@ mod tests {
         demotions: Demotions,
         /// In milliseconds: lag, ran and waited.
         strain: fn(u32) -> [u64; 3],
+        /// From one node to another.
+        loss_per_mille: fn(u32, u32) -> u16,
     }
 
     impl Cluster {
         fn of(nodes: u64) -> Cluster {
             let (state, demotions) = (State::of_nodes(nodes), Demotions::default());
-            let mut cluster = Cluster { now: Moment::ZERO, state, demotions, strain: |_| [0; 3] };
+            let mut cluster = Cluster { now: Moment::ZERO, state, demotions, strain: |_| [0; 3], loss_per_mille: |_, _| 0 };
             cluster.run(1000, &[]);
             cluster
         }
@@ -198,7 +211,8 @@ mod tests {
                 for from in view.shards() {
                     let peers = view.shards().map(|peer| {
                         let round_trip = Some(delay(from) + delay(peer));
-                        PeerReport { peer, round_trip, ..PeerReport::default() }
+                        let loss_per_mille = (self.loss_per_mille)(from.0, peer.0);
+PeerReport { peer, round_trip, loss_per_mille, ..PeerReport::default() }
                     });
                     let [lag, ran, waited] = (self.strain)(from.0).map(Duration::from_millis);
                     let strain = Strain { lag, ran, waited };
@@ -234,6 +248,15 @@ mod tests {
         assert_eq!(cluster.run(9000, &[1, 2, 4]), [2, 4]);
         cluster.state.evict(5);
         assert_eq!(cluster.run(9000, &[2, 4]), [4]);
+    }
+
+    #[test]
+    fn losses_either_way_count_unless_all_links_have_them() {
+        let demoted = |loss_per_mille| Cluster { loss_per_mille, ..Cluster::of(3) }.run(2000, &[]);
+        assert_eq!(demoted(|from, _| if from == 2 { 50 } else { 0 }), [2]);
+        assert_eq!(demoted(|_, to| if to == 2 { 50 } else { 0 }), [2]);
+        assert_eq!(demoted(|from, to| if from + to == 3 { 50 } else { 0 }), [0; 0]);
+        assert_eq!(demoted(|_, _| 50), [0; 0]);
     }
 
     #[test]

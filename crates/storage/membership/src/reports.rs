@@ -19,6 +19,8 @@ pub struct PeerReport {
     pub silence: Duration,
     /// The mean of its last few answers. There is none at first, or while the link carries bulk.
     pub round_trip: Option<Duration>,
+    /// Of the last packets that it was sent.
+    pub loss_per_mille: u16,
 }
 
 /// How a node's own threads have fared lately.
@@ -58,17 +60,21 @@ impl Reports {
         self.0.retain(|_, (arrived, _)| now - *arrived < REPORT_LIFE);
     }
 
+    pub fn made_by(&self, member: Incarnation) -> &[PeerReport] {
+        self.0.get(&member).map_or(&[], |(_, it)| &it.peers)
+    }
+
     pub fn strain(&self, member: Incarnation) -> Option<Strain> {
         self.0.get(&member).map(|(_, it)| it.strain)
     }
 
     /// The most that a majority of the other staying members report of this one, if a majority do.
-    pub fn agreed(
+    pub fn agreed<T: Ord>(
         &self,
         view: &View,
         member: Incarnation,
-        measure: impl Fn(&PeerReport) -> Option<Duration>,
-    ) -> Option<Duration> {
+        measure: impl Fn(&PeerReport) -> Option<T>,
+    ) -> Option<T> {
         let judges =
             || view.members.iter().filter(|it| it.is_staying() && it.incarnation != member);
         let said = judges().filter_map(|it| measure(self.0.get(&it.incarnation)?.1.of(member)?));

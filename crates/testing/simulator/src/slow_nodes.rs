@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidepool_base::control::Duty;
+use tidepool_base::control::{Duty, Slowness};
 
 use crate::check::{Verdict, require};
 use crate::director::Director;
@@ -71,7 +71,7 @@ impl Saboteur {
     /// So quickly that the views catch pages and copies in transit, and some are skipped.
     async fn demote_at_will(&mut self, victim: usize) {
         for _ in 0..self.random.between(1..=4) {
-            for duty in [Duty::Demoted { round_trip_ms: 0 }, Duty::Full] {
+            for duty in [Duty::Demoted(Slowness::Delay { millis: 0 }), Duty::Full] {
                 self.world.with(|world| world.assign_ideal_duty(victim, duty));
                 self.world.sleep(self.random.micros(100..=600_000)).await;
             }

@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tidepool_base::control::View;
 use tidepool_base::{Incarnation, Moment};
+use tidepool_membership::PeerReport;
 use tidepool_node::{Frame, Switch};
 
 use super::ports::{Outlets, Port, Route};
@@ -78,6 +79,16 @@ impl Outbox {
     /// The route's port, which now lasts until [`Outbox::follow_membership`] lets it go.
     pub fn port(&self, route: Route) -> Arc<Port> {
         self.state.lock().outlets.port(route).clone()
+    }
+
+    /// What the switch knows of each peer, and what its link does.
+    pub fn peer_reports(&self) -> Vec<PeerReport> {
+        let (mut reports, local) = (self.switch.peer_reports(), self.switch.latest_incarnation().unwrap_or_default());
+        for report in &mut reports {
+            let port = self.state.lock().outlets.existing_port(Route::Peer { local, remote: report.peer });
+            report.loss_per_mille = port.map_or(0, |port| port.loss_per_mille());
+        }
+        reports
     }
 
     /// Closes the links that the node no longer has a use for.

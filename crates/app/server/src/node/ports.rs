@@ -76,6 +76,10 @@ impl Outlets {
         &self.entry(route).0
     }
 
+    pub fn existing_port(&self, route: Route) -> Option<Arc<Port>> {
+        self.known.get(&route).map(|(port, _)| port.clone())
+    }
+
     /// A link is closed when its port has been let go.
     pub fn retain(&mut self, is_wanted: impl Fn(Route) -> bool) {
         self.known.retain(|&route, _| is_wanted(route));
@@ -111,6 +115,10 @@ impl Port {
         if let Some(old) = port.sender.replace(sender) {
             old.close();
         }
+    }
+
+    pub fn loss_per_mille(&self) -> u16 {
+        self.0.lock().sender.as_ref().map_or(0, Sender::loss_per_mille)
     }
 
     pub fn is_open(&self) -> bool {

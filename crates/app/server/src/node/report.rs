@@ -161,7 +161,7 @@ impl Process {
         let statuses = self.ask_each(|node| node.status(now()));
         NodeStatus {
             name: self.options.name.clone(),
-            peers: self.shared.switch.peer_reports(),
+            peers: self.shared.outbox.peer_reports(),
             newest_format: *self.secret.formats().end(),
             incarnation: self.ask_each(|node| node.incarnation()).into_iter().min(),
             epoch: view.epoch,

@@ -88,7 +88,7 @@ impl Supervision {
 
     fn tick(self: &Rc<Self>) {
         let hubs = &self.process.hubs;
-        let peers = self.process.shared.switch.peer_reports();
+        let peers = self.process.shared.outbox.peer_reports();
         self.input(|supervisor, now| {
             let is_broken = hubs.iter().any(|hub| hub.vitals.is_broken(now));
             if self.breakdown.is_final(is_broken) {
