@@ -33,7 +33,7 @@ pub use node::run_node;
 pub use operate::{accept_loss, drain, upgrade};
 pub use operator::{Mark, Operator, Piece, Turn, Witness};
 pub use options::{ClusterOptions, InitOptions, NodeOptions, Relaying, StoreOptions, address};
-pub use process::StopSignals;
+pub use process::{StopSignals, reserve_descriptors};
 pub use progress::progress_bar;
 pub use status::{
     ClusterStatus, Health, Milestone, NodeStatus, Reached, StoreStatus, cluster_status,

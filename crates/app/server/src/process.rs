@@ -11,6 +11,7 @@ use crate::ServerError;
 
 /// Thousands of clients reconnect at once when another node dies. The kernel may lower this.
 const BACKLOG: u32 = 8192;
+const RESERVED_DESCRIPTORS: u64 = 16 << 10;
 
 /// Runs `main` on this thread, and doesn't wait for what it leaves behind, such as a name lookup.
 pub(crate) fn run<T>(main: impl Future<Output = Result<T, ServerError>>) -> Result<T, ServerError> {
@@ -18,6 +19,14 @@ pub(crate) fn run<T>(main: impl Future<Output = Result<T, ServerError>>) -> Resu
     let outcome = event_loop.block_on(main);
     event_loop.shutdown_timeout(Duration::ZERO);
     outcome
+}
+
+/// For a process that has no other thread yet. Once it has, each doubling of its table of descriptors stops
+/// all that opens one until every core has been through the scheduler: tens of milliseconds on a busy machine.
+pub fn reserve_descriptors() {
+    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+    let last = limit.unwrap_or(u64::MAX).min(RESERVED_DESCRIPTORS).saturating_sub(1);
+    _ = rustix::io::fcntl_dupfd_cloexec(io::stderr(), last as i32);
 }
 
 pub(crate) async fn listen(address: &str) -> Result<TcpListener, ServerError> {

@@ -134,6 +134,7 @@ fn exit_code(success: bool) -> ExitCode {
 fn allow_many_connections() {
     let Rlimit { maximum, .. } = rustix::process::getrlimit(Resource::Nofile);
     rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
+    tidepool_server::reserve_descriptors();
 }
 
 #[cfg(test)]

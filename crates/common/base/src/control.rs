@@ -40,7 +40,9 @@ pub enum Slowness {
 impl std::fmt::Display for Slowness {
     fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match *self {
-            Slowness::Loss { per_mille } => write!(out, "its links lost {:.1}% of their packets", f64::from(per_mille) / 10.0),
+            Slowness::Loss { per_mille } => {
+                write!(out, "its links lost {:.1}% of their packets", f64::from(per_mille) / 10.0)
+            }
             Slowness::Delay { millis } => write!(out, "its answers took {millis} ms"),
         }
     }

@@ -366,7 +366,8 @@ impl Shared {
     /// Shows TCP that the last write is lost, if it is (`loss.rs`). Returns the next patience.
     fn nudge_if_overdue(&self, patience: Duration) -> Duration {
         let mut output = self.output.lock();
-        let info = tcp::info(&self.socket).filter(|it| it.tcpi_unacked > 0 && patience <= LAST_PATIENCE);
+        let info =
+            tcp::info(&self.socket).filter(|it| it.tcpi_unacked > 0 && patience <= LAST_PATIENCE);
         let Some((info, written)) = info.zip(output.unconfirmed_write) else {
             output.unconfirmed_write = None;
             return FIRST_PATIENCE;

@@ -35,8 +35,12 @@ pub(crate) fn is_network_lossy() -> bool {
 
 /// The kernel's timer is left with rare losses, and with those that leave the window no room for heartbeats.
 pub(crate) fn shorten_timeout(socket: &TcpStream) {
-    if std::env::var("TP_NO_RTO").is_ok() { return; }
-    SHORT_TIMEOUTS_MICROS.into_iter().find(|&it| tcp::set_timer(socket, Timer::ShortestTimeoutMicros, it));
+    if std::env::var("TP_NO_RTO").is_ok() {
+        return;
+    }
+    SHORT_TIMEOUTS_MICROS
+        .into_iter()
+        .find(|&it| tcp::set_timer(socket, Timer::ShortestTimeoutMicros, it));
 }
 
 /// Of one link.
@@ -53,7 +57,8 @@ impl LossCount {
         let rise = |last: &mut u32, new: u32| new.wrapping_sub(std::mem::replace(last, new)) as i32;
         let packets = rise(&mut self.packets, info.tcpi_data_segs_out);
         // A packet that arrived twice was only late.
-        let losses = rise(&mut self.losses, info.tcpi_total_retrans.wrapping_sub(info.tcpi_dsack_dups));
+        let losses =
+            rise(&mut self.losses, info.tcpi_total_retrans.wrapping_sub(info.tcpi_dsack_dups));
         let change = PACKETS_PER_LOSS * i64::from(losses) - i64::from(packets);
         SCORE.update(Relaxed, Relaxed, |score| (score + change).clamp(0, MAX_SCORE));
         let surprise = f64::from(losses) - self.share * f64::from(packets);

@@ -3,8 +3,8 @@
 
 use std::os::fd::AsRawFd;
 
-use libc::{IPPROTO_TCP, c_int, socklen_t};
 pub use libc::tcp_info as Info;
+use libc::{IPPROTO_TCP, c_int, socklen_t};
 use tokio::net::TcpStream;
 
 /// Linux has had these since 6.15.

@@ -69,7 +69,8 @@ impl Homes {
     pub fn inherit(&mut self, former: &Homes) {
         let place_of = |node: &Node| self.nodes.iter().position(|it| (it.first_shard, it.homes) == (node.first_shard, node.homes));
         let places = Vec::from_iter(former.nodes.iter().map(place_of));
-        let newcomers = Vec::from_iter((0..self.nodes.len()).filter(|&it| !places.contains(&Some(it))));
+        let newcomers =
+            Vec::from_iter((0..self.nodes.len()).filter(|&it| !places.contains(&Some(it))));
         for (bucket, known) in former.buckets.iter().enumerate() {
             if let Some(holder) = known.get().checked_sub(1).and_then(|it| places[usize::from(it)])
                 && self.are_alike == former.are_alike
@@ -103,7 +104,8 @@ impl Homes {
         };
         let rivals = rivals.filter(|&place| self.nodes[place].homes > 0);
         let lots = rivals.map(|place| (place as u16 + 1, lot(&self.nodes[place])));
-        let (winner, _) = lots.max_by(|a, b| a.1.total_cmp(&b.1).then(a.0.cmp(&b.0))).expect("some node stays");
+        let (winner, _) =
+            lots.max_by(|a, b| a.1.total_cmp(&b.1).then(a.0.cmp(&b.0))).expect("some node stays");
         self.buckets[bucket].set(winner);
         winner
     }

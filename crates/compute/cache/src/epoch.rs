@@ -83,9 +83,11 @@ impl PageCache {
 
     /// This shard's pages of which their homes may not know, by home.
     pub fn holdings(&mut self) -> BTreeMap<Incarnation, Vec<PageId>> {
-        let (listed, unsettled) = (self.listed_homes.take(), std::mem::take(&mut self.moves.unsettled));
+        let (listed, unsettled) =
+            (self.listed_homes.take(), std::mem::take(&mut self.moves.unsettled));
         let Site { homes, me, .. } = &self.site;
-        let has_new_home = |page: &&PageId| listed.as_ref().is_none_or(|it| it.of(**page) != homes.of(**page));
+        let has_new_home =
+            |page: &&PageId| listed.as_ref().is_none_or(|it| it.of(**page) != homes.of(**page));
         mark!(directory_meets_epoch, listed.is_some() && !unsettled.is_empty());
         let owned = self.pool.owned.keys().filter(has_new_home).chain(&unsettled);
         let mut by_home = BTreeMap::<_, Vec<_>>::new();

@@ -10,12 +10,12 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::AsRawFd;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
+use tidepool_net::tcp::{self, Timer};
 use tidepool_session::Keepalive;
 use tidepool_txn::{EngineError, Interrupt};
 use tokio::net::TcpStream;
@@ -23,20 +23,14 @@ use tokio::task::{AbortHandle, spawn_local};
 
 use crate::backend::Output;
 
-/// Linux's numbers, which the C library does not have.
-const TCP_RTO_MAX_MS: libc::c_int = 44;
+/// Linux's number, which the C library does not have.
 const TCP_CLOSE: u8 = 7;
 
 /// Has the kernel ask a silent client whether it is there.
-#[allow(unsafe_code, reason = "no library wraps TCP_RTO_MAX_MS")]
 pub(crate) fn configure(stream: &TcpStream, keepalive: Keepalive) -> io::Result<()> {
     // A full window is probed ever more rarely, up to two minutes apart. Linux 6.15 can cap that.
-    let longest_pause = keepalive.interval.as_millis().min(120_000) as libc::c_int;
-    // SAFETY: the pointer and the length are those of a live integer, which the call only reads.
-    unsafe {
-        let (value, length) = ((&raw const longest_pause).cast(), size_of::<libc::c_int>() as _);
-        libc::setsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MAX_MS, value, length)
-    };
+    let longest_pause = keepalive.interval.as_millis().min(120_000) as i32;
+    tcp::set_timer(stream, Timer::LongestTimeoutMillis, longest_pause);
     let probes = TcpKeepalive::new()
         .with_time(keepalive.idle)
         .with_interval(keepalive.interval)
@@ -69,7 +63,7 @@ async fn watch(
 ) -> Option<()> {
     loop {
         let keepalive = output.upgrade()?.keepalive();
-        let state = tcp_info(&*output.upgrade()?.socket.tcp()?)?;
+        let state = tcp::info(&*output.upgrade()?.socket.tcp()?)?;
         if has_vanished(&state, keepalive) {
             tracing::warn!(?client, "ending the session of a client that has vanished");
             interrupt.raise(EngineError::Terminated);
@@ -80,23 +74,10 @@ async fn watch(
     }
 }
 
-fn has_vanished(state: &libc::tcp_info, Keepalive { idle, interval, count }: Keepalive) -> bool {
+fn has_vanished(state: &tcp::Info, Keepalive { idle, interval, count }: Keepalive) -> bool {
     let silence = state.tcpi_last_ack_recv.min(state.tcpi_last_data_recv);
     let unanswered = u32::from(state.tcpi_retransmits.max(state.tcpi_probes));
     // The last of those may have been sent just now, so one alone says nothing, until the kernel gives up.
     let was_asked = unanswered >= if state.tcpi_state == TCP_CLOSE { count } else { count.max(2) };
     was_asked && Duration::from_millis(silence.into()) >= idle + interval * count
-}
-
-#[allow(unsafe_code, reason = "no library wraps TCP_INFO")]
-fn tcp_info(stream: &TcpStream) -> Option<libc::tcp_info> {
-    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
-    // SAFETY: the structure holds only integers, and the kernel writes at most `length` bytes of it.
-    unsafe {
-        let mut state: libc::tcp_info = std::mem::zeroed();
-        let (socket, space) = (stream.as_raw_fd(), (&raw mut state).cast());
-        let outcome =
-            libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, space, &raw mut length);
-        (outcome == 0).then_some(state)
-    }
 }

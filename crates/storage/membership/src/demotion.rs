@@ -126,14 +126,17 @@ impl<'a> Field<'a> {
         let read = |member: &'a Member| {
             let round_trip = reports.agreed(view, member.incarnation, |it| it.round_trip)?;
             let inward = reports.agreed(view, member.incarnation, |it| Some(it.loss_per_mille));
-            let outward = median(reports.made_by(member.incarnation).iter().map(|it| it.loss_per_mille));
+            let outward =
+                median(reports.made_by(member.incarnation).iter().map(|it| it.loss_per_mille));
             Some(Reading { member, round_trip, loss_per_mille: inward.max(outward)? })
         };
         Field { reports, readings: view.members.iter().filter_map(read).collect() }
     }
 
     fn others(&self, member: Incarnation) -> impl Iterator<Item = &Reading<'a>> {
-        self.readings.iter().filter(move |it| it.member.is_staying() && it.member.incarnation != member)
+        self.readings
+            .iter()
+            .filter(move |it| it.member.is_staying() && it.member.incarnation != member)
     }
 
     fn pace_of(&self, member: Incarnation) -> Option<Pace> {
@@ -143,9 +146,12 @@ impl<'a> Field<'a> {
         let ratio = if planted!(slow_among_the_slow) { 0 } else { OUTLIER_RATIO };
         let most_time = LEAST_SLOW.max(usual_time.saturating_mul(ratio));
         let most_loss = LEAST_LOSS_PER_MILLE.max(usual_loss * ratio);
-        let (time, loss) = (own.round_trip.saturating_sub(self.excuse(member)), u32::from(own.loss_per_mille));
+        let (time, loss) =
+            (own.round_trip.saturating_sub(self.excuse(member)), u32::from(own.loss_per_mille));
         Some(if time >= most_time {
-            Pace::Slow(Slowness::Delay { millis: own.round_trip.as_millis().try_into().unwrap_or(u16::MAX) })
+            Pace::Slow(Slowness::Delay {
+                millis: own.round_trip.as_millis().try_into().unwrap_or(u16::MAX),
+            })
         } else if loss >= most_loss {
             Pace::Slow(Slowness::Loss { per_mille: own.loss_per_mille })
         } else if time > most_time / 2 || loss > most_loss / 2 {
@@ -160,7 +166,8 @@ impl<'a> Field<'a> {
     fn excuse(&self, member: Incarnation) -> Duration {
         let Some(own) = self.reports.strain(member) else { return Duration::ZERO };
         let usual = |of: fn(Strain) -> Duration| {
-            let strains = self.others(member).filter_map(|it| self.reports.strain(it.member.incarnation));
+            let strains =
+                self.others(member).filter_map(|it| self.reports.strain(it.member.incarnation));
             median(strains.map(of)).unwrap_or_default()
         };
         let is_starved = own.ran / 2 < usual(|it| it.ran)
@@ -171,7 +178,7 @@ impl<'a> Field<'a> {
 }
 
 /// The lower one, of an even number.
-fn median(values: impl Iterator<Item = Duration>) -> Option<Duration> {
+fn median<T: Ord + Copy>(values: impl Iterator<Item = T>) -> Option<T> {
     let mut values = Vec::from_iter(values);
     values.sort_unstable();
     values.get(values.len().checked_sub(1)? / 2).copied()
@@ -196,7 +203,13 @@ mod tests {
     impl Cluster {
         fn of(nodes: u64) -> Cluster {
             let (state, demotions) = (State::of_nodes(nodes), Demotions::default());
-            let mut cluster = Cluster { now: Moment::ZERO, state, demotions, strain: |_| [0; 3], loss_per_mille: |_, _| 0 };
+            let mut cluster = Cluster {
+                now: Moment::ZERO,
+                state,
+                demotions,
+                strain: |_| [0; 3],
+                loss_per_mille: |_, _| 0,
+            };
             cluster.run(1000, &[]);
             cluster
         }
@@ -212,7 +225,7 @@ mod tests {
                     let peers = view.shards().map(|peer| {
                         let round_trip = Some(delay(from) + delay(peer));
                         let loss_per_mille = (self.loss_per_mille)(from.0, peer.0);
-PeerReport { peer, round_trip, loss_per_mille, ..PeerReport::default() }
+                        PeerReport { peer, round_trip, loss_per_mille, ..PeerReport::default() }
                     });
                     let [lag, ran, waited] = (self.strain)(from.0).map(Duration::from_millis);
                     let strain = Strain { lag, ran, waited };

@@ -271,7 +271,8 @@ impl Handover {
         let (home, node) = (state.view_of(me).home, &mut state.nodes[me]);
         node.listed[me] = true;
         let is_known = std::mem::take(&mut node.is_known);
-        let holds = node.page.is_some() && !is_known || node.is_loading && self.has(Safeguard::ListLoading);
+        let holds =
+            node.page.is_some() && !is_known || node.is_loading && self.has(Safeguard::ListLoading);
         for peer in (0..NODES).filter(|&peer| peer != me) {
             state.send(me, peer, Message::Holdings { has_page: holds && peer == home });
         }
@@ -491,8 +492,14 @@ impl Model for Handover {
             Property::always("no entry outlasts its page", |_, state: &State| {
                 let is_quiet = |node: NodeId| state.nodes[node].inbox.iter().all(Vec::is_empty);
                 match state.nodes[state.newest().home].directory {
-                    _ if !state.all_have_the_newest_directory() || !state.members().all(is_quiet) => true,
-                    Entry::Owner(owner) => state.nodes[owner].page.is_some() || state.nodes[owner].is_loading,
+                    _ if !state.all_have_the_newest_directory()
+                        || !state.members().all(is_quiet) =>
+                    {
+                        true
+                    }
+                    Entry::Owner(owner) => {
+                        state.nodes[owner].page.is_some() || state.nodes[owner].is_loading
+                    }
                     entry => entry == Entry::Nobody,
                 }
             }),

@@ -53,13 +53,30 @@ fn handover_is_safe_when_a_recovery_is_interrupted() {
 }
 
 #[test]
+fn handover_is_safe_when_two_epochs_overtake_a_move() {
+    let model = handover::Handover { commits: 0, loads: 1, view_changes: 2, ..handover(None) };
+    println!("handover, a move and two changes of view: {} states", verify(model));
+}
+
+#[test]
 fn handover_needs_each_safeguard() {
     use handover::Safeguard::*;
-    for safeguard in
-        [Fence, AwaitEntering, ListLoading, StayWhileWriting, MarkInTransit, OneMoreReport, Replay]
-    {
+    for safeguard in [
+        Fence,
+        AwaitEntering,
+        ListLoading,
+        ListUnsettled,
+        HeedLateNews,
+        StayWhileWriting,
+        MarkInTransit,
+        OneMoreReport,
+        Replay,
+    ] {
         expect_violation(safeguard, refute(handover(Some(safeguard))));
     }
+    let skipping = handover(Some(ListAfterSkipping));
+    let skipping = handover::Handover { commits: 0, moves: 0, view_changes: 2, ..skipping };
+    expect_violation(ListAfterSkipping, refute(skipping));
 }
 
 #[test]

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 use std::task::Waker;
+use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
@@ -14,7 +15,7 @@ use tidepool_net::{Receiver, now, shard_of};
 use tidepool_node::{Kind, Posted, Report, Shard, StorageRoute, Switch};
 use tidepool_store_client::Lane;
 use tidepool_txn::{EngineError, Reply, Request};
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 
 use super::admission::{LONG_WAIT, LongWaits};
 use super::bell::{Bell, News};
@@ -47,6 +48,8 @@ pub(super) struct Hub {
     pub core: Mutex<Core>,
     pub shared: Arc<Shared>,
     pub vitals: Vitals,
+    /// Ends a doze.
+    needed: Notify,
 }
 
 pub(super) struct Core {
@@ -109,6 +112,10 @@ impl Core {
         self.shard.end(now, transaction);
     }
 
+    fn is_idle(&self) -> bool {
+        self.shard.live().is_some_and(|shard| shard.is_idle())
+    }
+
     fn take_wakers(&mut self) -> Wakers {
         let ready = std::iter::from_fn(|| self.shard.poll_ready());
         ready.filter_map(|transaction| self.waiters.get_mut(&transaction)?.waker.take()).collect()
@@ -141,7 +148,13 @@ impl Hub {
             borrowed_rounds: 0,
             waiters: FxHashMap::default(),
         };
-        Hub { index, core: Mutex::new(core), shared, vitals: Vitals::new(now()) }
+        Hub {
+            index,
+            core: Mutex::new(core),
+            shared,
+            vitals: Vitals::new(now()),
+            needed: Notify::new(),
+        }
     }
 
     pub fn bell(&self) -> &Bell {
@@ -172,6 +185,10 @@ impl Hub {
         let result = input(&mut core, now);
         let wakers = core.take_wakers();
         let wants_round = !self.bell().is_round_due() && core.shard.wants_flush();
+        if self.vitals.is_dozing() && !core.is_idle() {
+            self.vitals.set_dozing(false, now);
+            self.needed.notify_one();
+        }
         drop(core);
         wakers.into_iter().for_each(Waker::wake);
         if wants_round {
@@ -194,6 +211,16 @@ impl Hub {
             core.shard.handle_tick(now);
             core.tally.collect(&mut core.shard);
         });
+    }
+
+    /// If the shard is idle, waits until it is not, or for so long.
+    pub async fn doze(&self, most: Duration) {
+        let begin =
+            |core: MutexGuard<Core>| core.is_idle().then(|| self.vitals.set_dozing(true, now()));
+        if begin(self.core.lock()).is_some() {
+            _ = tokio::time::timeout(most, self.needed.notified()).await;
+            self.vitals.set_dozing(false, now());
+        }
     }
 
     fn end_round(&self, end_batch: impl FnOnce(&mut Core, Moment)) {

@@ -30,6 +30,10 @@ use super::{Process, relay};
 use crate::Relaying;
 
 const TICK: Duration = Duration::from_millis(5);
+/// Hundreds of idle threads would otherwise keep several cores busy.
+const IDLE_TICK: Duration = Duration::from_millis(100);
+/// Everyone waits for a joining node's links to its peers, so its threads' links for pages don't all come first.
+const PAGE_LINK_STAGGER: Duration = Duration::from_micros(500);
 
 pub(super) struct Links {
     process: Arc<Process>,
@@ -72,6 +76,10 @@ impl Links {
             self.hub.vitals.note_turn();
             self.follow_membership();
             after_each();
+            // The first thread ticks the switch for them all.
+            if self.hub.index > 0 {
+                self.hub.doze(IDLE_TICK).await;
+            }
         }
     }
 
@@ -161,10 +169,17 @@ impl Links {
     }
 
     async fn stay_connected(self: Arc<Self>, route: Route, mut dialer: Dialer) {
+        if matches!(route, Route::Pages(_)) {
+            tokio::time::sleep(PAGE_LINK_STAGGER * self.hub.index as u32).await;
+        }
         loop {
             let (link, links) = (dialer.dial().await, self.clone());
-            let adopting = spawn_blocking(move || links.adopt(route, link).map(HangUp));
-            if let Ok(Some(link)) = adopting.await {
+            let adopt = move || links.adopt(route, link).map(HangUp);
+            let adopted = match route {
+                Route::Pages(_) => spawn_blocking(adopt).await.ok().flatten(),
+                _ => adopt(),
+            };
+            if let Some(link) = adopted {
                 link.0.closed().await;
             }
         }

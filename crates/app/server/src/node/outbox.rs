@@ -83,9 +83,11 @@ impl Outbox {
 
     /// What the switch knows of each peer, and what its link does.
     pub fn peer_reports(&self) -> Vec<PeerReport> {
-        let (mut reports, local) = (self.switch.peer_reports(), self.switch.latest_incarnation().unwrap_or_default());
+        let (mut reports, local) =
+            (self.switch.peer_reports(), self.switch.latest_incarnation().unwrap_or_default());
         for report in &mut reports {
-            let port = self.state.lock().outlets.existing_port(Route::Peer { local, remote: report.peer });
+            let port =
+                self.state.lock().outlets.existing_port(Route::Peer { local, remote: report.peer });
             report.loss_per_mille = port.map_or(0, |port| port.loss_per_mille());
         }
         reports

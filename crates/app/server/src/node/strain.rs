@@ -25,7 +25,8 @@ impl StrainGauge {
     pub fn read(&mut self, now: Moment, interval: Duration, hubs: &[Arc<Hub>]) -> Strain {
         // What has held up this thread too is no work of the shards'.
         let pause = (now - std::mem::replace(&mut self.last_reading, now)).saturating_sub(interval);
-        let gap = hubs.iter().map(|hub| hub.vitals.since_tick(now)).max().unwrap_or_default();
+        let ticking = hubs.iter().filter(|hub| !hub.vitals.is_dozing());
+        let gap = ticking.map(|hub| hub.vitals.since_tick(now)).max().unwrap_or_default();
         let is_paused = pause > interval;
         let lag = if is_paused { Duration::ZERO } else { gap.saturating_sub(USUAL_GAP + pause) };
         let weight = interval.div_duration_f64(MEMORY);

@@ -21,6 +21,7 @@ pub(super) struct Vitals {
     turns: AtomicU64,
     is_awake: AtomicBool,
     is_stuck: AtomicBool,
+    is_dozing: AtomicBool,
     last_tick_nanos: AtomicU64,
     links: Mutex<BTreeMap<Route, SharedLink>>,
     pub census: Census,
@@ -142,6 +143,16 @@ impl Vitals {
 
     pub fn note_sleep(&self, length: Duration) {
         self.asleep_nanos.store((self.time_asleep() + length).as_nanos() as u64, Relaxed);
+    }
+
+    /// Whether its ticks are rare because it has nothing to do.
+    pub fn is_dozing(&self) -> bool {
+        self.is_dozing.load(Relaxed)
+    }
+
+    pub fn set_dozing(&self, is_dozing: bool, now: Moment) {
+        self.note_tick(now);
+        self.is_dozing.store(is_dozing, Relaxed);
     }
 
     pub fn note_tick(&self, now: Moment) {

@@ -377,7 +377,9 @@ impl LiveShard {
     /// Whether no one has needed it for a while, so that its ticks may be rare until that changes.
     pub fn is_idle(&self) -> bool {
         let Services { now, last_needed, standing, .. } = &self.services;
-        *now - *last_needed > IDLE_AFTER && self.transactions.iter().len() == 0 && standing.is_open()
+        *now - *last_needed > IDLE_AFTER
+            && self.transactions.iter().len() == 0
+            && standing.is_open()
     }
 
     /// Whether a queue for a hot row moves only as fast as this shard handles its input.

@@ -321,7 +321,7 @@ impl Channel {
             peer: self.peer,
             silence: self.silence,
             round_trip: self.stopwatch.round_trip(),
-..PeerReport::default()
+            ..PeerReport::default()
         }
     }
 
