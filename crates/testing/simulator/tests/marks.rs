@@ -41,3 +41,9 @@ fn intents_meet_lockers_splits_and_replays() {
         assert_reached(mark, |seed| Shape::draw(seed, None).with_spills());
     }
 }
+
+#[test]
+fn an_epoch_meets_a_move_and_a_round_a_demoted_node() {
+    assert_reached("directory_meets_epoch", |seed| Shape::draw(seed, None));
+    assert_reached("round_passes_bystander", |seed| Shape::draw(seed, None));
+}

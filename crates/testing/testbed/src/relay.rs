@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
@@ -17,6 +17,7 @@ pub struct Relay {
     address: SocketAddr,
     /// A bit for each service.
     cuts: Arc<AtomicU8>,
+    delay_micros: Arc<AtomicU64>,
     is_refusing: Arc<AtomicBool>,
 }
 
@@ -29,20 +30,21 @@ impl Relay {
     pub fn slow(target: &str, delay: Duration) -> Relay {
         let listener = TcpListener::bind("127.0.0.1:0").expect("a free port");
         let address = listener.local_addr().expect("an address");
-        let relay = Relay { address, cuts: Arc::default(), is_refusing: Arc::default() };
+        let relay = Relay { address, cuts: Arc::default(), delay_micros: Arc::default(), is_refusing: Arc::default() };
+        relay.set_delay(delay);
         let (target, cuts) = (target.to_owned(), relay.cuts.clone());
-        let is_refusing = relay.is_refusing.clone();
+        let (is_refusing, delay) = (relay.is_refusing.clone(), relay.delay_micros.clone());
         thread::spawn(move || {
             for near in listener.incoming().flatten().take_while(|_| !is_refusing.load(Relaxed)) {
                 let Ok(far) = TcpStream::connect(&target) else { continue };
-                let cuts = cuts.clone();
+                let (cuts, delay) = (cuts.clone(), delay.clone());
                 thread::spawn(move || {
                     let mut opening = [0; SERVICE_OFFSET + 1];
                     near.peek(&mut opening).ok();
                     let is_cut = || cuts.load(Relaxed) >> (opening[SERVICE_OFFSET] % 8) & 1 == 1;
                     thread::scope(|scope| {
-                        scope.spawn(|| pass_on(&far, &near, delay, &is_cut));
-                        pass_on(&near, &far, delay, &is_cut);
+                        scope.spawn(|| pass_on(&far, &near, &delay, &is_cut));
+                        pass_on(&near, &far, &delay, &is_cut);
                     });
                 });
             }
@@ -52,6 +54,10 @@ impl Relay {
 
     pub fn address(&self) -> String {
         self.address.to_string()
+    }
+
+    pub fn set_delay(&self, delay: Duration) {
+        self.delay_micros.store(delay.as_micros() as u64, Relaxed);
     }
 
     pub fn cut(&self) {
@@ -79,12 +85,12 @@ impl Relay {
     }
 }
 
-fn pass_on(mut from: &TcpStream, mut to: &TcpStream, delay: Duration, is_cut: &impl Fn() -> bool) {
+fn pass_on(mut from: &TcpStream, mut to: &TcpStream, delay_micros: &AtomicU64, is_cut: &impl Fn() -> bool) {
     to.set_nodelay(true).ok();
     let mut buffer = vec![0; 1 << 16];
     loop {
         let bytes = from.read(&mut buffer).unwrap_or(0);
-        thread::sleep(delay);
+        thread::sleep(Duration::from_micros(delay_micros.load(Relaxed)));
         while is_cut() {
             thread::sleep(Duration::from_millis(10));
         }

@@ -55,6 +55,7 @@ mod sequences;
 mod short_queries;
 mod shortages;
 mod shortcuts;
+mod slow_nodes;
 mod snapshots;
 mod standby;
 mod stores;

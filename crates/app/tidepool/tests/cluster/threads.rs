@@ -79,7 +79,6 @@ fn two_nodes_have_one_link_and_one_lease_each() {
 }
 
 #[test]
-#[ignore = "it needs some 32 cores; on four its nodes starve and are evicted, which is a known issue"]
 fn hundreds_of_shards_start_and_take_in_a_node_without_an_eviction() {
     let cluster = start("--nodes 6 --threads 64 --cache-mib 256");
     succeed(&mut cluster.tidepool(&["drain", "node5"]));
