@@ -225,7 +225,7 @@ mod tests {
                     let peers = view.shards().map(|peer| {
                         let round_trip = Some(delay(from) + delay(peer));
                         let loss_per_mille = (self.loss_per_mille)(from.0, peer.0);
-                        PeerReport { peer, round_trip, loss_per_mille, ..PeerReport::default() }
+                        PeerReport { peer, round_trip, loss_per_mille }
                     });
                     let [lag, ran, waited] = (self.strain)(from.0).map(Duration::from_millis);
                     let strain = Strain { lag, ran, waited };

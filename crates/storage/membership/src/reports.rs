@@ -15,8 +15,6 @@ use crate::timing::REPORT_LIFE;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerReport {
     pub peer: Incarnation,
-    /// Since its last frame, without the time in which the reporter was itself paused.
-    pub silence: Duration,
     /// The mean of its last few answers. There is none at first, or while the link carries bulk.
     pub round_trip: Option<Duration>,
     /// Of the last packets that it was sent.

@@ -51,6 +51,13 @@ fn room_bytes(options: &NodeOptions) -> usize {
     limit_bytes.saturating_sub(options.cache_mib.get().saturating_mul(1 << 20)).max(limit_bytes / 4)
 }
 
+/// Touches the memory that the shards' first steps will take, which the allocator then has at hand. The kernel needs
+/// milliseconds for each thread's, and once the node has joined, others would wait for that.
+pub(super) fn warm_up(threads: usize) {
+    const BYTES_PER_THREAD: usize = 4 << 20;
+    std::hint::black_box(vec![vec![1u8; BYTES_PER_THREAD]; threads]);
+}
+
 /// For the definitions of all databases, which each thread may keep as the rows of system views.
 pub(super) fn catalog_bytes(options: &NodeOptions, threads: usize) -> usize {
     room_bytes(options) / 3 / threads

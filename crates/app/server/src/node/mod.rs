@@ -106,6 +106,7 @@ pub fn run_node(options: NodeOptions, console: Router) -> Result<(), ServerError
             links.push(its_links);
             doors.push(door);
         }
+        memory::warm_up(node.hubs.len());
         supervision::start(node.clone(), reports)?;
         tokio::spawn(watcher::keep_running(node.options.cluster.clone(), node.watched.subscribe()));
         watchdog::start(links.clone())?;

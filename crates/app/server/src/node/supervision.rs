@@ -9,9 +9,10 @@ use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tidepool_base::control::ControlEvent;
 use tidepool_base::{Moment, StoreId};
 use tidepool_net::{Dialer, Greeting, Link, Party, Sender, Service, now};
-use tidepool_node::{Observations, Probe, Report, Supervisor};
+use tidepool_node::{Notice, Observations, Probe, Report, Supervisor};
 use tokio::runtime::{Builder, LocalOptions};
 use tokio::sync::mpsc;
 use tokio::task::spawn_local;
@@ -106,12 +107,13 @@ impl Supervision {
 
     /// Gives the supervisor some input, and carries out all that it then wants.
     fn input(self: &Rc<Self>, input: impl FnOnce(&mut Supervisor, Moment)) {
-        let (process, mut has_notices) = (&self.process, false);
+        let (process, mut has_notices, mut is_urgent) = (&self.process, false, false);
         let mut supervisor = process.supervisor.lock();
         input(&mut supervisor, now());
         while let Some(notice) = supervisor.poll_notice() {
             process.shared.bells.iter().for_each(|it| it.post(News::Notice(notice.clone())));
             has_notices = true;
+            is_urgent |= !matches!(notice, Notice::Control(ControlEvent::Lease { .. }));
         }
         process.options.cluster.book().learn(&supervisor.cluster().map());
         process.secret.require_format(supervisor.cluster().format());
@@ -125,7 +127,9 @@ impl Supervision {
             if let Some(verifier) = &supervisor.cluster().verifier {
                 process.clients.set_first_verifier(verifier.clone());
             }
-            process.shared.bells.iter().for_each(|bell| bell.request_round());
+            // A shard that dozes takes its lease with its next input.
+            let concerned = process.hubs.iter().filter(|hub| is_urgent || !hub.vitals.is_dozing());
+            concerned.for_each(|hub| hub.bell().request_round());
         }
         while let Some((store, frame)) = supervisor.poll_frame() {
             match self.voters.borrow().get(&store) {

@@ -20,6 +20,7 @@ pub use self::status::Status;
 use crate::config::Config;
 use crate::coordinator::{self, Coordinator};
 use crate::recovery::membership::Recovery;
+use crate::recovery::newcomers::PostponedView;
 use crate::reporter::Reporter;
 use crate::services::Services;
 use crate::standing::{Departure, EVICTED};
@@ -37,6 +38,7 @@ pub struct LiveShard {
     services: Services,
     transactions: Transactions,
     recovery: Recovery,
+    postponed: PostponedView,
     reporter: Reporter,
     coordinator: Option<Coordinator>,
     /// Messages that are read, and are about to be handled together.
@@ -70,6 +72,7 @@ impl LiveShard {
             services: Services::new(config, me, Outgoing::new(switch, node, me), pushdown, now),
             transactions: Transactions::new(now),
             recovery: Recovery::default(),
+            postponed: PostponedView::default(),
             reporter: Reporter::default(),
             coordinator: None,
             inbox: Vec::new(),
@@ -119,13 +122,18 @@ impl LiveShard {
     }
 
     fn handle_message(&mut self, from: Incarnation, epoch: Epoch, message: Message) {
+        if !matches!(message, Message::View(_))
+            && let Some(view) = self.postponed.take_for(epoch, self.services.standing.view.epoch)
+        {
+            self.enter(view);
+        }
         let LiveShard { services: shard, transactions, recovery, reporter, coordinator, .. } = self;
         let is_current = epoch == shard.standing.view.epoch;
         if !matches!(message, Message::Round(_)) {
             shard.last_needed = shard.now;
         }
         match message {
-            Message::View(view) => self.enter(*view),
+            Message::View(view) => self.learn(*view),
             _ if !is_current && shard.standing.view.member_with(from).is_none() => {}
             Message::Ping => shard.send(from, Message::Pong),
             Message::Pong => shard.outbox.messages.note_pong(from),
@@ -202,6 +210,12 @@ impl LiveShard {
         }
     }
 
+    fn learn(&mut self, view: View) {
+        if let Some(view) = self.postponed.consider(view, &self.services.standing, self.services.now) {
+            self.enter(view);
+        }
+    }
+
     fn enter(&mut self, view: View) {
         let (me, epoch) = (self.services.me, view.epoch);
         if epoch <= self.services.standing.view.epoch || view.member_with(me).is_none() {
@@ -269,7 +283,7 @@ impl LiveShard {
                 self.transactions.offer_unvouched_replies(shard);
                 self.transactions.unpark(shard);
             }
-            ControlEvent::View(view) => self.enter(view),
+            ControlEvent::View(view) => self.learn(view),
             ControlEvent::LogsRetired { .. } => {}
             ControlEvent::Removed => return self.abandon(),
         }
@@ -313,6 +327,9 @@ impl LiveShard {
             && !planted!(demoted_node_keeps_pages)
         {
             shard.cache.shed(now - shard.standing.closed_at);
+        }
+        if let Some(view) = self.postponed.take_if_overdue(now) {
+            self.enter(view);
         }
         self.continue_leaving();
         self.flush(now);

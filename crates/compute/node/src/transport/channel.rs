@@ -43,6 +43,8 @@ const BRIEF_LINGER: Duration = Duration::from_millis(3);
 const PROMPT_AFTER: Duration = Duration::from_millis(40);
 const RESEND_INTERVAL: Duration = Duration::from_millis(100);
 const SUSPECT_AFTER: Duration = Duration::from_secs(1);
+/// A node that has just joined has all its shards to start and all its links to make.
+const TIME_TO_CONNECT: Duration = Duration::from_secs(4);
 const SUSPECT_AGAIN_AFTER: Duration = Duration::from_millis(200);
 /// A larger frame is worth a system call of its own.
 const MAX_RELAYED_BYTES: usize = 4 << 10;
@@ -109,8 +111,7 @@ pub struct Channel {
     unfinished: Vec<u8>,
     bytes_to_acknowledge: usize,
     silence: Duration,
-    /// The silence at which it last complained.
-    complained_at: Duration,
+    is_heard: bool,
     stopwatch: Stopwatch,
 }
 
@@ -238,7 +239,7 @@ impl Channel {
         let (number, acknowledged, flags) =
             (header.get_u64_le(), header.get_u64_le(), header.get_u8());
         self.peer_is_hurried |= flags & IS_HURRIED != 0;
-        (self.silence, self.complained_at) = (Duration::ZERO, Duration::ZERO);
+        (self.silence, self.is_heard) = (Duration::ZERO, true);
         self.stopwatch.count_frame(frame.len());
         if flags & IS_HEARTBEAT != 0
             && let Ok(stamps) = std::mem::take(&mut sections).try_into()
@@ -309,9 +310,9 @@ impl Channel {
     pub fn count_silence(&mut self, elapsed: Duration) -> bool {
         self.silence += elapsed.min(MAX_TICK);
         let is_suspect =
-            self.silence >= SUSPECT_AFTER.max(self.complained_at + SUSPECT_AGAIN_AFTER);
+            self.silence >= if self.is_heard { SUSPECT_AFTER } else { TIME_TO_CONNECT };
         if is_suspect {
-            self.complained_at = self.silence;
+            self.silence -= SUSPECT_AGAIN_AFTER;
         }
         is_suspect
     }
@@ -319,9 +320,8 @@ impl Channel {
     pub fn report(&self) -> PeerReport {
         PeerReport {
             peer: self.peer,
-            silence: self.silence,
             round_trip: self.stopwatch.round_trip(),
-            ..PeerReport::default()
+            loss_per_mille: 0
         }
     }
 

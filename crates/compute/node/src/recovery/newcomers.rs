@@ -1,0 +1,45 @@
+//! A view that only adds members waits until one of them is ready for it.
+//!
+//! Entering closes a shard until all have entered, and a new node must first start its shards and make its links. So the others
+//! work on in the old epoch until a message of the new one comes, which is normally the newcomer's at the first barrier. That is as
+//! safe as a view that is slow to arrive: no epoch opens until every member has entered it.
+
+use std::time::Duration;
+
+use tidepool_base::control::View;
+use tidepool_base::{Epoch, Moment};
+
+use crate::standing::Standing;
+
+/// Then they enter anyway, so that a newcomer which can't be heard is complained of.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct PostponedView(Option<(View, Moment)>);
+
+impl PostponedView {
+    /// Returns the view if it is to be entered now.
+    pub fn consider(&mut self, view: View, standing: &Standing, now: Moment) -> Option<View> {
+        if self.0.as_ref().is_some_and(|(known, _)| known.epoch >= view.epoch) {
+            return None;
+        }
+        let since = self.0.take().map_or(now, |(_, since)| since);
+        let newcomers = view.members.strip_prefix(&standing.view.members[..]).unwrap_or_default();
+        let is_later = view.era == standing.view.era && view.epoch > standing.view.epoch;
+        if newcomers.is_empty() || !is_later || !standing.is_open() {
+            return Some(view);
+        }
+        self.0 = Some((view, since));
+        None
+    }
+
+    /// For a message of this epoch, to a shard that has `entered` that one.
+    #[inline]
+    pub fn take_for(&mut self, epoch: Epoch, entered: Epoch) -> Option<View> {
+        self.0.take_if(|_| epoch > entered).map(|(view, _)| view)
+    }
+
+    pub fn take_if_overdue(&mut self, now: Moment) -> Option<View> {
+        self.0.take_if(|(_, since)| now - *since >= PATIENCE).map(|(view, _)| view)
+    }
+}
