@@ -10,10 +10,11 @@ use crate::faults::Saboteur;
 use crate::network::{Place, Route};
 use crate::program::process_of;
 use crate::shape::Stack;
-use crate::time::{millis, seconds};
+use crate::time::{Time, millis, seconds};
 use crate::world::World;
 
 const ONE_WAY: Duration = millis(28);
+const STUTTER_PERIOD: Duration = millis(75);
 
 impl World {
     fn set_distance(&mut self, process: usize, one_way: Duration) {
@@ -61,10 +62,12 @@ impl Saboteur {
             self.world.with(|world| world.set_distance(victim, Duration::ZERO));
         }
         while self.world.now() < end {
+            // By the world's clock, so that two such faults on one node don't add up to a long silence.
+            let phase = (self.world.now() - Time::ZERO).as_micros() % STUTTER_PERIOD.as_micros();
+            self.world.sleep(STUTTER_PERIOD - Duration::from_micros(phase as u64)).await;
             self.world.with(|world| world.pause(Place::Node(victim)));
-            self.world.sleep(millis(60)).await;
+            self.world.sleep(STUTTER_PERIOD * 4 / 5).await;
             self.world.with(|world| world.resume(Place::Node(victim)));
-            self.world.sleep(millis(15)).await;
         }
     }
 

@@ -44,7 +44,7 @@ fn a_distant_coordinator_keeps_only_its_open_transactions_until_it_is_near_again
     assert_eq!(during["nodes"][1]["serves_timestamps"], true);
     assert!(during["problems"].to_string().contains("node0 is slow, and was demoted"), "{during}");
     assert_eq!(sqlstate(&mut idle, "UPDATE t SET n = 100 WHERE id = 1"), "57P03");
-    let refusal = cluster.config(0).connect(postgres::NoTls).err().expect("no login");
+    let refusal = cluster.try_connect(0).err().expect("no login");
     assert_eq!(refusal.code().unwrap().code(), "57P03");
     rows(&mut open, "UPDATE t SET n = n + 1 WHERE n = 1; COMMIT");
     assert_eq!(rows(&mut other, "SELECT sum(n) FROM t"), ["40"]);

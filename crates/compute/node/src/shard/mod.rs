@@ -24,6 +24,7 @@ use crate::config::Config;
 use crate::live::LiveShard;
 use crate::metrics::Metrics;
 use crate::supervisor::{Notice, Report};
+use crate::transport::channel::TIME_TO_CONNECT;
 use crate::transport::mailbox::Posted;
 use crate::transport::switch::Switch;
 
@@ -79,6 +80,7 @@ pub struct Shard {
 struct Life {
     /// The number of the whole node, which is that of its first shard.
     member: Incarnation,
+    began: Moment,
     live: LiveShard,
     storage: QuorumClient,
     /// The transactions that have submitted a request and not taken its reply.
@@ -268,6 +270,7 @@ impl Shard {
 
     fn report_reach(&mut self, now: Moment) {
         let reach = match (&self.life, &self.sounding) {
+            (Some(life), _) if now - life.began < TIME_TO_CONNECT => life.storage.reach(now).min(Reach::Slow),
             (Some(life), _) => life.storage.reach(now),
             (None, Some(_)) => Reach::Lost,
             (None, None) => Reach::Prompt,
@@ -324,7 +327,7 @@ impl Shard {
         let storage =
             QuorumClient::new(self.config.storage, live.incarnation(), self.heard.clone(), now);
         self.sounding = None;
-        self.life = Some(Life { member, live, storage, asking: FxHashSet::default(), logs: None });
+        self.life = Some(Life { member, began: now, live, storage, asking: FxHashSet::default(), logs: None });
     }
 
     fn end_life(&mut self, now: Moment) {

@@ -44,7 +44,7 @@ const PROMPT_AFTER: Duration = Duration::from_millis(40);
 const RESEND_INTERVAL: Duration = Duration::from_millis(100);
 const SUSPECT_AFTER: Duration = Duration::from_secs(1);
 /// A node that has just joined has all its shards to start and all its links to make.
-const TIME_TO_CONNECT: Duration = Duration::from_secs(4);
+pub const TIME_TO_CONNECT: Duration = Duration::from_secs(4);
 const SUSPECT_AGAIN_AFTER: Duration = Duration::from_millis(200);
 /// A larger frame is worth a system call of its own.
 const MAX_RELAYED_BYTES: usize = 4 << 10;
