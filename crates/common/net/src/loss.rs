@@ -30,14 +30,11 @@ static SCORE: AtomicI64 = AtomicI64::new(0);
 
 #[inline]
 pub(crate) fn is_network_lossy() -> bool {
-    SCORE.load(Relaxed) >= LOSSY_SCORE && std::env::var_os("TP_NO_NUDGE").is_none()
+    SCORE.load(Relaxed) >= LOSSY_SCORE
 }
 
 /// The kernel's timer is left with rare losses, and with those that leave the window no room for heartbeats.
 pub(crate) fn shorten_timeout(socket: &TcpStream) {
-    if std::env::var("TP_NO_RTO").is_ok() {
-        return;
-    }
     SHORT_TIMEOUTS_MICROS
         .into_iter()
         .find(|&it| tcp::set_timer(socket, Timer::ShortestTimeoutMicros, it));
