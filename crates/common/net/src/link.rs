@@ -19,10 +19,10 @@ use tidepool_base::Incarnation;
 use tokio::io::Interest;
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
-use tokio::time::{MissedTickBehavior, sleep};
+use tokio::time::MissedTickBehavior;
 
 use crate::encryption::Session;
-use crate::loss::{FIRST_PATIENCE, LAST_PATIENCE, LossCount, NUDGES, is_network_lossy};
+use crate::loss::LossCount;
 use crate::{Greeting, NetError, tcp};
 
 /// Room for the largest log entry and what wraps it.
@@ -64,7 +64,7 @@ pub struct Receiver {
 struct Shared {
     socket: TcpStream,
     output: Mutex<Output>,
-    /// Tells the upkeep task that the socket is full, a write is to be watched, or the link is closed.
+    /// Tells the upkeep task that the socket is full or the link is closed.
     upkeep: Notify,
     drained: Notify,
     receiver_waits: AtomicBool,
@@ -81,8 +81,6 @@ struct Output {
     backlog: Vec<u8>,
     written: usize,
     flushed_since_beat: bool,
-    /// On a lossy network: the last write, until it is known to have arrived.
-    unconfirmed_write: Option<Instant>,
     /// When [`Sender::keep_up_now`] last sent a heartbeat.
     last_watchdog: Option<Instant>,
     closed: Option<&'static str>,
@@ -318,11 +316,6 @@ impl Shared {
         });
         match written {
             Ok(false) if !socket_is_full => self.upkeep.notify_one(),
-            Ok(true) if is_network_lossy() => {
-                if output.unconfirmed_write.replace(Instant::now()).is_none() {
-                    self.upkeep.notify_one();
-                }
-            }
             Ok(_) => {}
             Err(_) => self.close(output, "the other end hung up"),
         }
@@ -342,11 +335,11 @@ impl Shared {
     async fn keep_up(self: Arc<Self>) {
         let mut beats = tokio::time::interval(BEAT);
         beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut losses, mut patience) = (LossCount::default(), FIRST_PATIENCE);
+        let mut losses = LossCount::default();
         loop {
-            let (has_backlog, is_unconfirmed) = match &*self.output.lock() {
+            let has_backlog = match &*self.output.lock() {
                 Output { closed: Some(_), .. } => return,
-                output => (!output.backlog.is_empty(), output.unconfirmed_write.is_some()),
+                output => !output.backlog.is_empty(),
             };
             tokio::select! {
                 () = self.upkeep.notified() => {}
@@ -355,31 +348,9 @@ impl Shared {
                     self.loss_per_mille.store(per_mille, Relaxed);
                     self.beat();
                 }
-                () = async { sleep(FIRST_PATIENCE).await }, if is_unconfirmed => {
-                    patience = self.nudge_if_overdue(patience);
-                }
                 _ = self.socket.writable(), if has_backlog => self.write_backlog(),
             }
         }
-    }
-
-    /// Shows TCP that the last write is lost, if it is (`loss.rs`). Returns the next patience.
-    fn nudge_if_overdue(&self, patience: Duration) -> Duration {
-        let mut output = self.output.lock();
-        let info =
-            tcp::info(&self.socket).filter(|it| it.tcpi_unacked > 0 && patience <= LAST_PATIENCE);
-        let Some((info, written)) = info.zip(output.unconfirmed_write) else {
-            output.unconfirmed_write = None;
-            return FIRST_PATIENCE;
-        };
-        if written.elapsed() < patience + 2 * Duration::from_micros(info.tcpi_min_rtt.into()) {
-            return patience;
-        }
-        for _ in 0..NUDGES {
-            output.queued.extend_from_slice(&HEARTBEAT.to_le_bytes());
-            self.flush(&mut output);
-        }
-        2 * patience
     }
 
     fn write_backlog(&self) {
@@ -479,9 +450,6 @@ impl Receiver {
     }
 
     fn take_in(&mut self, bytes: usize) -> Result<(), NetError> {
-        if is_network_lossy() {
-            _ = SockRef::from(&self.shared.socket).set_tcp_quickack(true);
-        }
         if self.ciphertext.is_empty() {
             self.end += bytes;
         } else {

@@ -67,7 +67,11 @@ impl Homes {
 
     /// Takes over the buckets that `former` has worked out. Only a newcomer can win one from a node that stays.
     pub fn inherit(&mut self, former: &Homes) {
-        let place_of = |node: &Node| self.nodes.iter().position(|it| (it.first_shard, it.homes) == (node.first_shard, node.homes));
+        let place_of = |node: &Node| {
+            self.nodes
+                .iter()
+                .position(|it| (it.first_shard, it.homes) == (node.first_shard, node.homes))
+        };
         let places = Vec::from_iter(former.nodes.iter().map(place_of));
         let newcomers =
             Vec::from_iter((0..self.nodes.len()).filter(|&it| !places.contains(&Some(it))));

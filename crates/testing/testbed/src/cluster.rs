@@ -99,13 +99,9 @@ impl Cluster {
         config
     }
 
-    pub fn try_connect(&self, node: u16) -> Result<Client, postgres::Error> {
-        self.config(node).connect(NoTls)
-    }
-
     #[track_caller]
     pub fn connect(&self, node: u16) -> Client {
-        self.try_connect(node).expect("a connection")
+        self.config(node).connect(NoTls).expect("a connection")
     }
 
     /// Any program, with libpq's environment variables leading to node 0.

@@ -30,7 +30,12 @@ impl Relay {
     pub fn slow(target: &str, delay: Duration) -> Relay {
         let listener = TcpListener::bind("127.0.0.1:0").expect("a free port");
         let address = listener.local_addr().expect("an address");
-        let relay = Relay { address, cuts: Arc::default(), delay_micros: Arc::default(), is_refusing: Arc::default() };
+        let relay = Relay {
+            address,
+            cuts: Arc::default(),
+            delay_micros: Arc::default(),
+            is_refusing: Arc::default(),
+        };
         relay.set_delay(delay);
         let (target, cuts) = (target.to_owned(), relay.cuts.clone());
         let (is_refusing, delay) = (relay.is_refusing.clone(), relay.delay_micros.clone());
@@ -85,7 +90,12 @@ impl Relay {
     }
 }
 
-fn pass_on(mut from: &TcpStream, mut to: &TcpStream, delay_micros: &AtomicU64, is_cut: &impl Fn() -> bool) {
+fn pass_on(
+    mut from: &TcpStream,
+    mut to: &TcpStream,
+    delay_micros: &AtomicU64,
+    is_cut: &impl Fn() -> bool,
+) {
     to.set_nodelay(true).ok();
     let mut buffer = vec![0; 1 << 16];
     loop {

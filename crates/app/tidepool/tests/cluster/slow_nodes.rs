@@ -4,7 +4,10 @@ use std::process::Command;
 use std::time::Duration;
 
 use serde_json::Value;
-use tidepool_testbed::{Background, Cluster, Relay, eventually, rows, sqlstate, succeed};
+use tidepool_testbed::postgres::NoTls;
+use tidepool_testbed::{
+    Background, Cluster, PASSWORD, RawClient, Relay, eventually, rows, succeed,
+};
 
 use crate::{TIDEPOOL, start};
 
@@ -28,7 +31,8 @@ fn a_distant_coordinator_keeps_only_its_open_transactions_until_it_is_near_again
         cluster.restart(other);
         cluster.wait_until_ready(other);
     }
-    let (mut open, mut idle, mut other) = (cluster.connect(0), cluster.connect(0), cluster.connect(1));
+    let (mut open, mut other) = (cluster.connect(0), cluster.connect(1));
+    let mut idle = RawClient::log_in(cluster.port(0), "tidepool", PASSWORD).unwrap();
     rows(&mut other, "CREATE TABLE t AS SELECT id, 0 AS n FROM generate_series(1, 20000) id");
     rows(&mut open, "BEGIN; UPDATE t SET n = 1 WHERE id % 1000 = 0");
     let has_pages = || !node.get("/metrics").unwrap().contains("\ntidepool_owned_pages 0\n");
@@ -43,8 +47,8 @@ fn a_distant_coordinator_keeps_only_its_open_transactions_until_it_is_near_again
     assert_eq!(during["nodes"][0]["state"], "demoted");
     assert_eq!(during["nodes"][1]["serves_timestamps"], true);
     assert!(during["problems"].to_string().contains("node0 is slow, and was demoted"), "{during}");
-    assert_eq!(sqlstate(&mut idle, "UPDATE t SET n = 100 WHERE id = 1"), "57P03");
-    let refusal = cluster.try_connect(0).err().expect("no login");
+    assert_eq!(idle.query("UPDATE t SET n = 100 WHERE id = 1").lines()[0], "FATAL 57P03");
+    let refusal = cluster.config(0).connect(NoTls).err().expect("no login");
     assert_eq!(refusal.code().unwrap().code(), "57P03");
     rows(&mut open, "UPDATE t SET n = n + 1 WHERE n = 1; COMMIT");
     assert_eq!(rows(&mut other, "SELECT sum(n) FROM t"), ["40"]);

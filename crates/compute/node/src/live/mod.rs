@@ -211,7 +211,9 @@ impl LiveShard {
     }
 
     fn learn(&mut self, view: View) {
-        if let Some(view) = self.postponed.consider(view, &self.services.standing, self.services.now) {
+        if let Some(view) =
+            self.postponed.consider(view, &self.services.standing, self.services.now)
+        {
             self.enter(view);
         }
     }

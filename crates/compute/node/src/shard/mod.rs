@@ -270,7 +270,9 @@ impl Shard {
 
     fn report_reach(&mut self, now: Moment) {
         let reach = match (&self.life, &self.sounding) {
-            (Some(life), _) if now - life.began < TIME_TO_CONNECT => life.storage.reach(now).min(Reach::Slow),
+            (Some(life), _) if now - life.began < TIME_TO_CONNECT => {
+                life.storage.reach(now).min(Reach::Slow)
+            }
             (Some(life), _) => life.storage.reach(now),
             (None, Some(_)) => Reach::Lost,
             (None, None) => Reach::Prompt,

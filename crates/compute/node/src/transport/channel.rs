@@ -318,11 +318,7 @@ impl Channel {
     }
 
     pub fn report(&self) -> PeerReport {
-        PeerReport {
-            peer: self.peer,
-            round_trip: self.stopwatch.round_trip(),
-            loss_per_mille: 0
-        }
+        PeerReport { peer: self.peer, round_trip: self.stopwatch.round_trip(), loss_per_mille: 0 }
     }
 
     fn is_due(&self, now: Moment) -> bool {
