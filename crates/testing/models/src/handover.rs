@@ -509,7 +509,7 @@ impl Model for Handover {
                     state.moves == model.moves
                         && state.loads > 0
                         && state.replayed_era > 0
-                        && state.committed.count_ones() == model.commits.into()
+                        && state.committed.count_ones() == u32::from(model.commits)
                         && state.logged == 0
                 },
             ),
