@@ -22,6 +22,8 @@ pub struct History {
     pub full_disks: Vec<(usize, Range<Time>)>,
     /// The stores that have crashed, from then until they served again.
     pub dead_stores: Vec<(usize, Range<Time>)>,
+    /// When some node was slow throughout.
+    pub slow_spells: Vec<std::ops::Range<Time>>,
     /// When each node was told to leave.
     pub leaving: BTreeMap<Incarnation, Time>,
     pub evicted: BTreeMap<Incarnation, Time>,

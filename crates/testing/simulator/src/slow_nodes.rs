@@ -56,6 +56,8 @@ impl Saboteur {
             return self.demote_at_will(victim).await;
         }
         let end = self.world.now() + self.random.millis(1500..=3000);
+        let spell = self.world.now()..end;
+        self.world.with(|world| world.history.slow_spells.push(spell));
         if self.random.percent(50) {
             self.world.with(|world| world.set_distance(victim, ONE_WAY));
             self.world.sleep(end - self.world.now()).await;

@@ -3,6 +3,7 @@
 //! The one exception is by design: a reader waits for a commit that its snapshot includes, and a
 //! SERIALIZABLE commit takes time in proportion to the pages that it read.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use tidepool_txn::{Commit, Request, RowKey, WaitPolicy};
@@ -26,8 +27,11 @@ pub fn check(history: &History) -> Verdict {
             | Request::Commit(_) => call.cancelled.unwrap_or(call.answered),
             _ => call.asked,
         };
+        // A scan may make any number of trips to a node that is slow.
+        let overlap = |spell: &Range<Time>| call.answered.clamp(spell.start, spell.end) - since.clamp(spell.start, spell.end);
+        let slowed: Duration = history.slow_spells.iter().map(overlap).sum();
         require!(
-            call.answered - since < LONGEST_WAIT
+            call.answered - since < LONGEST_WAIT + slowed
                 || call.answered - validations_end(history, call) < LONGEST_WAIT,
             "wait",
             call.answered,
