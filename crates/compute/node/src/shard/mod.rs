@@ -329,7 +329,14 @@ impl Shard {
         let storage =
             QuorumClient::new(self.config.storage, live.incarnation(), self.heard.clone(), now);
         self.sounding = None;
-        self.life = Some(Life { member, began: now, live, storage, asking: FxHashSet::default(), logs: None });
+        self.life = Some(Life {
+            member,
+            began: now,
+            live,
+            storage,
+            asking: FxHashSet::default(),
+            logs: None,
+        });
     }
 
     fn end_life(&mut self, now: Moment) {

@@ -28,7 +28,9 @@ pub fn check(history: &History) -> Verdict {
             _ => call.asked,
         };
         // A scan may make any number of trips to a node that is slow.
-        let overlap = |spell: &Range<Time>| call.answered.clamp(spell.start, spell.end) - since.clamp(spell.start, spell.end);
+        let overlap = |spell: &Range<Time>| {
+            call.answered.clamp(spell.start, spell.end) - since.clamp(spell.start, spell.end)
+        };
         let slowed: Duration = history.slow_spells.iter().map(overlap).sum();
         require!(
             call.answered - since < LONGEST_WAIT + slowed
