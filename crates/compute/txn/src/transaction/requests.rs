@@ -1,6 +1,7 @@
 //! The one place from which a transaction asks its engine.
 
-use std::future::poll_fn;
+use std::pin::Pin;
+use std::task::{Context, Poll};
 
 use super::{Result, Shared, Source, Transaction, draws};
 use crate::{EngineError, Reply, Request, TableLockMode};
@@ -23,34 +24,76 @@ fn may_go_ahead(request: &Request) -> bool {
     }
 }
 
+/// A request under way. Nearly every future of a statement holds one, so it is kept small.
+#[must_use = "a transaction must collect each reply"]
+pub(super) enum Asking<'a> {
+    Submitted {
+        transaction: &'a Transaction,
+        is_interruptible: bool,
+        may_wait: bool,
+        has_slept: bool,
+    },
+    /// Something else must be waited for first.
+    Delayed(Pin<Box<dyn Future<Output = Result<Reply>> + 'a>>),
+    Failed(EngineError),
+}
+
 impl Transaction {
-    pub(super) async fn request(&self, mut request: Request) -> Result<Reply> {
+    /// Await it at once.
+    pub(super) fn request(&self, mut request: Request) -> Asking<'_> {
         if self.state().attempt.puts_off(&mut request) {
-            return Ok(Reply::Unlocked);
+            return Asking::Delayed(Box::pin(async { Ok(Reply::Unlocked) }));
         }
-        self.enter_to_delete(&request).await?;
-        self.request_raw(request).await
+        match self.closed_to_deletion(&request) {
+            Ok(None) => self.request_raw(request),
+            Ok(Some(closed)) => Asking::Delayed(Box::pin(async move {
+                self.enter(closed).await?;
+                self.request(request).await
+            })),
+            Err(error) => Asking::Failed(error),
+        }
     }
 
-    pub(super) async fn request_raw(&self, request: Request) -> Result<Reply> {
-        let Shared { engine, id, interrupt, slice, .. } = &*self.0;
-        if self.state().attempt.guess.as_ref().is_some_and(|guess| !guess.admits(&request)) {
+    pub(super) fn request_raw(&self, request: Request) -> Asking<'_> {
+        if self.outruns_guess(&request) || self.outruns_premises(&request) || self.is_rehearsing() {
+            return Asking::Delayed(Box::pin(self.prepare_and_submit(request)));
+        }
+        self.submit(request).unwrap_or_else(Asking::Failed)
+    }
+
+    fn outruns_guess(&self, request: &Request) -> bool {
+        self.state().attempt.guess.as_ref().is_some_and(|guess| !guess.admits(request))
+    }
+
+    fn outruns_premises(&self, request: &Request) -> bool {
+        !self.state().attempt.premises.slots.is_empty() && !may_go_ahead(request)
+    }
+
+    async fn prepare_and_submit(&self, request: Request) -> Result<Reply> {
+        if self.outruns_guess(&request) {
             self.settle_guess().await?;
         }
-        if !self.usable_state()?.attempt.premises.slots.is_empty() && !may_go_ahead(&request) {
-            Box::pin(self.observe(Source::Rows)).await?;
+        drop(self.usable_state()?);
+        if self.outruns_premises(&request) {
+            self.observe(Source::Rows).await?;
         }
         if self.is_rehearsing()
-            && let Some(reply) = Box::pin(self.rehearse(&request)).await?
+            && let Some(reply) = self.rehearse(&request).await?
         {
             return Ok(reply);
         }
+        self.submit(request)?.await
+    }
+
+    fn submit(&self, request: Request) -> Result<Asking<'_>> {
+        let Shared { engine, id, interrupt, .. } = &*self.0;
+        drop(self.usable_state()?);
         self.keep_to_script(&request)?;
-        let mut interruptible = !matches!(
+        let is_interruptible = !matches!(
             request,
             Request::Unlock(_) | Request::Weaken(_) | Request::Unfollow | Request::Accompany(_)
         );
-        if interruptible {
+        if is_interruptible {
             interrupt.check()?;
         }
         self.state().attempt.draws.note_request(&request);
@@ -70,24 +113,11 @@ impl Transaction {
             interrupt.toggle_lock_wait();
         }
         engine.submit(*id, request);
-        let mut has_slept = false;
-        let reply = poll_fn(|context| {
-            let mut reply = engine.poll_reply(*id, context);
-            if reply.is_pending() {
-                slice.restart();
-                // What woke it may be the timer of a lock timeout.
-                if std::mem::replace(&mut has_slept, true) && may_wait {
-                    engine.lock_wait(*id).into_iter().for_each(|it| interrupt.note_row_wait(it));
-                }
-                if interruptible && interrupt.watch(context.waker()).is_err() {
-                    interruptible = false;
-                    engine.cancel(*id);
-                    reply = engine.poll_reply(*id, context);
-                }
-            }
-            reply
-        })
-        .await;
+        Ok(Asking::Submitted { transaction: self, is_interruptible, may_wait, has_slept: false })
+    }
+
+    fn take_in(&self, reply: Result<Reply>, may_wait: bool) -> Result<Reply> {
+        let interrupt = &self.0.interrupt;
         if may_wait {
             interrupt.toggle_lock_wait();
             if !matches!(reply, Err(EngineError::Cancelled)) {
@@ -105,5 +135,34 @@ impl Transaction {
             }
             _ => error,
         })
+    }
+}
+
+impl Future for Asking<'_> {
+    type Output = Result<Reply>;
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Result<Reply>> {
+        let (transaction, is_interruptible, may_wait, has_slept) = match self.get_mut() {
+            Asking::Submitted { transaction, is_interruptible, may_wait, has_slept } => {
+                (*transaction, is_interruptible, *may_wait, has_slept)
+            }
+            Asking::Delayed(work) => return work.as_mut().poll(context),
+            Asking::Failed(error) => return Poll::Ready(Err(*error)),
+        };
+        let Shared { engine, id, interrupt, slice, .. } = &*transaction.0;
+        let mut reply = engine.poll_reply(*id, context);
+        if reply.is_pending() {
+            slice.restart();
+            // What woke it may be the timer of a lock timeout.
+            if std::mem::replace(has_slept, true) && may_wait {
+                engine.lock_wait(*id).into_iter().for_each(|it| interrupt.note_row_wait(it));
+            }
+            if *is_interruptible && interrupt.watch(context.waker()).is_err() {
+                *is_interruptible = false;
+                engine.cancel(*id);
+                reply = engine.poll_reply(*id, context);
+            }
+        }
+        reply.map(|reply| transaction.take_in(reply, may_wait))
     }
 }

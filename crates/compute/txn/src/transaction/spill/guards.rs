@@ -49,31 +49,27 @@ impl Transaction {
         Ok(())
     }
 
-    /// Comes before any request. It costs no message, unless a big transaction has closed the tree.
-    pub(in crate::transaction) async fn enter_to_delete(&self, request: &Request) -> Result<()> {
-        let mut trees = smallvec::SmallVec::<[TreeId; 2]>::new();
-        let mut note = |tree, mode| {
-            if mode >= LockMode::Update
-                && tree >= TreeId::FIRST_UNRESERVED
-                && !trees.contains(&tree)
-            {
-                trees.push(tree);
+    /// Comes before any request. Returns a table lock that must be waited for, if a big transaction has closed it.
+    pub(in crate::transaction) fn closed_to_deletion(
+        &self,
+        request: &Request,
+    ) -> Result<Option<TableLock>> {
+        let closed = |tree, mode| {
+            if mode < LockMode::Update || tree < TreeId::FIRST_UNRESERVED {
+                return None;
             }
+            let lock = deletions_in(tree);
+            self.try_enter(lock).map(|entered| entered.is_none().then_some(lock)).transpose()
         };
-        match request {
-            Request::Lock { rows, mode, .. } => rows.iter().for_each(|row| note(row.tree, *mode)),
-            Request::LockFirst { tree, mode, .. } => note(*tree, *mode),
+        let first = match request {
+            Request::Lock { rows, mode, .. } => rows.iter().find_map(|row| closed(row.tree, *mode)),
+            Request::LockFirst { tree, mode, .. } => closed(*tree, *mode),
             Request::Acquire(locks) => {
-                locks.iter().for_each(|(row, mode, _)| note(row.tree, *mode))
+                locks.iter().find_map(|(row, mode, _)| closed(row.tree, *mode))
             }
-            _ => {}
-        }
-        for tree in trees {
-            if self.try_enter(deletions_in(tree))?.is_none() {
-                Box::pin(self.enter(deletions_in(tree))).await?;
-            }
-        }
-        Ok(())
+            _ => None,
+        };
+        first.transpose()
     }
 }
 
