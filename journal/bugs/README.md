@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 439: 412 fixed, 9 refused, 7 left, 11 no bug.
+Of 440: 413 fixed, 9 refused, 7 left, 11 no bug.
 
 ## backups
 
@@ -399,6 +399,7 @@ Of 439: 412 fixed, 9 refused, 7 left, 11 no bug.
 | wrong | [In a procedure, any CALL, SET or DDL made the loops around it read all their rows](loop-is-read-at-any-call.md) | fixed |
 | wrong | [A foreign key acted before the triggers of a row that moved to another partition](moved-row-cascades-too-early.md) | fixed |
 | wrong | [An ALTER TYPE that changed only the collation did not check a CHECK again](new-collation-left-a-check-unchecked.md) | fixed |
+| wrong | [A new row passed for one that had moved](new-row-passed-for-a-moved-one.md) | fixed |
 | wrong | [`information_schema` called no view updatable](no-view-is-called-updatable.md) | fixed |
 | wrong | [Some oddities of PostgreSQL give another answer here](oddities-are-not-followed.md) | fixed |
 | wrong | [An index of the last release missed rows after the fixes of collations](old-index-no-longer-matches.md) | fixed |

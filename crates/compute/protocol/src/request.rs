@@ -22,6 +22,8 @@ impl RowKey {
     pub const DELETED: u8 = 2;
     /// The mark of a row that has stayed, but has given up a key of a unique index.
     pub const RENAMED: u8 = 3;
+    /// A row has moved to the key, and was not inserted there.
+    pub const ARRIVED: u8 = 4;
 
     /// The key with one more byte: where `Transaction::delete_and_mark` leaves its mark.
     pub fn marked(&self, mark: u8) -> RowKey {

@@ -38,6 +38,12 @@ impl Transaction {
         Ok(())
     }
 
+    /// For a row that it has just moved to this key.
+    pub fn note_arrival(&self, row: &RowKey) {
+        let buffer = &mut self.state().buffer;
+        buffer.mark(buffer.position(row).expect("it was just written"), RowKey::ARRIVED);
+    }
+
     /// What a run that has failed must hand on to the next, by [`Self::set_awaited`].
     pub fn take_awaited(&self) -> Vec<Awaited> {
         std::mem::take(&mut self.state().awaited)

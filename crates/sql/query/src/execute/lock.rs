@@ -333,7 +333,7 @@ pub async fn has_left(
 }
 
 /// For a row that has moved from `at`: whether another may now have its key in a unique index. Nothing tells
-/// where it went, so only one that differs in nothing but the primary key is taken for it.
+/// where it went, so only one that has moved too, and differs in nothing but the primary key, is taken for it.
 async fn may_have_changed_hands(
     table: &Table,
     index: &Index,
@@ -351,6 +351,12 @@ async fn may_have_changed_hands(
     let Some(found) = latest.get(&entry).await? else { return Ok(false) };
     let holder = RowKey { tree: at.tree, key: Index::table_key_of(&entry.key, &found)?.into() };
     let Some(row) = latest.get(&holder).await? else { return Ok(true) };
+    let marks = [RowKey::ARRIVED, RowKey::MOVED, RowKey::DELETED, RowKey::RENAMED];
+    if view.were_written(marks.map(|mark| holder.marked(mark))).await?
+        != [true, false, false, false]
+    {
+        return Ok(true);
+    }
     table.decode_row(&row, &mut new)?;
     let mut others = table.live_columns().filter(|it| !table.key_columns().contains(&it.0));
     Ok(others.any(|(column, _)| old[usize::from(column)] != new[usize::from(column)]))

@@ -333,7 +333,10 @@ impl TableWriter {
             Some(key) => {
                 host.transaction().lock_newest(&at, LockMode::Delete).await?;
                 Departure::Moved.write(host.transaction(), table, &at)?;
-                Box::pin(self.claim_key(host, key, new)).await?;
+                let key = Box::pin(self.claim_key(host, key, new)).await?;
+                if table.indexes.iter().any(|index| index.unique) {
+                    host.transaction().note_arrival(&RowKey { tree: table.tree, key });
+                }
             }
         }
         for (position, index) in table.indexes.iter().enumerate() {
