@@ -45,8 +45,8 @@ const FULL_WRITE_INTERVAL: Duration = Duration::from_micros(200);
 const TO_BECOME_CROWDED: (f64, f64) = (15.0, 0.4);
 const TO_STAY_CROWDED: (f64, f64) = (13.0, 0.15);
 /// How many active clients, what share of its time, and how many wake-ups a second make a thread's work choppy.
-const TO_BECOME_CHOPPY: (f64, f64, f64) = (3.5, 0.5, 2600.0);
-const TO_STAY_CHOPPY: (f64, f64, f64) = (3.0, 0.35, 1400.0);
+const TO_BECOME_CHOPPY: (f64, f64, f64) = (7.5, 0.5, 2600.0);
+const TO_STAY_CHOPPY: (f64, f64, f64) = (6.5, 0.35, 1400.0);
 const LONGEST_CHOPPY_ROUND: Duration = Duration::from_micros(350);
 const CHOPPY_ROUND_PER_REQUEST: Duration = Duration::from_micros(40);
 

@@ -17,6 +17,7 @@ const LEAST_LIMIT: f64 = 8.0;
 const BURST: f64 = 64.0;
 /// No jam holds a connection back for longer.
 pub(super) const LONGEST_HOLD: Duration = Duration::from_secs(2);
+const LEAST_SUSPECTS: f64 = 3.0;
 /// How many more than the greedy ones may run during a jam.
 const MODEST_HEADROOM: f64 = 4.0;
 /// A connection is taken not to use a jammed row after this many times the usual run without a long wait.
@@ -275,9 +276,9 @@ impl Queue {
     fn follow_jam(&mut self, is_jammed: bool) {
         let (limit, calm) = (self.suspects.limit, self.reviews_since_jam);
         self.suspects.limit = match is_jammed {
-            true if calm == 0 => (limit * 0.97).max(2.0),
-            true => (limit.min(self.suspects.running()) * 0.75).max(2.0),
-            false => limit * (1.0 + f64::from(calm) / 2000.0) + 0.03,
+            true if calm == 0 => (limit * 0.98).max(LEAST_SUSPECTS),
+            true => (limit.min(self.suspects.running()) * 0.9).max(LEAST_SUSPECTS),
+            false => limit * (1.0 + f64::from(calm) / 10_000.0) + 0.07,
         };
         self.reviews_since_jam = if is_jammed { 0 } else { calm.saturating_add(1) };
     }

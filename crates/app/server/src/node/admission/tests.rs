@@ -1,3 +1,4 @@
+use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -5,7 +6,7 @@ use tidepool_base::{Incarnation, Moment, TransactionId, TreeId};
 use tidepool_txn::RowKey;
 
 use super::Lately;
-use super::jams::{Jams, LongWaits};
+use super::jams::{Jams, LONG_WAIT, LongWaits};
 use super::queue::{Client, LONGEST_HOLD, Queue, Strain};
 use super::window::COUNTED_REVIEWS;
 
@@ -127,4 +128,70 @@ fn a_thread_that_a_report_keeps_busy_is_not_saturated() {
     assert_eq!(strain(10.0, Duration::ZERO), Strain::Busy);
     assert_eq!(strain(100.0, Duration::ZERO), Strain::Saturated);
     assert_eq!(strain(100.0, TICK / 2), Strain::Busy);
+}
+
+/// 24 threads with 125 greedy connections each. One transaction in 16 ends on one of eight rows, drawn from a Zipf
+/// curve. The more a thread runs, the longer each takes, and the longer it holds its row.
+#[test]
+fn threads_that_share_hot_rows_keep_them_busy_and_their_queues_short() {
+    use rand::{RngExt, SeedableRng};
+    const STEP: Duration = Duration::from_micros(100);
+    let id = |number: usize| TransactionId { node: Incarnation(1), number: number as u64 };
+    let key = |row: usize| RowKey { tree: TreeId(1), key: (&[row as u8][..]).into() };
+    let mut random = rand::rngs::SmallRng::seed_from_u64(1);
+    let mut threads: [(Thread, Jams, u32); 24] = Default::default();
+    let clients = Vec::from_iter(threads.iter_mut().flat_map(|it| it.0.crowd(125)));
+    let mut ends = vec![None; clients.len()];
+    let mut rows: [(VecDeque<(usize, Moment)>, Moment); 8] = Default::default();
+    let (mut now, mut waits) = (Moment::ZERO, Vec::new());
+    for step in 0..100_000 {
+        now += STEP;
+        let mut ended = Vec::new();
+        for (number, client) in clients.iter().enumerate().filter(|it| !it.1.is_queued()) {
+            let working = &mut threads[number / 125].2;
+            let end = ends[number].get_or_insert_with(|| {
+                *working += 1;
+                now + STEP * (30 + 5 * *working)
+            });
+            if *end == now && !client.is_outside() {
+                *working -= 1;
+                match random.random_bool(1.0 / 16.0) {
+                    true => {
+                        rows[9_f64.powf(random.random()) as usize - 1].0.push_back((number, now))
+                    }
+                    false => ended.push(number),
+                }
+            }
+        }
+        for (waiters, free_at) in rows.iter_mut().filter(|row| row.1 <= now) {
+            let Some((number, since)) = waiters.pop_front() else { continue };
+            let (thread, jams, working) = &mut threads[number / 125];
+            *free_at = now + STEP * (10 + *working / 2);
+            if jams.note_reply(id(number), true) {
+                thread.queue.note_long_wait(&clients[number]);
+            }
+            waits.extend((step >= 30_000).then_some(now - since));
+            ended.push(number);
+        }
+        threads.iter_mut().for_each(|it| it.0.now = now);
+        for number in ended {
+            ends[number] = None;
+            threads[number / 125].0.turn_over(&clients[number..=number]);
+        }
+        if let Some((thread, jams, working)) = threads.get_mut(step % 50) {
+            let mut long_waits = LongWaits::default();
+            for (row, (waiters, _)) in rows.iter().enumerate() {
+                let own =
+                    waiters.iter().filter(|it| it.0 / 125 == step % 50 && now - it.1 >= LONG_WAIT);
+                long_waits.extend(own.map(|it| (id(it.0), (key(row), now - it.1))));
+            }
+            let is_jammed = jams.review(now, long_waits, thread.queue.usually_running());
+            let strain = if *working > 30 { Strain::Saturated } else { Strain::Busy };
+            thread.queue.review(now, TICK, strain, is_jammed);
+        }
+    }
+    waits.sort();
+    let (rate, p90) = (waits.len() * 16 / 7, waits[waits.len() * 9 / 10]);
+    // The best fixed limit would give about 31,500 a second.
+    assert!(rate > 28_000 && p90 < Duration::from_millis(50), "{rate} a second, {p90:?}");
 }
