@@ -166,9 +166,7 @@ impl Scanner {
                 reply => unreachable!("{reply:?} to a scan"),
             };
             let Some(mut covered) = self.before(&range, &rest) else { continue };
-            if self.program.is_none()
-                && let Some(unread) =
-                    self.surplus_writes(&range, &covered, wanted_rows.max(rows.len()))
+            if let Some(unread) = self.surplus_writes(&range, &covered, wanted_rows.max(rows.len()))
             {
                 rest = Some(unread);
                 covered = self.before(&range, &rest).expect("some was read");

@@ -150,6 +150,22 @@ fn a_batch_does_not_overtake_an_earlier_one() {
 }
 
 #[test]
+fn a_batch_is_held_back_only_by_an_earlier_one_with_its_keys() {
+    for (second, is_sent) in [(ENTRY, false), (ENTRY + 1, true)] {
+        let engine = bank();
+        let writer = large(&engine);
+        set(&writer, 70);
+        spill(&writer);
+        writer.put(&key(ENTRY), row(1)).unwrap();
+        engine.hold(is_batch);
+        spill(&writer);
+        writer.put(&key(second), vec![0; 1000].into()).unwrap();
+        spill(&writer);
+        assert_eq!(engine.largest_commit_bytes.get() >= 1000, is_sent);
+    }
+}
+
+#[test]
 fn a_rollback_keeps_a_row_until_its_entries_have_landed() {
     let engine = bank();
     let (first, second) = (begin(&engine, Isolation::ReadCommitted), large(&engine));

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::task::{Context, Poll};
 
 use rustc_hash::{FxBuildHasher, FxHashSet};
-use tidepool_base::{Change, TransactionId, planted};
+use tidepool_base::{Change, TransactionId};
 
 use super::super::Result;
 use super::super::buffer::Evicted;
@@ -61,7 +61,7 @@ impl Batches {
                 let rows = || writes.iter().map(|write| &write.row);
                 let keys = rows().map(|row| FxBuildHasher.hash_one(row)).collect();
                 let waits = self.in_flight.back().is_some_and(|last| last.opens_tree)
-                    || self.after_last_with(rows()).is_some() && !planted!(spill_batch_overtakes);
+                    || self.after_last_with(rows()).is_some();
                 let opens_tree = notes.append_to(writer, &mut writes);
                 let writes = std::mem::take(&mut writes);
                 self.in_flight.push_back(Batch { keys, waits, opens_tree, writes, carrier: None });
