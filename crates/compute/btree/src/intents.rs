@@ -57,6 +57,11 @@ impl Intents {
         self.list.is_empty()
     }
 
+    /// Whether the stored page may still have some that have gone.
+    pub fn need_image(&self) -> bool {
+        self.need_image
+    }
+
     pub fn all(&self) -> &[Pending] {
         &self.list
     }

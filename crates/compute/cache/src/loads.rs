@@ -148,9 +148,8 @@ impl Loads {
     pub fn may_have_been_retired(&self, site: &Site, id: PageId, contents: &Contents) -> bool {
         let bytes =
             || if planted!(merge_not_outranked) { 0 } else { sparse_bytes(&site.config, id) };
-        // Its last owner may have resolved intents that left it sparse.
-        let is_sparse =
-            || contents.page.sparse_since(bytes()).is_some() || contents.page.has_intents();
+
+        let is_sparse = || contents.page.sparse_since(bytes()).is_some();
         contents.stored.version.epoch < site.era
             && is_sparse()
             && !planted!(retirement_not_outranked)

@@ -82,6 +82,11 @@ impl Pool {
             self.rewrite_if_shrunk(site, index);
             return None;
         };
+        // A stored version with intents is not known for sparse, so a retirement that is missed would not be outranked.
+        if contents.page.leaf().is_some_and(|leaf| leaf.intents().need_image()) {
+            self.note_change(site, index, None);
+            return None;
+        }
         let holds_no_log = contents.unsaved.is_none_or(|unsaved| unsaved.mark == Timestamp::MAX);
         let saved_through = self.checkpoints.saved_through;
         // Its stored version must be sparse too, or a retirement that is missed would not be

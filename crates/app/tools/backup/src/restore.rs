@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
-use tidepool_base::{Change, KeyRange, Row};
+use tidepool_base::{Change, KeyRange, Row, TreeId};
 use tidepool_catalog::{OBJECTS, curtain, standby_mark};
 use tidepool_server::ClusterOptions;
 use tidepool_txn::RowKey;
@@ -182,11 +182,13 @@ async fn write_log(
     Ok(())
 }
 
-/// The definitions come last. If they take several commits, a curtain hides them until the final one.
+/// The notes of intents follow the outcomes, or their writers could be taken for failed. The
+/// definitions come last. If they take several commits, a curtain hides them until the final one.
 async fn write_catalog(target: &Target, catalog: Changes, last: &State) -> Result<(), Error> {
-    let (definitions, others): (Vec<_>, Vec<_>) =
+    let (definitions, mut others): (Vec<_>, Vec<_>) =
         catalog.by_key.into_iter().partition(|(row, _)| row.tree == OBJECTS);
 
+    others.sort_by_key(|(row, _)| row.tree == TreeId::SPILLS);
     let mut definitions: Vec<_> = parts(definitions, BYTES_OF_DEFINITIONS).collect();
     let mut last_part = definitions.pop().unwrap_or_default();
     if !definitions.is_empty() {

@@ -211,3 +211,19 @@ fn a_backup_gets_the_intents_of_its_snapshot_or_is_told_that_they_have_gone() {
     cluster.replace(&[4], []);
     assert_eq!(cluster.ask(backup, read()), Err(EngineError::SnapshotTooOld));
 }
+
+/// A batch may be what has filled the stores, and a recovery must get by without room for its pages.
+#[test]
+fn pages_with_intents_are_read_without_a_write_and_go_once_they_are_resolved() {
+    let mut cluster = Cluster::start(4, |config| config.cache.page_bytes = 512);
+    let large = begin_large(&mut cluster, 2);
+    spill(&mut cluster, large, 0, (0..500).map(|number| put(number, 1)));
+    cluster.rest();
+    cluster.replace(&[4], []);
+    let (leaves, writes) = (cluster.stored_leaves_and_bequests().0, cluster.page_writes.len());
+    assert!(cluster.scan(1).is_empty() && leaves > 20);
+    assert_eq!(cluster.page_writes.len(), writes);
+    finish(&mut cluster, large, &Undone::everything());
+    (0..8).for_each(|_| cluster.rest());
+    assert!(cluster.stored_leaves_and_bequests().0 < 5);
+}
