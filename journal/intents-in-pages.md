@@ -24,3 +24,23 @@ needed a rule for them. They had 24 bugs, more than any other mechanism, and two
 
 **What it costs.** An operation on a key with an undecided intent waits for an inquiry, as its transaction did before. A page with intents has no read copies. Locks from before the first
 spill are now spilled too, so they also outlast a rollback to a savepoint.
+
+**A rule that was taken back.** At first, any leaf loaded with intents from an earlier era was written before use, against a missed retirement. But a batch may be what has
+filled the stores, and a recovery would then need room for all its pages. Now a leaf is retired only once its resolution is stored.
+
+## Measured
+
+CPU of all nodes, in µs a row: during the statement, plus the next 12 s less that of an idle cluster. A million rows of about 90 bytes, with a primary key only. Four nodes of one thread
+and their stores shared four cores of a busy machine, built without LTO, one run each. The second build also has the new executor, so only the second terms are this change's alone.
+
+| | `a10f0c9d` | Now |
+|---|---|---|
+| UPDATE | 15.4 + 15.7 | 11.3 + 2.2 |
+| DELETE | 15.4 + 12.6 | 14.9 + 3.7 |
+| INSERT ... SELECT | 24.0 + 12.4 | 14.7 + 2.2 |
+
+An INSERT first took 20, because each lock on the tail looked through all the page's locks for stand-ins.
+
+**Not done.** A leaf's intents are installed by one operation, but its rows are still locked one by one beforehand. The profile is flat, and more than half of it is on the writer's thread:
+each row has a slot, an item and a held lock. To skip those, a statement would have to write without locks, on the premise that its leaf is unchanged since the snapshot, and redo the rows for which that fails.
+The doubled queue of tiny spilling transactions in the simulator still outlasts its 40 s.
