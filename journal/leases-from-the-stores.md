@@ -2,7 +2,7 @@
 
 **Problem.** A node's death stops everyone for 1.3 to 1.9 s, and 1.2 s of that is its lease, which must outlast a Raft election
 ([leases.md](leases.md)). The aim is 0.5 s. A lease from a quorum of stores needs no leader, so it can be 250 ms. Promises 3 and 4 rest on it,
-so it was modelled first (`crates/testing/models/src/leases.rs`). None of it is built yet.
+so it was modelled first (`crates/testing/models/src/leases.rs`, as of `a10f0c9d`). It was not built: [a lease from the voters](leases-from-the-voters.md) took its place.
 
 ## The rules that the model supports
 

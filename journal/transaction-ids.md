@@ -18,6 +18,19 @@ transaction from a dead one. [transaction_ids.rs](../crates/sql/catalog/src/tran
 The price is two round trips and a write for each transaction that asks, and that `pg_locks` shows
 the engine's numbers instead.
 
+## Outcomes
+
+A client whose commit's answer was lost asks `pg_xact_status`. Marks can't tell it, since sweeps delete them within a few hundred ids.
+
+| Option | Verdict |
+|---|---|
+| Keep every mark | A row for each such commit, for a long time |
+| A bitmap for each range of ids, as in PostgreSQL | Sweeps would write it for commits too |
+| **Note only the ids that rolled back, in runs** | Built. Sweeps find those anyway, and a gap in the sequence is one row |
+
+An id with no mark is settled on the spot, by taking its mark's lock. The floor's lock is taken first, or a sweep's own lock would pass for a running transaction.
+Earlier releases wrote the same mark for a rollback as for a commit, so the floor now also says from which id on outcomes are known.
+
 ## Exported snapshots
 
 `pg_export_snapshot()` returns the timestamp, and the importer reads at it. Only the exporter pins it.

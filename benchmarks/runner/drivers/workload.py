@@ -59,6 +59,8 @@ class Workload(Ladder):
             limit = self.case.number("p99_limit_ms")
             late = [it["second"] for it in summary["timeline"] if it["p99_ms"] > limit or not it["transfers"]]
             step.notes.append(f"seconds with a p99 over {limit:g} ms: {late}")
+            slowest = max(summary["timeline"], key=lambda it: it["max_ms"])
+            step.notes.append(f"longest wait in second {slowest['second']}")
             step.notes.append(f"longest wait by node, ms: {[round(ms) for ms in summary['longest_wait_ms']]}")
         if generator.returncode:
             step.errors.append(f"audit {summary['audit']}, {summary['failed']} failed")

@@ -3,14 +3,12 @@
 use std::io;
 use std::time::Duration;
 
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::TcpListener;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::ServerError;
 
-/// Thousands of clients reconnect at once when another node dies. The kernel may lower this.
-const BACKLOG: u32 = 8192;
 const RESERVED_DESCRIPTORS: u64 = 16 << 10;
 
 /// Runs `main` on this thread, and doesn't wait for what it leaves behind, such as a name lookup.
@@ -30,14 +28,7 @@ pub fn reserve_descriptors() {
 }
 
 pub(crate) async fn listen(address: &str) -> Result<TcpListener, ServerError> {
-    let binding = async {
-        let resolved = tokio::net::lookup_host(address).await?.next();
-        let resolved = resolved.ok_or(io::ErrorKind::AddrNotAvailable)?;
-        let socket = if resolved.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(resolved)?;
-        socket.listen(BACKLOG)
-    };
+    let binding = tidepool_net::listen(address);
     binding.await.map_err(|source| ServerError::Listen { address: address.to_owned(), source })
 }
 

@@ -141,7 +141,7 @@ impl Listener {
     /// Links are driven by the runtime that this is called on.
     pub async fn bind(address: &str, secret: Secret) -> Result<Listener, NetError> {
         let failed = |source| NetError::Listen { address: address.to_owned(), source };
-        let listener = TcpListener::bind(address).await.map_err(failed)?;
+        let listener = crate::listen(address).await.map_err(failed)?;
         let address = listener.local_addr()?;
         let (admitted, links) = mpsc::channel(MAX_STRANGERS);
         Ok(Listener { address, links, answering: tokio::spawn(answer(listener, secret, admitted)) })

@@ -4,6 +4,7 @@
 //! the part that it is for. So no handler is ever entered twice.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use tidepool_base::control::ControlCommand;
 use tidepool_base::storage::StorageCommand;
@@ -24,6 +25,11 @@ use crate::transport::merge::Part;
 use crate::transport::message::{Barrier, Message};
 use crate::transport::outgoing::Outgoing;
 use crate::wal::Log;
+
+/// Once its log has not synced for the first of these, a shard adds no more commits to it. After the second it
+/// begins no transaction, so that clients try another node.
+const LOG_HESITATION: Duration = Duration::from_millis(100);
+const LOG_REFUSAL: Duration = Duration::from_secs(3);
 
 pub const LAST_RESERVED_NUMBER: u64 = 1;
 
@@ -190,7 +196,20 @@ impl Services {
     /// Why no transaction may begin. A short change of epochs is no reason: requests wait for it.
     pub fn refusal(&self) -> Option<&'static str> {
         let leaving = (self.standing.departure != Departure::Staying).then_some(LEAVING);
-        self.stall().or(leaving)
+        let no_log = self.has_log_stalled(LOG_REFUSAL).then_some(NO_LOG);
+        self.stall().or(leaving).or(no_log)
+    }
+
+    /// A commit then waits outside the log, where it can still fail with a sure answer.
+    pub fn is_log_hesitant(&self) -> bool {
+        self.has_log_stalled(LOG_HESITATION)
+    }
+
+    /// Full stores are another matter: reads go on, and commits are refused for that.
+    fn has_log_stalled(&self, time: Duration) -> bool {
+        self.log.waiting_since().is_some_and(|since| self.now - since > time)
+            && self.log.overdue_by(self.now) > time
+            && !self.log.stores_are_full
     }
 
     pub fn is_log_overdue(&self) -> bool {

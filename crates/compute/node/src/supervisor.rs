@@ -94,6 +94,10 @@ impl Supervisor {
         self.lease.state()
     }
 
+    pub fn lease_until(&self) -> Moment {
+        self.lease.lease_until()
+    }
+
     /// For operators: why the node holds no lease, if it doesn't.
     pub fn obstacle(&self, now: Moment) -> Option<String> {
         self.lease.waiting_for(now).map(|what| format!("it is waiting for {what}"))

@@ -31,6 +31,7 @@ mod locking;
 mod names;
 mod news;
 mod object;
+mod outcomes;
 mod overtaken;
 mod partition;
 mod policy;
@@ -74,6 +75,7 @@ pub use loading::SharedCatalogs;
 pub use locking::Excluded;
 pub use names::{MAX_NAME_BYTES, split_identifiers};
 pub use news::{news_of, trim_news};
+pub use outcomes::TransactionStatus;
 pub use object::{
     Aggregation, Callee, Extension, Function, Language, Object, ObjectId, Parameter, ParameterMode,
     Returns, Schema, Sequence, SequencePosition, View, ViewOptions,

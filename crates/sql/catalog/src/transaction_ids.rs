@@ -18,8 +18,9 @@ use tidepool_txn::{
 };
 use tidepool_types::{Result, Snapshot};
 
+use crate::outcomes::{forget_old, runs_of};
 use crate::stored::TRANSACTION_NUMBERS;
-use crate::{CatalogSession, Errand, ObjectId, Sequence};
+use crate::{CatalogSession, Errand, Sequence};
 
 /// The sequence's own keys come before these.
 const FLOOR: u8 = 8;
@@ -28,23 +29,58 @@ const MARKS: u8 = 9;
 const IDS_PER_SWEEP: u64 = 256;
 const MOST_SWEPT: usize = 4096;
 
-fn floor_key() -> RowKey {
-    RowKey { tree: TRANSACTION_NUMBERS, key: Key::from(&[FLOOR][..]) }
+#[derive(Clone, Copy)]
+pub(crate) struct Floor {
+    pub id: u64,
+    /// The first id whose outcome is known (`outcomes.rs`). A floor that an earlier release stored has none.
+    pub known_from: Option<u64>,
 }
 
-fn mark_key(id: u64) -> RowKey {
-    RowKey {
-        tree: TRANSACTION_NUMBERS,
-        key: Key::from(&[&[MARKS][..], &id.to_be_bytes()].concat()[..]),
+impl Floor {
+    pub fn at(id: u64) -> Floor {
+        Floor { id, known_from: None }
+    }
+
+    pub fn of(row: &Row) -> Option<Floor> {
+        let known_from = row.fields().nth(1).and_then(as_id);
+        Some(Floor { id: id_in(row)?, known_from })
+    }
+
+    fn write(self) -> Write {
+        let ids = [self.id].into_iter().chain(self.known_from);
+        held(floor_key(), Change::Put(ids.map(|id| Field::Integer(id as i64)).collect()))
     }
 }
 
-fn row_of(id: u64) -> Row {
+pub(crate) fn ids() -> Sequence {
+    Sequence::counter(TRANSACTION_NUMBERS, i64::MAX)
+}
+
+pub(crate) fn floor_key() -> RowKey {
+    RowKey { tree: TRANSACTION_NUMBERS, key: Key::from(&[FLOOR][..]) }
+}
+
+pub(crate) fn mark_key(id: u64) -> RowKey {
+    key_of(MARKS, id)
+}
+
+pub(crate) fn key_of(kind: u8, id: u64) -> RowKey {
+    RowKey {
+        tree: TRANSACTION_NUMBERS,
+        key: Key::from(&[&[kind][..], &id.to_be_bytes()].concat()[..]),
+    }
+}
+
+pub(crate) fn row_of(id: u64) -> Row {
     Row::from_iter([Field::Integer(id as i64)])
 }
 
-fn id_in(row: &Row) -> Option<u64> {
-    if let Field::Integer(id) = row.fields().next()? { Some(id as u64) } else { None }
+pub(crate) fn id_in(row: &Row) -> Option<u64> {
+    as_id(row.fields().next()?)
+}
+
+fn as_id(field: Field) -> Option<u64> {
+    if let Field::Integer(id) = field { Some(id as u64) } else { None }
 }
 
 impl CatalogSession {
@@ -54,7 +90,7 @@ impl CatalogSession {
             return Ok(id);
         }
         transaction.observe(Source::Anything).await?;
-        let (ids, engine) = (Sequence::counter(TRANSACTION_NUMBERS, i64::MAX), &self.cache.engine);
+        let (ids, engine) = (ids(), &self.cache.engine);
         loop {
             let id = self.draw_unremembered(transaction, &ids).await? as u64;
             if claim(transaction, id).await? {
@@ -103,7 +139,7 @@ impl CatalogSession {
 async fn ended_at(view: &View) -> Result<Snapshot> {
     view.transaction().observe(Source::Outside).await?;
     let (transaction, engine) = (view.transaction(), view.transaction().engine());
-    let (floor, ended) = read_marks(&Errand::begin(engine)?, view.snapshot().await?).await?;
+    let (Floor { id: floor, .. }, ended) = read_marks(&Errand::begin(engine)?, view.snapshot().await?).await?;
     let next = ended.last().map_or(floor, |last| last + 1);
     let mut running = gaps(floor, &ended);
     if !running.is_empty() {
@@ -120,24 +156,25 @@ async fn claim(transaction: &Transaction, id: u64) -> Result<bool> {
         return Ok(false);
     }
     let errand = Errand::begin(transaction.engine())?;
-    let mut floor = errand.read(floor_key(), None).await?;
-    if floor.is_none() {
-        floor = errand.lock(floor_key()).await?;
+    let mut floor = errand.read(floor_key(), None).await?.as_ref().and_then(Floor::of);
+    if floor.is_none_or(|floor| floor.known_from.is_none()) {
+        floor = errand.lock(floor_key()).await?.as_ref().and_then(Floor::of);
     }
-    match floor.as_ref().and_then(id_in) {
-        Some(floor) => Ok(floor <= id),
+    match floor.unwrap_or(Floor::at(id)) {
+        Floor { id: floor, known_from: Some(first) } => Ok(floor.max(first) <= id),
         // This is the first id, or one of the first few.
-        None => Ok(errand.commit(vec![held(floor_key(), Change::Put(row_of(id)))]).await?),
+        floor => Ok(floor.id <= id
+            && errand.commit(vec![Floor { known_from: Some(id), ..floor }.write()]).await?),
     }
 }
 
-fn held(row: RowKey, change: Change) -> Write {
+pub(crate) fn held(row: RowKey, change: Change) -> Write {
     Write { row, change, claim: Premise::Held }
 }
 
 /// The floor, and the ids above it that have marks, in order.
-async fn read_marks(errand: &Errand, snapshot: Timestamp) -> Result<(u64, Vec<u64>)> {
-    let floor = errand.read(floor_key(), Some(snapshot)).await?.as_ref().and_then(id_in);
+async fn read_marks(errand: &Errand, snapshot: Timestamp) -> Result<(Floor, Vec<u64>)> {
+    let floor = errand.read(floor_key(), Some(snapshot)).await?.as_ref().and_then(Floor::of);
     let (mut rest, mut ended) = (Some(KeyRange::with_prefix(Key::from(&[MARKS][..]))), Vec::new());
     while let Some(rows) = errand.scan(TRANSACTION_NUMBERS, &mut rest, snapshot, MOST_SWEPT).await?
     {
@@ -145,7 +182,7 @@ async fn read_marks(errand: &Errand, snapshot: Timestamp) -> Result<(u64, Vec<u6
             rows.iter().filter_map(|(key, _)| key.last_chunk().copied().map(u64::from_be_bytes)),
         );
     }
-    Ok((floor.unwrap_or(ObjectId::FIRST_UNRESERVED.0.into()), ended))
+    Ok((floor.unwrap_or(Floor::at(ids().start as u64)), ended))
 }
 
 /// The ids from the floor to the last mark that have none.
@@ -161,7 +198,8 @@ async fn sweep(engine: &Rc<dyn Engine>) -> Result<Vec<u64>> {
     if try_lock(vec![floor_key()]).await?[0].is_none() {
         return Ok(Vec::new());
     }
-    let (floor, ended) = read_marks(&errand, errand.snapshot().await?).await?;
+    let snapshot = errand.snapshot().await?;
+    let (Floor { id: floor, known_from }, ended) = read_marks(&errand, snapshot).await?;
     let mut doubtful = gaps(floor, &ended);
     doubtful.truncate(MOST_SWEPT);
     let mut failed = Vec::new();
@@ -173,7 +211,9 @@ async fn sweep(engine: &Rc<dyn Engine>) -> Result<Vec<u64>> {
     let has_ended = |id: &u64| ended.binary_search(id).is_ok() || failed.binary_search(id).is_ok();
     let raised = floor + (floor..).take(MOST_SWEPT).take_while(has_ended).count() as u64;
     let passed = ended.iter().take_while(|id| **id < raised);
-    let mut writes = vec![held(floor_key(), Change::Put(row_of(raised)))];
+    let mut new_floor = Floor { id: raised, known_from };
+    let mut writes = forget_old(&errand, &mut new_floor, snapshot).await?;
+    writes.extend([new_floor.write()].into_iter().chain(runs_of(&failed)));
     writes.extend(passed.map(|id| Write {
         row: mark_key(*id),
         change: Change::Delete,

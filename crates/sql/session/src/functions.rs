@@ -72,6 +72,8 @@ pub(crate) const DECLARED: &[HostFunction] = &[
     function("pg_try_advisory_xact_lock", "int8 -> bool", Volatile),
     function("pg_try_advisory_xact_lock_shared", "int4, int4 -> bool", Volatile),
     function("pg_try_advisory_xact_lock_shared", "int8 -> bool", Volatile),
+    function("pg_xact_status", "xid8 -> text", Volatile),
+    function("txid_status", "int8 -> text", Volatile),
     function("session_user", "-> name", Stable),
     HostFunction { strict: false, ..function("set_config", "text, text, bool -> text", Volatile) },
     function("inet_client_addr", "-> inet", Stable),
@@ -217,6 +219,12 @@ impl Session {
             ("pg_sleep", [seconds]) => self.sleep(seconds.as_float()?).await?,
             ("pg_export_snapshot", []) => {
                 format!("{:016X}", self.catalog.export_snapshot(self.transaction()).await?.0).into()
+            }
+            ("pg_xact_status" | "txid_status", [id]) => {
+                let id = id.as_int().map(|id| id as u64).or_else(|_| id.as_xid8().copied())?;
+                let (transaction, is_standby) = (self.transaction(), self.settings.is_standby);
+                let status = self.catalog.transaction_status(transaction, id, is_standby);
+                Box::pin(status).await?.name().into()
             }
             ("pg_trigger_depth", []) => self.calls.trigger_depth.into(),
             ("version", []) => {

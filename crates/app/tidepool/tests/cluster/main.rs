@@ -44,6 +44,7 @@ mod notifications;
 mod online_ddl;
 mod open_transactions;
 mod operating;
+mod outcomes;
 mod payday;
 mod plans;
 mod privileges;

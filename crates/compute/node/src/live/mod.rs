@@ -257,6 +257,7 @@ impl LiveShard {
 
     fn handle_durable(&mut self, end: LogIndex) {
         let shard = &mut self.services;
+        let was_hesitant = shard.is_log_hesitant();
         while let Some(records) = shard.log.take_durable(end) {
             for record in records {
                 match record {
@@ -269,6 +270,9 @@ impl LiveShard {
                     }
                 }
             }
+        }
+        if was_hesitant {
+            self.transactions.unpark(shard);
         }
         self.recovery.replay.proceed(shard);
     }

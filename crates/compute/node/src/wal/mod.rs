@@ -30,6 +30,7 @@ const FULL_BATCH_BYTES: usize = 1 << 20;
 /// a share of the log of their own, so they wait for checkpoints and for the archive while ordinary
 /// commits go on.
 const BULK_RECORD_BYTES: usize = 32 << 10;
+const SLOWEST_BYTES_PER_MILLISECOND: usize = 4 << 10;
 /// Several times as long as a change waits for its page to be written.
 const LONGEST_WITHOUT_TRIM: Duration = Duration::from_secs(15);
 
@@ -222,6 +223,14 @@ impl Log {
 
     pub fn waiting_since(&self) -> Option<Moment> {
         self.in_flight.front().map(|&(since, _)| since)
+    }
+
+    /// By how much longer than its size explains the oldest append has gone unanswered.
+    pub fn overdue_by(&self, now: Moment) -> Duration {
+        let Some(since) = self.waiting_since() else { return Duration::ZERO };
+        let unanswered = self.entries.iter().rev().take(self.in_flight.len());
+        let bytes: usize = unanswered.map(|entry| entry.bytes.len()).sum();
+        now - (since + Duration::from_millis((bytes / SLOWEST_BYTES_PER_MILLISECOND) as u64))
     }
 
     pub fn is_drained(&self) -> bool {

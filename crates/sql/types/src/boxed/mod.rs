@@ -64,7 +64,7 @@ impl From<Boxed> for Value {
 macro_rules! accessors {
     ($($name:ident: $variant:ident -> $result:ty;)*) => {
         impl Value {$(
-            pub(crate) fn $name(&self) -> Result<&$result> {
+            pub fn $name(&self) -> Result<&$result> {
                 match self {
                     Value::Boxed(boxed) if let Boxed::$variant(inside) = &**boxed => Ok(inside),
                     _ => Err(self.is_not(stringify!($variant))),

@@ -80,9 +80,9 @@ impl Campaign {
             PauseNode | PauseOldest | PauseHalf | PauseAllNodes => {
                 self.cluster.signal(&victims, Signal::STOP)
             }
-            Stutter | StutterOldest => (0..4).for_each(|_| {
+            Stutter | StutterOldest => (0..6).for_each(|turn| {
                 self.cluster.signal(&victims, Signal::STOP);
-                self.linger(1000..1600);
+                self.linger(if turn < 2 { 230..400 } else { 1000..1600 });
                 self.cluster.signal(&victims, Signal::CONT);
                 self.linger(50..500);
             }),
