@@ -75,11 +75,11 @@ pub use loading::SharedCatalogs;
 pub use locking::Excluded;
 pub use names::{MAX_NAME_BYTES, split_identifiers};
 pub use news::{news_of, trim_news};
-pub use outcomes::TransactionStatus;
 pub use object::{
     Aggregation, Callee, Extension, Function, Language, Object, ObjectId, Parameter, ParameterMode,
     Returns, Schema, Sequence, SequencePosition, View, ViewOptions,
 };
+pub use outcomes::TransactionStatus;
 pub use overtaken::overtaken;
 pub use partition::{
     Inherited, Partition, PartitionBound, PartitionMap, Partitioning, RangeEdge, Restriction,

@@ -9,7 +9,9 @@
 use std::rc::Rc;
 
 use tidepool_base::{Change, KeyRange, Timestamp};
-use tidepool_txn::{Engine, EngineError, LockMode, Premise, RowKey, Source, Transaction, WaitPolicy, Write};
+use tidepool_txn::{
+    Engine, EngineError, LockMode, Premise, RowKey, Source, Transaction, WaitPolicy, Write,
+};
 use tidepool_types::{Result, bail};
 
 use crate::stored::TRANSACTION_NUMBERS;
@@ -126,13 +128,20 @@ pub(crate) fn runs_of(ids: &[u64]) -> impl Iterator<Item = Write> {
 }
 
 /// Gives up the outcomes that are too far below `floor`, and returns the writes that delete their runs.
-pub(crate) async fn forget_old(errand: &Errand, floor: &mut Floor, snapshot: Timestamp) -> Result<Vec<Write>> {
+pub(crate) async fn forget_old(
+    errand: &Errand,
+    floor: &mut Floor,
+    snapshot: Timestamp,
+) -> Result<Vec<Write>> {
     let (oldest, mut deletions) = (floor.id.saturating_sub(KEPT_OUTCOMES), Vec::new());
-    let Some(known_from) = floor.known_from.as_mut().filter(|it| **it < oldest) else { return Ok(deletions) };
+    let Some(known_from) = floor.known_from.as_mut().filter(|it| **it < oldest) else {
+        return Ok(deletions);
+    };
     *known_from = oldest;
     let mut rest = Some(runs_ending_in(0, oldest));
     while deletions.len() < MOST_FORGOTTEN
-        && let Some(rows) = errand.scan(TRANSACTION_NUMBERS, &mut rest, snapshot, MOST_FORGOTTEN).await?
+        && let Some(rows) =
+            errand.scan(TRANSACTION_NUMBERS, &mut rest, snapshot, MOST_FORGOTTEN).await?
     {
         deletions.extend(rows.iter().map(|(key, _)| Write {
             row: RowKey { tree: TRANSACTION_NUMBERS, key: key.into() },

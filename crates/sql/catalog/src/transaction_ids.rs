@@ -139,7 +139,8 @@ impl CatalogSession {
 async fn ended_at(view: &View) -> Result<Snapshot> {
     view.transaction().observe(Source::Outside).await?;
     let (transaction, engine) = (view.transaction(), view.transaction().engine());
-    let (Floor { id: floor, .. }, ended) = read_marks(&Errand::begin(engine)?, view.snapshot().await?).await?;
+    let (Floor { id: floor, .. }, ended) =
+        read_marks(&Errand::begin(engine)?, view.snapshot().await?).await?;
     let next = ended.last().map_or(floor, |last| last + 1);
     let mut running = gaps(floor, &ended);
     if !running.is_empty() {

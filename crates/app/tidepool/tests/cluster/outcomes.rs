@@ -31,13 +31,20 @@ fn any_node_tells_each_outcome_also_after_sweeps_and_a_restart() {
         if is_watched {
             assert_eq!([status(&mut writer, id), status(&mut asker, id)], ["in progress"; 2]);
         }
-        let (end, outcome) = if round % 7 < 3 { ("ROLLBACK", "aborted") } else { ("COMMIT", "committed") };
+        let (end, outcome) =
+            if round % 7 < 3 { ("ROLLBACK", "aborted") } else { ("COMMIT", "committed") };
         rows(&mut writer, end);
         assert!(!is_watched || status(&mut asker, id) == outcome, "{id} is not {outcome}");
         outcomes.push((id, outcome));
     }
-    assert_eq!(sqlstate(&mut writer, &format!("SELECT txid_status({})", outcomes[599].0 + 1)), "22023");
-    assert_eq!([0, 1, 3].map(|id| status(&mut writer, id)), ["forgotten", "committed", "forgotten"]);
+    assert_eq!(
+        sqlstate(&mut writer, &format!("SELECT txid_status({})", outcomes[599].0 + 1)),
+        "22023"
+    );
+    assert_eq!(
+        [0, 1, 3].map(|id| status(&mut writer, id)),
+        ["forgotten", "committed", "forgotten"]
+    );
 
     outcomes.push((begin(&mut writer), "aborted"));
     cluster.kill_all();
@@ -55,7 +62,8 @@ fn the_outcome_of_a_commit_whose_node_died_agrees_with_its_rows() {
     rows(&mut asker, "CREATE TABLE paid (id bigint PRIMARY KEY)");
     let mut clients = [0; 40].map(|node| raw(&cluster, node));
     let ids = clients.each_mut().map(|client| {
-        let lines = client.query("BEGIN; INSERT INTO paid VALUES (txid_current()) RETURNING id").lines();
+        let lines =
+            client.query("BEGIN; INSERT INTO paid VALUES (txid_current()) RETURNING id").lines();
         lines.iter().find_map(|line| line.trim_matches(['(', ')']).parse::<u64>().ok()).unwrap()
     });
     assert_eq!(clients[0].query("COMMIT").lines(), ["COMMIT"]);
@@ -78,7 +86,9 @@ fn a_node_whose_log_is_stuck_leaves_only_the_commits_in_it_unknown() {
     let cluster = start("--nodes 1 --threads 1");
     let (relays, _running) = behind_relays(&cluster, "node0");
     let mut clients = [0; 8].map(|node| raw(&cluster, node));
-    clients[0].query("CREATE TABLE paid (id int PRIMARY KEY); INSERT INTO paid VALUES (-1)").lines();
+    clients[0]
+        .query("CREATE TABLE paid (id int PRIMARY KEY); INSERT INTO paid VALUES (-1)")
+        .lines();
     let mut newcomer = raw(&cluster, 0);
     relays.iter().for_each(Relay::cut_logs);
     for (id, client) in clients.iter_mut().enumerate() {
@@ -89,9 +99,13 @@ fn a_node_whose_log_is_stuck_leaves_only_the_commits_in_it_unknown() {
             sleep(Duration::from_millis(200));
         }
     }
-    let is_refused = || newcomer.query("SELECT id FROM paid WHERE id = -1").lines() == ["ERROR 57P03"];
+    let is_refused =
+        || newcomer.query("SELECT id FROM paid WHERE id = -1").lines() == ["ERROR 57P03"];
     eventually("new work is refused", is_refused);
-    assert!(clients[0].is_silent_for(Duration::from_millis(1)), "only once the commits were given up");
+    assert!(
+        clients[0].is_silent_for(Duration::from_millis(1)),
+        "only once the commits were given up"
+    );
     let answers = clients.each_mut().map(|client| client.lines().concat());
     assert_eq!(answers[0], "ERROR 08007");
     assert_eq!(answers[1..], ["ERROR 57P03"; 7]);
@@ -105,7 +119,9 @@ fn a_node_whose_log_is_stuck_leaves_only_the_commits_in_it_unknown() {
 fn a_lapse_of_the_lease_delays_answers_and_fails_none() {
     let cluster = start("--nodes 1 --threads 1");
     let mut clients = [0; 4].map(|node| raw(&cluster, node));
-    clients[0].query("CREATE TABLE paid (id int PRIMARY KEY); INSERT INTO paid VALUES (1), (2)").lines();
+    clients[0]
+        .query("CREATE TABLE paid (id int PRIMARY KEY); INSERT INTO paid VALUES (1), (2)")
+        .lines();
     clients[1].query("BEGIN; SELECT id FROM paid WHERE id = 1 FOR UPDATE").lines();
     clients[2].query("BEGIN; SELECT id FROM paid WHERE id = 2 FOR UPDATE").lines();
     let stores = ["store0", "store1"];

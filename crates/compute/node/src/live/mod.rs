@@ -148,6 +148,7 @@ impl LiveShard {
                 transactions.with(transaction, |it| it.handle_victim(shard, ticket))
             }
             Message::Prompt => {}
+            Message::Replay(entries) => recovery.replay.take_on(entries),
             Message::HandedOver { nominee, ticket, patron, location } => {
                 let patron = TransactionId { node: from, number: patron };
 

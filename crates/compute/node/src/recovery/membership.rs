@@ -5,7 +5,7 @@
 //! | `Entering` | `Entered` from all | no page is in transit, no old timestamp or read right is live |
 //! | `Sealing` | its share of the former members' logs | they are fenced before any page is read |
 //! | `Listing` | `Listed` from all | the directory is complete |
-//! | `Replaying` | `Replayed` from all | every logged commit is installed |
+//! | `Replaying` | `Dealt`, and then `Replayed` from all | every logged commit is installed |
 //! | `Relocking` | `Relocked` from all | open transactions hold their locks again |
 //!
 //! A node reaches each of those barriers with the last of its shards (`transport/merge.rs`).
@@ -104,6 +104,9 @@ impl Recovery {
                     if progress.is_recovered { Step::Open } else { Step::Replaying }
                 }
                 Step::Replaying if is_passed(Barrier::Replayed) => Step::Relocking,
+                Step::Replaying if is_passed(Barrier::Dealt) => {
+                    return self.replay.expect_no_more(shard);
+                }
                 Step::Relocking if is_passed(Barrier::Relocked) => Step::Open,
                 Step::Relocking if planted!(open_before_relocking) && self.relock.is_done() => {
                     Step::Open

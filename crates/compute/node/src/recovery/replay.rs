@@ -1,7 +1,7 @@
 //! Replaying the logs after an eviction.
 //!
-//! Each member replays its own log from memory, and its share of the former members' logs from
-//! the stores. A replayed write is an ordinary install, routed by its key. Installs may be
+//! Each member replays its own log from memory. It reads its share of the former members' logs from
+//! the stores, and deals their entries out to all. **No one has finished until all have dealt.** A replayed write is an ordinary install, routed by its key. Installs may be
 //! repeated and reordered, so no one needs to know which pages were lost, and the logs need no
 //! merging: each page puts what it gets in order.
 //!
@@ -25,6 +25,10 @@ const MAX_INSTALLS_IN_FLIGHT: usize = 65_536;
 /// Bounds the pause that one step can cause, so that the lease is renewed on time.
 const MAX_WRITES_PER_STEP: usize = 4096;
 const READ_AHEAD_ENTRIES: usize = 4096;
+/// About as much of a log as is dealt to one shard at a time: a millisecond's work.
+const HAND_BYTES: usize = 32 << 10;
+/// A larger entry would hold up its link for longer than it takes to replay.
+const MOST_DEALT_ENTRY_BYTES: usize = 2 << 20;
 
 #[derive(Default)]
 pub struct Replay {
@@ -44,6 +48,10 @@ pub struct Replay {
     custodies: BTreeMap<Incarnation, Custody>,
     installs_in_flight: usize,
     is_running: bool,
+    /// In this epoch: whether this shard has said that it deals no more, and whether all have.
+    has_dealt: bool,
+    have_all_dealt: bool,
+    hands_dealt: usize,
     /// The commits that it has come across whose nodes may not know that they are durable.
     found: Vec<(TransactionId, Timestamp)>,
 }
@@ -52,7 +60,7 @@ impl Replay {
     /// Pauses until the new epoch gets as far. What has been installed stays so, unless this is a
     /// new era: a node that rejoins in the middle of a recovery must not set it back.
     pub fn stop(&mut self, installed_in_ended_era: Option<RangeInclusive<Timestamp>>) {
-        self.is_running = false;
+        (self.is_running, self.has_dealt, self.have_all_dealt) = (false, false, false);
         if installed_in_ended_era.is_some() {
             *self = Replay {
                 installed: installed_in_ended_era,
@@ -117,11 +125,42 @@ impl Replay {
         next: Option<LogIndex>,
     ) {
         if self.reading.take().expect("the log was being read") {
-            // Before the node's own: their next read is the longer wait.
-            entries.into_iter().rev().for_each(|entry| self.entries.push_front(entry.into()));
+            self.deal(shard, entries);
             self.unread.extend(next.map(|next| (log, next)));
         }
         self.proceed(shard);
+    }
+
+    /// A shard that is staying can go only with the era, and then the replay starts again.
+    fn deal(&mut self, shard: &mut Services, entries: Vec<Bytes>) {
+        let view = &shard.standing.view;
+        let players = Vec::from_iter(view.staying_shards());
+        // With as many logs as shards, all have their hands full.
+        let is_worthwhile = self.is_running && view.former.len() < players.len();
+        let (dealt, kept): (Vec<_>, _) =
+            entries.into_iter().partition(|it| is_worthwhile && it.len() <= MOST_DEALT_ENTRY_BYTES);
+        self.take_on(kept);
+        let hands = dealt.iter().map(Bytes::len).sum::<usize>().div_ceil(HAND_BYTES).max(1);
+        for hand in dealt.chunks(dealt.len().div_ceil(hands).max(1)) {
+            self.hands_dealt += 1;
+            let player = players[(shard.me.0 as usize + self.hands_dealt) % players.len()];
+            mark!(replay_is_dealt_out, player != shard.me);
+            match player == shard.me {
+                true => self.take_on(hand.to_vec()),
+                false => shard.send(player, Message::Replay(hand.to_vec())),
+            }
+        }
+    }
+
+    /// Before the node's own, since these lead to most of the pages that must be loaded.
+    pub fn take_on(&mut self, entries: Vec<Bytes>) {
+        entries.into_iter().rev().for_each(|entry| self.entries.push_front(entry.into()));
+    }
+
+    pub fn expect_no_more(&mut self, shard: &mut Services) {
+        if !std::mem::replace(&mut self.have_all_dealt, true) {
+            self.proceed(shard);
+        }
     }
 
     pub fn handle_answer(&mut self, shard: &mut Services) {
@@ -149,6 +188,12 @@ impl Replay {
         {
             self.reading = Some(true);
             shard.outbox.storage.push_back(StorageCommand::ReadLog { log, from });
+        }
+        if self.unread.is_empty()
+            && self.reading != Some(true)
+            && !std::mem::replace(&mut self.has_dealt, true)
+        {
+            shard.reach(Barrier::Dealt);
         }
 
         let id = TransactionId { node: shard.me, number: REPLAY_NUMBER };
@@ -189,8 +234,9 @@ impl Replay {
     }
 
     fn finish(&mut self, shard: &mut Services) {
-        let has_read_all = self.unread.is_empty() && self.reading != Some(true);
-        if has_read_all && self.begun.contains(&shard.me) && self.installs_in_flight == 0 {
+        let has_all =
+            self.have_all_dealt || self.has_dealt && planted!(replay_ends_before_the_deal);
+        if has_all && self.begun.contains(&shard.me) && self.installs_in_flight == 0 {
             self.is_running = false;
             for (TransactionId { node, number }, timestamp) in std::mem::take(&mut self.found) {
                 shard.send(node, Message::Logged { transaction: number, timestamp });

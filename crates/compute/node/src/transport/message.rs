@@ -111,6 +111,8 @@ pub enum Message {
         ticket: Ticket,
         dispensed: Option<tidepool_protocol::Dispensed>,
     },
+    /// Entries of a former member's log, for the receiver to replay.
+    Replay(Vec<bytes::Bytes>),
 }
 
 impl Message {
@@ -187,10 +189,12 @@ pub enum Barrier {
     Replayed,
     /// Its open transactions have their locks again.
     Relocked,
+    /// Before `Replayed`: it has read its share of the former members' logs, and dealt them out.
+    Dealt,
 }
 
 impl Barrier {
-    pub const COUNT: usize = 4;
+    pub const COUNT: usize = 5;
 }
 
 #[derive(Debug, Serialize, Deserialize)]
