@@ -144,11 +144,11 @@ impl Saboteur {
                     if self.random.percent(50) { victim } else { self.random.pick(&running) };
                 self.crash(&[second]).await;
             }
-            Fault::Pause
+            Fault::Pause | Fault::Cut(Reach::Everyone)
                 if self.world.with(|it| it.shape.stack) == Stack::Full
                     && self.random.percent(50) =>
             {
-                self.make_zombie(victim).await
+                self.make_zombies().await
             }
             Fault::Pause => self.pause(victim, seconds(10)).await,
             Fault::Cut(reach) => self.cut(victim, reach).await,

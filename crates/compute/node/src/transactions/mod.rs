@@ -205,10 +205,11 @@ impl Transaction {
     pub fn start(&mut self, shard: &mut Services, request: Request) {
         // "Committed" is the one reply that is not checked against the lease, so its request is.
         let needs_log = matches!(&request, Request::Commit(it) if !it.writes.is_empty());
-        let lacks_lease = needs_log
-            && shard.now >= shard.standing.lease_until
-            && !planted!(commit_without_lease);
-        let must_wait = lacks_lease || needs_log && shard.is_log_hesitant() || self.handover.predecessor.is_some();
+        let lacks_lease =
+            needs_log && shard.now >= shard.standing.lease_until && !planted!(commit_without_lease);
+        let must_wait = lacks_lease
+            || needs_log && shard.is_log_hesitant()
+            || self.handover.predecessor.is_some();
         if !shard.standing.is_open() || must_wait || lacks_log_room(shard, &request) {
             self.work = Work::Parked(request);
             return;

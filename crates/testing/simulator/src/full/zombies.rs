@@ -14,7 +14,17 @@ use crate::program::process_of;
 use crate::time::{Clock, millis};
 
 impl Saboteur {
-    pub async fn make_zombie(&mut self, victim: usize) {
+    pub async fn make_zombies(&mut self) {
+        for _ in 0..self.random.between(1..=6) {
+            let serving = self.world.with(|world| world.serving_nodes());
+            match self.random.pick_any(&serving) {
+                Some(victim) => self.make_zombie(victim).await,
+                None => self.world.sleep(millis(500)).await,
+            }
+        }
+    }
+
+    async fn make_zombie(&mut self, victim: usize) {
         let Some(leader) = self.world.with(|world| world.working_leader()) else { return };
         let laggard = Place::Store((leader + self.random.between(1..=2)) % VOTERS);
         let apart = Route { from: Place::Store(leader), to: laggard };
@@ -25,6 +35,9 @@ impl Saboteur {
             if self.random.percent(30) { self.random.millis(30..=200) } else { Duration::ZERO };
         self.world.with(|world| {
             world.nodes[victim].clock.set_rate(world.timeline.now(), Clock::EXACT - MOST_DRIFT);
+            for store in world.stores.iter_mut().filter_map(|it| it.running.as_mut()) {
+                store.clock.set_rate(world.timeline.now(), Clock::EXACT + MOST_DRIFT);
+            }
             cuts.iter().for_each(|&route| world.network.cut(route));
             grants.clone().for_each(|route| world.network.set_extra_delay(route, delay));
         });
