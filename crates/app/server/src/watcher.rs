@@ -3,6 +3,7 @@
 //! **Invariant: it announces an incarnation only once no thread of its node can run again.** A paused
 //! node, a closed port or a closed pipe is no such proof. A watcher that fails costs only the lease.
 
+use std::cell::RefCell;
 use std::io::{self, BufRead};
 use std::os::unix::process::parent_id;
 use std::process::Stdio;
@@ -15,10 +16,10 @@ use serde::{Deserialize, Serialize};
 use tidepool_base::StoreId;
 use tidepool_membership::Death;
 use tidepool_membership::timing::REQUEST_LIFE;
-use tidepool_net::{Dialer, Greeting, Link, Party, Secret, Service};
+use tidepool_net::{Dialer, Greeting, Party, Receiver, Secret, Sender, Service};
 use tokio::io::AsyncWriteExt;
 use tokio::process::Command;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::process::{self, StopSignals};
@@ -158,18 +159,23 @@ impl Stat {
 
 async fn announce(death: Death, store: StoreId, address: &str, secret: &Secret) {
     let greeting = Greeting { callee: Party::Store(store), ..Greeting::anonymous(Service::Lease) };
-    let mut dialer = Dialer::new(address, secret.clone(), greeting);
-    loop {
-        let Link { sender, mut receiver, .. } = dialer.dial().await;
-        sender.send(&death.announcement());
-        loop {
-            match timeout(ANNOUNCEMENT_INTERVAL, receiver.receive()).await {
-                Ok(Ok(())) if receiver.frames().any(|frame| death.is_known(frame)) => return,
-                Ok(Ok(())) => {}
-                Ok(Err(_)) => break,
-                Err(_) => sender.send(&death.announcement()),
-            }
+    let (link, known) = (RefCell::new(None::<Sender>), Notify::new());
+    let send = || link.borrow().iter().for_each(|sender| sender.send(&death.announcement()));
+    let connected = |sender| {
+        link.replace(Some(sender));
+        send();
+    };
+    let received = |receiver: &mut Receiver| {
+        receiver.frames().filter(|frame| death.is_known(frame)).for_each(|_| known.notify_one());
+    };
+    let repeating = async {
+        while timeout(ANNOUNCEMENT_INTERVAL, known.notified()).await.is_err() {
+            send();
         }
+    };
+    tokio::select! {
+        () = Dialer::new(address, secret.clone(), greeting).stay_connected(connected, received) => {}
+        () = repeating => {}
     }
 }
 

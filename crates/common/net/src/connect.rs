@@ -12,7 +12,9 @@ use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::{Addresses, Greeting, Link, NetError, Party, Secret, handshake, resolve};
+use crate::{
+    Addresses, Greeting, Link, NetError, Party, Receiver, Secret, Sender, handshake, resolve,
+};
 
 /// Just under the kernel's first retransmission, after which it would back off for ever longer.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
@@ -100,6 +102,21 @@ impl Dialer {
     /// succeeded: the other end may be hanging up on each.
     pub async fn dial(&mut self) -> Link {
         self.dial_noting_refusals(|| {}).await
+    }
+
+    /// Keeps a link up for ever. `connected` gets each new one, and `received` is called whenever it has frames.
+    pub async fn stay_connected(
+        mut self,
+        connected: impl Fn(Sender),
+        received: impl Fn(&mut Receiver),
+    ) {
+        loop {
+            let Link { sender, mut receiver, .. } = self.dial().await;
+            connected(sender);
+            while receiver.receive().await.is_ok() {
+                received(&mut receiver);
+            }
+        }
     }
 
     /// Calls `refused` each time that the machine is there and nothing listens on the port. That

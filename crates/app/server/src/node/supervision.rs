@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidepool_base::control::ControlEvent;
 use tidepool_base::{Moment, StoreId};
-use tidepool_net::{Dialer, Greeting, Link, Party, Sender, Service, now};
+use tidepool_net::{Dialer, Greeting, Party, Receiver, Sender, Service, now};
 use tidepool_node::{Notice, Observations, Probe, Report, Supervisor};
 use tokio::runtime::{Builder, LocalOptions};
 use tokio::sync::mpsc;
@@ -107,9 +107,12 @@ impl Supervision {
 
     /// Gives the supervisor some input, and carries out all that it then wants.
     fn input(self: &Rc<Self>, input: impl FnOnce(&mut Supervisor, Moment)) {
-        let (process, mut has_notices, mut is_urgent) = (&self.process, false, false);
+        let (process, mut has_notices) = (&self.process, false);
         let mut supervisor = process.supervisor.lock();
+        let lease_until = supervisor.lease_until();
         input(&mut supervisor, now());
+        // A shard takes its lease with its next input. It is woken for that only if answers may be waiting.
+        let mut is_urgent = now() + TICK >= lease_until;
         while let Some(notice) = supervisor.poll_notice() {
             process.shared.bells.iter().for_each(|it| it.post(News::Notice(notice.clone())));
             has_notices = true;
@@ -127,9 +130,9 @@ impl Supervision {
             if let Some(verifier) = &supervisor.cluster().verifier {
                 process.clients.set_first_verifier(verifier.clone());
             }
-            // A shard that dozes takes its lease with its next input.
-            let concerned = process.hubs.iter().filter(|hub| is_urgent || !hub.vitals.is_dozing());
-            concerned.for_each(|hub| hub.bell().request_round());
+            if is_urgent {
+                process.hubs.iter().for_each(|hub| hub.bell().request_round());
+            }
         }
         while let Some((store, frame)) = supervisor.poll_frame() {
             match self.voters.borrow().get(&store) {
@@ -170,19 +173,19 @@ impl Supervision {
     async fn stay_connected(self: Rc<Self>, store: StoreId) {
         let (book, greeting) =
             (self.process.options.cluster.book(), Greeting::anonymous(Service::Lease));
-        let mut dialer =
+        let dialer =
             Dialer::to_store(book.addresses(), store, self.process.secret.clone(), greeting);
-        loop {
-            let Link { sender, mut receiver, .. } = dialer.dial().await;
+        let connected = |sender: Sender| {
             self.held.borrow_mut().remove(&store).inspect(|frame| sender.send(frame));
             self.voters.borrow_mut().insert(store, sender);
-            while receiver.receive().await.is_ok() {
-                self.input(|supervisor, now| {
-                    self.last_answer.set(now);
-                    receiver.frames().for_each(|frame| supervisor.handle_frame(now, store, frame));
-                });
-            }
-        }
+        };
+        let received = |receiver: &mut Receiver| {
+            self.input(|supervisor, now| {
+                self.last_answer.set(now);
+                receiver.frames().for_each(|frame| supervisor.handle_frame(now, store, frame));
+            })
+        };
+        dialer.stay_connected(connected, received).await
     }
 
     async fn probe(self: Rc<Self>, probe: Probe, greeting: Greeting) {
