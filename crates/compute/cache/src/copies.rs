@@ -42,8 +42,9 @@ impl Pool {
         page: PageId,
     ) -> Vec<Operation> {
         let owned = self.owned.get_mut(&page).expect("a page with sharers stays put");
+
         if !planted!(early_after_copy) {
-            site.floors.note_look(&mut owned.contents.traces);
+            site.floors.note_release(&mut owned.contents.traces);
         }
         match owned.sharers.note_revoked(from, site.homes.staying()) {
             true => std::mem::take(&mut owned.deferred),

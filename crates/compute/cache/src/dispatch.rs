@@ -36,6 +36,11 @@ impl PageCache {
         action.shorten_keys();
         let page = PageId { tree, number: location.map_or(ROOT, |location| location.page) };
         let operation = Operation::new(transaction, ticket, page, action);
+        if !self.local_locks.is_empty()
+            && location.is_some_and(|it| self.release_locally(&operation, it))
+        {
+            return self.deliver_own_messages();
+        }
         let is_over_quota = self.intake.count(transaction.number);
         let comes_in_crowds = match &operation.action {
             Action::Lock { want, wait, .. } => {

@@ -57,12 +57,15 @@ impl PageCache {
         }
         if is_new_era {
             self.forget_era();
+        } else if !self.site.is_staying {
+            self.local_locks.surrender(|_| true, &mut self.site.outbox);
         }
     }
 
     fn forget_era(&mut self) {
         self.intake.clear();
         self.writers.forget_era();
+        self.local_locks = Default::default();
         self.programs.postponed.clear();
         self.pool.contended.clear();
         self.router.routes.fetching.clear();

@@ -19,7 +19,7 @@ use tidepool_base::{Epoch, Timestamp, planted};
 use crate::message::{Action, Locks};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Round {
+pub struct Round {
     epoch: Epoch,
     number: u32,
 }
@@ -70,6 +70,15 @@ impl Floors {
     pub fn note_release(&self, traces: &mut Traces) {
         self.note_look(traces);
         traces.released_at = traces.looked_at;
+    }
+
+    pub fn round(&self) -> Round {
+        self.round
+    }
+
+    /// For a shared lock under a copy. Whoever has held the page's rows for writing had let go before that came.
+    pub fn of_copy(&self, came_at: Round) -> Timestamp {
+        if came_at < self.settled_before { self.floor } else { Timestamp::MAX }
     }
 
     /// Records an action that is about to run, and returns the floor for its answer.

@@ -29,6 +29,7 @@ mod hollow;
 mod intake;
 mod intents;
 mod loads;
+mod local_locks;
 mod locks;
 mod marks;
 mod message;

@@ -13,6 +13,7 @@ use tidepool_protocol::intent::WriterId;
 use tidepool_protocol::{LockMode, Premise, RowKey};
 
 use crate::escrow::Terms;
+use crate::local_locks::SharedLock;
 use crate::message::{
     Action, Draft, Locks, Message, OfferId, Operation, Outcome, Probe, Sight, Ticket, Want,
 };
@@ -85,6 +86,23 @@ impl Held {
 impl LockTable {
     pub fn is_empty(&self) -> bool {
         self.locks.is_empty() && self.readers.is_empty() && self.overtakers.is_empty()
+    }
+
+    /// Whether no one holds a lock that writes, or could get one without passing [`crate::PageCache::execute`] again.
+    pub fn has_only_shared(&self) -> bool {
+        let is_shared = |row: &RowLocks| {
+            row.waiters.is_empty() && row.holders.iter().all(|it| !it.mode.writes())
+        };
+        self.readers.is_empty()
+            && self.overtakers.is_empty()
+            && self.locks.gaps.is_empty()
+            && self.locks.rows.values().all(is_shared)
+    }
+
+    /// Takes in a lock that was granted under a copy.
+    pub fn adopt(&mut self, SharedLock { transaction, grant, key, mode, .. }: SharedLock) {
+        let row = self.locks.rows.get_or_insert_with(&key, RowLocks::default);
+        row.holders.push(Holder::of(transaction, grant, mode));
     }
 
     pub fn prefetch(&self) {
@@ -363,12 +381,8 @@ impl LockTable {
     ) -> Vec<Operation> {
         let is_released = |holder: &Holder| {
             holder.transaction == transaction
+                && released.include(holder.grant, holder.mode)
                 && holder.intent_of.is_none()
-                && match released {
-                    Locks::All => true,
-                    Locks::One(grant) => grant == holder.grant,
-                    Locks::Above(kept) => holder.mode > kept,
-                }
         };
         let gap = self
             .locks

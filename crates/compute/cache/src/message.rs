@@ -13,6 +13,7 @@ use tidepool_protocol::{LockMode, LockedRow, Premise};
 
 use crate::contents::Contents;
 use crate::intents::WriterState;
+use crate::local_locks::SharedLock;
 use crate::nomination::{Grant, Nomination};
 
 /// Numbers a transaction's operations. It also names the lock that an operation was granted.
@@ -650,6 +651,8 @@ pub enum Message {
         transaction: u64,
     },
     Nomination(Box<Nomination>),
+    /// A lock that was granted under a copy. It comes before the word that the copy is gone.
+    Surrendered(SharedLock),
 }
 
 /// Whether a message is worth a frame of its own, or can ride along with the next that is.
@@ -700,4 +703,14 @@ pub enum Locks {
     All,
     One(Ticket),
     Above(LockMode),
+}
+
+impl Locks {
+    pub(crate) fn include(self, grant: Ticket, mode: LockMode) -> bool {
+        match self {
+            Locks::All => true,
+            Locks::One(one) => grant == one,
+            Locks::Above(kept) => mode > kept,
+        }
+    }
 }

@@ -15,13 +15,14 @@ use crate::handover::Moves;
 use crate::intake::Intake;
 use crate::intents::Writers;
 use crate::loads::Loads;
+use crate::local_locks::LocalLocks;
 use crate::message::Message;
 use crate::outbox::{Event, Outbox};
 use crate::pool::{Pool, Writing};
 use crate::programs::Programs;
 use crate::report::{Counters, HeldPage, HotPage, QueuedRow};
 use crate::router::Router;
-use crate::shared_copies::SharedCopies;
+use crate::shared_copies::{Copy, SharedCopies};
 use crate::site::Site;
 use crate::split::{Finished, Splits};
 
@@ -31,6 +32,7 @@ pub struct PageCache {
     pub(crate) intake: Intake,
     pub(crate) router: Router,
     pub(crate) loads: Loads,
+    pub(crate) local_locks: LocalLocks,
     pub(crate) moves: Moves,
     pub(crate) splits: Splits,
     pub(crate) programs: Programs,
@@ -58,6 +60,7 @@ impl PageCache {
             intake: Intake::default(),
             router: Router::default(),
             loads: Loads::default(),
+            local_locks: LocalLocks::default(),
             moves: Moves::default(),
             splits: Splits::default(),
             programs: Programs::new(pushdown),
@@ -128,11 +131,19 @@ impl PageCache {
             // It was granted in an earlier epoch, and no one would revoke it.
             Message::Copy { .. }
                 if !self.site.is_staying && !planted!(demoted_node_takes_late_copy) => {}
-            Message::Copy { page, copy } => self.pool.insert_copy(page, *copy),
+            Message::Copy { page, copy } => {
+                self.pool.insert_copy(page, Copy::new(*copy, from, self.site.floors.round()))
+            }
             Message::Revoke { page, vacancies } => {
                 vacancies.into_iter().for_each(|it| self.router.vacancies.remove(page.tree, it));
                 self.pool.remove_copy(page);
+                self.local_locks.surrender(|it| it == page, &mut self.site.outbox);
                 self.site.outbox.send(from, Message::Revoked { page });
+            }
+            Message::Surrendered(lock) => {
+                let owned =
+                    self.pool.owned.get_mut(&lock.page).expect("a page with sharers stays put");
+                owned.contents.locks.adopt(lock)
             }
             Message::Revoked { page } => {
                 let deferred = self.pool.handle_revoked(&self.site, from, page);

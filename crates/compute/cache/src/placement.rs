@@ -51,6 +51,10 @@ impl Moves {
             return Advice::MoveTo(site.homes.of(operation.page));
         }
         let origin = operation.transaction.node;
+        let suits_a_copy = match &operation.action {
+            Action::Lock { want, .. } => want.may_be_local(),
+            other => other.only_reads(),
+        };
         // Such copies are worth only memory that is spare. The others are likely as full as this node.
         let has_room = pool.bytes < site.config.cache_bytes / 2;
         let owned = &mut pool.owned[index];
@@ -82,12 +86,10 @@ impl Moves {
         let is_remote = origin != site.me && site.homes.is_staying(origin);
         let main_user = match site.config.placement {
             Placement::Pages if !is_remote => return Advice::Stay,
-            Placement::Pages if operation.action.only_reads() => return Advice::CopyTo(origin),
+            Placement::Pages if suits_a_copy => return Advice::CopyTo(origin),
             Placement::Pages => return Advice::MoveTo(origin),
             Placement::Operations => None,
-            Placement::Adaptive
-                if (usage.is_read_mostly() || is_quiet) && operation.action.only_reads() =>
-            {
+            Placement::Adaptive if (usage.is_read_mostly() || is_quiet) && suits_a_copy => {
                 return if is_remote { Advice::CopyTo(origin) } else { Advice::Stay };
             }
             Placement::Adaptive => usage.main_user(site.homes.shard_count()),

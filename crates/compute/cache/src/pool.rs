@@ -5,10 +5,10 @@ use std::sync::Arc;
 use indexmap::IndexMap;
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use tidepool_base::{Incarnation, Key, KeyRange, Moment, PageId, Timestamp, mark, planted};
-use tidepool_btree::Page;
 
 use crate::chores::Chores;
 use crate::contents::Contents;
+
 use crate::hollow::{Hollow, Outlines};
 use crate::marks::Checkpoints;
 use crate::message::Operation;
@@ -57,7 +57,7 @@ impl Owned {
     pub fn may_share(&self) -> bool {
         self.can_move()
             && !self.sharers.is_revoking()
-            && self.contents.locks.is_empty()
+            && self.contents.locks.has_only_shared()
             && (!self.contents.page.has_intents() || planted!(intent_page_is_copied))
     }
 
@@ -169,10 +169,10 @@ impl Pool {
         *self.owned.get_index(index).expect("the index is in use").0
     }
 
-    pub fn insert_copy(&mut self, id: PageId, page: Page) {
+    pub fn insert_copy(&mut self, id: PageId, copy: Copy) {
         self.remove_copy(id);
-        self.bytes += page.memory_bytes();
-        let copy = Arc::new(Copy::new(page));
+        self.bytes += copy.page.memory_bytes();
+        let copy = Arc::new(copy);
         self.shared_copies.iter().for_each(|shared| shared.list(id, &copy));
         self.copies.insert(id, copy);
     }

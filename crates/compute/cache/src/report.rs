@@ -12,6 +12,8 @@ pub struct Counters {
     /// Pages whose ownership this node handed to a peer.
     pub page_transfers: u64,
     pub copies_granted: u64,
+    /// Shared row locks that were granted under a copy.
+    pub local_locks: u64,
     pub store_reads: u64,
     /// Times that a leaf was written without being read.
     pub reads_spared: u64,

@@ -12,20 +12,24 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
-use tidepool_base::PageId;
+use tidepool_base::{Incarnation, PageId};
 use tidepool_btree::Page;
+
+use crate::floor::Round;
 
 /// Enough that two threads seldom want the same.
 const STRIPES: usize = 64;
 
 pub struct Copy {
     pub page: Page,
+    pub owner: Incarnation,
+    pub came_at: Round,
     is_referenced: AtomicBool,
 }
 
 impl Copy {
-    pub fn new(page: Page) -> Copy {
-        Copy { page, is_referenced: AtomicBool::new(true) }
+    pub fn new(page: Page, owner: Incarnation, came_at: Round) -> Copy {
+        Copy { page, owner, came_at, is_referenced: AtomicBool::new(true) }
     }
 
     #[inline]

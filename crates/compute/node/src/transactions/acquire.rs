@@ -308,8 +308,15 @@ impl Acquisition {
                     *after = Box::default();
                 }
             }
+            let ticket = ticket_at(self.first, index);
+            if want.may_be_local()
+                && !asker.held.contains_key(&item.row)
+                && shard.cache.lock_locally(asker.id, ticket, &item.row, &want).is_some()
+            {
+                return;
+            }
             let lock = Action::Lock { key: item.row.key.clone(), want, wait: waits };
-            shard.cache.submit(asker.id, ticket_at(self.first, index), item.row.tree, None, lock);
+            shard.cache.submit(asker.id, ticket, item.row.tree, None, lock);
         }
     }
 

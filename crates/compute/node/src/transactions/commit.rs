@@ -91,9 +91,7 @@ impl Committing {
         let (mut claims, required) = (std::mem::take(&mut self.claims), self.required);
         for item in claims.drain(claims.len() - required..) {
             let (grant, location) = item.grant().expect("it was claimed");
-            let release = Action::Release { key: item.row.key.clone(), locks: Locks::One(grant) };
-            shard.cache.submit(id, Ticket::NONE, item.row.tree, Some(location), release);
-            parting.note_release(item.row, location, Locks::One(grant));
+            parting.release(shard, id, item.row, location, Locks::One(grant));
         }
     }
 

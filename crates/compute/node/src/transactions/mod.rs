@@ -411,9 +411,10 @@ impl Transaction {
         (self.early, self.chains) = Default::default();
         self.release_for_principal(shard);
         for (row, Held { location, .. }) in self.held.drain() {
-            let release = Action::Release { key: row.key.clone(), locks: Locks::All };
-            shard.cache.submit(self.id, Ticket::NONE, row.tree, Some(location), release);
-            self.parting.note_release(row, location, Locks::All);
+            self.parting.release(shard, self.id, row, location, Locks::All);
+        }
+        if self.writer.is_some() {
+            shard.cache.forget_local_locks(self.id);
         }
         self.leave_table_locks(shard);
     }

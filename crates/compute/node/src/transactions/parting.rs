@@ -35,14 +35,27 @@ pub struct Parting {
 }
 
 impl Parting {
-    pub fn note_release(&mut self, row: RowKey, location: Location, locks: Locks) {
-        self.releases.push((row, location, locks));
+    /// Gives up locks at the end of a transaction.
+    pub fn release(
+        &mut self,
+        shard: &mut Services,
+        id: TransactionId,
+        row: RowKey,
+        location: Location,
+        locks: Locks,
+    ) {
+        let is_local = shard.cache.is_lock_local(id, &row, location);
+        let release = Action::Release { key: row.key.clone(), locks };
+        shard.cache.submit(id, Ticket::NONE, row.tree, Some(location), release);
+        if !is_local {
+            self.releases.push((row, location, locks));
+        }
     }
 
     /// Only its install may free a written row. This releases nothing, and just comes behind that.
     pub fn note_install(&mut self, row: &RowKey, location: Location) {
         if self.is_unseen_by_takers {
-            self.note_release(row.clone(), location, Locks::One(Ticket::NONE));
+            self.releases.push((row.clone(), location, Locks::One(Ticket::NONE)));
         }
     }
 

@@ -126,6 +126,12 @@ impl Cluster {
         }
     }
 
+    pub fn demote(&mut self, number: u32) {
+        let member = self.view.members.iter_mut().find(|it| it.incarnation.0 == number);
+        member.expect("it is a member").duty = tidepool_base::control::Duty::Demoted;
+        self.start_epoch();
+    }
+
     pub fn node(&mut self, number: u32) -> &mut LiveShard {
         self.nodes.get_mut(&Incarnation(number)).expect("the node runs")
     }

@@ -18,6 +18,7 @@ mod handover;
 mod hollow;
 mod intents;
 mod leases;
+mod local_locks;
 mod old_snapshots;
 mod one_lease;
 mod queues;

@@ -76,6 +76,8 @@ impl World {
                 return Some(format!("node {name} has transactions"));
             } else if let Some(held) = node.held_pages().find(|held| held.has_locks) {
                 return Some(format!("node {name} has locks or waiters on page {}", held.page));
+            } else if node.cache().has_local_locks() {
+                return Some(format!("node {name} has locks under a copy"));
             } else if node.closed_table_locks().next().is_some() {
                 return Some(format!("node {name} has a closed table_lock"));
             } else if metrics.untrimmed_log_bytes > 0 {
