@@ -24,6 +24,8 @@ from . import processes
 IS_INSIDE = "TIDEPOOL_BENCHMARK_NAMESPACE"
 TUNSETIFF, IFF_TUN, IFF_MULTI_QUEUE, IFF_NO_PI = 0x400454CA, 0x1, 0x100, 0x1000
 MTU, BATCH = 60_000, 16
+# An idle core takes longer to wake than a short delay lasts. So where cores are plenty, a holder polls for a while after each packet.
+CORES_FOR_A_HOLDER, LEAST_CORES_TO_POLL, POLL_SECONDS = 8, 16, 0.005
 MARKS = {0: 0}
 """How to mark a packet so that its round trip takes so many milliseconds more."""
 
@@ -54,7 +56,7 @@ def prepare_delay(round_trip_ms: int) -> None:
 def add_delay_line(round_trip_us: float, mark: int = 0) -> None:
     """For the packets whose DSCP field is `mark`, or else for all others."""
     device = f"delay{mark}"
-    queues = [open_queue(device) for _ in range(max(1, len(os.sched_getaffinity(0)) // 4))]
+    queues = [open_queue(device) for _ in range(max(1, len(os.sched_getaffinity(0)) // CORES_FOR_A_HOLDER))]
     for setting in "route_localnet=1", "accept_local=1", "rp_filter=0", "../all/rp_filter=0":
         name, value = setting.split("=")
         Path("/proc/sys/net/ipv4/conf", device, name).write_text(value)
@@ -75,12 +77,19 @@ def open_queue(device: str) -> int:
 def hold(queue: int, seconds: float) -> None:
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
     os.setpgid(0, 0)  # so that it outlives a Ctrl-C, while the servers stop
+    polls, last_packet = len(os.sched_getaffinity(0)) >= LEAST_CORES_TO_POLL, 0.0
     with suppress(OSError):  # a network's delay does not grow when the machines are busy
-        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+        if polls:  # the kernel would throttle a real-time process that never sleeps
+            os.nice(-20)
+        else:
+            os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
     packets: deque[tuple[float, bytes]] = deque()
     parent = os.getppid()
     while os.getppid() == parent:
-        if select.select([queue], [], [], max(0, packets[0][0] - time.monotonic()) if packets else 1)[0]:
+        now = time.monotonic()
+        patience = max(0, packets[0][0] - now) if packets else 1
+        if select.select([queue], [], [], 0 if polls and now - last_packet < POLL_SECONDS else patience)[0]:
+            last_packet = time.monotonic()
             with suppress(BlockingIOError):
                 for _ in range(BATCH):
                     packets.append((time.monotonic() + seconds, os.read(queue, MTU)))

@@ -12,7 +12,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use tidepool_base::Moment;
+use tidepool_base::{Moment, TransactionId};
 use tidepool_cache::{Action, Location, Locks, Ticket};
 use tidepool_protocol::{EngineError, Reply, RowKey};
 

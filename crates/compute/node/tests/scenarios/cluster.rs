@@ -128,7 +128,8 @@ impl Cluster {
 
     pub fn demote(&mut self, number: u32) {
         let member = self.view.members.iter_mut().find(|it| it.incarnation.0 == number);
-        member.expect("it is a member").duty = tidepool_base::control::Duty::Demoted;
+        member.expect("it is a member").duty =
+            tidepool_base::control::Duty::Demoted { round_trip_ms: 50 };
         self.start_epoch();
     }
 
