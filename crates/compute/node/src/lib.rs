@@ -8,6 +8,7 @@ mod config;
 mod coordinator;
 mod crowds;
 mod encoding;
+mod fresh_rows;
 mod live;
 mod metrics;
 mod patience;

@@ -15,6 +15,8 @@ pub struct Metrics {
     pub early_draws: u64,
     /// Keys that were locked in the trip that drew them.
     pub drawn_keys: u64,
+    /// Reads of a row that the shard had just committed, and had yet to install.
+    pub fresh_reads: u64,
     /// How long commits have waited for timestamps and validation, and for the log.
     pub stamping: Duration,
     pub logging: Duration,

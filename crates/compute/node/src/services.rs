@@ -14,6 +14,7 @@ use tidepool_protocol::Pushdown;
 
 use crate::config::Config;
 use crate::crowds::Crowds;
+use crate::fresh_rows::FreshRows;
 use crate::metrics::Metrics;
 use crate::patience::Patience;
 use crate::stamps::{DrawingCredit, Stamps};
@@ -66,6 +67,7 @@ pub struct Services {
     pub stamps: Stamps,
     pub drawing_credit: DrawingCredit,
     pub key_habits: KeyHabits,
+    pub fresh_rows: FreshRows,
     pub table_locks: TableLocks,
     pub outbox: Outbox,
     pub metrics: Metrics,
@@ -103,6 +105,7 @@ impl Services {
             stamps: Stamps::default(),
             drawing_credit: DrawingCredit::default(),
             key_habits: KeyHabits::default(),
+            fresh_rows: FreshRows::default(),
             table_locks: TableLocks::default(),
             outbox: Outbox {
                 messages,

@@ -47,3 +47,8 @@ fn an_epoch_meets_a_move_and_a_round_a_demoted_node() {
     assert_reached("directory_meets_epoch", |seed| Shape::draw(seed, None));
     assert_reached("round_passes_bystander", |seed| Shape::draw(seed, None));
 }
+
+#[test]
+fn a_lock_under_a_copy_meets_a_writer() {
+    assert_reached("local_lock_is_surrendered", |seed| Shape::draw(seed, None));
+}

@@ -20,6 +20,7 @@ pub(super) const COUNTERS: &[Metric] = &[
     ("early_commits_total", "Commits stamped beside their claims.", |it| it.early_commits),
     ("early_draws_total", "Ordered values drawn beside their locks.", |it| it.early_draws),
 ("drawn_keys_total", "Keys locked in the trip that drew them.", |it| it.drawn_keys),
+("fresh_reads_total", "Rows read back before their install.", |it| it.fresh_reads),
 ("local_locks_total", "Shared locks taken under a copy.", |it| it.cache.local_locks),
     ("withdrawals_total", "Commits that gave back their claims to wait.", |it| it.withdrawals),
     ("glimpses_total", "Rows read by transactions that were rehearsed for a crowded row.", |it| it.glimpses),

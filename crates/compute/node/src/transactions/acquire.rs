@@ -428,6 +428,9 @@ impl Transaction {
             |row: &RowKey| items.iter().any(|it| it.row == *row && it.want.mode.writes());
         self.withdraw_offers(shard, strengthens);
         self.review_nominations(&items);
+        shard.fresh_rows.send_if(&mut shard.cache, |fresh| {
+            items.len() >= LEAST_BULK_LOCKS || items.iter().any(|it| it.row == fresh.key)
+        });
         let is_commit = matches!(purpose, Purpose::Commit(_));
         let mut acquisition = Acquisition::new(purpose, items, policy);
         self.use_drawn_value(shard, &mut acquisition.items, is_commit);

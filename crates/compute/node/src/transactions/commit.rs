@@ -15,6 +15,7 @@ use tidepool_protocol::{
     Commit, EngineError, MAX_TRANSACTION_BYTES, Premise, ReadSet, Reply, RowKey, WaitPolicy, Write,
 };
 
+use crate::fresh_rows::FreshRow;
 use crate::services::Services;
 use crate::transactions::acquire::{Acquisition, Item, Purpose};
 use crate::transactions::claims::{Terms, claims, filling};
@@ -392,24 +393,52 @@ impl Transaction {
         (committing.stage, committing.first, committing.outstanding) =
             (Stage::Installing, first, count);
         let timestamp = committing.timestamp;
+        let may_keep = shard.traffic.is_thin_and_busy()
+            && self.closed.is_empty()
+            && !self.parting.is_unseen_by_takers;
         let mut writes = std::mem::take(&mut committing.writes).into_iter();
         for (index, &Place { location, rows }) in committing.places.iter().enumerate() {
             self.parting.note_install(&writes.as_slice()[0].row, location);
             let filling = (rows > 1).then(|| filling(&writes.as_slice()[..rows]));
-            let Write { row: RowKey { tree, key }, change, claim } =
-                writes.next().expect("it has a place");
+            let Write { row, change, claim } = writes.next().expect("it has a place");
+            let ticket = ticket_at(first, index);
+            let may_linger = !(is_awaited && matches!(claim, Premise::Held)
+                || self.awaited_at.contains(&location.node));
+            // Commits in a chain share the keys of index entries.
+            let is_sole_writer = || {
+                !matches!(claim, Premise::Any | Premise::Entry | Premise::Mark)
+                    && !self.chains.has(&row)
+            };
+            let change = match change {
+                Change::Put(new)
+                    if may_keep
+                        && may_linger
+                        && rows == 1
+                        && location.node != shard.me
+                        && is_sole_writer()
+                        && shard.fresh_rows.note_write(&row, shard.now) =>
+                {
+                    let (writer, key, since) = (id, row, shard.now);
+                    shard.fresh_rows.keep(FreshRow {
+                        writer,
+                        ticket,
+                        location,
+                        key,
+                        timestamp,
+                        row: new,
+                        since,
+                    });
+                    continue;
+                }
+                change => change,
+            };
+            let RowKey { tree, key } = row;
             let install = match filling {
                 Some(rows) => Action::Fill { key, timestamp, rows },
-                None => Action::Install {
-                    key,
-                    timestamp,
-                    change,
-                    may_linger: !(is_awaited && matches!(claim, Premise::Held)
-                        || self.awaited_at.contains(&location.node)),
-                },
+                None => Action::Install { key, timestamp, change, may_linger },
             };
             writes.by_ref().take(rows - 1).for_each(drop);
-            shard.cache.submit(id, ticket_at(first, index), tree, Some(location), install);
+            shard.cache.submit(id, ticket, tree, Some(location), install);
         }
         committing.release_required(shard, id, &mut self.parting);
         self.release_rows(shard);
@@ -431,6 +460,7 @@ impl Transaction {
         self.awaited_at.push(owner);
         if matches!(&self.work, Work::Committing(it) if it.stage == Stage::Installing) {
             mark!(lingering_install_is_awaited);
+            shard.fresh_rows.send_if(&mut shard.cache, |it| it.writer == self.id);
             shard.send(owner, Message::Prompt);
         }
     }

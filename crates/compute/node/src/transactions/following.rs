@@ -93,6 +93,10 @@ impl Chains {
         provisional.map(|place| place.row.clone()).collect()
     }
 
+    pub fn has(&self, row: &RowKey) -> bool {
+        self.places.iter().any(|place| place.row == *row)
+    }
+
     pub fn is_in_demand(&self) -> bool {
         self.places.iter().any(|place| place.is_in_demand)
     }

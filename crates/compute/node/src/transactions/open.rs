@@ -376,6 +376,7 @@ impl Transactions {
 
     pub fn enter_era(&mut self, shard: &mut Services) {
         shard.stamps.forget_requests();
+        shard.fresh_rows.clear();
         self.open.values_mut().for_each(|transaction| transaction.early_draw = None);
         self.with_each(|_| true, |it| it.stop_parting(shard));
         shard.table_locks.open_all();
@@ -412,6 +413,7 @@ impl Transactions {
 
     /// Sees to it that no request waits without bound, except for a lock.
     pub fn review(&mut self, shard: &mut Services) {
+        shard.fresh_rows.send_old(&mut shard.cache, shard.now);
         if shard.now < self.next_review {
             return;
         }

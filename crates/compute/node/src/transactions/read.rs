@@ -51,6 +51,15 @@ fn keys_of(request: &Request) -> &[RowKey] {
 }
 
 impl Reading {
+    fn find_fresh(&self, shard: &mut Services, index: usize) -> Option<Row> {
+        let snapshot = match self.request {
+            Request::Read { snapshot, .. } | Request::ReadSome { snapshot, .. } => snapshot,
+            Request::ReadLatest(_) | Request::Glimpse(_) => Timestamp::MAX,
+            _ => return None,
+        };
+        shard.fresh_rows.read(&keys_of(&self.request)[index], snapshot, shard.now)
+    }
+
     fn ask(&self, shard: &mut Services, id: TransactionId, index: usize, is_batched: bool) {
         let RowKey { tree, key } = keys_of(&self.request)[index].clone();
         let action = match self.request {
@@ -163,13 +172,11 @@ impl Transaction {
                 match then_read {
                     Some(row) => {
                         let rows = vec![row];
-                        self.start_reading(
+                        self.read(
                             shard,
                             Request::Read { rows, snapshot, is_guess: false },
+                            Some(snapshot),
                         );
-                        if let Work::Reading(reading) = &mut self.work {
-                            reading.own_snapshot = Some(snapshot);
-                        }
                     }
                     None => self.reply(shard, Ok(Reply::Snapshot(snapshot))),
                 }
@@ -195,11 +202,15 @@ impl Transaction {
     }
 
     pub fn start_reading(&mut self, shard: &mut Services, request: Request) {
+        self.read(shard, request, None);
+    }
+
+    fn read(&mut self, shard: &mut Services, request: Request, own_snapshot: Option<Timestamp>) {
         let count = keys_of(&request).len();
         if count == 0 {
             return self.reply(shard, Ok(Reply::Rows(Vec::new())));
         }
-        let reading = Reading {
+        let mut reading = Reading {
             is_bulk: self.is_bulk(),
             first: self.take_tickets(count),
             rows: vec![None; count],
@@ -207,10 +218,22 @@ impl Transaction {
             large: BTreeMap::new(),
             has_large_rows: false,
             request,
-            own_snapshot: None,
+            own_snapshot,
         };
-        (0..count).for_each(|index| reading.ask(shard, self.id, index, count > 1));
-        self.work = Work::Reading(reading);
+        for index in 0..count {
+            reading.rows[index] = reading.find_fresh(shard, index);
+            match reading.rows[index] {
+                Some(_) => reading.outstanding -= 1,
+                None => reading.ask(shard, self.id, index, count > 1),
+            }
+        }
+        let found = (count - reading.outstanding) as u64;
+        self.cost.local_hits += found;
+        shard.metrics.fresh_reads += found;
+        match reading.outstanding {
+            0 => self.finish_reading(shard, reading),
+            _ => self.work = Work::Reading(reading),
+        }
     }
 
     pub fn handle_read(&mut self, shard: &mut Services, ticket: Ticket, outcome: Outcome) {
@@ -231,16 +254,23 @@ impl Transaction {
             reading.ask_for_large_rows(shard, self.id);
         }
         if reading.outstanding == 0 {
-            let Work::Reading(mut reading) = std::mem::take(&mut self.work) else { unreachable!() };
-            self.reply(shard, Ok(Reply::Rows(std::mem::take(&mut reading.rows))));
-            reading.give_up(self);
+            let Work::Reading(reading) = std::mem::take(&mut self.work) else { unreachable!() };
+            self.finish_reading(shard, reading);
         }
+    }
+
+    fn finish_reading(&mut self, shard: &mut Services, mut reading: Reading) {
+        self.reply(shard, Ok(Reply::Rows(std::mem::take(&mut reading.rows))));
+        reading.give_up(self);
     }
 
     pub fn start_scan(&mut self, shard: &mut Services, scan: Scan) {
         if scan.range.is_empty() {
             return self.reply(shard, Ok(Reply::Scanned { rows: RowBatch::default(), rest: None }));
         }
+        shard.fresh_rows.send_if(&mut shard.cache, |it| {
+            it.key.tree == scan.tree && scan.range.contains(&it.key.key)
+        });
         let most = if scan.program.is_some() { MAX_PAGES_PER_PROGRAM } else { MAX_PAGES_PER_SCAN };
         let mut ranges =
             match most.min(self.scan_pace.width).min(scan.wanted_rows / TYPICAL_ROWS_PER_PAGE) {

@@ -14,6 +14,8 @@ fn with_copy() -> Cluster {
     // One that stays open, as some always is at a busy bank, must not keep the page from being copied.
     let open = share(&mut cluster, LockMode::KeyShare);
     cluster.step_until(|cluster| {
+        // With one user, the page itself would come.
+        cluster.read_latest(1, 0);
         let transaction = share(cluster, LockMode::KeyShare);
         cluster.end(transaction);
         cluster.count(|it| it.cache.local_locks) > 0

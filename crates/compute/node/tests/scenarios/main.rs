@@ -11,6 +11,7 @@ mod drawn_keys;
 mod dropped_trees;
 mod early_draws;
 mod early_timestamps;
+mod fresh_rows;
 mod full_stores;
 mod guesses;
 mod handed_rows;
