@@ -17,7 +17,7 @@ const MOST_SHARED_COMMITS: f32 = 300.0;
 pub struct Traffic {
     operations: Average,
     commits: Average,
-    /// Whether every shard can expect an operation from it within a tick.
+    /// Whether every shard can expect an operation or an answer from it within a tick.
     is_busy: bool,
     is_thin: bool,
     /// As the last round found. It may be the sequencer's.
@@ -43,14 +43,14 @@ impl Traffic {
     pub fn note_tick(&mut self, metrics: &Metrics, shards: usize) {
         let operations = self.operations.update(metrics.remote_operations);
         let commits = self.commits.update(metrics.commits);
-        self.is_busy = operations >= shards.max(LEAST_BUSY_OPERATIONS) as f32;
+        self.is_busy = operations >= (shards / 2).max(LEAST_BUSY_OPERATIONS) as f32;
         self.is_thin = shards >= LEAST_SHARDS_TO_SHARE_A_LOG
             && commits <= MOST_THIN_COMMITS.min(MOST_SHARED_COMMITS / shards as f32);
     }
 
     /// Whether every node can expect a frame within a tick, if all `siblings` are as busy.
     pub fn keeps_channels_busy(&self, siblings: usize, nodes: usize) -> bool {
-        self.operations.value * siblings as f32 >= nodes.max(LEAST_BUSY_OPERATIONS) as f32
+        self.operations.value * siblings as f32 >= (nodes / 2).max(LEAST_BUSY_OPERATIONS) as f32
     }
 
     /// Whether its commits would each make an append of their own, which the sequencer's log spares them.
