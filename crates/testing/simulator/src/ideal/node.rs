@@ -194,7 +194,11 @@ impl Program for IdealNode {
         self.node.as_mut().ok_or(NO_NODE)?.begin(now)
     }
 
-    fn submit(&mut self, now: Moment, id: TransactionId, request: Request) {
+    fn submit(&mut self, now: Moment, id: TransactionId, mut request: Request) {
+        if let Request::Commit(commit) = &mut request {
+            commit.schema =
+                commit.schema.map(|it| it.wrapping_sub(self.schema_versions_before(id.node)));
+        }
         self.node_of(id.node).submit(now, id, request);
     }
 
