@@ -384,21 +384,28 @@ impl Transaction {
         let Work::Committing(committing) = &mut self.work else { unreachable!() };
         // An install releases all of the transaction's locks on its key. Nothing else may, or the
         // row could be seen unlocked and unchanged.
+        let mut unseen = Vec::new();
         if !self.held.is_empty() {
-            for write in &committing.writes {
-                let was_going = self.held.remove(&write.row).is_some_and(|it| it.is_for_deleting());
-                self.parting.is_unseen_by_takers |= was_going && write.change != Change::Delete;
+            for (index, write) in committing.writes.iter().enumerate() {
+                let is_passed = |held: Held| self.parting.has_taken || held.is_for_deleting();
+                if self.held.remove(&write.row).is_some_and(is_passed)
+                    && write.change != Change::Delete
+                {
+                    unseen.push(index);
+                }
             }
         }
         (committing.stage, committing.first, committing.outstanding) =
             (Stage::Installing, first, count);
         let timestamp = committing.timestamp;
-        let may_keep = shard.traffic.is_thin_and_busy()
-            && self.closed.is_empty()
-            && !self.parting.is_unseen_by_takers;
+        let may_keep =
+            shard.traffic.is_thin_and_busy() && self.closed.is_empty() && unseen.is_empty();
+        let written = committing.writes.len();
         let mut writes = std::mem::take(&mut committing.writes).into_iter();
         for (index, &Place { location, rows }) in committing.places.iter().enumerate() {
-            self.parting.note_install(&writes.as_slice()[0].row, location);
+            if unseen.binary_search(&(written - writes.len())).is_ok() {
+                self.parting.note_install(&writes.as_slice()[0].row, location);
+            }
             let filling = (rows > 1).then(|| filling(&writes.as_slice()[..rows]));
             let Write { row, change, claim } = writes.next().expect("it has a place");
             let ticket = ticket_at(first, index);

@@ -5,7 +5,8 @@
 //! So each is sent once more, to be answered, before the client hears of the end.
 //!
 //! A row that was written needs none of this, since a statement reads a row before it tries its lock,
-//! and a read waits for the install. The exception is the head of a queue, which is not read first.
+//! and a read waits for the install. The exception is the head of a queue, which is not read first. A taker waits for
+//! no other taker and for no deleter, so those wait for the install of any row that they held and have left there.
 //!
 //! [`Request::LetGo`]: tidepool_protocol::Request::LetGo
 
@@ -29,9 +30,8 @@ pub struct Parting {
     /// Their tickets, once they are under way. A commit that outlasts its client takes later ones.
     tickets: Option<Range<Ticket>>,
     outstanding: usize,
-    /// Whether takers don't wait for some of its installs: it has taken rows from the head of a queue, or has
-    /// put a row where it held a deleter's lock.
-    pub is_unseen_by_takers: bool,
+    /// Whether it has taken rows from the head of a queue.
+    pub has_taken: bool,
 }
 
 impl Parting {
@@ -54,9 +54,7 @@ impl Parting {
 
     /// Only its install may free a written row. This releases nothing, and just comes behind that.
     pub fn note_install(&mut self, row: &RowKey, location: Location) {
-        if self.is_unseen_by_takers {
-            self.releases.push((row.clone(), location, Locks::One(Ticket::NONE)));
-        }
+        self.releases.push((row.clone(), location, Locks::One(Ticket::NONE)));
     }
 
     pub fn awaits(&self, ticket: Ticket) -> bool {

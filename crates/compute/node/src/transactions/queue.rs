@@ -35,7 +35,7 @@ impl Transaction {
         count: u32,
     ) {
         let ticket = self.take_tickets(1);
-        self.parting.is_unseen_by_takers = true;
+        self.parting.has_taken = true;
         self.work = Work::Taking(Taking { ticket, tree, range: range.clone(), mode, count });
         let action = Action::LockFirst { range, mode, count };
         shard.cache.submit(self.id, ticket, tree, None, action);

@@ -115,3 +115,18 @@ fn so_are_jobs_that_come_back_too_wide_for_their_page() {
     assert_eq!(cluster.ask(writer, Request::LetGo), Ok(Reply::Released));
     assert!(!cluster.has_locks());
 }
+
+#[test]
+fn a_taker_waits_for_its_install_only_if_it_leaves_the_job_there() {
+    for leaves_it in [false, true] {
+        let mut cluster = drained_queue();
+        let (taker, job) = take_on(&mut cluster, 1);
+        let write = if leaves_it { put(job as u32, job) } else { delete(job as u32) };
+        let writes = [Write { claim: Premise::Held, ..write }, put(u32::MAX, 0)];
+        assert_eq!(cluster.ask(taker, commit(writes)), Ok(Reply::Committed));
+        let before = cluster.steps;
+        assert_eq!(cluster.ask(taker, Request::LetGo), Ok(Reply::Released));
+        assert_eq!(cluster.steps > before, leaves_it);
+        assert_eq!(take_on(&mut cluster, 2).1, job + i64::from(!leaves_it));
+    }
+}
