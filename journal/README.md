@@ -18,6 +18,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Taking the timestamp beside the claims](early-timestamps.md)
 - [Passing on a hot row before the log is synced](unlock-when-stamped.md)
 - [Handing a hot row over when COMMIT arrives](handing-over-at-commit.md)
+- [Naming the next holder of a hot row in advance](nominating-the-next-holder.md)
 - [Passing on a hot row before its writer commits](passing-hot-rows-on.md)
 - [Rehearsing a transaction, so that any spelling can join a chain](rehearsals.md)
 - [Chains under overload](overloaded-chains.md)
@@ -86,6 +87,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [The path of a statement, and BOLT](the-statement-path.md)
 - [Links between processes](links.md)
 - [Fewer frames for a transfer that is sent a statement at a time](fewer-frames.md)
+- [Five trips that need not be made](trips-not-made.md)
 - [The fixes and the transport, measured against the last release](fixes-and-transport-measured.md)
 - [A relay for small frames](relay.md)
 - [When a thread rests and relays](crowded-threads.md)

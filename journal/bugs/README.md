@@ -7,7 +7,11 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
+<<<<<<< HEAD
 Of 440: 413 fixed, 9 refused, 7 left, 11 no bug.
+=======
+Of 440: 412 fixed, 9 refused, 7 left, 12 no bug.
+>>>>>>> f2164c89 (Record the trips that were saved, and those that were not)
 
 ## backups
 
@@ -320,6 +324,7 @@ Of 440: 413 fixed, 9 refused, 7 left, 11 no bug.
 | wrong | [EXECUTE's statement saw what its arguments wrote](execute-sees-writes-of-its-arguments.md) | fixed |
 | wrong | [A statement whose snapshot had expired was told that its row had moved to another key](expired-snapshot-sees-a-move.md) | fixed |
 | wrong | [A new foreign key to a partitioned table could be left with orphans](foreign-key-to-a-partitioned-table.md) | fixed |
+| wrong | [The simulator's ideal stack let a commit pass with an outdated schema](ideal-stack-miscounted-schema-versions.md) | no bug |
 | wrong | [FOR KEY SHARE under REPEATABLE READ returned a row that had been replaced](key-share-returned-a-replaced-row.md) | fixed |
 | wrong | [FOR KEY SHARE showed half a transfer](key-share-tears-the-snapshot.md) | fixed |
 | wrong | [A read by key that called a function saw two moments](keyed-read-is-torn.md) | fixed |

@@ -1,6 +1,6 @@
 # The simulator's ideal stack let a commit pass with an outdated schema
 
-Area: schema. Kind: wrong. Outcome: no bug.
+Area: snapshots. Kind: wrong. Outcome: no bug.
 
 One seed of `--sql` failed the rule `definitions`: a statement that had waited for a key called a function that was replaced meanwhile.
 
