@@ -24,8 +24,8 @@ from . import processes
 IS_INSIDE = "TIDEPOOL_BENCHMARK_NAMESPACE"
 TUNSETIFF, IFF_TUN, IFF_MULTI_QUEUE, IFF_NO_PI = 0x400454CA, 0x1, 0x100, 0x1000
 MTU, BATCH = 60_000, 16
-# An idle core takes longer to wake than a short delay lasts. So where cores are plenty, a holder polls for a while after each packet.
-CORES_FOR_A_HOLDER, LEAST_CORES_TO_POLL, POLL_SECONDS = 8, 16, 0.005
+# An idle core takes longer to wake than a short delay lasts. So with cores to spare, a holder polls after each packet.
+SHORT_ROUND_TRIP_US, LEAST_CORES_TO_POLL, POLL_SECONDS = 1000, 16, 0.005
 MARKS = {0: 0}
 """How to mark a packet so that its round trip takes so many milliseconds more."""
 
@@ -56,7 +56,9 @@ def prepare_delay(round_trip_ms: int) -> None:
 def add_delay_line(round_trip_us: float, mark: int = 0) -> None:
     """For the packets whose DSCP field is `mark`, or else for all others."""
     device = f"delay{mark}"
-    queues = [open_queue(device) for _ in range(max(1, len(os.sched_getaffinity(0)) // CORES_FOR_A_HOLDER))]
+    cores = len(os.sched_getaffinity(0))
+    polls = round_trip_us < SHORT_ROUND_TRIP_US and cores >= LEAST_CORES_TO_POLL
+    queues = [open_queue(device) for _ in range(max(1, cores // (8 if polls else 4)))]
     for setting in "route_localnet=1", "accept_local=1", "rp_filter=0", "../all/rp_filter=0":
         name, value = setting.split("=")
         Path("/proc/sys/net/ipv4/conf", device, name).write_text(value)
@@ -64,7 +66,8 @@ def add_delay_line(round_trip_us: float, mark: int = 0) -> None:
     processes.run(f"ip link set {device} mtu {MTU} txqueuelen 10000 up".split())
     processes.run(f"tc filter add dev lo egress protocol ip {which} action mirred egress redirect dev {device}".split())
     for queue in queues:
-        multiprocessing.get_context("fork").Process(target=hold, args=(queue, round_trip_us / 2e6), daemon=True).start()
+        arguments = queue, round_trip_us / 2e6, polls
+        multiprocessing.get_context("fork").Process(target=hold, args=arguments, daemon=True).start()
 
 
 def open_queue(device: str) -> int:
@@ -74,10 +77,10 @@ def open_queue(device: str) -> int:
     return queue
 
 
-def hold(queue: int, seconds: float) -> None:
+def hold(queue: int, seconds: float, polls: bool) -> None:
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
     os.setpgid(0, 0)  # so that it outlives a Ctrl-C, while the servers stop
-    polls, last_packet = len(os.sched_getaffinity(0)) >= LEAST_CORES_TO_POLL, 0.0
+    last_packet = 0.0
     with suppress(OSError):  # a network's delay does not grow when the machines are busy
         if polls:  # the kernel would throttle a real-time process that never sleeps
             os.nice(-20)
