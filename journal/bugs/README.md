@@ -7,11 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-<<<<<<< HEAD
-Of 440: 413 fixed, 9 refused, 7 left, 11 no bug.
-=======
-Of 440: 412 fixed, 9 refused, 7 left, 12 no bug.
->>>>>>> f2164c89 (Record the trips that were saved, and those that were not)
+Of 441: 413 fixed, 9 refused, 7 left, 12 no bug.
 
 ## backups
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidepool_base::control::{ControlEvent, Duty, Member, View};
+use tidepool_base::control::{ControlEvent, Duty, Member, Slowness, View};
 use tidepool_base::storage::{
     PageVersion, PageWrite, StorageCommand, StorageEvent, StoredPage, Urgency,
 };
@@ -128,8 +128,7 @@ impl Cluster {
 
     pub fn demote(&mut self, number: u32) {
         let member = self.view.members.iter_mut().find(|it| it.incarnation.0 == number);
-        member.expect("it is a member").duty =
-            tidepool_base::control::Duty::Demoted { round_trip_ms: 50 };
+        member.expect("it is a member").duty = Duty::Demoted(Slowness::Delay { millis: 50 });
         self.start_epoch();
     }
 
