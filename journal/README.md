@@ -91,6 +91,9 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [The fixes and the transport, measured against the last release](fixes-and-transport-measured.md)
 - [A relay for small frames](relay.md)
 - [When a thread rests and relays](crowded-threads.md)
+- [What the runtime costs an interactive transfer](choppy-threads.md)
+- [Shedding overload at the door](overload.md)
+- [The tail of payday](payday-tail.md)
 - [Event loops rest while CPU is short](resting-event-loops.md)
 - [Cold caches, and who gets a core](cores-and-caches.md)
 - [One host, many threads](one-host-many-threads.md)

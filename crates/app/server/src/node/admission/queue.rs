@@ -30,7 +30,7 @@ const FIRST_CREDIT: f64 = 0.05;
 /// One long pause says little about what follows it.
 const MOST_CREDIT_FOR_A_PAUSE: f64 = 0.5;
 /// Nor does one long transaction, which may only have met a lock or a recovery.
-const MOST_COST_OF_A_TRANSACTION: f64 = 0.05;
+const MOST_COST_OF_A_TRANSACTION: f64 = 0.015;
 
 /// How busy the thread has been since the last review.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,0 +1,19 @@
+# The tail of payday
+
+**Problem.** Offered 130,000 transfers a second (24 nodes, 30 million accounts, 5,000 connections, ordered ids, a plain release build), the cluster did 105,000 to 127,000, and was 13 s behind after 100 s.
+At 90,000 it kept up, with a p50 of 10 ms but a p99 of 44. A transfer needs several nodes, so a pause of any one shows in the p99.
+
+**How we looked.** A build logged each step of a shard that took over 3 ms, with its thread's CPU time. At 90,000 a second there were 19 a second in the cluster, of 7 ms on average and up to 55.
+
+| Suspect | Found |
+|---|---|
+| Checkpoints, 640 pages at a time | No. A step writes about 60 pages, and that run had only a million accounts. Steps every 5 ms, steps at the same moment on all nodes, and next to no tidying each changed the p99 by 2 ms at most. |
+| Other threads on a shard's core | No. The steps' CPU time was 5.9 ms of the 7. |
+| **The first touch of a huge page** | It takes 0.07 ms if the virtual machine's host has backed that memory before, and **5.5 ms** if not. A node whose cache is filling took one every two or three seconds. |
+| **The allocator giving memory back** | Every 4 s, on whichever thread noticed, in hundreds of calls of 64 KiB. That also broke up a sixth of the huge pages. |
+
+Both now happen on the main thread (`app/server/src/node/prefault.rs`, `memory.rs`). Measured together, at 110,000 a second with 10 million accounts: four long steps a second, of 4 ms on average and up to 15.
+The p99 was 32 ms, and from 16 to 58 in single seconds. On two nodes, the shards' own first touches fell from about 20 to 6 in 25 s.
+
+**Tried first:** allocating, touching and freeing a few megabytes on the main thread. mimalloc starts each thread's search in another place, so it need not find what a shard will.
+Our trial of it proved nothing, though, since a bug had switched it off.
