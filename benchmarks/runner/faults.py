@@ -218,7 +218,7 @@ class Faults:
         if event.action == "delay":
             self.links.delay(victims, int(event.argument) * is_on)
         elif event.action in OF_LINKS:
-            self.links.lose(victims, float(event.argument or 100) * is_on)
+            self.links.lose(victims, float(event.argument if event.action == "lose" else 100) * is_on)
         for victim in victims:
             if event.action in ("stutter", "silence"):
                 os.kill(victim["pid"], signal.SIGSTOP if is_on else signal.SIGCONT)
