@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 441: 413 fixed, 9 refused, 7 left, 12 no bug.
+Of 442: 414 fixed, 9 refused, 7 left, 12 no bug.
 
 ## backups
 
@@ -184,6 +184,7 @@ Of 441: 413 fixed, 9 refused, 7 left, 12 no bug.
 | promise | [NOWAIT and SKIP LOCKED waited behind a sweep that had no room in its log](nowait-waits-for-a-sweep-without-log-room.md) | fixed |
 | promise | [A transaction got 54000 if it widened rows that it had locked before it spilled](resident-rows-never-spill.md) | fixed |
 | promise | [The planner's samples read a large transaction's intents as rows](samples-read-intents-as-rows.md) | fixed |
+| promise | [A transaction that spilled could get 40P01 with no deadlock](spilling-transaction-gets-a-needless-deadlock.md) | fixed |
 | promise | [The status said "limited by nothing" while no log was being trimmed](status-hides-a-stuck-log.md) | fixed |
 | promise | [A sweep rewrote any number of wide rows in one commit](sweep-of-wide-rows-is-too-large.md) | fixed |
 | promise | [An UPDATE of many wide rows got 54000](wide-rows-do-not-spill.md) | fixed |
