@@ -76,8 +76,8 @@ impl Links {
             self.hub.vitals.note_turn();
             self.follow_membership();
             after_each();
-            // The first thread ticks the switch for them all.
-            if self.hub.index > 0 {
+            // The first thread ticks the switch for them all, and a queue of transactions moves by ticks.
+            if self.hub.index > 0 && self.hub.vitals.demand.lock().queued == 0 {
                 self.hub.doze(IDLE_TICK).await;
             }
         }
