@@ -342,6 +342,8 @@ pub struct Aggregate {
     pub sets: Vec<Vec<usize>>,
     /// Each GROUPING(...), with the positions of its arguments in `keys`.
     pub groupings: Vec<(Slot, Vec<usize>)>,
+    /// An operator above it fills its input's slots too. So the input must end before a group is given.
+    pub shares_input_slots: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -49,6 +49,7 @@ impl<'p> Grouping<'p> {
             aggregate,
             input: ReadAhead::below(node),
             is_in_order: groups.is_plain()
+                && !aggregate.shares_input_slots
                 && !keys.is_empty()
                 && come_together(&keys, &node.inputs[0]),
             groups,

@@ -133,7 +133,8 @@ impl Planner<'_> {
     /// Also the conditions of an inner join with those, which keeps once each left row that has such values.
     pub(super) fn distinct_keys(&self, right: &Node, keys: Vec<(Expr, Expr)>) -> (Node, Vec<Expr>) {
         let distinct = self.estimator.distinct(keys.iter().map(|key| &key.1));
-        let (mut on, mut aggregate) = (Vec::new(), Aggregate::default());
+        let mut aggregate = Aggregate { shares_input_slots: true, ..Aggregate::default() };
+        let mut on = Vec::new();
         for (left, right) in keys {
             // The right side's own slots are overwritten if the semi join, or a lock, runs it again.
             let slot = self.estimator.slot_for(&right);

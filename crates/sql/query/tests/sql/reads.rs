@@ -235,6 +235,16 @@ fn a_subquery_is_searched_or_starts_the_join_whichever_reads_less() {
 }
 
 #[test]
+fn a_subquery_that_starts_the_join_and_runs_again_gives_each_key_once() {
+    let mut ledger = Ledger::with(&["CREATE INDEX ON entries (account)"]);
+    let query = "SELECT id FROM entries a WHERE EXISTS (SELECT FROM entries b, LATERAL (VALUES (b.id), (0)) c (id)
+        WHERE b.id BETWEEN 1 AND 550 AND b.id = a.id AND c.id <> a.id)";
+    let plan = ledger.connection.rows(&format!("EXPLAIN {query}")).concat().join("\n");
+    assert!(plan.contains("Group Key: b.id") && plan.contains("Semi Join"), "{plan}");
+    assert_eq!(ledger.run(query, &[]).0, 550);
+}
+
+#[test]
 fn outer_joins_wait_for_the_narrow_table_and_go_if_nothing_reads_them() {
     let mut ledger = Ledger::with(&[]);
     let joins = String::from_iter(
