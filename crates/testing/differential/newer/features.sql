@@ -71,3 +71,18 @@ UPDATE wallets SET balance = 1 RETURNING (WITH c AS MATERIALIZED (SELECT old.pin
 UPDATE wallets SET balance = 1 RETURNING (SELECT new.pin);
 RESET ROLE;
 TABLE wallets;
+
+CREATE FUNCTION raised() RETURNS text BEGIN ATOMIC UPDATE wallets SET balance = balance + 1 WHERE id = 2 RETURNING concat_ws(' ', old.balance, new.balance, old); END;
+CREATE FUNCTION closed() RETURNS text BEGIN ATOMIC DELETE FROM wallets WHERE id = 4 RETURNING WITH (NEW AS n) coalesce(n.balance, -1)::text; END;
+ALTER TABLE wallets RENAME balance TO funds;
+SELECT raised();
+ALTER TABLE wallets RENAME TO purses;
+SELECT raised(), closed();
+UPDATE purses SET funds = 0 WHERE id = 5;
+CREATE FUNCTION instead() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN IF TG_OP = 'DELETE' THEN RETURN OLD; END IF; NEW.more := 77; RETURN NEW; END$$;
+CREATE TRIGGER instead INSTEAD OF INSERT OR UPDATE OR DELETE ON shown FOR EACH ROW EXECUTE FUNCTION instead();
+UPDATE shown SET balance = 9 WHERE 1 / balance > 0;
+DELETE FROM shown WHERE 1 / balance > 0;
+UPDATE shown SET balance = 9 RETURNING old, new.*, more, (SELECT old.balance);
+INSERT INTO shown VALUES (8, 8) RETURNING WITH (OLD AS o) o.id, o, new;
+DELETE FROM shown RETURNING old.*, new.id, new, id;

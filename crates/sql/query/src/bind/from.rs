@@ -137,9 +137,6 @@ impl<'a> Binder<'a> {
                     self.behind_barrier(self.role_in(view), &view.depends_on, |it| {
                         it.view(view, locking)
                     })?;
-                if view.options.security_barrier {
-                    query.node = super::security::guarded(query.node, Vec::new());
-                }
                 let seen = self.columns_in_sight(id, &view.columns);
                 let added = query.columns.split_off(seen.len().min(query.columns.len()));
                 let of = row_type(id, own_name, &view.columns);
@@ -318,6 +315,9 @@ impl<'a> Binder<'a> {
         let query = self.query(&select, locking);
         self.widths = outer;
         let mut query = query?;
+        if view.options.security_barrier {
+            query.node = super::security::guarded(query.node, Vec::new());
+        }
         query.columns.truncate(view.columns.len());
         for ((position, column), definition) in (0..).zip(&mut query.columns).zip(&view.columns) {
             (column.name, column.origin) =

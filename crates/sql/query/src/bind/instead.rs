@@ -6,10 +6,11 @@ use std::sync::Arc;
 use pg_query::NodeEnum;
 use pg_query::protobuf as ast;
 use tidepool_catalog::{Event, Privileges, Relation, View};
-use tidepool_types::{Result, SqlError, Type};
+use tidepool_types::{Result, SqlError};
 
+use super::returning::read_from_record;
 use super::row_type;
-use super::{Binder, Clause, Query, scope};
+use super::{Binder, Clause, Query};
 use crate::expr::{Deferred, Expr, Operation};
 use crate::node::{Node, TableSlots};
 
@@ -58,27 +59,28 @@ impl Binder<'_> {
                 values.map_or(Expr::NULL, |it| Operation::Row(shape.clone()).of(it))
             };
             let firing = Operation::Deferred(Deferred::Host(Box::new(crate::INSTEAD_OF)));
-            let returned = binder.new_slot("returned");
+            let [before, returned, is_kept] = ["old", "returned", "new"].map(|it| binder.new_slot(it));
             let rows = rows
+                .projected(vec![(before, row(old))])
                 .projected(vec![(
                     returned,
-                    firing.of([Expr::Constant(view.id.into()), row(old), row(new)]),
+                    firing.of([Expr::Constant(view.id.into()), Expr::Slot(before), row(new)]),
                 )])
                 .filtered(vec![Expr::Slot(returned).null_test().negated()]);
             let Some(returning) = returning else {
                 return Ok(Query { node: rows, columns: Vec::new() });
             };
             binder.require(view.id, Privileges::SELECT)?;
-            let fields = scope::fields(
-                binder.catalog,
-                Expr::Slot(returned).typed(Type::Record(Some(shape))),
-            )?;
-            let item = &mut binder.level().items[0];
-            item.presence = None;
-            item.columns
-                .iter_mut()
-                .zip(fields)
-                .for_each(|(column, field)| column.value = field.value);
+            let kept = if event == Event::Delete { Expr::NULL } else { Expr::TRUE };
+            let rows = rows.projected(vec![(is_kept, kept)]);
+            let own_items = binder.level().items.len();
+            binder.add_old_and_new(returning, &of, before, is_kept)?;
+            // All but `old` show the row that the triggers have returned.
+            let (own, added) = binder.level().items.split_at_mut(own_items);
+            own[0].presence = None;
+            for column in own[..1].iter_mut().chain(added).flat_map(|it| &mut it.columns) {
+                read_from_record(&mut column.value.expr, &of, returned);
+            }
             let columns = binder
                 .in_clause(Clause::Plain("RETURNING"), |it| it.target_list(&returning.exprs))?;
             Ok(Query { node: rows, columns })

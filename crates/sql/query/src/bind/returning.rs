@@ -3,6 +3,7 @@
 use pg_query::protobuf::{self as ast, ReturningOptionKind};
 use tidepool_types::{Result, SqlError, Type, bail};
 
+use super::meaning::ItemKind;
 use super::scope::{Column, Item};
 use super::syntax::each;
 use super::{Binder, Clause, Typed};
@@ -26,20 +27,7 @@ impl Binder<'_> {
         let Some(clause) = clause else { return Ok(Returning::default()) };
         let [old, is_kept, action] = ["old", "new", "merge_action()"].map(|it| self.new_slot(it));
         let own_items = self.level().items.len();
-        for (name, is_old) in self.row_names(clause)? {
-            let target = &self.level().items[0];
-            let presence = if is_old { old } else { is_kept };
-            let mut item = Item::new(name, target.columns.clone());
-            (item.row_type, item.presence) = (target.row_type.clone(), Some(presence));
-            for Column { value: Typed { expr, .. }, .. } in &mut item.columns {
-                if is_old {
-                    read_from_record(expr, of, old);
-                }
-                let value = std::mem::replace(expr, Expr::NULL);
-                *expr = Operation::Case.of([Expr::Slot(presence).null_test(), Expr::NULL, value]);
-            }
-            self.level().items.push(Item { only_qualified: true, ..item });
-        }
+        self.add_old_and_new(clause, of, old, is_kept)?;
         if is_merge {
             // `*` gives the source's columns first.
             self.level().items[..own_items].rotate_left(1);
@@ -55,6 +43,26 @@ impl Binder<'_> {
         let shape = || super::row_type(of.table.id, &of.table.name, &of.table.columns);
         let aftermath = is_read.then(|| Aftermath { old, is_kept, action, shape: shape() });
         Ok(Returning { columns, aftermath })
+    }
+
+    /// `old` has the whole row, and `is_kept` is NULL if there is no new one.
+    pub(super) fn add_old_and_new(&mut self, clause: &ast::ReturningClause, of: &TableSlots, old: Slot, is_kept: Slot) -> Result<()> {
+        for (name, is_old) in self.row_names(clause)? {
+            let target = &self.level().items[0];
+            let presence = if is_old { old } else { is_kept };
+            let mut item = Item::new(name, target.columns.clone());
+            (item.row_type, item.presence) = (target.row_type.clone(), Some(presence));
+            for Column { value: Typed { expr, .. }, .. } in &mut item.columns {
+                if is_old {
+                    read_from_record(expr, of, old);
+                }
+                let value = std::mem::replace(expr, Expr::NULL);
+                *expr = Operation::Case.of([Expr::Slot(presence).null_test(), Expr::NULL, value]);
+            }
+            self.level().items.push(Item { only_qualified: true, ..item });
+            self.note_item(ItemKind::Target, -1);
+        }
+        Ok(())
     }
 
     /// Each with whether it is the old row's. A table or a variable keeps a usual name for itself.
@@ -121,7 +129,7 @@ fn add_fields(expr: &Expr, record: Slot, of: &TableSlots, read: &mut Slots) {
 }
 
 /// A view's column may be any expression over the table's.
-fn read_from_record(expr: &mut Expr, of: &TableSlots, record: Slot) {
+pub(super) fn read_from_record(expr: &mut Expr, of: &TableSlots, record: Slot) {
     match expr {
         _ if expr.has_subquery() => {
             *expr =
