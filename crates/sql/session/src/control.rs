@@ -202,6 +202,7 @@ impl Session {
                 let portals = self.portals.failed_after(&self.statements, 0);
                 self.let_go().await;
                 self.abort();
+                self.alarm.time_transaction(None);
                 portals.into_iter().for_each(|(name, portal)| self.portals.put(&name, portal));
                 self.advisory.end_transaction().await;
                 self.block.phase = Phase::Failed;
