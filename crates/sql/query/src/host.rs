@@ -216,6 +216,9 @@ pub trait Host {
     /// Comes before each run of a plan.
     fn audit(&mut self, _plan: &crate::Plan, _parameters: &[Value]) {}
 
+    /// Comes before a foreign key carries a statement on to another table.
+    fn audit_cascade(&mut self, _reached: crate::RelationUse) {}
+
     /// Tells a client whose `client_min_messages` is `debug`.
     fn debug(&self, _message: std::fmt::Arguments<'_>) {}
 

@@ -422,6 +422,10 @@ impl Host for Session {
         self.audit_plan(plan, parameters);
     }
 
+    fn audit_cascade(&mut self, reached: tidepool_query::RelationUse) {
+        self.record_cascade(reached);
+    }
+
     fn debug(&self, message: std::fmt::Arguments<'_>) {
         self.notice(
             Severity::Debug,

@@ -132,6 +132,24 @@ fn no_way_to_a_watched_column_goes_unrecorded() {
 }
 
 #[test]
+fn a_cascade_into_a_watched_table_is_recorded_once() {
+    let mut site = Audited::with(
+        "CREATE TABLE charges (card int REFERENCES cards ON DELETE CASCADE ON UPDATE SET NULL);
+         INSERT INTO cards VALUES (1), (2), (3); INSERT INTO charges VALUES (1), (2), (3);
+         GRANT TRUNCATE ON charges TO clerk; GRANT UPDATE (card), DELETE ON charges TO auditor;
+         ALTER DATABASE tidepool SET pgaudit.role = auditor",
+    );
+    for (number, (sql, command)) in (1..).zip([
+        ("UPDATE cards SET id = 4 WHERE id = 1", "UPDATE"),
+        ("DELETE FROM cards", "DELETE"),
+        ("TRUNCATE cards CASCADE", "TRUNCATE TABLE"),
+    ]) {
+        let record = format!("OBJECT,{number},1,WRITE,{command},TABLE,public.charges,{sql}");
+        assert_eq!(site.records_of(sql), [record]);
+    }
+}
+
+#[test]
 fn log_statement_chooses_by_what_a_statement_does() {
     let mut site = Audited::with("ALTER ROLE clerk SET log_statement = 'mod'");
     assert!(site.records_of("TABLE cards; PREPARE p AS DELETE FROM notes").is_empty());

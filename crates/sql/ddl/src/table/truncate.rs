@@ -1,7 +1,7 @@
 //! TRUNCATE: the table gets new, empty trees, and the commit frees the old ones.
 
 use tidepool_catalog::{ObjectId, Privileges, SequencePosition, Table};
-use tidepool_query::{NodeEnum, ast};
+use tidepool_query::{NodeEnum, RelationUse, ast};
 use tidepool_types::{Result, sql_error};
 
 use crate::context::{ANY_RELATION, Ddl, Found};
@@ -77,6 +77,12 @@ impl Ddl<'_> {
                 }
                 catalog.require(self.role, child.id, Privileges::TRUNCATE)?;
                 self.close(child.id).await?;
+                let privilege = Privileges::DELETE | Privileges::TRUNCATE;
+                self.host.audit_cascade(RelationUse {
+                    relation: child.id,
+                    privilege,
+                    columns: None,
+                });
                 self.notify(format!("truncate cascades to table \"{child_name}\""));
                 tables.push(child.id);
             }

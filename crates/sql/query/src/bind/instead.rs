@@ -59,7 +59,8 @@ impl Binder<'_> {
                 values.map_or(Expr::NULL, |it| Operation::Row(shape.clone()).of(it))
             };
             let firing = Operation::Deferred(Deferred::Host(Box::new(crate::INSTEAD_OF)));
-            let [before, returned, is_kept] = ["old", "returned", "new"].map(|it| binder.new_slot(it));
+            let [before, returned, is_kept] =
+                ["old", "returned", "new"].map(|it| binder.new_slot(it));
             let rows = rows
                 .projected(vec![(before, row(old))])
                 .projected(vec![(

@@ -46,7 +46,13 @@ impl Binder<'_> {
     }
 
     /// `old` has the whole row, and `is_kept` is NULL if there is no new one.
-    pub(super) fn add_old_and_new(&mut self, clause: &ast::ReturningClause, of: &TableSlots, old: Slot, is_kept: Slot) -> Result<()> {
+    pub(super) fn add_old_and_new(
+        &mut self,
+        clause: &ast::ReturningClause,
+        of: &TableSlots,
+        old: Slot,
+        is_kept: Slot,
+    ) -> Result<()> {
         for (name, is_old) in self.row_names(clause)? {
             let target = &self.level().items[0];
             let presence = if is_old { old } else { is_kept };

@@ -4,13 +4,15 @@
 
 use std::sync::Arc;
 
-use tidepool_catalog::{Cause, ForeignKey, Link, ObjectId, Obligation, ReferentialAction, Table};
+use tidepool_catalog::{
+    Cause, ForeignKey, Link, ObjectId, Obligation, Privileges, ReferentialAction, Table,
+};
 use tidepool_txn::LockMode;
 use tidepool_types::{Cast, CastContext, Result, SqlError, Value};
 
 use super::{Agenda, TableLayout, TableWriter};
 use crate::Acting;
-use crate::{Event, Host};
+use crate::{Event, Host, RelationUse};
 
 /// A parent was deleted or changed its key, and its children must follow.
 pub(super) struct Action {
@@ -178,6 +180,9 @@ impl Cascades {
             *purpose == (declared, deletes) && writer.named.has_current(&link.child)
         });
         if known.is_none() {
+            let privilege = if deletes { Privileges::DELETE } else { Privileges::UPDATE };
+            let columns = Some(key.columns.to_vec());
+            host.audit_cascade(RelationUse { relation: declaring.id, privilege, columns });
             self.0.push(((declared, deletes), writer_for(host, &declaring, key, agenda)?));
         }
         let position = known.unwrap_or(self.0.len() - 1);

@@ -177,6 +177,15 @@ impl Session {
         self.record(policy, Event { class, command, text, parameters, objects });
     }
 
+    /// As in pgaudit, what a foreign key does to another table is a part of the statement.
+    pub(crate) fn record_cascade(&mut self, reached: RelationUse) {
+        let Some(policy) = self.settings.audit.clone() else { return };
+        let objects = targets(&policy, &self.catalog.last_seen(), &[reached]);
+        let command = objects.first().and_then(|it| it.command).unwrap_or("TRUNCATE TABLE");
+        let class = Class::Write;
+        self.record(&policy, Event { class, command, text: None, parameters: &[], objects });
+    }
+
     /// Comes before a user's function runs.
     #[inline]
     pub(crate) fn audit_call(&mut self, function: &Function) {
