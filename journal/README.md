@@ -73,6 +73,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [A store that boots: what it must do before it answers](store-boots.md)
 - [One store is dead and another restarts; and what an old disk gives away](a-dead-store-and-a-restart.md)
 - [Stores that heal, and disks that may be old: the models](healing-stores.md)
+- [Slices, and a map that moves them](slices.md)
 - [A restart that costs what it missed, and a shorter silence](store-restarts.md)
 - [Other groups as witnesses of an old disk](witnesses.md)
 - [A store whose disk is full](store-full-disk.md)

@@ -2,7 +2,7 @@
 
 **Problem.** A dead store is never replaced, so a second death in its group stops the bank while healthy stores stand by. And with two bad disks of three, an old one
 can't be told from a power cut. Both touch the data that can't be replaced, so the protocols were modelled first
-(`healing.rs`, `witnesses.rs` and `voters.rs` in `crates/testing/models/src`). Of these, only the [witnesses](witnesses.md) are built.
+(`healing.rs`, `witnesses.rs` and `voters.rs` in `crates/testing/models/src`). See [what was built](slices.md), and the [witnesses](witnesses.md). Booting on the nodes' word was not.
 
 ## Handing over a seat
 

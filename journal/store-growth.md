@@ -1,5 +1,7 @@
 # Adding stores to a running cluster
 
+[Slices](slices.md) have since replaced this.
+
 **The problem.** Pages hash to groups of three stores. At first the number of groups was simply the
 length of `--stores`, so it could never change. Worse, a node given a shorter list would have looked for
 pages in the wrong group, and been told that they were absent. The stores now record the *spread*, and a

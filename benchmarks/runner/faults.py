@@ -94,8 +94,6 @@ class Faults:
             self.eras_before = self.eras() if actions else set()
         elif actions - {*OF_NEIGHBOURS, "heal"}:
             raise BenchmarkError("these events need a cluster that the runner has started")
-        if "add" in actions:
-            self.list_more_stores()
         for event in self.schedule:
             if event.target == "all" and event.action in ("delay", "lose"):
                 self.victims["all"] = []
@@ -271,26 +269,21 @@ class Faults:
         if not (backup.stdout and backup.stdout.readline()):  # which says that it is complete
             raise BenchmarkError("the backup failed")
 
-    def list_more_stores(self) -> None:
-        """Starts three empty stores, and restarts the nodes with the longer list."""
+    def add_stores(self) -> None:
+        """Starts three empty stores, and waits until they have their share."""
 
         def later(address: str, step: int) -> str:
             return f"127.0.0.1:{int(address.rpartition(':')[2]) + step}"
 
         last, folder = self.cluster.having_role("store")[-1], self.cluster.folder
         listed = last["argv"][last["argv"].index("--stores") + 1]
-        self.longer_list = ",".join([listed, *(later(listed, step) for step in (1, 2, 3))])
+        longer_list = ",".join([listed, *(later(listed, step) for step in (1, 2, 3))])
         for step in 1, 2, 3:
             name = f"store{listed.count(',') + step}"
             own = {"listen": later(listed, step), "http": later(last["http"], step), "dir": str(folder / name)}
-            changes = {last[key]: value for key, value in own.items()} | {listed: self.longer_list}
+            changes = {last[key]: value for key, value in own.items()} | {listed: longer_list}
             argv = [changes.get(word, word) for word in last["argv"]]
             self.cluster.processes[name] = last | own | {"name": name, "log": folder / f"logs/{name}.log", "argv": argv}
             self.cluster.spawn(self.cluster.processes[name])
-        for node in self.cluster.having_role("node"):
-            node["argv"] = [self.longer_list if word == listed else word for word in node["argv"]]
-            self.restart(node, signal.SIGTERM)
-
-    def add_stores(self) -> None:
         secret = self.cluster.folder / "secret"
-        processes.run([self.cluster.program, "add-stores", "--stores", self.longer_list, "--secret-file", secret])
+        processes.run([self.cluster.program, "add-stores", "--stores", longer_list, "--secret-file", secret])

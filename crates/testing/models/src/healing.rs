@@ -1,6 +1,6 @@
 //! Giving a group's seats to other stores, while their former holders may still answer or return.
 //!
-//! This is a design, which the code does not follow yet: see `journal/healing-stores.md`.
+//! The stores do less: they move one seat at a time, and give none back. See also [`crate::inheritance`].
 //!
 //! A successor takes a seat by an ordinary boot on an empty disk. Its boot number carries a
 //! *generation*, which the control plane never gives twice. Seats 0 and 1 may each get a successor, at any
@@ -10,13 +10,13 @@
 
 use stateright::{Model, Property};
 
-const SEATS: usize = 3;
-const QUORUM: usize = 2;
+pub(crate) const SEATS: usize = 3;
+pub(crate) const QUORUM: usize = 2;
 /// The first holders, and then the successors of seats 0 and 1.
 const STORES: usize = 5;
 
 /// Twice the generation, plus the restarts within it.
-type BootNumber = u8;
+pub(crate) type BootNumber = u8;
 const RESTARTED: BootNumber = 1;
 const SUCCEEDED: BootNumber = 2;
 const GIVEN_BACK: BootNumber = 4;
@@ -54,15 +54,15 @@ enum Phase {
 
 /// The last word of each seat, and the highest boot numbers that any word has carried.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-struct Words {
-    by_seat: [Option<Word>; SEATS],
-    boots: [BootNumber; SEATS],
+pub(crate) struct Words {
+    pub by_seat: [Option<Word>; SEATS],
+    pub boots: [BootNumber; SEATS],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-struct Word {
-    boot: BootNumber,
-    holds_entry: bool,
+pub(crate) struct Word {
+    pub boot: BootNumber,
+    pub holds_entry: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -76,7 +76,7 @@ struct Store {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum Client {
+pub(crate) enum Client {
     Writing(Words),
     /// Another client, which knows nothing of the boots so far.
     Reading(Words),
@@ -117,30 +117,59 @@ pub enum Action {
     },
 }
 
-fn seat_of(store: usize) -> usize {
+pub(crate) fn seat_of(store: usize) -> usize {
     store % SEATS
 }
 
 impl Words {
-    fn learn(&mut self, boots: [BootNumber; SEATS], heeds_boots: bool) {
+    pub fn learn(&mut self, boots: [BootNumber; SEATS], heeds_boots: bool) {
         for ((known, word), boot) in self.boots.iter_mut().zip(&mut self.by_seat).zip(boots) {
             *known = boot.max(*known);
             word.take_if(|word| heeds_boots && word.boot < *known);
         }
     }
 
-    fn hear(&mut self, index: usize, store: &Store, heeds_boots: bool) {
-        self.by_seat[seat_of(index)] =
-            Some(Word { boot: store.boot, holds_entry: store.holds_entry });
-        self.learn(store.words.boots, heeds_boots);
+    pub fn hear(
+        &mut self,
+        store: usize,
+        word: Word,
+        boots: [BootNumber; SEATS],
+        heeds_boots: bool,
+    ) {
+        self.by_seat[seat_of(store)] = Some(word);
+        self.learn(boots, heeds_boots);
     }
 
-    fn have_quorum(&self) -> bool {
+    pub fn have_quorum(&self) -> bool {
         self.by_seat.iter().flatten().count() >= QUORUM
     }
 }
 
+impl Client {
+    pub fn hear(
+        &mut self,
+        store: usize,
+        word: Word,
+        boots: [BootNumber; SEATS],
+        heeds_boots: bool,
+    ) {
+        let (Client::Writing(words) | Client::Reading(words)) = self else { return };
+        words.hear(store, word, boots, heeds_boots);
+        let found_entry = words.by_seat.iter().flatten().any(|word| word.holds_entry);
+        if words.have_quorum() {
+            *self = match self {
+                Client::Writing(_) => Client::Reading(Words::default()),
+                _ => Client::Read { found_entry },
+            };
+        }
+    }
+}
+
 impl Store {
+    fn word(&self) -> Word {
+        Word { boot: self.boot, holds_entry: self.holds_entry }
+    }
+
     fn finish_boot_if_copied(&mut self) {
         if self.words.have_quorum() {
             (self.phase, self.is_sound, self.words.by_seat) = (Phase::Serving, true, [None; SEATS]);
@@ -154,15 +183,8 @@ impl Healing {
     }
 
     fn call(&self, state: &mut State, store: usize) {
-        let (Client::Writing(words) | Client::Reading(words)) = &mut state.client else { return };
-        words.hear(store, &state.stores[store], self.has(Safeguard::ClientHeedsBoots));
-        let found_entry = words.by_seat.iter().flatten().any(|word| word.holds_entry);
-        if words.have_quorum() {
-            state.client = match state.client {
-                Client::Writing(_) => Client::Reading(Words::default()),
-                _ => Client::Read { found_entry },
-            };
-        }
+        let (own, heeds_boots) = (state.stores[store], self.has(Safeguard::ClientHeedsBoots));
+        state.client.hear(store, own.word(), own.words.boots, heeds_boots);
     }
 
     fn boot(&self, store: &mut Store, seat: usize, number: BootNumber) {
@@ -179,7 +201,8 @@ impl Healing {
         own.holds_entry |= source.holds_entry;
         if source.is_sound || !self.has(Safeguard::SoundSource) {
             // What it has copied is in `holds_entry`, so states need not differ by where that came from.
-            own.words.hear(peer, &Store { holds_entry: false, ..source }, heeds_boots);
+            let word = Word { holds_entry: false, ..source.word() };
+            own.words.hear(peer, word, source.words.boots, heeds_boots);
         }
         own.finish_boot_if_copied();
     }
@@ -254,7 +277,7 @@ impl Model for Healing {
                 let (source, own) = (before.stores[peer], &mut state.stores[store]);
                 own.holds_entry |= source.holds_entry;
                 if source.is_sound && !self.has(Safeguard::CopyAfterAnnouncing) {
-                    own.words.hear(peer, &source, true);
+                    own.words.hear(peer, source.word(), source.words.boots, true);
                     own.finish_boot_if_copied();
                 }
             }

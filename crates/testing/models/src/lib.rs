@@ -6,6 +6,7 @@ pub mod ghosts;
 pub mod guesses;
 pub mod handover;
 pub mod healing;
+pub mod inheritance;
 pub mod intents;
 pub mod leases;
 pub mod retiring;

@@ -1,6 +1,6 @@
 //! A voter among five that has forgotten its vote, and recovers while one of the others is away.
 //!
-//! This is a design, which the code does not follow yet: see `journal/healing-stores.md`.
+//! The code hears all the others: see `journal/healing-stores.md`.
 //!
 //! Voters 1 and 2 stand in the same term of Raft. Voter 0 may lose its disk at any moment, and then takes
 //! on the vote of any peer that it asks. An entry's acknowledgment is counted as a vote is, and has the same trap.

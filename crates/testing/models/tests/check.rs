@@ -3,8 +3,8 @@
 use std::fmt::Debug;
 
 use tidepool_models::{
-    chains, ghosts, guesses, handover, healing, intents, leases, refute, retiring, sealing,
-    standing_in, verify, voters, witnesses,
+    chains, ghosts, guesses, handover, healing, inheritance, intents, leases, refute, retiring,
+    sealing, standing_in, verify, voters, witnesses,
 };
 
 fn expect_violation(without: impl Debug, found: Option<(&str, Vec<impl Debug>)>) {
@@ -179,6 +179,24 @@ fn healing_needs_each_safeguard() {
         FreeWhenSound,
     ] {
         expect_violation(safeguard, refute(healing::Healing { without: Some(safeguard) }));
+    }
+}
+
+#[test]
+fn inheritance_is_safe_and_needs_each_safeguard() {
+    use inheritance::Inheritance;
+    use inheritance::Safeguard::*;
+    println!("inheritance: {} states", verify(Inheritance { without: None }));
+    for safeguard in [
+        FormerAbstains,
+        FormerServed,
+        InheritsNumbers,
+        OneRun,
+        PeerKnows,
+        SweepsFormer,
+        SoundSource,
+    ] {
+        expect_violation(safeguard, refute(Inheritance { without: Some(safeguard) }));
     }
 }
 

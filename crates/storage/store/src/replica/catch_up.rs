@@ -311,6 +311,7 @@ impl Share {
             let is_answered = self.catch_up.questions.oldest().is_none();
             let next = match step {
                 Step::Introduce(peer) => Some((peer, Question::Introduce)),
+                Step::Claim(_) if !self.may_claim() => return,
                 Step::Announce(peer) | Step::Claim(peer) => Some((peer, Question::Announce)),
                 Step::Sweep(peer) => self.next_of_sweep(replica).map(|question| (peer, question)),
                 Step::OpenInquest => {

@@ -37,6 +37,7 @@ pub(super) struct Succession {
     pub has_swept_former: bool,
     /// The last attempt was to inherit, so the next is to boot.
     has_tried_to_inherit: bool,
+    is_known_to_peer: bool,
     /// By seat, as last heard.
     serving_peers: [bool; COPIES],
     is_former_covered: bool,
@@ -44,6 +45,7 @@ pub(super) struct Succession {
 
 impl Succession {
     pub fn hear(&mut self, seat: Seat, word: &Word, generation: Version) {
+        self.is_known_to_peer = true;
         self.serving_peers[seat] = word.serves;
         self.is_former_covered |= word.standing.covers == Some(generation);
     }
@@ -120,6 +122,11 @@ impl Share {
         let latest = self.standing.boots[self.seat].max(self.catch_up.rumoured_boot);
         self.succession.heir.take_if(|_| !word.serves || word.standing.boots[self.seat] < latest);
         self.succession.heir.is_some()
+    }
+
+    /// Until a peer knows of the handover, a former holder that forgets it could boot, and serve on.
+    pub fn may_claim(&self) -> bool {
+        self.succession.is_known_to_peer || planted!(heir_serves_unknown)
     }
 
     pub fn claim(&mut self, word: &Word) {

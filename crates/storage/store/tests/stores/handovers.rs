@@ -127,6 +127,34 @@ fn peers_that_boot_wait_for_the_former_holder() {
 }
 
 #[test]
+fn they_do_so_too_if_it_forgot_the_handover_and_served_on() {
+    let without_a = || {
+        let mut cluster = with_a_successor();
+        [A, D].into_iter().for_each(|store| cluster.cut(store, &[B, C, node(1)]));
+        let old_map = cluster.map.clone();
+        cluster.leader = Some(D);
+        cluster.plan();
+        (cluster.leader, cluster.map) = (None, old_map);
+        cluster.run(200);
+        cluster.heal();
+        cluster.cut(D, &[A, B, C, node(1)]);
+        cluster.boot_empty(A);
+        cluster.run_until(|cluster| cluster.status(A).is_ready());
+        save_on_a_and_b(&mut cluster);
+        cluster.crash(A);
+        cluster.boot_empty(B);
+        cluster.heal();
+        cluster
+    };
+    let mut cluster = without_a();
+    assert_eq!(try_to_read(&mut cluster), None);
+    cluster.boot(A);
+    expect_all(&mut cluster);
+    let _bug = Planted::new("heir_serves_unknown");
+    assert_eq!(try_to_read(&mut without_a()).as_deref(), Some("old"));
+}
+
+#[test]
 fn they_do_not_if_it_had_been_written_off() {
     let mut cluster = with_a_successor();
     save_on_a_and_b(&mut cluster);

@@ -94,7 +94,11 @@ pub enum Fault {
     WriteOffThenWipe,
     /// The same, with an older copy of the disk
     WriteOffThenRollBack,
-    /// Three more stores take their share of the pages, while a store, a node and the command die.
+    /// One more store takes its share and is removed again, while stores, nodes or all of them die
+    AddAndRemoveStore,
+    /// Of four stores one loses its disk, and a second dies once the others have rebuilt its share
+    HealThenKill,
+    /// Three more stores take their share, while a store, a node and the command die.
     /// It is only done if it is named, and is not for use with faults of two stores
     AddStores,
     /// The backup is killed and started again. It needs `--backup`

@@ -43,9 +43,8 @@ impl Campaign {
             }
             LeaveAllNodes | KillAllNodes | PauseAllNodes | KillTwoStores | PauseTwoStores
             | LagThenWipe | LagThenRollBack | KillEverything | Storm | FillTwoStores
-            | FillAllThenKill | WriteOffThenWipe | WriteOffThenRollBack | AddStores => {
-                nodes.clone()
-            }
+            | FillAllThenKill | WriteOffThenWipe | WriteOffThenRollBack | AddStores
+            | AddAndRemoveStore | HealThenKill => nodes.clone(),
             _ => nodes[..1].to_vec(),
         };
         self.note_victims(&victims);
@@ -133,6 +132,14 @@ impl Campaign {
             KillEverything => self.cluster.kill(&everyone),
             Storm => self.storm()?,
             AddStores => self.add_stores()?,
+            AddAndRemoveStore => {
+                self.cluster.add_stores(1)?;
+                self.linger(2000..2400);
+                self.kill_in_handovers()?;
+                self.cluster.tool(&["add-stores"])?;
+                self.remove_last_store()?;
+            }
+            HealThenKill => self.heal_then_kill(stores[0], stores[1])?,
             KillBackup => self.restart_backup()?,
             CutRelay => {
                 network.confine_cuts_to(Service::Relay);
@@ -182,14 +189,8 @@ impl Campaign {
 
     /// By the steps of `docs/operations.md`.
     fn add_stores(&mut self) -> Result<()> {
-        self.cluster.add_group()?;
-        for node in self.cluster.nodes() {
-            self.cluster.signal(&[node], Signal::TERM);
-            self.wait_until_gone(&[node])?;
-            self.cluster.start(node)?;
-            wait_until("the node is back", || self.cluster.is_ready(node))?;
-        }
-        self.restart_backup()?;
+        self.cluster.add_stores(STORES)?;
+        self.linger(1500..2000);
         self.cluster.start(Member::Mover)?;
         for members in [self.cluster.stores(), self.cluster.nodes()] {
             self.linger(0..1000);
@@ -200,6 +201,38 @@ impl Campaign {
         self.cluster.wait_until_ready()?;
         self.cluster.start(Member::Mover)?;
         wait_until("the stores are added", || self.cluster.has_stopped(Member::Mover))
+    }
+
+    fn heal_then_kill(&mut self, first: Member, second: Member) -> Result<()> {
+        self.cluster.add_stores(1)?;
+        self.cluster.tool(&["add-stores"])?;
+        self.lose_disk(first, false, None)?;
+        wait_until("the others have rebuilt its share", || Ok(self.cluster.can_lose_a_store()))?;
+        self.cluster.kill(&[second]);
+        self.wait_for_commits(&[])?;
+        self.cluster.start_missing()?;
+        self.cluster.wait_until_ready()?;
+        self.remove_last_store()
+    }
+
+    fn remove_last_store(&mut self) -> Result<()> {
+        self.cluster.start(Member::Remover)?;
+        wait_until("the removal has begun", || Ok(self.cluster.is_removing_a_store()))?;
+        self.linger(0..300);
+        self.kill_in_handovers()?;
+        wait_until("the store is removed", || self.cluster.has_stopped(Member::Remover))?;
+        self.cluster.scrap_last_store()
+    }
+
+    fn kill_in_handovers(&mut self) -> Result<()> {
+        let mut stores = self.cluster.stores();
+        self.rng.shuffle(&mut stores);
+        self.cluster.kill(&match self.rng.u8(..3) {
+            0 => vec![stores[0], Member::Node(0)],
+            1 => stores[..2].to_vec(),
+            _ => self.cluster.members(),
+        });
+        self.cluster.start_missing()
     }
 
     fn restart_backup(&mut self) -> Result<()> {

@@ -119,6 +119,8 @@ pub enum Member {
     Restore,
     /// `tidepool add-stores`.
     Mover,
+    /// `tidepool remove-store`, for the last one.
+    Remover,
 }
 
 impl Member {
@@ -131,6 +133,7 @@ impl Member {
             Member::Follower => "follower".to_owned(),
             Member::Restore => "restore".to_owned(),
             Member::Mover => "add-stores".to_owned(),
+            Member::Remover => "remove-store".to_owned(),
         }
     }
 }
@@ -223,12 +226,21 @@ impl Cluster {
         }
     }
 
-    /// Starts another group of stores. Other processes hear of it when they next start.
-    pub fn add_group(&mut self) -> Result<()> {
-        self.store_count += STORES;
-        let added = self.stores().split_off(self.store_count - STORES);
-        added.into_iter().try_for_each(|store| self.equip(store))?;
+    pub fn add_stores(&mut self, count: usize) -> Result<()> {
+        self.store_count += count;
+        for store in self.stores() {
+            if !self.volume(store).exists() {
+                self.equip(store)?;
+            }
+        }
         self.start_missing()
+    }
+
+    /// One that has been removed. The next that is added gets its address.
+    pub fn scrap_last_store(&mut self) -> Result<()> {
+        self.store_count -= 1;
+        self.kill(&[Member::Store(self.store_count)]);
+        self.wipe(Member::Store(self.store_count))
     }
 
     /// Kills this cluster, and creates an empty one that has its SQL addresses and its archive.
@@ -320,7 +332,8 @@ impl Cluster {
     pub fn start(&mut self, member: Member) -> Result<()> {
         let (shape, name) = (&self.shape, member.name());
         let address = |port: u16| self.address(member, port);
-        let is_tool = matches!(member, Member::Operator | Member::Restore | Member::Mover);
+        let is_tool =
+            matches!(member, Member::Operator | Member::Restore | Member::Mover | Member::Remover);
         let mut command = match &self.hosts {
             Some(hosts) if !is_tool => hosts.command(&self.host(member), &shape.program),
             _ => Command::new(&shape.program),
@@ -330,6 +343,7 @@ impl Cluster {
             Member::Backup | Member::Follower => &mut command,
             Member::Restore => command.args(["restore", "--from"]).arg(&self.archive),
             Member::Mover => command.arg("add-stores"),
+            Member::Remover => command.arg("remove-store").args(self.store_addresses().pop()),
             Member::Store(_) => command
                 .args(["store", "--index-mib", &shape.index_mib.to_string(), "--dir"])
                 .arg(self.disk(member)),
@@ -355,11 +369,13 @@ impl Cluster {
         Ok(())
     }
 
+    fn store_addresses(&self) -> Vec<String> {
+        self.stores().into_iter().map(|it| self.address(it, self.ports(it).relay)).collect()
+    }
+
     fn point_at_stores(&self, command: &mut Command) {
-        let address = |store| self.address(store, self.ports(store).relay);
-        let stores: Vec<_> = self.stores().into_iter().map(address).collect();
         command
-            .env("TIDEPOOL_STORES", stores.join(","))
+            .env("TIDEPOOL_STORES", self.store_addresses().join(","))
             .env("TIDEPOOL_SECRET_FILE", self.shape.dir.join("secret"));
         command.env("TIDEPOOL_PASSWORD", PASSWORD).env("PGPASSWORD", PASSWORD);
     }

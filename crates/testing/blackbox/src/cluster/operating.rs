@@ -117,6 +117,22 @@ impl Cluster {
         })
     }
 
+    fn status(&self) -> serde_json::Value {
+        let said = self.tool(&["status", "--json"]).unwrap_or_default();
+        serde_json::from_str(&said).unwrap_or_default()
+    }
+
+    pub fn can_lose_a_store(&self) -> bool {
+        self.status()["spare_stores"] == 1
+    }
+
+    /// Or has done so.
+    pub fn is_removing_a_store(&self) -> bool {
+        let status = self.status();
+        let is_done = status["stores"].as_array().is_some_and(|it| it.len() < self.store_count);
+        is_done || !status["healing"].is_null()
+    }
+
     /// The highest, if it has labels.
     pub fn metric(&self, member: Member, name: &str) -> Option<f64> {
         let metrics = self.get(member, "/metrics").ok()?;
