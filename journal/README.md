@@ -134,6 +134,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [GIN indexes of hashed terms](inverted-indexes.md)
 - [Collations are sort keys, and policies are filters](collations-and-policies.md)
 - [Rows that outgrow a statement's memory](spilling-rows.md)
+- [Synchronous operators, and columns at the pages' owners](synchronous-operators.md)
 - [Reports: the owners sift, and one thread joins](reports.md)
 - [Answers from memory](answers-from-memory.md)
 - [Rows that change their key](rows-that-change-their-key.md)

@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 442: 414 fixed, 9 refused, 7 left, 12 no bug.
+Of 444: 416 fixed, 9 refused, 7 left, 12 no bug.
 
 ## backups
 
@@ -440,6 +440,8 @@ Of 442: 414 fixed, 9 refused, 7 left, 12 no bug.
 | stop | [DDL on an old partition stopped all payments while a report was open](online-ddl-stops-payments.md) | fixed |
 | stop | [A refusal made a table of the last release unreadable](refused-pattern-closed-an-old-table.md) | fixed |
 | stop | [REINDEX did not let the upgrade try again, if the table had no index left](reindex-leaves-a-table-stuck.md) | fixed |
+| stop | [A ROLLUP with many groups ran out of memory](rollup-runs-out-of-memory.md) | fixed |
+| stop | [A sliding window was summed anew for each row](sliding-sum-is-quadratic.md) | fixed |
 | promise | [One ALTER TABLE could not add a foreign key before the key that it refers to](alter-table-in-the-order-written.md) | fixed |
 | promise | [ANALYZE of several tables deadlocked with migrations, and ignored SKIP_LOCKED](analyze-still-deadlocks-and-waits.md) | fixed |
 | promise | [A concurrent index on the live partition failed payments with 40P01](concurrent-index-deadlocks-payments.md) | fixed |
