@@ -52,7 +52,7 @@ pub struct StoreOptions {
     #[arg(long, env = "TIDEPOOL_LISTEN", value_name = "HOST:PORT", value_parser = address)]
     #[arg(default_value = "0.0.0.0:7400")]
     pub listen: String,
-    /// Where others reach this store [default: the address in --stores that leads here, or else --listen]
+    /// Where others reach this store [default: the address in --stores that leads here, or else its own]
     #[arg(long, env = "TIDEPOOL_STORE_ADVERTISE", value_name = "HOST:PORT", value_parser = address)]
     pub advertise: Option<String>,
     /// What this store may fail together with, such as a rack or a site; copies are kept in different ones

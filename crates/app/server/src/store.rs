@@ -71,6 +71,7 @@ pub fn run_store(
         tokio::spawn(store.clone().share_maps());
         tokio::spawn(store.clone().stay_enlisted());
         tokio::spawn(store.clone().keep_planning());
+        tokio::spawn(store.clone().settle_in());
         let looking = store.book().keep_up(&secret, || !store.data.status().is_ready());
         let answering = async {
             loop {
@@ -86,11 +87,18 @@ pub fn run_store(
             () = answering => unreachable!(),
             () = stopping => Ok(()),
             () = looking => unreachable!(),
-            Err(error) = store.settle_in() => Err(error.into()),
             error = store.vote() => Err(error.into()),
             error = store.data.failure() => Err(error.into()),
         }
     })
+}
+
+/// A shortage of descriptors or of space passes, and is no reason for a running store to end.
+async fn insist(what: &str, attempt: impl Fn() -> std::io::Result<()>) {
+    while let Err(error) = attempt() {
+        tracing::warn!(%error, "could not {what}; trying again");
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
 }
 
 /// Every process has to get past a voter before it can take part.
@@ -148,15 +156,13 @@ impl Store {
     }
 
     /// Names the directory once its journals have a cluster, and keeps the history once the store is a voter.
-    async fn settle_in(&self) -> std::io::Result<()> {
+    async fn settle_in(self: Arc<Self>) {
         while self.data.status().cluster().is_none() {
             tokio::time::sleep(placing::PLANNING_INTERVAL).await;
         }
-        if let Err(error) = self.data.directory().set_id(self.id) {
-            tracing::warn!(%error, "could not note the store's id in its directory");
-        }
+        insist("note the store's id", || self.data.directory().set_id(self.id)).await;
         self.book().maps().wait_for(|map| map.voters().any(|voter| voter == self.id)).await.ok();
-        self.recorder.clone().start()
+        insist("start keeping the history", || self.recorder.clone().start()).await;
     }
 
     fn accept(self: &Arc<Self>, link: Link) {

@@ -12,6 +12,7 @@ use tidepool_net::{Listener, Secret, Service};
 use tidepool_store::planner::Refusal;
 use tidepool_store::{Condition, DataDirectory, LaneStatus, Status, StoreError};
 use tidepool_store_client::map::StoreState;
+use tokio::net::UdpSocket;
 use tokio::time::{sleep, timeout};
 
 use super::placing::Amendment;
@@ -99,7 +100,7 @@ impl Arrival {
         };
         let searching = async {
             let known = directory.id()?;
-            self.find_self(if known.is_some() { Duration::ZERO } else { GLANCE }).await?;
+            self.find_self(known.is_some()).await?;
             match known {
                 Some(id) if self.is_listed_as(id) => Ok(id),
                 Some(id) => timeout(GLANCE, self.confirm(id)).await.unwrap_or(Ok(id)),
@@ -127,15 +128,15 @@ impl Arrival {
     }
 
     /// If it listens on a wildcard, or behind a name or a proxy, it calls each listed address and sees where it
-    /// answers itself. One that knows an address of its own need not be listed, and waits only for `patience`.
-    async fn find_self(&mut self, patience: Duration) -> Result<(), ServerError> {
-        let is_wildcard =
-            self.address.parse::<SocketAddr>().is_ok_and(|it| it.ip().is_unspecified());
+    /// answers itself. It need not be listed, but looks longer if it knows no address of its own.
+    async fn find_self(&mut self, is_member: bool) -> Result<(), ServerError> {
+        let wildcard = self.address.parse().ok().filter(|it: &SocketAddr| it.ip().is_unspecified());
+        let patience = if wildcard.is_some() { SEARCH_LIMIT } else { GLANCE };
         while self.position.is_none() {
             let (listed, secret) = (self.options.cluster.stores.clone(), self.secret.clone());
             let ask = async |(position, address): (u16, String)| {
                 let asking = ask_store::<StoreStatus>(&address, &secret, ForStore::Status);
-                let answer = timeout(if is_wildcard { SEARCH_LIMIT } else { GLANCE }, asking).await;
+                let answer = timeout(patience, asking).await;
                 Some((answer.ok()?.ok()?.mark, position, address))
             };
             let (mut asking, mut have_all_answered) =
@@ -148,12 +149,17 @@ impl Arrival {
                     return Ok(());
                 }
             }
-            if !is_wildcard && (have_all_answered || self.started.elapsed() >= patience) {
-                break;
-            } else if self.started.elapsed() > SEARCH_LIMIT {
-                return Err(ServerError::NotListed(self.address.clone()));
+            let is_over = have_all_answered || self.started.elapsed() >= patience;
+            match wildcard {
+                None if is_over || is_member => break,
+                Some(wildcard) if is_over => {
+                    let own = route_to(&self.options.cluster.stores, wildcard).await;
+                    let own = own.filter(|_| have_all_answered || is_member);
+                    self.address = own.ok_or(ServerError::NotListed(self.address.clone()))?;
+                    break;
+                }
+                _ => sleep(SEARCH_LIMIT / 50).await,
             }
-            sleep(SEARCH_LIMIT / 50).await;
         }
         Ok(())
     }
@@ -214,4 +220,17 @@ impl Arrival {
         let (address, zone) = (self.address.clone(), self.options.zone.clone());
         ForStore::Amend(Amendment::Enlist { store, address, zone })
     }
+}
+
+/// `wildcard`, with the host that this machine has for the first of `stores` that it has a route to. Nothing is sent.
+async fn route_to(stores: &[String], wildcard: SocketAddr) -> Option<String> {
+    let socket = UdpSocket::bind((wildcard.ip(), 0)).await.ok()?;
+    for store in stores {
+        if socket.connect(store).await.is_ok() {
+            return Some(
+                SocketAddr::new(socket.local_addr().ok()?.ip(), wildcard.port()).to_string(),
+            );
+        }
+    }
+    None
 }

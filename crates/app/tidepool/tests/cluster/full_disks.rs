@@ -11,7 +11,8 @@ use tidepool_testbed::{Cluster, RawClient, eventually, rows, sqlstate, succeed};
 use crate::archives::followed;
 use crate::backups::wait_for_the_archive;
 use crate::greedy_clients::raw;
-use crate::start;
+use crate::healing::status;
+use crate::{Load, start};
 
 /// A cluster whose stores each run on a small tmpfs, in a mount namespace of their own.
 struct SmallDisks {
@@ -174,4 +175,22 @@ fn a_commit_that_is_larger_than_what_is_left_is_refused_at_once() {
     disks.free();
     eventually("there is room", || client.batch_execute(large).is_ok());
     assert_eq!(rows(client, "SELECT count(*) FROM notes"), ["20003"]);
+}
+
+#[test]
+fn a_full_store_gives_its_share_to_those_with_room_and_takes_one_again() {
+    let mut disks = SmallDisks::start("--stores 6 --nodes 2 --threads 1 --cache-mib 1");
+    disks.ballasts.truncate(1);
+    let cluster = &disks.cluster;
+    succeed(&mut cluster.tidepool(&["workload", "load", "--accounts", "30000"]));
+    let load = Load::start(cluster, "--clients 4 --seconds 12 --rate 300");
+    let page_slices = || status(cluster)["stores"][0]["page_slices"].clone();
+    eventually("it has no pages", || {
+        disks.take_space();
+        page_slices() == 0
+    });
+    disks.free();
+    eventually("it has a share", || page_slices() != 0 && status(cluster)["healing"].is_null());
+    load.finish();
+    succeed(&mut cluster.tidepool(&["check"]));
 }

@@ -7,7 +7,7 @@ use tidepool_testbed::{Cluster, eventually, fail, succeed};
 use crate::stores::{another_store, edit_manifest, set_flag};
 use crate::{Load, start_with_bank};
 
-fn status(cluster: &Cluster) -> Value {
+pub fn status(cluster: &Cluster) -> Value {
     serde_json::from_slice(&cluster.tidepool(&["status", "--json"]).output().unwrap().stdout)
         .unwrap()
 }
@@ -49,11 +49,16 @@ fn cut_power(cluster: &Cluster, edit: impl FnOnce(&mut Manifest)) {
     running.iter().for_each(|name| cluster.wait_until_ready(name));
 }
 
-/// It names only `seed`, and not itself.
+/// It names only `seed`, and not itself. Every other one listens on a wildcard.
 fn add_store(cluster: &Cluster, number: u16, seed: &str) {
     let (first, seed) = (cluster.process("store0"), cluster.process(seed).listen);
     edit_manifest(cluster, |manifest| {
-        manifest.processes.push(another_store(&first, number, &seed));
+        let mut store = another_store(&first, number, &seed);
+        if number.is_multiple_of(2) {
+            let wildcard = store.listen.replace("127.0.0.1", "0.0.0.0");
+            set_flag(&mut store, "--listen", &wildcard);
+        }
+        manifest.processes.push(store);
         manifest.shape.stores = number + 1;
     });
     cluster.restart(&format!("store{number}"));

@@ -5,9 +5,9 @@ use tidepool_base::switches::Planted;
 use tidepool_base::{Incarnation, StoreId};
 use tidepool_store::{Condition, Party};
 use tidepool_store_client::map::Handover;
-use tidepool_store_client::{Config, Heard, QuorumClient};
+use tidepool_store_client::{Config, Heard, Lane, QuorumClient};
 
-use crate::cluster::{A, B, C, Cluster, append, image, node, page};
+use crate::cluster::{A, B, C, Cluster, append, delta, image, node, page};
 
 const D: Party = Party::Store(StoreId(3));
 
@@ -251,4 +251,38 @@ fn a_former_holder_that_has_heard_nothing_makes_no_quorum() {
     assert_eq!(cluster.event_within(2, 1000), None);
     cluster.heal();
     assert_eq!(cluster.event(2), StorageEvent::Durable { end: 1 });
+}
+
+/// A delta reaches only `holders`, whose disks then spoil it.
+fn read_after_damage(holders: &[Party]) -> Option<String> {
+    let mut cluster = with_a_successor();
+    cluster.part_stores();
+    cluster.cut(D, &[A, B, C]);
+    let others = Vec::from_iter([A, B, C, D].into_iter().filter(|it| !holders.contains(it)));
+    cluster.cut(node(1), &others);
+    cluster.start(1, delta(0, 2, ", then spoilt"));
+    cluster.run(50);
+    cluster.nodes.clear();
+    for &store in holders {
+        assert!(cluster.disk(store, Lane::Page).platter().spoil(b"then spoilt") > 0);
+    }
+    hand_over(&mut cluster);
+    cluster.heal();
+    cluster.leader = Some(D);
+    cluster.run_until(|it| it.map.all_placements().all(|(.., it)| it.handover.is_none()));
+    try_to_read(&mut cluster)
+}
+
+#[test]
+fn a_damaged_write_that_reached_one_store_does_not_spoil_the_page_that_moves() {
+    for holder in [A, B] {
+        assert_eq!(read_after_damage(&[holder]).as_deref(), Some("old"), "{holder:?}");
+    }
+}
+
+#[test]
+fn a_page_that_two_stores_have_lost_does_not_move_in_its_older_version() {
+    for holders in [[A, B], [B, C]] {
+        assert_eq!(read_after_damage(&holders), None, "{holders:?}");
+    }
 }
