@@ -412,6 +412,8 @@ impl CatalogSession {
         draft: &Draft,
         seen: &Catalog,
     ) -> Result<Vec<TreeId>> {
+        // A premise may be about a row of a tree that goes, and the commit would not check that.
+        transaction.observe(tidepool_txn::Source::Anything).await?;
         let committed = self.cache.current().await?;
         let committed = self.temporary.borrow_mut().lay_over(committed, false);
         if let Some(first) = draft.first_draw {

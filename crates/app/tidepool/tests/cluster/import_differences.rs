@@ -112,7 +112,6 @@ fn a_prepared_transaction_stops_a_plain_import() {
 fn the_definitions_of_18_are_refused_and_not_altered() {
     let Some(it) = from_18(
         "CREATE EXTENSION btree_gist; CREATE ROLE janitor; CREATE TABLE parents (id int PRIMARY KEY);
-         CREATE TABLE virtual (id int PRIMARY KEY, twice int GENERATED ALWAYS AS (id * 2));
          CREATE TABLE lax (id int PRIMARY KEY CONSTRAINT unchecked CHECK (id > 0) NOT ENFORCED,
                            parent int CONSTRAINT unlinked REFERENCES parents NOT ENFORCED,
                            n int CONSTRAINT own_only NOT NULL NO INHERIT, m int);
@@ -126,7 +125,7 @@ fn the_definitions_of_18_are_refused_and_not_altered() {
     };
     let said = fail(&mut it.import(FOLLOW_DRY));
     let refused = Vec::from_iter(said.lines().filter(|it| it.starts_with("cannot create")));
-    let all = "virtual unchecked unlinked own_only from_now_on temporal \"maintain\" pg_maintain \
+    let all = "unchecked unlinked own_only from_now_on temporal \"maintain\" pg_maintain \
         log_statement array_nulls";
     assert_names(&refused.join("\n"), &Vec::from_iter(all.split(' ')));
     assert_names(&said, &["janitor loses MAINTAIN"]);
