@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 444: 416 fixed, 9 refused, 7 left, 12 no bug.
+Of 445: 417 fixed, 9 refused, 7 left, 12 no bug.
 
 ## backups
 
@@ -68,6 +68,12 @@ Of 444: 416 fixed, 9 refused, 7 left, 12 no bug.
 | wrong | [An online index build that had lost its table lock made a valid index without rows](index-build-outlives-its-lock.md) | fixed |
 | promise | [A big COPY into a table with a foreign key always deadlocked with the payments beside it](big-copy-deadlocks-with-payments.md) | fixed |
 | promise | [Files and clients in Windows-1252 or Latin-1 were refused](windows-bank-file-is-refused.md) | fixed |
+
+## fast-path
+
+| Kind | Bug | Outcome |
+|---|---|---|
+| promise | [Another table's DDL left a gap in a sequence](ddl-left-a-gap-in-a-sequence.md) | fixed |
 
 ## fast-paths
 

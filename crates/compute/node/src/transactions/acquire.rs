@@ -582,7 +582,11 @@ impl Transaction {
             && done == count
             && version != shard.table_locks.schema_version
         {
+            let is_insert = |it: &Item| {
+                it.is_insert_after(Timestamp::ZERO) || matches!(it.want.premise, Premise::Any)
+            };
             if acquisition.stop.is_none()
+                && !(self.held.is_empty() && acquisition.items.iter().all(is_insert))
                 && self.asked_at.is_some_and(|it| shard.now - it >= LONG_WAIT)
             {
                 return self.keep_place(shard, acquisition);

@@ -17,6 +17,7 @@ use std::rc::{Rc, Weak};
 use tidepool_base::{mark, planted};
 use tokio::time::Instant;
 
+use super::buffer::Slot;
 use super::locks::Sequel;
 use super::{Result, Shared, Transaction};
 use crate::{EngineError, LONG_WAIT, Reply, Request};
@@ -250,9 +251,16 @@ impl Transaction {
             // Deferred increments wait in no queue, but would in a run that has inherited locks.
             let has_deferred = (state.buffer.slots().iter())
                 .any(|slot| slot.is_increment() && state.defers_increments_in(slot.row.tree));
+            // New keys have no queue worth a place in it, and keeping them would leave a gap in their sequence.
+            let is_insert = |slot: &Slot| {
+                slot.newest().is_some() && slot.committed().is_some_and(|it| it.row.is_none())
+            };
+            let has_place =
+                state.buffer.slots().iter().any(|it| it.may_be_held() && !is_insert(it));
             // An insert that was left behind would be locked out of order.
             state.attempt.premises.keeps_locks = has_waited
                 && state.attempt.may_keep_locks()
+                && (has_place || state.attempt.inherited.is_some())
                 && !has_deferred
                 && state.attempt.premises.slots.is_empty();
             return Err(*state.failure.get_or_insert(EngineError::DefinitionsChanged));
