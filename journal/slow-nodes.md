@@ -64,3 +64,6 @@ time did not change measurably (412 to 480 µs a transfer, against 442 to 449). 
   did not stop the evictions. A third or more of a start is the kernel clearing fresh huge pages, and a newcomer took over a second for its links. They stopped once it was given four
   seconds for those. Touching memory and growing the table of descriptors before joining came in the same steps, and were not measured by themselves.
   An epoch still closes those shards for 140 to 600 ms there, in a debug build, mostly in waking threads.
+- **Under load, the aim of 50 ms is not shown for 24 nodes.** `joining-node` at 4,000 transfers a second, in a release build on 32 cores with a load of 100 from other work: on 24x1 the
+  longest waits were 71 to 133 ms, around the coordinator's leave, with a p99 of 23 to 36 ms in all other seconds. On 24x16 an epoch closed the shards for 46 to 166 ms, and the load was not
+  kept up with. No one was evicted.
