@@ -31,7 +31,7 @@ Safety does not depend on it, so the lease is fixed and only the *patience* grow
 | 1.2 s from the leader | 1.3 s | 1.99 s | |
 | 250 ms from the voters | 0.35 s | 0.52 s | see below |
 
-Those are the longest waits on four nodes at 1,000 transfers a second. [docs/faults.md](../docs/faults.md) has both settings at full load.
+Those are the longest waits on four nodes at 1,000 transfers a second. [docs/faults.md](../docs/faults.md) has both settings of today's lease (0.42 and 1.37 s), and the waits at full load.
 
 - **Peers' word** was to be part of the agreement. It is not: a node that its peers hear and the voters don't has no lease, and must go anyway.
 - **The first rule** was ten times the worst delay that most members have had in the last half minute. On 24 nodes at 100,000 transfers a second, with nine tenths of

@@ -29,3 +29,22 @@ The simulator catches three of four bugs planted in this. It missed the fourth i
 a write that an earlier replay had installed. That takes a page that moves with a lock, and two deaths
 within one checkpoint lag. So that rule rests on the argument alone, and is kept blunt: only commits of
 the era just ended are ever skipped.
+
+## Dealing the dead node's log out
+
+With [a short lease](leases-from-the-voters.md), the replay became a third of the wait. A profile of one on ten nodes showed the shard that read the dead node's log busy for 140 ms
+of 177, the others for 70 to 90, and the stores' page threads for 30. So the reader now deals the entries out to all shards, and one more barrier says that all have dealt.
+Letting each shard read a part from the stores was rejected by reasoning: each would first have to learn the sealed end, and the first untrimmed entry.
+
+24 nodes on a quiet machine, one run each. Other work landed between the two builds, so this is not the change's gain alone.
+
+| Closed for | One shard replays | Dealt out |
+|---|---|---|
+| A node killed, at 100,000 a second | 156 ms | 105 ms |
+| The coordinator killed | 231 ms | 106 ms |
+| A node silent | 222 ms | 99 ms |
+| Eight nodes and a store silent | 511 ms | 353 ms |
+| The coordinator killed, at 30,000 interactive transfers a second | 270 ms | 144 ms |
+
+**Open.** Fewer than one request in a thousand waits up to 0.45 s longer than the rest, in both builds. The cause has not been found.
+All the rest grows with the checkpoints' lag of 4 s, which was not varied.

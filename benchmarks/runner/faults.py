@@ -156,7 +156,7 @@ class Faults:
             try:
                 work()
                 self.notes += [f"{what} after {time.monotonic() - began:.1f} s"] * bool(what)
-            except (BenchmarkError, OSError) as error:
+            except Exception as error:  # a fault that did not happen must fail the run
                 self.errors.append(f"{what or 'an event'}: {error}")
 
         thread = threading.Thread(target=timed, daemon=True)

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidepool_base::control::Member;
 use tidepool_base::storage::Reach;
-use tidepool_base::{Epoch, Incarnation, Moment, StoreId};
+use tidepool_base::{Epoch, Incarnation, Moment, StoreId, planted};
 
 use crate::accusations::Accusations;
 use crate::appeals::Appeals;
@@ -347,7 +347,7 @@ impl Keeper {
             agreed.retain(|_, charge| *charge != Charge::Silence);
         }
         for (incarnation, charge) in agreed {
-            if charge == Charge::Silence {
+            if charge == Charge::Silence && !planted!(deposed_leader_condemns) {
                 let silent_for = self.silences.of(incarnation);
                 tracing::warn!(%incarnation, ?silent_for, "evicting a node whose lease ran out");
                 reign.suspicions.forget(incarnation);
