@@ -26,7 +26,9 @@ changed rates by more than any of this. So trust the frames. Each cell has them,
 **No gain in rate is shown for the second and third by themselves.** In the one quiet pair, the nodes' CPU for `orm` fell by only 2%.
 
 The fifth is the round trip at a transaction's end. One that had taken a job, or deleted and inserted one key, waited for *all* its installs.
-It now waits only for those that a taker could pass.
+It now waits only for those that a taker could pass. On 8 nodes with 16 clients and four busy cores, against `a10f0c9d`, sysbench went from 51.4 frames to 50.2
+and `outbox` from 27.7 to 27.5. That is next to nothing. At a few hundred transactions a second installs have frames of their own, which those questions shared, and the newer build sends more heartbeats.
+It was not measured on a busy cluster.
 
 ## The coordinator
 

@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 445: 417 fixed, 9 refused, 7 left, 12 no bug.
+Of 446: 418 fixed, 9 refused, 7 left, 12 no bug.
 
 ## backups
 
@@ -106,6 +106,7 @@ Of 445: 417 fixed, 9 refused, 7 left, 12 no bug.
 | promise | [`clock_timestamp()` under a row's lock ran backward](clock-runs-backward-on-a-hot-row.md) | fixed |
 | promise | [A transaction that had committed was answered with 57P01, if its session then lost an advisory lock](commit-reported-as-lost-advisory-locks.md) | fixed |
 | promise | [DDL on any table could still cost a waiter its place in the queue](ddl-costs-a-waiter-its-place.md) | fixed |
+| promise | [Transfers with deferred increments deadlocked after a node's death](deferred-increments-deadlock-in-a-rerun.md) | fixed |
 | promise | [An INSERT draws for its later rows before it waits for an earlier one](insert-draws-for-rows-ahead.md) | left |
 | promise | [A listener on a node that was cut off stayed connected](listener-outlives-its-node.md) | fixed |
 | promise | [A function's own `lock_timeout` did not hold for its waits](lock-timeout-of-a-function-is-outrun.md) | fixed |

@@ -585,9 +585,13 @@ impl Transaction {
             let is_insert = |it: &Item| {
                 it.is_insert_after(Timestamp::ZERO) || matches!(it.want.premise, Premise::Any)
             };
+            // Its next run would make locks of its reservations, and wait for those who share the rows and wait for it.
+            let shares_rows =
+                self.handover.is_under_way() || self.held.values().any(Held::is_deferred);
             if acquisition.stop.is_none()
                 && !(self.held.is_empty() && acquisition.items.iter().all(is_insert))
                 && self.asked_at.is_some_and(|it| shard.now - it >= LONG_WAIT)
+                && !shares_rows
             {
                 return self.keep_place(shard, acquisition);
             }

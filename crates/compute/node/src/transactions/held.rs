@@ -28,6 +28,10 @@ impl Held {
         }
     }
 
+    pub fn is_deferred(&self) -> bool {
+        self.reservations.iter().any(|it| matches!(it, Premise::Allows { is_exclusive: false, .. }))
+    }
+
     pub fn is_for_deleting(&self) -> bool {
         self.modes & 1 << LockMode::Delete as u8 != 0
     }

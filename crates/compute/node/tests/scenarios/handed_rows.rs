@@ -189,6 +189,15 @@ fn a_nominee_that_is_cancelled_as_it_gets_the_row_keeps_no_lock() {
 }
 
 #[test]
+fn a_nominee_can_be_cancelled_while_its_patron_stays_open() {
+    let (mut cluster, [_, next]) = start(reserve());
+    let (now, before) = (cluster.now, cluster.steps);
+    cluster.node(next.node.0).cancel(now, next);
+    assert_eq!(cluster.answer(next), Err(EngineError::Cancelled));
+    assert_eq!(cluster.steps - before, 2);
+}
+
+#[test]
 fn a_deadlock_through_a_nominee_ends() {
     let needs = vec![(key(1), LockMode::Share, Premise::Fetch), hot_need()];
     let (mut cluster, [holder, next]) = start(Request::Acquire(needs));
@@ -196,4 +205,24 @@ fn a_deadlock_through_a_nominee_ends() {
     assert_eq!(cluster.ask(holder, closing), Err(EngineError::Deadlock));
     cluster.end(holder);
     assert!(matches!(cluster.answer(next), Ok(Reply::Locked(_))));
+}
+
+#[test]
+fn a_commit_that_shares_a_row_keeps_nothing_for_its_next_run() {
+    for is_exclusive in [false, true] {
+        let mut cluster = Cluster::start(5, |_| {});
+        cluster.commit(COORDINATOR, [put(HOT, 0)]);
+        let [holder, other] = [2, 3].map(|node| cluster.begin(node));
+        let reserve = || Request::Reserve { row: key(HOT), increment: one_more(), is_exclusive };
+        assert_eq!(cluster.ask(holder, reserve()), Ok(Reply::Reserved));
+        cluster.submit(other, reserve());
+        assert_eq!(is_kept_waiting(&mut cluster, other), is_exclusive);
+
+        cluster.deaf = vec![OWNER];
+        let (writes, schema) = (vec![added(), put(7, 7)], Some(u64::MAX));
+        cluster.submit(holder, Request::Commit(Commit { writes, schema, ..Commit::default() }));
+        assert!(is_kept_waiting(&mut cluster, holder));
+        cluster.deaf.clear();
+        assert_eq!(cluster.answer(holder), Ok(Reply::Refused));
+    }
 }

@@ -120,7 +120,10 @@ fn so_are_jobs_that_come_back_too_wide_for_their_page() {
 fn a_taker_waits_for_its_install_only_if_it_leaves_the_job_there() {
     for leaves_it in [false, true] {
         let mut cluster = drained_queue();
-        let (taker, job) = take_on(&mut cluster, 1);
+        let (taker, range) = (cluster.begin(1), KeyRange::default());
+        let take = Request::LockFirst { tree: TREE, range, mode: LockMode::ForUpdate, count: 1 };
+        let Ok(Reply::Scanned { rows, .. }) = cluster.ask(taker, take) else { panic!("no job") };
+        let job = value_of(rows.iter().next().unwrap().1);
         let write = if leaves_it { put(job as u32, job) } else { delete(job as u32) };
         let writes = [Write { claim: Premise::Held, ..write }, put(u32::MAX, 0)];
         assert_eq!(cluster.ask(taker, commit(writes)), Ok(Reply::Committed));
