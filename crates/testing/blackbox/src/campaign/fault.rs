@@ -101,6 +101,11 @@ pub enum Fault {
     /// Three more stores take their share, while a store, a node and the command die.
     /// It is only done if it is named, and is not for use with faults of two stores
     AddStores,
+    /// Of six stores three fail in turn, each once the last one's share is rebuilt, while nodes stall. Then all nodes die,
+    /// and the three come back. It is only done if it is named, and is not for use with faults of two stores
+    HealInTurn,
+    /// Nodes are paused in turn, and wake just before or after their eviction. Every other time the leading store is paused too
+    Zombies,
     /// The backup is killed and started again. It needs `--backup`
     KillBackup,
     /// Up to four nodes, about a second apart
@@ -136,7 +141,8 @@ impl Fault {
             it.strikes_several()
                 || matches!(it, Calm | KillNode | CutFromAll | CutIncoming | WipeStore)
         };
-        let is_for_ledger = |it: Fault| !it.strikes_several() && it != AddStores;
+        let is_for_ledger =
+            |it: Fault| !it.strikes_several() && !matches!(it, AddStores | HealInTurn);
         let suits = |&it: &Fault| {
             load.clients > 0 && is_for_ledger(it) || load.bank.is_on() && is_for_bank(it)
         };

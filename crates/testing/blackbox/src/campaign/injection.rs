@@ -12,6 +12,9 @@ use crate::connection::{Connection, PATIENCE};
 use crate::history::now;
 use crate::network::Service;
 
+/// In milliseconds. A silent node's lease ends after 250, and it is evicted after about 300.
+const ZOMBIES_PAUSE: std::ops::Range<u64> = 250..600;
+
 impl Campaign {
     pub(super) fn inject(&mut self, fault: Fault) -> Result<()> {
         use Fault::*;
@@ -44,7 +47,7 @@ impl Campaign {
             LeaveAllNodes | KillAllNodes | PauseAllNodes | KillTwoStores | PauseTwoStores
             | LagThenWipe | LagThenRollBack | KillEverything | Storm | FillTwoStores
             | FillAllThenKill | WriteOffThenWipe | WriteOffThenRollBack | AddStores
-            | AddAndRemoveStore | HealThenKill => nodes.clone(),
+            | AddAndRemoveStore | HealThenKill | HealInTurn | Zombies => nodes.clone(),
             _ => nodes[..1].to_vec(),
         };
         self.note_victims(&victims);
@@ -140,6 +143,8 @@ impl Campaign {
                 self.remove_last_store()?;
             }
             HealThenKill => self.heal_then_kill(stores[0], stores[1])?,
+            HealInTurn => self.heal_in_turn(&nodes)?,
+            Zombies => self.make_zombies(&nodes),
             KillBackup => self.restart_backup()?,
             CutRelay => {
                 network.confine_cuts_to(Service::Relay);
@@ -157,8 +162,6 @@ impl Campaign {
             HoldUpAndCut => {
                 self.hold_up(nodes[0])?;
                 self.linger(300..900);
-                // The lease counts from here.
-                self.episode.start = now();
                 self.cluster.cut_both_ways(&victims, &everyone)?;
             }
             FillStore => {
@@ -174,8 +177,8 @@ impl Campaign {
             }
             _ => unreachable!("{fault:?} strikes several"),
         }
-        if fault.ends_leases() && self.cluster.hosts.is_some() {
-            // The lease counts from here, since a cut between hosts takes a moment to make.
+        if fault.ends_leases() {
+            // The lease counts from here, since a cut takes a moment to make.
             self.episode.start = now();
         }
         Ok(())
@@ -213,6 +216,39 @@ impl Campaign {
         self.cluster.start_missing()?;
         self.cluster.wait_until_ready()?;
         self.remove_last_store()
+    }
+
+    fn heal_in_turn(&mut self, nodes: &[Member]) -> Result<()> {
+        self.cluster.add_stores((2 * STORES).saturating_sub(self.cluster.stores().len()))?;
+        self.cluster.tool(&["add-stores"])?;
+        let mut stores = self.cluster.stores();
+        let leader = Member::Store(self.cluster.leading_zone());
+        self.rng.shuffle(&mut stores);
+        stores.sort_by_key(|&store| store != leader);
+        let paused = self.rng.usize(..STORES);
+        for (turn, &store) in stores[..STORES].iter().enumerate() {
+            match turn == paused {
+                true => self.cluster.signal(&[store], Signal::STOP),
+                false => self.cluster.kill(&[store]),
+            }
+            wait_until("the store is missed", || Ok(!self.cluster.can_lose_a_store()))?;
+            self.linger(0..4000);
+            self.pause_for(&[nodes[turn % nodes.len()]], ZOMBIES_PAUSE);
+            wait_until("its share is rebuilt", || Ok(self.cluster.can_lose_a_store()))?;
+            self.wait_for_commits(&[])?;
+        }
+        // With no cache left, the three that remain must have everything.
+        self.cluster.kill(nodes);
+        nodes.iter().try_for_each(|&node| self.cluster.start(node))?;
+        self.wait_for_commits(&[])
+    }
+
+    fn make_zombies(&mut self, nodes: &[Member]) {
+        for (turn, &node) in nodes.iter().enumerate().take(4) {
+            let leader = (turn % 2 == 1).then(|| Member::Store(self.cluster.leading_zone()));
+            self.pause_for(&Vec::from_iter(leader.into_iter().chain([node])), ZOMBIES_PAUSE);
+            self.linger(300..1000);
+        }
     }
 
     fn remove_last_store(&mut self) -> Result<()> {

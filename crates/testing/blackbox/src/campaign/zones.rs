@@ -91,7 +91,7 @@ impl Campaign {
         Ok(victims.to_vec())
     }
 
-    fn pause_for(&mut self, members: &[Member], milliseconds: std::ops::Range<u64>) {
+    pub(super) fn pause_for(&mut self, members: &[Member], milliseconds: std::ops::Range<u64>) {
         self.cluster.signal(members, Signal::STOP);
         self.linger(milliseconds);
         self.cluster.signal(members, Signal::CONT);

@@ -12,8 +12,8 @@ use crate::history::{
     TOKENS, Time, Totals, Transfer, opening_balance,
 };
 
-/// The design's bound. A node counts it from when it sent a renewal, so slowness can't stretch it.
-const LONGEST_LEASE: Time = 2 * SECOND;
+/// Twice the lease, since on a busy host a store's threads can run on for a moment after SIGSTOP.
+const LONGEST_LEASE: Time = SECOND / 2;
 
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, clap::ValueEnum,
