@@ -138,6 +138,7 @@ SELECT n FROM words_0 ORDER BY 1;
 CREATE INDEX by_n ON ONLY words (n);
 CREATE INDEX by_n_0 ON words_0 (n);
 CREATE INDEX by_n_1 ON words_1 (n);
+ALTER TABLE by_n ATTACH PARTITION by_n_0 DEFAULT;
 ALTER INDEX by_n ATTACH PARTITION by_n_0;
 SELECT indisvalid FROM pg_index WHERE indexrelid = 'by_n'::regclass;
 ALTER INDEX by_n ATTACH PARTITION by_n_1;
