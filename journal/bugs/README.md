@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 446: 418 fixed, 9 refused, 7 left, 12 no bug.
+Of 447: 419 fixed, 9 refused, 7 left, 12 no bug.
 
 ## backups
 
@@ -456,6 +456,7 @@ Of 446: 418 fixed, 9 refused, 7 left, 12 no bug.
 | promise | [The examples destroyed money on a transfer to oneself, and made a cent from 0.005](examples-did-not-conserve-money.md) | fixed |
 | promise | [A statement was rolled back because its client had exited](exited-client-loses-its-statement.md) | fixed |
 | promise | [A cursor that can't scroll failed at MOVE 0, and allowed FETCH PRIOR at its start](forward-cursor-could-not-stay.md) | fixed |
+| promise | [An index could be attached with a partition's bounds](index-attached-with-bounds.md) | fixed |
 | promise | [The regression replay's rules let whole kinds of statement give any answer](loose-rules-hid-differences.md) | fixed |
 | promise | [CREATE TABLE AS refused the NULLs of its own query, in a domain that is NOT NULL](new-table-refused-its-own-nulls.md) | fixed |
 | promise | [Clients could not begin with TLS, or ask for protocol 3.2](newer-client-options-are-refused.md) | fixed |

@@ -291,7 +291,10 @@ impl Ddl<'_> {
         command: &ast::PartitionCmd,
     ) -> Result<()> {
         if command.bound.is_some() {
-            return Err(sql_error!(INVALID_OBJECT_DEFINITION, "an index is not a partitioned table"));
+            return Err(sql_error!(
+                INVALID_OBJECT_DEFINITION,
+                "an index is not a partitioned table"
+            ));
         }
         let name = NodeEnum::RangeVar(required(&command.name)?.clone());
         let own = self.close_named(ast::ObjectType::ObjectIndex, &name).await?;
