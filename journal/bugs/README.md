@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 447: 419 fixed, 9 refused, 7 left, 12 no bug.
+Of 448: 420 fixed, 9 refused, 7 left, 12 no bug.
 
 ## backups
 
@@ -167,6 +167,7 @@ Of 447: 419 fixed, 9 refused, 7 left, 12 no bug.
 
 | Kind | Bug | Outcome |
 |---|---|---|
+| loss | [Intents were lost with a page that had moved](intents-were-lost-with-a-page-that-had-moved.md) | fixed |
 | loss | [A write that ROLLBACK TO had undone was committed](rolled-back-write-commits.md) | fixed |
 | loss | [A large transaction loses a write that it made before a savepoint](write-before-a-savepoint-is-lost.md) | fixed |
 | wrong | [A read by key returned a version that was never committed](dirty-read-of-an-intent.md) | fixed |

@@ -247,6 +247,8 @@ impl PageCache {
             }
         }
 
+        traces.written_at = traces.written_at.max(changed_at.flatten().unwrap_or_default());
+
         let mut takers = Vec::new();
         for operation in unblocked {
             if !planted!(early_after_read) {

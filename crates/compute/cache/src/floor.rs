@@ -41,6 +41,7 @@ pub struct Traces {
     looked_at: Round,
     /// When a lock was last given up without a write.
     released_at: Round,
+    /// Of the newest logged change, an intent too. A page that leaves is listed until that is saved (`departures.rs`).
     pub written_at: Timestamp,
 }
 
@@ -101,9 +102,7 @@ impl Floors {
                     return self.floor.max(traces.written_at);
                 }
             }
-            Action::Install { timestamp, .. } | Action::Fill { timestamp, .. } => {
-                traces.written_at = traces.written_at.max(timestamp);
-            }
+            Action::Install { .. } | Action::Fill { .. } => {}
             // Its client never heard that it held this.
             Action::Release { locks: Locks::One(_), .. } => {}
             Action::Release { .. } if planted!(early_after_release) => {}

@@ -8,7 +8,7 @@ use tidepool_protocol::{EngineError, LockMode, Reply, WaitPolicy};
 use crate::cluster::{Cluster, lock, put};
 
 /// A page follows whoever writes it, and is not written out for an hour.
-fn pages_travel() -> Cluster {
+pub fn pages_travel() -> Cluster {
     Cluster::start(3, |config| {
         config.cache.placement = Placement::Pages;
         config.cache.checkpoint_lag = Duration::from_secs(3600);

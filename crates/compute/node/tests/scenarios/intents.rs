@@ -7,6 +7,7 @@ use tidepool_protocol::intent::{Covered, Intent, Step, Uncommitted, Undone, Writ
 use tidepool_protocol::{EngineError, LockMode, Premise, Reply, Request, Scan, WaitPolicy, Write};
 
 use crate::cluster::{Answer, Cluster, TREE, commit, delete, key, lock, put, scan, value_of};
+use crate::handover::pages_travel;
 
 const WRITER: WriterId = WriterId(77);
 
@@ -143,6 +144,21 @@ fn the_death_of_a_writer_frees_its_rows_and_that_of_their_owner_does_not() {
     cluster.rest();
     cluster.replace(&[2], []);
     assert_eq!(locked_value(cluster.answer(other)), Some(1));
+}
+
+#[test]
+fn intents_that_left_unsaved_with_their_page_are_replayed() {
+    let mut cluster = pages_travel();
+    let (large, other) = (begin_large(&mut cluster, 1), cluster.begin(2));
+    spill(&mut cluster, large, 0, [put(1, 10), put(2, 20)]);
+    cluster.rest();
+    spill(&mut cluster, large, 1, [put(3, 30)]);
+    cluster.ask(other, lock(9, LockMode::Update, WaitPolicy::Wait)).unwrap();
+    (0..3).for_each(|_| cluster.rest());
+    assert_eq!(cluster.owner_of_first_leaf(), 2);
+    cluster.replace(&[2], []);
+    finish(&mut cluster, large, &Undone::default());
+    assert_eq!(cluster.scan(1), [10, 20, 30]);
 }
 
 /// The resolution is in no log, and is lost with its page. The increment is replayed onto the row from before.
