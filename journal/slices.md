@@ -27,4 +27,13 @@ Logs heal after 3 s and pages after 15. Logs are small, so that does what choosi
 On three stores at 3,000 payments a second, in three rounds on a busy machine, `a10f0c9d` and this cost the stores 109 to 132 and 115 to 123 µs a payment.
 Appends were 0.44 to 0.46 and 0.44 to 0.47, and syncs of the logs 1.28 to 1.32 and 1.26 to 1.39.
 
+`benchmarks/run dead-stores --shape 6x1`, on 32 quiet cores at 4,000 payments a second, rebuilds 590 MiB on three of the five survivors:
+
+| `--catch-up-mib` | Seconds | MiB/s for each of the three | Worst second's p99 meanwhile |
+|---|---|---|---|
+| 100, one run | 2.5 | 79 | 6 ms |
+| 200, two runs | 1.2 and 1.9 | 162 and 104 | 8 and 11 ms |
+
+So the default is now 200. Those times include the handover. Nothing larger has been timed, nor more stores.
+
 Six stores of `a10f0c9d`, and three that it or `0f2cabe1` had grown to six, were killed under load and then sixteen times more in the first seconds of this build. The books and `tidepool check` passed.
