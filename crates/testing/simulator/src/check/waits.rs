@@ -31,7 +31,10 @@ pub fn check(history: &History) -> Verdict {
         let overlap = |spell: &Range<Time>| {
             call.answered.clamp(spell.start, spell.end) - since.clamp(spell.start, spell.end)
         };
-        let slowed: Duration = history.slow_spells.iter().map(overlap).sum();
+        let slowed: Duration = match call.request {
+            Request::Scan(_) => history.slow_spells.iter().map(overlap).sum(),
+            _ => Duration::ZERO,
+        };
         require!(
             call.answered - since < LONGEST_WAIT + slowed
                 || call.answered - validations_end(history, call) < LONGEST_WAIT,
