@@ -19,6 +19,7 @@ Changes that only add cases or follow a signature are left out. [The second list
 | `limits.rs`: ROLLUP and a recursive UNION no longer run out of memory | They spill now. | Yes. Both are bounded or compared with a roomy run. |
 | `plans.sql`: fewer requests; `handed_rows.rs`: one hop; `threads.rs` is no longer ignored | No. | Stricter. |
 | `import_differences.rs`, `refusals.txt`, `applications.sql`: other examples of what is refused | Those features now exist. | Yes. `features.sql` compares them with PostgreSQL 18, but is skipped where that is not installed. |
+| `import_differences.rs`: a virtual generated column is no longer refused | Yes. `compatibility.md` says that it is taken, and stored. | The case is dropped, so this test no longer tries its import. |
 | `isolation.txt`: six specs are no longer excused | They agree. | Stricter. |
 | `unspecified.txt`: nine more statements may differ | Seven differed at `a10f0c9d` already, and two are of new features. | **Laxer,** by those lines. Five are the type of `pg_stats`' arrays, and PostgreSQL 18 runs two. Not read by a second person. |
 
@@ -33,5 +34,5 @@ All were fixed within the hour, each with a test.
 - `transaction_timeout` ended a session whose transaction had already failed.
 
 Nothing was found by 6,700 runs of random prepared joins, groups and writes beside PostgreSQL 18, or by a bank whose transactions spill at 1 kB, with savepoints,
-handlers, cursors, queues and online indexes. That ran for 200 s under kills and pauses, with a standby and a restore that were compared at the end, and across a kill of all
+handlers, cursors, queues and online indexes. That ran for 250 s under kills and pauses, with a standby and a restore that were compared at the end, and across a kill of all
 processes of `0f2cabe1` and of `a10f0c9d`. Its checks were not tried on a doctored record.
