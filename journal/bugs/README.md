@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 448: 420 fixed, 9 refused, 7 left, 12 no bug.
+Of 449: 421 fixed, 9 refused, 7 left, 12 no bug.
 
 ## backups
 
@@ -507,6 +507,7 @@ Of 448: 420 fixed, 9 refused, 7 left, 12 no bug.
 | promise | [The last fix for the simulator's seed 430 had no scripted test](detour-resumes-without-a-test.md) | fixed |
 | promise | [An encrypted store refused a fresh disk for its logs](encrypted-log-disk.md) | fixed |
 | promise | [A store with no free byte said that it had space, while commits got 53100](full-store-says-it-has-space.md) | fixed |
+| promise | [Full stores put a node on probation](full-stores-put-a-node-on-probation.md) | fixed |
 | promise | [On full disks, only the first abandoned tree was freed](garbage-stays-on-full-disks.md) | fixed |
 | promise | [A store whose disk hung was shown as serving](hanging-disk-shows-as-serving.md) | fixed |
 | promise | [Spaces in a list of stores made a healthy cluster look down](list-of-stores-with-spaces.md) | fixed |

@@ -40,6 +40,8 @@ pub enum Report {
     Reach(Reach),
     /// The stores refuse the shard, so the whole incarnation must end.
     Fenced,
+    /// The same, because they have no space for an entry of its log.
+    OutOfSpace,
     /// Answers [`ControlEvent::Removed`]: the shard says nothing more as that incarnation.
     Ended,
 }
@@ -136,6 +138,7 @@ impl Supervisor {
                 self.lease.handle_reach(worst.unwrap_or_default());
             }
             Report::Fenced => self.lease.surrender(now),
+            Report::OutOfSpace => self.lease.surrender_for_space(now),
             Report::Ended => {
                 self.shards[shard].is_ending = false;
                 if !self.is_ending() {

@@ -48,6 +48,7 @@ pub struct LeaseClient {
     phase: Phase,
     token: u64,
     surrendered: Option<Incarnation>,
+    lacked_space: bool,
     backoff: Duration,
     may_join: bool,
     reach: Reach,
@@ -105,6 +106,7 @@ impl LeaseClient {
             phase: Phase::Outside(Outside::default()),
             token: seed.wrapping_mul(0x9e37_79b9_7f4a_7c15),
             surrendered: None,
+            lacked_space: false,
             backoff: Duration::ZERO,
             may_join: true,
             reach: Reach::Prompt,
@@ -236,6 +238,12 @@ impl LeaseClient {
         }
     }
 
+    /// [`Self::surrender`], because the stores are full. No probation follows.
+    pub fn surrender_for_space(&mut self, now: Moment) {
+        self.lacked_space |= matches!(self.phase, Phase::Member(_));
+        self.surrender(now);
+    }
+
     /// For a caller that has been dropping the frames.
     pub fn repeat_request(&mut self, now: Moment) {
         self.request(now);
@@ -355,6 +363,7 @@ impl LeaseClient {
                 self.report_retired_logs();
             }
             (Phase::Outside(_), Some(incarnation)) => {
+                self.lacked_space = false;
                 self.phase = Phase::Member(Membership {
                     incarnation,
                     joined: now,
@@ -436,6 +445,7 @@ impl LeaseClient {
                 request.relay = appeal.is_some();
                 if may_apply {
                     outside.pending_since = Some(now);
+                    request.lacked_space = self.lacked_space;
                     let (identity, token) = (self.identity.clone(), self.token);
                     request.application = Some(Application { identity, token, epoch: view.epoch });
                     request.relay = now - *outside.first_applied.get_or_insert(now) > RELAY_AFTER;

@@ -229,6 +229,9 @@ impl Keeper {
             && self.ration.allows(now, &application.identity.name)
             && reign.appeals.allows(&application.identity.name)
         {
+            if request.lacked_space {
+                self.probation.pardon(&application.identity.name);
+            }
             match self.probation.hear(now, &self.state, &application) {
                 Some(time_left) => {
                     let wait = encode(&Response::Probation { time_left });

@@ -23,6 +23,8 @@ pub(crate) struct Request {
     pub renewal: Option<Renewal>,
     /// An incarnation that this node has thrown away, so its lease need not be waited out.
     pub surrendered: Option<Incarnation>,
+    /// Its last incarnation ended because the stores were full, which is no fault of the node's.
+    pub lacked_space: bool,
 }
 
 /// From a node that would apply, if only it reached every member. It follows the request in the

@@ -93,6 +93,10 @@ impl Probation {
         record.time_left(now).filter(|_| state.can_spare(others + 1, 0))
     }
 
+    pub fn pardon(&mut self, name: &str) {
+        self.0.remove(name);
+    }
+
     /// This keeper was not listening for so long.
     pub fn forgive(&mut self, now: Moment, stall: Duration) {
         for record in self.0.values_mut().filter(|it| it.trial.is_some()) {

@@ -711,6 +711,23 @@ fn a_node_that_is_evicted_again_and_again_backs_off() {
 }
 
 #[test]
+fn giving_up_for_full_stores_leads_to_no_probation() {
+    for lacks_space in [false, true] {
+        let mut cluster = Cluster::of(3);
+        for _ in 0..2 {
+            cluster.run_until(3000, |cluster| cluster.serving() == 3);
+            let now = cluster.clock(1);
+            match lacks_space {
+                true => cluster.nodes[1].client.surrender_for_space(now),
+                false => cluster.nodes[1].client.surrender(now),
+            }
+            cluster.run(3000);
+        }
+        assert_eq!(cluster.serves(1), lacks_space);
+    }
+}
+
+#[test]
 fn after_an_accepted_loss_no_number_repeats() {
     let mut cluster = Cluster::of(1);
     let older = cluster.state.clone();

@@ -217,7 +217,7 @@ impl Shard {
             // Its log would take no DROP either. The recovery leaves that entry out, and starts a new log.
             if life.live.is_log_stuck_for_space() && life.storage.reach(now) == Reach::Prompt {
                 tracing::warn!("the stores have no space for a commit; giving up this incarnation");
-                self.give_up(now);
+                self.give_up(now, Report::OutOfSpace);
             }
         }
         self.pass_commands(now);
@@ -306,16 +306,16 @@ impl Shard {
             }
             if matches!(event, StorageEvent::Fenced) {
                 tracing::warn!("the stores have fenced this incarnation");
-                self.give_up(now);
+                self.give_up(now, Report::Fenced);
             } else {
                 life.live.handle_storage(now, event);
             }
         }
     }
 
-    fn give_up(&mut self, now: Moment) {
+    fn give_up(&mut self, now: Moment, why: Report) {
         self.end_life(now);
-        self.reports.push_back(Report::Fenced);
+        self.reports.push_back(why);
     }
 
     fn begin_life(&mut self, now: Moment, member: Incarnation) {

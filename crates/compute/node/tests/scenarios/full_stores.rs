@@ -127,5 +127,5 @@ fn a_shard_whose_commit_finds_no_space_makes_way_for_one_that_can_read() {
         shard.take_reply(now, transaction),
         Some(Err(EngineError::OutcomeUnknown(_)))
     ));
-    assert!(std::iter::from_fn(|| shard.poll_report()).any(|it| matches!(it, Report::Fenced)));
+    assert!(std::iter::from_fn(|| shard.poll_report()).any(|it| matches!(it, Report::OutOfSpace)));
 }
