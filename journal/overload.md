@@ -31,6 +31,8 @@ Three nodes on four busy cores, single runs of 4 s, 1,500 clients and nine modes
 | `orm`, 3,000, at first | 12,500 | 10; 3,017 | 13,900 |
 | `orm`, once preparing passed the queue | 15,600 | 8; 59 | 15,500 |
 | Interactive payday, 3,000, then | 24,300 | 7; 716 | 33,700 |
+| **`orm`, as kept**, from 4 s after the flood | 16,000 | 8; 51 | 17,400 |
+| **Interactive payday, as kept**, likewise | 30,500 | 6; 29 | 34,400 |
 
 ## Wrong guesses
 
@@ -47,6 +49,7 @@ The node's own certificate used P-384, rcgen's default. Its signature was about 
 
 **The goal of 40 ms is missed on one machine.** At 90,000 transfers a second the p99 was 15 ms. Then 5,000 logins took 7 s, the rate fell to between 47,000 and 80,000, and the backlog reached 2 s.
 pgbench itself spends 7 to 9 ms on a login, several times what the node does, on the same cores. A scheduling group of the lowest weight for it left 1.3 s, and short slices for the shards changed nothing.
+Under `chrt --idle 0` the rate stayed above 81,000 and the p99 reached 331 ms. The kernel takes a core with only such threads for idle, so we suspect that it otherwise wakes clients and stores on the shards' cores.
 
 ## Other programs on the cores
 
@@ -58,5 +61,5 @@ pgbench itself spends 7 to 9 ms on a login, several times what the node does, on
 | `orm` on 24 nodes | 14 | 4.0 | 3.3 |
 | payday on one PostgreSQL, Debian's | 28; 24 | 18; 10 | |
 
-**Missed:** we keep under a third, and PostgreSQL about half. A transfer needs some eight threads in a row, and the relay and a log's thread are in nearly all of them. Unpinning was not kept, since it costs a sixth
+**Missed:** we keep under a third, and PostgreSQL about half, or nine tenths in [a later run](../docs/faults.md#measured). A transfer needs some eight threads in a row, and the relay and a log's thread are in nearly all of them. Unpinning was not kept, since it costs a sixth
 when the machine is calm. Not tried: a watchdog that moves a thread which is runnable but not running.

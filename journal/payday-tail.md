@@ -17,3 +17,18 @@ The p99 was 32 ms, and from 16 to 58 in single seconds. On two nodes, the shards
 
 **Tried first:** allocating, touching and freeing a few megabytes on the main thread. mimalloc starts each thread's search in another place, so it need not find what a shard will.
 Our trial of it proved nothing, though, since a bug had switched it off.
+
+## Where it ends
+
+**The target is missed.** One run of 120 s at an offered 150,000, with 30 million accounts, did 129,300 a second and ended 21 s behind. No second was below 102,000, so it is capacity that is short, and the deep dips did not come.
+The nodes spent 118 + 38 µs on a transfer. The shards ran for 77% of the time and waited for a core for 7%. **The relay ran for 97%.** A commit waited 3.5 ms for its log, whose threads waited for a core as long as they ran.
+
+Machines differ. On this one, 120,000 a second with 10 million accounts fell 0.8 s behind in 20 s. The one that held 110,000 did 163,600 at full speed, with a million accounts.
+
+| Next suspect | What is known |
+|---|---|
+| One relay, and the stores' waits for cores | The figures above. Several relays were not tried. |
+| Admission control | With a backlog, a transfer waited 10 ms to begin. Larger batches are cheaper, so it may cost some capacity. No such run was made without it. |
+| Rows that overtake the leaves split ahead of them | Three times in 113 s. Batches twice as long were no better (the commit "Log late ticks and overtaken tails, and try longer batches"). |
+
+**Beyond the caches** nothing was changed, since the profile is flat. With ordered ids, 14 million old transfers and cold files, caches of 4 MiB did 50,000 a second against 112,100 cached. That is 45%, without an idempotency key.
