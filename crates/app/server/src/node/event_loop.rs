@@ -58,9 +58,10 @@ pub(super) async fn start(
     let main_loop = Handle::current();
     let thread = thread::Builder::new().name(format!("shard {}", hub.index));
     thread.stack_size(STACK_BYTES).spawn(move || {
-        if let Some(share) = process.options.core_share {
+        if let Some(share) = process.options.core_share.filter(|_| knob!("NOPIN", 0) == 0) {
             share.enter(hub.index, process.hubs.len());
         }
+        if knob!("SLICE", 0) > 0 { tidepool_store::prefer_short_slices(); }
         match paced_event_loop(&process, hub.clone()) {
             Ok(event_loop) => {
                 event_loop.block_on(run(process, hub, main_loop, calls, clients, report));
@@ -78,10 +79,12 @@ fn paced_event_loop(process: &Process, hub: Arc<Hub>) -> std::io::Result<LocalRu
     Builder::new_current_thread()
         .enable_all()
         .on_thread_park(move || {
+            if pace.lock().spin(&hub) { return; }
             pace.lock().rest(&hub);
             hub.vitals.set_awake(false);
         })
         .on_thread_unpark(move || {
+            if same_hub.vitals.is_awake() { return; }
             same_hub.vitals.set_awake(true);
             same_pace.lock().begin_round(&same_hub);
         })
@@ -115,6 +118,8 @@ async fn run(
     spawn_local(async move {
         same_hub.keep_making_rounds(&process.hubs, || same_admission.end_round()).await
     });
+    let h = hub.clone();
+    spawn_local(async move { loop { h.vitals.spinner.notified().await; tokio::task::yield_now().await; } });
     report.send(Ok(links)).ok();
 
     while let Some((arrival, presence)) = clients.recv().await {

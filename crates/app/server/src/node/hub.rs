@@ -169,7 +169,12 @@ impl Hub {
                 News::Reply(route, frame) => core.shard.handle_storage_frame(now, route, &frame),
             }
         }
+        let name = std::any::type_name_of_val(&input);
         let result = input(&mut core, now);
+        if knob!("STEPS", 0) > 0 {
+            let took = (tidepool_net::now() - now).as_micros();
+            if took > 3000 { tracing::warn!("LONGSTEP {took} {}", name.replace("tidepool_server::node::", "").replace("::{{closure}}", "").replace(' ', "").replace("hub::Hub::", "")); }
+        }
         let wakers = core.take_wakers();
         let wants_round = !self.bell().is_round_due() && core.shard.wants_flush();
         drop(core);

@@ -8,6 +8,9 @@
 //! | door | new clients until their startup packet, and cancel requests | `door` |
 //! | main | makes links, answers questions, handles signals | this one |
 
+#[macro_use]
+mod knobs;
+
 mod admission;
 mod bell;
 mod cores;

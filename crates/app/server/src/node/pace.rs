@@ -55,6 +55,8 @@ pub(super) struct Pace {
     round: Duration,
     round_began: Instant,
     round_ended: Instant,
+    active: (u64, Instant),
+    spun: Instant,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -76,6 +78,7 @@ impl Pace {
             round: Duration::ZERO,
             round_began: now,
             round_ended: now,
+ active: (0, now), spun: now,
         }
     }
 
@@ -108,6 +111,17 @@ impl Pace {
         }
     }
 
+    pub fn spin(&mut self, hub: &Hub) -> bool {
+        if knob!("SPIN", 0) == 0 { return false; }
+        let (now, count) = (Instant::now(), hub.vitals.turns() + hub.vitals.census.steps.load(std::sync::atomic::Ordering::Relaxed));
+        if now - self.last_review.0 >= REVIEW_INTERVAL { self.review(now, hub); }
+        if count != self.active.0 { self.active = (count, now); } else { hub.vitals.note_sleep(now - self.spun); if knob!("YIELD", 0) > 0 { std::thread::yield_now(); } }
+        self.spun = now;
+        let spins = self.round.is_zero() && now - self.active.1 < Duration::from_micros(knob!("SPIN", 0));
+        if spins { hub.vitals.spinner.notify_one(); }
+        spins
+    }
+
     /// To be called when the loop has been woken.
     pub fn begin_round(&mut self, hub: &Hub) {
         self.round_began = Instant::now();
@@ -132,14 +146,14 @@ impl Pace {
         let (clients, least_share) =
             if hub.vitals.is_crowded() { TO_STAY_CROWDED } else { TO_BECOME_CROWDED };
         let is_crowded =
-            self.shares_machine && node.clients / threads > clients && node.ran > least_share;
+            self.shares_machine && node.clients / threads > clients * knob!("CROWD", 15) as f64 / 15.0 && node.ran > least_share;
         let is_short = is_crowded || node.ran > BUSY && node.waited > node.ran * SHORTAGE;
-        let longest = if is_crowded { LONGEST_CROWDED_ROUND } else { LONGEST_ROUND };
+        let longest = if is_crowded { LONGEST_CROWDED_ROUND * knob!("ROUND", 800) as u32 / 800 } else { LONGEST_ROUND };
         let round = match is_short {
             true => (self.node_round + LENGTHEN).min(longest),
             false => self.node_round.saturating_sub(SHORTEN),
         };
-        let worthwhile = ROUND_PER_REQUEST.mul_f64(node.requests / threads);
+        let worthwhile = (ROUND_PER_REQUEST * knob!("RPR", 15) as u32 / 15).mul_f64(node.requests / threads);
         self.node_round = round.min(worthwhile);
 
         let is_alone = self.hubs.len() == 1;
@@ -159,7 +173,7 @@ impl Pace {
         };
         hub.vitals.set_pace(is_crowded, write_interval);
         if hub.index == 0 {
-            hub.shared.outbox.note_crowd(is_crowded);
+            hub.shared.outbox.note_crowd(is_crowded && knob!("NORELAY", 0) == 0);
         }
     }
 

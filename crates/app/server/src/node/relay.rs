@@ -58,7 +58,7 @@ impl Choice {
         if addressees > 0 {
             self.nodes_per_write += (addressees as f64 - self.nodes_per_write) * WEIGHT;
             let least = if self.pays { NODES_TO_GO_ON } else { NODES_TO_START };
-            self.pays = self.is_crowded && self.nodes_per_write > least;
+            self.pays = self.is_crowded && (self.nodes_per_write > least || knob!("RELAY", 0) > 0);
         }
     }
 
@@ -140,6 +140,7 @@ impl Relay {
                 outlet.sender.flush();
                 outlet.is_full = outlet.sender.unsent_bytes() > MAX_UNSENT_BYTES;
             }
+            std::thread::sleep(std::time::Duration::from_micros(knob!("RELAYREST", 0)));
         }
     }
 }

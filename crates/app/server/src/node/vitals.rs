@@ -23,6 +23,7 @@ pub(super) struct Vitals {
     last_tick_nanos: AtomicU64,
     links: Mutex<BTreeMap<Route, SharedLink>>,
     pub census: Census,
+    pub spinner: tokio::sync::Notify,
     /// As of the thread's last review of its pace (`pace.rs`), as are the two below.
     pub load: Mutex<Load>,
     is_crowded: AtomicBool,
@@ -66,6 +67,7 @@ impl std::ops::Add for Load {
 #[derive(Default)]
 pub(super) struct Census {
     reviews: AtomicU32,
+    pub steps: AtomicU64,
     clients: AtomicU32,
 }
 
@@ -77,6 +79,7 @@ impl Census {
             if std::mem::replace(&mut counted_in, self.reviews.load(Relaxed)) != counted_in {
                 self.clients.fetch_add(1, Relaxed);
             }
+            self.steps.store(self.steps.load(Relaxed) + 1, Relaxed);
             client.as_mut().poll(context)
         })
         .await;
