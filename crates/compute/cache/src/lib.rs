@@ -71,3 +71,4 @@ pub use crate::outbox::{Event, Outbox};
 pub use crate::page_cache::PageCache;
 pub use crate::report::{Counters, HeldPage, HotPage, Obstacle, QueuedRow, Wait};
 pub use crate::shared_copies::SharedCopies;
+pub mod knobs;

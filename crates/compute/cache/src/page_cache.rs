@@ -191,7 +191,9 @@ impl PageCache {
         }
         self.pool.start_fills(&mut self.site, &mut self.loads);
         if self.site.now >= self.next_upkeep {
-            self.next_upkeep = self.site.now + UPKEEP_INTERVAL;
+            let interval = UPKEEP_INTERVAL * crate::knobs::knob("UPKEEP", 20) as u32 / 20;
+self.next_upkeep = self.site.now + interval;
+if crate::knobs::knob("ALIGN", 0) > 0 { let n = interval.as_nanos() as u64; self.next_upkeep = Moment::from_nanos(self.next_upkeep.as_nanos() / n * n); }
             self.moves.renew_allowance();
             self.pool.write_due_pages(&mut self.site);
             self.pool.tidy(&self.site);

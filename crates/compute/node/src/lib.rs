@@ -38,3 +38,4 @@ pub use crate::transport::mailbox::Posted;
 pub use crate::transport::section::Kind;
 pub use crate::transport::switch::Switch;
 pub use crate::wal::{LoggedWrite, LoggedWrites};
+pub use tidepool_cache::knobs;

@@ -169,7 +169,14 @@ impl Hub {
                 News::Reply(route, frame) => core.shard.handle_storage_frame(now, route, &frame),
             }
         }
+        let name = std::any::type_name_of_val(&input);
+        let cpu = || { let t = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime); t.tv_sec * 1_000_000 + t.tv_nsec / 1000 };
+        let before = (tidepool_node::knobs::knob("STEPS", 0) > 0 && !name.contains("Engine")).then(cpu);
         let result = input(&mut core, now);
+        if let Some(before) = before {
+            let took = (tidepool_net::now() - now).as_micros();
+            if took > 3000 { tracing::warn!("LONGSTEP {} {took} {}", cpu() - before, name.replace("::{{closure}}", "").rsplit("::").next().unwrap()); }
+        }
         let wakers = core.take_wakers();
         let wants_round = !self.bell().is_round_due() && core.shard.wants_flush();
         drop(core);
@@ -211,7 +218,10 @@ impl Hub {
             self.bell().round_requested().await;
             self.begin_round(hubs);
             // The SQL that the mail has woken, and all input that has arrived, joins this round.
-            tokio::task::yield_now().await;
+            if tidepool_node::knobs::knob("ONEPOLL", 0) > 0 {
+                let mut done = false;
+                std::future::poll_fn(|cx| if std::mem::replace(&mut done, true) { std::task::Poll::Ready(()) } else { cx.waker().wake_by_ref(); std::task::Poll::Pending }).await;
+            } else { tokio::task::yield_now().await; }
             self.bell().close_round();
             self.flush_and_write(hubs);
             self.vitals.note_turn();
@@ -220,7 +230,7 @@ impl Hub {
     }
 
     fn begin_round(&self, hubs: &[Arc<Hub>]) {
-        if self.shared.outbox.reaches_few_nodes() && !self.vitals.is_crowded() {
+        if match tidepool_node::knobs::knob("FIRST", 2) { 2 => self.shared.outbox.reaches_few_nodes() && !self.vitals.is_crowded(), it => it == 1 } {
             // Others' operations are answered now, and don't wait for this thread's SQL.
             self.flush_and_write(hubs);
         } else {

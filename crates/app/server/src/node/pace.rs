@@ -93,7 +93,7 @@ impl Pace {
         let due = outbox.due(hub.vitals.write_interval());
         if rest.is_none() && due.is_none() {
             return;
-        } else if hub.core.lock().shard.is_hurried() {
+        } else if tidepool_node::knobs::knob("DEAF", 0) == 0 && hub.core.lock().shard.is_hurried() {
             return outbox.write(tidepool_net::now());
         }
         // Some thread must make a round when the output that has gathered is due.
@@ -135,14 +135,16 @@ impl Pace {
         let (clients, least_share) =
             if hub.vitals.is_crowded() { TO_STAY_CROWDED } else { TO_BECOME_CROWDED };
         let is_crowded =
-            self.shares_machine && node.clients / threads > clients && node.ran > least_share;
+            self.shares_machine && node.clients / threads > clients * tidepool_node::knobs::knob("CROWD", 15) as f64 / 15.0 && node.ran > least_share;
+        let relays = is_crowded;
+        let is_crowded = is_crowded || node.clients / threads > tidepool_node::knobs::knob("GATHER", 999) as f64 && node.ran > least_share;
         let is_short = is_crowded || node.ran > BUSY && node.waited > node.ran * SHORTAGE;
-        let longest = if is_crowded { LONGEST_CROWDED_ROUND } else { LONGEST_ROUND };
+        let longest = if is_crowded { LONGEST_CROWDED_ROUND * tidepool_node::knobs::knob("ROUND", 800) as u32 / 800 } else { LONGEST_ROUND };
         let round = match is_short {
             true => (self.node_round + LENGTHEN).min(longest),
             false => self.node_round.saturating_sub(SHORTEN),
         };
-        let worthwhile = ROUND_PER_REQUEST.mul_f64(node.requests / threads);
+        let worthwhile = (ROUND_PER_REQUEST * tidepool_node::knobs::knob("RPR", 15) as u32 / 15).mul_f64(node.requests / threads);
         self.node_round = round.min(worthwhile);
 
         let is_alone = self.hubs.len() == 1;
@@ -162,7 +164,7 @@ impl Pace {
         };
         hub.vitals.set_pace(is_crowded, write_interval);
         if hub.index == 0 {
-            hub.shared.outbox.note_crowd(is_crowded);
+            hub.shared.outbox.note_crowd(relays);
         }
     }
 

@@ -48,9 +48,11 @@ pub(super) fn start(threads: Vec<Arc<Links>>) -> std::io::Result<()> {
 fn keep_watch(threads: &[Arc<Links>]) -> ! {
     tidepool_store::prefer_short_slices();
     let (mut watches, mut pause) = (vec![Watch::default(); threads.len()], WATCH_INTERVAL);
+    let mut reloaded = now();
     loop {
         sleep(pause);
-        pause = WATCH_INTERVAL;
+        if now() - reloaded > Duration::from_millis(100) { reloaded = now(); tidepool_node::knobs::reload(); }
+        pause = WATCH_INTERVAL * tidepool_node::knobs::knob("WATCH", 3) as u32 / 3;
         for (links, watch) in threads.iter().zip(&mut watches) {
             let hub = &links.hub;
             if watch.finds_held_up(hub) && !hub.core.is_locked() {
