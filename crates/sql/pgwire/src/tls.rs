@@ -27,9 +27,11 @@ impl Tls {
                 (read_all(chain)?, PrivateKeyDer::from_pem_file(key).map_err(unreadable(key))?)
             }
             _ => {
-                let made = rcgen::generate_simple_self_signed(["localhost".to_owned()])?;
-                let key = PrivatePkcs8KeyDer::from(made.signing_key.serialize_der());
-                (vec![made.cert.der().clone()], key.into())
+                // With rcgen's default, P-384, the signature is half of what a login costs.
+                let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
+                let made =
+                    rcgen::CertificateParams::new(["localhost".to_owned()])?.self_signed(&key)?;
+                (vec![made.der().clone()], PrivatePkcs8KeyDer::from(key.serialize_der()).into())
             }
         };
         #[allow(deprecated, reason = "it lacks post-quantum algorithms, but builds without CMake")]

@@ -1,5 +1,6 @@
 //! The thread that takes new sockets. It runs no SQL, so a cancel request never waits for a statement.
 
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::thread;
@@ -12,6 +13,7 @@ use tokio::task::spawn_local;
 use super::Process;
 use super::courier::Calls;
 use super::event_loop::Inbox;
+use super::logins::Logins;
 
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 
@@ -19,6 +21,7 @@ struct Door {
     calls: Calls,
     /// One for each shard.
     inboxes: Vec<Inbox>,
+    logins: RefCell<Logins>,
 }
 
 pub(super) fn start(
@@ -32,7 +35,9 @@ pub(super) fn start(
             Builder::new_current_thread().enable_all().build_local(LocalOptions::default());
         event_loop.expect("the door needs an event loop").block_on(async {
             let listener = TcpListener::from_std(listener).expect("it was a listener before");
-            Rc::new(Door { calls: Calls(process), inboxes }).keep_accepting(listener).await
+            Rc::new(Door { calls: Calls(process), inboxes, logins: RefCell::default() })
+                .keep_accepting(listener)
+                .await
         })
     })?;
     Ok(())
@@ -57,6 +62,11 @@ impl Door {
     async fn let_in(self: Rc<Self>, stream: TcpStream) {
         let Process { clients, hubs, .. } = &*self.calls.0;
         if let Some(arrival) = clients.greet(stream, Some(&self.calls)).await {
+            let share = hubs.iter().map(|hub| hub.vitals.demand.lock().share_of_regulars).sum();
+            let delay = self.logins.borrow_mut().delay(tidepool_net::now(), hubs.len(), share);
+            if !delay.is_zero() && arrival.wait_for(tokio::time::sleep(delay)).await.is_none() {
+                return;
+            }
             let threads = hubs.iter().zip(&self.inboxes);
             let best = threads.min_by_key(|(hub, inbox)| (hub.vitals.is_stuck(), inbox.load()));
             best.expect("there is a thread").1.send(arrival).await;

@@ -5,7 +5,7 @@
 //! | one for each shard | the shard, its clients' SQL, its links | `event_loop`, `hub`, `links`, `admission` |
 //! | supervisor | the node's membership and lease | `supervision` |
 //! | watchdog | any shard whose thread is held up | `watchdog` |
-//! | door | new clients until their startup packet, and cancel requests | `door` |
+//! | door | new clients until their startup packet, and cancel requests | `door`, `logins` |
 //! | main | makes links, answers questions, handles signals | this one |
 
 mod admission;
@@ -18,6 +18,7 @@ mod event_loop;
 mod hub;
 mod leaving;
 mod links;
+mod logins;
 mod memory;
 mod outbox;
 mod pace;

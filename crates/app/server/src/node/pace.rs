@@ -119,10 +119,13 @@ impl Pace {
         let (then, before) = std::mem::replace(&mut self.last_review, (now, usage));
         let share =
             |after: Duration, before| after.saturating_sub(before).div_duration_f64(now - then);
-        let (requests, clients) = (hub.core.lock().requests(), hub.vitals.census.take());
+        let (requests, demand) = (hub.core.lock().requests(), *hub.vitals.demand.lock());
+        let heard_from = f64::from(hub.vitals.census.take());
+        // Clients that wait to begin bring nothing to gather.
+        let clients = if demand.queued > 0 { demand.running } else { heard_from };
         let mut own = *hub.vitals.load.lock();
         own.requests += (requests as f64 - own.requests) / 4.0;
-        own.clients += (f64::from(clients) - own.clients) / 4.0;
+        own.clients += (clients - own.clients) / 4.0;
         (own.ran, own.waited) = (share(usage.ran, before.ran), share(usage.waited, before.waited));
         *hub.vitals.load.lock() = own;
         let node = self.hubs.iter().fold(Load::default(), |sum, it| sum + *it.vitals.load.lock());

@@ -121,9 +121,10 @@ impl Process {
         };
         let mut numbers: Numbers = COUNTERS.iter().chain(GAUGES).zip(earlier).map(sum).collect();
         let view = self.view();
-        let admissions = self.hubs.iter().map(|hub| hub.vitals.admission());
-        let (queued, queueing) = admissions
-            .fold((0, 0), |sum, it| (sum.0 + it.0 as u64, sum.1 + it.1.as_micros() as u64));
+        let admissions = self.hubs.iter().map(|hub| *hub.vitals.demand.lock());
+        let (queued, queueing) = admissions.fold((0, 0), |sum, it| {
+            (sum.0 + it.queued as u64, sum.1 + it.waited.as_micros() as u64)
+        });
         let is_demoted = self.supervisor.lock().is_demoted(now());
         numbers.extend([
             ("queued_transactions", "Transactions that overload keeps from beginning.", queued),

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tidepool_base::Moment;
 use tidepool_net::{Receiver, Sender};
 
+use super::admission::Demand;
 use super::ports::Route;
 
 /// A shard whose step takes longer is presumed to be broken, and its node is left to be evicted.
@@ -28,8 +29,7 @@ pub(super) struct Vitals {
     is_crowded: AtomicBool,
     write_interval_nanos: AtomicU64,
     asleep_nanos: AtomicU64,
-    /// How many transactions wait to begin, and how long all have waited together (`admission/`).
-    admission: Mutex<(usize, Duration)>,
+    pub demand: Mutex<Demand>,
 }
 
 #[derive(Clone)]
@@ -141,14 +141,6 @@ impl Vitals {
 
     pub fn note_sleep(&self, length: Duration) {
         self.asleep_nanos.store((self.time_asleep() + length).as_nanos() as u64, Relaxed);
-    }
-
-    pub fn admission(&self) -> (usize, Duration) {
-        *self.admission.lock()
-    }
-
-    pub fn set_admission(&self, waiting: usize, waited: Duration) {
-        *self.admission.lock() = (waiting, waited);
     }
 
     pub fn note_tick(&self, now: Moment) {

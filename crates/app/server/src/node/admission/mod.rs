@@ -36,9 +36,22 @@ const BACKGROUND_SLICE: Duration = Duration::from_micros(200);
 const SHORTEST_REVIEW: Duration = Duration::from_millis(2);
 /// The shares of its time for which a thread must be awake to count as busy, and as saturated.
 const BUSY: f64 = 0.4;
-const SATURATED: f64 = 0.85;
+const SATURATED: f64 = 0.75;
 /// On a saturated thread, an average step comes after so many others in its round, which took this long.
 const STEPS_AHEAD: (f64, Duration) = (3.0, Duration::from_micros(200));
+/// A connection that has lasted this long is a *regular*.
+const REGULAR: Duration = Duration::from_secs(1);
+
+/// What a thread's clients want of it.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Demand {
+    /// How many transactions wait to begin, and how long all have waited together.
+    pub queued: usize,
+    pub waited: Duration,
+    pub running: f64,
+    /// Of the thread's time, without their background work.
+    pub share_of_regulars: f64,
+}
 
 pub(super) struct Admission {
     hub: Arc<Hub>,
@@ -77,6 +90,7 @@ struct Lately {
     time_ahead: Duration,
     elapsed: Duration,
     asleep: Duration,
+    for_regulars: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -90,6 +104,7 @@ enum Turn {
 pub(super) struct Seat {
     admission: Rc<Admission>,
     client: Rc<Client>,
+    since: Moment,
     /// How long its transaction has computed.
     worked: Cell<Duration>,
     turn: Rc<Cell<Turn>>,
@@ -104,7 +119,7 @@ impl Admission {
     /// For a new connection, which is in the background until it has logged in.
     pub fn seat(self: &Rc<Self>) -> Seat {
         let (client, turn) = (Rc::default(), Rc::new(Cell::new(Turn::Unasked)));
-        Seat { admission: self.clone(), client, worked: Cell::new(LONG_WORK), turn }
+        Seat { admission: self.clone(), client, since: now(), worked: Cell::new(LONG_WORK), turn }
     }
 
     pub fn note_reply(&self, transaction: TransactionId, is_success: bool) {
@@ -133,7 +148,12 @@ impl Admission {
         let long_waits = self.hub.core.lock().long_waits(now);
         let is_jammed = state.jams.review(now, long_waits, state.queue.usually_running());
         state.queue.review(now, elapsed, strain, is_jammed);
-        vitals.set_admission(state.queue.waiting(), state.queue.waited);
+        *vitals.demand.lock() = Demand {
+            queued: state.queue.waiting(),
+            waited: state.queue.waited,
+            running: state.queue.usually_running(),
+            share_of_regulars: state.lately.for_regulars.div_duration_f64(state.lately.elapsed),
+        };
     }
 }
 
@@ -161,6 +181,7 @@ impl Lately {
             time_ahead: time_ahead * 3 / 4,
             elapsed: elapsed * 3 / 4,
             asleep: asleep * 3 / 4,
+            for_regulars: self.for_regulars * 3 / 4,
         };
         let is_queueing =
             steps_ahead > steps * STEPS_AHEAD.0 && time_ahead > STEPS_AHEAD.1.mul_f64(steps);
@@ -219,8 +240,9 @@ impl Seat {
         if std::mem::take(&mut state.ended_long_wait) {
             state.queue.note_long_wait(&self.client);
         }
-        let State { round, lately, .. } = state;
+        let State { round, lately, now, .. } = state;
         if !is_background {
+            lately.for_regulars += took * u32::from(*now - self.since >= REGULAR);
             lately.steps += 1.0;
             lately.steps_ahead += f64::from(round.steps);
             lately.time_ahead += round.foreground;

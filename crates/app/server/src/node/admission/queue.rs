@@ -28,6 +28,8 @@ const MODEST_CREDIT: f64 = 1.0;
 const FIRST_CREDIT: f64 = 0.05;
 /// One long pause says little about what follows it.
 const MOST_CREDIT_FOR_A_PAUSE: f64 = 0.5;
+/// Nor does one long transaction, which may only have met a lock or a recovery.
+const MOST_COST_OF_A_TRANSACTION: f64 = 0.05;
 
 /// How busy the thread has been since the last review.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -106,9 +108,9 @@ impl Client {
         }
     }
 
-    fn begin_pause(&self, now: Moment) {
+    fn spend_credit(&self, now: Moment, most: f64) {
         let spend = |(credit, since): (f64, Moment)| {
-            ((credit - (now - since).as_secs_f64()).max(-MOST_CREDIT_FOR_A_PAUSE), now)
+            ((credit - (now - since).as_secs_f64().min(most)).max(-MOST_CREDIT_FOR_A_PAUSE), now)
         };
         self.credit.set(self.credit.get().map(spend));
     }
@@ -190,7 +192,7 @@ impl Queue {
                 self.admit(now);
             }
         }
-        client.begin_pause(now);
+        client.spend_credit(now, MOST_COST_OF_A_TRANSACTION);
     }
 
     pub fn note_long_wait(&mut self, client: &Client) {
@@ -209,6 +211,7 @@ impl Queue {
             let (client, arrival) = self.lanes[lane].pop_front().expect("it has a first");
             (self.last_lane, self.waiting) = (lane, self.waiting - 1);
             self.waited += now - arrival;
+            client.spend_credit(now, f64::INFINITY);
             self.let_in(&client, LANES[lane]);
             client.waker.take().into_iter().for_each(Waker::wake);
         }
