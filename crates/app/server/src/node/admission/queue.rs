@@ -83,7 +83,7 @@ enum State {
     },
     Inside {
         place: Place,
-        as_suspect: Option<Place>,
+        as_suspect: Option<(Appetite, Place)>,
     },
 }
 
@@ -123,6 +123,8 @@ pub(super) struct Queue {
     waiting: usize,
     all: Window,
     suspects: Window,
+    /// They are counted apart, so that the others never fill their headroom.
+    modest_suspects: Window,
     /// Zero during one.
     reviews_since_jam: u32,
     /// How many transactions a connection that meets long waits runs between two.
@@ -142,6 +144,7 @@ impl Default for Queue {
             waiting: 0,
             all: Window::new(BURST),
             suspects: Window::new(f64::INFINITY),
+            modest_suspects: Window::new(f64::INFINITY),
             reviews_since_jam: u32::MAX,
             usual_run: 64.0,
             usually_running: 0.0,
@@ -188,7 +191,9 @@ impl Queue {
             }
             State::Inside { place, as_suspect } => {
                 self.all.leave(place);
-                as_suspect.into_iter().for_each(|place| self.suspects.leave(place));
+                as_suspect
+                    .into_iter()
+                    .for_each(|(appetite, place)| self.suspects_with(appetite).leave(place));
                 self.admit(now);
             }
         }
@@ -224,11 +229,18 @@ impl Queue {
     fn is_held(&self, lane: Lane) -> bool {
         let limit = if self.reviews_since_jam == 0 { 0.0 } else { self.suspects.limit };
         let headroom = if lane.appetite == Appetite::Greedy { 0.0 } else { MODEST_HEADROOM };
-        lane.is_suspect && self.suspects.running() >= limit + headroom
+        let peers =
+            if lane.appetite == Appetite::Modest { &self.modest_suspects } else { &self.suspects };
+        lane.is_suspect && peers.running() >= limit + headroom
+    }
+
+    fn suspects_with(&mut self, appetite: Appetite) -> &mut Window {
+        if appetite == Appetite::Modest { &mut self.modest_suspects } else { &mut self.suspects }
     }
 
     fn let_in(&mut self, client: &Client, lane: Lane) {
-        let as_suspect = lane.is_suspect.then(|| self.suspects.enter());
+        let as_suspect =
+            lane.is_suspect.then(|| (lane.appetite, self.suspects_with(lane.appetite).enter()));
         client.state.set(State::Inside { place: self.all.enter(), as_suspect });
         self.begun_since_review += 1;
     }
@@ -244,6 +256,7 @@ impl Queue {
         self.follow_jam(is_jammed);
         self.all.note_review();
         self.suspects.note_review();
+        self.modest_suspects.note_review();
         self.admit(now);
     }
 
@@ -258,11 +271,11 @@ impl Queue {
         });
     }
 
-    /// As in TCP's CUBIC, the limit falls once for each jam, and grows faster the longer there is none.
+    /// As in TCP's CUBIC, the limit falls with each jam, and grows faster the longer there is none.
     fn follow_jam(&mut self, is_jammed: bool) {
         let (limit, calm) = (self.suspects.limit, self.reviews_since_jam);
         self.suspects.limit = match is_jammed {
-            true if calm == 0 => limit,
+            true if calm == 0 => (limit * 0.97).max(2.0),
             true => (limit.min(self.suspects.running()) * 0.75).max(2.0),
             false => limit * (1.0 + f64::from(calm) / 2000.0) + 0.03,
         };
