@@ -132,6 +132,7 @@ impl<'a> Connection<'a> {
             if let Some(turnstile) = self.turnstile
                 && self.is_ready
                 && self.session.holds_nothing()
+                && !frontend::only_prepares(self.input.unread())
                 && !turnstile.try_enter()
             {
                 wait_for_turn(turnstile, self.session.interrupt()).await;

@@ -130,6 +130,14 @@ fn is_bind_and_execute(mut input: &[u8]) -> bool {
 }
 
 /// Whether `input` starts with a whole Sync.
+/// Whether the input begins with a whole request that runs no statement.
+pub fn only_prepares(mut input: &[u8]) -> bool {
+    while let Ok(Some((b'P' | b'D' | b'C', length))) = header(input) {
+        input = input.get(length..).unwrap_or_default();
+    }
+    is_sync(input)
+}
+
 pub fn is_sync(input: &[u8]) -> bool {
     input.starts_with(b"S\0\0\0\x04")
 }

@@ -42,6 +42,17 @@ fn a_session_that_holds_a_lock_never_queues() {
     eventually("both queue", || server.barrier.refusals.load(SeqCst) == 2);
 }
 
+/// pgbench, for one, stops all the clients of a thread while one prepares, and they may hold locks.
+#[test]
+fn preparing_a_statement_does_not_queue() {
+    let server = TestServer::start();
+    let mut client = server.connect();
+    server.barrier.is_shut.store(true, SeqCst);
+    assert_eq!(client.parse("one", "SELECT 1").sync().exchange()[0].0, b'1');
+    client.extended("SELECT 2").sync().send();
+    eventually("it queues", || server.barrier.refusals.load(SeqCst) == 1);
+}
+
 #[test]
 fn a_cancel_request_or_a_timeout_ends_the_wait() {
     let server = TestServer::start();

@@ -14,8 +14,9 @@ use tidepool_txn::RowKey;
 pub(in crate::node) const LONG_WAIT: Duration = Duration::from_millis(10);
 /// How many long waits are remembered once they have been served, and for how long.
 const REMEMBERED: (usize, Duration) = (16, Duration::from_secs(1));
-/// With so many of those, a row's queue is known to move.
+/// With so many of those, a row's queue is known to move, until none is served for a while.
 const MOVING: usize = 3;
+const STANDSTILL: Duration = Duration::from_millis(400);
 /// The share of the running transactions that must be in the one queue.
 const SHARE_IN_QUEUE: f64 = 1.0 / 8.0;
 
@@ -52,6 +53,10 @@ impl Jams {
         // The less this one row accounts for, the longer its queue may be.
         let patience = LONG_WAIT.mul_f64((self.served.len() as f64 / served as f64).powi(2));
         let overdue = self.waiting.values().filter(|it| it.1 >= patience && it.0 == *row);
-        served >= MOVING && overdue.count() >= ((usually_running * SHARE_IN_QUEUE) as usize).max(1)
+        let has_moved =
+            |(other, at): &(RowKey, Moment)| other == row && self.now - *at < STANDSTILL;
+        served >= MOVING
+            && self.served.iter().any(has_moved)
+            && overdue.count() >= ((usually_running * SHARE_IN_QUEUE) as usize).max(1)
     }
 }
