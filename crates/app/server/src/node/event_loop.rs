@@ -19,7 +19,7 @@ use super::engine::LocalEngine;
 use super::hub::Hub;
 use super::links::Links;
 use super::memory;
-use super::pace::Pace;
+use super::pace::{BUSY, Pace};
 use crate::ServerError;
 
 /// Half is for functions that call each other, and half for the deepest statement of the last of them.
@@ -61,9 +61,11 @@ pub(super) async fn start(
         if let Some(share) = process.options.core_share {
             share.enter(hub.index, process.hubs.len());
         }
-        match paced_event_loop(&process, hub.clone()) {
+        let pace =
+            Arc::new(Mutex::new(Pace::new(process.hubs.clone(), process.options.relaying())));
+        match paced_event_loop(pace.clone(), hub.clone()) {
             Ok(event_loop) => {
-                event_loop.block_on(run(process, hub, main_loop, calls, clients, report));
+                event_loop.block_on(run(process, hub, pace, main_loop, calls, clients, report));
             }
             Err(error) => drop(report.send(Err(error.into()))),
         }
@@ -72,8 +74,7 @@ pub(super) async fn start(
     Ok((Inbox { sender, presence: Presence::default() }, links))
 }
 
-fn paced_event_loop(process: &Process, hub: Arc<Hub>) -> std::io::Result<LocalRuntime> {
-    let pace = Arc::new(Mutex::new(Pace::new(process.hubs.clone(), process.options.relaying())));
+fn paced_event_loop(pace: Arc<Mutex<Pace>>, hub: Arc<Hub>) -> std::io::Result<LocalRuntime> {
     let (same_pace, same_hub) = (pace.clone(), hub.clone());
     Builder::new_current_thread()
         .enable_all()
@@ -91,6 +92,7 @@ fn paced_event_loop(process: &Process, hub: Arc<Hub>) -> std::io::Result<LocalRu
 async fn run(
     process: Arc<Process>,
     hub: Arc<Hub>,
+    pace: Arc<Mutex<Pace>>,
     main_loop: Handle,
     calls: mpsc::Receiver<Link>,
     mut clients: mpsc::Receiver<(Arrival, Presence)>,
@@ -108,7 +110,15 @@ async fn run(
         spawn_local(keep_collecting_garbage(engine.clone()));
     }
     let links = Links::start(process.clone(), hub.clone(), main_loop);
-    spawn_local(links.clone().keep_time(admission.clone()));
+    let (same_hub, same_admission) = (hub.clone(), admission.clone());
+    let same_process = process.clone();
+    spawn_local(links.clone().keep_time(move || {
+        same_admission.review();
+        pace.lock().review(&same_hub);
+        if same_hub.vitals.load.lock().ran > BUSY {
+            same_process.prefault.sample();
+        }
+    }));
     spawn_local(perform_tasks(process.clone(), engine, worker.clone(), calls));
     let (same_hub, same_admission) = (hub.clone(), admission.clone());
     spawn_local(async move {

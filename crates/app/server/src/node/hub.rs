@@ -220,7 +220,7 @@ impl Hub {
     }
 
     fn begin_round(&self, hubs: &[Arc<Hub>]) {
-        if self.shared.outbox.reaches_few_nodes() && !self.vitals.is_crowded() {
+        if self.shared.outbox.reaches_few_nodes() && !self.vitals.gathers() {
             // Others' operations are answered now, and don't wait for this thread's SQL.
             self.flush_and_write(hubs);
         } else {

@@ -10,7 +10,6 @@
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::pin;
-use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,7 +23,6 @@ use tokio::runtime::Handle;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::MissedTickBehavior;
 
-use super::admission::Admission;
 use super::hub::Hub;
 use super::ports::Route;
 use super::{Process, relay};
@@ -64,7 +62,7 @@ impl Links {
         Arc::new(Links { process, hub, own_loop, main_loop, dialing })
     }
 
-    pub async fn keep_time(self: Arc<Self>, admission: Rc<Admission>) {
+    pub async fn keep_time(self: Arc<Self>, after_each: impl Fn()) {
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -72,7 +70,7 @@ impl Links {
             self.hub.tick();
             self.hub.vitals.note_turn();
             self.follow_membership();
-            admission.review();
+            after_each();
         }
     }
 

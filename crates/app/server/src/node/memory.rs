@@ -1,7 +1,7 @@
 //! Keeping a node within its memory.
 //!
-//! The allocator holds on to what was freed for a few seconds, in which a bulk load frees hundreds of
-//! megabytes. So once the process is well beyond its cache, that is given back at once.
+//! What was freed is given back from here, or the allocator would stop a shard for milliseconds to do so. That happens
+//! seldom while the node is busy, since it breaks up huge pages, and at once when the process is well beyond its cache.
 //!
 //! The rest is the last defence against the kernel's killing the node. The cache, a statement's rows and a transaction's writes each have a bound, but not their sum
 //! over thousands of connections, and not all that an expression may build. Counting every
@@ -12,13 +12,17 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use tidepool_pgwire::{ClientOptions, Server, Shortage};
+use tidepool_pgwire::{ClientOptions, Shortage};
 
+use super::Process;
+use super::pace::BUSY;
 use crate::NodeOptions;
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(50);
+/// How long freed memory is kept by a calm node, and by a busy one.
+const KEPT_FOR: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(30)];
 /// No ordinary transaction takes this long, and none grows large in less.
 const LONG_TRANSACTION: Duration = Duration::from_millis(100);
 /// The allocator keeps what was freed for a while, so only growth counts.
@@ -84,15 +88,25 @@ impl Guard {
         })
     }
 
-    pub async fn keep_watch(self, clients: Arc<Server>) {
+    pub async fn keep_watch(self, process: Arc<Process>) {
         let mut near = Tripwire::at(self.limit_bytes - self.room_bytes / 4);
         let mut over = Tripwire::at(self.limit_bytes);
-        let sessions = clients.sessions();
+        let (sessions, mut given_back) = (process.clients.sessions(), Instant::now());
+        // In seconds. The allocator's own timer then never runs out.
+        mimalloc::option_set(
+            mimalloc::sys::mi_option_arena_purge_mult,
+            (2 * KEPT_FOR[1].as_secs()) as _,
+        );
         loop {
             tokio::time::sleep(WATCH_INTERVAL).await;
             let Some(bytes) = self.resident_bytes() else { continue };
-            if bytes > self.usual_bytes.min(near.threshold_bytes) {
+            let is_busy = process.hubs.iter().any(|hub| hub.vitals.load.lock().ran > BUSY);
+            let is_due = given_back.elapsed() > KEPT_FOR[usize::from(is_busy)];
+            if is_due || bytes > self.usual_bytes.min(near.threshold_bytes) {
                 mimalloc::collect(true);
+                given_back = Instant::now();
+            } else {
+                process.prefault.touch(2 + process.hubs.len() / 8);
             }
             sessions.set_shortage((bytes > near.threshold_bytes).then(|| Shortage {
                 share_bytes: self.room_bytes / 8 / sessions.count().max(1),

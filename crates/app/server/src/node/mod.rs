@@ -23,6 +23,7 @@ mod memory;
 mod outbox;
 mod pace;
 mod ports;
+mod prefault;
 mod relay;
 mod report;
 mod strain;
@@ -75,6 +76,7 @@ pub(crate) struct Process {
     shared: Arc<Shared>,
     clients: Arc<tidepool_pgwire::Server>,
     catalogs: Arc<tidepool_catalog::SharedCatalogs>,
+    prefault: prefault::Prefault,
     drain_requested: Notify,
     is_draining: AtomicBool,
     /// Whether clients on other machines may log in without TLS.
@@ -117,7 +119,7 @@ pub fn run_node(options: NodeOptions, console: Router) -> Result<(), ServerError
         door::start(node.clone(), sql, inboxes)?;
         tokio::spawn(node.clone().accept_calls(peers, doors, links));
         tokio::spawn(node.clients.clone().keep_time());
-        tokio::spawn(memory::Guard::new(&node.options)?.keep_watch(node.clients.clone()));
+        tokio::spawn(memory::Guard::new(&node.options)?.keep_watch(node.clone()));
         tokio::select! {
             () = signals.next() => {}
             () = node.drain_requested.notified() => {}
@@ -174,6 +176,7 @@ impl Process {
             options,
             secret,
             started: Instant::now(),
+            prefault: prefault::Prefault::default(),
             drain_requested: Notify::new(),
             is_draining: AtomicBool::new(false),
             admits_cleartext: AtomicBool::new(false),

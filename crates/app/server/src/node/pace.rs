@@ -10,7 +10,10 @@
 //! stores may. So it also rests, more briefly, while it is *crowded*: busy with so many clients that
 //! most of their time is spent in some queue, and not on their hops.
 //!
-//! Both are judged for the whole node, whose threads then also gather their output for a round (`outbox.rs`).
+//! The only thread of a node rests there with fewer clients too, while its work is *choppy*: it is busy, and yet falls
+//! asleep thousands of times a second (`journal/choppy-threads.md`).
+//!
+//! All is judged for the whole node, whose threads then also gather their output for a round (`outbox.rs`).
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -34,13 +37,18 @@ const ROUND_PER_REQUEST: Duration = Duration::from_micros(15);
 /// CPU is short if the loop waits for a core for this share of the time that it runs.
 const SHORTAGE: f64 = 0.25;
 /// A loop that runs for less than this share of the time has little to save.
-const BUSY: f64 = 0.2;
+pub(super) const BUSY: f64 = 0.2;
 /// A loop that runs for this share of the time has little to spare. It gathers even with a core of its own.
 const FULL: f64 = 0.7;
 const FULL_WRITE_INTERVAL: Duration = Duration::from_micros(200);
 /// How many active clients, and what share of its time, make a thread crowded and keep it so.
 const TO_BECOME_CROWDED: (f64, f64) = (15.0, 0.4);
 const TO_STAY_CROWDED: (f64, f64) = (13.0, 0.15);
+/// How many active clients, what share of its time, and how many wake-ups a second make a thread's work choppy.
+const TO_BECOME_CHOPPY: (f64, f64, f64) = (3.5, 0.5, 2600.0);
+const TO_STAY_CHOPPY: (f64, f64, f64) = (3.0, 0.35, 1400.0);
+const LONGEST_CHOPPY_ROUND: Duration = Duration::from_micros(350);
+const CHOPPY_ROUND_PER_REQUEST: Duration = Duration::from_micros(40);
 
 pub(super) struct Pace {
     /// The kernel's account of this thread. Without it, the loop never rests.
@@ -50,6 +58,8 @@ pub(super) struct Pace {
     hubs: Vec<Arc<Hub>>,
     /// A crowd matters only on a machine that the nodes share.
     shares_machine: bool,
+    is_crowded: bool,
+    is_choppy: bool,
     /// Of the node, and of this thread, which is zero if it has little to gather.
     node_round: Duration,
     round: Duration,
@@ -61,6 +71,7 @@ pub(super) struct Pace {
 struct Usage {
     ran: Duration,
     waited: Duration,
+    wake_ups: u64,
 }
 
 impl Pace {
@@ -72,6 +83,8 @@ impl Pace {
             last_review: (now, Usage::default()),
             hubs,
             shares_machine: relaying != Relaying::Never,
+            is_crowded: false,
+            is_choppy: false,
             node_round: Duration::ZERO,
             round: Duration::ZERO,
             round_began: now,
@@ -84,9 +97,6 @@ impl Pace {
     pub fn rest(&mut self, hub: &Hub) {
         let now = Instant::now();
         self.round_ended = now;
-        if now - self.last_review.0 >= REVIEW_INTERVAL {
-            self.review(now, hub);
-        }
         let outbox = &hub.shared.outbox;
         let rest = (self.round_began + self.round).saturating_duration_since(now);
         let rest = Some(rest).filter(|it| !it.is_zero());
@@ -114,7 +124,12 @@ impl Pace {
         hub.vitals.note_sleep(self.round_began - self.round_ended);
     }
 
-    fn review(&mut self, now: Instant, hub: &Hub) {
+    /// To be called on each tick, since a loop that is full never comes to rest.
+    pub fn review(&mut self, hub: &Hub) {
+        let now = Instant::now();
+        if now - self.last_review.0 < REVIEW_INTERVAL {
+            return;
+        }
         let usage = self.usage().unwrap_or_default();
         let (then, before) = std::mem::replace(&mut self.last_review, (now, usage));
         let share =
@@ -133,9 +148,16 @@ impl Pace {
         // Threads that are far from busy count as the fewer threads that could do their work.
         let threads = (node.ran / FULL).clamp(1.0, self.hubs.len() as f64);
         let (clients, least_share) =
-            if hub.vitals.is_crowded() { TO_STAY_CROWDED } else { TO_BECOME_CROWDED };
+            if self.is_crowded { TO_STAY_CROWDED } else { TO_BECOME_CROWDED };
         let is_crowded =
             self.shares_machine && node.clients / threads > clients && node.ran > least_share;
+        let is_alone = self.hubs.len() == 1;
+        let wake_ups =
+            usage.wake_ups.saturating_sub(before.wake_ups) as f64 / (now - then).as_secs_f64();
+        let least = if self.is_choppy { TO_STAY_CHOPPY } else { TO_BECOME_CHOPPY };
+        let is_choppy = own.clients > least.0 && own.ran > least.1 && wake_ups > least.2;
+        self.is_choppy = is_choppy && is_alone && self.shares_machine && !is_crowded;
+        self.is_crowded = is_crowded;
         let is_short = is_crowded || node.ran > BUSY && node.waited > node.ran * SHORTAGE;
         let longest = if is_crowded { LONGEST_CROWDED_ROUND } else { LONGEST_ROUND };
         let round = match is_short {
@@ -145,8 +167,10 @@ impl Pace {
         let worthwhile = ROUND_PER_REQUEST.mul_f64(node.requests / threads);
         self.node_round = round.min(worthwhile);
 
-        let is_alone = self.hubs.len() == 1;
         self.round = match own.ran > BUSY {
+            _ if self.is_choppy => self
+                .node_round
+                .max(CHOPPY_ROUND_PER_REQUEST.mul_f64(own.requests).min(LONGEST_CHOPPY_ROUND)),
             _ if is_alone => self.node_round,
             false => Duration::ZERO,
             true if hub.shared.outbox.reaches_few_nodes() => self.node_round,
@@ -160,7 +184,7 @@ impl Pace {
             true => interval.max(FULL_WRITE_INTERVAL.min(worthwhile)),
             false => interval,
         };
-        hub.vitals.set_pace(is_crowded, write_interval);
+        hub.vitals.set_pace(is_crowded || self.is_choppy, write_interval);
         if hub.index == 0 {
             hub.shared.outbox.note_crowd(is_crowded);
         }
@@ -169,8 +193,20 @@ impl Pace {
     fn usage(&self) -> Option<Usage> {
         let mut text = [0; 64];
         let length = self.account.as_ref()?.read_at(&mut text, 0).ok()?;
-        let mut fields = str::from_utf8(&text[..length]).ok()?.split(' ');
-        let mut next = || fields.next()?.parse().ok().map(Duration::from_nanos);
-        Some(Usage { ran: next()?, waited: next()? })
+        let mut fields = str::from_utf8(&text[..length]).ok()?.split_whitespace();
+        let mut next = || fields.next()?.parse().ok();
+        let [ran, waited] = [next()?, next()?].map(Duration::from_nanos);
+        Some(Usage { ran, waited, wake_ups: next()? })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_kernels_account_is_understood() {
+        let pace = Pace::new(Vec::new(), Relaying::Auto);
+        assert_eq!(pace.usage().is_some(), pace.account.is_some());
     }
 }

@@ -26,7 +26,7 @@ pub(super) struct Vitals {
     pub census: Census,
     /// As of the thread's last review of its pace (`pace.rs`), as are the two below.
     pub load: Mutex<Load>,
-    is_crowded: AtomicBool,
+    gathers: AtomicBool,
     write_interval_nanos: AtomicU64,
     asleep_nanos: AtomicU64,
     pub demand: Mutex<Demand>,
@@ -115,8 +115,9 @@ impl Vitals {
         self.is_stuck.store(is_stuck, Relaxed);
     }
 
-    pub fn is_crowded(&self) -> bool {
-        self.is_crowded.load(Relaxed)
+    /// Whether it sends only once in a round.
+    pub fn gathers(&self) -> bool {
+        self.gathers.load(Relaxed)
     }
 
     /// How soon after its node's last write the thread makes another.
@@ -124,8 +125,8 @@ impl Vitals {
         Duration::from_nanos(self.write_interval_nanos.load(Relaxed))
     }
 
-    pub fn set_pace(&self, is_crowded: bool, write_interval: Duration) {
-        self.is_crowded.store(is_crowded, Relaxed);
+    pub fn set_pace(&self, gathers: bool, write_interval: Duration) {
+        self.gathers.store(gathers, Relaxed);
         self.write_interval_nanos.store(write_interval.as_nanos() as u64, Relaxed);
     }
 
