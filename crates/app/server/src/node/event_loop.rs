@@ -63,6 +63,7 @@ pub(super) async fn start(
         }
         let pace =
             Arc::new(Mutex::new(Pace::new(process.hubs.clone(), process.options.relaying())));
+        if std::env::var("SLICE").is_ok() { tidepool_store::prefer_short_slices(); }
         match paced_event_loop(pace.clone(), hub.clone()) {
             Ok(event_loop) => {
                 event_loop.block_on(run(process, hub, pace, main_loop, calls, clients, report));

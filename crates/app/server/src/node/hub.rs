@@ -169,7 +169,14 @@ impl Hub {
                 News::Reply(route, frame) => core.shard.handle_storage_frame(now, route, &frame),
             }
         }
+        let name = std::any::type_name_of_val(&input);
+        let cpu = || { let t = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime); t.tv_sec * 1_000_000 + t.tv_nsec / 1000 };
+        let before = (super::knobs::knob("STEPS", 0) > 0 && !name.contains("Engine")).then(cpu);
         let result = input(&mut core, now);
+        if let Some(before) = before {
+            let took = (tidepool_net::now() - now).as_micros();
+            if took > 3000 { tracing::warn!("LONGSTEP {} {took} {}", cpu() - before, name.replace("::{{closure}}", "").rsplit("::").next().unwrap()); }
+        }
         let wakers = core.take_wakers();
         let wants_round = !self.bell().is_round_due() && core.shard.wants_flush();
         drop(core);

@@ -99,6 +99,7 @@ impl Guard {
         );
         loop {
             tokio::time::sleep(WATCH_INTERVAL).await;
+            super::knobs::reload();
             let Some(bytes) = self.resident_bytes() else { continue };
             let is_busy = process.hubs.iter().any(|hub| hub.vitals.load.lock().ran > BUSY);
             let is_due = given_back.elapsed() > KEPT_FOR[usize::from(is_busy)];

@@ -16,6 +16,7 @@ mod door;
 mod engine;
 mod event_loop;
 mod hub;
+mod knobs;
 mod leaving;
 mod links;
 mod logins;

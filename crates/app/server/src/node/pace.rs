@@ -156,7 +156,7 @@ impl Pace {
             usage.wake_ups.saturating_sub(before.wake_ups) as f64 / (now - then).as_secs_f64();
         let least = if self.is_choppy { TO_STAY_CHOPPY } else { TO_BECOME_CHOPPY };
         let is_choppy = own.clients > least.0 && own.ran > least.1 && wake_ups > least.2;
-        self.is_choppy = is_choppy && is_alone && self.shares_machine && !is_crowded;
+        self.is_choppy = super::knobs::knob("GATHER", 1) > 0 && is_choppy && is_alone && self.shares_machine && !is_crowded;
         self.is_crowded = is_crowded;
         let is_short = is_crowded || node.ran > BUSY && node.waited > node.ran * SHORTAGE;
         let longest = if is_crowded { LONGEST_CROWDED_ROUND } else { LONGEST_ROUND };
@@ -170,7 +170,7 @@ impl Pace {
         self.round = match own.ran > BUSY {
             _ if self.is_choppy => self
                 .node_round
-                .max(CHOPPY_ROUND_PER_REQUEST.mul_f64(own.requests).min(LONGEST_CHOPPY_ROUND)),
+                .max((CHOPPY_ROUND_PER_REQUEST * super::knobs::knob("RPR", 40) as u32 / 40).mul_f64(own.requests).min(LONGEST_CHOPPY_ROUND)),
             _ if is_alone => self.node_round,
             false => Duration::ZERO,
             true if hub.shared.outbox.reaches_few_nodes() => self.node_round,
