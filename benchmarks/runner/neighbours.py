@@ -46,7 +46,7 @@ def log_in(trial: Trial, clients: int, uses_tls: bool) -> None:
     """They stand for other machines, so their own work has the lowest priority."""
     script = trial.scratch / "login.sql"
     script.write_text("SELECT balance FROM accounts WHERE id = 1")
-    command = ["nice", "-n19", "pgbench", "-n", "-t1", f"--file={script}"]
+    command = [*(["chrt", "--idle", "0"] if os.environ.get("APART") else []), "nice", "-n19", "pgbench", "-n", "-t1", f"--file={script}"]
     crowd = [
         subprocess.Popen(
             [*command, f"-c{count}", f"-j{count}"],

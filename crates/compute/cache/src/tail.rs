@@ -88,6 +88,7 @@ impl Tails {
         };
         let is_overtaken = has_rows(id);
         let was_missed = is_overtaken && batch.as_ref().is_some_and(|it| !has_rows(it.middle));
+        if is_overtaken && batch.is_some() { eprintln!("DIAG overtaken 1"); }
         let plan = batch.map(|batch| batch.next);
         let contents = &mut pool.owned[index].contents;
         let (page, usage) = (&contents.page, &mut contents.usage);
@@ -102,7 +103,7 @@ impl Tails {
             return None;
         }
         let plan = match plan {
-            Some(plan) if is_overtaken => Plan { leaves: MOST_LEAVES.min(2 * plan.leaves), ..plan },
+            Some(plan) if is_overtaken => Plan { leaves: (MOST_LEAVES * scale() as usize / 2).min(2 * plan.leaves), ..plan },
             Some(plan) => plan,
             None => {
                 let rate = usage.writes_per_second(site.now);
@@ -178,8 +179,8 @@ impl Plan {
     /// that ordinary splits will do.
     fn adjusted(self, reached: Moment) -> Option<Plan> {
         let lasted = self.previously_reached.map_or(BATCH_TIME / 2, |previous| reached - previous);
-        let factor = BATCH_TIME.div_duration_f64(lasted).min(2.0);
-        let leaves = MOST_LEAVES.min((self.leaves as f64 * factor) as usize);
+        let factor = (BATCH_TIME * scale() / 2).div_duration_f64(lasted).min(2.0);
+        let leaves = (MOST_LEAVES * scale() as usize / 2).min((self.leaves as f64 * factor) as usize);
         (leaves >= LEAST_LEAVES).then_some(Plan {
             leaves,
             previously_reached: Some(reached),
@@ -187,3 +188,5 @@ impl Plan {
         })
     }
 }
+
+fn scale() -> u32 { std::env::var("BATCH").map_or(2, |it| it.parse().unwrap()) }

@@ -112,7 +112,19 @@ async fn run(
     let links = Links::start(process.clone(), hub.clone(), main_loop);
     let (same_hub, same_admission) = (hub.clone(), admission.clone());
     let same_process = process.clone();
+    let last = std::cell::Cell::new((tidepool_net::now(), 0, 0u64));
+    let account = std::env::var("DIAG").ok().map(|_| std::fs::File::open("/proc/thread-self/schedstat").unwrap());
     spawn_local(links.clone().keep_time(move || {
+        if let Some(file) = &account {
+            let mut text = [0; 64];
+            let n = std::os::unix::fs::FileExt::read_at(file, &mut text, 0).unwrap();
+            let waited: u64 = str::from_utf8(&text[..n]).unwrap().split(' ').nth(1).unwrap().parse().unwrap();
+            let t = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+            let new = (tidepool_net::now(), t.tv_sec * 1000 + t.tv_nsec / 1_000_000, waited / 1_000_000);
+            let old = last.replace(new);
+            let (gap, cpu, waited) = ((new.0 - old.0).as_millis() as u64, (new.1 - old.1) as u64, new.2 - old.2);
+            if gap > 12 { eprintln!("DIAG {} {gap}", if waited > 4 { "waited" } else if cpu * 3 > gap * 2 { "ran" } else { "slept" }); }
+        }
         same_admission.review();
         pace.lock().review(&same_hub);
         if same_hub.vitals.load.lock().ran > BUSY {
