@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 449: 421 fixed, 9 refused, 7 left, 12 no bug.
+Of 450: 421 fixed, 9 refused, 8 left, 12 no bug.
 
 ## backups
 
@@ -161,6 +161,7 @@ Of 449: 421 fixed, 9 refused, 7 left, 12 no bug.
 | promise | [Some bad input gave XX000, and the fuzzer passed it](internal-errors-for-bad-input.md) | fixed |
 | promise | [The superuser could be crowded out, or lock itself out](no-way-in-for-the-superuser.md) | fixed |
 | promise | [A wait for the definitions ignored timeouts and cancel requests](reading-definitions-ignored-timeouts.md) | fixed |
+| promise | [While most nodes are slow, one may lose its lease or be evicted](slow-majority-costs-a-node-its-place.md) | left |
 | promise | [A stale route walked along a whole level of inner pages](stale-route-walks-a-whole-level.md) | fixed |
 
 ## large-transactions
