@@ -91,6 +91,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Fewer frames for a transfer that is sent a statement at a time](fewer-frames.md)
 - [Five trips that need not be made](trips-not-made.md)
 - [The fixes and the transport, measured against the last release](fixes-and-transport-measured.md)
+- [The executor, the lease and intents, measured together](executor-and-lease-measured.md)
 - [A relay for small frames](relay.md)
 - [When a thread rests and relays](crowded-threads.md)
 - [What the runtime costs an interactive transfer](choppy-threads.md)
