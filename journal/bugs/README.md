@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 450: 421 fixed, 9 refused, 8 left, 12 no bug.
+Of 451: 422 fixed, 9 refused, 8 left, 12 no bug.
 
 ## backups
 
@@ -136,6 +136,7 @@ Of 450: 421 fixed, 9 refused, 8 left, 12 no bug.
 | stop | [A long expression overflowed the stack, and aborted the node](long-expression-aborted-the-node.md) | fixed |
 | stop | [Long lists in a statement ran far past the timeout](long-lists-ignored-the-timeout.md) | fixed |
 | stop | [Several functions and statements ran far past their timeout](loops-ignored-the-timeout.md) | fixed |
+| stop | [Thousands of bounds on one column outlasted the timeout](many-bounds-outlast-the-timeout.md) | fixed |
 | stop | [A cluster of 384 shards never started](many-shards-never-start.md) | fixed |
 | stop | [One moment without a free descriptor ended the memory guard](memory-guard-ended-without-a-descriptor.md) | fixed |
 | stop | [A notice was held back while its statement waited for a lock](notice-waited-for-its-statement.md) | fixed |

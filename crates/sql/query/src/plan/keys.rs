@@ -155,8 +155,13 @@ impl<'a> Matcher<'a, '_> {
         tightest: Operation,
         used: &mut Vec<&'a Expr>,
     ) -> Option<Bound> {
+        // Any more only filter the rows. Each is compared with all those before it.
+        const MOST_BOUNDS: usize = 16;
         let (mut values, mut is_included) = (Vec::<Expr>::new(), false);
         for &condition in &self.conditions {
+            if values.len() == MOST_BOUNDS {
+                break;
+            }
             if let Some((test, value)) = self.compared(condition, part)
                 && tests.contains(&test)
                 && !values.contains(value)
