@@ -20,6 +20,7 @@ mod process;
 mod progress;
 mod status;
 mod store;
+mod store_links;
 mod watcher;
 
 pub use book::StoreBook;
@@ -39,5 +40,6 @@ pub use status::{
     ClusterStatus, Health, Milestone, NodeStatus, Reached, StoreStatus, cluster_status,
 };
 pub use store::{Recorder, run_store};
+pub use store_links::StoreLinks;
 pub use tidepool_store::Lane;
 pub use watcher::run_watcher;

@@ -4,16 +4,28 @@
 use std::process::ExitCode;
 
 use clap::Subcommand;
-use tidepool_workload::{Check, LoadOptions, RunOptions, Second, Target};
+use tidepool_workload::{AuditOptions, Check, HistoryOptions, LoadOptions, RunOptions, Second};
+
+use crate::operate::Whereabouts;
 
 #[derive(Subcommand)]
 pub enum Workload {
     /// Create the bank's tables, replacing any earlier ones, and open its accounts
     Load(LoadOptions),
+    /// Give a newly loaded bank old transfers, written straight to tidepool's stores as pages
+    ///
+    /// Any number of machines may run the same command, and share the work. If all are interrupted, it goes on
+    /// where they were when it is run again.
+    History {
+        #[command(flatten)]
+        options: HistoryOptions,
+        #[command(flatten)]
+        cluster: Whereabouts,
+    },
     /// Post transfers, print a line a second, audit the books, and print a summary as JSON
     Run(RunOptions),
     /// Check that the bank's tables agree with each other
-    Audit(Target),
+    Audit(AuditOptions),
 }
 
 impl Workload {
@@ -24,8 +36,14 @@ impl Workload {
                 eprintln!("Opened {} accounts in {seconds:.1} s.", options.accounts);
                 true
             }
+            Workload::History { options, cluster } => {
+                let show = |done, parts| eprintln!("{done} of {parts} parts are written.");
+                let transfers = tidepool_workload::write_history(&options, cluster.find()?, show)?;
+                eprintln!("The bank has {transfers} old transfers.");
+                true
+            }
             Workload::Run(options) => run(&options)?,
-            Workload::Audit(target) => show_audit(&tidepool_workload::audit(&target)?),
+            Workload::Audit(options) => show_audit(&tidepool_workload::audit(&options)?),
         };
         Ok(crate::exit_code(passed))
     }

@@ -1,7 +1,10 @@
 //! Where the servers are, and how to log in.
 
+use std::cell::RefCell;
 use std::str::FromStr;
 use std::time::{Duration, Instant};
+
+use futures_util::future::try_join_all;
 
 use crate::Error;
 use crate::connection::Connection;
@@ -9,6 +12,7 @@ use crate::error::Meaning;
 
 /// How long work outside the measured run keeps trying while a cluster recovers.
 const PATIENCE: Duration = Duration::from_secs(60);
+const READERS_PER_ENDPOINT: usize = 8;
 
 #[derive(Clone, clap::Args)]
 #[command(after_help = "The password is PGPASSWORD, or else TIDEPOOL_PASSWORD.")]
@@ -66,6 +70,23 @@ impl Target {
             }
         }
         unreachable!("there is at least one endpoint")
+    }
+
+    /// Runs `task` for each item, as [`Target::persist`] does, on several connections to every endpoint.
+    pub(crate) async fn spread<Item>(
+        &self,
+        items: impl Iterator<Item = Item>,
+        task: impl AsyncFn(&mut Connection, &Item) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let items = RefCell::new(items);
+        let next = || items.borrow_mut().next();
+        let job = async |endpoint: usize| {
+            while let Some(item) = next() {
+                self.persist(endpoint, async |connection| task(connection, &item).await).await?;
+            }
+            Ok(())
+        };
+        try_join_all((0..READERS_PER_ENDPOINT * self.endpoints().len()).map(job)).await.map(drop)
     }
 }
 

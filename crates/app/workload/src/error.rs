@@ -12,6 +12,8 @@ pub enum Error {
     Connect { endpoint: String, cause: Box<Error> },
     #[error("the server's answer makes no sense: {0}")]
     Unexpected(String),
+    #[error(transparent)]
+    Cluster(#[from] tidepool_server::ServerError),
     #[error("{0}")]
     Unsuitable(String),
 }
@@ -48,7 +50,7 @@ impl Error {
                 "23505" => Meaning::Duplicate,
                 _ => Meaning::Fatal,
             },
-            Error::Network(_) => Meaning::Lost,
+            Error::Network(_) | Error::Cluster(_) => Meaning::Lost,
             Error::Connect { cause, .. } => cause.meaning(),
             Error::Unexpected(_) | Error::Unsuitable(_) => Meaning::Fatal,
         }

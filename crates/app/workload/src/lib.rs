@@ -11,6 +11,7 @@ mod connection;
 mod endpoints;
 mod error;
 mod freshness;
+mod history;
 mod load;
 mod machines;
 mod receipts;
@@ -21,9 +22,10 @@ mod session;
 mod tally;
 mod work;
 
-pub use audit::{Check, audit};
+pub use audit::{AuditOptions, Check, audit};
 pub use endpoints::Target;
 pub use error::Error;
+pub use history::{HistoryOptions, write_history};
 pub use load::{LoadOptions, load};
 pub use report::{Second, Summary};
 pub use run::{RunOptions, run};
@@ -37,6 +39,12 @@ const FEE_ACCOUNTS: i64 = 8;
 fn block_on<T>(future: impl Future<Output = T>) -> T {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
     tokio::task::LocalSet::new().block_on(&runtime.expect("an event loop"), future)
+}
+
+/// Cuts a range into pieces of at most `size`.
+fn pieces(whole: std::ops::Range<i64>, size: i64) -> impl Iterator<Item = std::ops::Range<i64>> {
+    let end = whole.end;
+    whole.step_by(size as usize).map(move |start| start..end.min(start + size))
 }
 
 fn cores() -> usize {

@@ -11,7 +11,7 @@ use rand::RngExt;
 use rand::rngs::SmallRng;
 
 use crate::connection::Connection;
-use crate::{BRANCHES, Error, FEE_ACCOUNTS, OPENING_BALANCE, Target, block_on, cores};
+use crate::{BRANCHES, Error, FEE_ACCOUNTS, OPENING_BALANCE, Target, block_on, cores, pieces};
 
 const SCHEMA: &str = include_str!("../../../../benchmarks/payday/schema.sql");
 const ROWS_PER_COPY: i64 = 50_000;
@@ -46,9 +46,6 @@ enum Batch {
 
 /// Replaces the bank's tables with new ones, or adds to them, and says how long that took.
 pub fn load(options: &LoadOptions) -> Result<Duration, Error> {
-    let pieces = |Range { start, end }: Range<i64>, size: i64| {
-        (start..end).step_by(size as usize).map(move |start| start..end.min(start + size))
-    };
     let first = options.above.unwrap_or(0).min(options.accounts);
     let accounts_per_copy =
         ROWS_PER_COPY.min(BYTES_PER_COPY / i64::from(options.holder_bytes.max(1)));
@@ -96,7 +93,8 @@ pub fn load(options: &LoadOptions) -> Result<Duration, Error> {
 async fn create_tables(connection: &mut Connection) -> Result<(), Error> {
     connection
         .execute(
-            "DROP TABLE IF EXISTS accounts, branches, fee_accounts, transfers, transfer_requests",
+            "DROP TABLE IF EXISTS accounts, branches, fee_accounts, transfers, transfer_requests, \
+             history_plan, history_parts",
         )
         .await?;
     for statement in SCHEMA.split_inclusive(";\n") {

@@ -60,6 +60,9 @@ pub struct RunOptions {
     #[arg(long, env = "TIDEPOOL_SKEW", default_value_t = 5)]
     #[arg(value_parser = value_parser!(u32).range(..=100))]
     pub(crate) skew: u32,
+    /// Give each transfer an idempotency key, as the day scenario always does
+    #[arg(long, env = "TIDEPOOL_IDEMPOTENCY_KEYS")]
+    pub(crate) idempotency_keys: bool,
     /// In the employer scenario, leave the employer only this much, so that the money runs out
     #[arg(long, env = "TIDEPOOL_EMPLOYER_FUNDS")]
     pub(crate) employer_funds: Option<u32>,
@@ -104,7 +107,8 @@ pub fn run(
     let target = &options.target;
     let (bank, mut receipts) = block_on(async {
         target.probe().await?;
-        target.persist(0, async |connection| prepare(options, connection).await).await
+        let bank = target.persist(0, async |connection| prepare(options, connection).await).await?;
+        Ok::<_, Error>((bank, Receipts::starting_from(read_transfers(target).await?.buckets)))
     })?;
     let (bank, mut others) = (Arc::new(bank), options.machines.await_others()?);
     others.iter_mut().try_for_each(|other| other.send(&(bank.accounts, bank.salt)))?;
@@ -224,10 +228,7 @@ fn open_bank(options: &RunOptions, accounts: i64, salt: u64) -> Result<Bank, Err
     Bank::new(options, accounts, salt).ok_or_else(|| Error::Unsuitable(advice.into()))
 }
 
-async fn prepare(
-    options: &RunOptions,
-    connection: &mut Connection,
-) -> Result<(Bank, Receipts), Error> {
+async fn prepare(options: &RunOptions, connection: &mut Connection) -> Result<Bank, Error> {
     let [accounts] = connection.query_one("SELECT max(id) FROM accounts").await?;
     let bank = open_bank(options, accounts as i64, rand::random::<u32>().into())?;
     // Each client repeats these, but a wrong one should stop the run before it starts.
@@ -240,7 +241,7 @@ async fn prepare(
     if options.check_reads {
         freshness::create_counters(&options.target, connection).await?;
     }
-    if options.scenario == Scenario::Day {
+    if bank.has_keys {
         connection.execute(REQUESTS_TABLE).await?;
     }
     if let (Scenario::Employer, Some(funds)) = (options.scenario, options.employer_funds) {
@@ -248,8 +249,7 @@ async fn prepare(
         let excess = balance(connection, employer).await? - i128::from(funds);
         move_money(connection, employer, lender, excess).await?;
     }
-    let stored = read_transfers(connection).await?;
-    Ok((bank, Receipts::starting_from(stored.buckets)))
+    Ok(bank)
 }
 
 /// Runs one thread's share of the clients.
@@ -310,7 +310,7 @@ async fn finish(
     connection: &mut Connection,
 ) -> Result<Vec<Check>, Error> {
     let (mut checks, stored) = match options.brief_audit {
-        true => (Vec::new(), read_transfers(connection).await?),
+        true => (Vec::new(), read_transfers(&options.target).await?),
         false => read_books(connection).await?,
     };
     let holds = receipts.explain(&stored.buckets);

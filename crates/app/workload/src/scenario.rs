@@ -52,6 +52,7 @@ impl Scenario {
 pub(crate) struct Bank {
     scenario: Scenario,
     pub accounts: i64,
+    pub has_keys: bool,
     hot_percent: u32,
     skew_percent: u32,
     /// The accounts are divided into this many ranges, and a transfer stays within one.
@@ -76,6 +77,7 @@ impl Bank {
         Some(Bank {
             scenario: options.scenario,
             accounts,
+            has_keys: options.idempotency_keys || options.scenario == Scenario::Day,
             hot_percent: options.hot,
             skew_percent: options.skew,
             ranges,
@@ -139,7 +141,7 @@ impl Bank {
         }
         Work::Transfer {
             transfer,
-            key: day.then(|| IdempotencyKey(random.random())),
+            key: self.has_keys.then(|| IdempotencyKey(random.random())),
             reads_first: day && random.random_ratio(1, 10),
             hot: busy || transfer.fee > 0 || transfer.branch > 0,
         }

@@ -22,11 +22,11 @@ use crate::packed::{Entry, Kind};
 use crate::{Body, FIRST_LEAF, Inner, Leaf, Link, Page, ROOT};
 
 /// As full as a split leaves the pages behind a tail.
-const PAGE_BYTES: usize = 7680;
+pub(crate) const PAGE_BYTES: usize = 7680;
 /// Below every snapshot.
 const BEGINNING: Timestamp = Timestamp(1);
 /// No node has this number, so none will make a page with one of its numbers.
-const BUILDER: Incarnation = Incarnation(0);
+pub(crate) const BUILDER: Incarnation = Incarnation(0);
 
 type Rows<'run> = [(&'run [u8], &'run [u8])];
 
@@ -155,7 +155,7 @@ fn chain(
     bodies.enumerate().map(page).collect()
 }
 
-fn leaf_of(rows: &Rows<'_>) -> Leaf {
+pub(crate) fn leaf_of(rows: &Rows<'_>) -> Leaf {
     let mut leaf = Leaf::default();
     leaf.pack(
         rows.iter().map(|&(key, row)| {

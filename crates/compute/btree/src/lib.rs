@@ -6,6 +6,7 @@
 
 mod build;
 mod compression;
+mod even_tree;
 mod front_coding;
 mod history;
 mod inner;
@@ -19,6 +20,7 @@ mod stride;
 mod verify;
 
 pub use build::{Blueprint, Outline};
+pub use even_tree::EvenTree;
 pub use inner::{Inner, Link};
 pub use intents::{Intents, Pending};
 pub use leaf::{Horizon, Leaf, SnapshotTooOld};

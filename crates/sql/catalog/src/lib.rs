@@ -37,6 +37,7 @@ mod partition;
 mod policy;
 mod quota;
 mod references;
+mod refill;
 mod resolver;
 mod sequence;
 mod session;
@@ -87,6 +88,7 @@ pub use partition::{
 };
 pub use policy::Policy;
 pub use references::{Cause, Children, Link, Obligation, lock_parent_rows};
+pub use refill::Refill;
 pub use resolver::{FoundType, SearchPath};
 pub use sequence::sequence_position;
 pub use session::{CatalogSession, InUse, Mark, Scanning};

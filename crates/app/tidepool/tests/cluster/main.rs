@@ -29,6 +29,7 @@ mod greedy_clients;
 mod greedy_reads;
 mod growth;
 mod healing;
+mod history;
 mod import_differences;
 mod importing;
 mod interleavings;

@@ -5,15 +5,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidepool_base::Incarnation;
 use tidepool_base::storage::{StorageCommand, StorageEvent};
-use tidepool_server::{Operator, ServerError};
-
-use crate::stores::Stores;
+use tidepool_server::{Operator, ServerError, StoreLinks};
 
 const PATIENCE: Duration = Duration::from_secs(10);
 
 /// All its untrimmed entries. A log that has been retired has none.
 pub(crate) async fn read(operator: &Operator, log: Incarnation) -> Result<Vec<Bytes>, ServerError> {
-    let mut stores = Stores::connect(operator);
+    let mut stores = StoreLinks::connect(operator);
     let mut all_entries = Vec::new();
     stores.command(StorageCommand::Seal { log });
     loop {

@@ -16,7 +16,6 @@ mod plan;
 mod restore;
 mod rows;
 mod standby;
-mod stores;
 mod survey;
 mod take;
 mod target;

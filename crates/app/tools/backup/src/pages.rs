@@ -8,22 +8,17 @@ use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
-use tidepool_base::storage::{PageVersion, PageWrite, StorageCommand, StorageEvent, StoredPage};
-use tidepool_base::{Epoch, KeyRange, PageId, TreeId};
+use tidepool_base::storage::{StorageCommand, StorageEvent, StoredPage};
+use tidepool_base::{KeyRange, PageId, TreeId};
 use tidepool_btree::{Blueprint, FIRST_LEAF, Page, ROOT};
 use tidepool_catalog::{GARBAGE, listed_tree};
-use tidepool_server::Piece;
-use tokio::time::Instant;
+use tidepool_server::{Piece, StoreLinks};
 
 use crate::archive::{File, aside};
 use crate::large::Outcomes;
 use crate::plan::Plan;
-use crate::stores::Stores;
 use crate::target::{Lane, Target};
 use crate::{Error, PATIENCE};
-
-/// Nodes write in later ones, so whatever they make of a page outranks a late write of ours.
-const BEFORE_ALL_EPOCHS: Epoch = Epoch(0);
 
 pub(crate) type Blueprints = BTreeMap<TreeId, Blueprint>;
 type Images = Vec<(PageId, bytes::Bytes)>;
@@ -41,8 +36,6 @@ pub(crate) async fn write(
         return Ok(());
     }
     expect_no_other_writer(target, &plan.blueprints, false).await?;
-    // Two runs make the same pages, but two releases may compress them differently.
-    let version = PageVersion { epoch: BEFORE_ALL_EPOCHS, counter: rand::random_range(1..1 << 28) };
 
     let idle = RefCell::new(Vec::new());
     let write_file = async |number| {
@@ -56,7 +49,8 @@ pub(crate) async fn write(
                 let images =
                     series.read_with(file, move |it| images_of(&blueprints, &outcomes, it)).await?;
                 let images = images.ok_or_else(|| series.damaged(file, "has rows out of order"))?;
-                store(&mut stores, version, images).await.map(|()| stores)
+                stores.write_pages(images).await?;
+                Ok::<_, Error>(stores)
             });
             let stores = writing.await.expect("it does not panic")?;
             idle.borrow_mut().push(stores);
@@ -71,7 +65,7 @@ pub(crate) async fn write(
     let upper = aside(move || {
         blueprints.iter().flat_map(|(&tree, it)| encode(tree, it.upper_pages())).collect()
     });
-    store(&mut target.connect_to_stores(), version, upper.await).await?;
+    target.connect_to_stores().write_pages(upper.await).await?;
     expect_no_other_writer(target, &plan.blueprints, true).await?;
     target.apply(Lane::Trees, 1, Vec::new()).await.map(drop)
 }
@@ -90,21 +84,6 @@ fn images_of(blueprints: &Blueprints, outcomes: &Outcomes, pieces: Vec<Piece>) -
 
 fn encode(tree: TreeId, pages: Vec<(u64, Page)>) -> impl Iterator<Item = (PageId, bytes::Bytes)> {
     pages.into_iter().map(move |(number, mut it)| (PageId { tree, number }, it.take_image().into()))
-}
-
-/// Returns once all are synced on a quorum. The third store gets as long again, and a second more,
-/// which sets the pace by the slowest that is well, and leaves it little to catch up with.
-async fn store(stores: &mut Stores, version: PageVersion, images: Images) -> Result<(), Error> {
-    let (began, count) = (Instant::now(), images.len());
-    for (page, image) in images {
-        stores.command(StorageCommand::WritePage { page, version, write: PageWrite::Image(image) });
-    }
-    for _ in 0..count {
-        let event = stores.next_event(PATIENCE).await?;
-        assert!(matches!(event, StorageEvent::PageWritten { .. }), "a write led to {event:?}");
-    }
-    stores.let_all_catch_up(began.elapsed() + std::time::Duration::from_secs(1)).await;
-    Ok(())
 }
 
 /// A cluster with an empty catalog may still have had a tree, whose id may be one of the backup's. The
@@ -127,7 +106,7 @@ async fn expect_no_other_writer(
             unreachable!("only reads were asked for")
         };
         let is_ours = match stored {
-            StoredPage::Present { version, .. } => version.epoch == BEFORE_ALL_EPOCHS,
+            StoredPage::Present { version, .. } => version.epoch == StoreLinks::EPOCH,
             StoredPage::Absent => !is_written,
             StoredPage::Dropped => false,
         };

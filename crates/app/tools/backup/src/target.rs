@@ -8,12 +8,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Change, Incarnation, Key, KeyRange, Row, RowBatch, Timestamp, TreeId};
 use tidepool_catalog::{CATALOG_TREES, RESTORE_STATE};
-use tidepool_server::{ClusterOptions, Operator, Piece, Turn};
+use tidepool_server::{ClusterOptions, Operator, Piece, StoreLinks, Turn};
 use tidepool_txn::RowKey;
 use tokio::time::{sleep, timeout};
 
 use crate::plan::Goal;
-use crate::stores::Stores;
 use crate::trees::Listed;
 use crate::{Error, persist};
 
@@ -99,8 +98,8 @@ impl Target {
         Ok(Target { operator })
     }
 
-    pub fn connect_to_stores(&self) -> Stores {
-        Stores::connect(&self.operator)
+    pub fn connect_to_stores(&self) -> StoreLinks {
+        StoreLinks::connect(&self.operator)
     }
 
     pub async fn shards(&self) -> Result<usize, Error> {
@@ -157,7 +156,7 @@ impl Target {
         persist(async || Ok(self.operator.take_turn(turn.clone()).await?)).await
     }
 
-    /// Stores a state along with `changes`, as [`Self::apply`] does.
+    /// StoreLinks a state along with `changes`, as [`Self::apply`] does.
     pub async fn advance(
         &self,
         state: &State,

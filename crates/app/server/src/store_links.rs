@@ -3,25 +3,28 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidepool_base::storage::{StorageCommand, StorageEvent};
-use tidepool_base::{Incarnation, StoreId};
+use bytes::Bytes;
+use tidepool_base::storage::{PageVersion, PageWrite, StorageCommand, StorageEvent};
+use tidepool_base::{Epoch, Incarnation, PageId, StoreId};
 use tidepool_net::{Link, Sender, now};
-use tidepool_server::{Operator, ServerError};
 use tidepool_store_client::{Config, Heard, Lane, QuorumClient};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
+use crate::{Operator, ServerError};
+
 const TICK: Duration = Duration::from_millis(10);
 /// Enough for the pages of a file of rows, which are all written at once.
 const BACKLOG_BYTES: usize = 16 << 20;
+const WRITE_PATIENCE: Duration = Duration::from_secs(60);
 
 enum News {
     Connected(Sender),
     Frame(Vec<u8>),
 }
 
-pub(crate) struct Stores {
+pub struct StoreLinks {
     operator: Operator,
     me: Incarnation,
     client: QuorumClient,
@@ -33,14 +36,17 @@ pub(crate) struct Stores {
     links: JoinSet<()>,
 }
 
-impl Stores {
-    pub fn connect(operator: &Operator) -> Stores {
+impl StoreLinks {
+    /// Nodes write in later ones, so whatever they make of a page outranks a late write of a tool's.
+    pub const EPOCH: Epoch = Epoch(0);
+
+    pub fn connect(operator: &Operator) -> StoreLinks {
         let (me, heard) = (Operator::visitor(), Heard::of(&operator.options().book().map()));
         let config = Config { backlog_bytes: BACKLOG_BYTES, ..Config::default() };
         let (client, (report, news)) =
             (QuorumClient::new(config, me, heard, now()), mpsc::channel(16));
         let (operator, (senders, called, links)) = (operator.colleague(), Default::default());
-        Stores {
+        StoreLinks {
             operator,
             me,
             client,
@@ -89,8 +95,30 @@ impl Stores {
         Err(ServerError::Refused(reason))
     }
 
+    /// Writes pages of trees that no node uses yet, and returns once all are synced on a quorum. The third store
+    /// gets as long again, and a second more, which sets the pace by the slowest that is well, and leaves it
+    /// little to catch up with.
+    pub async fn write_pages(&mut self, images: Vec<(PageId, Bytes)>) -> Result<(), ServerError> {
+        // Two runs make the same pages, but two releases may compress them differently.
+        let version = PageVersion { epoch: Self::EPOCH, counter: rand::random_range(1..1 << 28) };
+        let (began, count) = (Instant::now(), images.len());
+        for (page, image) in images {
+            self.command(StorageCommand::WritePage {
+                page,
+                version,
+                write: PageWrite::Image(image),
+            });
+        }
+        for _ in 0..count {
+            let event = self.next_event(WRITE_PATIENCE).await?;
+            assert!(matches!(event, StorageEvent::PageWritten { .. }), "a write led to {event:?}");
+        }
+        self.let_all_catch_up(began.elapsed() + Duration::from_secs(1)).await;
+        Ok(())
+    }
+
     /// Goes on sending to the stores that were not needed for a quorum, unless they are down.
-    pub async fn let_all_catch_up(&mut self, patience: Duration) {
+    async fn let_all_catch_up(&mut self, patience: Duration) {
         let deadline = Instant::now() + patience;
         while Instant::now() < deadline && self.client.is_any_store_at_work(now()) {
             self.exchange().await;
