@@ -94,6 +94,11 @@ impl PageCache {
         self.programs.pushdown.attach(attachment);
     }
 
+    /// See [`tidepool_protocol::Engine::short_operations`].
+    pub fn short_operations(&self) -> u64 {
+        self.programs.others_so_far
+    }
+
     pub fn has_backlog(&self) -> bool {
         !self.intake.is_empty() || !self.programs.postponed.is_empty()
     }

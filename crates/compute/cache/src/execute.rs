@@ -53,6 +53,11 @@ impl PageCache {
             let Some(admitted) = self.admit_past_intents(index, operation) else { return };
             operation = admitted;
         }
+        if let Action::Cut { range } = &operation.action {
+            let page = &self.pool.owned[index].contents.page;
+            let spans = crate::cut::spans_of(page, operation.page.tree, range, &self.site.homes);
+            return self.site.outbox.answer(operation.caller(), Outcome::Cut(spans));
+        }
         if let Action::Sample { .. } = operation.action {
             let onward = continue_sample(
                 &mut self.site.outbox,
@@ -210,7 +215,9 @@ impl PageCache {
                 }
             }
             Action::Clear { sight } => unblocked = locks.clear(transaction, sight),
-            Action::Sample { .. } => unreachable!("it leaves no trace, and so has gone ahead"),
+            Action::Sample { .. } | Action::Cut { .. } => {
+                unreachable!("it leaves no trace, and so has gone ahead")
+            }
             Action::Survey { .. } => return survey(outbox, page, operation),
             Action::FetchRoute => {
                 let copy = Some(Box::new(page.clone()));

@@ -13,6 +13,7 @@ mod chores;
 mod config;
 mod contents;
 mod copies;
+mod cut;
 mod departures;
 mod detour;
 mod directory;

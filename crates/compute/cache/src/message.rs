@@ -186,6 +186,10 @@ pub enum Action {
     Inquire {
         key: Key,
     },
+    /// Asks this very inner page for the spans of its children.
+    Cut {
+        range: KeyRange,
+    },
 }
 
 impl Action {
@@ -216,6 +220,7 @@ impl Action {
             Action::Intend { intents, .. } => intents.first().map(|(key, _)| Position::At(key)),
             Action::Clear { .. }
             | Action::Sample { .. }
+            | Action::Cut { .. }
             | Action::FetchRoute
             | Action::Survey { .. }
             | Action::NameHeir { .. } => None,
@@ -496,6 +501,7 @@ pub enum Outcome {
     /// `Installed`, but not all on one page.
     Strayed,
     Writer(WriterState),
+    Cut(Vec<tidepool_protocol::Span>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -26,6 +26,7 @@ pub struct Programs {
     /// What reports may spend in this batch, and how many operations of others it has had.
     report_time: Duration,
     others: u32,
+    pub others_so_far: u64,
     pub postponed: VecDeque<Operation>,
 }
 
@@ -36,6 +37,7 @@ impl Programs {
             spent: Duration::ZERO,
             report_time: REPORT_TIME_PER_BATCH,
             others: 0,
+            others_so_far: 0,
             postponed: VecDeque::new(),
         }
     }
@@ -69,6 +71,7 @@ impl Programs {
 
     pub fn begin_batch(&mut self) {
         self.spent = Duration::ZERO;
+        self.others_so_far += u64::from(self.others);
         self.report_time = match std::mem::take(&mut self.others) {
             0 => REPORT_TIME_PER_BATCH,
             others => REPORT_TIME_PER_BATCH.min(REPORT_TIME_PER_OPERATION * others),

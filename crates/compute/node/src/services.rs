@@ -50,6 +50,8 @@ pub struct Outbox {
     pub own: VecDeque<Message>,
     /// Transactions that have a reply.
     pub ready: VecDeque<TransactionId>,
+    /// For its own SQL.
+    pub parcels: VecDeque<Vec<u8>>,
     pub storage: VecDeque<StorageCommand>,
     pub control: VecDeque<ControlCommand>,
 }
@@ -111,6 +113,7 @@ impl Services {
                 messages,
                 own: VecDeque::new(),
                 ready: VecDeque::new(),
+                parcels: VecDeque::new(),
                 storage: VecDeque::new(),
                 control: VecDeque::new(),
             },

@@ -72,6 +72,19 @@ pub trait Engine {
 
     /// Frees a tree that no committed catalog row names and no transaction will use again.
     fn drop_tree(&self, tree: TreeId);
+
+    /// To another shard. An engine that is alone has none, and never gets any post.
+    fn send_parcel(&self, _to: Incarnation, _parcel: Vec<u8>) {}
+
+    /// For one task of the thread.
+    fn poll_post(&self, _context: &mut Context<'_>) -> Poll<crate::Post> {
+        Poll::Pending
+    }
+
+    /// Counts the operations of short transactions on this shard's pages, to which bulk work gives way.
+    fn short_operations(&self) -> u64 {
+        0
+    }
 }
 
 /// Runs the `program` of a [`crate::Scan`] at a page's owner, so that filters and partial sums don't

@@ -8,14 +8,16 @@ mod dispenser;
 mod engine;
 mod error;
 pub mod intent;
+mod post;
 mod premise;
 mod request;
 
 pub use dispenser::{Dispensed, Dispenser, Generation, SequenceCall, Values};
 pub use engine::{Engine, MAX_TRANSACTION_BYTES, Pushdown, SchemaVersion};
 pub use error::EngineError;
+pub use post::{POST_BELL, Post, Roster};
 pub use premise::Premise;
 pub use request::{
     Awaited, Commit, Cost, KeyLock, LONG_WAIT, LockMode, LockedRow, ReadSet, Reply, Request,
-    RowKey, SampledLeaf, Scan, TableLock, TableLockMode, WaitPolicy, Write,
+    RowKey, SampledLeaf, Scan, Span, TableLock, TableLockMode, WaitPolicy, Write,
 };

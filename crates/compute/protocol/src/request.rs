@@ -71,6 +71,8 @@ pub enum Request {
         tree: TreeId,
         leaves: u32,
     },
+    /// Has the inner page of each span cut it into smaller ones. The reply has those of each, in order.
+    Cut(Vec<Span>),
     /// Reads the newest committed version of one row, with no snapshot: one round trip fewer. It
     /// sees every commit acknowledged before it, so it can stand for a whole statement of READ
     /// COMMITTED that reads nothing else.
@@ -130,6 +132,9 @@ pub enum Request {
     /// Says that this transaction's client also runs that one, on the same node, so that whoever
     /// waits for one waits for both. It replaces any earlier companion, and costs no message.
     Accompany(TransactionId),
+    /// `Accompany`, from a worker to its leader on any node. It also marks this one as bulk work, whose attachments
+    /// are for its own shard.
+    Assist(TransactionId),
     /// In place of a commit: logs intents for another transaction of the same client, whose locks on their keys they
     /// replace. The reply is `Committed`, once all are in their pages.
     Spill {
@@ -171,6 +176,7 @@ pub enum Reply {
     /// In the order asked. `None` is a row that [`WaitPolicy::Skip`] skipped.
     Locked(Vec<Option<LockedRow>>),
     Sampled(Vec<SampledLeaf>),
+    Cut(Vec<Vec<Span>>),
     Unlocked,
     Released,
     Reserved,
@@ -229,6 +235,27 @@ impl Scan {
             program: None,
             uncommitted: None,
         }
+    }
+}
+
+/// A range of keys, with a hint of where they lie. The spans that one is cut into have exactly its keys.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Span {
+    pub tree: TreeId,
+    pub range: KeyRange,
+    /// The inner page that can cut it further. Without one, it is a run of leaves.
+    pub inner: Option<u64>,
+    /// Of such a run.
+    pub home: tidepool_base::Incarnation,
+    pub leaves: u32,
+}
+
+impl Span {
+    /// Stands for the root, which the engine knows.
+    pub const WHOLE_TREE: u64 = u64::MAX;
+
+    pub fn uncut(tree: TreeId, range: KeyRange) -> Span {
+        Span { tree, range, inner: Some(Span::WHOLE_TREE), home: Default::default(), leaves: 0 }
     }
 }
 

@@ -73,6 +73,7 @@ struct Open {
     acquired: Vec<(Option<LockedRow>, usize)>,
     blockers: Vec<TransactionId>,
     companion: Option<TransactionId>,
+    is_worker: bool,
     /// The companion, if this writes its intents.
     principal: Option<TransactionId>,
     cancelled: bool,
@@ -337,6 +338,9 @@ impl Database {
                 *held.expect("it has just been taken") = rewound;
                 Reply::Snapshot(rewound)
             }
+            Request::Cut(spans) => {
+                Reply::Cut(spans.iter().map(|span| self.cut(span)).collect::<Result<_, _>>()?)
+            }
             Request::Sample { tree, leaves } => Reply::Sampled(self.sample(*tree, *leaves)?),
             Request::Read { rows, snapshot, is_guess }
             | Request::ReadSome { rows, snapshot, is_guess } => {
@@ -439,6 +443,11 @@ impl Database {
                 self.pushdown.iter_mut().for_each(|pushdown| pushdown.attach(attachment));
                 Reply::Accompanied
             }
+            Request::Assist(leader) => {
+                let open = self.open(id);
+                (open.companion, open.is_worker) = (Some(*leader), true);
+                Reply::Accompanied
+            }
             Request::Accompany(other) => {
                 self.open(id).companion = Some(*other);
                 Reply::Accompanied
@@ -468,6 +477,19 @@ impl Database {
             true => Err(Stop::Failed(EngineError::WrongGuess)),
             false => Ok(()),
         }
+    }
+
+    /// Very finely, so that even a test's few rows are shared among workers.
+    fn cut(&self, span: &crate::Span) -> Result<Vec<crate::Span>, Stop> {
+        let entries = entries_in(self.tree(span.tree)?, &span.range);
+        let keys = Vec::from_iter(entries.map(|entry| entry.0));
+        let mut pieces = vec![crate::Span { inner: None, leaves: 16, ..span.clone() }];
+        for &key in keys.iter().step_by(2 + keys.len() / 64).skip(1) {
+            let last = pieces.last_mut().expect("there is one from the start");
+            let range = KeyRange { start: key.clone(), end: last.range.end.replace(key.clone()) };
+            pieces.push(crate::Span { range, ..pieces[0].clone() });
+        }
+        Ok(pieces)
     }
 
     fn sample(&self, tree: TreeId, count: u32) -> Result<Vec<crate::SampledLeaf>, Stop> {
@@ -857,7 +879,9 @@ impl Database {
         let may_borrow = trees.into_iter().all(|tree| tree < TreeId::FIRST_UNRESERVED);
         let mut holders =
             self.transactions.iter().filter(|(holder, _)| may_borrow || **holder == id);
-        holders.any(|(_, open)| open.snapshots.contains(&snapshot))
+        holders.any(|(holder, open)| {
+            open.snapshots.contains(&snapshot) || open.is_worker && *holder == id
+        })
     }
 
     fn commit(&mut self, id: TransactionId, commit: &Commit) -> Result<Reply, Stop> {

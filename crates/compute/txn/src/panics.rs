@@ -146,6 +146,18 @@ impl Engine for Critical {
     fn drop_tree(&self, tree: TreeId) {
         critical(|| self.0.drop_tree(tree))
     }
+
+    fn send_parcel(&self, to: Incarnation, parcel: Vec<u8>) {
+        critical(|| self.0.send_parcel(to, parcel))
+    }
+
+    fn poll_post(&self, context: &mut Context<'_>) -> Poll<crate::Post> {
+        critical(|| self.0.poll_post(context))
+    }
+
+    fn short_operations(&self) -> u64 {
+        critical(|| self.0.short_operations())
+    }
 }
 
 #[cfg(test)]

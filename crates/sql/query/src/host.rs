@@ -165,6 +165,20 @@ pub trait Host {
 
     fn idle_runs(&self) -> &IdleRuns;
 
+    /// Without one, it has no workers.
+    fn post_office(&self) -> Option<&Rc<crate::workers::PostOffice>> {
+        None
+    }
+
+    fn parallelism(&self) -> crate::workers::Parallelism {
+        Default::default()
+    }
+
+    /// What makes a worker's host act like this one: its role, settings and clock. No two teams have one number.
+    fn credentials(&self, _team: u64) -> Vec<u8> {
+        Vec::new()
+    }
+
     fn call_host_function<'a>(
         &'a mut self,
         function: &'a HostFunction,

@@ -6,6 +6,7 @@
 //! plan/      -> a cheaper tree, and shortcuts for the simplest writes
 //! execute/   the operators, which hand over a row at a time and can be suspended between rows
 //! write/     one row into a table: constraints, indexes, triggers
+//! workers/   tasks on other shards, and what passes between them
 //! pushdown   filters and partial aggregates, at the owners of the pages
 //! ```
 //!
@@ -29,6 +30,7 @@ mod reading;
 mod redo;
 mod statement;
 mod statistic;
+pub mod workers;
 mod write;
 
 pub use bind::RelationUse;

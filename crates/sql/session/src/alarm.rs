@@ -25,6 +25,10 @@ pub(crate) struct Alarm {
 }
 
 impl Alarm {
+    pub fn raising(interrupt: Arc<Interrupt>) -> Alarm {
+        Alarm { interrupt, ..Alarm::default() }
+    }
+
     /// Forgets a timeout that came too late for the last statement. A cancel request stays, since
     /// it is meant for all that the client has sent.
     pub fn restart(&self, statement_timeout: Option<Duration>) {

@@ -6,6 +6,7 @@
 mod activity;
 mod advisory;
 mod alarm;
+mod assist;
 mod attempt;
 mod audit;
 mod binder;

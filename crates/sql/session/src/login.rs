@@ -21,3 +21,9 @@ pub(crate) struct Login {
     pub address: Option<SocketAddr>,
     pub process_id: i32,
 }
+
+impl Login {
+    pub fn is_worker(&self) -> bool {
+        self.process_id == 0
+    }
+}

@@ -115,9 +115,6 @@ impl Session {
         settings: &[(String, String)],
     ) -> Result<Session> {
         let alarm = Rc::<Alarm>::default();
-        let gate = Rc::<Gate>::default();
-        let (clock, on_clock) = (Some(now as fn() -> i64), Some(crate::gate::clock_hook(&gate)));
-        let context = Context { random_seed: seed, clock, on_clock, ..Context::default() };
         let activity = Arc::new(Mutex::new(Activity::new(role.id, database, address, now())));
         let registered = Registered {
             role: role.id,
@@ -127,12 +124,30 @@ impl Session {
         };
         let wish = u32::from_be_bytes([seed[0], seed[1], seed[2], seed[3]]);
         let process_id = thread.node.register(wish, registered, role.superuser)?;
-        let catalog = CatalogSession::new(thread.catalog_of(database));
-        let mut session = Session {
+        let login = Login { role, database, address, process_id };
+        let mut session = Session::assemble(thread, client, login, alarm, activity, seed);
+        session.check_connection_limit().await?;
+        session.load_settings(settings).await?;
+        Ok(session)
+    }
+
+    pub(crate) fn assemble(
+        thread: &Rc<ThreadSessions>,
+        client: Rc<dyn Client>,
+        login: Login,
+        alarm: Rc<Alarm>,
+        activity: Arc<Mutex<Activity>>,
+        seed: [u8; 32],
+    ) -> Session {
+        let gate = Rc::<Gate>::default();
+        let (clock, on_clock) = (Some(now as fn() -> i64), Some(crate::gate::clock_hook(&gate)));
+        let context = Context { random_seed: seed, clock, on_clock, ..Context::default() };
+        let catalog = CatalogSession::new(thread.catalog_of(login.database));
+        Session {
             thread: thread.clone(),
             client,
-            settings: Settings::new(catalog.clone(), role.id, thread.node.limit),
-            login: Login { role, database, address, process_id },
+            settings: Settings::new(catalog.clone(), login.role.id, thread.node.limit),
+            login,
             alarm,
             advisory: AdvisoryLocks::new(activity.clone()),
             activity,
@@ -154,10 +169,7 @@ impl Session {
             trail: Default::default(),
             statement_began: 0,
             lock_waits: Default::default(),
-        };
-        session.check_connection_limit().await?;
-        session.load_settings(settings).await?;
-        Ok(session)
+        }
     }
 
     /// The session is registered first. So of two that log in at once on different nodes, at least
@@ -379,6 +391,21 @@ impl Host for Session {
 
     fn idle_runs(&self) -> &tidepool_query::IdleRuns {
         &self.thread.idle_runs
+    }
+
+    fn post_office(&self) -> Option<&Rc<tidepool_query::workers::PostOffice>> {
+        Some(&self.thread.office)
+    }
+
+    fn parallelism(&self) -> tidepool_query::workers::Parallelism {
+        match self.login.is_worker() {
+            true => Default::default(),
+            false => self.allowed_workers(),
+        }
+    }
+
+    fn credentials(&self, team: u64) -> Vec<u8> {
+        self.credentials_for(team)
     }
 
     fn work_space(&self) -> &Arc<tidepool_query::WorkSpace> {

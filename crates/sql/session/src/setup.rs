@@ -26,7 +26,9 @@ impl ThreadSessions {
         node.statistics.lock().push(statistics.clone());
         let spawner = Box::new(|task| drop(tokio::task::spawn_local(task)));
         let own_functions = crate::functions::DECLARED.iter().copied();
-        Rc::new(ThreadSessions {
+        let office = tidepool_query::workers::PostOffice::new(engine.clone());
+        let thread = Rc::new(ThreadSessions {
+            office: office.clone(),
             catalog: CatalogCache::new(engine, catalog, Some(spawner), views),
             work_space: Arc::new((*node.work_space).clone()),
             node,
@@ -40,6 +42,11 @@ impl ThreadSessions {
             purges: Default::default(),
             idle_runs: Default::default(),
             scopes: RefCell::default(),
-        })
+        });
+        tokio::task::spawn_local(crate::assist::keep_starting_workers(
+            office,
+            Rc::downgrade(&thread),
+        ));
+        thread
     }
 }

@@ -149,6 +149,7 @@ pub struct ThreadSessions {
     /// The node's count of them when this thread last dropped its cached plans.
     pub(crate) purges: Cell<u64>,
     pub(crate) idle_runs: tidepool_query::IdleRuns,
+    pub(crate) office: Rc<tidepool_query::workers::PostOffice>,
 }
 
 #[derive(Default)]

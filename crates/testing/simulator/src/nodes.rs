@@ -221,6 +221,11 @@ impl World {
                     Packet::Peer { from, to, frame },
                 );
             }
+            Output::Ready(tidepool_txn::POST_BELL) => {
+                let wakers = self.sql.post_wakers.iter().filter(|it| Place::Node(it.0.0) == here);
+                wakers.for_each(|(_, thread)| thread.wake_by_ref());
+                self.schedule_woken_tasks();
+            }
             Output::Ready(id) => {
                 if let Some(session) = self.sql.wakers.remove(&id) {
                     session.wake();

@@ -64,6 +64,10 @@ pub trait Program {
     fn schema_version(&mut self, thread: usize) -> SchemaVersion;
     fn is_crowded(&mut self, thread: usize, row: &tidepool_txn::RowKey) -> bool;
     fn has_lost(&mut self, thread: usize, other: Incarnation) -> bool;
+    /// For what only a whole shard does.
+    fn whole_shard(&mut self, _thread: usize) -> Option<&mut tidepool_node::Shard> {
+        None
+    }
     fn submit(&mut self, now: Moment, id: TransactionId, request: Request);
     fn take_reply(&mut self, now: Moment, id: TransactionId) -> Option<Result<Reply, EngineError>>;
     fn cancel(&mut self, now: Moment, id: TransactionId);

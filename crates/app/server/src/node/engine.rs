@@ -86,4 +86,23 @@ impl Engine for LocalEngine {
     fn drop_tree(&self, tree: TreeId) {
         self.hub.input(|core, _| core.shard.drop_tree(tree));
     }
+
+    fn send_parcel(&self, to: Incarnation, parcel: Vec<u8>) {
+        self.hub.input(|core, _| core.shard.send_parcel(to, parcel));
+    }
+
+    fn poll_post(&self, context: &mut Context<'_>) -> Poll<tidepool_txn::Post> {
+        let core = &mut *self.hub.core.lock();
+        core.shard.take_post().map_or_else(
+            || {
+                core.post_waker = Some(context.waker().clone());
+                Poll::Pending
+            },
+            Poll::Ready,
+        )
+    }
+
+    fn short_operations(&self) -> u64 {
+        self.hub.core.lock().shard.live().map_or(0, |live| live.short_operations())
+    }
 }

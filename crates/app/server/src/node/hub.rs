@@ -60,6 +60,7 @@ pub(super) struct Core {
     pub writes: u64,
     pub borrowed_rounds: u64,
     waiters: FxHashMap<TransactionId, Waiter>,
+    pub post_waker: Option<Waker>,
 }
 
 /// A request whose reply has not been taken.
@@ -118,7 +119,11 @@ impl Core {
 
     fn take_wakers(&mut self) -> Wakers {
         let ready = std::iter::from_fn(|| self.shard.poll_ready());
-        ready.filter_map(|transaction| self.waiters.get_mut(&transaction)?.waker.take()).collect()
+        let waker_of = |transaction| match transaction {
+            tidepool_txn::POST_BELL => self.post_waker.take(),
+            _ => self.waiters.get_mut(&transaction)?.waker.take(),
+        };
+        ready.filter_map(waker_of).collect()
     }
 }
 
@@ -147,6 +152,7 @@ impl Hub {
             writes: 0,
             borrowed_rounds: 0,
             waiters: FxHashMap::default(),
+            post_waker: None,
         };
         Hub {
             index,

@@ -86,7 +86,7 @@ impl Cause {
             | Request::ReadLatest(_)
             | Request::Glance(_)
             | Request::Glimpse(_) => Cause::Read,
-            Request::Scan(_) | Request::Attach(_) => Cause::Scan,
+            Request::Scan(_) | Request::Cut(_) | Request::Attach(_) => Cause::Scan,
             Request::Lock { .. }
             | Request::LockFirst { .. }
             | Request::Unlock(_)
@@ -97,6 +97,7 @@ impl Cause {
             | Request::Unfollow
             | Request::LetGo
             | Request::Accompany(_)
+            | Request::Assist(_)
             | Request::Spill { .. } => Cause::Lock,
             Request::TableLock { .. } => Cause::TableLock,
             Request::Commit(_) => Cause::Commit,

@@ -137,6 +137,7 @@ impl LiveShard {
             _ if !is_current && shard.standing.view.member_with(from).is_none() => {}
             Message::Ping => shard.send(from, Message::Pong),
             Message::Pong => shard.outbox.messages.note_pong(from),
+            Message::Parcel(parcel) => shard.outbox.parcels.push_back(parcel.into()),
             // The operations of an earlier era are over, and its pages in transit are lost.
             _ if epoch < shard.standing.view.era => {}
             Message::Cache(message) => shard.cache.handle_message(from, message, is_current),

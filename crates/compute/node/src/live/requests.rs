@@ -81,6 +81,21 @@ impl LiveShard {
         self.services.table_locks.schema_version
     }
 
+    pub fn send_parcel(&mut self, to: tidepool_base::Incarnation, parcel: Vec<u8>) {
+        if self.services.standing.view.member_with(to).is_some() {
+            self.services.send(to, crate::transport::message::Message::Parcel(parcel.into()));
+            self.settle();
+        }
+    }
+
+    pub fn parcels(&mut self) -> &mut std::collections::VecDeque<Vec<u8>> {
+        &mut self.services.outbox.parcels
+    }
+
+    pub fn short_operations(&self) -> u64 {
+        self.services.cache.short_operations()
+    }
+
     pub fn new_tree(&mut self) -> Result<TreeId, EngineError> {
         self.trees_made += 1;
         Ok(TreeId(self.services.me.unique_number(self.trees_made)))

@@ -7,6 +7,7 @@
 //! Hand it all the input there is, call [`Shard::flush`] if it [`Shard::wants_flush`], and carry out
 //! what the `poll_` methods return. [`Shard::poll_ready`] may have news after any call.
 
+mod post;
 mod transactions;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -72,6 +73,7 @@ pub struct Shard {
     /// Replies for transactions of earlier incarnations, and who has not been told of theirs.
     last_replies: BTreeMap<TransactionId, Result<Reply, EngineError>>,
     ready: VecDeque<TransactionId>,
+    addressee: post::Addressee,
     final_metrics: Option<Metrics>,
     traffic: Option<VecDeque<Traffic>>,
 }
@@ -111,6 +113,7 @@ impl Shard {
             earlier_schema_versions: 0,
             last_replies: BTreeMap::new(),
             ready: VecDeque::new(),
+            addressee: post::Addressee::default(),
             final_metrics: None,
             traffic: None,
         }

@@ -42,7 +42,10 @@ impl Shard {
 
     /// A transaction that has a reply to take.
     pub fn poll_ready(&mut self) -> Option<TransactionId> {
-        self.ready.pop_front().or_else(|| self.live_mut()?.poll_ready())
+        self.ready
+            .pop_front()
+            .or_else(|| self.live_mut()?.poll_ready())
+            .or_else(|| self.ring_for_post())
     }
 
     pub fn take_reply(

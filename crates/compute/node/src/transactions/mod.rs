@@ -6,6 +6,7 @@
 pub(crate) mod acquire;
 pub(crate) mod claims;
 pub(crate) mod commit;
+pub(crate) mod cut;
 pub(crate) mod drawing;
 pub(crate) mod drawn_keys;
 pub(crate) mod following;
@@ -62,6 +63,7 @@ pub enum Work {
     Scanning(Scanning),
     Rewinding(rewind::Rewinding),
     Sampling(sample::Sampling),
+    Cutting(cut::Cutting),
     Acquiring(Acquisition),
     /// An eviction has undone it, and it starts again when the shard opens.
     Suspended(Acquisition),
@@ -118,6 +120,8 @@ pub struct Transaction {
     pub companion: Option<TransactionId>,
     /// It is a batch of its companion: see [`Request::Spill`].
     pub writes_intents: bool,
+    /// See [`Request::Assist`].
+    is_worker: bool,
     /// Whose outcome key it holds.
     pub writer: Option<tidepool_protocol::intent::WriterId>,
     /// How many scans have borrowed its snapshots. For a borrower, [`Self::extent`] of its lender.
@@ -156,6 +160,7 @@ impl Transaction {
             closed: Vec::new(),
             companion: None,
             writes_intents: false,
+            is_worker: false,
             writer: None,
             lent_operations: 0,
             cost: Cost::default(),
@@ -230,9 +235,14 @@ impl Transaction {
             | Request::ReadSome { .. }
             | Request::ReadOwn { .. }) => self.start_reading(shard, request),
             Request::Sample { tree, leaves } => self.start_sample(shard, tree, leaves as usize),
+            Request::Cut(spans) => self.start_cut(shard, spans),
             Request::Glimpse(rows) => self.start_glimpse(shard, rows),
             Request::ReadLatest(row) | Request::Glance(row) => self.start_read_latest(shard, row),
             Request::Scan(scan) => self.start_scan(shard, scan),
+            Request::Attach(attachment) if self.is_worker => {
+                shard.cache.attach(&attachment);
+                self.reply(shard, Ok(Reply::Accompanied));
+            }
             Request::Attach(attachment) => {
                 let attachment = bytes::Bytes::from_owner(attachment);
                 shard.broadcast(Message::Attachment(attachment));
@@ -265,6 +275,11 @@ impl Transaction {
             Request::DiscardDraw => self.reply(shard, Ok(Reply::Noted)),
             Request::DrawEarly(sequence) => self.draw_early(shard, sequence),
             Request::Sequence(sequence, call) => self.call_dispenser(shard, sequence, call),
+            Request::Assist(leader) => {
+                (self.companion, self.is_worker) = (Some(leader), true);
+                self.lent_operations += LEAST_BULK_OPERATIONS;
+                self.reply(shard, Ok(Reply::Accompanied));
+            }
             Request::Accompany(other) => {
                 self.companion = Some(other);
                 self.reply(shard, Ok(Reply::Accompanied));
@@ -292,6 +307,7 @@ impl Transaction {
         match &mut self.work {
             Work::Reading(_) => self.handle_read(shard, ticket, outcome),
             Work::Sampling(_) => self.handle_sampled(shard, ticket, outcome),
+            Work::Cutting(_) => self.handle_cut(shard, ticket, outcome),
             Work::Rewinding(_) => self.handle_validated(shard, ticket, outcome),
             Work::Scanning(_) => self.handle_scanned(shard, ticket, outcome),
             Work::Acquiring(_) => {
@@ -370,6 +386,7 @@ impl Transaction {
             | Work::Scanning(_)
             | Work::Rewinding(_)
             | Work::Sampling(_)
+            | Work::Cutting(_)
             | Work::Entering { .. } => {}
         }
         self.reply(shard, Err(error));

@@ -157,7 +157,8 @@ impl Transactions {
         let holds_snapshot = |lender: TransactionId| {
             let lender = self.get(lender.number).filter(|it| it.id == lender);
             lender.is_some_and(|it| {
-                it.guess == Some(scan.snapshot)
+                it.is_worker
+                    || it.guess == Some(scan.snapshot)
                     || it.snapshots.iter().any(|&(held, _)| held == scan.snapshot)
             })
         };

@@ -55,6 +55,7 @@ impl Transaction {
             Work::Scanning(scanning) => Request::Scan(scanning.scan),
             Work::Rewinding(rewinding) => rewinding.into_request(),
             Work::Sampling(sampling) => sampling.into_request(),
+            Work::Cutting(cutting) => cutting.into_request(),
             Work::Entering { table_lock, .. } => {
                 Request::TableLock { table_lock, mode: TableLockMode::Shared, wait: true }
             }

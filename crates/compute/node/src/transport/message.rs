@@ -113,6 +113,8 @@ pub enum Message {
     },
     /// Entries of a former member's log, for the receiver to replay.
     Replay(Vec<bytes::Bytes>),
+    /// See [`tidepool_protocol::Post`].
+    Parcel(bytes::Bytes),
 }
 
 impl Message {
@@ -124,6 +126,7 @@ impl Message {
             Message::Ping
                 | Message::Pong
                 | Message::Attachment(_)
+                | Message::Parcel(_)
                 | Message::TableLock(
                     TableLockMessage::Closed { .. } | TableLockMessage::Opened { .. }
                 )

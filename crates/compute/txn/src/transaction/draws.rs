@@ -246,6 +246,7 @@ impl Transaction {
 pub(super) fn may_end_streak(request: &Request) -> bool {
     match request {
         Request::Sample { .. }
+        | Request::Cut(_)
         | Request::Read { .. }
         | Request::ReadSome { .. }
         | Request::ReadOwn { .. }

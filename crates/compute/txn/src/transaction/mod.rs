@@ -4,6 +4,7 @@
 //! Both are cheap handles to shared state, for use by one task: one call at a time, and every
 //! future runs to its end unless the whole transaction is dropped. See `README.md` here.
 
+mod assisting;
 mod attempt;
 mod buffer;
 mod checks;
@@ -121,6 +122,8 @@ struct State {
     allowance: Allowance,
     spill: Option<Box<Spill>>,
     has_spilled: bool,
+    /// If it is a worker.
+    courtesy: Option<Box<assisting::Courtesy>>,
 
     /// See `identity.rs`.
     awaited: Vec<crate::Awaited>,
@@ -285,6 +288,7 @@ impl Transaction {
 
     async fn yield_thread(&self) {
         tokio::task::yield_now().await;
+        self.give_way().await;
         self.0.slice.start_next();
     }
 

@@ -150,6 +150,7 @@ impl Transaction {
                 deferred_trees: _,
                 has_taken: _,
                 has_spilled: _,
+                courtesy: _,
                 carried_cost: _,
                 failure: _,
                 ended: _,

@@ -12,6 +12,7 @@ use std::time::Duration;
 pub(crate) use definitions::SERVER_VERSION;
 use definitions::{CONFINE_CODE, Definition, REPORTED, is_privileged};
 use tidepool_catalog::{CatalogSession, ObjectId};
+use tidepool_query::workers::Parallelism;
 use tidepool_txn::{Increments, Isolation};
 use tidepool_types::{Result, Styles, Type, Value, bail};
 
@@ -67,6 +68,7 @@ pub(crate) struct Settings {
     pub is_replica: bool,
     pub confines_code: bool,
     pub memory_limit_bytes: usize,
+    pub parallelism: Parallelism,
     pub slow_statement_micros: Option<u64>,
     pub transaction_timeout: Option<Duration>,
     pub audit: Option<Rc<crate::audit::Policy>>,
@@ -102,6 +104,7 @@ impl Settings {
             is_replica: false,
             confines_code: false,
             memory_limit_bytes: 0,
+            parallelism: Parallelism::default(),
             slow_statement_micros: None,
             transaction_timeout: None,
             audit: None,
@@ -285,6 +288,16 @@ impl Settings {
         Ok(())
     }
 
+    /// All that differ from the defaults, the weaker layers first.
+    pub fn all_chosen(&self) -> Vec<(String, String)> {
+        let all = self.initial.iter().chain(&*self.layers.session).chain(&*self.layers.local);
+        all.map(|(key, value)| (key.to_string(), value.to_string())).collect()
+    }
+
+    pub fn start_with_all(&mut self, chosen: Vec<(String, String)>) {
+        self.initial.extend(chosen.into_iter().map(|(key, value)| (key.into(), value.into())));
+    }
+
     /// Works out what the values come to, after any has changed.
     fn derive(&mut self) {
         self.may_have_changed = true;
@@ -313,6 +326,16 @@ impl Settings {
             bytes.clamp(Settings::LEAST_MEMORY_BYTES, Settings::MOST_MEMORY_BYTES) as usize;
         let bytes = definitions::kilobytes(self.get("tidepool.transaction_memory"));
         self.transaction_memory_bytes = (bytes.unwrap_or(0) << 10).clamp(1, 32 << 20) as usize;
+        let count = |key| self.get(key).parse::<usize>().unwrap_or(0);
+        self.parallelism = Parallelism {
+            workers: count("max_parallel_workers_per_gather").min(count("max_parallel_workers")),
+            maintenance_workers: count("max_parallel_maintenance_workers")
+                .min(count("max_parallel_workers")),
+            reluctance: self.get("parallel_setup_cost").parse().map_or(1.0, |it: f64| it / 1000.0),
+            is_forced: ["debug_parallel_query", "force_parallel_mode"]
+                .iter()
+                .any(|key| self.get(key) != "off"),
+        };
         self.is_replica = self.get("session_replication_role") == "replica";
         self.confines_code = self.is_on(CONFINE_CODE);
         self.transaction_timeout = self.timeout("transaction_timeout");

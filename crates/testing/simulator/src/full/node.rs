@@ -279,6 +279,10 @@ impl Program for FullNode {
         self.shard_on(thread).is_crowded(row)
     }
 
+    fn whole_shard(&mut self, thread: usize) -> Option<&mut Shard> {
+        Some(self.shard_on(thread))
+    }
+
     fn has_lost(&mut self, thread: usize, other: Incarnation) -> bool {
         self.shard_on(thread).view().has_left(other)
     }

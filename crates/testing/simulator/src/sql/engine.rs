@@ -104,6 +104,21 @@ impl Engine for SimulatedEngine {
         self.world.with(|world| world.history.dropped_trees.insert(tree, world.now()));
         self.call(|node, _| node.drop_tree(self.thread, tree));
     }
+
+    fn send_parcel(&self, to: Incarnation, parcel: Vec<u8>) {
+        self.call(|node, _| node.whole_shard(self.thread).map(|it| it.send_parcel(to, parcel)));
+    }
+
+    fn poll_post(&self, context: &mut Context<'_>) -> Poll<tidepool_txn::Post> {
+        if let Some(post) =
+            self.call(|node, _| node.whole_shard(self.thread)?.take_post()).flatten()
+        {
+            return Poll::Ready(post);
+        }
+        let (place, waker) = ((self.process, self.thread), context.waker().clone());
+        self.world.with(|world| world.sql.post_wakers.insert(place, waker));
+        Poll::Pending
+    }
 }
 
 pub fn pushdown() -> Box<dyn Pushdown> {

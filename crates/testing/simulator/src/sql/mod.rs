@@ -41,6 +41,8 @@ pub struct Sql {
     listeners: BTreeMap<usize, UnboundedSender<DuplexStream>>,
     /// The sessions that wait for a reply of their node.
     pub wakers: FxHashMap<TransactionId, Waker>,
+    /// By process and thread.
+    pub post_wakers: std::collections::BTreeMap<(usize, usize), Waker>,
     /// What each client is waiting for, by its number.
     pub clients: BTreeMap<u64, String>,
     last_number: u64,

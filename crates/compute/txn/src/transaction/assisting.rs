@@ -1,0 +1,52 @@
+//! A transaction that works for another, on any shard, and the time that it leaves to short transactions.
+
+use std::time::Duration;
+
+use tidepool_base::{Timestamp, TransactionId};
+
+use super::{Isolation, Result, Transaction};
+use crate::{Reply, Request, Span};
+
+/// So a shard that is half busy with payments gives a worker about a tenth of its time, and a quiet one all.
+const REST_PER_OPERATION: Duration = Duration::from_micros(100);
+/// Timers are no finer.
+const SHORTEST_REST: Duration = Duration::from_millis(1);
+const LONGEST_REST: Duration = Duration::from_millis(2);
+
+pub(super) struct Courtesy {
+    operations_seen: u64,
+    owed: Duration,
+}
+
+impl Transaction {
+    /// For a new transaction. It then reads at `snapshot`, which `leader` holds.
+    pub async fn assist(&self, leader: TransactionId, snapshot: Timestamp) -> Result<()> {
+        self.request(Request::Assist(leader)).await?;
+        let (operations_seen, state) = (self.0.engine.short_operations(), &mut *self.state());
+        (state.isolation, state.snapshot) = (Isolation::RepeatableRead, Some(snapshot));
+        state.courtesy = Some(Box::new(Courtesy { operations_seen, owed: Duration::ZERO }));
+        Ok(())
+    }
+
+    /// A worker rests, for the longer the more short transactions its shard has had. Each breath includes this.
+    pub async fn give_way(&self) {
+        let rest = self.state().courtesy.as_deref_mut().and_then(|courtesy| {
+            let Courtesy { operations_seen: seen, owed } = courtesy;
+            let before = std::mem::replace(seen, self.0.engine.short_operations());
+            let more = u32::try_from(seen.saturating_sub(before)).unwrap_or(u32::MAX);
+            *owed = LONGEST_REST.min(*owed + REST_PER_OPERATION * more);
+            (*owed >= SHORTEST_REST).then(|| std::mem::take(owed))
+        });
+        if let Some(rest) = rest {
+            Box::pin(tokio::time::sleep(rest)).await;
+        }
+    }
+
+    /// See [`Request::Cut`].
+    pub async fn cut(&self, spans: Vec<Span>) -> Result<Vec<Vec<Span>>> {
+        match self.request(Request::Cut(spans)).await? {
+            Reply::Cut(pieces) => Ok(pieces),
+            reply => unreachable!("{reply:?} to a cut"),
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! The nodes that take rows together: aggregates, sorts and windows.
+
+use serde::{Deserialize, Serialize};
+use tidepool_types::{Function, KeyOrder};
+
+use crate::expr::{Expr, Slot};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Aggregate {
+    pub keys: Vec<(Slot, Expr)>,
+    pub calls: Vec<AggregateCall>,
+    /// The grouping sets, as positions in `keys`. A plain GROUP BY has one, of all keys.
+    pub sets: Vec<Vec<usize>>,
+    /// Each GROUPING(...), with the positions of its arguments in `keys`.
+    pub groupings: Vec<(Slot, Vec<usize>)>,
+    /// An operator above it fills its input's slots too. So the input must end before a group is given.
+    pub shares_input_slots: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AggregateCall {
+    pub output: Slot,
+    pub function: Function,
+    pub arguments: Vec<Expr>,
+    pub filter: Option<Expr>,
+    pub distinct: bool,
+    pub order: Vec<SortKey>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SortKey {
+    pub expr: Expr,
+    pub order: KeyOrder,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Window {
+    pub partition: Vec<Expr>,
+    pub order: Vec<SortKey>,
+    pub calls: Vec<WindowCall>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct WindowCall {
+    pub output: Slot,
+    pub function: WindowFunction,
+    pub arguments: Vec<Expr>,
+    pub filter: Option<Expr>,
+    pub frame: Frame,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum WindowFunction {
+    RowNumber,
+    Rank,
+    DenseRank,
+    PercentRank,
+    CumeDist,
+    Ntile,
+    Lag,
+    Lead,
+    FirstValue,
+    LastValue,
+    NthValue,
+    Aggregate(Function),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Frame {
+    pub unit: FrameUnit,
+    pub start: FrameEdge,
+    pub end: FrameEdge,
+    pub excludes_current: bool,
+    pub excludes_peers: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FrameUnit {
+    Rows,
+    Range,
+    Groups,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum FrameEdge {
+    Unbounded,
+    Current,
+    /// So many rows or groups away.
+    Offset {
+        offset: Expr,
+        preceding: bool,
+    },
+    /// Where `key`, which is the window's order, reaches the current row's `boundary`.
+    /// `is_valid` says whether the offset is at least zero.
+    Value {
+        is_valid: Expr,
+        key: Expr,
+        boundary: Expr,
+    },
+}

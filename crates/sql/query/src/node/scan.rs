@@ -1,0 +1,223 @@
+//! The nodes that read a table, and which of its keys.
+
+use std::sync::Arc;
+
+use tidepool_catalog::{Index, ObjectId, Table};
+use tidepool_txn::LockMode;
+use tidepool_types::Text;
+
+use super::SortKey;
+use crate::expr::{Expr, Slot};
+use crate::partitions::{KeyTest, Partitions};
+use crate::write::IndexShape;
+
+/// A table in a statement: a slot for each column, in order, then one for the row's key.
+#[derive(Clone, Debug)]
+pub struct TableSlots {
+    pub table: Arc<Table>,
+    pub first: Slot,
+    /// If it has these, one more slot says which of them the row is in.
+    pub partitions: Option<Arc<Partitions>>,
+}
+
+#[derive(Clone, Debug)]
+pub struct PartitionScan {
+    pub of: TableSlots,
+    /// The partition that each input reads, in ascending order.
+    pub leaves: Vec<ObjectId>,
+    pub is_target: bool,
+    pub tests: Vec<KeyTest>,
+    /// What every input is sorted by, if they are to be merged.
+    pub order: Vec<SortKey>,
+    /// The place of each partition whose rows all come, in that order, after those of lower places.
+    pub places: std::collections::BTreeMap<ObjectId, usize>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Scan {
+    pub of: TableSlots,
+    /// Policies hide some of its rows, which the planner must then not look at either.
+    pub is_guarded: bool,
+    /// The statement changes the rows that this finds.
+    pub is_target: bool,
+    pub alias: Text,
+    /// One for each of the table's indexes.
+    pub indexes: Arc<[IndexShape]>,
+    pub access: Access,
+    /// The conditions, even most of those that `access` has used.
+    pub filter: Vec<Expr>,
+    /// The columns to decode, in order.
+    pub columns: Vec<usize>,
+    /// The statement reads one key and nothing else, so it needs no snapshot.
+    pub alone: bool,
+    /// The rows are the head of a queue: it locks them like this as it goes, and skips locked ones.
+    pub takes: Option<LockMode>,
+    /// Its rows will be locked without waiting. Reading each first waits for a writer that has been
+    /// acknowledged, so an index's entry won't do.
+    pub must_read_rows: bool,
+}
+
+/// The conditions of a scan that depend on the outer row.
+#[derive(Clone, Debug, Default)]
+pub struct Repeated {
+    /// Equalities, as the table's side and the outer row's.
+    pub keys: Vec<(Expr, Expr)>,
+    pub conditions: Vec<Expr>,
+}
+
+/// Which keys to visit. The default is the whole table.
+#[derive(Clone, Debug, Default)]
+pub struct Access {
+    /// `None` for the table's own tree.
+    pub index: Option<usize>,
+    /// For the first parts of the key.
+    pub equal: Vec<KeyTerm>,
+    /// For the next part.
+    pub lower: Option<Bound>,
+    pub upper: Option<Bound>,
+    /// In place of bounds: a LIKE pattern, whose first letters the next part starts with.
+    pub like: Option<Expr>,
+    /// The next part is not NULL, as any bound implies too.
+    pub not_null: bool,
+    /// In place of all those: the keys of any of these, which have no index or direction of their own.
+    pub choices: Vec<Access>,
+    /// The choices have values from a sample of the rows, which the role may have no right to see.
+    pub skips: bool,
+    pub reverse: bool,
+    /// For a scan of the whole table: what an inverted index may narrow it down to.
+    pub searches: Vec<TermSearch>,
+}
+
+/// The condition `part operator value`, over a part of an inverted index.
+#[derive(Clone, Debug)]
+pub struct TermSearch {
+    pub index: usize,
+    pub part: usize,
+    pub operator: &'static str,
+    pub value: Expr,
+}
+
+/// A value, and whether the range includes it.
+pub type Bound = (Expr, bool);
+
+#[derive(Clone, Debug)]
+pub enum KeyTerm {
+    Value(Expr),
+    Null,
+    /// Each element of an array.
+    AnyOf(Expr),
+    /// A column of each row of an uncorrelated subquery that [is a set](Subquery::is_membership).
+    AnyOfSubquery {
+        id: usize,
+        column: usize,
+    },
+}
+
+impl TableSlots {
+    pub fn column(&self, position: impl Into<usize>) -> Slot {
+        Slot(self.first.0 + position.into())
+    }
+
+    pub fn key(&self) -> Slot {
+        self.column(self.table.columns.len())
+    }
+
+    pub fn columns(&self) -> std::ops::Range<usize> {
+        self.first.0..self.key().0
+    }
+
+    pub fn partition(&self) -> Option<Slot> {
+        self.partitions.as_ref().map(|_| Slot(self.key().0 + 1))
+    }
+
+    /// The slots that together tell where the row is stored.
+    pub fn address(&self) -> impl Iterator<Item = Slot> + use<> {
+        std::iter::once(self.key()).chain(self.partition())
+    }
+
+    /// The columns and the address.
+    pub fn all(&self) -> impl Iterator<Item = Slot> + use<> {
+        self.columns().map(Slot).chain(self.address())
+    }
+
+    pub fn contains(&self, slot: Slot) -> bool {
+        (self.first..=self.partition().unwrap_or(self.key())).contains(&slot)
+    }
+}
+
+impl Access {
+    /// Whether it leaves out any keys but those of NULL.
+    pub fn is_keyed(&self) -> bool {
+        !self.equal.is_empty()
+            || self.is_bounded()
+            || !self.choices.is_empty()
+            || !self.searches.is_empty()
+    }
+
+    /// Whether it gives a value that is not NULL for each of so many parts.
+    pub fn names_whole_keys(&self, parts: usize) -> bool {
+        match &self.choices[..] {
+            [] => {
+                parts > 0
+                    && self.equal.len() == parts
+                    && !self.equal.iter().any(|it| matches!(it, KeyTerm::Null))
+            }
+            choices => choices.iter().all(|choice| choice.names_whole_keys(parts)),
+        }
+    }
+
+    pub fn has_subquery(&self) -> bool {
+        self.equal.iter().any(|term| matches!(term, KeyTerm::AnyOfSubquery { .. }))
+            || self.choices.iter().any(Access::has_subquery)
+    }
+
+    pub fn is_bounded(&self) -> bool {
+        self.lower.is_some() || self.upper.is_some() || self.like.is_some()
+    }
+}
+
+impl Scan {
+    pub fn index(&self) -> Option<&Index> {
+        self.access.index.map(|position| &self.of.table.indexes[position])
+    }
+
+    /// Whether it reads whole primary keys, and so needs no range.
+    pub fn is_by_key(&self) -> bool {
+        self.access.index.is_none() && self.reads_whole_keys()
+    }
+
+    /// The same, or whole keys of a unique index.
+    pub fn reads_whole_keys(&self) -> bool {
+        match self.index() {
+            Some(index) => index.unique && self.access.names_whole_keys(index.parts.len()),
+            None => self.access.names_whole_keys(self.of.table.key_columns().len()),
+        }
+    }
+
+    /// Whether all its columns can be had from the entries of an index, without the rows.
+    pub fn is_covered_by(&self, index: usize) -> bool {
+        let table = &self.of.table;
+        !self.must_read_rows
+            && self.columns.iter().all(|&at| {
+                let is_part = self.indexes[index].parts.contains(&Expr::Slot(self.of.column(at)));
+                (is_part || table.key_columns().contains(&(at as u16)))
+                    && table.columns[at].data_type.survives_key()
+            })
+    }
+
+    /// The parts of the primary key, if it reads just one.
+    pub fn only_key(&self) -> Option<Vec<&Expr>> {
+        self.only_entry().filter(|_| self.is_by_key())
+    }
+
+    /// The parts of the primary key or of a unique index's key, if it reads just one.
+    pub fn only_entry(&self) -> Option<Vec<&Expr>> {
+        let parts = self.access.equal.iter().map(|term| match term {
+            KeyTerm::Value(value) if value.is_plain() => Some(value),
+            _ => None,
+        });
+        (self.reads_whole_keys() && self.access.choices.is_empty())
+            .then(|| parts.collect())
+            .flatten()
+    }
+}

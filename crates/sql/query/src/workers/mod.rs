@@ -1,0 +1,61 @@
+//! Workers: tasks on any shard of any node that do a part of one statement. `README.md` has the design.
+
+mod dealer;
+mod office;
+mod team;
+
+use serde::{Deserialize, Serialize};
+use tidepool_base::{Incarnation, Timestamp, TransactionId};
+use tidepool_txn::EngineError;
+use tidepool_types::SqlError;
+
+pub use self::dealer::cut;
+pub use self::office::PostOffice;
+pub use self::team::{Deal, Packet, Team};
+
+/// What a statement may use, by its settings and the size of the cluster.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Parallelism {
+    /// With fewer than two, all is serial.
+    pub workers: usize,
+    /// The same, for index builds and their like.
+    pub maintenance_workers: usize,
+    /// `parallel_setup_cost`, as a multiple of its default.
+    pub reluctance: f64,
+    /// `debug_parallel_query`: whatever can be done by workers is, however little it gains.
+    pub is_forced: bool,
+}
+
+/// Which function a worker runs. The session has the list.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Job {
+    Query,
+}
+
+/// All that a worker is told at its start.
+#[derive(Serialize, Deserialize)]
+pub struct Contract {
+    pub job: Job,
+    pub leader: TransactionId,
+    pub snapshot: Timestamp,
+    /// From [`crate::Host::credentials`].
+    #[serde(with = "serde_bytes")]
+    pub credentials: Vec<u8>,
+    #[serde(with = "serde_bytes")]
+    pub brief: Vec<u8>,
+    /// Where each worker runs.
+    shards: Vec<Incarnation>,
+}
+
+const LOSS: &str = "a node that was working on the statement has left the cluster";
+
+/// Whether a team has failed only because it lost a worker, so that another may well succeed.
+pub fn is_loss(error: &SqlError) -> bool {
+    error.engine == Some(EngineError::Recovery) && error.message == LOSS
+}
+
+fn loss() -> SqlError {
+    let mut error = SqlError::from(EngineError::Recovery);
+    error.message = LOSS.to_owned();
+    error
+}

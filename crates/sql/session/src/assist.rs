@@ -1,0 +1,135 @@
+//! The session of a worker, which acts as its leader's does. See `workers/` in `tidepool-query`.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::rc::{Rc, Weak};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tidepool_catalog::{ObjectId, Role};
+use tidepool_query::workers::{Contract, Job, Parallelism, PostOffice, Team};
+use tidepool_query::{Host, OutputColumn};
+use tidepool_txn::panics::contain_future;
+use tidepool_txn::{EngineError, Interrupt, Isolation};
+use tidepool_types::{Context, Result, SqlError, Value};
+
+use crate::alarm::Alarm;
+use crate::login::Login;
+use crate::{Activity, Client, Formats, Session, Severity, ThreadSessions};
+
+#[derive(Serialize, Deserialize)]
+struct Credentials {
+    login: (ObjectId, String),
+    definer: Option<ObjectId>,
+    database: ObjectId,
+    settings: Vec<(String, String)>,
+    is_standby: bool,
+    is_read_only: bool,
+    transaction_time: i64,
+    statement_time: i64,
+    seed: [u8; 32],
+}
+
+/// A worker has no client. A notice fails it, and so leaves the work to the leader, who has one.
+struct Mute(Arc<Interrupt>);
+
+async fn perform(job: Job, _host: &mut dyn Host, _team: &Rc<Team>, _brief: &[u8]) -> Result<()> {
+    match job {
+        Job::Query => Err(SqlError::unsupported("a query in workers")),
+    }
+}
+
+/// Starts the workers that any leader asks this thread for.
+pub(crate) async fn keep_starting_workers(office: Rc<PostOffice>, thread: Weak<ThreadSessions>) {
+    loop {
+        let (team, contract) = office.next_worker().await;
+        let Some(thread) = thread.upgrade() else { return };
+        tokio::task::spawn_local(async move {
+            let outcome = {
+                let (mut work, interrupt) =
+                    (Box::pin(work(&thread, &team, contract)), team.interrupt());
+                let governed = pin!(poll_fn(|context| {
+                    Interrupt::govern(Some(interrupt.clone()), || work.as_mut().poll(context))
+                }));
+                contain_future(governed).await
+            };
+            team.sign_off(outcome.unwrap_or_else(|panic| Err(SqlError::internal(panic)))).await;
+        });
+    }
+}
+
+async fn work(thread: &Rc<ThreadSessions>, team: &Rc<Team>, contract: Contract) -> Result<()> {
+    let credentials = postcard::from_bytes(&contract.credentials).map_err(SqlError::internal)?;
+    let mut session = Session::of_worker(thread, team, credentials);
+    session.block.modes.read_only |= matches!(contract.job, Job::Query);
+    session.begin(None).await?;
+    session.transaction().assist(contract.leader, contract.snapshot).await?;
+    perform(contract.job, &mut session, team, &contract.brief).await?;
+    Ok(session.interrupt().check()?)
+}
+
+impl Session {
+    /// It has no process id, and counts against no limit on connections.
+    fn of_worker(thread: &Rc<ThreadSessions>, team: &Team, given: Credentials) -> Session {
+        let Credentials { login: (id, name), database, mut seed, .. } = given;
+        seed.iter_mut().zip(team.me().to_le_bytes()).for_each(|(byte, own)| *byte ^= own);
+        let login =
+            Login { role: Role::new(id, name).into(), database, address: None, process_id: 0 };
+        let activity =
+            Arc::new(Mutex::new(Activity::new(id, database, None, given.statement_time)));
+        let (client, alarm) = (Rc::new(Mute(team.interrupt())), Alarm::raising(team.interrupt()));
+        let mut session = Session::assemble(thread, client, login, alarm.into(), activity, seed);
+        (session.calls.definer, session.settings.is_standby) = (given.definer, given.is_standby);
+        session.settings.start_with_all(given.settings);
+        session.apply_settings();
+        session.context.statement_time = given.statement_time;
+        session.open_block();
+        session.context.transaction_time = given.transaction_time;
+        let block = &mut session.block;
+        (block.modes.isolation, block.modes.read_only) =
+            (Isolation::RepeatableRead, given.is_read_only);
+        (block.has_queried, block.is_shared) = (true, true);
+        session
+    }
+
+    pub(crate) fn credentials_for(&self, team: u64) -> Vec<u8> {
+        // Draws from the far end of its own randomness, which the session never reaches.
+        let (random_seed, random_draws) = (self.context.random_seed, (u64::MAX - 2 * team).into());
+        let source = Context { random_seed, random_draws, ..Context::default() };
+        let seed = [source.random_bytes(), source.random_bytes()];
+        let credentials = Credentials {
+            login: (self.login.role.id, self.login.role.name.clone()),
+            definer: self.calls.definer,
+            database: self.login.database,
+            settings: self.settings.all_chosen(),
+            is_standby: self.settings.is_standby,
+            is_read_only: self.block.modes.read_only,
+            transaction_time: self.context.transaction_time,
+            statement_time: self.context.statement_time,
+            seed: std::array::from_fn(|at| seed.as_flattened()[at]),
+        };
+        postcard::to_stdvec(&credentials).expect("it is plain data")
+    }
+
+    /// One worker for each shard, unless the settings allow fewer. A test gets several even of one shard.
+    pub(crate) fn allowed_workers(&self) -> Parallelism {
+        const LEAST_FORCED: usize = 3;
+        let wished = self.settings.parallelism;
+        let shards = self.thread.office.shard_count();
+        let most = if wished.is_forced { shards.max(LEAST_FORCED) } else { shards };
+        let [workers, maintenance_workers] =
+            [wished.workers, wished.maintenance_workers].map(|count| count.min(most));
+        Parallelism { workers, maintenance_workers, ..wished }
+    }
+}
+
+impl Client for Mute {
+    fn row(&self, _: &[Value], _: &[OutputColumn], _: &Formats, _: &Context) -> Result<()> {
+        Ok(())
+    }
+
+    fn notice(&self, _: Severity, _: &SqlError) {
+        self.0.raise(EngineError::Terminated);
+    }
+}
