@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 451: 422 fixed, 9 refused, 8 left, 12 no bug.
+Of 452: 423 fixed, 9 refused, 8 left, 12 no bug.
 
 ## backups
 
@@ -131,6 +131,7 @@ Of 451: 422 fixed, 9 refused, 8 left, 12 no bug.
 | stop | [Thousands of holders and waiters on one key delayed all commits](crowd-on-one-lock-delayed-everyone.md) | fixed |
 | stop | [Cursors over set-returning functions took a node far past its memory](cursors-keep-what-functions-returned.md) | fixed |
 | stop | [A role with CREATEDB could multiply the bound on definitions](definitions-are-bounded-by-database.md) | fixed |
+| stop | [A batch that failed after its writer could leave a shared lock for good](failed-batch-left-a-surrendered-lock.md) | fixed |
 | stop | [Large definitions took the memory of every thread, also after a restart](large-definitions-filled-every-thread.md) | fixed |
 | stop | [Locking many wide rows needs more memory than a tight limit leaves](listed-wide-rows-are-locked-at-once.md) | left |
 | stop | [A long expression overflowed the stack, and aborted the node](long-expression-aborted-the-node.md) | fixed |

@@ -105,11 +105,23 @@ impl Intents {
         self.memory_bytes += new.memory_bytes();
         self.growth_bytes += new.growth_bytes as usize;
         self.list.insert(place, new);
-        for replaced in self.list.extract_if(first..place, |it| it.writer == writer) {
-            self.memory_bytes -= replaced.memory_bytes();
-            self.growth_bytes -= replaced.growth_bytes as usize;
-        }
+        self.remove(first..place, |it| it.writer == writer);
         true
+    }
+
+    /// Says whether there were any.
+    pub(crate) fn remove_at(&mut self, key: &[u8], is_meant: impl Fn(&Pending) -> bool) -> bool {
+        let (first, count) = (self.first_from(key), self.list.len());
+        self.remove(first..first + self.at(key).len(), is_meant);
+        self.need_image |= self.list.len() < count;
+        self.list.len() < count
+    }
+
+    fn remove(&mut self, places: std::ops::Range<usize>, is_meant: impl Fn(&Pending) -> bool) {
+        for removed in self.list.extract_if(places, |it| is_meant(it)) {
+            self.memory_bytes -= removed.memory_bytes();
+            self.growth_bytes -= removed.growth_bytes as usize;
+        }
     }
 
     pub(crate) fn take_if(&mut self, is_taken: impl Fn(&Pending) -> bool) -> Vec<Pending> {

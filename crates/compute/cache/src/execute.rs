@@ -12,6 +12,7 @@ use tidepool_protocol::{LockMode, Premise};
 use crate::contents::Contents;
 use crate::hollow::is_blind_lock;
 use crate::intents::{WriterState, intend};
+use crate::leafwise::{finish_installing, install_many, lock_many, split_off_beyond};
 use crate::locks::{LockTable, misses_row};
 use crate::message::{Action, Locks, Message, OfferId, Operation, Outcome, Ticket, Want};
 use crate::outbox::Caller;
@@ -194,26 +195,49 @@ impl PageCache {
                 unblocked = locks.release(key, (transaction, Locks::All), leaf, outbox);
                 outbox.answer(caller, Outcome::Installed);
             }
-            Action::Intend { mut intents, timestamp, principal, has_strayed } => {
-                let rest = intents
-                    .split_off(intents.partition_point(|(key, _)| page.range.ends_after(key)));
+            Action::Intend { mut intents, timestamp, principal, leader, has_strayed } => {
+                let rest = split_off_beyond(&mut intents, &page.range);
                 let rows = page.leaf_mut().expect("rows are on leaves");
-                unblocked =
-                    intend(intents, timestamp, (transaction, principal), rows, locks, outbox);
+                unblocked = intend(
+                    intents,
+                    timestamp,
+                    (transaction, principal, leader),
+                    rows,
+                    locks,
+                    outbox,
+                );
                 has_waiter = self.pool.contended.contains(&id);
                 changed_at = Some(Some(timestamp));
-                if rest.is_empty() {
-                    outbox.answer(
-                        caller,
-                        if has_strayed { Outcome::Strayed } else { Outcome::Installed },
-                    );
-                } else {
-                    mark!(intents_go_on_to_next_page);
-                    let action =
-                        Action::Intend { intents: rest, timestamp, principal, has_strayed: true };
-                    outbox.requeue(Operation::new(transaction, caller.ticket, id, action));
-                }
+                mark!(intents_go_on_to_next_page, !rest.is_empty());
+                let rest = (!rest.is_empty()).then_some(Action::Intend {
+                    intents: rest,
+                    timestamp,
+                    principal,
+                    leader,
+                    has_strayed: true,
+                });
+                finish_installing(rest, has_strayed, caller, outbox);
             }
+            Action::InstallMany { mut changes, timestamp, has_strayed } => {
+                let rest = split_off_beyond(&mut changes, &page.range);
+                unblocked = install_many((changes, timestamp), caller, page, locks, outbox);
+                changed_at = Some(Some(timestamp));
+                let rest = (!rest.is_empty()).then_some(Action::InstallMany {
+                    changes: rest,
+                    timestamp,
+                    has_strayed: true,
+                });
+                finish_installing(rest, has_strayed, caller, outbox);
+            }
+            Action::Withdraw { key, writer, steps } => {
+                let rows = page.leaf_mut().expect("rows are on leaves");
+                changed_at = rows.withdraw(&key, writer, &steps).then_some(None);
+                if rows.intents().at(&key).iter().all(|it| it.writer != writer) {
+                    locks.release_stand_in(&key, writer, rows, outbox);
+                }
+                outbox.answer(caller, Outcome::Released);
+            }
+            Action::LockMany { keys, want } => lock_many((keys, want), caller, page, locks, outbox),
             Action::Clear { sight } => unblocked = locks.clear(transaction, sight),
             Action::Sample { .. } | Action::Cut { .. } => {
                 unreachable!("it leaves no trace, and so has gone ahead")
@@ -336,7 +360,9 @@ fn rights_in_the_way(action: &Action, contents: &mut Contents) -> Option<Revoked
         Action::LockFirst { range, mode, .. } => {
             contents.locks.first_free_row(range, *mode, &contents.page).is_some()
         }
-        Action::Lock { want, .. } => want.mode.writes() && !planted!(copies_not_revoked),
+        Action::Lock { want, .. } | Action::LockMany { want, .. } => {
+            want.mode.writes() && !planted!(copies_not_revoked)
+        }
         other => other.installs(),
     };
     writes.then_some(Revoked::All)

@@ -102,7 +102,7 @@ impl Floors {
                     return self.floor.max(traces.written_at);
                 }
             }
-            Action::Install { .. } | Action::Fill { .. } => {}
+            Action::Install { .. } | Action::InstallMany { .. } | Action::Fill { .. } => {}
             // Its client never heard that it held this.
             Action::Release { locks: Locks::One(_), .. } => {}
             Action::Release { .. } if planted!(early_after_release) => {}

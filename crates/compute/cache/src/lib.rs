@@ -29,6 +29,7 @@ mod handover;
 mod hollow;
 mod intake;
 mod intents;
+mod leafwise;
 mod loads;
 mod local_locks;
 mod locks;

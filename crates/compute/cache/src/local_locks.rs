@@ -137,7 +137,18 @@ impl PageCache {
 
     /// For the end of a transaction that has made intents of its locks, and so has released none of those.
     pub fn forget_local_locks(&mut self, transaction: TransactionId) {
-        self.local_locks.0.remove(&transaction.number);
+        let forgotten = self.local_locks.0.remove(&transaction.number).unwrap_or_default();
+        // A batch that fails later releases them by way of the page's home, and so perhaps before they are there.
+        for LocalLock { lock, owner, .. } in forgotten.into_iter().filter(|it| it.is_surrendered) {
+            let release = Action::Release { key: lock.key, locks: Locks::One(lock.grant) };
+            let release = Operation::new(transaction, Ticket::NONE, lock.page, release);
+            self.site.outbox.send(owner, Message::Operation(release));
+        }
+    }
+
+    /// Whether the transaction got a lock on the row under a copy, surrendered or not.
+    pub fn has_locked_locally(&self, transaction: TransactionId, row: &RowKey) -> bool {
+        self.local_locks.place(transaction, row.tree, &row.key).is_some()
     }
 
     pub fn has_local_locks(&self) -> bool {

@@ -118,6 +118,18 @@ impl LockTable {
         self.locks.rows.get(key).is_none() && self.locks.gap_at(key).is_none()
     }
 
+    /// Grants a lock if [`Self::is_free`], and says whether.
+    pub fn take_if_free(&mut self, key: &Key, holder: Holder) -> bool {
+        if self.locks.gap_at(key).is_some() {
+            return false;
+        }
+        let mut holder = Some(holder);
+        let held =
+            || RowLocks { holders: holder.take().into_iter().collect(), ..RowLocks::default() };
+        self.locks.rows.get_or_insert_with(key, held);
+        holder.is_none()
+    }
+
     pub fn has_writer(&self, key: &[u8]) -> bool {
         self.locks.rows.get(key).is_some_and(|row| row.writers().next().is_some())
             || self.locks.gap_at(key).is_some()
@@ -465,6 +477,21 @@ impl LockTable {
         });
     }
 
+    /// For a key on which a writer has no intent left.
+    pub fn release_stand_in(
+        &mut self,
+        key: &Key,
+        writer: WriterId,
+        leaf: &Leaf,
+        outbox: &mut Outbox,
+    ) {
+        self.reopen(key, || true);
+        if let Some(row) = self.locks.rows.get_mut(key) {
+            row.remove_holders(|holder| holder.intent_of == Some(writer));
+            self.settle(key, leaf, outbox);
+        }
+    }
+
     /// [`Self::release`], if that would set nothing going and leave the key free. Returns whether it has.
     pub fn release_if_alone(
         &mut self,
@@ -759,7 +786,7 @@ impl LockTable {
                 // The youngest wait of a cycle is its victim.
                 let is_ahead =
                     matches!(waiter.want().premise, Premise::Successor { is_ahead: true, .. });
-                let age = if is_ahead { 0 } else { waiter.age };
+                let age = if is_ahead || waiter.want().is_of_delegate() { 0 } else { waiter.age };
                 let wait =
                     |blocker| Wait { waiter: transaction, ticket, blocker, age, behind: None };
                 let own = row.holders.iter().take_while(|_| is_crowd && waiter.is_upgrade);

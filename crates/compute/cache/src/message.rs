@@ -179,6 +179,8 @@ pub enum Action {
         timestamp: Timestamp,
         /// See [`Want::principal`].
         principal: Option<TransactionId>,
+        /// In whose name the intents are locks, if not the principal's.
+        leader: Option<TransactionId>,
         /// Some were installed on another page.
         has_strayed: bool,
     },
@@ -189,6 +191,24 @@ pub enum Action {
     /// Asks this very inner page for the spans of its children.
     Cut {
         range: KeyRange,
+    },
+    /// A `Lock` that fetches its row and does not wait, for each of these keys, which are in order. Their tickets count up
+    /// from the operation's (`leafwise.rs`).
+    LockMany {
+        keys: Vec<Key>,
+        want: Want,
+    },
+    /// Drops a writer's intents on the key whose writes all lie in these steps, which it has undone.
+    Withdraw {
+        key: Key,
+        writer: WriterId,
+        steps: std::ops::Range<tidepool_protocol::intent::Step>,
+    },
+    /// An `Install` for each of these keys, which are in order. It goes on to the right as `Intend` does.
+    InstallMany {
+        changes: Vec<(Key, Change)>,
+        timestamp: Timestamp,
+        has_strayed: bool,
     },
 }
 
@@ -209,6 +229,7 @@ impl Action {
             | Action::Install { key, .. }
             | Action::Fill { key, .. }
             | Action::Inquire { key }
+            | Action::Withdraw { key, .. }
             | Action::Retire { start: key }
             | Action::RemoveLink { link: Link { start: key, .. } }
             | Action::AddLink { link: Link { start: key, .. }, .. } => Some(Position::At(key)),
@@ -218,6 +239,10 @@ impl Action {
             }
             Action::Detour(detour) => Some(detour.position()),
             Action::Intend { intents, .. } => intents.first().map(|(key, _)| Position::At(key)),
+            Action::LockMany { keys, .. } => keys.first().map(|key| Position::At(key)),
+            Action::InstallMany { changes, .. } => {
+                changes.first().map(|(key, _)| Position::At(key))
+            }
             Action::Clear { .. }
             | Action::Sample { .. }
             | Action::Cut { .. }
@@ -239,6 +264,7 @@ impl Action {
             | Action::Release { key, .. }
             | Action::Committing { key, .. }
             | Action::Stamped { key } => key.shorten(),
+            Action::LockMany { keys, .. } => keys.iter_mut().for_each(Key::shorten),
             Action::Scan { range, .. } | Action::Validate { range, .. } => {
                 range.start.shorten();
                 range.end.iter_mut().for_each(Key::shorten);
@@ -256,7 +282,13 @@ impl Action {
     }
 
     pub(crate) fn installs(&self) -> bool {
-        matches!(self, Action::Install { .. } | Action::Fill { .. } | Action::Intend { .. })
+        matches!(
+            self,
+            Action::Install { .. }
+                | Action::InstallMany { .. }
+                | Action::Fill { .. }
+                | Action::Intend { .. }
+        )
     }
 
     pub(crate) fn is_batched(&self) -> bool {
@@ -427,6 +459,11 @@ impl Want {
         }
     }
 
+    /// Its leader can take the rows in order instead, so it gives way in a deadlock.
+    pub fn is_of_delegate(&self) -> bool {
+        self.principal.is_some() && !self.is_claim
+    }
+
     /// The holder may take the row from its key without asking for more. No one waits for it without a snapshot.
     pub fn may_take_row(&self) -> bool {
         self.mode == LockMode::Delete
@@ -502,6 +539,8 @@ pub enum Outcome {
     Strayed,
     Writer(WriterState),
     Cut(Vec<tidepool_protocol::Span>),
+    /// `Granted`, for the first keys of a `LockMany`. One that is `None` has an answer of its own.
+    GrantedMany(Vec<Option<LockedRow>>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -87,9 +87,19 @@ impl Site {
                 return self.outbox.send(operation.transaction.node, surveyed);
             }
             Action::Detour(detour) => return self.refuse_dropped(detour.operation),
-            Action::Install { .. } | Action::Fill { .. } | Action::Intend { .. } => {
-                Outcome::Installed
+            Action::LockMany { ref keys, .. } => {
+                for ticket in (operation.ticket.0..).take(keys.len()).map(Ticket) {
+                    self.outbox.answer(
+                        crate::outbox::Caller { ticket, ..operation.caller() },
+                        Outcome::TreeDropped,
+                    );
+                }
+                return;
             }
+            Action::Install { .. }
+            | Action::InstallMany { .. }
+            | Action::Fill { .. }
+            | Action::Intend { .. } => Outcome::Installed,
             Action::Release { .. } => Outcome::Released,
             _ => Outcome::TreeDropped,
         };

@@ -8,7 +8,7 @@ use tidepool_base::{
 };
 
 use crate::Premise;
-use crate::intent::Uncommitted;
+use crate::intent::{Step, Uncommitted, WriterId};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RowKey {
@@ -140,6 +140,18 @@ pub enum Request {
     Spill {
         writer: TransactionId,
         writes: Vec<Write>,
+    },
+    /// Makes this transaction a delegate, which writes intents in the name of `leader`, on any node. Their locks are not in
+    /// each other's way. It is the victim of any deadlock, and does not outlive an era. The reply is `Accompanied`.
+    Represent {
+        leader: TransactionId,
+        writer: WriterId,
+    },
+    /// For a delegate: drops its writer's intents on these keys whose writes all lie in steps that have been undone.
+    /// The reply is `Unlocked`.
+    Withdraw {
+        rows: Vec<RowKey>,
+        steps: std::ops::Range<Step>,
     },
     /// A call on the cluster's [`crate::Dispenser`], about the sequence with this tree. One round
     /// trip. [`crate::SequenceCall::GiveBack`] has its effect even if the transaction ends at once.

@@ -448,6 +448,8 @@ impl Database {
                 (open.companion, open.is_worker) = (Some(*leader), true);
                 Reply::Accompanied
             }
+            // The leader then does all the writing itself.
+            Request::Represent { .. } | Request::Withdraw { .. } => Reply::Refused,
             Request::Accompany(other) => {
                 self.open(id).companion = Some(*other);
                 Reply::Accompanied

@@ -95,6 +95,8 @@ impl Cause {
             | Request::Acquire(_)
             | Request::LeaveChains
             | Request::Unfollow
+            | Request::Represent { .. }
+            | Request::Withdraw { .. }
             | Request::LetGo
             | Request::Accompany(_)
             | Request::Assist(_)

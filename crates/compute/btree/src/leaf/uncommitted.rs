@@ -188,6 +188,21 @@ impl Leaf {
         has_dropped
     }
 
+    /// Drops a writer's intents on a key whose writes all lie in steps that can never count. Says whether there were any.
+    pub fn withdraw(
+        &mut self,
+        key: &Key,
+        writer: WriterId,
+        undone: &std::ops::Range<Step>,
+    ) -> bool {
+        let is_undone = |it: Intent<'_>| {
+            !it.is_whole && it.versions.iter().all(|(step, _)| undone.contains(step))
+        };
+        let is_meant =
+            |it: &Pending| it.writer == writer && it.writes && it.intent().is_some_and(is_undone);
+        self.intents.remove_at(key, is_meant)
+    }
+
     /// For a writer that has ended, though its outcome is not written. See [`Intents::may_block`].
     pub fn release_intents(&mut self, writer: WriterId) {
         self.intents.release_all_of(writer);

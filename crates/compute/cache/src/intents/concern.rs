@@ -1,6 +1,7 @@
 //! Which of a leaf's intents bear on an operation.
 
 use smallvec::SmallVec;
+use tidepool_base::KeyRange;
 use tidepool_btree::{Intents, Pending};
 use tidepool_protocol::Premise;
 use tidepool_protocol::intent::{Uncommitted, WriterId};
@@ -24,6 +25,11 @@ pub fn writers_in_the_way(intents: &Intents, action: &Action) -> SmallVec<[Write
             if !want.is_blind() && !matches!(want.premise, Premise::Vacant { .. }) =>
         {
             (intents.at(key), Some(want.mode), want.writer)
+        }
+        Action::LockMany { keys, want } => {
+            let (start, end) =
+                (keys.first().cloned().unwrap_or_default(), keys.last().map(|it| it.successor()));
+            (intents.within(&KeyRange { start, end }), Some(want.mode), want.writer)
         }
         Action::LockFirst { range, mode, .. } => (intents.within(range), Some(*mode), None),
         _ => return SmallVec::new(),

@@ -215,7 +215,7 @@ impl Writers {
         for intent in met {
             match self.state_for(intent.writer, sight_of(&operation)) {
                 _ if want.writer == Some(intent.writer) => {
-                    locks.stand_in(intent, operation.transaction)
+                    locks.stand_in(intent, want.principal.unwrap_or(operation.transaction))
                 }
                 Some(&WriterState::AtWork(holder)) => locks.stand_in(intent, holder),
                 _ => {}
@@ -231,7 +231,7 @@ impl Writers {
 pub(crate) fn intend(
     intents: Vec<(Key, Row)>,
     timestamp: Timestamp,
-    (batch, principal): (TransactionId, Option<TransactionId>),
+    (batch, principal, leader): (TransactionId, Option<TransactionId>, Option<TransactionId>),
     leaf: &mut Leaf,
     locks: &mut LockTable,
     outbox: &mut Outbox,
@@ -246,7 +246,8 @@ pub(crate) fn intend(
         if locks.release_if_alone(&key, |holder| holder == batch || Some(holder) == principal) {
             continue;
         }
-        if let Some(principal) = principal.filter(|_| !planted!(intent_lets_waiters_in)) {
+        if let Some(principal) = leader.or(principal).filter(|_| !planted!(intent_lets_waiters_in))
+        {
             let new = leaf.intents().at(&key).iter().filter(|it| it.timestamp == timestamp);
             new.for_each(|intent| locks.stand_in(intent, principal));
         }

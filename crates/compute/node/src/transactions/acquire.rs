@@ -10,6 +10,7 @@
 //!   never stands in anyone's way for longer than a commit takes. This could go on for ever, so
 //!   after a few tries the claims become ordinary locks, taken in order.
 
+use std::mem::discriminant;
 use std::ops::Range;
 
 use tidepool_base::{Increment, Moment, Timestamp, TransactionId, planted};
@@ -24,6 +25,7 @@ use crate::services::Services;
 use crate::transactions::claims::{Terms, claim};
 use crate::transactions::following::{Offer, Place};
 use crate::transactions::held::Held;
+use crate::transactions::leafwise::{ascends, last_leaf};
 use crate::transactions::overdue::Watch;
 use crate::transactions::read::error_of;
 use crate::transactions::{Transaction, Work, index_of, ticket_at};
@@ -320,6 +322,52 @@ impl Acquisition {
         }
     }
 
+    /// Asks for those of these items that can share an operation with their neighbours on a leaf.
+    fn ask_by_leaves(&mut self, shard: &mut Services, asker: &Transaction, mut rest: Range<usize>) {
+        let is_plain = |it: &Item| {
+            matches!(
+                (&it.state, &it.want.premise),
+                (State::Unasked, Premise::Fetch | Premise::FetchUnlessTaken)
+            )
+        };
+        let are_alike = |one: &Item, next: &Item| {
+            is_plain(one)
+                && is_plain(next)
+                && one.want.mode == next.want.mode
+                && discriminant(&one.want.premise) == discriminant(&next.want.premise)
+                && ascends(&one.row, &next.row)
+        };
+        while let Some(count) = self.items[rest.clone()].chunk_by(are_alike).next().map(<[_]>::len)
+        {
+            let (start, mut end) = (rest.start, rest.start + count);
+            rest.start = end;
+            while end > start + 1 {
+                let run = &mut self.items[start..end];
+                let Some((places, location)) = last_leaf(shard, run, |it| &it.row) else {
+                    end -= 1;
+                    continue;
+                };
+                end = start + places.start;
+                let items = &mut run[places];
+                items.iter_mut().for_each(|it| it.state = State::Asked { waits: false });
+                self.began.get_or_insert(shard.stamps.guess());
+                self.outstanding += items.len();
+                let keys = items.iter().map(|it| it.row.key.clone()).collect();
+                let lock = Action::LockMany {
+                    keys,
+                    want: Want { principal: asker.principal(), ..items[0].want.clone() },
+                };
+                shard.cache.submit(
+                    asker.id,
+                    ticket_at(self.first, end),
+                    items[0].row.tree,
+                    Some(location),
+                    lock,
+                );
+            }
+        }
+    }
+
     /// A cancellation may overtake its lock, so this is repeated until the wave is over.
     pub fn cancel_waits(&self, shard: &mut Services, id: TransactionId) {
         for (index, item) in self.items.iter().enumerate() {
@@ -362,7 +410,7 @@ impl Transaction {
 
     /// See [`Want::principal`].
     pub fn principal(&self) -> Option<TransactionId> {
-        self.companion.filter(|_| self.writes_intents)
+        if self.writes_intents { self.companion } else { self.leader }
     }
 
     pub fn start_lock(
@@ -462,6 +510,26 @@ impl Transaction {
                 self.next_wave(shard, acquisition);
             }
             false => self.work = Work::Suspended(acquisition),
+        }
+    }
+
+    pub fn handle_many_granted(
+        &mut self,
+        shard: &mut Services,
+        first: Ticket,
+        location: Location,
+        rows: Vec<Option<LockedRow>>,
+    ) {
+        for (index, row) in rows.into_iter().enumerate().filter(|(_, row)| row.is_some()) {
+            if matches!(self.work, Work::Acquiring(_)) {
+                self.handle_lock_answer(
+                    shard,
+                    ticket_at(first, index),
+                    location,
+                    Outcome::Granted(row),
+                    None,
+                );
+            }
         }
     }
 
@@ -618,6 +686,11 @@ impl Transaction {
                 acquisition.wave_size = count.min(2 * acquisition.wave_size);
                 let is_alone = end == done + 1 && (count == 1 || acquisition.withdrawals.is_none());
                 let waits = is_alone && acquisition.policy == WaitPolicy::Wait;
+                if end - done >= shard.config.least_rows_per_gap
+                    && matches!(acquisition.purpose, Purpose::Lock)
+                {
+                    acquisition.ask_by_leaves(shard, self, done..end);
+                }
                 (done..end).for_each(|index| acquisition.ask(shard, self, index, waits));
             }
             (Some(busy), None) => {

@@ -20,6 +20,7 @@ use crate::services::Services;
 use crate::transactions::acquire::{Acquisition, Item, Purpose};
 use crate::transactions::claims::{Terms, claims, filling};
 use crate::transactions::held::Held;
+use crate::transactions::leafwise::{least_per_leaf, neighbours};
 use crate::transactions::parting::Parting;
 use crate::transactions::read::error_of;
 use crate::transactions::{Transaction, Work, index_of, ticket_at};
@@ -402,7 +403,23 @@ impl Transaction {
             shard.traffic.is_thin_and_busy() && self.closed.is_empty() && unseen.is_empty();
         let written = committing.writes.len();
         let mut writes = std::mem::take(&mut committing.writes).into_iter();
-        for (index, &Place { location, rows }) in committing.places.iter().enumerate() {
+        let may_gather = count >= shard.config.least_rows_per_gap && unseen.is_empty();
+        let mut places = committing.places.iter().enumerate();
+        while let Some((index, &Place { location, rows })) = places.next() {
+            let suits = |write: &Write| !shard.cache.has_locked_locally(id, &write.row);
+            if may_gather
+                && let together = neighbours(&committing.places[index..], writes.as_slice(), suits)
+                && together >= least_per_leaf(shard)
+            {
+                let tree = writes.as_slice()[0].row.tree;
+                let changes =
+                    writes.by_ref().take(together).map(|it| (it.row.key, it.change)).collect();
+                let install = Action::InstallMany { changes, timestamp, has_strayed: false };
+                shard.cache.submit(id, ticket_at(first, index), tree, Some(location), install);
+                committing.outstanding -= together - 1;
+                places.nth(together - 2);
+                continue;
+            }
             if unseen.binary_search(&(written - writes.len())).is_ok() {
                 self.parting.note_install(&writes.as_slice()[0].row, location);
             }

@@ -14,6 +14,7 @@ pub(crate) mod forwarding;
 pub(crate) mod handover;
 pub(crate) mod held;
 pub(crate) mod horizon;
+pub(crate) mod leafwise;
 pub(crate) mod open;
 pub(crate) mod overdue;
 pub(crate) mod parting;
@@ -29,7 +30,7 @@ pub(crate) mod table_locks;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId, planted};
-use tidepool_cache::{Action, Answer, Location, Locks, Ticket};
+use tidepool_cache::{Action, Answer, Location, Locks, Outcome, Ticket};
 use tidepool_protocol::{Cost, EngineError, Reply, Request, RowKey, TableLock};
 
 use crate::services::Services;
@@ -122,7 +123,9 @@ pub struct Transaction {
     pub writes_intents: bool,
     /// See [`Request::Assist`].
     is_worker: bool,
-    /// Whose outcome key it holds.
+    /// If it is a delegate, or a batch of one: see [`Request::Represent`].
+    pub leader: Option<TransactionId>,
+    /// Whose outcome key it holds, or its leader does.
     pub writer: Option<tidepool_protocol::intent::WriterId>,
     /// How many scans have borrowed its snapshots. For a borrower, [`Self::extent`] of its lender.
     pub lent_operations: u64,
@@ -161,6 +164,7 @@ impl Transaction {
             companion: None,
             writes_intents: false,
             is_worker: false,
+            leader: None,
             writer: None,
             lent_operations: 0,
             cost: Cost::default(),
@@ -284,6 +288,12 @@ impl Transaction {
                 self.companion = Some(other);
                 self.reply(shard, Ok(Reply::Accompanied));
             }
+            Request::Represent { leader, writer } => {
+                (self.companion, self.leader, self.writer) =
+                    (Some(leader), Some(leader), Some(writer));
+                self.reply(shard, Ok(Reply::Accompanied));
+            }
+            Request::Withdraw { rows, steps } => self.start_withdrawal(shard, rows, steps),
             Request::Commit(commit) => self.start_commit(shard, commit),
             Request::Spill { .. } => unreachable!("it has become a commit"),
             Request::LetGo => unreachable!("it is never put off"),
@@ -299,11 +309,15 @@ impl Transaction {
         }
         let location = Location { page: answer.page.number, node: from };
         let cost = &mut self.cost;
-        *if from == shard.me { &mut cost.local_hits } else { &mut cost.remote_operations } += 1;
+        let rows = if let Outcome::GrantedMany(rows) = &outcome { rows.len() as u64 } else { 1 };
+        *if from == shard.me { &mut cost.local_hits } else { &mut cost.remote_operations } += rows;
         cost.page_transfers += u64::from(answer.moves_page);
         cost.store_reads += u64::from(answer.waited_for_store);
         shard.metrics.local_operations += u64::from(from == shard.me);
         shard.metrics.remote_operations += u64::from(from != shard.me);
+        if let Outcome::GrantedMany(rows) = outcome {
+            return self.handle_many_granted(shard, ticket, location, rows);
+        }
         match &mut self.work {
             Work::Reading(_) => self.handle_read(shard, ticket, outcome),
             Work::Sampling(_) => self.handle_sampled(shard, ticket, outcome),

@@ -5,9 +5,12 @@
 //! **Invariant.** A commit's intents are all in their pages before it is answered, and before its other writes are
 //! installed. So no outcome that follows it can be learnt by an owner that still lacks one.
 
+use std::ops::Range;
+
 use tidepool_base::{Change, TransactionId, is_intent, planted};
 use tidepool_cache::{Action, Location, Locks, Ticket};
-use tidepool_protocol::{Commit, EngineError, Premise, Reply, Request, Write};
+use tidepool_protocol::intent::Step;
+use tidepool_protocol::{Commit, EngineError, Premise, Reply, Request, RowKey, Write};
 
 use super::commit::{Place, Stage};
 use super::held::Held;
@@ -31,6 +34,7 @@ impl Transactions {
         let principal =
             self.get_mut(writer.number).filter(|it| it.id == writer && it.failure.is_none());
         let failure = principal.is_none().then_some(EngineError::Recovery);
+        let leader = principal.as_ref().and_then(|it| it.leader);
         if let Some(principal) = principal {
             held.reserve(writes.len().min(2 * principal.held.len()));
             let mut last = None;
@@ -50,7 +54,7 @@ impl Transactions {
             }
         }
         if let Some(batch) = self.get_mut(batch).filter(|it| it.failure.is_none()) {
-            (batch.held, batch.failure) = (held, failure);
+            (batch.held, batch.failure, batch.leader) = (held, failure, leader);
             (batch.companion, batch.writes_intents) = (Some(writer), true);
         } else if let Some(principal) = self.get_mut(writer.number) {
             principal.held.extend(held);
@@ -60,10 +64,28 @@ impl Transactions {
 }
 
 impl Transaction {
+    pub(super) fn start_withdrawal(
+        &mut self,
+        shard: &mut Services,
+        rows: Vec<RowKey>,
+        steps: Range<Step>,
+    ) {
+        let Some(writer) = self.writer.filter(|_| !rows.is_empty()) else {
+            return self.reply(shard, Ok(Reply::Unlocked));
+        };
+        let first = self.take_tickets(rows.len());
+        self.work = Work::Unlocking { first, outstanding: rows.len() };
+        for (index, RowKey { tree, key }) in rows.into_iter().enumerate() {
+            let withdraw = Action::Withdraw { key, writer, steps: steps.clone() };
+            shard.cache.submit(self.id, ticket_at(first, index), tree, None, withdraw);
+        }
+    }
+
     /// For a batch that has failed. The locks that it has taken over are still in its writer's name.
     pub(super) fn release_for_principal(&self, shard: &mut Services) {
-        let Some(principal) =
-            self.principal().filter(|_| !planted!(intent_failed_batch_keeps_locks))
+        let Some(principal) = self
+            .principal()
+            .filter(|_| self.writes_intents && !planted!(intent_failed_batch_keeps_locks))
         else {
             return;
         };
@@ -111,6 +133,7 @@ impl Transaction {
                 intents,
                 timestamp: committing.timestamp,
                 principal,
+                leader: self.leader,
                 has_strayed: false,
             };
             shard.cache.submit(id, ticket_at(first, index), tree, Some(location), intend);

@@ -27,6 +27,11 @@ impl Transaction {
             Work::Committing(committing) if committing.stage >= Stage::Forwarded => {
                 return self.hand_commit_to_replay(shard, committing);
             }
+            // Its locks may lie beside its leader's, and so could not be taken again.
+            _ if self.leader.is_some() => {
+                self.held.clear();
+                return self.fail(shard, EngineError::Recovery);
+            }
             _ if self.is_ended => return self.lose(shard),
             Work::Committing(_) if self.chains.is_doomed() => return self.lose(shard),
             work => self.put_aside(shard, work),

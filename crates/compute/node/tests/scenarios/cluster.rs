@@ -50,6 +50,9 @@ pub struct Cluster {
     /// Frames for these nodes are kept waiting.
     pub deaf: Vec<u32>,
     held_frames: Vec<Frame>,
+    /// So are those from the one node to the other.
+    pub slow_link: Option<(u32, u32)>,
+    slow_frames: Vec<Frame>,
     /// Every write of a page, in order, with its size.
     pub page_writes: Vec<(PageId, usize)>,
 }
@@ -78,6 +81,8 @@ impl Cluster {
             held_commands: Vec::new(),
             deaf: Vec::new(),
             held_frames: Vec::new(),
+            slow_link: None,
+            slow_frames: Vec::new(),
             page_writes: Vec::new(),
         };
         cluster.replace(&[], 1..=count);
@@ -170,11 +175,17 @@ impl Cluster {
     pub fn step(&mut self) {
         (self.now, self.steps) = (self.now + STEP, self.steps + 1);
         let mut frames = std::mem::take(&mut self.held_frames);
+        frames.extend(self.slow_frames.extract_if(.., |_| self.slow_link.is_none()));
         let mut commands = std::mem::take(&mut self.held_commands);
         for (&from, node) in &mut self.nodes {
             node.note_space(!self.stores_are_full);
             node.handle_tick(self.now);
-            node.switch().transmit(self.now, |frame| frames.push(frame));
+            node.switch().transmit(self.now, |frame| {
+                match self.slow_link == Some((from.0, frame.to.0)) {
+                    true => self.slow_frames.push(frame),
+                    false => frames.push(frame),
+                }
+            });
             commands.extend(std::iter::from_fn(|| Some((from, node.poll_storage()?))));
             while node.poll_ready().is_some() || node.poll_control().is_some() {}
         }

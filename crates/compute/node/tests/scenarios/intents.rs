@@ -9,17 +9,17 @@ use tidepool_protocol::{EngineError, LockMode, Premise, Reply, Request, Scan, Wa
 use crate::cluster::{Answer, Cluster, TREE, commit, delete, key, lock, put, scan, value_of};
 use crate::handover::pages_travel;
 
-const WRITER: WriterId = WriterId(77);
+pub const WRITER: WriterId = WriterId(77);
 
 /// Rows 1 and 2 hold their numbers. Node 4 is home to all pages, and then node 3.
-fn start() -> Cluster {
+pub fn start() -> Cluster {
     let mut cluster = Cluster::start(4, |_| {});
     cluster.commit(1, [put(1, 1), put(2, 2)]);
     cluster.rest();
     cluster
 }
 
-fn begin_large(cluster: &mut Cluster, node: u32) -> TransactionId {
+pub fn begin_large(cluster: &mut Cluster, node: u32) -> TransactionId {
     let (large, rows) = (cluster.begin(node), vec![WRITER.outcome_key()]);
     cluster
         .ask(large, Request::Lock { rows, mode: WriterId::AT_WORK, wait: WaitPolicy::Wait })
@@ -27,7 +27,11 @@ fn begin_large(cluster: &mut Cluster, node: u32) -> TransactionId {
     large
 }
 
-fn batch(writer: TransactionId, step: Step, writes: impl IntoIterator<Item = Write>) -> Request {
+pub fn batch(
+    writer: TransactionId,
+    step: Step,
+    writes: impl IntoIterator<Item = Write>,
+) -> Request {
     let intend = |write: Write| {
         let row = if let Change::Put(row) = &write.change { Some(&row[..]) } else { None };
         let (mode, versions, marks) =
@@ -38,7 +42,7 @@ fn batch(writer: TransactionId, step: Step, writes: impl IntoIterator<Item = Wri
     Request::Spill { writer, writes: writes.into_iter().map(intend).collect() }
 }
 
-fn spill(
+pub fn spill(
     cluster: &mut Cluster,
     large: TransactionId,
     step: Step,
@@ -49,7 +53,7 @@ fn spill(
     cluster.end(carrier);
 }
 
-fn finish(cluster: &mut Cluster, large: TransactionId, undone: &Undone) {
+pub fn finish(cluster: &mut Cluster, large: TransactionId, undone: &Undone) {
     let outcome = Write {
         row: WRITER.outcome_key(),
         change: Change::Put(undone.encode()),
@@ -59,7 +63,7 @@ fn finish(cluster: &mut Cluster, large: TransactionId, undone: &Undone) {
     cluster.end(large);
 }
 
-fn locked_value(answer: Answer) -> Option<i64> {
+pub fn locked_value(answer: Answer) -> Option<i64> {
     let Ok(Reply::Locked(rows)) = answer else { panic!("{answer:?} to a lock") };
     rows[0].as_ref()?.row.as_deref().map(value_of)
 }

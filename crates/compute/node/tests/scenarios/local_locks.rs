@@ -1,14 +1,21 @@
 //! A shared lock on a row of a copied page costs no message, and keeps writers out all the same.
 
 use tidepool_base::TransactionId;
-use tidepool_protocol::{Commit, EngineError, LockMode, Reply, Request, WaitPolicy};
+use tidepool_protocol::intent::WriterId;
+use tidepool_protocol::{
+    Commit, EngineError, LockMode, Premise, Reply, Request, WaitPolicy, Write,
+};
 
 use crate::cluster::{Cluster, commit, key, lock, put};
+use crate::intents::{WRITER, batch};
 
 const CHECKER: u32 = 2;
 
 fn with_copy() -> Cluster {
-    let mut cluster = Cluster::start(4, |_| {});
+    copy_in(Cluster::start(4, |_| {}))
+}
+
+fn copy_in(mut cluster: Cluster) -> Cluster {
     cluster.commit(1, [put(0, 5)]);
     (0..5).for_each(|_| cluster.rest());
     // One that stays open, as some always is at a busy bank, must not keep the page from being copied.
@@ -80,4 +87,28 @@ fn its_holder_may_go_on_to_write_the_row() {
     cluster.rest();
     assert!(!cluster.has_locks() && !cluster.node(CHECKER).cache().has_local_locks());
     assert_eq!(cluster.read_latest(CHECKER, 0), Some(6));
+}
+
+#[test]
+fn a_batch_that_fails_after_its_writer_leaves_no_surrendered_lock() {
+    let mut cluster =
+        copy_in(Cluster::start(4, |it| it.cache.placement = tidepool_cache::Placement::Pages));
+    assert_eq!(cluster.owner_of_first_leaf(), 1, "the release must have another way to go");
+    let (large, rows) = (share(&mut cluster, LockMode::Share), vec![WRITER.outcome_key()]);
+    cluster
+        .ask(large, Request::Lock { rows, mode: WriterId::AT_WORK, wait: WaitPolicy::Wait })
+        .unwrap();
+    cluster.slow_link = Some((CHECKER, 1));
+    let other = cluster.begin(3);
+    cluster.submit(other, lock(0, LockMode::NoKeyUpdate, WaitPolicy::Wait));
+    (0..10).for_each(|_| cluster.step());
+
+    let carrier = cluster.begin(CHECKER);
+    cluster
+        .submit(carrier, batch(large, 0, [Write { claim: Premise::Held, ..put(0, 6) }, put(1, 1)]));
+    cluster.end(large);
+    cluster.end(carrier);
+    (0..10).for_each(|_| cluster.step());
+    cluster.slow_link = None;
+    assert!(matches!(cluster.answer(other), Ok(Reply::Locked(_))));
 }
