@@ -66,11 +66,8 @@ pub enum Operation {
     /// A group's values in order, and any fraction.
     Statistic(Statistic),
     Fail(SqlError),
-    /// A bound in a narrower type: see `plan/widening.rs`. It and the next are never sent to another node,
-    /// which is why they come last.
-    #[serde(skip)]
+    /// A bound in a narrower type: see `plan/widening.rs`.
     Narrow(Box<tidepool_types::Type>, Comparison),
-    #[serde(skip)]
     Deferred(Deferred),
 }
 
@@ -84,7 +81,7 @@ pub enum Arithmetic {
 }
 
 /// An operation that may have to wait, and that the evaluator therefore leaves to its caller.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Deferred {
     /// Its arguments are the operands of its test, and then the outer slots that it reads.
     Subquery {
@@ -95,14 +92,16 @@ pub enum Deferred {
     Host(Box<HostFunction>),
     /// `nextval` of a sequence that the binder knew.
     NextValue(Arc<catalog::Sequence>),
-    /// One of the sequence functions, given a `regclass`.
-    Sequence(&'static str),
+
     /// An aggregate of the catalog, given an array with a record of arguments for each row.
     Fold(Box<Fold>),
+    /// One of the sequence functions, given a `regclass`. It is never sent to a worker, and so comes last.
+    #[serde(skip)]
+    Sequence(#[serde(skip)] &'static str),
 }
 
 /// Its expressions read the state, and then a row's arguments, as their parameters.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Fold {
     pub name: String,
     pub initial: Expr,

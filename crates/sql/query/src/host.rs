@@ -40,6 +40,36 @@ pub struct HostFunction {
     pub strict: bool,
 }
 
+impl HostFunction {
+    /// Those that go only by the role and the settings, and so give a worker the same.
+    const PORTABLE: [&str; 5] =
+        ["current_setting", "current_user", "session_user", "current_schema", "current_database"];
+
+    pub fn can_travel(&self) -> bool {
+        Self::PORTABLE.contains(&self.name)
+    }
+}
+
+impl serde::Serialize for HostFunction {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let place = Self::PORTABLE.iter().position(|name| *name == self.name);
+        let place = place.ok_or_else(|| serde::ser::Error::custom("it needs the connection"))?;
+        (place, self.volatility, self.strict).serialize(serializer)
+    }
+}
+
+impl<'de> serde::Deserialize<'de> for HostFunction {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (place, volatility, strict): (usize, _, _) =
+            serde::Deserialize::deserialize(deserializer)?;
+        let name = Self::PORTABLE
+            .get(place)
+            .ok_or_else(|| serde::de::Error::custom("no such function"))?;
+        // Only the binder reads a signature.
+        Ok(HostFunction { name, signature: "", volatility, strict })
+    }
+}
+
 /// Given a cursor, a table and a position: what [`crate::Execution::locked_value`] has there.
 pub const CURRENT_OF: HostFunction = HostFunction {
     name: "current of",

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tidepool_catalog::{ObjectId, PartitionMap, Restriction, Table};
 use tidepool_types::{Comparison, Result, Value};
@@ -12,7 +13,7 @@ use crate::expr::Expr;
 use crate::write::{IndexShape, evaluate_for};
 
 /// All that lies above and below one table. Expressions here read a row from the first slots.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Partitions {
     /// The table, its ancestors and its descendants, as far as they are partitioned.
     pub routers: BTreeMap<ObjectId, Router>,
@@ -20,28 +21,28 @@ pub struct Partitions {
     pub leaves: BTreeMap<ObjectId, Leaf>,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Router {
     pub table: Arc<Table>,
     pub key: Vec<Expr>,
     pub map: PartitionMap,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Leaf {
     pub table: Arc<Table>,
     pub indexes: Vec<IndexShape>,
 }
 
 /// A condition on one part of a partition key. Its `value` is fixed for the whole scan.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct KeyTest {
     pub part: Expr,
     pub relation: Relation,
     pub value: Expr,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Relation {
     Compares(Comparison),
     /// The value is an array.

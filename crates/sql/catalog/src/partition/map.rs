@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use tidepool_base::Key;
 use tidepool_types::{Comparison, KeyOrder, Result, Type, Value, bail, partition_hash, sql_error};
 
@@ -20,7 +21,7 @@ const ABOVE_ALL: u8 = 2;
 const MAX_COMBINATIONS: usize = 4096;
 
 /// The bounds of one table's own partitions.
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct PartitionMap {
     strategy: Strategy,
     types: Vec<Type>,

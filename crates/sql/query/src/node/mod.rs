@@ -12,6 +12,7 @@ mod write;
 
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use tidepool_catalog::{Sequence, Table, VirtualTable};
 use tidepool_types::{Comparison, Text, Type};
 
@@ -22,7 +23,7 @@ use crate::expr::{Expr, Operation, Slot, Slots};
 use crate::parse::with_room;
 
 /// A whole statement, ready to run.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Program {
     pub root: Node,
     pub outputs: Vec<Slot>,
@@ -46,7 +47,7 @@ pub struct Program {
     pub labels: Vec<Text>,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Subquery {
     pub form: SubqueryForm,
     pub node: Node,
@@ -55,7 +56,7 @@ pub struct Subquery {
     pub correlated: bool,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub enum SubqueryForm {
     #[default]
     Exists,
@@ -72,7 +73,7 @@ pub enum SubqueryForm {
 }
 
 /// A query of a WITH clause. Its rows are made on demand, once, and kept for all its readers.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Cte {
     pub name: Text,
     pub node: Node,
@@ -82,7 +83,7 @@ pub struct Cte {
     pub writes: bool,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Node {
     pub kind: Kind,
     pub inputs: Vec<Node>,
@@ -97,7 +98,7 @@ pub struct Node {
     pub keys_ahead: Vec<usize>,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Estimate {
     pub rows: f64,
     pub cost: f64,
@@ -105,7 +106,7 @@ pub struct Estimate {
     pub ordered: bool,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub enum Kind {
     /// One row of no columns.
     #[default]
@@ -119,10 +120,7 @@ pub enum Kind {
     Partitions(Box<PartitionScan>),
     /// Its first input is a scan, and its second the same without the conditions on the outer row.
     Repeated(Repeated),
-    Computed {
-        source: Computed,
-        outputs: Vec<Slot>,
-    },
+
     /// Functions that return sets, side by side, the shorter ones padded with NULL.
     Functions {
         calls: Vec<SetCall>,
@@ -179,8 +177,16 @@ pub enum Kind {
     },
     /// Starts these CTEs afresh.
     With(Vec<usize>),
+    /// This and all after it are never sent to a worker.
+    #[serde(skip)]
     Lock(Box<Lock>),
+    #[serde(skip)]
     Modify(Box<Modify>),
+    #[serde(skip)]
+    Computed {
+        source: Computed,
+        outputs: Vec<Slot>,
+    },
 }
 
 #[derive(Clone, Debug)]
@@ -189,7 +195,7 @@ pub enum Computed {
     Sequence(Arc<Sequence>),
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SetCall {
     pub call: Expr,
     pub returns_set: bool,
@@ -202,14 +208,14 @@ pub struct SetCall {
     pub outputs: Vec<Slot>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Join {
     pub kind: JoinKind,
     pub method: JoinMethod,
     pub conditions: Vec<Expr>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum JoinKind {
     Inner,
     Left,
@@ -220,7 +226,7 @@ pub enum JoinKind {
     Anti,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum JoinMethod {
     /// Runs the right side again for each left row.
     Nested,

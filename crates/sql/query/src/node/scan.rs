@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use tidepool_catalog::{Index, ObjectId, Table};
 use tidepool_txn::LockMode;
 use tidepool_types::Text;
@@ -12,7 +13,7 @@ use crate::partitions::{KeyTest, Partitions};
 use crate::write::IndexShape;
 
 /// A table in a statement: a slot for each column, in order, then one for the row's key.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TableSlots {
     pub table: Arc<Table>,
     pub first: Slot,
@@ -20,7 +21,7 @@ pub struct TableSlots {
     pub partitions: Option<Arc<Partitions>>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PartitionScan {
     pub of: TableSlots,
     /// The partition that each input reads, in ascending order.
@@ -33,7 +34,7 @@ pub struct PartitionScan {
     pub places: std::collections::BTreeMap<ObjectId, usize>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Scan {
     pub of: TableSlots,
     /// Policies hide some of its rows, which the planner must then not look at either.
@@ -58,7 +59,7 @@ pub struct Scan {
 }
 
 /// The conditions of a scan that depend on the outer row.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Repeated {
     /// Equalities, as the table's side and the outer row's.
     pub keys: Vec<(Expr, Expr)>,
@@ -66,7 +67,7 @@ pub struct Repeated {
 }
 
 /// Which keys to visit. The default is the whole table.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Access {
     /// `None` for the table's own tree.
     pub index: Option<usize>,
@@ -84,7 +85,8 @@ pub struct Access {
     /// The choices have values from a sample of the rows, which the role may have no right to see.
     pub skips: bool,
     pub reverse: bool,
-    /// For a scan of the whole table: what an inverted index may narrow it down to.
+    /// For a scan of the whole table: what an inverted index may narrow it down to. A worker does without.
+    #[serde(skip)]
     pub searches: Vec<TermSearch>,
 }
 
@@ -100,7 +102,7 @@ pub struct TermSearch {
 /// A value, and whether the range includes it.
 pub type Bound = (Expr, bool);
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum KeyTerm {
     Value(Expr),
     Null,

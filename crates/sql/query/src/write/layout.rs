@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tidepool_catalog::{ForeignKey, Index, IndexEntry, IndexSource, ObjectId, Table};
 use tidepool_types::{
@@ -65,7 +66,7 @@ pub(crate) struct DomainCheck {
     pub error: SqlError,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct IndexShape {
     pub parts: Vec<Expr>,
     /// The conjuncts of a partial index's WHERE.
