@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidepool_base::control::View;
-use tidepool_base::{Incarnation, Moment};
+use tidepool_base::{Epoch, Incarnation, Moment};
 
 pub const NO_LEASE: &str = "it has no lease from the stores";
 pub const EVICTED: &str = "it was evicted from the cluster";
@@ -50,6 +50,8 @@ pub struct Standing {
     pub step: Step,
     /// When the shard was last open.
     pub closed_at: Moment,
+    /// When it entered this era, unless that is the cluster's first.
+    pub heard_of_eviction_at: Option<Moment>,
     pub lease_until: Moment,
     pub departure: Departure,
     pub is_demoted: bool,
@@ -62,6 +64,7 @@ impl Standing {
             view: View::default(),
             step: Step::Entering,
             closed_at: now,
+            heard_of_eviction_at: None,
             lease_until: Moment::ZERO,
             departure: Departure::Staying,
             is_demoted: false,
@@ -73,6 +76,9 @@ impl Standing {
         self.is_demoted = view.member_with(me).is_some_and(|it| it.is_demoted());
         if self.is_open() {
             self.closed_at = now;
+        }
+        if view.era > self.view.era.max(Epoch(1)) {
+            self.heard_of_eviction_at = Some(now);
         }
         (self.view, self.step) = (view, Step::Entering);
     }

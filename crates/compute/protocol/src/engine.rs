@@ -67,6 +67,11 @@ pub trait Engine {
     /// Whether a node is known to have been a member, and to be one no longer.
     fn has_left(&self, node: Incarnation) -> bool;
 
+    /// For how long the lease of every evicted node has been over, at least. Costs no message.
+    fn since_eviction(&self) -> Duration {
+        Duration::MAX
+    }
+
     /// An id that no one has used. Costs no message: a tree exists, empty, until it is written.
     fn new_tree(&self) -> Result<TreeId, EngineError>;
 

@@ -139,6 +139,10 @@ impl Engine for Critical {
         critical(|| self.0.has_left(node))
     }
 
+    fn since_eviction(&self) -> Duration {
+        critical(|| self.0.since_eviction())
+    }
+
     fn new_tree(&self) -> Result<TreeId, EngineError> {
         critical(|| self.0.new_tree())
     }

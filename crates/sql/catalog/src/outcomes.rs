@@ -62,12 +62,14 @@ impl CatalogSession {
         let finding = async {
             if let Some(status) = written_status(&Errand::begin(engine)?, id).await? {
                 return Ok(status);
+            } else if is_standby {
+                return Ok(TransactionStatus::InProgress);
             }
             let position = sequence_position(engine, &ids()).await?;
             if id >= position.last_value as u64 + u64::from(position.is_called) {
                 bail!(INVALID_PARAMETER_VALUE, "transaction ID {id} is in the future");
             }
-            if is_standby { Ok(TransactionStatus::InProgress) } else { settle(engine, id).await }
+            settle(engine, id).await
         };
         transaction.wait_for(finding).await?
     }

@@ -135,7 +135,8 @@ impl<'a> Connection<'a> {
                 && !frontend::only_prepares(self.input.unread())
                 && !turnstile.try_enter()
             {
-                wait_for_turn(turnstile, self.session.interrupt()).await;
+                let turn = wait_for_turn(turnstile, self.session.interrupt());
+                self.session.wait_in_queue(turn).await;
             }
             self.session.patiently(Session::vouch_for_locks).await?;
             if self.is_ready && self.session.status() == Status::Idle {
@@ -348,6 +349,11 @@ impl<'a> Connection<'a> {
             .inspect_err(|_| self.output.retract_statement())?;
         if commits {
             self.session.sync().await?;
+        }
+        // A BEGIN can't time out, so the wait before it counts for the statement behind it.
+        let is_begin = |command: &str| matches!(command, "BEGIN" | "START TRANSACTION");
+        if !matches!(&outcome, Outcome::Complete(tag) if is_begin(&tag.command)) {
+            self.session.forget_queue();
         }
         match outcome {
             Outcome::Complete(tag) => self.output.complete(&tag),

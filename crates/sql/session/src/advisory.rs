@@ -5,8 +5,12 @@
 //! of the session's transactions, so that deadlocks through both are found. Its node's eviction takes the
 //! holder's locks away. The session finds that out before it next answers or commits, or
 //! within a second if it is silent, and ends, as a session of PostgreSQL does when it loses its locks.
+//!
+//! **Invariant: no session hears that it has a lock while its last holder is still connected to a running node.** That holder is
+//! ended only some time after the lease, which may merely have lapsed. So after an eviction its successors wait as long.
 
 use std::collections::BTreeMap;
+use std::future::poll_fn;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,8 +25,10 @@ use crate::restore::Restore;
 use crate::vouching::Sentry;
 
 const LOCKS: TreeId = TreeId(17);
-/// After this long without a lease, the node gives up its transactions in any case.
+/// For how long a holder outlasts its node's lease.
 const PATIENCE: Duration = Duration::from_millis(500);
+/// By then its sentry has looked, however slow its clock.
+const TIME_TO_END_HOLDERS: Duration = Duration::from_millis(700);
 
 /// What a function of the family asks for.
 pub(crate) struct Call {
@@ -248,8 +254,15 @@ impl AdvisoryLocks {
                 let end_session = move || interrupt.raise(EngineError::Terminated);
                 Sentry::post(holder.engine().clone(), Some(holder.id()), PATIENCE, end_session)
             });
-            self.holder = Some(holder);
-            *self.held.entry((key.clone(), mode)).or_default() += 1;
+            self.holder = Some(holder.clone());
+            let count = self.held.entry((key.clone(), mode)).or_default();
+            *count += 1;
+            if *count == 1
+                && let Err(interruption) = outwait_evicted_holders(&holder).await
+            {
+                self.release(key.clone(), mode).await?;
+                return Err(interruption.into());
+            }
         }
         Ok(is_locked)
     }
@@ -272,6 +285,19 @@ impl AdvisoryLocks {
         }
         self.release(key, mode).await.map(|()| true)
     }
+}
+
+async fn outwait_evicted_holders(holder: &Transaction) -> Result<(), EngineError> {
+    let left = TIME_TO_END_HOLDERS.saturating_sub(holder.engine().since_eviction());
+    if left.is_zero() || planted!(sql_advisory_lock_moves_early) {
+        return Ok(());
+    }
+    let mut timer = Box::pin(tokio::time::sleep(left));
+    poll_fn(|context| {
+        holder.interrupt().watch(context.waker())?;
+        timer.as_mut().poll(context).map(Ok)
+    })
+    .await
 }
 
 fn lost(cause: EngineError) -> SqlError {

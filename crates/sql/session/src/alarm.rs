@@ -16,6 +16,8 @@ pub(crate) struct Alarm {
     pub lock_timeout: Cell<Option<Duration>>,
     /// The transaction runs again because a lock timed out, so it has done its waiting.
     pub has_waited: Cell<bool>,
+    /// How long the next statement has already waited to begin.
+    pub queued_for: Cell<Duration>,
     deadline: Cell<Option<Instant>>,
     /// It stops a statement as the other does. The session then finds that no time is left.
     transaction_deadline: Cell<Option<Instant>>,
@@ -32,9 +34,12 @@ impl Alarm {
     /// Forgets a timeout that came too late for the last statement. A cancel request stays, since
     /// it is meant for all that the client has sent.
     pub fn restart(&self, statement_timeout: Option<Duration>) {
-        let deadline = statement_timeout.map(|timeout| Instant::now() + timeout);
-        self.set_deadline(deadline);
-        self.interrupt.withdraw(EngineError::StatementTimeout);
+        let left = statement_timeout.map(|timeout| timeout.saturating_sub(self.queued_for.get()));
+        self.set_deadline(left.map(|left| Instant::now() + left));
+        match left {
+            Some(Duration::ZERO) => self.interrupt.raise(EngineError::StatementTimeout),
+            _ => self.interrupt.withdraw(EngineError::StatementTimeout),
+        }
     }
 
     fn set_deadline(&self, of_statement: Option<Instant>) {

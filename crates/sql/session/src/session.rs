@@ -249,6 +249,19 @@ impl Session {
         self.note_input();
     }
 
+    /// Waits for its `turn` to begin a transaction. That counts toward `statement_timeout`, until [`Self::forget_queue`].
+    pub async fn wait_in_queue(&self, turn: impl Future<Output = ()>) {
+        let since = tokio::time::Instant::now();
+        self.alarm.restart(self.settings.statement_timeout);
+        self.alarm.watch(std::pin::pin!(turn)).await;
+        self.alarm.queued_for.set(since.elapsed());
+    }
+
+    /// Later statements have their full time.
+    pub fn forget_queue(&self) {
+        self.alarm.queued_for.set(Duration::ZERO);
+    }
+
     /// Call this whenever more is read from the client, which may have seen others commit meanwhile.
     pub fn note_input(&self) {
         self.transaction.iter().for_each(|it| it.observe_now(Source::Client));
@@ -310,6 +323,7 @@ impl Session {
 
     /// Call this before ReadyForQuery. Between transactions there is nothing to run again.
     pub fn come_to_rest(&mut self) {
+        self.forget_queue();
         if self.block.phase == Phase::Idle && self.notifications.is_listening() {
             self.end_attempt();
         }

@@ -74,7 +74,8 @@ impl Parsed {
             })
             .await
         } else {
-            tidepool_query::parse(text)
+            // If an interrupt failed a BEGIN, what was sent behind it would run outside any transaction.
+            Interrupt::govern(None, || tidepool_query::parse(text))
         };
         let source: Rc<str> = text.into();
         let statements = statements.map_err(|error| in_characters(error, text, 0))?.into_iter();

@@ -142,6 +142,11 @@ impl Network {
         self.latency.draw(&mut self.random) + self.link(route).extra_delay
     }
 
+    /// For packets that lie in a socket. However far they have come, they don't travel again.
+    pub fn time_to_read(&mut self) -> Duration {
+        self.latency.draw(&mut self.random)
+    }
+
     /// Returns when to call [`Network::receive`], unless the packet was dropped.
     pub fn send(&mut self, now: Time, route: Route, packet: Packet) -> Option<Time> {
         let due = now + self.delay(route);

@@ -30,6 +30,7 @@ pub struct NodeProcess {
     /// Rises at each boot and crash, which voids the timers set before.
     pub boot: u32,
     pub pauses: u32,
+    pub resumed_at: Time,
     /// What came due during a pause.
     pub held: Vec<Event>,
     pub fuse: Option<Fuse>,

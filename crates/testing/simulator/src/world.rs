@@ -245,7 +245,10 @@ impl World {
         note!(self, "{place} resumes");
         *self.pauses(place) -= 1;
         let held = match place {
-            Place::Node(process) => std::mem::take(&mut self.nodes[process].held),
+            Place::Node(process) => {
+                self.nodes[process].resumed_at = self.now();
+                std::mem::take(&mut self.nodes[process].held)
+            }
             Place::Store(store) => std::mem::take(&mut self.stores[store].held),
         };
         for event in held {
@@ -253,7 +256,7 @@ impl World {
         }
         for from in self.places() {
             let route = Route { from, to: place };
-            self.timeline.after(self.network.delay(route), Event::Arrival(route));
+            self.timeline.after(self.network.time_to_read(), Event::Arrival(route));
         }
     }
 

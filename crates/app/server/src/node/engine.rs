@@ -79,6 +79,11 @@ impl Engine for LocalEngine {
         self.hub.core.lock().shard.view().has_left(node)
     }
 
+    fn since_eviction(&self) -> std::time::Duration {
+        let core = self.hub.core.lock();
+        core.shard.live().map(|it| it.since_eviction(tidepool_net::now())).unwrap_or_default()
+    }
+
     fn new_tree(&self) -> Result<TreeId, EngineError> {
         self.hub.core.lock().shard.new_tree()
     }

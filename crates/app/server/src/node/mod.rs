@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | one for each shard | the shard, its clients' SQL, its links | `event_loop`, `hub`, `links`, `admission` |
 //! | supervisor | the node's membership and lease | `supervision` |
+//! | observer | how its shards and links fare | `observer` |
 //! | watchdog | any shard whose thread is held up | `watchdog` |
 //! | door | new clients until their startup packet, and cancel requests | `door`, `logins` |
 //! | main | makes links, answers questions, handles signals | this one |
@@ -20,6 +21,7 @@ mod leaving;
 mod links;
 mod logins;
 mod memory;
+mod observer;
 mod outbox;
 mod pace;
 mod ports;

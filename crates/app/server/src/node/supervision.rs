@@ -1,5 +1,8 @@
 //! The thread that runs the node's [`Supervisor`]. It runs no SQL and waits for no shard, so that
 //! nothing which a client does can keep it from renewing the lease.
+//!
+//! Nor does it touch the links between nodes. On a busy host a shard's thread may lose its core while it has
+//! one locked, for longer than a lease. All such work is the observer's (`observer.rs`).
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,25 +23,10 @@ use tokio::time::{MissedTickBehavior, timeout};
 
 use super::Process;
 use super::bell::News;
-use super::strain::StrainGauge;
-use super::watchdog::outlast_a_long_step;
+use super::observer;
 
 const TICK: Duration = Duration::from_millis(20);
 const PROBE_PATIENCE: Duration = Duration::from_secs(2);
-/// A shard that stays broken for so long will not come back, and no thread can be stopped from outside.
-const TIME_TO_MEND: Duration = Duration::from_secs(20);
-
-/// For how long some shard has been broken. It counts ticks, so that a pause of the process adds nothing.
-#[derive(Default)]
-struct Breakdown(Cell<Duration>);
-
-impl Breakdown {
-    /// Call it at each tick. Says whether it is time to give up.
-    fn is_final(&self, is_broken: bool) -> bool {
-        self.0.set(if is_broken { self.0.get() + TICK } else { Duration::ZERO });
-        self.0.get() >= TIME_TO_MEND
-    }
-}
 
 struct Supervision {
     process: Arc<Process>,
@@ -46,40 +34,38 @@ struct Supervision {
     /// The newest request for each voter that has had no link yet.
     held: RefCell<BTreeMap<StoreId, Bytes>>,
     last_answer: Cell<Moment>,
-    breakdown: Breakdown,
-    gauge: RefCell<StrainGauge>,
 }
 
 pub(super) fn start(
     process: Arc<Process>,
     reports: mpsc::UnboundedReceiver<(usize, Report)>,
 ) -> std::io::Result<()> {
+    let observed = observer::start(process.clone())?;
     thread::Builder::new().name("supervisor".to_owned()).spawn(move || {
+        tidepool_store::prefer_to_go_first();
         let event_loop =
             Builder::new_current_thread().enable_all().build_local(LocalOptions::default());
-        let (voters, held, breakdown, gauge) = Default::default();
-        let supervision = Rc::new(Supervision {
-            process,
-            last_answer: now().into(),
-            voters,
-            held,
-            breakdown,
-            gauge,
-        });
-        event_loop.expect("the supervisor needs an event loop").block_on(supervision.run(reports));
+        let (voters, held) = Default::default();
+        let supervision = Rc::new(Supervision { process, last_answer: now().into(), voters, held });
+        let running = supervision.run(reports, observed);
+        event_loop.expect("the supervisor needs an event loop").block_on(running);
     })?;
     Ok(())
 }
 
 impl Supervision {
-    async fn run(self: Rc<Self>, mut reports: mpsc::UnboundedReceiver<(usize, Report)>) {
+    async fn run(
+        self: Rc<Self>,
+        mut reports: mpsc::UnboundedReceiver<(usize, Report)>,
+        mut observed: mpsc::Receiver<Observations>,
+    ) {
         spawn_local(self.clone().call_voters());
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
                 biased;
-                _ = ticks.tick() => self.tick(),
+                _ = ticks.tick() => self.tick(&mut observed),
                 Some((shard, report)) = reports.recv() => {
                     self.input(|supervisor, now| supervisor.handle_report(now, shard, report));
                 }
@@ -87,21 +73,14 @@ impl Supervision {
         }
     }
 
-    fn tick(self: &Rc<Self>) {
-        let hubs = &self.process.hubs;
-        let peers = self.process.shared.outbox.peer_reports();
+    fn tick(self: &Rc<Self>, observed: &mut mpsc::Receiver<Observations>) {
         self.input(|supervisor, now| {
-            let is_broken = hubs.iter().any(|hub| hub.vitals.is_broken(now));
-            if self.breakdown.is_final(is_broken) {
-                tracing::error!("a shard is stuck: exiting, so that the node can be started again");
-                std::process::exit(1);
-            } else if is_broken {
-                return;
+            while let Ok(observations) = observed.try_recv() {
+                supervisor.handle_observations(observations);
             }
-            let strain = self.gauge.borrow_mut().read(now, TICK, hubs);
-            supervisor.handle_observations(Observations { peers, strain });
-            supervisor.handle_tick(now);
-            hubs.iter().for_each(|hub| outlast_a_long_step(hub, now));
+            if !self.process.hubs.iter().any(|hub| hub.vitals.is_broken(now)) {
+                supervisor.handle_tick(now);
+            }
         });
     }
 
@@ -192,20 +171,5 @@ impl Supervision {
         let mut dialer = Dialer::new(&probe.address, self.process.secret.clone(), greeting);
         while dialer.dial().await.receiver.message::<bool>().await.is_err() {}
         self.input(|supervisor, now| supervisor.handle_reached(now, probe));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_an_unbroken_breakdown_ends_the_process() {
-        let (breakdown, ticks) = (Breakdown::default(), TIME_TO_MEND.div_duration_f64(TICK) as u32);
-        for _ in 0..2 {
-            assert!(!breakdown.is_final(false));
-            assert!((1..ticks).all(|_| !breakdown.is_final(true)));
-        }
-        assert!(breakdown.is_final(true));
     }
 }

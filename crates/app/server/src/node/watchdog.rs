@@ -6,7 +6,7 @@
 //!
 //! - If the thread is **in SQL**, the shard is free. The *watchdog* thread notices within a few
 //!   milliseconds, and makes the shard's rounds. Only the clients of that thread wait.
-//! - If the shard itself is **in a long step**, others can only wait for it. The supervisor's thread
+//! - If the shard itself is **in a long step**, others can only wait for it. The observer's thread
 //!   reads its links for its siblings and shows its peers that it lives, up to a limit.
 //!
 //! Nothing here bears on safety. A process that is dead or paused has no watchdog either.
@@ -98,7 +98,7 @@ fn tend_links(hub: &Hub, may_read: impl Fn(Route) -> bool) {
     }
 }
 
-/// For the supervisor's thread, which must never wait for a shard.
+/// For the observer's thread, which must never wait for a shard.
 pub(super) fn outlast_a_long_step(hub: &Hub, now: Moment) {
     if hub.vitals.since_tick(now) >= LONG_STEP {
         tend_links(hub, |route| !matches!(route, Route::Pages(_)));

@@ -9,7 +9,10 @@ use tempfile::TempDir;
 use tidepool_testbed::postgres::{Client, NoTls};
 use tidepool_testbed::{Cluster, fail, repository, rows, sqlstate, succeed};
 
+use crate::outcomes::{assert_new_outcomes_are_told, status};
 use crate::start;
+
+const FIRST_TRANSACTION_ID: u64 = 16384;
 
 struct Written(TempDir);
 
@@ -64,6 +67,12 @@ impl Written {
             ALTER TABLE bank.accounts RENAME state TO standing;
             SELECT sum(total) FROM bank.totals";
         assert_eq!(rows(&mut cluster.connect(1), writes), ["122117.00"]);
+
+        // Those releases kept no outcomes, so none is made up for the id that `after.sql` took.
+        let client = &mut cluster.connect(0);
+        assert_eq!(status(client, FIRST_TRANSACTION_ID), "forgotten");
+        assert_new_outcomes_are_told(client);
+        assert_eq!(status(client, FIRST_TRANSACTION_ID), "forgotten");
         succeed(&mut cluster.tidepool(&["check"]));
     }
 }

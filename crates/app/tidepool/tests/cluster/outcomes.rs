@@ -4,8 +4,9 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use tidepool_testbed::postgres::Client;
-use tidepool_testbed::{Relay, eventually, rows, sqlstate};
+use tidepool_testbed::{Background, Relay, eventually, rows, sqlstate, succeed};
 
+use crate::backups::follow;
 use crate::control::behind_relays;
 use crate::greedy_clients::raw;
 use crate::start;
@@ -14,7 +15,7 @@ fn begin(client: &mut Client) -> u64 {
     rows(client, "BEGIN; SELECT pg_current_xact_id()")[0].parse().unwrap()
 }
 
-fn status(client: &mut Client, id: u64) -> String {
+pub fn status(client: &mut Client, id: u64) -> String {
     rows(client, &format!("SELECT coalesce(pg_xact_status('{id}'), 'forgotten')")).remove(0)
 }
 
@@ -53,6 +54,53 @@ fn any_node_tells_each_outcome_also_after_sweeps_and_a_restart() {
     for (id, outcome) in outcomes {
         assert_eq!(rows(&mut asker, &format!("SELECT txid_status({id})")), [outcome], "{id}");
     }
+}
+
+#[test]
+fn a_standby_tells_the_outcomes_that_have_reached_it_and_the_rest_once_it_is_promoted() {
+    let (first, second) = (start("--nodes 1"), start("--nodes 1"));
+    let archive = tempfile::tempdir().unwrap();
+    let mut backup = follow(&first, archive.path());
+    backup.output_line();
+    let mut standby =
+        Background::start(second.tidepool(&["standby", "--from"]).arg(archive.path()));
+    standby.output_line();
+    let (mut writer, mut asker) = (first.connect(0), second.connect(0));
+
+    backup.pause();
+    let [committed, rolled_back, open] = ["COMMIT", "ROLLBACK", ""].map(|end| {
+        let id = begin(&mut writer);
+        rows(&mut writer, end);
+        id
+    });
+    assert_eq!([committed, rolled_back].map(|id| status(&mut asker, id)), ["in progress"; 2]);
+    assert_eq!(status(&mut first.connect(0), rolled_back), "aborted");
+    backup.resume();
+    for (id, outcome) in [(committed, "committed"), (rolled_back, "aborted")] {
+        eventually("it has arrived", || status(&mut asker, id) != "in progress");
+        assert_eq!(status(&mut asker, id), outcome);
+    }
+    assert_eq!(status(&mut asker, open), "in progress");
+
+    first.kill_all();
+    succeed(&mut second.tidepool(&["promote"]));
+    let asker = &mut second.connect(0);
+    let outcomes = [committed, rolled_back, open].map(|id| status(asker, id));
+    assert_eq!(outcomes, ["committed", "aborted", "aborted"]);
+    assert!(assert_new_outcomes_are_told(asker) > open);
+}
+
+/// Returns the first new id.
+pub fn assert_new_outcomes_are_told(client: &mut Client) -> u64 {
+    let ids = ["ROLLBACK", "COMMIT"].map(|end| {
+        let id = begin(client);
+        rows(client, end);
+        id
+    });
+    assert_eq!(ids.map(|id| status(client, id)), ["aborted", "committed"]);
+    rows(client, "SELECT pg_current_snapshot()");
+    assert_eq!(ids.map(|id| status(client, id)), ["aborted", "committed"]);
+    ids[0]
 }
 
 #[test]

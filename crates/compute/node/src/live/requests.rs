@@ -96,6 +96,10 @@ impl LiveShard {
         self.services.cache.short_operations()
     }
 
+    pub fn since_eviction(&self, now: Moment) -> Duration {
+        self.services.standing.heard_of_eviction_at.map_or(Duration::MAX, |then| now - then)
+    }
+
     pub fn new_tree(&mut self) -> Result<TreeId, EngineError> {
         self.trees_made += 1;
         Ok(TreeId(self.services.me.unique_number(self.trees_made)))

@@ -66,6 +66,22 @@ fn a_cancel_request_or_a_timeout_ends_the_wait() {
     eventually("it queues", || server.barrier.refusals.load(SeqCst) == 1);
     client.cancel();
     assert_eq!(client.lines(), ["ERROR 57014"]);
-    assert_eq!(impatient.query("TABLE t").lines().pop().unwrap(), "SELECT 0");
+    assert_eq!(impatient.query("TABLE t").lines(), ["ERROR 57014"]);
     assert_eq!(server.barrier.refusals.load(SeqCst), 2);
+}
+
+#[test]
+fn a_timeout_in_the_queue_spares_a_begin_and_fails_what_was_sent_with_it() {
+    let server = TestServer::start();
+    let mut client = server.connect();
+    client.query("CREATE TABLE t (id int PRIMARY KEY)").lines();
+    client.query("SET statement_timeout = '1s'").lines();
+    server.barrier.is_shut.store(true, SeqCst);
+
+    assert_eq!(client.query("BEGIN").lines(), ["BEGIN"]);
+    assert_eq!(client.query("INSERT INTO t VALUES (1); COMMIT").lines(), ["INSERT 0 1", "COMMIT"]);
+    assert_eq!(client.query("BEGIN; INSERT INTO t VALUES (2)").lines(), ["BEGIN", "ERROR 57014"]);
+    assert_eq!(client.query("COMMIT").lines(), ["ROLLBACK"]);
+    client.extended("BEGIN").extended("INSERT INTO t VALUES (3)").extended("COMMIT").sync();
+    assert_eq!(client.lines(), ["BEGIN", "ERROR 57014"]);
 }

@@ -29,8 +29,8 @@ pub struct Client {
     /// It never hangs up, and sets no timeouts.
     pub(super) is_patient: bool,
     pub(super) number: u64,
-    process: usize,
-    boot: u32,
+    pub(super) process: usize,
+    pub(super) boot: u32,
     connection: Option<Connection>,
     has_timeouts: bool,
     last_request: String,

@@ -96,6 +96,12 @@ impl Engine for SimulatedEngine {
         self.call(|node, _| node.has_lost(self.thread, other)).unwrap_or_default()
     }
 
+    fn since_eviction(&self) -> std::time::Duration {
+        let least =
+            self.call(|node, now| node.shards().iter().map(|it| it.since_eviction(now)).min());
+        least.flatten().unwrap_or_default()
+    }
+
     fn new_tree(&self) -> Result<TreeId, EngineError> {
         self.call(|node, _| node.new_tree(self.thread)).unwrap_or(Err(DEAD))
     }

@@ -15,6 +15,8 @@ pub struct History {
     pub holds: BTreeMap<i64, Vec<(i64, Time)>>,
     /// The transfers that draw their id after they have updated their accounts.
     pub late_draws: Vec<i64>,
+    /// By advisory lock.
+    pub leaders: BTreeMap<i64, Leader>,
     pub sightings: Vec<Sighting>,
     /// The newest table of `jobs/migrations.rs` whose creation was acknowledged.
     pub newest_table: Option<i64>,
@@ -22,6 +24,15 @@ pub struct History {
     pub audits: Vec<BTreeMap<&'static str, Rows>>,
     /// Of when each answer came, for showing that a seed replays.
     pub fingerprint: FxHasher,
+}
+
+/// A client that was told that its session has an advisory lock, and has heard nothing since.
+#[derive(Clone, Copy)]
+pub struct Leader {
+    pub client: u64,
+    pub process: usize,
+    pub boot: u32,
+    pub asked: Time,
 }
 
 /// A transaction that would leave a trace if it committed.

@@ -1,9 +1,13 @@
 //! Jobs whose only safeguard is a lock, or SERIALIZABLE.
 
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::Poll;
+
 use crate::sql::client::{Client, Result};
 use crate::sql::connection::{Failure, sql};
-use crate::sql::history::Deed;
-use crate::time::millis;
+use crate::sql::history::{Deed, Leader};
+use crate::time::{Time, millis};
 use crate::world::World;
 
 impl Client {
@@ -41,6 +45,7 @@ impl Client {
         if in_transaction && self.random.percent(30) {
             self.query("select count(*) from turns").await?;
         }
+        let asked = self.now();
         let scope = if is_for_session { "" } else { "_xact" };
         if self.random.percent(70) {
             self.query(sql(format!("select pg_advisory{scope}_lock($1)"), [lock])).await?;
@@ -49,7 +54,10 @@ impl Client {
         {
             return self.query("rollback").await.map(drop);
         }
-        self.linger().await;
+        match is_for_session {
+            true => self.sit_on_lock(lock, asked).await?,
+            false => self.linger().await,
+        }
         let turn = self.value(sql("select count(*) from turns where lock = $1", [lock])).await;
         // If it is told only to try again, an application goes on as if it had its lock.
         let is_told_to_retry = matches!(&turn, Err(Failure::Error { state, message })
@@ -67,6 +75,34 @@ impl Client {
         Ok(())
     }
 
+    /// Lingers like the leader of some service, which sends nothing and leads for as long as it is connected.
+    async fn sit_on_lock(&mut self, lock: i64, asked: Time) -> Result {
+        let me = Leader { client: self.number, process: self.process, boot: self.boot, asked };
+        let rival = self.world.with(|world| {
+            let last = world.sql.history.leaders.insert(lock, me)?;
+            let has_kept_running = |it: Leader| {
+                let node = &world.nodes[it.process];
+                node.boot == it.boot && node.pauses == 0 && node.resumed_at < it.asked
+            };
+            (has_kept_running(last) && has_kept_running(me) && !world.shape.broken_clocks)
+                .then_some(last.client)
+        });
+        self.require(rival.is_none(), "exclusion", || {
+            format!("client {rival:?} is still connected")
+        });
+        let farewell = {
+            let mut lingering = pin!(self.linger());
+            let mut farewell = pin!(self.connection()?.receive());
+            poll_fn(|context| match farewell.as_mut().poll(context) {
+                Poll::Pending => lingering.as_mut().poll(context).map(|()| None),
+                heard => heard.map(Some),
+            })
+            .await
+        };
+        self.world.with(|world| world.sql.history.leaders.retain(|_, it| it.client != me.client));
+        farewell.and_then(|it| self.judge_reply(it).failure).map_or(Ok(()), Err)
+    }
+
     /// Write skew: a doctor goes off call if another is on, and otherwise comes back.
     pub(super) async fn go_off_call(&mut self) -> Result {
         self.expected = &["40001"];
@@ -80,17 +116,18 @@ impl Client {
     }
 
     /// Now and then waits until some node has been evicted, and a moment more.
-    pub(super) async fn linger(&mut self) {
-        let era = |world: &mut World| world.membership.view.era;
+    pub(super) fn linger(&mut self) -> impl Future<Output = ()> + use<> {
+        let (world, era) = (self.world.clone(), |world: &mut World| world.membership.view.era);
         let (first, is_stormy) =
-            (self.world.with(era), self.world.now() > self.world.with(|it| it.history.fair_until));
-        if !is_stormy || !self.random.percent(15) {
-            return;
+            (world.with(era), world.now() > world.with(|it| it.history.fair_until));
+        let moment = (is_stormy && self.random.percent(15)).then(|| self.random.millis(1..=300));
+        async move {
+            let Some(moment) = moment else { return };
+            let deadline = world.now() + millis(1500);
+            while world.with(era) == first && world.now() < deadline {
+                world.sleep(millis(10)).await;
+            }
+            world.sleep(moment).await;
         }
-        let deadline = self.world.now() + millis(1500);
-        while self.world.with(era) == first && self.world.now() < deadline {
-            self.world.sleep(millis(10)).await;
-        }
-        self.world.sleep(self.random.millis(1..=300)).await;
     }
 }
