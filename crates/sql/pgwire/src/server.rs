@@ -313,12 +313,17 @@ impl Worker {
 
     /// Serves a client in this process, as the first role and without a login. The simulator uses
     /// it, and so the session's randomness is given.
-    pub async fn serve_in_memory(self: Rc<Self>, stream: DuplexStream, seed: [u8; 32]) {
+    pub async fn serve_in_memory(
+        self: Rc<Self>,
+        stream: DuplexStream,
+        seed: [u8; 32],
+        turnstile: Option<&dyn Turnstile>,
+    ) {
         let input = Input::new(self.server.input_budget.clone());
         let output =
             Rc::new(Output::new(Socket::new(Stream::Right(stream)), self.server.sessions.clone()));
         let session = Session::start(&self.sessions, output.clone(), first_role(seed), &[]).await;
-        self.converse(session.map(Some), input, output, None).await;
+        self.converse(session.map(Some), input, output, turnstile).await;
     }
 
     async fn converse(

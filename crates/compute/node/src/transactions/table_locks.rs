@@ -2,6 +2,7 @@
 //! it on every shard.
 
 use serde::{Deserialize, Serialize};
+use tidepool_base::control::Member;
 use tidepool_base::{Epoch, Incarnation, Key, TransactionId, TreeId, planted};
 use tidepool_cache::{Action, Locks, Ticket};
 use tidepool_protocol::{
@@ -25,9 +26,29 @@ pub struct Closing {
     grant: Option<Ticket>,
     wait: bool,
     awaited: Vec<Incarnation>,
+    /// The demoted nodes, while only they have been asked. The others' clients are not kept out at their pace.
+    asked_first: Vec<Incarnation>,
 }
 
 impl Closing {
+    fn question(&self, closer: u64) -> Message {
+        let Closing { table_lock, ticket, wait, .. } = *self;
+        Message::TableLock(TableLockMessage::Close {
+            table_lock,
+            closer,
+            ticket,
+            wait,
+            admitted: None,
+        })
+    }
+
+    fn ask_the_rest(&mut self, shard: &mut Services, closer: u64) {
+        let asked = std::mem::take(&mut self.asked_first);
+        shard.broadcast_except(self.question(closer), &asked);
+        let rest = shard.standing.view.members.iter().filter(|it| !asked.contains(&it.incarnation));
+        self.awaited = rest.flat_map(Member::shards).collect();
+    }
+
     /// For a new era, in which it starts from the beginning.
     pub fn into_request(self, transaction: &mut Transaction) -> Request {
         let Closing { table_lock, wait, grant, .. } = self;
@@ -106,8 +127,16 @@ impl Transaction {
             let close = TableLockMessage::Close { table_lock, closer, ticket, wait, admitted };
             shard.broadcast(Message::TableLock(close));
             let awaited = shard.standing.view.shards().collect();
-            self.work =
-                Work::Closing(Closing { table_lock, ticket, first_ticket, grant, wait, awaited });
+            let asked_first = Vec::new();
+            self.work = Work::Closing(Closing {
+                table_lock,
+                ticket,
+                first_ticket,
+                grant,
+                wait,
+                awaited,
+                asked_first,
+            });
         }
     }
 
@@ -140,6 +169,7 @@ impl Transaction {
                     grant: None,
                     wait,
                     awaited,
+                    asked_first: Vec::new(),
                 });
             }
             TableLockMode::Exclusive => {
@@ -158,14 +188,27 @@ impl Transaction {
         grant: Ticket,
         wait: bool,
     ) {
-        let (closer, ticket) = (self.id.number, self.take_tickets(1));
+        let ticket = self.take_tickets(1);
         self.closed.push(table_lock);
-        let close = TableLockMessage::Close { table_lock, closer, ticket, wait, admitted: None };
-        shard.broadcast(Message::TableLock(close));
-        let awaited = shard.standing.view.shards().collect();
-        let (first_ticket, grant) = (ticket, Some(grant));
-        self.work =
-            Work::Closing(Closing { table_lock, ticket, first_ticket, grant, wait, awaited });
+        let is_slower = |it: &&Member| it.is_demoted() && !shard.standing.is_demoted;
+        let slower = || shard.standing.view.members.iter().filter(is_slower);
+        let mut closing = Closing {
+            table_lock,
+            ticket,
+            first_ticket: ticket,
+            grant: Some(grant),
+            wait,
+            awaited: slower().flat_map(Member::shards).collect(),
+            asked_first: slower().map(|it| it.incarnation).collect(),
+        };
+        match closing.awaited.is_empty() {
+            true => closing.ask_the_rest(shard, self.id.number),
+            false => closing
+                .awaited
+                .iter()
+                .for_each(|&to| shard.send(to, closing.question(self.id.number))),
+        }
+        self.work = Work::Closing(closing);
     }
 
     pub fn handle_closed(
@@ -243,9 +286,19 @@ impl Transaction {
             _ => return,
         };
         awaited.retain(|&node| !is_done(node));
-        if awaited.is_empty() {
-            self.work = Work::Idle;
-            self.reply(shard, Ok(reply));
+        if !awaited.is_empty() {
+            return;
+        }
+        match &mut self.work {
+            Work::Closing(it)
+                if !it.asked_first.is_empty() && !planted!(gate_closes_only_at_the_demoted) =>
+            {
+                it.ask_the_rest(shard, self.id.number)
+            }
+            _ => {
+                self.work = Work::Idle;
+                self.reply(shard, Ok(reply));
+            }
         }
     }
 

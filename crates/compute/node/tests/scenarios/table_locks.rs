@@ -45,3 +45,25 @@ fn a_commit_that_outlasts_its_client_comes_to_its_end() {
     assert!(matches!(cluster.ask(user, hold(TableLockMode::Shared)), Ok(Reply::Entered(_))));
     assert_eq!(cluster.read_latest(1, 0), Some(1));
 }
+
+#[test]
+fn a_closer_keeps_no_one_out_while_it_waits_for_a_demoted_node() {
+    let mut cluster = Cluster::start(3, |_| {});
+    cluster.demote(3);
+    cluster.rest();
+    let [closer, user] = [1, 2].map(|node| cluster.begin(node));
+    cluster.deaf = vec![3];
+    cluster.submit(closer, hold(TableLockMode::Exclusive));
+    cluster.rest();
+    let table_lock = TableLock { space: 0, id: 1 };
+    let try_to_enter =
+        || Request::TableLock { table_lock, mode: TableLockMode::Shared, wait: false };
+    assert!(matches!(cluster.ask(user, try_to_enter()), Ok(Reply::Entered(_))));
+    cluster.end(user);
+
+    cluster.deaf.clear();
+    assert!(matches!(cluster.answer(closer), Ok(Reply::Entered(_))));
+    for latecomer in [1, 2, 3].map(|node| cluster.begin(node)) {
+        assert_eq!(cluster.ask(latecomer, try_to_enter()), Err(EngineError::WouldWait));
+    }
+}

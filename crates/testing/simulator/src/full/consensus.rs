@@ -1,6 +1,8 @@
 //! A stand-in for Raft, which needs an async runtime and so can't run here. It gives the keepers only what Raft
 //! would: an entry reaches the logs one by one, a leader needs a quorum's acknowledgments to commit it, elections take
-//! time, and a deposed leader may not know it.
+//! time, and a deposed leader may not know it. The voters follow the stores' map by way of joint quorums, and lose the dead.
+
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use tidepool_base::StoreId;
@@ -12,21 +14,24 @@ use tidepool_membership::{
 use super::stores::{CLUSTER, StoreEvent, Timer};
 use crate::check::{Verdict, require};
 use crate::network::{Packet, Place, Route};
+use crate::shape::MOST_STORES;
 use crate::time::{Time, millis};
 use crate::world::{Event, World, note};
 
-pub const VOTERS: usize = 3;
+/// Until there is a map.
+pub const FIRST_VOTERS: usize = 3;
 
 pub struct Consensus {
     committed: State,
     /// They outlast any damage to a disk, since a voter recovers its log from the others.
-    logs: [Log; VOTERS],
+    logs: [Log; MOST_STORES],
+    committed_end: (Term, u64),
     term: Term,
     /// A store and its boot.
     leader: Option<(usize, u32)>,
     next_election: Time,
     /// When each store last heard another keeper, which may be after it has ceased to lead.
-    consulted_at: [Option<Time>; VOTERS],
+    consulted_at: [Option<Time>; MOST_STORES],
 }
 
 #[derive(Clone)]
@@ -34,6 +39,26 @@ struct Log {
     /// The term and the index of its last entry.
     end: (Term, u64),
     state: State,
+    /// There are two sets while they change.
+    voters: Vec<BTreeSet<usize>>,
+}
+
+impl Log {
+    fn is_quorum(&self, is_present: impl Fn(usize) -> bool) -> bool {
+        let present = |set: &BTreeSet<usize>| set.iter().filter(|it| is_present(**it)).count();
+        self.voters.iter().all(|set| present(set) > set.len() / 2)
+    }
+
+    fn has_voter(&self, store: usize) -> bool {
+        self.voters.iter().any(|set| set.contains(&store))
+    }
+
+    fn named_voters(&self) -> BTreeSet<usize> {
+        match self.state.map() {
+            map if map.cluster.is_some() => map.voters().map(|it| it.0.into()).collect(),
+            _ => (0..FIRST_VOTERS).collect(),
+        }
+    }
 }
 
 /// A node's process, and the follower by way of which it has called.
@@ -44,13 +69,16 @@ pub fn caller(process: usize, follower: Option<usize>) -> Caller {
 impl Consensus {
     pub fn new() -> Consensus {
         let state = State::opened(CLUSTER, String::new());
+        let log =
+            Log { end: (0, 0), state: state.clone(), voters: vec![(0..FIRST_VOTERS).collect()] };
         Consensus {
-            logs: std::array::from_fn(|_| Log { end: (0, 0), state: state.clone() }),
+            logs: std::array::from_fn(|_| log.clone()),
+            committed_end: log.end,
             committed: state,
             term: 0,
             leader: None,
             next_election: Time::ZERO,
-            consulted_at: [None; VOTERS],
+            consulted_at: [None; MOST_STORES],
         }
     }
 }
@@ -64,16 +92,23 @@ impl World {
     fn are_in_touch(&self, first: usize, second: usize) -> bool {
         let route = Route { from: Place::Store(first), to: Place::Store(second) };
         let is_cut = self.network.is_cut(route) || self.network.is_cut(route.reversed());
-        self.can_vote(first) && self.can_vote(second) && !is_cut
+        self.can_vote(first) && self.can_vote(second) && (first == second || !is_cut)
     }
 
     fn has_quorum(&self, store: usize) -> bool {
-        (0..VOTERS).any(|other| other != store && self.are_in_touch(store, other))
+        let log = &self.consensus.logs[store];
+        log.has_voter(store) && log.is_quorum(|other| self.are_in_touch(store, other))
     }
 
     fn can_win(&self, store: usize) -> bool {
-        let end = |store: usize| self.consensus.logs[store].end;
-        (0..VOTERS).any(|it| it != store && self.are_in_touch(store, it) && end(it) <= end(store))
+        let (logs, own) = (&self.consensus.logs, &self.consensus.logs[store]);
+        own.has_voter(store)
+            && own.is_quorum(|it| self.are_in_touch(store, it) && logs[it].end <= own.end)
+    }
+
+    /// In the eyes of this store.
+    pub(super) fn voters_of(&self, store: usize) -> Vec<usize> {
+        (0..self.stores.len()).filter(|&it| self.consensus.logs[store].has_voter(it)).collect()
     }
 
     pub(super) fn working_leader(&self) -> Option<usize> {
@@ -84,23 +119,64 @@ impl World {
     pub(super) fn heartbeat(&mut self) {
         self.timeline.after(millis(20), Event::Store(StoreEvent::Heartbeat));
         if self.working_leader().is_none() && self.now() >= self.consensus.next_election {
-            let candidates: Vec<usize> = (0..VOTERS).filter(|&store| self.can_win(store)).collect();
+            let candidates: Vec<usize> =
+                (0..self.stores.len()).filter(|&store| self.can_win(store)).collect();
             if let Some(store) = self.random.pick_any(&candidates) {
-                note!(self, "store{store} is elected");
-                self.count("elections", 1);
-                self.consensus.term += 1;
-                self.consensus.leader = Some((store, self.stores[store].boot));
-                self.consensus.logs[store].end = (self.consensus.term, 0);
+                self.elect(store);
             }
         }
         self.replicate();
+        if let Some(leader) = self.working_leader() {
+            self.change_voters(leader);
+        }
+    }
+
+    fn elect(&mut self, store: usize) {
+        note!(self, "store{store} is elected");
+        self.count("elections", 1);
+        self.consensus.term += 1;
+        self.consensus.leader = Some((store, self.stores[store].boot));
+        self.consensus.logs[store].end = (self.consensus.term, 0);
+    }
+
+    /// As `raft/src/voters.rs` does, one committed step at a time.
+    fn change_voters(&mut self, leader: usize) {
+        let log = &self.consensus.logs[leader];
+        let (named, present) = (log.named_voters(), log.voters.last().expect("there is a set"));
+        let is_there = |store: &usize| self.are_in_touch(leader, *store);
+        let is_alive = |store: &usize| self.stores[*store].running.is_some();
+        let may_vote = |store: &usize| present.contains(store) || is_there(store);
+        let are_all_in = named.iter().copied().filter(is_alive).all(|it| may_vote(&it));
+        let spare = present.iter().filter(|_| !are_all_in);
+        let wanted = named.iter().chain(spare).copied().filter(is_alive).filter(may_vote);
+        let wanted: BTreeSet<_> = wanted.chain([leader]).collect();
+        let there = wanted.iter().copied().filter(is_there).count();
+        let voters = if log.end != self.consensus.committed_end {
+            return;
+        } else if log.voters.len() > 1 {
+            vec![present.clone()]
+        } else if wanted != *present && there >= 2 && 2 * there > wanted.len() {
+            vec![present.clone(), wanted]
+        } else {
+            let successor = named.iter().find(|it| is_there(it) && self.can_win(**it));
+            if let Some(&successor) = successor.filter(|_| !named.contains(&leader)) {
+                self.elect(successor);
+            }
+            return;
+        };
+        note!(self, "VOTERS {voters:?}");
+        self.count("changes of voters", 1);
+        let log = &mut self.consensus.logs[leader];
+        (log.voters, log.end.1) = (voters, log.end.1 + 1);
+        self.note_append(leader);
     }
 
     /// Gives the voters that the leader can reach its log, commits that if they let it, and tells them so.
     pub(super) fn replicate(&mut self) {
         let Some(leader) = self.working_leader() else { return };
         self.consensus.next_election = self.now() + millis(150) + self.random.up_to(millis(200));
-        let reached: Vec<usize> = (0..VOTERS).filter(|&it| self.are_in_touch(leader, it)).collect();
+        let reached: Vec<usize> =
+            (0..self.stores.len()).filter(|&it| self.are_in_touch(leader, it)).collect();
         let mut acknowledging = Vec::new();
         for &store in &reached {
             let logs = &mut self.consensus.logs;
@@ -112,9 +188,11 @@ impl World {
             let (running, now) = self.running(store).expect("it can vote");
             acknowledging.extend((has_log && running.keeper.may_acknowledge(now)).then_some(store));
         }
-        if self.consensus.logs[leader].state.revision > self.consensus.committed.revision {
-            if acknowledging.len() > VOTERS / 2 && acknowledging.contains(&leader) {
-                self.consensus.committed = self.consensus.logs[leader].state.clone();
+        let log = &self.consensus.logs[leader];
+        if log.end != self.consensus.committed_end {
+            if log.is_quorum(|it| acknowledging.contains(&it)) && acknowledging.contains(&leader) {
+                (self.consensus.committed, self.consensus.committed_end) =
+                    (log.state.clone(), log.end);
                 self.observe_view(&self.consensus.committed.view.clone());
                 if self.random.percent(20) {
                     return;
@@ -136,9 +214,11 @@ impl World {
 
     /// For a voter whose log has changed, or that has heard of a new process.
     pub(super) fn tell_log(&mut self, store: usize) {
-        let process =
-            |it: usize| (StoreId(it as u16), ProcessId(self.stores[it].voting_boot.into()));
-        let electorate = Electorate::of((0..VOTERS).map(process).collect());
+        let id = |store: &usize| StoreId(*store as u16);
+        let process = |it: usize| (id(&it), ProcessId(self.stores[it].voting_boot.into()));
+        let sets = self.consensus.logs[store].voters.iter().map(|set| set.iter().map(id).collect());
+        let processes = self.voters_of(store).into_iter().map(process).collect();
+        let electorate = Electorate { sets: sets.collect(), processes };
         if let Some(running) = self.stores[store].running.as_mut().filter(|it| it.has_caught_up) {
             let now = running.clock.read(self.timeline.now());
             running.keeper.handle_log(now, &self.consensus.logs[store].state, electorate);
@@ -158,11 +238,15 @@ impl World {
         if log.end.0 == proposal.term {
             log.state.apply(proposal.term, proposal);
             log.end.1 += 1;
-            self.tell_log(store);
-            let delay =
-                self.shape.network.draw(&mut self.random) + self.shape.disk.draw(&mut self.random);
-            self.set_timer(store, delay, Timer::Replication);
+            self.note_append(store);
         }
+    }
+
+    fn note_append(&mut self, store: usize) {
+        self.tell_log(store);
+        let delay =
+            self.shape.network.draw(&mut self.random) + self.shape.disk.draw(&mut self.random);
+        self.set_timer(store, delay, Timer::Replication);
     }
 
     pub(super) fn consult(&mut self, store: usize, from: usize, frame: &[u8]) {

@@ -65,7 +65,7 @@ impl FullNode {
         };
         let identity = Identity { name, shards, ..Identity::default() };
         FullNode {
-            supervisor: Supervisor::new(identity, super::consensus::VOTERS, seed),
+            supervisor: Supervisor::new(identity, super::consensus::FIRST_VOTERS, seed),
             threads: (0..shards).map(thread).collect(),
             switch,
             incarnations: Vec::new(),

@@ -1,6 +1,4 @@
 //! The shipped planner on the stores' leader, an operator who adds and removes stores, and a trial of healing.
-//!
-//! The stand-in for Raft has fixed voters, so the planner's choice of those is overruled.
 
 use std::sync::Arc;
 
@@ -11,7 +9,6 @@ use tidepool_store::{Config, Replica};
 use tidepool_store_client::map::{StoreEntry, StoreState};
 use tidepool_store_client::{COPIES, StoreMap};
 
-use super::consensus::VOTERS;
 use super::stores::CLUSTER;
 use crate::check::Verdict;
 use crate::director::Director;
@@ -20,21 +17,11 @@ use crate::tasks::Handle;
 use crate::time::millis;
 use crate::world::{World, note};
 
-fn keep_voters(mut map: StoreMap) -> StoreMap {
-    map.stores.iter_mut().enumerate().for_each(|(store, entry)| entry.votes = store < VOTERS);
-    map
-}
-
 impl World {
     pub(super) fn first_map(&self) -> Arc<StoreMap> {
         let entry = |store| StoreEntry { zone: self.zone_of(store), ..StoreEntry::default() };
         let founders = (0..self.shape.founding_stores).map(entry).collect();
-        keep_voters(planner::first_map(
-            CLUSTER,
-            founders,
-            Config::small(StoreId(0), 0).section_mask,
-        ))
-        .into()
+        planner::first_map(CLUSTER, founders, Config::small(StoreId(0), 0).section_mask).into()
     }
 
     fn zone_of(&self, store: usize) -> Option<String> {
@@ -51,8 +38,7 @@ impl World {
             return;
         };
         let committed = running.keeper.state().map();
-        let next =
-            make(&committed, &running.replicas.each_ref().map(Replica::survey)).map(keep_voters);
+        let next = make(&committed, &running.replicas.each_ref().map(Replica::survey));
         if let Some(map) =
             next.filter(|it| it.stores != committed.stores || it.slices != committed.slices)
         {
@@ -101,7 +87,7 @@ pub async fn change_stores(world: Handle, mut random: Random) {
         world.with(|world| world.count("stores added", 1));
     }
     if random.percent(50) {
-        let store = StoreId(random.between(VOTERS..=all - 1) as u16);
+        let store = StoreId(random.between(COPIES..=all - 1) as u16);
         world.sleep(random.millis(1..=6000)).await;
         while world.with(|world| {
             world.store_map().store(store).is_none_or(|it| it.state != StoreState::Removed)
@@ -121,10 +107,7 @@ impl Director {
         let map = self.world.with(|world| world.store_map());
         let mut members = Vec::from_iter(map.members().map(|(store, _)| usize::from(store.0)));
         self.random.shuffle(&mut members);
-        let first = members[0];
-        let Some(&second) = members[1..].iter().find(|it| first.max(**it) >= VOTERS) else {
-            return Ok(());
-        };
+        let [first, second, _, _, ..] = members[..] else { return Ok(()) };
         self.world.with(|world| {
             world.start_rush();
             world.crash_store(first, true);

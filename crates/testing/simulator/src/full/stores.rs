@@ -8,7 +8,7 @@ use tidepool_membership::Keeper;
 use tidepool_membership::timing::TOLERATED_SILENCE;
 use tidepool_store::{Condition, Config, Job, Lane, LaneStatus, Party, Replica};
 
-use super::consensus::{VOTERS, caller};
+use super::consensus::{FIRST_VOTERS, caller};
 use super::disk::SimulatedDisk;
 use crate::network::{Packet, Place};
 use crate::random::Random;
@@ -177,7 +177,7 @@ impl World {
         match event {
             StoreEvent::Heartbeat => {
                 self.heartbeat();
-                if self.stores.len() > VOTERS && self.random.percent(30) {
+                if self.stores.len() > FIRST_VOTERS && self.random.percent(30) {
                     self.plan();
                 }
             }
@@ -208,7 +208,7 @@ impl World {
                     });
                 if running.has_caught_up && !had_caught_up {
                     self.stores[store].voting_boot = self.stores[store].boot;
-                    (0..VOTERS).for_each(|voter| self.tell_log(voter));
+                    (0..self.stores.len()).for_each(|voter| self.tell_log(voter));
                 }
                 let interval = millis(6) + self.random.up_to(millis(6));
                 self.set_timer(store, interval, Timer::Tick);
@@ -236,7 +236,7 @@ impl World {
                 let peer = Party::Store(StoreId(peer as u16));
                 running.replicas[lane as usize].handle_frame(now, peer, &frame);
             }
-            (Place::Node(process), Packet::Lease(frame)) if store < VOTERS => {
+            (Place::Node(process), Packet::Lease(frame)) => {
                 running.keeper.handle_frame(now, caller(process, None), &frame);
                 self.relay(store, process, frame);
             }

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use tidepool_membership::{Changes, Command};
 
-use super::consensus::VOTERS;
 use crate::faults::{MOST_DRIFT, Saboteur};
 use crate::network::{Place, Route};
 use crate::program::process_of;
@@ -26,11 +25,13 @@ impl Saboteur {
 
     async fn make_zombie(&mut self, victim: usize) {
         let Some(leader) = self.world.with(|world| world.working_leader()) else { return };
-        let laggard = Place::Store((leader + self.random.between(1..=2)) % VOTERS);
+        let voters = self.world.with(|world| world.voters_of(leader));
+        let followers = Vec::from_iter(voters.iter().copied().filter(|it| *it != leader));
+        let laggard = Place::Store(self.random.pick(&followers));
         let apart = Route { from: Place::Store(leader), to: laggard };
         let cuts = if self.random.percent(40) { vec![apart, apart.reversed()] } else { vec![] };
         let grants =
-            (0..VOTERS).map(|it| Route { from: Place::Store(it), to: Place::Node(victim) });
+            voters.iter().map(|&it| Route { from: Place::Store(it), to: Place::Node(victim) });
         let delay =
             if self.random.percent(30) { self.random.millis(30..=200) } else { Duration::ZERO };
         self.world.with(|world| {
@@ -50,7 +51,7 @@ impl Saboteur {
             world.impose(Command::Change(Changes { evict: evict.collect(), ..Changes::default() }));
             world.count("zombies", 1);
             world.start_rush();
-            for store in 0..VOTERS {
+            for &store in &voters {
                 let process = &world.stores[store];
                 if restarts_voters && process.running.is_some() && process.pauses == 0 {
                     world.crash_store(store, false);

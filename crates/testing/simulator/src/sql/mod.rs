@@ -17,6 +17,7 @@ mod engine;
 mod history;
 mod jobs;
 mod server;
+mod turnstile;
 
 use std::collections::BTreeMap;
 use std::task::Waker;

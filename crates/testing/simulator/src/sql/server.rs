@@ -13,6 +13,7 @@ use tokio::sync::mpsc::unbounded_channel;
 use tokio::task::{LocalSet, spawn_local};
 
 use super::engine::SimulatedEngine;
+use super::turnstile::Fickle;
 use crate::tasks::Handle;
 use crate::time::{Time, millis};
 
@@ -61,7 +62,10 @@ pub fn serve(world: &Handle, process: usize) {
         spawn_local(collect_garbage(engines[0].clone(), random.millis(200..=5000)));
         while let Some(stream) = connections.recv().await {
             let seed = std::array::from_fn(|_| random.bits() as u8);
-            spawn_local(random.pick(&workers).serve_in_memory(stream, seed));
+            let (worker, turnstile) = (random.pick(&workers), Fickle::new(seed));
+            spawn_local(
+                async move { worker.serve_in_memory(stream, seed, Some(&turnstile)).await },
+            );
         }
     });
     world.spawn_server(process, sessions);
