@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 452: 423 fixed, 9 refused, 8 left, 12 no bug.
+Of 454: 425 fixed, 9 refused, 7 left, 13 no bug.
 
 ## backups
 
@@ -101,6 +101,7 @@ Of 452: 423 fixed, 9 refused, 8 left, 12 no bug.
 | wrong | [`nextval` gave a value that was drawn before a later one was seen](values-drawn-ahead-go-stale.md) | fixed |
 | wrong | [A write that was sent behind a waiting one missed a REVOKE or a replaced function](write-goes-ahead-of-a-change-of-definition.md) | fixed |
 | stop | [A wrong guess led a routine into a loop that never ended](wrong-guess-never-ends.md) | fixed |
+| promise | [An advisory lock had a new holder while the old one was still connected](advisory-lock-moves-before-its-holder-hears.md) | fixed |
 | promise | [Nothing asserted that a follower which the replay found had had a true row](assertion-of-a-replayed-follower.md) | no bug |
 | promise | [The clock was read ahead of an earlier insert's locks](clock-is-read-ahead-of-an-insert.md) | fixed |
 | promise | [`clock_timestamp()` under a row's lock ran backward](clock-runs-backward-on-a-hot-row.md) | fixed |
@@ -162,8 +163,9 @@ Of 452: 423 fixed, 9 refused, 8 left, 12 no bug.
 | promise | [A connection that held one advisory lock leaked every other key](advisory-locks-leaked.md) | fixed |
 | promise | [Some bad input gave XX000, and the fuzzer passed it](internal-errors-for-bad-input.md) | fixed |
 | promise | [The superuser could be crowded out, or lock itself out](no-way-in-for-the-superuser.md) | fixed |
+| promise | [A statement that had queued could take twice its `statement_timeout`](queued-statement-takes-two-timeouts.md) | fixed |
 | promise | [A wait for the definitions ignored timeouts and cancel requests](reading-definitions-ignored-timeouts.md) | fixed |
-| promise | [While most nodes are slow, one may lose its lease or be evicted](slow-majority-costs-a-node-its-place.md) | left |
+| promise | [While most nodes were slow, one lost its lease or was evicted](slow-majority-costs-a-node-its-place.md) | no bug |
 | promise | [A stale route walked along a whole level of inner pages](stale-route-walks-a-whole-level.md) | fixed |
 
 ## large-transactions

@@ -27,7 +27,7 @@ mod status;
 mod store;
 mod tree_set;
 
-pub use crate::process::scheduling::{prefer_short_slices, prefer_to_go_first};
+pub use crate::process::scheduling::prefer_short_slices;
 pub use config::Config;
 pub use disk::{Disk, FileId};
 pub use error::StoreError;

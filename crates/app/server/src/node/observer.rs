@@ -37,7 +37,7 @@ pub(super) fn start(process: Arc<Process>) -> std::io::Result<mpsc::Receiver<Obs
 }
 
 fn observe(Process { hubs, shared, .. }: &Process, report: &mpsc::Sender<Observations>) -> ! {
-    tidepool_store::prefer_to_go_first();
+    tidepool_store::prefer_short_slices();
     let (breakdown, mut gauge) = (Breakdown::default(), StrainGauge::default());
     loop {
         thread::sleep(TICK);

@@ -42,7 +42,7 @@ pub(super) fn start(
 ) -> std::io::Result<()> {
     let observed = observer::start(process.clone())?;
     thread::Builder::new().name("supervisor".to_owned()).spawn(move || {
-        tidepool_store::prefer_to_go_first();
+        tidepool_store::prefer_short_slices();
         let event_loop =
             Builder::new_current_thread().enable_all().build_local(LocalOptions::default());
         let (voters, held) = Default::default();

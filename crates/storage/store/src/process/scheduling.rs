@@ -26,10 +26,3 @@ pub fn prefer_short_slices() {
         tracing::debug!(error = %std::io::Error::last_os_error(), "could not shorten the slices");
     }
 }
-
-/// For a thread that does next to nothing, and on whose punctuality a lease depends. A higher priority
-/// takes `CAP_SYS_NICE` or `RLIMIT_NICE`. Without those it gets only the short slices.
-pub fn prefer_to_go_first() {
-    rustix::process::setpriority_process(Some(rustix::thread::gettid()), -20).ok();
-    prefer_short_slices();
-}
