@@ -6,6 +6,7 @@
 mod admin;
 mod advice;
 mod book;
+mod commits;
 mod error;
 mod growth;
 mod http;
@@ -24,6 +25,7 @@ mod store_links;
 mod watcher;
 
 pub use book::StoreBook;
+pub use commits::Logs;
 pub use error::ServerError;
 pub use growth::{add_stores, remove_store};
 pub use http::HttpCaller;

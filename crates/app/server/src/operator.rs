@@ -59,6 +59,10 @@ pub(crate) enum Task {
     Snapshot,
     /// `Option<Verifier>`, of a role that may log in and monitor.
     Verifier(String),
+    /// `Result<Vec<Option<Row>>, Refusal>`, for the first keys. The change feed holds the snapshot.
+    ReadRows(Vec<RowKey>, Timestamp),
+    /// `Result<bool, Refusal>`
+    StoreFeed(tidepool_feed::Parcel),
 }
 
 /// The rows of a tree from `start` up to `next`, as of one snapshot.
@@ -120,7 +124,10 @@ impl Operator {
 
     /// Another of the same cluster.
     pub fn colleague(&self) -> Operator {
-        let (options, secret) = (self.options.clone(), self.secret.clone());
+        Operator::with_secret(self.options.clone(), self.secret.clone())
+    }
+
+    pub(crate) fn with_secret(options: ClusterOptions, secret: Secret) -> Operator {
         Operator { options, secret, turns: Mutex::default(), listed: Instant::now().into() }
     }
 
@@ -363,7 +370,7 @@ impl Operator {
         }
     }
 
-    async fn ask<Answer: DeserializeOwned>(
+    pub(crate) async fn ask<Answer: DeserializeOwned>(
         &self,
         member: &Member,
         task: Task,

@@ -77,6 +77,8 @@ impl TreeId {
     pub const OUTCOMES: TreeId = TreeId(8);
     /// Says where big transactions have left intents.
     pub const SPILLS: TreeId = TreeId(9);
+    /// The state of the change feed, and its slots.
+    pub const FEED: TreeId = TreeId(12);
 }
 
 impl Timestamp {

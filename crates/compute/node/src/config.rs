@@ -21,6 +21,8 @@ pub struct Config {
     pub patience: Duration,
     /// The coordinator asks for the next epoch once it has issued this many.
     pub timestamps_per_epoch: u64,
+    /// Whether its driver tells it what the change feed needs. See `wal/retention.rs`.
+    pub serves_feed: bool,
 }
 
 impl Default for Config {
@@ -33,6 +35,7 @@ impl Default for Config {
             max_snapshot_age: Duration::from_secs(3600),
             patience: Duration::from_secs(10),
             timestamps_per_epoch: Timestamp::PER_EPOCH / 2,
+            serves_feed: false,
         }
     }
 }

@@ -1,6 +1,6 @@
 //! What a definition tells PostgreSQL's storage, planner or replication.
 //!
-//! None of it changes a result. It is kept so that the catalogs show what was declared: a schema
+//! Only the replica identity changes a result. The rest is kept so that the catalogs show what was declared: a schema
 //! tool then finds nothing to migrate, and a dump takes it all back to PostgreSQL.
 
 use serde::{Deserialize, Serialize};

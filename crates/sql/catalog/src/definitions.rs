@@ -43,6 +43,7 @@ pub(crate) enum Kind {
     Database,
     Range,
     Collation,
+    Publication,
 }
 
 impl Topic {
@@ -80,6 +81,7 @@ pub(crate) fn topics(object: &Object) -> Vec<Topic> {
         Object::Database(_) => Kind::Database,
         Object::Range(_) => Kind::Range,
         Object::Collation(_) => Kind::Collation,
+        Object::Publication(_) => Kind::Publication,
     };
     topics.push(Topic::Kind(kind));
     topics

@@ -89,6 +89,15 @@ impl Errand {
         self.rows(Request::Read { rows, snapshot, is_guess: false }).await
     }
 
+    /// The first few, if the rows are large.
+    pub async fn read_some(
+        &self,
+        rows: Vec<RowKey>,
+        snapshot: Timestamp,
+    ) -> Result<Vec<Option<Row>>> {
+        self.rows(Request::ReadSome { rows, snapshot, is_guess: false }).await
+    }
+
     async fn rows(&self, request: Request) -> Result<Vec<Option<Row>>> {
         match self.inquire(request).await? {
             Reply::Rows(rows) => Ok(rows),

@@ -7,13 +7,15 @@
 //!
 //! A temporary table's trees are listed all along, with the node that keeps them in the row. They
 //! are garbage once that node has left the cluster.
+//!
+//! The change feed reads the old rows of commits a moment later, so a tree stays until it has passed the listing.
 
 use std::rc::Rc;
 
-use tidepool_base::{Change, Field, Fields, Incarnation, Key, KeyRange, Row, TreeId};
-use tidepool_txn::{Engine, EngineError, Premise, RowKey, Write};
+use tidepool_base::{Change, Field, Fields, Incarnation, Key, KeyRange, Row, Timestamp, TreeId};
+use tidepool_txn::{Engine, EngineError, LockMode, Premise, RowKey, WaitPolicy, Write};
 
-use crate::{Errand, standby_mark, stored, table_locks};
+use crate::{Errand, feed, standby_mark, stored, table_locks};
 
 pub fn entry(tree: TreeId) -> RowKey {
     RowKey { tree: stored::GARBAGE, key: Key::from(&tree.0.to_be_bytes()[..]) }
@@ -48,6 +50,17 @@ pub(crate) async fn free(engine: &Rc<dyn Engine>, trees: &[TreeId]) -> Result<()
     Errand::begin(engine)?.commit(trees.iter().map(unlist).collect()).await.map(drop)
 }
 
+/// The same for trees that a commit has just listed. While there is a feed, they are left to the collector.
+pub(crate) async fn free_unless_followed(
+    engine: &Rc<dyn Engine>,
+    trees: &[TreeId],
+) -> Result<(), EngineError> {
+    if trees.is_empty() || feed::needs_tree(&Errand::begin(engine)?, Timestamp::MAX).await? {
+        return Ok(());
+    }
+    free(engine, trees).await
+}
+
 /// Frees every listed tree whose transaction has ended, and says how many there were. Any node may
 /// call this at any time. It also cleans up after large transactions. It costs three
 /// small reads when there is nothing to do.
@@ -78,7 +91,12 @@ async fn free_abandoned_trees(engine: &Rc<dyn Engine>) -> Result<usize, EngineEr
             let errand = Errand::begin(engine)?;
             // The lock waits out a commit that is still publishing the tree.
             if errand.close(table_locks::for_tree(tree), false).await?
-                && errand.lock(entry(tree)).await?.is_some_and(|row| !is_kept(engine, &row))
+                && let Some(Some(listing)) = errand
+                    .lock_all(vec![entry(tree)], LockMode::Update, WaitPolicy::Wait)
+                    .await?
+                    .pop()
+                && listing.row.is_some_and(|row| !is_kept(engine, &row))
+                && !feed::needs_tree(&errand, listing.changed).await?
             {
                 engine.drop_tree(tree);
                 let unlist =

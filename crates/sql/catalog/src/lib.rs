@@ -21,6 +21,7 @@ mod distribution;
 mod drawing;
 mod errand;
 mod exports;
+mod feed;
 mod foreign_key;
 mod garbage;
 mod ids;
@@ -35,9 +36,11 @@ mod outcomes;
 mod overtaken;
 mod partition;
 mod policy;
+mod publication;
 mod quota;
 mod references;
 mod refill;
+mod replayed;
 mod resolver;
 mod sequence;
 mod session;
@@ -67,6 +70,9 @@ pub use departure::Departure;
 pub use describe::value_list;
 pub use distribution::Distribution;
 pub use errand::{Errand, unless_interrupted};
+pub use feed::{
+    FEED_LOCK, FeedKey, FeedNote, FeedRow, FeedState, Scope, Truncation, database_exists,
+};
 pub use garbage::{collect_garbage, entry as garbage_entry, listed_tree};
 pub use inventory::{
     CATALOG_TREES, RESTORE_STATE, inventory, standby_mark, table_locks_of_changes, trees_named_by,
@@ -87,8 +93,10 @@ pub use partition::{
     Strategy,
 };
 pub use policy::Policy;
+pub use publication::{Listing, Publication, Route};
 pub use references::{Cause, Children, Link, Obligation, lock_parent_rows};
 pub use refill::Refill;
+pub use replayed::ReplayedCatalogs;
 pub use resolver::{FoundType, SearchPath};
 pub use sequence::sequence_position;
 pub use session::{CatalogSession, InUse, Mark, Scanning};

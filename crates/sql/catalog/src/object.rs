@@ -12,7 +12,7 @@ use tidepool_types::{Family, Type, Volatility};
 
 use crate::{
     Access, Catalog, Column, ColumnDefault, Composite, Database, DefinedCollation, Domain, Enum,
-    Grantable, Range, Role, StoredSql, Table,
+    Grantable, Publication, Range, Role, StoredSql, Table,
 };
 
 /// Names an object, index, constraint or trigger for good. Clients see it as an `oid`.
@@ -91,6 +91,7 @@ pub enum Object {
     Database(Arc<Database>),
     Range(Arc<Range>),
     Collation(Arc<DefinedCollation>),
+    Publication(Arc<Publication>),
 }
 
 /// Evaluates the same expression for whichever kind of definition an object holds.
@@ -110,6 +111,7 @@ macro_rules! on_any {
             Object::Database($definition) => $result,
             Object::Range($definition) => $result,
             Object::Collation($definition) => $result,
+            Object::Publication($definition) => $result,
         }
     };
 }
@@ -143,6 +145,7 @@ impl Object {
             Object::Collation(_) => "collation",
             Object::Extension(_) => "extension",
             Object::Role(_) => "role",
+            Object::Publication(_) => "publication",
             Object::Database(_) => "database",
         }
     }
@@ -159,7 +162,9 @@ impl Object {
             Object::Extension(extension) => Some(extension.schema),
             Object::Range(range) => Some(range.schema),
             Object::Collation(collation) => Some(collation.schema),
-            Object::Schema(_) | Object::Role(_) | Object::Database(_) => None,
+            Object::Schema(_) | Object::Publication(_) | Object::Role(_) | Object::Database(_) => {
+                None
+            }
         }
     }
 
@@ -177,6 +182,7 @@ impl Object {
             Object::Range(range) => Some(&range.access),
             Object::Collation(collation) => Some(&collation.access),
             Object::Database(database) => Some(&database.access),
+            Object::Publication(publication) => Some(&publication.access),
             Object::Role(_) => None,
         }
     }
@@ -185,6 +191,7 @@ impl Object {
         match self {
             Object::Schema(schema) => Some(&mut Arc::make_mut(schema).access),
             Object::Database(database) => Some(&mut Arc::make_mut(database).access),
+            Object::Publication(it) => Some(&mut Arc::make_mut(it).access),
             Object::Role(_) => None,
             _ => self.placement_mut().map(|placement| placement.access),
         }
@@ -215,7 +222,10 @@ impl Object {
             Object::Enum(_) | Object::Domain(_) | Object::Composite(_) | Object::Range(_) => {
                 Grantable::Type
             }
-            Object::Role(_) | Object::Extension(_) | Object::Collation(_) => return None,
+            Object::Role(_)
+            | Object::Extension(_)
+            | Object::Publication(_)
+            | Object::Collation(_) => return None,
         })
     }
 
@@ -256,7 +266,9 @@ impl Object {
             Object::Extension(extension) => placement!(extension),
             Object::Range(range) => placement!(range),
             Object::Collation(collation) => placement!(collation),
-            Object::Schema(_) | Object::Role(_) | Object::Database(_) => None,
+            Object::Schema(_) | Object::Publication(_) | Object::Role(_) | Object::Database(_) => {
+                None
+            }
         }
     }
 
@@ -320,8 +332,19 @@ macro_rules! object_from {
 }
 
 object_from!(
-    Schema, Table, View, Sequence, Function, Enum, Role, Domain, Composite, Extension, Database,
-    Range
+    Schema,
+    Table,
+    View,
+    Sequence,
+    Function,
+    Enum,
+    Role,
+    Domain,
+    Composite,
+    Extension,
+    Database,
+    Range,
+    Publication
 );
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -84,6 +84,8 @@ pub(crate) struct Draft {
     listed_trees: Vec<TreeId>,
     /// The listed trees that no savepoint has seen, and that may therefore be filled further.
     open_trees: Vec<TreeId>,
+    /// Trees that it has replaced, but whose writes the change feed must see.
+    pub followed_trees: Vec<TreeId>,
     /// The edition of a committed catalog, and that catalog with the steps applied.
     pub overlaid: Option<(u64, Arc<Catalog>)>,
 }
@@ -390,7 +392,7 @@ impl CatalogSession {
                 self.temporary.borrow_mut().version = self.cache.engine.schema_version();
                 self.forget_values(&dead);
                 // A failure leaves the trees listed, for the garbage collector.
-                _ = garbage::free(&self.cache.engine, &dead).await;
+                _ = garbage::free_unless_followed(&self.cache.engine, &dead).await;
                 if self.cache.has_much_news.take() {
                     _ = crate::trim_news(&self.cache.engine).await;
                 }
@@ -476,7 +478,9 @@ impl CatalogSession {
         let kept: BTreeSet<_> =
             old.filter(|it| it.is_temporary()).flat_map(Object::trees).collect();
         for &tree in &dead {
-            transaction.discard_tree(tree);
+            if !draft.followed_trees.contains(&tree) {
+                transaction.discard_tree(tree);
+            }
             if !kept.contains(&tree) {
                 transaction.put(&garbage::entry(tree), Row::new())?;
             }

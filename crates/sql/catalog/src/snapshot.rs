@@ -10,7 +10,7 @@ use crate::definitions::{Changes, Definitions, Kind, Topic, topics};
 use crate::stamp::{Stamp, unused_number};
 use crate::{
     Composite, Database, DefinedCollation, Domain, Enum, Extension, ForeignKey, Function, Object,
-    ObjectId, Privileges, Range, Role, Schema, Sequence, Table, View, VirtualTable,
+    ObjectId, Privileges, Publication, Range, Role, Schema, Sequence, Table, View, VirtualTable,
 };
 
 /// Whatever has a name among a schema's tables.
@@ -137,6 +137,13 @@ impl Catalog {
     /// With a connection's own changes.
     pub(crate) fn overlaid(&self, mut changes: Changes) -> Catalog {
         crate::type_links::link_own(&self.definitions, &mut changes);
+        let definitions = Arc::new(self.definitions.with(changes));
+        Catalog::new(self.database, Stamp::new(), definitions, self.virtual_tables.clone())
+    }
+
+    /// With changes that were read from their rows.
+    pub(crate) fn with_stored(&self, mut changes: Changes) -> Catalog {
+        crate::type_links::link_stored(&self.definitions, &mut changes);
         let definitions = Arc::new(self.definitions.with(changes));
         Catalog::new(self.database, Stamp::new(), definitions, self.virtual_tables.clone())
     }
@@ -466,4 +473,5 @@ lookups! {
     role, roles: Role;
     database, databases: Database;
     range, ranges: Range;
+    publication, publications: Publication;
 }

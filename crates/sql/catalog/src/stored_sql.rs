@@ -60,6 +60,7 @@ pub enum Place {
     TriggerCondition(ObjectId),
     PolicyUsing(ObjectId),
     PolicyCheck(ObjectId),
+    RowFilter(ObjectId),
 }
 
 /// Defines a list of all the SQL that an object keeps, by shared or by mutable reference.
@@ -117,6 +118,10 @@ macro_rules! list_texts {
                     }
                     for check in table.checks.$iter() {
                         expressions.push((Place::Check(check.id), &$($mutable)? check.expression));
+                    }
+                    for listing in table.listings.$iter() {
+                        let place = Place::RowFilter(listing.id);
+                        expressions.extend(listing.filter.$iter().map(|it| (place, it)));
                     }
                     for trigger in table.triggers.$iter() {
                         let place = Place::TriggerCondition(trigger.id);

@@ -62,6 +62,8 @@ pub struct Table {
     /// The indexes that an earlier release has filled. Its own rows have `None`, which is read as all.
     pub old_indexes: Option<Vec<ObjectId>>,
     pub answers: Answers,
+    /// Its entries in publications.
+    pub listings: Vec<crate::Listing>,
 }
 
 /// Whose answers to a table's expressions are in its generated columns, partitions and indexes.
@@ -149,6 +151,7 @@ impl Table {
             attachments: 0,
             old_indexes: Some(Vec::new()),
             answers: Answers::Current,
+            listings: Vec::new(),
         }
     }
 
@@ -244,6 +247,7 @@ impl Table {
             access: Access { owner: self.access.owner, grants: Vec::new() },
             comment: None,
             attachments: 0,
+            listings: Vec::new(),
             rebuilds: 0,
             ..self.clone()
         };

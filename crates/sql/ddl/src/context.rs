@@ -402,6 +402,7 @@ impl<'a> Ddl<'a> {
                 | ObjectType
                 | ObjectDomain
                 | ObjectExtension
+                | ObjectPublication
                 | ObjectCollation
                 | ObjectFunction
                 | ObjectProcedure
@@ -416,6 +417,7 @@ impl<'a> Ddl<'a> {
         let id = match (kind, node) {
             _ if is_relation => return self.find_relation(kind, name),
             (ObjectDatabase, _) => catalog.database_named(name.name)?.id,
+            (ObjectPublication, _) => catalog.publication_named(name.name)?.id,
             (ObjectSchema, _) => self.schema_for(name.name, Privileges::NONE)?,
             (ObjectExtension, _) => match catalog.extensions().find(|it| it.name == name.name) {
                 Some(found) => found.id,

@@ -80,6 +80,7 @@ impl Dependencies {
                 found.push((Part::Object(sequence.id), Bond::Owned));
             }
         }
+        found.extend(self.entries_of_publications(part).into_iter().map(|it| (it, Bond::Owned)));
         // A definition may name an index as a `regclass`.
         let indexes = catalog.table(part.holder()).into_iter().flat_map(|it| it.index_names());
         for (index, _) in indexes.filter(|it| Part::Member(part.holder(), it.0).lies_in(part)) {
@@ -104,6 +105,22 @@ impl Dependencies {
             Part::Default(..) => {}
         }
         Ok(found)
+    }
+
+    /// Those that go with a publication or a schema.
+    fn entries_of_publications(&self, part: Part) -> Vec<Part> {
+        let (catalog, Part::Object(id)) = (self.catalog(), part) else { return Vec::new() };
+        if catalog.publication(id).is_some() {
+            let listing =
+                |table: &Arc<Table>| Some(Part::Member(table.id, table.listing_in(id)?.id));
+            return catalog.tables().filter_map(listing).collect();
+        }
+        let entries =
+            catalog.publications().flat_map(|it| it.schemas.iter().map(|entry| (it.id, entry)));
+        entries
+            .filter(|(_, entry)| entry.1 == id)
+            .map(|(holder, entry)| Part::Member(holder, entry.0))
+            .collect()
     }
 
     /// What lies in a schema, or names an object in its types, text or triggers.
@@ -243,8 +260,10 @@ impl Dependencies {
         .chain(table.foreign_keys.iter().filter(|key| has(&key.columns)).map(|key| key.id));
         found.extend(owned.map(|member| (Part::Member(table.id, member), Bond::Owned)));
         let triggers = table.triggers.iter().filter(|trigger| has(&trigger.update_columns));
+        let listings = table.listings.iter().filter(|it| it.columns.as_deref().is_some_and(has));
         let generated = self.generated_columns(table)?.into_iter().filter(|(_, reads)| has(reads));
         let needing = (triggers.map(|trigger| Part::Member(table.id, trigger.id)))
+            .chain(listings.map(|listing| Part::Member(table.id, listing.id)))
             .chain(generated.map(|(other, _)| Part::Column(table.id, other)))
             .chain(self.readers_of((table.id, position))?);
         found.extend(needing.map(|part| (part, Bond::Needs)));
@@ -300,6 +319,7 @@ impl Dependencies {
                 let part = match place {
                     Place::TriggerCondition(it)
                     | Place::PolicyUsing(it)
+                    | Place::RowFilter(it)
                     | Place::PolicyCheck(it) => Part::Member(id, it),
                     _ if is_own => continue,
                     Place::Query

@@ -52,6 +52,9 @@ impl Part {
             (Object::View(view), Part::Member(_, id)) => {
                 Arc::make_mut(view).triggers.retain(|trigger| trigger.id != id)
             }
+            (Object::Publication(publication), Part::Member(_, id)) => {
+                Arc::make_mut(publication).schemas.retain(|entry| entry.0 != id)
+            }
             (Object::Composite(_), Part::Column(..)) => refuse(true, "changing a composite type")?,
             (Object::Table(table), Part::Default(_, position)) => {
                 Arc::make_mut(table).columns[usize::from(position)].default = None
@@ -70,6 +73,7 @@ impl Part {
                 table.foreign_keys.retain(|key| key.id != id);
                 table.triggers.retain(|trigger| trigger.id != id);
                 table.policies.retain(|policy| policy.id != id);
+                table.listings.retain(|listing| listing.id != id);
                 table.exclusions.retain(|exclusion| exclusion.index != id);
                 table.transitions.retain(|transition| transition.trigger != id);
             }
@@ -87,6 +91,11 @@ impl Part {
             }
             (Part::Default(id, at), _) => {
                 format!("default value for {}", Part::Column(id, at).describe(catalog))
+            }
+            (Part::Member(_, id), Object::Table(table))
+                if let Some(it) = table.listings.iter().find(|it| it.id == id) =>
+            {
+                format!("publication of {whole} in publication {}", catalog.name_of(it.publication))
             }
             (Part::Member(_, id), Object::Table(table)) => {
                 let constraint = table

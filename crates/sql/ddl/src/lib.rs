@@ -30,6 +30,7 @@ mod owned;
 mod partition;
 mod policy;
 mod printing;
+mod publication;
 mod rename;
 mod respell;
 mod role;
@@ -261,6 +262,11 @@ async fn dispatch(
         CreateTrigStmt(it) => (ddl.create_trigger(it).await, "CREATE TRIGGER"),
         CreatePolicyStmt(it) => (ddl.create_policy(it).await, "CREATE POLICY"),
         AlterPolicyStmt(it) => (ddl.alter_policy(it).await, "ALTER POLICY"),
+        CreatePublicationStmt(it) => (ddl.create_publication(it).await, "CREATE PUBLICATION"),
+        AlterPublicationStmt(it) => (ddl.alter_publication(it).await, "ALTER PUBLICATION"),
+        DropStmt(it) if it.remove_type() == ast::ObjectType::ObjectPublication => {
+            (ddl.drop_publications(it).await, "DROP PUBLICATION")
+        }
         CreateEnumStmt(it) => (ddl.create_enum(it).await, "CREATE TYPE"),
         AlterEnumStmt(it) => (ddl.alter_enum(it).await, "ALTER TYPE"),
         CreateSchemaStmt(it) => (ddl.create_schema(it).await, "CREATE SCHEMA"),

@@ -46,6 +46,10 @@ impl Ddl<'_> {
         let found = match kind {
             ObjectRole => return self.rename_role(old, new).await,
             ObjectDatabase => return self.rename_database(old, new).await,
+            ObjectPublication => {
+                let old = crate::syntax::name_parts(required(&inner(&statement.object))?).concat();
+                return self.rename_publication(&old, new).await;
+            }
             ObjectSchema => {
                 self.close_named(kind, &NodeEnum::String(ast::String { sval: old.to_owned() }))
                     .await
@@ -300,6 +304,7 @@ impl Ddl<'_> {
                     catalog.name_of(owner)
                 );
             }
+            self.check_publication_owner(&object, owner)?;
             match (&object, object.schema()) {
                 (Object::Database(_), _) => self.require_database_creator()?,
                 (_, Some(schema)) => catalog.require(owner, schema, Privileges::CREATE)?,

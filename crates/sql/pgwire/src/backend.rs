@@ -103,6 +103,20 @@ impl Output {
         self.send_unless(|reason| reason == EngineError::Terminated).await
     }
 
+    /// Sends whole messages, after all that is unsent. If this future is dropped, the rest goes with the next output.
+    pub async fn send_frames(&self, frames: Vec<u8>) -> Result<()> {
+        struct Rest<'a>(&'a Output, &'a [u8]);
+        impl Drop for Rest<'_> {
+            fn drop(&mut self) {
+                self.0.backlog.set(self.1.to_vec());
+            }
+        }
+        let unsent = self.take_unsent();
+        let all = if unsent.is_empty() { frames } else { [unsent, frames].concat() };
+        let mut rest = Rest(self, &all);
+        self.write(&mut rest.1, |_| true).await
+    }
+
     async fn send_unless(&self, stops: fn(EngineError) -> bool) -> Result<()> {
         let mut buffer = self.take_unsent();
         let mut rest = &buffer[..];
@@ -243,6 +257,10 @@ impl Output {
 
     pub fn start_copy_in(&self, is_binary: bool, columns: usize) {
         self.start_copy(b'G', is_binary, columns);
+    }
+
+    pub fn start_copy_both(&self) {
+        self.start_copy(b'W', false, 0);
     }
 
     fn start_copy(&self, kind: u8, is_binary: bool, columns: usize) {

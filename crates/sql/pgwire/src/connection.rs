@@ -9,7 +9,8 @@ use std::pin::pin;
 use std::task::Poll;
 
 use tidepool_session::{
-    Client, Columns, Failure, Formats, Outcome, Prepared, Script, Session, Status,
+    Client, Columns, Failure, Formats, Outcome, Prepared, ReplicationCommand, ReplicationOutcome,
+    Script, Session, Status,
 };
 use tidepool_txn::panics::{Panic, contain, contain_future};
 use tidepool_txn::{EngineError, Interrupt};
@@ -56,6 +57,7 @@ enum Next {
     Nothing,
     Script(Script),
     Finish(Outcome),
+    Replicate(Box<ReplicationCommand>),
     Flush,
     Sync,
     Terminate,
@@ -165,6 +167,7 @@ impl<'a> Connection<'a> {
             Ok(Next::Nothing) => Ok(()),
             Ok(Next::Script(script)) => self.run_script(&script, start, first_statement).await,
             Ok(Next::Finish(outcome)) => self.finish(outcome, self.session.must_commit_now()).await,
+            Ok(Next::Replicate(command)) => Box::pin(self.replicate(*command)).await,
             Ok(Next::Flush) => {
                 self.owes_output = true;
                 Ok(())
@@ -364,6 +367,21 @@ impl<'a> Connection<'a> {
         Ok(())
     }
 
+    async fn replicate(&mut self, command: ReplicationCommand) -> Result<()> {
+        let (stream, changes) = match self.session.replicate(command).await? {
+            ReplicationOutcome::Done(outcome) => return self.finish(outcome, true).await,
+            ReplicationOutcome::Streaming(both) => *both,
+        };
+        self.turnstile.into_iter().for_each(|turnstile| turnstile.leave());
+        crate::replication::stream(self.server, &mut self.input, self.output, stream, changes)
+            .await?;
+        self.output.end_copy_out();
+        for (command, rows) in [("COPY", Some(0)), ("START_REPLICATION", None)] {
+            self.output.complete(&tidepool_session::Tag { command: command.into(), rows });
+        }
+        Ok(())
+    }
+
     async fn copy_in(&mut self, commits: bool) -> Result<Outcome> {
         self.output.flush(self.session.verify().await?).await?;
         loop {
@@ -417,6 +435,9 @@ async fn handle(
 ) -> Result<Next> {
     let message = frontend::in_utf8(message, session.context().client_encoding)?;
     let (portal, max_rows) = match frontend::decode(&message)? {
+        Message::Query(text) if let Some(command) = session.replication_command(text)? => {
+            return Ok(Next::Replicate(command));
+        }
         Message::Query(text) => return session.script(text).await.map(Next::Script),
         Message::Parse { name, text, types } => {
             session.parse(name, text, &types).await?;

@@ -11,6 +11,7 @@ mod internal;
 mod keepalive;
 mod lobby;
 mod login;
+mod replication;
 mod scram;
 mod server;
 mod socket;

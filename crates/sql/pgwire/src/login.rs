@@ -31,6 +31,7 @@ struct Startup {
     user: String,
     database: String,
     settings: Vec<(String, String)>,
+    replicates: bool,
 }
 
 impl Login<'_> {
@@ -71,7 +72,8 @@ impl Login<'_> {
                 ("database", database) => database.clone_into(&mut startup.database),
                 ("options", options) => drop(startup.settings.splice(..0, command_line(options)?)),
                 ("replication", "false" | "off" | "no" | "0") => {}
-                ("replication", _) => return Err(SqlError::unsupported("replication")),
+                ("replication", "database") => startup.replicates = true,
+                ("replication", _) => return Err(SqlError::unsupported("physical replication")),
                 _ if name.starts_with("_pq_.") => unknown_options.push(name),
                 (_, value) => startup.settings.push((name.to_owned(), value.to_owned())),
             }
@@ -89,7 +91,7 @@ impl Login<'_> {
     }
 
     async fn admit(&mut self, startup: Startup) -> Result<Session> {
-        let Startup { version, user, database, settings } = startup;
+        let Startup { version, user, database, settings, replicates } = startup;
         let Worker { server, sessions } = self.worker;
         if server.options.requires_tls_of(self.address.ip()) && !self.output.socket.is_encrypted() {
             let error = sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "this server requires TLS");
@@ -142,7 +144,11 @@ impl Login<'_> {
             cancel_secret: cancel_secret.to_vec(),
             seed: random_bytes(),
         };
-        let session = Session::start(sessions, self.output.clone(), identity, &settings).await?;
+        let mut session =
+            Session::start(sessions, self.output.clone(), identity, &settings).await?;
+        if replicates {
+            session.enable_replication()?;
+        }
         self.output.authentication(Authentication::Done, &[]);
         self.output.cancel_key(session.process_id(), cancel_secret);
         Ok(session)

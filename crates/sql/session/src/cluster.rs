@@ -12,6 +12,8 @@ pub type Answering<T> = Pin<Box<dyn Future<Output = T>>>;
 
 /// The server's way to the other processes. One that does not answer is left out.
 pub trait Courier {
+    fn cluster(&self) -> tidepool_base::ClusterId;
+
     /// Offers a signal to every node.
     fn signal(&self, signal: Signal) -> Answering<Delivery>;
 

@@ -233,6 +233,9 @@ impl Session {
             (name, _) if name.contains("advisory") => {
                 self.advisory_function(name, &arguments).await?
             }
+            (name, _) if crate::replication::DECLARED.contains(function) => {
+                Box::pin(self.call_feed_function(name, &arguments)).await?
+            }
             (name, _) => tidepool_ddl::call_catalog_function(self, name, &arguments).await?,
         })
     }

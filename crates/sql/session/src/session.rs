@@ -69,6 +69,8 @@ restorable! {
             statement_began: i64,
             /// For `pg_blocking_pids`: when a statement began, and what it found.
             lock_waits: (i64, Vec<(i32, i32)>),
+            /// The attempt is made final before it is touched.
+            replication: crate::replication::Replication,
         }
     }
 }
@@ -169,6 +171,7 @@ impl Session {
             trail: Default::default(),
             statement_began: 0,
             lock_waits: Default::default(),
+            replication: Default::default(),
         }
     }
 

@@ -21,11 +21,13 @@ impl ThreadSessions {
         courier: Option<Rc<dyn Courier>>,
     ) -> Rc<ThreadSessions> {
         views.extend(crate::views::declare());
+        views.extend(tidepool_feed::views(&engine));
         views.push(crate::monitoring::statements_view(node.clone(), courier.clone()));
         let statistics = Arc::<statistics::Table>::default();
         node.statistics.lock().push(statistics.clone());
         let spawner = Box::new(|task| drop(tokio::task::spawn_local(task)));
-        let own_functions = crate::functions::DECLARED.iter().copied();
+        let own_functions =
+            crate::functions::DECLARED.iter().chain(crate::replication::DECLARED).copied();
         let office = tidepool_query::workers::PostOffice::new(engine.clone());
         let thread = Rc::new(ThreadSessions {
             office: office.clone(),

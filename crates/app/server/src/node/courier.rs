@@ -15,6 +15,10 @@ use crate::admin::{ForNode, ForStore, ask_store};
 pub(super) struct Calls(pub Arc<Process>);
 
 impl Courier for Calls {
+    fn cluster(&self) -> tidepool_base::ClusterId {
+        self.0.supervisor.lock().cluster().cluster.unwrap_or_default()
+    }
+
     fn signal(&self, signal: Signal) -> Answering<Delivery> {
         Box::pin(self.0.clone().carry_signal(signal))
     }

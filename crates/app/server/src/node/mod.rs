@@ -7,6 +7,7 @@
 //! | observer | how its shards and links fare | `observer` |
 //! | watchdog | any shard whose thread is held up | `watchdog` |
 //! | door | new clients until their startup packet, and cancel requests | `door`, `logins` |
+//! | capture | the change feed, on one node, while there is a slot | `feed` |
 //! | main | makes links, answers questions, handles signals | this one |
 
 mod admission;
@@ -16,6 +17,7 @@ mod courier;
 mod door;
 mod engine;
 mod event_loop;
+mod feed;
 mod hub;
 mod leaving;
 mod links;
@@ -257,7 +259,7 @@ impl Process {
 fn shard_config(options: &NodeOptions, threads: usize) -> ShardConfig {
     let cache_mib = options.cache_mib.get();
     let overhead_mib = ((threads - 1) * SHARD_OVERHEAD_MIB).min(cache_mib / 2);
-    let mut node = tidepool_node::Config::default();
+    let mut node = tidepool_node::Config { serves_feed: true, ..Default::default() };
     node.cache.placement = options.placement;
     // The allocator rounds sizes up and leaves holes, so four bytes of pages take five of memory.
     let page_bytes = (cache_mib - overhead_mib).saturating_mul(1 << 20) / 5 * 4;

@@ -21,6 +21,7 @@ use tokio::time::sleep;
 
 use super::Process;
 use super::engine::LocalEngine;
+use super::feed::{Refusal, read_rows};
 use crate::admin::{Question, answer};
 use crate::operator::Task;
 use crate::{Mark, Piece, Turn, Witness};
@@ -80,6 +81,15 @@ pub(super) async fn perform(
         }
         Task::LoggedAfter(after, from) => {
             reply(link, tasks.with_live(|node, _| node.logged_after(after, from))).await;
+        }
+        Task::ReadRows(keys, snapshot) => {
+            reply_in_time(link, async { Ok(read_rows(tasks.begin()?, &keys, snapshot).await) })
+                .await
+        }
+        Task::StoreFeed(parcel) => {
+            let engine: Rc<dyn Engine> = tasks.engine.clone();
+            reply_in_time(link, async { Ok(parcel.commit(&engine).await.map_err(Refusal::of)) })
+                .await
         }
         Task::Turn(turn) => reply_in_time(link, tasks.take_turn(&turn)).await,
         Task::Query(database, sql) => {

@@ -23,6 +23,7 @@ mod declared_increments;
 mod differential;
 mod dumps;
 mod encryption;
+mod feed;
 mod full_disks;
 mod generated_transactions;
 mod greedy_clients;

@@ -2,17 +2,16 @@
 
 use std::collections::BTreeSet;
 
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
+use tidepool_base::Timestamp;
 use tidepool_base::control::Member;
-use tidepool_base::{Incarnation, Timestamp};
 use tidepool_catalog::RESTORE_STATE;
-use tidepool_node::{LoggedWrite, LoggedWrites};
-use tidepool_server::{Mark, Operator, ServerError, Witness};
+use tidepool_server::{Logs, Mark, Operator, ServerError, Witness};
 
 use crate::archive::{Segment, aside};
 use crate::history::Notes;
-use crate::{Error, former_log, history};
+use crate::{Error, history};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Holds {
@@ -29,17 +28,15 @@ pub(crate) struct Commits<'a> {
     pub archived: Timestamp,
     /// Where the holds stand: at `archived`, or at the start of the last segment.
     held_after: Timestamp,
-    finished_logs: BTreeSet<Incarnation>,
 }
 
 impl<'a> Commits<'a> {
     /// Holds the logs. The caller then sets `archived` to a snapshot that it takes afterwards.
     pub async fn hold(operator: &'a Operator) -> Result<Commits<'a>, ServerError> {
-        let (witnesses, finished_logs) = Default::default();
+        let witnesses = BTreeSet::new();
         let (holder, archived) = (rand::random(), Timestamp::ZERO);
         let held_after = archived;
-        let mut commits =
-            Commits { operator, holder, witnesses, archived, held_after, finished_logs };
+        let mut commits = Commits { operator, holder, witnesses, archived, held_after };
         commits.witnesses = commits.renew(&operator.view().await?.members).await?;
         Ok(commits)
     }
@@ -48,8 +45,7 @@ impl<'a> Commits<'a> {
     /// whether its holds have lasted, and have not moved past that.
     pub fn resume(operator: &'a Operator, holds: Holds, archived: Timestamp) -> Commits<'a> {
         let Holds { holder, witnesses } = holds;
-        let (held_after, finished_logs) = (archived, BTreeSet::new());
-        Commits { operator, holder, witnesses, archived, held_after, finished_logs }
+        Commits { operator, holder, witnesses, archived, held_after: archived }
     }
 
     async fn renew(&self, members: &[Member]) -> Result<BTreeSet<Witness>, ServerError> {
@@ -111,30 +107,12 @@ impl<'a> Commits<'a> {
         self.held_after = after;
         let before = self.renew(&view.members).await?;
 
-        let own_logs = view.members.iter().map(|member| operator.logged_after(member, after));
-        let unread = view.former.iter().filter(|log| !self.finished_logs.contains(log));
-        let former_logs = unread.map(|&log| former_log::read(operator, log));
-        let (own_logs, former_logs) =
-            tokio::try_join!(try_join_all(own_logs), try_join_all(former_logs))?;
-
+        let logs = Logs::read(operator, &view, after).await?;
         let still = self.renew(&view.members).await?;
         self.check_witnesses(&still, &view.members)?;
 
-        let entries: Vec<_> = own_logs.into_iter().chain(former_logs).flatten().collect();
-        let bytes = entries.iter().map(|entry| entry.len()).sum();
-        let decoding = aside(move || {
-            let mut writes = Vec::new();
-            for write in entries.into_iter().flat_map(LoggedWrites::of) {
-                let LoggedWrite { timestamp, row, change, .. } = write.ok()?;
-                if after < timestamp && timestamp <= through {
-                    writes.push((timestamp, row, change));
-                }
-            }
-            writes.sort_by_key(|&(timestamp, ..)| timestamp);
-            Some(writes)
-        });
-        let unreadable = || ServerError::Refused("a log is from another release".into());
-        let writes = decoding.await.ok_or_else(unreadable)?;
+        let bytes = logs.size_bytes();
+        let writes = aside(move || logs.merge(through)).await?;
         // A restore writes its pages past the logs.
         if writes.iter().any(|(_, row, _)| row.tree == RESTORE_STATE && !history::is_note(row)) {
             return Err(Error::Gap);
@@ -148,10 +126,6 @@ impl<'a> Commits<'a> {
             notes.owe(&writes);
         }
 
-        // Former members committed only in earlier epochs.
-        if through.epoch() >= view.epoch {
-            self.finished_logs = view.former.iter().copied().collect();
-        }
         (self.witnesses, self.archived) = (&before & &still, through);
         let holds = Some(Holds { holder: self.holder, witnesses: self.witnesses.clone() });
         let (moments, note) = (Vec::new(), notes.last());

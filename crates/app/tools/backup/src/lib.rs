@@ -6,7 +6,6 @@ mod changes;
 mod commits;
 mod envelope;
 mod error;
-mod former_log;
 mod history;
 mod large;
 mod moments;

@@ -120,6 +120,27 @@ impl LiveShard {
         self.reporter.holds.release(holder, after);
     }
 
+    pub fn is_feed_keeper(&self) -> bool {
+        crate::wal::retention::keeper(&self.services.standing.view) == Some(self.services.me)
+    }
+
+    /// For a keeper's driver that is about to read the feed's state. `None` if it need not.
+    pub fn feed_inquiry(&self) -> Option<crate::FeedInquiry> {
+        let shard = &self.services;
+        self.reporter.retention.inquire(
+            shard.me,
+            shard.table_locks.schema_version,
+            shard.stamps.last_issued,
+        )
+    }
+
+    /// `needed_after` is `None` if there is no feed.
+    pub fn learn_of_feed(&mut self, inquiry: crate::FeedInquiry, needed_after: Option<Timestamp>) {
+        if inquiry.shard == self.services.me {
+            self.reporter.retention.learn(inquiry, needed_after);
+        }
+    }
+
     /// Every commit at or below this is durable, and no more will be made there.
     pub fn watermark(&self) -> Timestamp {
         self.services.progress.watermark

@@ -475,6 +475,10 @@ impl Transaction {
 /// The `failure` of a transaction that has simply had its commit.
 const COMMIT_IS_OVER: EngineError = EngineError::NotServing("the transaction is over");
 
+/// The change feed's own commits always have room, since the logs are kept until they are made.
 fn lacks_log_room(shard: &Services, request: &Request) -> bool {
-    matches!(request, Request::Commit(it) if !it.writes.is_empty() && !shard.log.has_room_for(&it.writes, shard.config.max_log_bytes))
+    let is_of_feed = |commit: &tidepool_protocol::Commit| {
+        commit.is_history && commit.writes[0].row.tree == tidepool_base::TreeId::FEED
+    };
+    matches!(request, Request::Commit(it) if !it.writes.is_empty() && !is_of_feed(it) && !shard.log.has_room_for(&it.writes, shard.config.max_log_bytes))
 }

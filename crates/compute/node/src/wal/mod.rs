@@ -8,6 +8,7 @@
 //! The coordinator's log also has the records that other nodes have forwarded.
 
 pub(crate) mod archive;
+pub(crate) mod retention;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;

@@ -331,6 +331,14 @@ impl Transaction {
             || state.buffer.range(tree, &Default::default()).next().is_some()
     }
 
+    /// The row that it has last put at a key, if that is still in its memory.
+    pub fn unspilled_write(&self, row: &RowKey) -> Option<tidepool_base::Row> {
+        match self.state().buffer.find(row)?.newest()? {
+            (_, tidepool_base::Change::Put(written)) => Some(written.clone()),
+            _ => None,
+        }
+    }
+
     /// Forgets the writes to a tree that this transaction drops. No savepoint brings them back,
     /// so call it just before the commit.
     pub fn discard_tree(&self, tree: TreeId) {

@@ -40,6 +40,15 @@ pub const FUNCTIONS: &[CatalogFunction] = functions! {
     pg_get_partkeydef "oid -> text" partitions::key_definition;
     pg_partition_root "regclass -> regclass" partitions::root;
     pg_get_serial_sequence "text, text -> text" serial_sequence;
+    pg_get_publication_tables "text -> setof (relid oid, attrs int2vector, qual pg_node_tree)" publications::tables_of;
+    pg_get_replica_identity_index "regclass -> regclass" |viewer, arguments| {
+        let index = viewer.catalog.table(id(&arguments[0])?).and_then(|it| it.identity_index());
+        Ok(index.and_then(|it| Some(Value::object(it.0, viewer.name_of(&Type::RegClass, it.0)?))).into())
+    };
+    pg_relation_is_publishable "regclass -> bool" |viewer, arguments| {
+        let relation = viewer.catalog.relation(id(&arguments[0])?);
+        Ok(relation.map(|it| matches!(it, Relation::Table(table) if table.may_be_published())).into())
+    };
     pg_get_userbyid "oid -> name" role_name;
     pg_table_is_visible "oid -> bool" |viewer, arguments| Ok(viewer.describer().is_relation_visible(id(&arguments[0])?).into());
     pg_function_is_visible "oid -> bool" |viewer, arguments| of_function(viewer, arguments, |it| viewer.describer().is_function_visible(it));
@@ -73,7 +82,6 @@ pub const FUNCTIONS: &[CatalogFunction] = functions! {
     getdatabaseencoding "-> name" |_, _| Ok("UTF8".into());
     pg_my_temp_schema "-> oid" |viewer, _| Ok(viewer.catalog.schema(ObjectId::TEMPORARY_SCHEMA).map_or(0, |it| it.id.0).into());
     pg_is_other_temp_schema "oid -> bool" |_, _| Ok(false.into());
-    pg_relation_is_publishable "regclass -> bool" |_, _| Ok(false.into());
     pg_tablespace_location "oid -> text" |_, _| Ok("".into());
     pg_get_ruledef "oid, bool? -> text" |viewer, arguments| match viewer.catalog.object(id(&arguments[0])?).and_then(Object::query) {
         Some(_) => Err(tidepool_types::SqlError::unsupported("printing a view's rule")),

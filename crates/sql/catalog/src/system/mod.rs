@@ -2,7 +2,7 @@
 //!
 //! `columns.txt` declares every table. One with no maker of rows, and no query in `views.sql`,
 //! is empty, because it lists
-//! things that can't exist here, such as publications; tools still join with it.
+//! things that can't exist here, such as foreign tables; tools still join with it.
 
 mod built_ins;
 mod functions;
@@ -11,6 +11,7 @@ mod names;
 mod objects;
 mod partitions;
 mod policies;
+mod publications;
 mod relations;
 
 use std::cell::RefCell;
@@ -42,6 +43,7 @@ const PG_TRIGGER: u32 = 2620;
 const PG_POLICY: u32 = 3256;
 const PG_COLLATION: u32 = 3456;
 const PG_EXTENSION: u32 = 3079;
+const PG_PUBLICATION: u32 = 6104;
 
 type Maker = fn(&Viewer, &mut Rows);
 

@@ -37,6 +37,10 @@ pub(super) fn maker(table: &str) -> Option<Maker> {
             |_, rows| row!(rows, oid: TABLESPACE, spcname: "pg_default", spcowner: ObjectId::FIRST_ROLE)
         }
         "pg_am" => access_methods,
+        "pg_publication" => publications::publications,
+        "pg_publication_namespace" => publications::schemas,
+        "pg_publication_rel" => publications::listings,
+        "pg_publication_tables" => publications::summaries,
         "pg_collation" => collations,
         "pg_opclass" => operator_classes,
         "pg_default_acl" => default_privileges,

@@ -574,6 +574,7 @@ pub(super) fn class_of(object: &Object) -> u32 {
         Object::Collation(_) => PG_COLLATION,
         Object::Extension(_) => PG_EXTENSION,
         Object::Role(_) => PG_AUTHID,
+        Object::Publication(_) => PG_PUBLICATION,
         Object::Database(_) => PG_DATABASE,
     }
 }

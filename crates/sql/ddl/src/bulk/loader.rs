@@ -40,6 +40,8 @@ pub struct Loader {
     /// The most that `runs` may hold while the load is not private.
     ordinary_bytes: usize,
     may_go_private: bool,
+    /// A part's parents may lie in a later part.
+    checks_parents_last: bool,
     private: Option<Filler>,
     /// Keeps its functions from altering the table.
     _in_use: Option<InUse>,
@@ -89,6 +91,7 @@ impl Loader {
             rows: 0,
             ordinary_bytes,
             may_go_private,
+            checks_parents_last: false,
             private: None,
         }
     }
@@ -123,6 +126,12 @@ impl Loader {
     }
 
     async fn go_private(&mut self, ddl: &Ddl<'_>) -> Result<()> {
+        // The change feed could not tell a private tree's new rows from its old ones.
+        if ddl.session.is_followed(&ddl.transaction, &self.table).await? {
+            (self.may_go_private, self.ordinary_bytes) = (false, BYTES_PER_PART);
+            self.checks_parents_last = refers_to_itself(&self.table);
+            return self.write_with_locks(ddl).await;
+        }
         let old = match ddl.close_table(self.table.id).await {
             // Another load, or DDL, is waiting for this one to leave the table. A part's parents
             // must not lie in a later part.
@@ -145,6 +154,7 @@ impl Loader {
         }
         let mut filler = Filler::new(Table::clone(&old), Activity::Inserting);
         if !can_go_on_filling(ddl, &old) {
+            ddl.session.note_renewal(&ddl.transaction, vec![Table::clone(&old)], None).await?;
             ddl.renew_trees(&mut filler.table)?;
             // Their entries are copied as they are.
             filler.table.old_indexes.clone_from(&old.old_indexes);
@@ -172,8 +182,11 @@ impl Loader {
     /// `may_commit` says that the load is all that its transaction will do.
     pub async fn finish(mut self, ddl: &mut Ddl<'_>, may_commit: bool) -> Result<Loaded> {
         let rows = self.rows;
-        if let Some(filler) = self.private.take() {
-            filler.publish(ddl, self.runs).await?;
+        if self.private.is_some() || self.checks_parents_last {
+            match self.private.take() {
+                Some(filler) => filler.publish(ddl, self.runs).await?,
+                None => self.write_with_locks(ddl).await?,
+            }
             let table = ddl.table(self.table.id)?;
             for key in checked_keys(ddl, &table) {
                 check_parents(ddl, &table, key).await?;
@@ -273,6 +286,9 @@ impl Loader {
         for (tree, run) in table.trees().zip(&runs.0) {
             insert_run(ddl, &table, tree, run).await?;
         }
+        if self.checks_parents_last {
+            return Ok(());
+        }
         lock_parents(ddl, &table, &runs.0[0]).await
     }
 }
@@ -345,7 +361,7 @@ async fn insert_run(ddl: &Ddl<'_>, table: &Table, tree: TreeId, run: &Run) -> Re
 async fn check_parents(ddl: &Ddl<'_>, table: &Table, key: &ForeignKey) -> Result<()> {
     ddl.rely_on_rows_of(key.parent).await?;
     let parent = ddl.table(key.parent)?;
-    let is_closed = key.parent == table.id
+    let is_closed = key.parent == table.id && ddl.session.has_to_itself(&ddl.transaction, table.id)
         || ddl.session.try_close_to_writers(&ddl.transaction, &parent).await?;
     let (parents, rows) = (Parents::new(table, key, parent), ddl.rows_of(table));
     if is_closed {

@@ -42,6 +42,7 @@ impl Ddl<'_> {
             self.session.put(table);
             return Ok(());
         }
+        self.session.note_renewal(&self.transaction, vec![old.clone()], None).await?;
         self.host.debug(format_args!("rewriting table \"{}\"", table.name));
         let layout = self.layout_for_rewriting(&table, &conversion)?;
         // A column's own sequence was checked when it was bound, and gives the same to any role.

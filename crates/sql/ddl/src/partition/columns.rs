@@ -247,6 +247,12 @@ fn positions_mut(table: &mut Table) -> Vec<&mut u16> {
     }));
     let policies = table.policies.iter_mut().flat_map(|policy| &mut policy.reads);
     positions.extend(policies.filter(|it| it.0 == table.id).map(|it| &mut it.1));
+    positions.extend(
+        table
+            .listings
+            .iter_mut()
+            .flat_map(|it| it.columns.iter_mut().flatten().chain(&mut it.reads)),
+    );
     positions.extend(table.checks.iter_mut().flat_map(|check| &mut check.reads));
     positions.extend(table.foreign_keys.iter_mut().flat_map(|key| &mut key.columns));
     positions.extend(table.triggers.iter_mut().flat_map(|trigger| &mut trigger.update_columns));

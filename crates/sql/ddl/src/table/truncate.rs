@@ -1,6 +1,6 @@
 //! TRUNCATE: the table gets new, empty trees, and the commit frees the old ones.
 
-use tidepool_catalog::{ObjectId, Privileges, SequencePosition, Table};
+use tidepool_catalog::{ObjectId, Privileges, SequencePosition, Table, Truncation};
 use tidepool_query::{NodeEnum, RelationUse, ast};
 use tidepool_types::{Result, sql_error};
 
@@ -39,6 +39,12 @@ impl Ddl<'_> {
             }
             self.fire_truncate_triggers(id, true).await?;
         }
+        let old: Result<_> = tables.iter().map(|&id| Ok(Table::clone(&*self.table(id)?))).collect();
+        let truncation = Truncation {
+            cascades: cascades(statement.behavior()),
+            restarts_sequences: statement.restart_seqs,
+        };
+        self.session.note_renewal(&self.transaction, old?, Some(truncation)).await?;
         for &id in &tables {
             let mut table = Table::clone(&*self.table(id)?);
             self.renew_trees(&mut table)?;

@@ -263,8 +263,14 @@ impl Binder<'_> {
         });
         let mut references: Vec<_> = self.catalog.references_into(table.id).collect();
         references.sort_by_key(|(child, key)| self.catalog.declaration_of(child, key.id).1);
+        let refusal = |event| self.catalog.check_replica_identity(table, event).err();
         Ok(TableLayout {
             table: table.clone(),
+            published: self
+                .catalog
+                .routes_of(table)
+                .next()
+                .map(|_| [crate::Event::Update, crate::Event::Delete].map(refusal)),
             schema: self.catalog.name_of(table.schema).into(),
             row_type: row_type(table.id, &table.name, &table.columns),
             referenced_by: references.iter().map(|&(child, key)| (child.id, key.clone())).collect(),

@@ -36,6 +36,8 @@ pub struct TableLayout {
     /// The foreign keys whose parent this table is, each with its child. As in PostgreSQL they are
     /// enforced in the order in which they were declared.
     pub(crate) referenced_by: Vec<(ObjectId, ForeignKey)>,
+    /// If some publication has it: why it may not be updated, and why not deleted from.
+    pub(crate) published: Option<[Option<SqlError>; 2]>,
     /// If it is partitioned, or a partition.
     pub(crate) partitions: Option<Arc<Partitions>>,
     /// Those of the partitions, at any level below it, that hold rows.
@@ -137,6 +139,16 @@ impl TableLayout {
     ) -> Result<Arc<TableLayout>> {
         let layout = Binder::new(environment, &[], None).layout(table)?;
         Ok(Arc::new(TableLayout { domain_checks: Vec::new(), ..layout }))
+    }
+
+    /// See [`tidepool_catalog::Catalog::check_replica_identity`].
+    #[inline]
+    pub(crate) fn check_replica_identity(&self, event: crate::Event) -> Result<()> {
+        match (&self.published, event) {
+            (Some([Some(error), _]), crate::Event::Update)
+            | (Some([_, Some(error)]), crate::Event::Delete) => Err(error.clone()),
+            _ => Ok(()),
+        }
     }
 
     pub fn table(&self) -> &Arc<Table> {

@@ -383,6 +383,9 @@ impl TableWriter {
             }
             Box::pin(self.expect_unchanged(host, &at, old)).await?;
         }
+        if self.layout.published.is_some() && departure == Departure::Deleted {
+            Box::pin(host.catalog_session().note_deletion(host.transaction(), &at)).await?;
+        }
         departure.write(host.transaction(), &self.layout.table, &at)?;
         let indexes = &self.layout.table.indexes;
         for index in (0..indexes.len()).filter(|&at| indexes[at].upkeep != Upkeep::Nothing) {
@@ -499,6 +502,7 @@ impl TableWriter {
         old: Option<&[Value]>,
         new: Option<&[Value]>,
     ) -> Result<()> {
+        self.layout.check_replica_identity(event)?;
         if !self.layout.table.exclusions.is_empty() {
             Box::pin(self.layout.keep_exclusions(host, old, new)).await?;
         }

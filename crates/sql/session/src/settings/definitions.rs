@@ -65,7 +65,7 @@ pub(crate) const CONFINE_CODE: &str = "tidepool.confine_code";
 /// Only a superuser may choose these: they protect others, or keep watch on the session.
 pub(crate) fn is_privileged(key: &str) -> bool {
     key.starts_with("pgaudit.")
-        || matches!(key, "log_min_duration_statement" | "log_statement")
+        || matches!(key, "log_min_duration_statement" | "log_statement" | "max_slot_wal_keep_size")
         || matches!(key, "session_replication_role" | "tidepool.temporary_table_limit")
 }
 
@@ -88,6 +88,7 @@ static ALL: &[Definition] = &[
     setting("lock_timeout", "0", Milliseconds),
     setting("log_min_duration_statement", "-1", Threshold),
     setting("log_statement", "none", Choice(&["none", "ddl", "mod", "all"])),
+    setting("max_slot_wal_keep_size", "512GB", Kilobytes),
     setting("pgaudit.log", "none", AuditClasses),
     setting("pgaudit.log_catalog", "on", Switch),
     setting("pgaudit.log_client", "off", Switch),
@@ -119,6 +120,7 @@ static ALL: &[Definition] = &[
     setting("transaction_isolation", "read committed", Choice(ISOLATION_LEVELS)),
     setting("transaction_read_only", "off", Switch),
     setting("transaction_timeout", "0", Milliseconds),
+    setting("wal_sender_timeout", "1min", Milliseconds),
     setting("work_mem", "64MB", Kilobytes),
     // Any other value would change results in a way that we don't offer.
     setting("array_nulls", "on", Only(ON)),
@@ -217,9 +219,9 @@ static ALL: &[Definition] = &[
     // Facts.
     setting("autovacuum", "off", Constant),
     setting("hot_standby", "off", Constant),
-    setting("wal_level", "minimal", Constant),
-    setting("max_wal_senders", "0", Constant),
-    setting("max_replication_slots", "0", Constant),
+    setting("wal_level", "logical", Constant),
+    setting("max_wal_senders", "100", Constant),
+    setting("max_replication_slots", "100", Constant),
     setting("shared_preload_libraries", "", Constant),
     setting("track_commit_timestamp", "off", Constant),
     setting("track_counts", "off", Constant),

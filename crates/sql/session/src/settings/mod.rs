@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+pub(crate) use self::definitions::{kilobytes, milliseconds};
 pub(crate) use definitions::SERVER_VERSION;
 use definitions::{CONFINE_CODE, Definition, REPORTED, is_privileged};
 use tidepool_catalog::{CatalogSession, ObjectId};

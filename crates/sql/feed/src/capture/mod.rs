@@ -1,0 +1,128 @@
+//! The capture: from the cluster's commits to the stream. One node runs it, for all slots.
+
+mod images;
+mod order;
+mod output;
+mod tables;
+mod window;
+
+use serde::{Deserialize, Serialize};
+use std::rc::Rc;
+
+use tidepool_base::{Change, Row, Timestamp, TreeId};
+use tidepool_catalog::{Errand, FeedKey, FeedState, ReplayedCatalogs};
+use tidepool_txn::{Engine, Premise, RowKey, Write};
+use tidepool_types::Result;
+
+use self::output::Output;
+use self::tables::Tables;
+use crate::segments::{put, read_all};
+
+/// A step that has this much to store does so before it goes on.
+const MOST_UNSTORED_BYTES: usize = 8 << 20;
+
+pub type LoggedChange = (Timestamp, RowKey, Change);
+
+/// What the capture asks of the nodes. An error that carries an [`tidepool_txn::EngineError`] keeps its meaning.
+pub trait Cluster {
+    /// A timestamp at or above `after`, and all committed writes in between, in order.
+    fn commits_after(
+        &self,
+        after: Timestamp,
+    ) -> impl Future<Output = Result<(Timestamp, Vec<LoggedChange>)>>;
+
+    /// The rows at the first of these keys: at least one, and as many as are not too large.
+    fn read(
+        &self,
+        keys: &[&RowKey],
+        snapshot: Timestamp,
+    ) -> impl Future<Output = Result<Vec<Option<Row>>>>;
+
+    /// Has some node call [`Parcel::commit`].
+    fn commit(&self, parcel: Parcel) -> impl Future<Output = Result<bool>>;
+
+    fn new_tree(&self) -> Result<TreeId>;
+
+    /// As a `timestamptz`.
+    fn now(&self) -> i64;
+}
+
+/// One commit of the capture's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Parcel {
+    state: FeedState,
+    changes: Vec<(RowKey, Change)>,
+}
+
+impl Parcel {
+    /// Returns false, and does nothing, unless it directly follows the stored state.
+    pub async fn commit(self, engine: &Rc<dyn Engine>) -> Result<bool> {
+        let errand = Errand::begin(engine)?;
+        if FeedState::decode(errand.lock(FeedState::key()).await?)?.revision + 1
+            != self.state.revision
+        {
+            return Ok(false);
+        }
+        let writes = self.changes.into_iter().map(|(row, change)| Write {
+            row,
+            change,
+            claim: Premise::Any,
+        });
+        let state = put(FeedState::key(), &self.state);
+        Ok(errand.commit_history([state].into_iter().chain(writes).collect()).await?)
+    }
+}
+
+/// After any error it must be loaded again.
+pub struct Capture {
+    tables: Tables,
+    output: Output,
+}
+
+impl Capture {
+    /// `None` if there is no feed, or it has only now been started.
+    pub async fn load(engine: &Rc<dyn Engine>) -> Result<Option<Capture>> {
+        let errand = Errand::begin(engine)?;
+        let snapshot = errand.snapshot().await?;
+        let state = FeedState::decode(errand.read(FeedState::key(), Some(snapshot)).await?)?;
+        if state.scopes.is_empty() {
+            return Ok(None);
+        }
+        let Some(through) = state.through else {
+            // The logs were held before the state could be read, so nothing above a new snapshot has gone.
+            let (through, revision) = (Some(errand.snapshot().await?), state.revision + 1);
+            let first =
+                Parcel { state: FeedState { through, revision, ..state }, changes: Vec::new() };
+            return first.commit(engine).await.map(|_| None);
+        };
+        let tables =
+            Tables::new(ReplayedCatalogs::load(&errand, through).await?, state.scopes.clone());
+        let segments = read_all(&errand, FeedKey::Segment, snapshot).await?;
+        let spills = read_all(&errand, FeedKey::Spill, snapshot).await?;
+        Ok(Some(Capture { tables, output: Output::new(state, segments, spills) }))
+    }
+
+    /// As it was last stored.
+    pub fn state(&self) -> &FeedState {
+        &self.output.state
+    }
+
+    /// Adds the commits since the last step to the stream.
+    pub async fn step(&mut self, cluster: &impl Cluster) -> Result<()> {
+        let after = self.state().through.expect("it has been started");
+        let (through, writes) = cluster.commits_after(after).await?;
+        let mut rest = &writes[..];
+        while !rest.is_empty() {
+            let taken = self.take_window(cluster, rest).await?;
+            let (last, ..) = rest[taken - 1];
+            rest = &rest[taken..];
+            if !rest.is_empty() && self.output.unstored_bytes() > MOST_UNSTORED_BYTES {
+                self.output.store(cluster, last).await?;
+            }
+        }
+        if through > after {
+            self.output.store(cluster, through).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,130 @@
+//! What each tree is to the capture, as of the last commit that it has taken in.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+
+use rustc_hash::FxHashMap;
+use tidepool_base::{Change, Fields, TreeId};
+use tidepool_catalog::{
+    Catalog, FeedNote, ObjectId, ReplayedCatalogs, ReplicaIdentity, Scope, Table, listed_tree,
+};
+use tidepool_types::Result;
+
+use super::LoggedChange;
+use crate::relation::Relation;
+
+#[derive(Clone)]
+pub(super) enum Role {
+    Rows(Arc<Followed>),
+    /// A unique index of the followed table that has this tree.
+    Unique(TreeId),
+    Other,
+}
+
+/// A table whose changes go into the stream.
+pub(super) struct Followed {
+    catalog: Arc<Catalog>,
+    pub table: Arc<Table>,
+    identity: Vec<u16>,
+    description: OnceLock<Vec<u8>>,
+}
+
+impl Followed {
+    /// Its encoded [`Relation`].
+    pub fn description(&self) -> &[u8] {
+        let describe = || postcard::to_stdvec(&Relation::of(&self.catalog, &self.table));
+        self.description.get_or_init(|| describe().expect("it is plain data"))
+    }
+
+    /// Whether a subscriber could not find an updated row by its new values.
+    pub fn needs_old_row(&self, old: &[u8], new: &[u8]) -> bool {
+        let differs = |&at: &u16| Fields::of(old).nth(at.into()) != Fields::of(new).nth(at.into());
+        self.table.annotations.replica_identity == ReplicaIdentity::Full
+            || self.identity.iter().any(differs)
+    }
+}
+
+/// A tree that is missing has no name in any committed catalog.
+pub(super) type Roles = FxHashMap<TreeId, Role>;
+
+pub(super) struct Tables {
+    catalogs: ReplayedCatalogs,
+    scopes: BTreeMap<ObjectId, Scope>,
+    pub roles: Roles,
+}
+
+impl Tables {
+    pub fn new(catalogs: ReplayedCatalogs, scopes: BTreeMap<ObjectId, Scope>) -> Tables {
+        let mut tables = Tables { catalogs, scopes, roles: Roles::default() };
+        tables.roles = tables.present_roles();
+        tables
+    }
+
+    fn present_roles(&self) -> Roles {
+        let mut roles = Roles::default();
+        for catalog in self.catalogs.all() {
+            catalog.tables().for_each(|table| self.add_roles(&mut roles, catalog, table));
+        }
+        roles
+    }
+
+    fn add_roles(&self, roles: &mut Roles, catalog: &Arc<Catalog>, table: &Arc<Table>) {
+        table.trees().for_each(|tree| _ = roles.entry(tree).or_insert(Role::Other));
+        if self.scopes.get(&catalog.own_database()).is_some_and(|scope| scope.has(catalog, table)) {
+            let followed = Followed {
+                catalog: catalog.clone(),
+                table: table.clone(),
+                identity: table.identity_columns().unwrap_or_default(),
+                description: OnceLock::new(),
+            };
+            roles.insert(table.tree, Role::Rows(Arc::new(followed)));
+            let unique = table.indexes.iter().filter(|index| index.unique);
+            roles.extend(unique.map(|index| (index.tree, Role::Unique(table.tree))));
+        }
+    }
+
+    /// Follows a commit that changes definitions, and returns the roles for that commit's own writes: the new ones, those of
+    /// the trees that it has replaced, and the old ones of tables that it has taken out of the feed.
+    pub fn follow(
+        &mut self,
+        commit: &[LoggedChange],
+        notes: &[(usize, FeedNote)],
+    ) -> Result<Roles> {
+        self.catalogs.apply(commit.iter().map(|(_, row, change)| (row, change)))?;
+        let mut own = self.present_roles();
+        for (tree, old) in std::mem::replace(&mut self.roles, own.clone()) {
+            match (own.get(&tree), &old) {
+                (Some(Role::Other), _) | (None, Role::Unique(_)) => _ = own.insert(tree, old),
+                _ => {}
+            }
+        }
+        for (_, note) in notes {
+            if let FeedNote::Renewal { database, tables, .. } = note
+                && let Some(catalog) = self.catalogs.of(*database)
+            {
+                tables
+                    .iter()
+                    .for_each(|table| self.add_roles(&mut own, catalog, &Arc::new(table.clone())));
+            }
+        }
+        Ok(own)
+    }
+}
+
+/// The tables to which a commit gives a tree that was filled in private, with no note that its rows are the old ones.
+pub(super) fn unexplained<'a>(
+    roles: &'a Roles,
+    commit: &'a [LoggedChange],
+    notes: &'a [(usize, FeedNote)],
+) -> impl Iterator<Item = &'a Arc<Followed>> {
+    let unlisted = commit
+        .iter()
+        .filter(|(_, row, change)| row.tree == TreeId::GARBAGE && *change == Change::Delete);
+    unlisted.filter_map(|(_, row, _)| {
+        let Role::Rows(followed) = roles.get(&listed_tree(&row.key)?)? else { return None };
+        let explains = |(_, note): &(usize, FeedNote)| {
+            matches!(note, FeedNote::Renewal { tables, truncation: None, .. } if tables.iter().any(|it| it.id == followed.table.id))
+        };
+        (!notes.iter().any(explains)).then_some(followed)
+    })
+}

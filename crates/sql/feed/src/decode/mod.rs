@@ -1,0 +1,330 @@
+//! From chunks to a plugin's messages. It does no I/O, and says what it needs next.
+
+mod merge;
+mod messages;
+mod options;
+mod pgoutput;
+mod shown;
+mod test_decoding;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use tidepool_base::Row;
+use tidepool_catalog::{Event, Truncation, Viewer};
+use tidepool_txn::RowKey;
+use tidepool_types::{Context, Encoding, Result, Styles, TimeZone, bail};
+
+use self::merge::Merge;
+pub use self::messages::{Message, Messages};
+pub use self::options::Options;
+use self::shown::Shown;
+use crate::record::{Bytes, Chunk, LEAST_WIDTH, Record, Unpacked, damaged};
+use crate::{Lsn, Plugin};
+
+const MOST_MESSAGE_BYTES: usize = 1 << 20;
+const MOST_KNOWN_TABLES: usize = 4096;
+/// PostgreSQL reserves the ids below this.
+const FIRST_TRANSACTION_ID: u32 = 3;
+
+/// How the consumer's session has values written.
+pub struct Presentation {
+    /// Its catalog is shared with no other thread.
+    pub viewer: Viewer,
+    pub time_zone: TimeZone,
+    pub styles: Styles,
+    pub encoding: Encoding,
+    pub clock: fn() -> i64,
+}
+
+pub(crate) enum Need {
+    /// The stream's next.
+    Chunks,
+    Rows(Vec<RowKey>),
+    /// Only for the messages to be taken.
+    Room,
+    /// It has reached a limit.
+    Nothing,
+}
+
+#[derive(Clone, Copy)]
+struct Transaction {
+    id: u32,
+    time: i64,
+    commit: Lsn,
+    /// One that shows no change is not sent at all.
+    is_announced: bool,
+}
+
+impl Transaction {
+    fn end(&self) -> Lsn {
+        Lsn(self.commit.0 + LEAST_WIDTH)
+    }
+}
+
+#[derive(Clone, Copy)]
+enum RowChange<'a> {
+    Insert(&'a [u8]),
+    Update { old: Option<&'a [u8]>, new: &'a [u8] },
+    Delete(&'a [u8]),
+}
+
+/// An output plugin.
+trait Format: Send {
+    fn begin(&mut self, out: &mut Messages, transaction: &Transaction) -> Result<()>;
+    fn change(
+        &mut self,
+        out: &mut Messages,
+        table: &Arc<Shown>,
+        change: RowChange<'_>,
+        context: &Context,
+    ) -> Result<()>;
+    fn truncate(
+        &mut self,
+        out: &mut Messages,
+        tables: &[&Arc<Shown>],
+        how: Truncation,
+    ) -> Result<()>;
+    fn message(
+        &mut self,
+        out: &mut Messages,
+        is_transactional: bool,
+        prefix: &str,
+        content: &[u8],
+    ) -> Result<()>;
+    fn commit(
+        &mut self,
+        out: &mut Messages,
+        transaction: &Transaction,
+        context: &Context,
+    ) -> Result<()>;
+}
+
+/// Hands a plugin the transactions that have something to show.
+struct Emitter {
+    format: Box<dyn Format>,
+    /// `None` also within one that the consumer has already.
+    transaction: Option<Transaction>,
+    out: Messages,
+}
+
+impl Emitter {
+    /// Comes before each message of a transaction.
+    fn go_to(&mut self, position: Lsn) -> Result<()> {
+        let transaction = self.transaction.as_mut().ok_or_else(damaged)?;
+        (self.out.position, self.out.transaction_id) = (position, transaction.id);
+        if std::mem::replace(&mut transaction.is_announced, true) {
+            return Ok(());
+        }
+        self.format.begin(&mut self.out, transaction)
+    }
+
+    fn change(
+        &mut self,
+        position: Lsn,
+        table: &Arc<Shown>,
+        change: RowChange<'_>,
+        context: &Context,
+    ) -> Result<()> {
+        let Some(change) = table.filtered(change, context)? else { return Ok(()) };
+        self.go_to(position)?;
+        self.format.change(&mut self.out, table, change, context)
+    }
+}
+
+pub(crate) struct Decoder {
+    options: Options,
+    presentation: Presentation,
+    emitter: Emitter,
+    /// By their descriptions. `None` for one that the consumer has not asked for.
+    known_tables: FxHashMap<Vec<u8>, Option<Arc<Shown>>>,
+    chunks: VecDeque<Row>,
+    records: Unpacked,
+    /// The present chunk's.
+    tables: Vec<Option<Arc<Shown>>>,
+    /// Of the next record.
+    position: Lsn,
+    finished: Lsn,
+    pub last_commit_time: i64,
+    merge: Option<Merge>,
+    earlier_messages: u64,
+}
+
+impl Decoder {
+    pub fn new(start: Lsn, options: Options, presentation: Presentation) -> Decoder {
+        let format: Box<dyn Format> = match options.plugin {
+            Plugin::PgOutput => Box::new(pgoutput::PgOutput::new(&options, presentation.encoding)),
+            Plugin::TestDecoding => Box::new(test_decoding::TestDecoding::new(&options)),
+        };
+        Decoder {
+            options,
+            presentation,
+            emitter: Emitter { format, transaction: None, out: Messages::default() },
+            known_tables: FxHashMap::default(),
+            chunks: VecDeque::new(),
+            records: Unpacked::default(),
+            tables: Vec::new(),
+            position: start,
+            finished: start,
+            last_commit_time: 0,
+            merge: None,
+            earlier_messages: 0,
+        }
+    }
+
+    /// Every transaction that commits before this has been decoded.
+    pub fn finished(&self) -> Lsn {
+        self.finished
+    }
+
+    /// Goes on, given what it last needed.
+    pub fn run(&mut self, rows: Vec<Row>) -> Result<(Messages, Need)> {
+        match &mut self.merge {
+            Some(merge) => merge.supply(rows)?,
+            None => self.chunks.extend(rows),
+        }
+        let Presentation { ref time_zone, styles, encoding, clock, .. } = self.presentation;
+        let context = Context {
+            time_zone: time_zone.clone(),
+            styles,
+            client_encoding: encoding,
+            ..Context::default()
+        };
+        self.emitter.out.time = clock();
+        let need = loop {
+            if self.emitter.out.size_bytes() >= MOST_MESSAGE_BYTES {
+                break Need::Room;
+            } else if let Some(need) = self.advance(&context)? {
+                break need;
+            }
+        };
+        self.earlier_messages += self.emitter.out.count();
+        Ok((std::mem::take(&mut self.emitter.out), need))
+    }
+
+    fn advance(&mut self, context: &Context) -> Result<Option<Need>> {
+        if let Some(merge) = &mut self.merge {
+            if let Some(keys) = merge.wanted() {
+                return Ok(Some(Need::Rows(keys)));
+            } else if !merge.advance(&mut self.emitter, context)? {
+                self.merge = None;
+            }
+            Ok(None)
+        } else if !self.records.is_used_up() {
+            self.take_record(context)
+        } else if let Some(row) = self.chunks.pop_front() {
+            self.open(Chunk::from_row(&row)?).map(|()| None)
+        } else {
+            Ok(Some(Need::Chunks))
+        }
+    }
+
+    fn open(&mut self, chunk: Chunk<'_>) -> Result<()> {
+        (self.records, self.position) = (Unpacked::new(chunk.compressed)?, chunk.start);
+        self.tables.clear();
+        if self.known_tables.len() > MOST_KNOWN_TABLES {
+            self.known_tables.clear();
+        }
+        for Bytes(description) in self.records.take::<Vec<_>>()? {
+            if !self.known_tables.contains_key(description) {
+                let relation = postcard::from_bytes(description).map_err(|_| damaged())?;
+                let shown = Shown::new(relation, &self.options, &self.presentation.viewer)?;
+                self.known_tables.insert(description.to_vec(), shown.map(Arc::new));
+            }
+            self.tables.push(self.known_tables[description].clone());
+        }
+        Ok(())
+    }
+
+    fn take_record(&mut self, context: &Context) -> Result<Option<Need>> {
+        let (record, position, emitter) =
+            (self.records.take::<Record<'_>>()?, self.position, &mut self.emitter);
+        self.position.0 += record.width();
+        let shown =
+            |number: u32| self.tables.get(number as usize).map(Option::as_ref).ok_or_else(damaged);
+        match (record, emitter.transaction) {
+            (Record::Begin(begin), _) => {
+                let commit = Lsn(position.0 + begin.width);
+                if self.options.until.is_some_and(|until| commit >= until.max(self.finished)) {
+                    return Ok(Some(Need::Nothing));
+                }
+                let id = FIRST_TRANSACTION_ID
+                    + (begin.timestamp.0 % u64::from(u32::MAX - FIRST_TRANSACTION_ID)) as u32;
+                let transaction = Transaction { id, time: begin.time, commit, is_announced: false };
+                emitter.transaction = (commit >= self.finished).then_some(transaction);
+            }
+            (_, None) => {}
+            (Record::Change { table, is_update, old, new }, _) => {
+                let change = match (old.map(|it| it.0), new) {
+                    (old, Some(Bytes(new))) if is_update => RowChange::Update { old, new },
+                    (_, Some(Bytes(new))) => RowChange::Insert(new),
+                    (old, None) => RowChange::Delete(old.ok_or_else(damaged)?),
+                };
+                shown(table)?
+                    .map_or(Ok(()), |table| emitter.change(position, table, change, context))?;
+            }
+            (Record::Truncate(numbers, how), _) => {
+                let mut tables = numbers
+                    .into_iter()
+                    .filter_map(|it| shown(it).transpose())
+                    .collect::<Result<Vec<_>>>()?;
+                tables.retain(|table| {
+                    table.publishes(Event::Truncate) && !table.is_shown_as_ancestor()
+                });
+                if !tables.is_empty() {
+                    emitter.go_to(position)?;
+                    emitter.format.truncate(&mut emitter.out, &tables, how)?;
+                }
+            }
+            (Record::Message { database, is_transactional, prefix, content }, _) => {
+                if self.options.has_messages
+                    && database == self.presentation.viewer.catalog.own_database()
+                {
+                    match is_transactional {
+                        true => emitter.go_to(position)?,
+                        false => {
+                            (emitter.out.position, emitter.out.transaction_id) =
+                                (Lsn(self.position.0 + LEAST_WIDTH), 0)
+                        }
+                    }
+                    emitter.format.message(
+                        &mut emitter.out,
+                        is_transactional,
+                        prefix,
+                        content.0,
+                    )?;
+                }
+            }
+            (Record::Spilled(table, spilled), _) => {
+                self.merge =
+                    shown(table)?.map(|table| Merge::new(table.clone(), *spilled, position))
+            }
+            (Record::Gap(table), _) => {
+                if let Some(table) = shown(table)? {
+                    let name = &table.own_name().name;
+                    bail!(
+                        OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "table \"{name}\" got rows at {position} that the feed lacks"
+                    );
+                }
+            }
+            (Record::Commit, Some(transaction)) => {
+                if transaction.is_announced {
+                    emitter.go_to(transaction.end())?;
+                    emitter.format.commit(&mut emitter.out, &transaction, context)?;
+                }
+                self.last_commit_time = transaction.time;
+                (emitter.transaction, self.finished) = (None, transaction.end());
+                if self
+                    .options
+                    .most_messages
+                    .is_some_and(|most| self.earlier_messages + emitter.out.count() >= most)
+                {
+                    return Ok(Some(Need::Nothing));
+                }
+            }
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,29 @@
+//! The change feed. README.md says why it misses nothing.
+//!
+//! ```text
+//! logs -> capture/ -> the stream (record, segments) -> reader -> decode/ -> a slot's consumer
+//! ```
+
+mod capture;
+mod decode;
+mod reader;
+mod record;
+mod relation;
+mod segments;
+mod slots;
+mod start;
+mod upkeep;
+mod views;
+
+use std::sync::OnceLock;
+
+pub use capture::{Capture, Cluster, LoggedChange, Parcel};
+pub use decode::{Message, Messages, Options, Presentation};
+pub use reader::Reader;
+pub use segments::{Lsn, current_position, stored_position};
+pub use slots::{HeldSlot, MAX_SLOTS, NewSlot, Plugin, Progress, Sender, Slot};
+pub use upkeep::{abandon, tidy};
+pub use views::views;
+
+/// Called on each thread that decodes for a session, which would otherwise keep to the cores of the one that started it.
+pub static ON_DECODING_THREAD: OnceLock<fn()> = OnceLock::new();

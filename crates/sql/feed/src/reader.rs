@@ -1,0 +1,174 @@
+//! Reading the stream for one consumer. The session's thread only fetches chunks, and another decodes them.
+
+use std::rc::Rc;
+
+use tidepool_base::Row;
+use tidepool_catalog::{Errand, FeedKey, FeedRow, FeedState};
+use tidepool_txn::RowKey;
+use tidepool_txn::panics::contain;
+use tidepool_types::{Result, SqlError, bail};
+
+use crate::decode::{Decoder, Need};
+use crate::record::{Chunk, damaged};
+use crate::segments::{Segment, read_all};
+use crate::{HeldSlot, Lsn, Messages, ON_DECODING_THREAD, Options, Presentation, Slot};
+
+const CHUNKS_AT_ONCE: u32 = 8;
+
+/// A place among the chunks.
+pub(crate) struct Chunks {
+    /// The start of a segment, which may be yet to come.
+    segment: Lsn,
+    next: u32,
+}
+
+impl Chunks {
+    /// At or before the beginning of every transaction that commits at `position` or later.
+    pub async fn seek(slot: &HeldSlot, position: Lsn) -> Result<Chunks> {
+        let errand = Errand::begin(&slot.engine)?;
+        let snapshot = errand.snapshot().await?;
+        let end = Lsn::at(
+            FeedState::decode(errand.read(FeedState::key(), Some(snapshot)).await?)?.length,
+        );
+        if position > end {
+            bail!(
+                INVALID_PARAMETER_VALUE,
+                "requested starting point {position} is ahead of the WAL flush position of this server {end}"
+            );
+        }
+        let segments: Vec<Segment> = read_all(&errand, FeedKey::Segment, snapshot).await?;
+        let Some(segment) = segments.iter().rfind(|it| (it.start..=it.end).contains(&position))
+        else {
+            slot.read().await?;
+            return (position == end)
+                .then_some(Chunks { segment: end, next: 0 })
+                .ok_or_else(damaged);
+        };
+        if position == segment.end {
+            return Ok(Chunks { segment: segment.start, next: segment.chunks });
+        }
+        let (_, restart) = last_chunk_through(slot, segment, position).await?;
+        Ok(Chunks {
+            segment: segment.start,
+            next: last_chunk_through(slot, segment, restart).await?.0,
+        })
+    }
+
+    /// The next few, or none at the end of the stream.
+    pub async fn fetch(&mut self, slot: &HeldSlot) -> Result<Vec<Row>> {
+        loop {
+            let errand = Errand::begin(&slot.engine)?;
+            let keys = vec![FeedState::key(), Slot::key(slot.name()), Segment::key(self.segment)];
+            let rows = errand.read_all(keys, errand.snapshot().await?).await?;
+            let Ok([state, Some(own), segment]) = <[_; 3]>::try_from(rows) else {
+                return slot.read().await.and(Err(damaged()));
+            };
+            let state = FeedState::decode(state)?;
+            Slot::from_row(&own)?.check_whole(&state)?;
+            let end = Lsn::at(state.length);
+            let segment = match segment {
+                Some(row) => Segment::from_row(&row)?,
+                None if self.segment == end => return Ok(Vec::new()),
+                None => return Err(damaged()),
+            };
+            if self.next < segment.chunks || segment.end == end {
+                let numbers = self.next..segment.chunks.min(self.next + CHUNKS_AT_ONCE);
+                let rows =
+                    read_rows(slot, numbers.clone().map(|it| segment.chunk_key(it)).collect())
+                        .await?;
+                self.next = numbers.end;
+                return Ok(rows);
+            }
+            *self = Chunks { segment: segment.end, next: 0 };
+        }
+    }
+}
+
+/// The last chunk that starts at or before `position`, and its [`Chunk::restart`].
+async fn last_chunk_through(
+    slot: &HeldSlot,
+    segment: &Segment,
+    position: Lsn,
+) -> Result<(u32, Lsn)> {
+    let (mut found, mut beyond) = ((0, segment.start), segment.chunks);
+    while beyond - found.0 > 1 {
+        let middle = found.0.midpoint(beyond);
+        let rows = read_rows(slot, vec![segment.chunk_key(middle)]).await?;
+        match Chunk::from_row(&rows[0])? {
+            chunk if chunk.start <= position => found = (middle, chunk.restart),
+            _ => beyond = middle,
+        }
+    }
+    Ok(found)
+}
+
+async fn read_rows(slot: &HeldSlot, keys: Vec<RowKey>) -> Result<Vec<Row>> {
+    if keys.is_empty() {
+        return Ok(Vec::new());
+    }
+    let errand = Errand::begin(&slot.engine)?;
+    match errand.read_all(keys, errand.snapshot().await?).await {
+        Ok(rows) => rows.into_iter().map(|row| row.ok_or_else(damaged)).collect(),
+        // The tree goes when the slot is invalidated, which is the better thing to tell.
+        Err(error) => slot.read().await.and(Err(error.into())),
+    }
+}
+
+pub struct Reader {
+    slot: Rc<HeldSlot>,
+    chunks: Chunks,
+    /// Away while another thread runs it.
+    decoder: Option<Box<Decoder>>,
+    need: Need,
+    position: Lsn,
+    last_commit_time: i64,
+}
+
+impl Reader {
+    /// It begins with the first transaction that commits at `start` or later, and has not been confirmed.
+    pub async fn open(
+        slot: Rc<HeldSlot>,
+        start: Lsn,
+        options: Options,
+        presentation: Presentation,
+    ) -> Result<Reader> {
+        let position = slot.read().await?.confirmed.max(start);
+        let chunks = Chunks::seek(&slot, position).await?;
+        let decoder = Some(Box::new(Decoder::new(position, options, presentation)));
+        Ok(Reader { slot, chunks, decoder, need: Need::Chunks, position, last_commit_time: 0 })
+    }
+
+    /// Every transaction that commits before this has been returned.
+    pub fn position(&self) -> Lsn {
+        self.position
+    }
+
+    /// That of the transaction before [`Self::position`], as a `timestamptz`.
+    pub fn last_commit_time(&self) -> i64 {
+        self.last_commit_time
+    }
+
+    /// `None` at the end of the stream, or at a limit of the options. Don't call it again after it was cut short.
+    pub async fn next(&mut self) -> Result<Option<Messages>> {
+        let rows = match &self.need {
+            Need::Chunks => match self.chunks.fetch(&self.slot).await? {
+                rows if rows.is_empty() => return Ok(None),
+                rows => rows,
+            },
+            Need::Rows(keys) => read_rows(&self.slot, keys.clone()).await?,
+            Need::Room => Vec::new(),
+            Need::Nothing => return Ok(None),
+        };
+        let mut decoder = self.decoder.take().expect("the last call has finished");
+        let decoding = blocking::unblock(move || {
+            thread_local!(static PREPARED: () = ON_DECODING_THREAD.get().map_or((), |prepare| prepare()));
+            PREPARED.with(|()| contain(|| decoder.run(rows)).map(|outcome| (decoder, outcome)))
+        });
+        let (decoder, outcome) =
+            decoding.await.map_err(|_| SqlError::internal("decoding a change has failed"))?;
+        let (messages, need) = outcome?;
+        self.last_commit_time = decoder.last_commit_time;
+        (self.position, self.need, self.decoder) = (decoder.finished(), need, Some(decoder));
+        Ok(Some(messages))
+    }
+}
