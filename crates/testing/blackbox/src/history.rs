@@ -427,6 +427,18 @@ impl History {
             && self.episodes.iter().filter(since).all(|it| spares(it) || has_outlived(it))
     }
 
+    /// A statement gets 40001 if another changes its row's primary key and a second column while it waits (docs/compatibility.md).
+    pub fn has_lost_its_token(&self, operation: &Operation) -> bool {
+        let is_winner = |it: &Operation| {
+            matches!((it.request, operation.request), (Request::MoveToken(a), Request::MoveToken(b)) if a == b)
+                && it.outcome() == Outcome::Committed
+                && it.start <= operation.end
+                && operation.start <= it.end
+        };
+        matches!(&operation.answer, Answer::Error { code, message, .. } if code == "40001" && message.contains("concurrent update"))
+            && self.operations.iter().any(is_winner)
+    }
+
     pub fn save(&self, path: &Path) -> Result<()> {
         let mut file = BufWriter::new(File::create(path)?);
         let lines = (self.episodes.iter().cloned().map(Line::Episode))

@@ -371,7 +371,8 @@ impl<'a> Checker<'a> {
                     && lies_within(episode.start, episode.end)
                     && !operation.is_undisturbed()
                 {
-                    let is_excused = !history.is_bystander(operation, episode);
+                    let is_excused = !history.is_bystander(operation, episode)
+                        || history.has_lost_its_token(operation);
                     self.demand(is_excused, Promise::Graceful, evidence);
                 }
             } else if episode.ends_leases
