@@ -39,6 +39,8 @@ pub struct Expression {
     may_wait: bool,
     /// `SELECT expr`, if it has subqueries.
     query: Option<Arc<Plan>>,
+    /// If it reads tables.
+    guess_habit: Option<Arc<tidepool_txn::GuessHabit>>,
 }
 
 impl Expression {
@@ -150,7 +152,8 @@ impl Expression {
 
     pub(crate) fn of(expr: Expr, data_type: Type) -> Expression {
         let may_wait = expr.may_wait();
-        Expression { expr, data_type, needs: Needs::default(), may_wait, query: None }
+        let guess_habit = expr.reads_tables().then(Arc::default);
+        Expression { expr, data_type, needs: Needs::default(), may_wait, query: None, guess_habit }
     }
 
     fn finish(
@@ -235,12 +238,14 @@ impl Expression {
 
     /// Makes one statement of some expressions that stand outside any, for as long as the result lives.
     pub async fn begin_statement(all: &[Expression], host: &dyn Host) -> Result<Option<Loan>> {
-        if !all.iter().any(|each| each.expr.reads_tables()) {
+        let Some(habit) = all.iter().find_map(|each| each.guess_habit.as_ref()) else {
             return Ok(None);
-        }
+        };
         let view = host.transaction().current_view();
         if all.iter().any(|each| each.expr.calls_volatile()) {
             view.snapshot().await?;
+        } else {
+            view.guess(habit);
         }
         Ok(Some(view.make_current()))
     }

@@ -51,6 +51,11 @@ impl Cursor {
         Ok(self.kept.rows.get(index).map(Vec::as_slice))
     }
 
+    /// See [`Execution::fetch_first`].
+    pub fn fetch_first(&mut self, rows: usize) {
+        self.running.iter_mut().for_each(|execution| execution.fetch_first(rows));
+    }
+
     /// For WHERE CURRENT OF.
     pub async fn locked_value(
         &self,

@@ -21,30 +21,31 @@ const MAX_LITERALS: usize = 100;
 enum Kept {
     /// Only the next one.
     Next,
-    /// All up to this word, or else to the end of the query or of the brackets around it.
-    Until(&'static str),
+    /// All up to one of these words, or else to the end of the query or of the brackets around it.
+    Until(&'static [&'static str]),
 }
 
 /// The words that bring in positions (`ORDER BY 1`), expressions that must match an index, or
 /// constants that the planner works with.
 const KEEPING_WORDS: &[(&str, Kept)] = &[
-    ("conflict", Kept::Until("do")),
+    ("conflict", Kept::Until(&["do"])),
     ("currval", Kept::Next),
-    ("fetch", Kept::Until("")),
-    ("group", Kept::Until("")),
+    ("fetch", Kept::Until(&[])),
+    ("group", Kept::Until(&[])),
     ("ilike", Kept::Next),
-    ("interval", Kept::Next),
     ("like", Kept::Next),
     ("limit", Kept::Next),
     ("nextval", Kept::Next),
-    ("order", Kept::Until("offset")),
+    ("order", Kept::Until(AFTER_ORDER)),
     ("setval", Kept::Next),
     ("similar", Kept::Next),
-    ("window", Kept::Until("")),
+    ("window", Kept::Until(&[])),
 ];
 
-/// The words that bring in expressions which are the same as one in the select list if they look it.
-const MATCHING_WORDS: &[&str] = &["group", "order"];
+const AFTER_ORDER: &[&str] = &["conflict", "limit", "offset", "returning"];
+
+/// The last words of the types that are often written before a string, as in `date '2020-01-31'`.
+const PREFIXED_TYPES: &[&str] = &["date", "interval", "time", "timestamp", "timestamptz"];
 
 /// Types whose brackets hold no expression.
 const SIZED_TYPES: &[&str] = &[
@@ -66,47 +67,84 @@ struct Clauses<'text> {
     depth: usize,
     last_word: &'text str,
     keeps_next: bool,
-    keeps_select_lists: bool,
-    /// A clause has come that is matched against a select list.
-    is_matched: bool,
-    /// The depth of brackets at which a clause began, and the word that ends it.
-    keeps_until: Option<(usize, &'static str)>,
+    /// How many SELECTs have begun. Each has one bit of these two sets, and the last bit stands for all later ones too.
+    selects: u32,
+    /// Those whose lists are kept.
+    kept_lists: u64,
+    /// Those with a clause whose expressions are the same as one in the list if they look it.
+    matched_lists: u64,
+    /// For the whole text and each open bracket: the first SELECT that a clause there may belong to.
+    first_selects: SmallVec<[u32; 8]>,
+    /// The depth of each ORDER BY that has not ended, and its lists.
+    orders: SmallVec<[(usize, u64); 2]>,
+    /// The depth of brackets at which a clause began, and the words that end it.
+    keeps_until: Option<(usize, &'static [&'static str])>,
 }
 
 impl<'text> Clauses<'text> {
+    fn keeping(kept_lists: u64) -> Clauses<'text> {
+        Clauses { kept_lists, first_selects: SmallVec::from_slice(&[0]), ..Clauses::default() }
+    }
+
     fn note_word(&mut self, word: &'text str) {
         let is = |other: &str| word.eq_ignore_ascii_case(other);
-        // After IS DISTINCT, FROM is part of an operator.
+        // After IS DISTINCT, FROM is part of an operator. CONFLICT is no reserved word.
         let is_after_distinct = self.last_word.eq_ignore_ascii_case("distinct");
-        self.keeps_until
-            .take_if(|(depth, end)| *depth == self.depth && is(end) && !is_after_distinct);
-        self.is_matched |= is("on") && is_after_distinct || MATCHING_WORDS.iter().any(|it| is(it));
-        let kept = KEEPING_WORDS.iter().find(|it| is(it.0)).map(|it| it.1);
-        match kept.or((self.keeps_select_lists && is("select")).then_some(Kept::Until("from"))) {
+        let is_name = is("conflict") && !self.last_word.eq_ignore_ascii_case("on");
+        self.keeps_until.take_if(|(depth, ends)| {
+            *depth == self.depth && ends.iter().any(|it| is(it)) && !is_after_distinct && !is_name
+        });
+        let mut kept = KEEPING_WORDS.iter().find(|it| is(it.0)).map(|it| it.1);
+        if is("select") {
+            let number = self.selects.min(u64::BITS - 1);
+            (self.first_selects[self.depth], self.selects) = (number, self.selects + 1);
+            kept = (self.kept_lists >> number & 1 == 1).then_some(Kept::Until(&["from"]));
+        } else if is("group") || is("on") && is_after_distinct {
+            self.matched_lists |= self.own_lists();
+        } else if is("order") {
+            self.orders.push((self.depth, self.own_lists()));
+        } else if !is_name && AFTER_ORDER.iter().any(|it| is(it)) {
+            self.orders.retain(|it| it.0 < self.depth);
+        }
+        match kept {
             Some(Kept::Next) => self.keeps_next = true,
-            Some(Kept::Until(end)) => _ = self.keeps_until.get_or_insert((self.depth, end)),
+            Some(Kept::Until(ends)) => _ = self.keeps_until.get_or_insert((self.depth, ends)),
             None => {}
         }
         self.last_word = word;
     }
 
+    /// Those that a clause which begins here may be matched against.
+    fn own_lists(&self) -> u64 {
+        (self.first_selects[self.depth]..self.selects.min(u64::BITS)).map(|it| 1 << it).sum()
+    }
+
     fn note_sign(&mut self, sign: u8) {
         if sign == b'(' {
             self.depth += 1;
+            self.first_selects.push(self.selects.min(u64::BITS - 1));
             if SIZED_TYPES.iter().any(|it| it.eq_ignore_ascii_case(self.last_word)) {
-                self.keeps_until.get_or_insert((self.depth, ""));
+                self.keeps_until.get_or_insert((self.depth, &[]));
             }
         } else if sign == b')' {
             self.keeps_until.take_if(|(depth, _)| *depth >= self.depth);
+            self.orders.retain(|it| it.0 < self.depth);
             self.depth = self.depth.saturating_sub(1);
+            self.first_selects.truncate(self.depth + 1);
         }
         if !sign.is_ascii_whitespace() {
             self.last_word = "";
         }
     }
 
-    fn lifts_literal(&mut self) -> bool {
-        !std::mem::take(&mut self.keeps_next) && self.keeps_until.is_none()
+    /// `rest` is the text after it.
+    fn lifts_literal(&mut self, rest: &str) -> bool {
+        // An ORDER BY without literals matches the same expressions either way.
+        self.matched_lists = self.orders.iter().fold(self.matched_lists, |all, it| all | it.1);
+        const AS_INTERVAL: &str = "::interval";
+        let is_typed = PREFIXED_TYPES.iter().any(|it| it.eq_ignore_ascii_case(self.last_word))
+            || rest.get(..AS_INTERVAL.len()).is_some_and(|it| it.eq_ignore_ascii_case(AS_INTERVAL));
+        !std::mem::take(&mut self.keeps_next) && self.keeps_until.is_none() && !is_typed
     }
 }
 
@@ -134,14 +172,14 @@ pub(crate) fn lift(
     template: &mut String,
     literals: &mut Literals,
 ) -> Option<usize> {
-    let mut clauses = Clauses::default();
+    let mut clauses = Clauses::keeping(0);
     let end = lift_by(&mut clauses, text, start, template, literals)?;
-    if !clauses.is_matched || literals.is_empty() {
+    if clauses.matched_lists == 0 || literals.is_empty() {
         return Some(end);
     }
     template.clear();
     literals.clear();
-    let mut clauses = Clauses { keeps_select_lists: true, ..Clauses::default() };
+    let mut clauses = Clauses::keeping(clauses.matched_lists);
     lift_by(&mut clauses, text, start, template, literals)
 }
 
@@ -208,7 +246,7 @@ fn lift_by<'text>(
             }
         };
         if let Some(literal) =
-            literal.filter(|_| clauses.lifts_literal() && literals.len() < MAX_LITERALS)
+            literal.filter(|_| clauses.lifts_literal(&text[end..]) && literals.len() < MAX_LITERALS)
         {
             let next = bytes.get(skip(end, u8::is_ascii_whitespace));
             if !matches!(next, Some(b'[' | b'.')) && !bytes.get(end).is_some_and(is_in_word) {
@@ -299,6 +337,16 @@ mod tests {
                 "ON CONFLICT (a) WHERE 1 DO UPDATE SET a = 2",
                 "ON CONFLICT (a) WHERE 1 DO UPDATE SET a = $1",
             ),
+            (
+                "SELECT 5 * (SELECT a ORDER BY b LIMIT 1)",
+                "SELECT $1 * (SELECT a ORDER BY b LIMIT 1)",
+            ),
+            ("SELECT 5, (SELECT a + 1 GROUP BY a + 1)", "SELECT $1, (SELECT a + 1 GROUP BY a + 1)"),
+            ("SELECT 5 FROM t ORDER BY a RETURNING 6", "SELECT $1 FROM t ORDER BY a RETURNING $2"),
+            (
+                "SELECT '1 day'::interval, date '2020-01-31', 7",
+                "SELECT '1 day'::interval, date '2020-01-31', $1",
+            ),
             ("SELECT a FROM t WHERE b = 1 ORDER BY 1", "SELECT a FROM t WHERE b = $1 ORDER BY 1"),
         ] {
             assert_eq!(template_of(text).as_deref(), Some(template));
@@ -310,6 +358,9 @@ mod tests {
         for text in [
             "SELECT a ORDER BY (SELECT b OFFSET 1), 2",
             "SELECT a ORDER BY t.offset, 2",
+            "SELECT a ORDER BY conflict, 2",
+            "((SELECT f(1))) ORDER BY f(1)",
+            "SELECT f(1) FROM t WINDOW w AS () ORDER BY (f(1))",
             "SELECT a IS DISTINCT FROM 1, a + 2 FROM t GROUP BY ROLLUP (a, a + 2)",
             "COMMIT /* now */",
             "SELECT -2147483648, -9223372036854775808",

@@ -5,13 +5,14 @@
 //!
 //! A round trip for each row would make a big INSERT crawl. So a statement that draws again and
 //! again, and learns nothing of other transactions in between, asks for several values at once. It
-//! is as if it had made those draws in one instant. What it has left over it gives back.
+//! is as if it had made those draws in one instant. What it has left over it gives back. A transaction
+//! that always draws a few in a row, as for the legs of a transfer, asks for all of them at the first.
 //!
 //! A value may also be drawn early, beside the locks that it follows. Either kind is good only while the
 //! transaction stays cut off: once it has heard from its client, told it anything, or learned anything by
 //! another way than its own requests, someone may know of a later value.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use smallvec::SmallVec;
@@ -23,6 +24,9 @@ use crate::{Dispensed, Generation, Reply, Request, SequenceCall, Values};
 /// A statement asks for as many values as it has drawn in a row, once those are this many.
 const LEAST_STREAK: u64 = 4;
 const MOST_VALUES_PER_DRAW: u64 = 8192;
+const LONGEST_EXPECTED_STREAK: u64 = 16;
+const STREAKS_PER_PERIOD: u8 = 100;
+const MOST_SEQUENCES_KNOWN: usize = 16;
 /// Any more only leave a gap if the transaction runs again.
 const MOST_RUNS_KEPT: usize = 16;
 
@@ -45,6 +49,46 @@ pub struct DrawingHabit {
     /// A sequence that they draw from straight after so many requests for locks. The value can be
     /// asked for beside the last of those ([`Request::DrawEarly`]).
     after_locks: Cell<Option<(u32, TreeId)>>,
+    streaks: RefCell<SmallVec<[Streaks; 2]>>,
+}
+
+/// How many values of one sequence have lately been drawn in a row.
+#[derive(Debug)]
+struct Streaks {
+    sequence: TreeId,
+    /// The shortest of the last period, or 1 after a shorter one. So values are left over once in a period at most.
+    shortest: u64,
+    shortest_in_period: u64,
+    left_in_period: u8,
+}
+
+impl DrawingHabit {
+    fn shortest_streak(&self, sequence: TreeId) -> u64 {
+        self.streaks.borrow().iter().find(|it| it.sequence == sequence).map_or(1, |it| it.shortest)
+    }
+
+    fn note_streak(&self, sequence: TreeId, length: u64) {
+        let (all, length) = (&mut *self.streaks.borrow_mut(), length.min(LONGEST_EXPECTED_STREAK));
+        let Some(streaks) = all.iter_mut().find(|it| it.sequence == sequence) else {
+            if length > 1 && all.len() < MOST_SEQUENCES_KNOWN {
+                let left_in_period = STREAKS_PER_PERIOD;
+                all.push(Streaks {
+                    sequence,
+                    shortest: 1,
+                    shortest_in_period: length,
+                    left_in_period,
+                });
+            }
+            return;
+        };
+        streaks.shortest = if length < streaks.shortest { 1 } else { streaks.shortest };
+        streaks.shortest_in_period = streaks.shortest_in_period.min(length);
+        streaks.left_in_period -= 1;
+        if streaks.left_in_period == 0 {
+            streaks.shortest = std::mem::replace(&mut streaks.shortest_in_period, length);
+            streaks.left_in_period = STREAKS_PER_PERIOD;
+        }
+    }
 }
 
 #[derive(Default)]
@@ -78,9 +122,22 @@ impl Draws {
     /// For a request for locks that is about to be made: the draw that is likely to follow it.
     pub fn expect_after_locks(&mut self) -> Option<TreeId> {
         let (requests, sequence) = self.habit.as_ref()?.after_locks.get()?;
-        let is_due = requests == self.lock_requests + 1;
+        let is_due = requests == self.lock_requests + 1 && self.expected_streak(sequence) == 1;
         self.is_ahead |= is_due;
         is_due.then_some(sequence)
+    }
+
+    fn expected_streak(&self, sequence: TreeId) -> u64 {
+        self.habit.as_ref().map_or(1, |habit| habit.shortest_streak(sequence))
+    }
+
+    /// Returns what is left of it.
+    fn end_streak(&mut self) -> Option<Run> {
+        let (run, length) = self.spare.pop()?;
+        if run.generation != Generation::NONE && length > 0 {
+            self.habit.iter().for_each(|habit| habit.note_streak(run.sequence, length));
+        }
+        Some(run)
     }
 
     pub fn note_request(&mut self, request: &Request) {
@@ -176,15 +233,20 @@ impl Transaction {
             let last = spare.iter().position(|(run, _)| run.sequence == sequence);
             last.map_or(0, |index| spare.swap_remove(index).1)
         };
+        let expected = self.state().attempt.draws.expected_streak(sequence);
+        let most = match streak {
+            _ if streak < expected => expected - streak,
+            ..LEAST_STREAK => 1,
+            _ => streak.min(MOST_VALUES_PER_DRAW),
+        };
         if self.state().leave_inserts_behind() || self.state().attempt.premises.slots.is_empty() {
             self.state().attempt.draws.note_draw_after_locks(sequence);
         } else {
-            if streak < LEAST_STREAK {
+            if most == 1 {
                 self.request_raw(Request::DrawEarly(sequence)).await?;
             }
             self.observe(Source::Rows).await?;
         }
-        let most = if streak < LEAST_STREAK { 1 } else { streak.min(MOST_VALUES_PER_DRAW) };
         let is_last = self.state().attempt.draws.begin_draw() && self.may_forecast();
         self.state().attempt.premises.has_promised |= is_last;
         let call = if is_last { SequenceCall::DrawLast(most) } else { SequenceCall::Draw(most) };
@@ -212,8 +274,8 @@ impl Transaction {
 
     #[inline]
     pub(super) fn give_back_spare_values(&self) {
-        let next = || self.state().attempt.draws.spare.pop();
-        std::iter::from_fn(next).for_each(|(run, _)| self.give_back(run));
+        let next = || self.state().attempt.draws.end_streak();
+        std::iter::from_fn(next).for_each(|run| self.give_back(run));
     }
 
     /// For a transaction that runs again. It draws afresh, but on a quiet cluster leaves no gap.
@@ -265,5 +327,25 @@ pub(super) fn ends_streak(reply: &Reply) -> bool {
             rows.iter().flatten().any(|it| it.row.is_some() || it.changed != Timestamp::ZERO)
         }
         other => *other == Reply::Refused,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn values_are_drawn_ahead_only_while_every_transaction_uses_them() {
+        let (habit, sequence) = (DrawingHabit::default(), TreeId(2000));
+        let waste = |lengths: &[u64]| -> u64 {
+            let run = |&length: &u64| {
+                let asked = habit.shortest_streak(sequence);
+                habit.note_streak(sequence, length);
+                asked.saturating_sub(length)
+            };
+            lengths.iter().cycle().take(1000).map(run).sum()
+        };
+        assert_eq!((waste(&[2, 2, 3]), habit.shortest_streak(sequence)), (0, 2));
+        assert_eq!((waste(&[2, 3, 1]), habit.shortest_streak(sequence)), (1, 1));
     }
 }

@@ -26,7 +26,10 @@ const WHERE: Clause = Clause::Plain("WHERE");
 impl Binder<'_> {
     pub(super) fn insert(&mut self, insert: &ast::InsertStmt) -> Result<Query> {
         self.with(insert.with_clause.as_ref(), |binder| {
+            // It scans no partition, and finds a new one when a row is routed there.
+            let scanned = binder.partitioned.len();
             let (of, _) = binder.target(insert.relation.as_ref(), Privileges::INSERT)?;
+            binder.partitioned.truncate(scanned);
             let (source, values) = binder.seeing_from(1, |it| it.insert_values(insert, &of))?;
             let conflict =
                 insert.on_conflict_clause.as_ref().map(|clause| binder.conflict(clause, &of));

@@ -418,6 +418,7 @@ pub fn lock_over(input: &Node, targets: Vec<LockTarget>, batched: bool) -> Resul
         batched,
         input_has_effects: false,
         is_for_writing: false,
+        is_alone: false,
         listed: None,
         only_row: None,
         forecast: None,

@@ -19,12 +19,15 @@ const MAX_BYTES: usize = 256 << 10;
 
 /// `None` unless the program is short, needs a moment to read at, and does nothing but read.
 pub fn guess_habit(program: &Program) -> Option<Arc<GuessHabit>> {
-    let mut has_effect = false;
+    let (mut has_effect, mut goes_by_keys) = (false, true);
     program.for_each(&mut |node| {
         has_effect |= matches!(node.kind, Kind::Lock(_) | Kind::Modify(_));
+        goes_by_keys &= !matches!(&node.kind, Kind::Scan(scan) if scan.access.equal.is_empty());
         node.kind.each_expr(&mut |expr| has_effect |= expr.is_volatile() || expr.calls_volatile());
     });
-    (program.needs_snapshot_to_wait && !has_effect && program.cost() <= MAX_COST).then(Arc::default)
+    // A table that was empty when it was sampled makes any search of it seem long.
+    let is_short = goes_by_keys || program.cost() <= MAX_COST;
+    (program.needs_snapshot_to_wait && !has_effect && is_short).then(Arc::default)
 }
 
 /// Makes rows, and holds them back, until the query has ended or has a snapshot.

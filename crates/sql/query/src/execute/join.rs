@@ -3,6 +3,7 @@
 use tidepool_types::{Result, Value};
 
 use super::ahead::ReadAhead;
+use super::lock_listed;
 use super::operator::{Cursor, Operator};
 use super::rows::{KeyTable, Rows, blank, recycle};
 use super::run::Run;
@@ -18,6 +19,8 @@ const MAX_LOOKUP_ROWS: usize = 2048;
 const MAX_LOOKUP_BYTES: usize = 1 << 20;
 /// A batch ends early once its left rows come to this.
 pub(super) const MAX_SAVED_BYTES: usize = 8 << 20;
+/// A lock above must take all the rows in one batch.
+const MAX_LISTED_BYTES: usize = 32 << 10;
 
 impl JoinKind {
     /// Whether a left row may have several matches that count.
@@ -169,6 +172,13 @@ impl<'p> Lookup<'p> {
         }
         let at = |number| scan::entry_at(self.scan, self.keys.key(number));
         self.right.aim((0..self.keys.len()).map(at));
+        if !run.listings.is_empty() {
+            let is_all = self.saved.len() < self.batch_rows.min(lock_listed::MAX_LISTED_KEYS)
+                && self.saved.size_bytes() < MAX_LISTED_BYTES;
+            let (keys, has_conditions) = (&self.right.keys[..], !self.join.conditions.is_empty());
+            let keys = is_all.then_some(keys);
+            Box::pin(lock_listed::lock_joined(self.scan, keys, has_conditions, run)).await?;
+        }
         match self.scan.access.index {
             Some(index) => Box::pin(self.fetch_through(index, run)).await?,
             None => self.right.read(run).await?,

@@ -10,7 +10,7 @@ use tidepool_catalog::{Departure, Index, Table};
 use tidepool_txn::{EngineError, Isolation, LockMode, Locked, RowKey, View, WaitPolicy};
 use tidepool_types::{Result, SqlError, Value, sql_error};
 
-use super::lock_listed::{MAX_LISTED_KEYS, lock_listed};
+use super::lock_listed::{MAX_LISTED_KEYS, lock_listed, take_joined};
 use super::operator::{Cursor, Operator};
 use super::rows::{Rows, recycle, weigh};
 use super::run::Run;
@@ -123,7 +123,9 @@ impl<'p> LockRows<'p> {
             for (target, keys) in self.lock.targets.iter().zip(&mut self.keys) {
                 keys.push(current_key(&target.of, run)?);
             }
-            if self.saved.len() >= self.batch_rows || self.saved.is_crowded() {
+            // Whatever it has locked ahead of reading must be in the first batch, or it would be given back.
+            let may_stop = self.lock.listed.is_none() || run.view().has_snapshot();
+            if self.saved.len() >= self.batch_rows || self.saved.is_crowded() && may_stop {
                 break;
             }
         }
@@ -137,9 +139,13 @@ impl<'p> LockRows<'p> {
     pub async fn lock(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
         if self.stage == Stage::Listing {
             self.listed = Box::pin(lock_listed(self.node, self.lock, run, host)).await?;
+            if !self.listed.is_empty() {
+                (self.is_batched, self.batch_rows) = (true, MAX_BATCH_ROWS);
+            }
             self.stage = Stage::Gathering;
             return Ok(());
         } else if std::mem::replace(&mut self.stage, Stage::Locking) == Stage::Gathered {
+            self.listed.extend(take_joined(self.lock, run));
             Box::pin(self.lock_batch(run, host)).await?;
         }
         while self.position < self.saved.len() {
@@ -273,7 +279,7 @@ impl<'p> Operator<'p> for LockRows<'p> {
                 host.transaction().refuse_to_wait()?;
             }
             if std::mem::take(&mut self.is_unstarted)
-                && self.is_batched
+                && (self.is_batched || self.lock.is_alone && run.first_fetch_rows > 1)
                 && self.lock.listed.is_some()
             {
                 self.stage = Stage::Listing;

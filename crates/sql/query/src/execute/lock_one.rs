@@ -17,12 +17,25 @@ use crate::Host;
 use crate::evaluate::Inputs;
 use crate::node::{Lock, Node, OnlyRow};
 
-/// Above READ COMMITTED, locking first could fail for a change to a row that the statement doesn't
-/// match.
-fn may_skip_reading(lock: &Lock, row: &OnlyRow, run: &Run<'_>) -> bool {
+fn may_skip_reading(row: &OnlyRow, run: &Run<'_>) -> bool {
     let is_read_committed = run.view().transaction().isolation() == Isolation::ReadCommitted;
-    let is_by_key_alone = row.index.is_none() && lock.recheck.len() == row.key.len();
-    !run.shares_view && (is_read_committed || is_by_key_alone && row.is_alone)
+    !run.shares_view && (is_read_committed || row.index.is_none() && row.is_alone)
+}
+
+/// Above READ COMMITTED a lock fails if the row has changed, which must not matter to a statement that doesn't
+/// match that row. So this keeps the lock only if it has not, and says whether.
+async fn lock_if_unchanged(at: &RowKey, mode: LockMode, run: &Run<'_>) -> Result<bool> {
+    let transaction = run.view().transaction();
+    if transaction.has_touched_key(at) || transaction.has_spilled() {
+        return Ok(false);
+    }
+    transaction.fix_snapshot().await?;
+    transaction.lock_free(std::slice::from_ref(at), mode).await?;
+    if transaction.lock_held(at).is_some() && run.view().newer_version(at).is_none() {
+        return Ok(true);
+    }
+    transaction.unlock_unused(at).await?;
+    Ok(false)
 }
 
 pub enum Location {
@@ -125,7 +138,15 @@ impl<'p> LockOne<'p> {
         {
             return Ok(None);
         }
+        if !row.one_time_filters.is_empty() {
+            if !Box::pin(run.check(host, &row.one_time_filters)).await? {
+                return Ok(Some(false));
+            } else if run.view().has_snapshot() {
+                return Ok(None);
+            }
+        }
 
+        let transaction = host.transaction();
         let at = match locate(&target.of.table, row, &run.inputs(host), transaction).await? {
             Location::At(at) => at,
             Location::Nowhere => return Ok(Some(false)),
@@ -137,7 +158,14 @@ impl<'p> LockOne<'p> {
             self.lock.forecast.as_ref().filter(|_| may_wait && transaction.may_forecast());
         let forecast = forecast.and_then(|plan| plan.prepare(&run.parameters, host.context()));
         // A forecast's guards tell the owner not to wait for a row that doesn't match.
-        let is_sure = self.lock.recheck.len() == row.key.len() || forecast.is_some();
+        let is_sure = self.lock.recheck.len() == row.key.len() + row.one_time_filters.len()
+            || forecast.is_some();
+        if !is_sure
+            && transaction.isolation() != Isolation::ReadCommitted
+            && !Box::pin(lock_if_unchanged(&at, target.mode, run)).await?
+        {
+            return Ok(None);
+        }
         let mut locked = match may_wait && is_sure {
             true => run.view().lock_incumbent(&at, target.mode, forecast).await?,
             false => run.view().lock(&at, target.mode, WaitPolicy::Skip).await?,
@@ -212,7 +240,7 @@ impl<'p> LockOne<'p> {
 impl<'p> Operator<'p> for LockOne<'p> {
     fn open(&mut self, run: &mut Run<'p>) {
         self.stage = Stage::Due;
-        if !may_skip_reading(self.lock, self.row, run) {
+        if !may_skip_reading(self.row, run) {
             self.go_the_ordinary_way(run);
         }
     }

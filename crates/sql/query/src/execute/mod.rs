@@ -78,6 +78,7 @@ pub struct Execution {
     row_count: u64,
     in_use: Option<InUse>,
     is_read_in_part: bool,
+    first_fetch_rows: usize,
 }
 
 enum Stage {
@@ -109,12 +110,18 @@ impl Execution {
             row_count: 0,
             in_use: None,
             is_read_in_part: false,
+            first_fetch_rows: 0,
         }
     }
 
     /// For a cursor and its like, which must lock no row before it is asked for.
     pub fn read_in_part(self) -> Execution {
         Execution { is_read_in_part: true, ..self }
+    }
+
+    /// Promises that so many rows will be asked for before anything else runs.
+    pub fn fetch_first(&mut self, rows: usize) {
+        self.first_fetch_rows = rows;
     }
 
     /// Makes it read what another statement does, as the queries of a STABLE function must.
@@ -232,6 +239,7 @@ impl Execution {
         let run = &mut operators.run;
         run.parameters.extend(self.parameters.drain(..));
         (run.shares_view, run.is_read_in_part) = (shares_view, self.is_read_in_part && !writes);
+        run.first_fetch_rows = self.first_fetch_rows;
         let view = view.unwrap_or_else(|| host.transaction().view());
         // A function that runs ahead of its turn could raise a notice for a row that no one asks for.
         let may_run_ahead = !(shares_view || self.is_read_in_part && plan.program.calls_functions);

@@ -17,6 +17,8 @@ use crate::write::RowPolicy;
 use crate::{Event, Host, TableWriter};
 
 const MAX_BATCH_ROWS: usize = 256;
+/// A larger INSERT would lose too much by running again.
+const MAX_ASSUMED_ROWS: usize = 16;
 const MAX_BATCH_BYTES: usize = 1 << 20;
 /// Wrong guesses must stay rare enough for the transaction to go on making its other guesses.
 const DOUBT_AFTER_CONFLICT: u8 = 32;
@@ -150,12 +152,31 @@ impl<'p> Writing<'p> {
         Ok(())
     }
 
+    /// Whether each unique key of a new row has a value from a sequence, so that none is expected to be taken.
+    fn draws_all_keys(&self) -> bool {
+        let (Action::Insert { values, .. }, table) = (&self.modify.action, &self.modify.of.table)
+        else {
+            return false;
+        };
+        let is_drawn = |&column: &u16| {
+            let value = &values[usize::from(column)];
+            value.has_effects() && !value.observes_effects()
+        };
+        let unique = table.indexes.iter().filter(|it| it.unique).map(|it| &it.reads[..]);
+        unique.chain([table.key_columns()]).all(|key| key.iter().any(is_drawn))
+    }
+
     async fn lock_ahead(&mut self, run: &Run<'p>, host: &mut dyn Host) -> Result<()> {
         run.prepare_to_wait().await?;
         let is_plain = matches!(self.modify.action, Action::Insert { conflict: None, .. });
         // A wrong guess would read again, later, and might then insert something else.
+        let may_read = run.program.reads_without_locking || run.program.calls_functions;
         let is_worthwhile = match host.transaction().is_speculating() {
-            true => run.view().has_snapshot() && host.transaction().fixed_snapshot().is_none(),
+            true => {
+                run.view().has_snapshot()
+                    && host.transaction().fixed_snapshot().is_none()
+                    && (may_read && !self.draws_all_keys() || self.pending.len() > MAX_ASSUMED_ROWS)
+            }
             false => self.pending.len() > 1,
         };
         // A row that a policy will refuse must not wait for a hidden one's key.

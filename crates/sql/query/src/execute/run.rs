@@ -41,6 +41,9 @@ pub struct Run<'p> {
     pub shares_view: bool,
     /// Whether its caller may stop before the last row, or let others run before it asks for the next.
     pub is_read_in_part: bool,
+    /// If so, how many rows it asks for before either.
+    pub first_fetch_rows: usize,
+    pub listings: Vec<super::lock_listed::Listing<'p>>,
     /// Whether each operator must look out for the end of the stack.
     pub is_deep: bool,
     /// Each of these two kinds is made when it is first needed, and taken out while it runs.
@@ -94,6 +97,8 @@ impl<'p> Run<'p> {
             view: None,
             shares_view: false,
             is_read_in_part: false,
+            first_fetch_rows: 0,
+            listings: Vec::new(),
             is_deep: nodes > MAX_SHALLOW_NODES,
             subqueries: program.subqueries.iter().map(|_| None).collect(),
             ctes: program.ctes.iter().map(|_| None).collect(),
@@ -131,6 +136,8 @@ impl<'p> Run<'p> {
         recycle(&mut self.parameters);
         recycle(&mut self.started_scans);
         self.join_filters.clear();
+        self.listings.clear();
+        self.first_fetch_rows = 0;
         self.bounds.clear();
         if !(self.written.is_empty() && self.repetitions.is_empty()) {
             (self.written, self.repetitions) = Default::default();

@@ -21,8 +21,9 @@ pub struct Lock {
     pub batched: bool,
     /// If so, no row is read from the input before the last one has been dealt with.
     pub input_has_effects: bool,
-    /// If the input is a list of primary keys and the statement reads nothing else: how often locking
-    /// them before reading has failed lately.
+    /// Whether a statement with a list of keys has no other part that reads.
+    pub is_alone: bool,
+    /// If the input is a list of primary keys, or is joined to one: how often locking them before reading has failed lately.
     pub listed: Option<Doubt>,
     /// Whether the rows are for an UPDATE or a DELETE.
     pub is_for_writing: bool,
@@ -40,6 +41,8 @@ pub struct OnlyRow {
     pub key: Vec<Expr>,
     /// The conditions that read no row. If one fails, there is nothing to lock.
     pub preconditions: Vec<Expr>,
+    /// The same, but with subqueries. They are in `recheck` too.
+    pub one_time_filters: Vec<Expr>,
     /// Whether the statement reads no other.
     pub is_alone: bool,
 }

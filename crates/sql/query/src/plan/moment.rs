@@ -36,11 +36,13 @@ pub(super) fn choose(program: &mut Program, has_subqueries: bool, has_ctes: bool
         0 => calls_read && calls_volatile,
         _ => calls_read || calls_volatile,
     };
-    if !program.takes_snapshot_first && program.partitioned.is_empty() && !has_subqueries {
-        skip_snapshot(&mut program.root, !has_ctes);
-        for cte in program.ctes.iter_mut().filter(|cte| cte.writes) {
-            skip_snapshot(&mut cte.node, false);
-        }
+    let is_scan = |kind: &Kind| matches!(kind, Kind::Scan(_));
+    let subqueries_scan =
+        has_subqueries && program.subqueries.iter().any(|it| contains(&it.node, is_scan));
+    if !program.takes_snapshot_first && program.partitioned.is_empty() && !subqueries_scan {
+        batch_locks_of_ctes(program);
+        skip_snapshot(&mut program.root, !has_ctes && !has_subqueries);
+        program.ctes.iter_mut().for_each(|cte| skip_snapshot(&mut cte.node, false));
     }
     super::queue::mark_queues(program);
     mark_tried_rows(program);
@@ -63,6 +65,29 @@ pub(super) fn choose(program: &mut Program, has_subqueries: bool, has_ctes: bool
     let locks_first = needs_snapshot_to_wait && locks_rows(program);
     trees.retain(|_| program.takes_snapshot_first || locks_first || !is_lookup);
     program.scanned_trees = trees;
+}
+
+fn contains(tree: &Node, test: impl Fn(&Kind) -> bool) -> bool {
+    let mut found = false;
+    tree.for_each(&mut |node| found |= test(&node.kind));
+    found
+}
+
+/// For `WITH locked AS (SELECT ... WHERE id IN (...) FOR UPDATE)` in a write, which will want all of those rows.
+fn batch_locks_of_ctes(program: &mut Program) {
+    let writes = program.ctes.iter().any(|cte| cte.writes)
+        || contains(&program.root, |kind| matches!(kind, Kind::Modify(_)));
+    if !writes || super::queue::may_abandon_locking(program) {
+        return;
+    }
+    for cte in &mut program.ctes {
+        if let Node { kind: Kind::Lock(lock), inputs, .. } =
+            super::queue::beneath_projections(&mut cte.node)
+            && matches!(&inputs[0].kind, Kind::Scan(scan) if scan.is_by_key() && scan.filter.is_empty())
+        {
+            lock.batched |= !lock.input_has_effects && lock.targets[0].wait == WaitPolicy::Wait;
+        }
+    }
 }
 
 fn locks_rows(program: &Program) -> bool {
@@ -106,13 +131,16 @@ fn reads_before_inserting(program: &Program) -> bool {
 
 /// The scans that need the snapshot, and whether there is one that takes the head of a queue.
 fn plain_scans(program: &Program) -> (Vec<&Scan>, bool) {
-    let (mut plain, mut takes, mut is_locked_first) = (Vec::new(), false, false);
+    let (mut plain, mut takes, mut locked_first) = (Vec::new(), false, Vec::new());
     program.for_each(&mut |node| match &node.kind {
-        // Its scan is its only input, and so comes next.
-        Kind::Lock(lock) => is_locked_first = lock.only_row.is_some() || lock.listed.is_some(),
+        // Its scan comes after it.
+        Kind::Lock(lock) if lock.only_row.is_some() || lock.listed.is_some() => {
+            locked_first.push(lock.targets[0].of.first)
+        }
         Kind::Scan(scan) => {
             takes |= scan.takes.is_some();
-            if !std::mem::take(&mut is_locked_first) && !scan.alone && scan.takes.is_none() {
+            let is_locked_first = locked_first.pop_if(|it| *it == scan.of.first).is_some();
+            if !is_locked_first && !scan.alone && scan.takes.is_none() {
                 plain.push(&**scan);
             }
         }

@@ -50,7 +50,7 @@ pub(super) fn mark_queues(program: &mut Program) {
 }
 
 /// Whether anything but a lock's own LIMIT may stop asking for its rows.
-fn may_abandon_locking(program: &Program) -> bool {
+pub(super) fn may_abandon_locking(program: &Program) -> bool {
     let may_lock = |tree: &Node| {
         let mut found = false;
         tree.for_each(&mut |node| {
@@ -78,7 +78,7 @@ fn is_lock(node: &Node) -> bool {
     }
 }
 
-fn beneath_projections(node: &mut Node) -> &mut Node {
+pub(super) fn beneath_projections(node: &mut Node) -> &mut Node {
     match node.kind {
         Kind::Project(_) => beneath_projections(&mut node.inputs[0]),
         _ => node,

@@ -12,7 +12,10 @@ use super::increment::IncrementPlan;
 use crate::evaluate::Inputs;
 use crate::execute::{Location, evaluate_alone, locate};
 use crate::expr::Expr;
-use crate::node::{Action, Kind, Lock, LockTarget, Modify, Node, OnlyRow, PartitionScan, Program};
+use crate::node::{
+    Action, JoinKind, JoinMethod, Kind, Lock, LockTarget, Modify, Node, OnlyRow, PartitionScan,
+    Program,
+};
 use crate::{Host, TableLayout, TableWriter};
 
 /// A whole statement that writes one row and returns nothing.
@@ -167,7 +170,7 @@ impl Shortcut {
     }
 }
 
-/// For a statement with no subqueries: if all that it reads is one row by a unique key, then
+/// For a statement whose subqueries read no table: if all that it reads is one row by a unique key, then
 /// reading or locking that row's newest version is as good as any snapshot.
 ///
 /// If it has other parts (`WITH debit AS (UPDATE ...)`), that is true of a row that is locked and
@@ -178,20 +181,32 @@ pub(super) fn skip_snapshot(node: &mut Node, is_alone: bool) {
         // That lock doesn't keep the row as it is, so a later snapshot may show it otherwise.
         (Kind::Lock(lock), _) if !is_alone && lock.targets[0].mode == LockMode::KeyShare => {}
         (Kind::Lock(lock), [Node { kind: Kind::Scan(scan), .. }]) => {
+            let one_time_filters =
+                Vec::from_iter(scan.filter.iter().filter(|it| it.has_subquery()).cloned());
+            // A subquery may take locks, which must come before this one.
+            if one_time_filters.iter().any(|it| it.is_volatile() || it.reads(|_| true)) {
+                return;
+            }
             if let Some(key) = scan.only_entry() {
                 let key = key.into_iter().cloned().collect();
                 let reads_row =
                     |it: &Expr| !it.is_plain() || it.is_volatile() || it.reads(|_| true);
                 let (recheck, preconditions) = scan.filter.iter().cloned().partition(reads_row);
                 let index = scan.access.index;
-                lock.only_row = Some(OnlyRow { index, key, preconditions, is_alone });
+                lock.only_row =
+                    Some(OnlyRow { index, key, preconditions, one_time_filters, is_alone });
                 lock.recheck = recheck;
-            } else if is_alone
+            } else if scan.is_by_key() && one_time_filters.is_empty() {
+                list_keys(lock, is_alone);
+            }
+        }
+        (Kind::Lock(lock), [Node { kind: Kind::Join(join), inputs, .. }]) => {
+            if let (Kind::Scan(scan), [target]) = (&inputs[1].kind, &lock.targets[..])
+                && matches!((join.kind, &join.method), (JoinKind::Inner, JoinMethod::Lookup))
+                && scan.of.first == target.of.first
                 && scan.is_by_key()
-                && lock.batched
-                && lock.targets[0].wait == tidepool_txn::WaitPolicy::Wait
             {
-                lock.listed = Some(Default::default());
+                list_keys(lock, is_alone);
             }
         }
         (Kind::Lock(_), _) => {}
@@ -209,5 +224,11 @@ pub(super) fn skip_snapshot(node: &mut Node, is_alone: bool) {
         }
         (_, [only]) => skip_snapshot(only, is_alone),
         _ => {}
+    }
+}
+
+fn list_keys(lock: &mut Lock, is_alone: bool) {
+    if lock.batched && lock.targets[0].wait == tidepool_txn::WaitPolicy::Wait {
+        (lock.listed, lock.is_alone) = (Some(Default::default()), is_alone);
     }
 }

@@ -106,8 +106,9 @@ impl LoopRows {
     const FIRST_BATCH_ROWS: usize = 10;
     const LATER_BATCH_ROWS: usize = 50;
 
-    fn new(cursor: Cursor, shape: Arc<RecordType>, may_commit: bool) -> Box<LoopRows> {
+    fn new(mut cursor: Cursor, shape: Arc<RecordType>, may_commit: bool) -> Box<LoopRows> {
         let batch_rows = if may_commit { 1 } else { Self::FIRST_BATCH_ROWS };
+        cursor.fetch_first(batch_rows);
         Box::new(LoopRows { cursor, shape, fetched: VecDeque::new(), batch_rows })
     }
 

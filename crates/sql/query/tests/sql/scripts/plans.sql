@@ -27,6 +27,19 @@ DELETE 1
 (requests: 1)
 > ROLLBACK
 
+-- Keys from a join or a WITH query are locked without a snapshot or a read.
+> BEGIN
+> UPDATE accounts SET balance = balance + gain FROM (VALUES (12, 1), (11, -1)) v (a, gain) WHERE id = a \requests
+UPDATE 2
+(requests: 1)
+> WITH l AS (SELECT id FROM accounts WHERE id IN (13, 14) ORDER BY id FOR UPDATE) UPDATE accounts a SET balance = 1 FROM l WHERE a.id = l.id \requests
+UPDATE 2
+(requests: 1)
+> WITH d AS (UPDATE accounts SET balance = 1 WHERE id = 15 RETURNING id) UPDATE accounts SET balance = 2 WHERE id = 16 AND EXISTS (SELECT FROM d) \requests
+UPDATE 1
+(requests: 2)
+> ROLLBACK
+
 -- Many rows are read, and locked, together.
 > SELECT count(*) FROM accounts WHERE id IN (3, 1, 4, 1, 5, 9, 2, 6) \requests
 7
