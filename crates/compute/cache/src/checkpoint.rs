@@ -184,9 +184,10 @@ impl Pool {
         if self.owned[index].hollow.is_some() {
             return;
         }
+        let is_waived = site.waivers.covers(self.id(index).tree);
         let contents = &mut self.owned[index].contents;
         let (leaf, has_writer) =
-            (contents.page.leaf_mut(), |key: &Key| contents.locks.has_writer(key));
+            (contents.page.leaf_mut(), |key: &Key| is_waived || contents.locks.has_writer(key));
         if let Some((leaf, horizon)) = leaf.zip(self.checkpoints.horizon.as_ref()) {
             leaf.prune_beside_writers(horizon, has_writer);
             if leaf.memory_bytes() > site.config.max_page_bytes {

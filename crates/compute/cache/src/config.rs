@@ -19,6 +19,8 @@ pub struct Config {
     pub deltas_per_image: u32,
     /// Writes a second from which a tail that nodes share is split ahead of its rows.
     pub busy_tail_writes: u32,
+    /// For how many rounds no one must have read an index, before commits stop claiming its entries.
+    pub rounds_before_waiver: u64,
 }
 
 impl Default for Config {
@@ -31,6 +33,7 @@ impl Default for Config {
             checkpoint_lag: Duration::from_secs(4),
             deltas_per_image: 48,
             busy_tail_writes: 8000,
+            rounds_before_waiver: 20,
         }
     }
 }

@@ -41,7 +41,16 @@ impl PageCache {
         {
             return self.deliver_own_messages();
         }
-        let is_over_quota = self.intake.count(transaction.number);
+        match self.meets_waiver(&operation) {
+            true => self.await_settlement(operation, location),
+            false => self.start(operation, location),
+        }
+        self.deliver_own_messages();
+    }
+
+    #[inline]
+    pub(crate) fn start(&mut self, operation: Operation, location: Option<Location>) {
+        let is_over_quota = self.intake.count(operation.transaction.number);
         let comes_in_crowds = match &operation.action {
             Action::Lock { want, wait, .. } => {
                 want.is_brief || !wait && matches!(want.premise, Premise::Successor { .. })
@@ -57,7 +66,6 @@ impl PageCache {
             None if comes_in_crowds => self.intake.claims.push_back(operation),
             None => self.steer(|router, site| router.route(site, operation, None)),
         }
-        self.deliver_own_messages();
     }
 
     /// Starts the claims of this batch, and some more of the operations that were submitted in too
@@ -260,7 +268,8 @@ impl PageCache {
     pub(crate) fn handle_answer(&mut self, from: Incarnation, answer: Answer) {
         if self.site.is_open
             && from != self.site.me
-            && !matches!(answer.outcome, Outcome::Installed)
+            && (!matches!(answer.outcome, Outcome::Installed)
+                || self.site.waivers.covers(answer.page.tree))
         {
             let is_away = from != self.site.homes.of(answer.page);
             self.site.owner_hints.note(answer.page, is_away.then_some(from));

@@ -52,6 +52,7 @@ impl PageCache {
         // An heir revokes the vacancies only of those that stay (`queue.rs`).
         self.router.vacancies = Default::default();
         moves.call_off(pool);
+        site.waivers.enter_epoch(is_new_era);
         if planted!(epoch_forgets_sharers) {
             pool.owned.values_mut().for_each(|owned| owned.sharers = Default::default());
         }
@@ -123,6 +124,7 @@ impl PageCache {
         for (tree, level, link) in self.splits.recent.take_lost(self.site.now) {
             self.steer(|router, site| router.add_link(site, tree, level, link));
         }
+        self.resume_settled_trees();
         while let Some(operation) = self.intake.held.pop_front() {
             self.dispatch(operation);
         }

@@ -41,7 +41,8 @@ impl PageCache {
     /// Runs an operation on the owned page at `index`, whose fences cover it.
     pub(crate) fn execute(&mut self, index: usize, mut operation: Operation) {
         let owned = &mut self.pool.owned[index];
-        owned.takes_blind_writes |= is_blind_lock(&operation.action);
+        owned.takes_blind_writes |=
+            is_blind_lock(&operation.action) || self.site.waivers.covers_install(&operation);
         if owned.hollow.is_some()
             && !owned.runs_hollow(&self.site.config, operation.page, &operation.action)
         {

@@ -148,11 +148,14 @@ impl Pool {
 
     /// For an operation on a page that no one owns. Makes a hollow page for it, if that will do.
     pub fn revive(&mut self, site: &mut Site, operation: &Operation) -> Option<usize> {
-        let (id, Action::Lock { key, .. }) = (operation.page, &operation.action) else {
+        let (id, Action::Lock { key, .. } | Action::Install { key, .. }) =
+            (operation.page, &operation.action)
+        else {
             return None;
         };
         let outline = self.outlines.by_page.get(&id)?;
-        if !is_blind_lock(&operation.action) || !outline.range.contains(key) {
+        let is_blind = is_blind_lock(&operation.action) || site.waivers.covers_install(operation);
+        if !is_blind || !outline.range.contains(key) {
             return None;
         }
         let Outline { range, right, version, deltas, delta_bytes, row_bytes, traces } =

@@ -63,6 +63,7 @@ mod survey;
 mod tail;
 mod usage;
 mod vacancies;
+mod waivers;
 mod warming;
 
 pub use crate::batch::BATCH as WARMING_BATCH;
@@ -77,3 +78,4 @@ pub use crate::outbox::{Event, Outbox};
 pub use crate::page_cache::PageCache;
 pub use crate::report::{Counters, HeldPage, HotPage, Obstacle, QueuedRow, Wait};
 pub use crate::shared_copies::SharedCopies;
+pub use crate::waivers::WaiverVotes;

@@ -86,7 +86,9 @@ impl Loads {
         let contents = match found {
             StoredPage::Present { version, bytes, deltas } => {
                 // The stores have checked the bytes, so this is a bug or a newer release's page.
-                let page = Page::load(&bytes, pool.checkpoints.horizon.as_ref())
+                let page = site
+                    .waivers
+                    .load(id.tree, &bytes, pool.checkpoints.horizon.as_ref())
                     .unwrap_or_else(|why| panic!("page {id}: {why}"));
                 let is_recent = |last| site.now - last < site.config.checkpoint_lag;
                 let comes_and_goes = pool.last_eviction.is_some_and(is_recent);

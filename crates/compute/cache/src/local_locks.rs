@@ -90,6 +90,7 @@ impl PageCache {
     ) -> Option<()> {
         let is_plain = self.site.is_open
             && !self.site.dropped.has(*tree)
+            && !self.site.waivers.covers(*tree)
             && want.incumbent_at.is_none()
             && want.writer.is_none();
         let has_room = self.local_locks.of(transaction).len() < MOST_FOR_A_TRANSACTION
@@ -119,6 +120,7 @@ impl PageCache {
             is_surrendered: false,
         });
         self.site.counters.local_locks += 1;
+        self.note_use(transaction, *tree);
         self.deliver_own_messages();
         Some(())
     }

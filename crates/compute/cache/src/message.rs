@@ -698,6 +698,7 @@ pub enum Message {
     Nomination(Box<Nomination>),
     /// A lock that was granted under a copy. It comes before the word that the copy is gone.
     Surrendered(SharedLock),
+    Waiver(TreeId, crate::waivers::WaiverMessage),
 }
 
 /// Whether a message is worth a frame of its own, or can ride along with the next that is.

@@ -155,6 +155,7 @@ impl PageCache {
             }
             // An epoch calls off the moves that have not begun, lists the new pages, and forgets vacancies.
             _ if !is_current => {}
+            Message::Waiver(tree, message) => self.handle_waiver(from, tree, message),
             Message::MayMove { page } => {
                 self.site.directory.start_move(page, from);
                 self.site.outbox.send(from, Message::Move { page });

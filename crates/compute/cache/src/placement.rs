@@ -44,6 +44,7 @@ impl Moves {
             Action::Lock { want, .. } if !want.is_bulk => want.mode.writes(),
             Action::Read { is_bulk: false, .. } | Action::ReadNewest { .. } => false,
             Action::Scan { is_bulk: false, .. } => false,
+            _ if site.waivers.covers_install(operation) => true,
             _ => return Advice::Stay,
         };
         // The pages that are in demand go first.

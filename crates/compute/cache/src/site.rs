@@ -9,6 +9,7 @@ use crate::floor::Floors;
 use crate::message::{Action, Message, Operation, Outcome, REPLAY_NUMBER, Ticket};
 use crate::outbox::Outbox;
 use crate::report::Counters;
+use crate::waivers::Waivers;
 
 pub struct Site {
     pub config: Config,
@@ -25,6 +26,7 @@ pub struct Site {
     pub stores_are_full: bool,
     pub owner_hints: OwnerHints,
     pub floors: Floors,
+    pub waivers: Waivers,
     pub dropped: DroppedTrees,
     pub counters: Counters,
     pub outbox: Outbox,
@@ -56,6 +58,7 @@ impl Site {
             stores_are_full: false,
             owner_hints: OwnerHints::default(),
             floors: Floors::default(),
+            waivers: Waivers::default(),
             dropped: DroppedTrees::default(),
             counters: Counters::default(),
             outbox: Outbox::new(me),

@@ -17,6 +17,8 @@ pub struct Metrics {
     pub drawn_keys: u64,
     /// Reads of a row that the shard had just committed, and had yet to install.
     pub fresh_reads: u64,
+    /// Index entries that were written without a claim.
+    pub waived_claims: u64,
     /// How long commits have waited for timestamps and validation, and for the log.
     pub stamping: Duration,
     pub logging: Duration,

@@ -62,6 +62,9 @@ impl Reporter {
             waits: self.waits.iter().copied().chain(transactions.successions()).collect(),
             giving_back: transactions.giving_back(),
             companions: transactions.companions(),
+            waivers: shard.cache.vote_on_waivers(&round.waivers, || {
+                transactions.iter().map(|it| it.id.number).min()
+            }),
         };
         shard.contribute(Part::Report { coordinator, report: Box::new(report) });
     }

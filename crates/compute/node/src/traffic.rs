@@ -12,6 +12,7 @@ const LEAST_SHARDS_TO_SHARE_A_LOG: usize = 4;
 const MOST_THIN_COMMITS: f32 = 12.0;
 /// What the sequencer takes in a tick, from all shards: about a fifth of its thread.
 const MOST_SHARED_COMMITS: f32 = 300.0;
+const MOST_TRANSACTIONS: usize = 2048;
 
 #[derive(Default)]
 pub struct Traffic {
@@ -22,6 +23,8 @@ pub struct Traffic {
     is_thin: bool,
     /// As the last round found. It may be the sequencer's.
     pub some_log_is_long: bool,
+    /// Whether so many commits are unfinished that the next should wait for their pages, by claiming all their keys.
+    pub is_backlogged: bool,
 }
 
 /// What a counter gains in a tick.
@@ -40,7 +43,8 @@ impl Average {
 }
 
 impl Traffic {
-    pub fn note_tick(&mut self, metrics: &Metrics, shards: usize) {
+    pub fn note_tick(&mut self, metrics: &Metrics, shards: usize, transactions: usize) {
+        self.is_backlogged = transactions > MOST_TRANSACTIONS;
         let operations = self.operations.update(metrics.remote_operations);
         let commits = self.commits.update(metrics.commits);
         self.is_busy = operations >= (shards / 2).max(LEAST_BUSY_OPERATIONS) as f32;

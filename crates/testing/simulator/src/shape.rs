@@ -235,6 +235,11 @@ fn node_config(random: &mut Random, seed: u64) -> Config {
             page_bytes: random.pick(&[128, 256, 512, 2048, 8192]),
             checkpoint_lag: random.millis(2..=2000),
             deltas_per_image: random.scaled(1..=48) as u32,
+            rounds_before_waiver: if seed % 4 == 3 {
+                CacheConfig::default().rounds_before_waiver
+            } else {
+                2
+            },
             busy_tail_writes: if seed.is_multiple_of(3) {
                 1
             } else {
@@ -286,6 +291,7 @@ fn ambushes(random: &mut Random, weather: Weather) -> Vec<Ambush> {
     all.extend((weather != Weather::Calm && random.percent(20)).then_some(Ambush::SlowHandover));
     let is_laid = weather == Weather::Stormy && random.percent(25);
     all.extend(is_laid.then_some(Ambush::HandoverToTheDead));
+    all.extend((weather != Weather::Calm && random.percent(15)).then_some(Ambush::Recall));
     all
 }
 

@@ -85,6 +85,7 @@ impl Rounds {
             saved_through: all.saved_through,
             is_hurried: all.has_long_log,
             some_log_is_full: all.has_full_log,
+            waivers: all.waivers,
         };
 
         // Former members committed only in earlier epochs.

@@ -102,6 +102,14 @@ impl LiveShard {
         });
         self.handle_inbox();
         self.mail = mail;
+        self.settle_waivers();
+    }
+
+    fn settle_waivers(&mut self) {
+        if self.services.cache.has_waivers_to_settle() {
+            self.services.cache.settle_waivers(&self.transactions.trees_with_unclaimed_writes());
+            self.settle();
+        }
     }
 
     fn handle_inbox(&mut self) {
@@ -323,7 +331,7 @@ impl LiveShard {
         }
         shard.advance(now);
         let (view, messages) = (&shard.standing.view, &mut shard.outbox.messages);
-        shard.traffic.note_tick(&shard.metrics, view.shard_count());
+        shard.traffic.note_tick(&shard.metrics, view.shard_count(), self.transactions.iter().len());
         messages.is_busy =
             shard.traffic.keeps_channels_busy(messages.switch.shard_count(), view.members.len());
         self.transactions.review(shard);
@@ -420,6 +428,7 @@ impl LiveShard {
         self.take_mail(now);
         self.services.advance(now);
         self.recovery.replay.proceed(&mut self.services);
+        self.settle_waivers();
         self.services.cache.maintain();
         self.settle();
         self.services.request_stamps();

@@ -58,6 +58,9 @@ impl Recovery {
         let installed = Timestamp::start_of(old.era)..=last;
         shard.outbox.messages.enter(&view, shard.now);
         shard.cache.enter(&view, is_new_era);
+        if !is_new_era {
+            shard.cache.declare_unclaimed_writes(&transactions.trees_with_unclaimed_writes());
+        }
         if shard.speaks_for_node() {
             let members = view.members.len();
             tracing::info!(epoch = view.epoch.0, era = view.era.0, members, "entering an epoch");

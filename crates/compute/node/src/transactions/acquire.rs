@@ -13,7 +13,7 @@
 use std::mem::discriminant;
 use std::ops::Range;
 
-use tidepool_base::{Increment, Moment, Timestamp, TransactionId, planted};
+use tidepool_base::{Increment, Moment, Timestamp, TransactionId, mark, planted};
 use tidepool_cache::{Action, Handover, Location, Locks, Outcome, Ticket, Want};
 use tidepool_protocol::intent::WriterId;
 use tidepool_protocol::{
@@ -28,6 +28,7 @@ use crate::transactions::held::Held;
 use crate::transactions::leafwise::{ascends, last_leaf};
 use crate::transactions::overdue::Watch;
 use crate::transactions::read::error_of;
+use crate::transactions::waiving::MOST_WAIVED_CLAIMS;
 use crate::transactions::{Transaction, Work, index_of, ticket_at};
 
 /// See [`Want::is_bulk`].
@@ -103,6 +104,19 @@ impl Item {
         let fetches = matches!(self.want.premise, Premise::FetchUnlessTaken);
         let fetched = fetches.then_some(LockedRow { row: None, changed });
         self.state = State::Granted { grant, location, fetched };
+    }
+
+    pub fn is_blind(&self) -> bool {
+        self.want.is_blind() && !self.is_mark
+    }
+
+    /// Counts the claim as granted without asking. `location` is where its key is likely to be.
+    pub fn waive(&mut self, location: Location) {
+        self.state = State::Granted { grant: Ticket::NONE, location, fetched: None };
+    }
+
+    pub fn is_waived(&self) -> bool {
+        matches!(self.state, State::Granted { grant: Ticket::NONE, .. })
     }
 
     pub fn grant(&self) -> Option<(Ticket, Location)> {
@@ -260,6 +274,19 @@ impl Acquisition {
     pub fn is_giving_back(&self) -> bool {
         self.items.iter().any(|item| matches!(item.state, State::GivingBack))
             && !planted!(deadlock_through_slow_release)
+    }
+
+    /// Takes up the claims whose waiver has been recalled.
+    fn review_waivers(&mut self, shard: &Services) {
+        if !matches!(self.purpose, Purpose::Commit(_)) {
+            return;
+        }
+        for (index, item) in self.items.iter_mut().enumerate().take(MOST_WAIVED_CLAIMS) {
+            if item.is_waived() && !shard.cache.may_waive(item.row.tree) {
+                mark!(waived_claim_is_made_after_all);
+                (item.state, self.done) = (State::Unasked, self.done.min(index));
+            }
+        }
     }
 
     /// Replaces gaps by claims on their rows, one by one.
@@ -636,6 +663,7 @@ impl Transaction {
     }
 
     fn next_wave(&mut self, shard: &mut Services, mut acquisition: Acquisition) {
+        acquisition.review_waivers(shard);
         // A gap is never waited for, and only a brief lock may be one.
         let is_ordinary = acquisition.withdrawals.is_none();
         acquisition.break_up_gaps(|item| is_ordinary || matches!(item.state, State::Busy));
@@ -737,7 +765,7 @@ impl Transaction {
     fn give_back(&mut self, shard: &mut Services, acquisition: &mut Acquisition, start: usize) {
         let id = self.id;
         for (index, item) in acquisition.items.iter_mut().enumerate().skip(start) {
-            let Some((grant, location)) = item.grant() else {
+            let Some((grant, location)) = item.grant().filter(|_| !item.is_waived()) else {
                 item.state = State::Unasked;
                 continue;
             };

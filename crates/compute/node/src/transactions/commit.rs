@@ -7,6 +7,7 @@
 //! Each arrow is one round trip, shared with every other commit of the batch. Only SERIALIZABLE
 //! validates, and the first two usually overlap (`stamping.rs`).
 
+use smallvec::SmallVec;
 use tidepool_base::{
     Change, Epoch, Incarnation, KeyRange, Moment, Timestamp, TransactionId, TreeId, mark, planted,
 };
@@ -71,6 +72,8 @@ pub struct Committing {
     /// The last `required` of these are on rows that only have to exist.
     claims: Vec<Item>,
     required: usize,
+    /// Of the claims that it has waived.
+    pub waived_trees: SmallVec<[TreeId; 2]>,
     reads: Option<ReadSet>,
     is_tentative: bool,
     /// Questions from readers, which the timestamp will settle.
@@ -161,12 +164,13 @@ impl Transaction {
         // A validation may wait for other transactions, and so may a follower.
         let is_brief = commit.reads.is_none() && !self.chains.is_following();
         let terms = Terms { is_brief, is_chained: commit.may_pass_on, began: self.began };
-        let items = claims(&mut commit, terms, shard.config.least_rows_per_gap);
+        let mut items = claims(&mut commit, terms, shard.config.least_rows_per_gap);
+        self.waive_claims(shard, &commit, &mut items);
         // A deletion must follow those who required its row, and they leave no trace on the page.
         let claims_deletion = |write: &Write| {
             write.change == Change::Delete && !matches!(write.claim, Premise::Held | Premise::Mark)
         };
-        let has_claims = !items.is_empty() && !commit.writes.is_empty();
+        let has_claims = !items.iter().all(Item::is_waived) && !commit.writes.is_empty();
         // One that has waited for its client saves little by a round trip less, and much by sharing an append.
         let shares_log = !self.held.is_empty() && self.may_share_log(shard, &commit.writes);
         if has_claims
@@ -224,6 +228,7 @@ impl Transaction {
             places,
             writes,
             required: items.len(),
+            waived_trees: claims.iter().filter(|it| it.is_waived()).map(|it| it.row.tree).collect(),
             claims,
             reads,
             is_tentative,

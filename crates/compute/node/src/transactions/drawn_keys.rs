@@ -161,6 +161,7 @@ impl Transaction {
             return None;
         }
         let (_, location) = shard.cache.locate(tree, &Key::of_integer(last_value))?;
+        shard.cache.note_use(self.id, tree);
         let (transaction, ticket) = (self.id, self.take_tickets(1));
         let call = KeyCall { transaction, ticket, sequence, tree, last_value, location };
         let epoch = shard.standing.view.epoch;

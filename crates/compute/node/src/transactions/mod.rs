@@ -26,6 +26,7 @@ pub(crate) mod spilling;
 pub(crate) mod stamping;
 pub(crate) mod surviving;
 pub(crate) mod table_locks;
+pub(crate) mod waiving;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;

@@ -6,7 +6,7 @@ use tidepool_base::control::View;
 use tidepool_base::{PageId, Timestamp, TransactionId, TreeId};
 use tidepool_btree::Horizon;
 use tidepool_cache::{
-    Action, Custody, Location, Message as CacheMessage, OfferId, Ticket, Urgency, Wait,
+    Action, Custody, Location, Message as CacheMessage, OfferId, Ticket, Urgency, Wait, WaiverVotes,
 };
 use tidepool_protocol::{Request, SequenceCall, TableLock};
 
@@ -291,6 +291,7 @@ pub struct Round {
     pub saved_through: Timestamp,
     pub is_hurried: bool,
     pub some_log_is_full: bool,
+    pub waivers: WaiverVotes,
 }
 
 /// One shard's answer, or several merged.
@@ -308,6 +309,7 @@ pub struct Report {
     pub giving_back: Vec<TransactionId>,
     /// Pairs of transactions that have one client.
     pub companions: Vec<(TransactionId, TransactionId)>,
+    pub waivers: WaiverVotes,
 }
 
 impl Report {
@@ -322,6 +324,7 @@ impl Report {
         self.waits.extend(other.waits);
         self.giving_back.extend(other.giving_back);
         self.companions.extend(other.companions);
+        self.waivers.merge(other.waivers);
         self
     }
 }

@@ -30,3 +30,4 @@ mod split;
 mod survivors;
 mod table_locks;
 mod unreadable_pages;
+mod waivers;

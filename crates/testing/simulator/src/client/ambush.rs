@@ -42,6 +42,8 @@ pub enum Ambush {
     /// See `handover.rs`. The first is gentle.
     SlowHandover,
     HandoverToTheDead,
+    /// See `waivers.rs`. It is gentle, but for a storm.
+    Recall,
     /// These two are for clients that speak SQL. See `sql/ambush.rs`.
     StrandChain,
     OutstayInSql,
@@ -78,6 +80,7 @@ impl Client {
                 Ambush::AskTheDead => transaction.ask_the_dead().await,
                 Ambush::SlowHandover => transaction.hand_over_slowly(false).await,
                 Ambush::HandoverToTheDead => transaction.hand_over_slowly(true).await,
+                Ambush::Recall => transaction.client.recall_in_every_way().await,
                 Ambush::StrandChain | Ambush::OutstayInSql => unreachable!("it takes SQL"),
             }
         })
@@ -304,7 +307,7 @@ impl World {
     }
 
     /// Leases are renewed meanwhile, but no commit ends.
-    fn stall_syncs(&mut self, is_stalled: bool) {
+    pub(super) fn stall_syncs(&mut self, is_stalled: bool) {
         self.ideal_storage.stalled = is_stalled;
         let extra = if is_stalled { seconds(2) } else { Duration::ZERO };
         self.stores.iter_mut().for_each(|store| store.extra_sync_time = extra);

@@ -10,6 +10,7 @@ mod overtake;
 pub mod schema;
 mod transaction;
 mod undercut;
+mod waivers;
 
 use std::time::Duration;
 

@@ -1,0 +1,52 @@
+//! A commit's part in the waivers of claims on index entries. `compute/cache/src/waivers.rs` has the rule.
+//!
+//! A commit relies on a waiver only from the moment when it has all its other locks. So a recall waits for nothing that
+//! may be waiting for the reader's own locks. If it comes earlier, the commit makes its claims after all.
+
+use tidepool_base::TreeId;
+use tidepool_protocol::Commit;
+
+use crate::services::Services;
+use crate::transactions::acquire::Item;
+use crate::transactions::open::Transactions;
+use crate::transactions::{Transaction, Work};
+
+/// A commit with more claims than this gains little by a round trip less.
+pub const MOST_WAIVED_CLAIMS: usize = 128;
+
+impl Transaction {
+    /// For a commit that is about to make its claims.
+    pub fn waive_claims(&self, shard: &mut Services, commit: &Commit, claims: &mut [Item]) {
+        let is_plain = commit.reads.is_none()
+            && !commit.is_history
+            && self.closed.is_empty()
+            && self.writer.is_none()
+            && !self.writes_intents;
+        if !is_plain || claims.len() > MOST_WAIVED_CLAIMS || shard.traffic.is_backlogged {
+            return;
+        }
+        for claim in claims.iter_mut().filter(|claim| claim.is_blind()) {
+            if shard.cache.may_waive(claim.row.tree)
+                && let Some((_, location)) = shard.cache.locate(claim.row.tree, &claim.row.key)
+            {
+                claim.waive(location);
+                shard.metrics.waived_claims += 1;
+            }
+        }
+    }
+}
+
+impl Transactions {
+    /// Those in which a commit has yet to install a write that it has not claimed.
+    pub fn trees_with_unclaimed_writes(&self) -> Vec<TreeId> {
+        let mut trees = Vec::new();
+        for transaction in self.iter() {
+            if let Work::Committing(committing) = &transaction.work {
+                trees.extend_from_slice(&committing.waived_trees);
+            }
+        }
+        trees.sort_unstable();
+        trees.dedup();
+        trees
+    }
+}
