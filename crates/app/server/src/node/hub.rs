@@ -176,7 +176,7 @@ impl Hub {
         self.input_to(self.core.lock(), input)
     }
 
-    fn input_to<T>(
+    pub fn input_to<T>(
         &self,
         mut core: MutexGuard<Core>,
         input: impl FnOnce(&mut Core, Moment) -> T,
@@ -323,7 +323,7 @@ impl Hub {
     }
 
     /// What doesn't go through the switch.
-    fn send_own_output(&self, core: &mut Core) {
+    pub fn send_own_output(&self, core: &mut Core) {
         while let Some(report) = core.shard.poll_report() {
             self.shared.reports.send((self.index, report)).ok();
         }

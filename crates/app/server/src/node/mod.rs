@@ -12,6 +12,7 @@
 
 mod admission;
 mod bell;
+mod borrowing;
 mod cores;
 mod courier;
 mod door;

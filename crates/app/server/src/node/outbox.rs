@@ -140,7 +140,7 @@ impl Outbox {
         self.is_log_hurried.fetch_or(is_hurried, SeqCst);
     }
 
-    fn has_output(&self) -> bool {
+    pub fn has_output(&self) -> bool {
         self.has_log_frames.load(SeqCst) || self.switch.wants_to_transmit()
     }
 
