@@ -26,6 +26,7 @@ mod execute;
 mod floor;
 mod full_stores;
 mod handover;
+mod hoards;
 mod hollow;
 mod intake;
 mod intents;

@@ -13,6 +13,7 @@ use tidepool_protocol::intent::WriterId;
 use tidepool_protocol::{LockMode, Premise, RowKey};
 
 use crate::escrow::Terms;
+use crate::hoards::Hoards;
 use crate::local_locks::SharedLock;
 use crate::message::{
     Action, Draft, Locks, Message, OfferId, Operation, Outcome, Probe, Sight, Ticket, Want,
@@ -50,6 +51,8 @@ pub struct LockTable {
     /// Where the last taker found no free row. Without it, each would scan all that the others took.
     #[serde(skip)]
     taken: Option<Box<(KeyRange, LockMode)>>,
+    #[serde(skip)]
+    hoards: Hoards,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -234,6 +237,7 @@ impl LockTable {
             return false;
         }
         let row = self.locks.rows.get_or_insert_with(key, RowLocks::default);
+        self.hoards.note_request(transaction, key);
         row.make_way_for(transaction);
 
         row.has_had_deleter |= want.may_take_row();
@@ -260,7 +264,7 @@ impl LockTable {
             let key = key.clone();
             let is_upgrade = row.is_upgrade(transaction, want);
             let upgrades = row.waiters.iter().take_while(|waiter| waiter.is_upgrade).count();
-            let place = if is_upgrade { upgrades } else { row.place_in_queue(want) };
+            let place = if is_upgrade { upgrades } else { row.place_in_queue(transaction, want) };
             if let (Premise::Fetch, Some(deleter)) = (&want.premise, row.waiters.front_mut()) {
                 deleter.absentees = deleter.absentees.saturating_sub(1);
             }
@@ -419,6 +423,7 @@ impl LockTable {
             row.wake(&key, leaf, outbox);
             if row.is_empty() {
                 self.locks.rows.remove(&key);
+                self.hoards.note_free(&key, self.locks.rows.len());
             }
         }
 
@@ -626,6 +631,7 @@ impl LockTable {
         }
         for (key, _) in rows.iter() {
             let row = self.locks.rows.get_or_insert_with(&key.into(), RowLocks::default);
+            self.hoards.note_request(caller.transaction, &key.into());
             row.has_had_deleter |= mode == LockMode::Delete;
             row.holders.push(Holder { only_takes: true, ..Holder::new(caller, mode) });
         }
@@ -645,36 +651,25 @@ impl LockTable {
             return Some(operation);
         }
         let (range, sight) = operation.read_set();
-        let matters = |it: &Holder| it.transaction != operation.transaction && matters(it);
-        let writers = self.probe_writers(operation.page, &range, sight, matters, outbox);
+        let (reader, page, mut own_locks) = (operation.transaction, operation.page, 0);
+        let matters = |it: &&Holder| {
+            own_locks += usize::from(it.transaction == reader);
+            it.transaction != reader && matters(it)
+        };
+        let writers = match self.hoards.keys_of_others(reader) {
+            Some(keys) => {
+                let rows = keys.range(&range).filter_map(|(key, ())| self.locks.rows.get(key));
+                let writers = rows.flat_map(RowLocks::writers).chain(self.locks.gaps_in(&range));
+                probe(writers.filter(matters), page, sight, outbox)
+            }
+            None => probe(self.locks.writers_in(&range).filter(matters), page, sight, outbox),
+        };
+        self.hoards.note_walk(reader, own_locks, &self.locks.rows);
         if writers.is_empty() {
             return Some(operation);
         }
         self.readers.push(Reader { operation, range, sight, writers });
         None
-    }
-
-    /// The writers that a read must wait for, in order. Those that may take long are asked.
-    fn probe_writers(
-        &self,
-        page: PageId,
-        range: &KeyRange,
-        sight: Sight,
-        matters: impl Fn(&Holder) -> bool,
-        outbox: &mut Outbox,
-    ) -> Vec<TransactionId> {
-        let writers = self.locks.writers_in(range).filter(|holder| matters(holder));
-        let mut writers = Vec::from_iter(writers.map(|it| (it.transaction, it.is_brief)));
-        writers.sort_unstable();
-        writers.dedup_by_key(|&mut (transaction, _)| transaction);
-        // A lock may belong to a brief writer itself, and two of those must not wait for each
-        // other.
-        let asks_all = matches!(sight, Sight::KnownBefore(..));
-        for &(transaction, _) in writers.iter().filter(|(_, is_brief)| asks_all || !is_brief) {
-            outbox.send(transaction.node, Message::Probe(Probe { transaction, page, sight }));
-        }
-        writers.iter().for_each(|&(transaction, _)| outbox.hasten(transaction));
-        writers.into_iter().map(|(transaction, _)| transaction).collect()
     }
 
     /// Notes that `transaction` won't commit within `sight`, and returns the reads that can
@@ -693,10 +688,14 @@ impl LockTable {
     pub fn resume_read(&mut self, mut reader: Reader, site: &mut Site) {
         let (page, sight) = (reader.operation.page, reader.sight);
         let is_awaited =
-            |holder: &Holder| reader.writers.binary_search(&holder.transaction).is_ok();
+            |holder: &&Holder| reader.writers.binary_search(&holder.transaction).is_ok();
         // Their answers may be on the way to the old page, so they are asked again.
-        reader.writers =
-            self.probe_writers(page, &reader.range, sight, is_awaited, &mut site.outbox);
+        reader.writers = probe(
+            self.locks.writers_in(&reader.range).filter(is_awaited),
+            page,
+            sight,
+            &mut site.outbox,
+        );
         if reader.writers.is_empty() {
             // It takes an operation to wake a reader, so it waits for one that has no other effect.
             let wake = site.errand(page, Action::Clear { sight });
@@ -850,4 +849,24 @@ fn unblock(
         reader.writers.is_empty()
     };
     readers.extract_if(.., is_free).map(|reader| reader.operation).collect()
+}
+
+/// The writers that a read must wait for, in order. Those that may take long are asked.
+fn probe<'a>(
+    writers: impl Iterator<Item = &'a Holder>,
+    page: PageId,
+    sight: Sight,
+    outbox: &mut Outbox,
+) -> Vec<TransactionId> {
+    let mut writers = Vec::from_iter(writers.map(|it| (it.transaction, it.is_brief)));
+    writers.sort_unstable();
+    writers.dedup_by_key(|&mut (transaction, _)| transaction);
+    // A lock may belong to a brief writer itself, and two of those must not wait for each
+    // other.
+    let asks_all = matches!(sight, Sight::KnownBefore(..));
+    for &(transaction, _) in writers.iter().filter(|(_, is_brief)| asks_all || !is_brief) {
+        outbox.send(transaction.node, Message::Probe(Probe { transaction, page, sight }));
+    }
+    writers.iter().for_each(|&(transaction, _)| outbox.hasten(transaction));
+    writers.into_iter().map(|(transaction, _)| transaction).collect()
 }

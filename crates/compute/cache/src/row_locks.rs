@@ -16,6 +16,9 @@ use crate::nomination::Nominee;
 use crate::outbox::{Caller, Outbox};
 use crate::report::Obstacle;
 
+/// A shorter queue keeps the order of arrival.
+const LEAST_WAITERS_FOR_COHORTS: usize = 12;
+
 /// One grant. A transaction may have several on a key, and can give up each alone.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Holder {
@@ -327,15 +330,28 @@ impl RowLocks {
     /// At the end, except that a reservation joins the last *run* of its own kind, past one of the
     /// other kind: each change of kind costs the row some round trips. The first run takes no one
     /// in, so all get their turn.
-    pub fn place_in_queue(&self, want: &Want) -> usize {
+    pub fn place_in_queue(&self, transaction: TransactionId, want: &Want) -> usize {
         let end = self.waiters.len();
         let Premise::Allows { is_exclusive: kind, .. } = want.premise else { return end };
+        if kind && let Some(place) = self.place_in_cohort(transaction) {
+            return place;
+        }
         let place = end - self.waiters.iter().rev().take_while(|it| it.reserves(!kind)).count();
         let mut before = self.waiters.range(..place).rev();
         let joins = place < end
             && before.next().is_some_and(|it| it.reserves(kind))
             && before.any(|it| !it.reserves(kind));
         if joins { place } else { end }
+    }
+
+    /// In a long queue of open transactions' increments, those of one shard stand together, as in a cohort lock (Dice and
+    /// others, 2012): they hand the row on without a hop. The first cohort takes no one in, so all get their turn.
+    fn place_in_cohort(&self, transaction: TransactionId) -> Option<usize> {
+        let is_fellow = |it: &Waiter| it.operation.transaction.node == transaction.node;
+        let mut increments = self.waiters.iter().rev().take_while(|it| it.reserves(true));
+        let place = self.waiters.len() - increments.position(is_fellow)?;
+        (self.waiters.len() >= LEAST_WAITERS_FOR_COHORTS && !increments.all(is_fellow))
+            .then_some(place)
     }
 
     /// Passes the lock straight to the waiters whose turn it is.

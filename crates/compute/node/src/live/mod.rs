@@ -478,7 +478,7 @@ impl LiveShard {
                     }
                     Event::Nomination { owner, nomination } => transactions
                         .with(nomination.patron.0.number, |it| {
-                            it.handover.note_nomination(owner, *nomination)
+                            it.handle_nomination(shard, owner, *nomination)
                         }),
                     Event::Verdict(verdict) => {
                         transactions.with(verdict.follower, |it| it.handle_verdict(shard, verdict))

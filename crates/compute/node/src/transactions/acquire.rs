@@ -154,7 +154,10 @@ impl Acquisition {
     pub fn new(purpose: Purpose, mut items: Vec<Item>, policy: WaitPolicy) -> Acquisition {
         let is_bulk = items.len() >= LEAST_BULK_LOCKS;
         for item in &mut items {
-            (item.state, item.want.is_bulk) = (State::Unasked, is_bulk);
+            item.want.is_bulk = is_bulk;
+            if !item.is_waived() {
+                item.state = State::Unasked;
+            }
         }
         Acquisition {
             withdrawals: matches!(purpose, Purpose::Commit(_)).then_some(0),
@@ -601,8 +604,12 @@ impl Transaction {
             is_in_demand,
             is_lost: false,
             is_refuted: false,
+            is_watched: false,
             took_forecast: false,
         };
+        // One that makes no forecast is most likely open to its client, which may hear nothing until then.
+        let will_wait_for_predecessor =
+            forecast.is_none() && matches!(outcome, Outcome::Chained { predecessor: Some(_), .. });
         let since = shard.now;
         let offer = |row| Some(Offer { version: ticket, row, since });
         acquisition.items[index].state = match outcome {
@@ -654,7 +661,11 @@ impl Transaction {
             }
         };
         acquisition.outstanding -= 1;
-        if acquisition.outstanding == 0 {
+        let is_last = acquisition.outstanding == 0;
+        if will_wait_for_predecessor {
+            self.watch_predecessors(shard);
+        }
+        if is_last {
             let Work::Acquiring(acquisition) = std::mem::take(&mut self.work) else {
                 unreachable!()
             };

@@ -14,7 +14,7 @@ use tidepool_protocol::{Commit, EngineError, Premise, Reply, Request, RowKey};
 use crate::services::Services;
 use crate::transactions::commit::Stage;
 use crate::transactions::{Transaction, Work};
-use crate::transport::message::{Item, Message, Submission};
+use crate::transport::message::{Item, Message, Predecessors, Submission};
 
 /// No offer stands longer than this, and twice the patience, whatever keeps it from being made good.
 const OFFER_LIFE: Duration = Duration::from_millis(200);
@@ -34,6 +34,8 @@ pub struct Place {
     pub is_lost: bool,
     /// The owner has said so. A new era gives up on every predecessor, also on those that were logged.
     pub is_refuted: bool,
+    /// The sequencer has been asked to say when the predecessor is durable.
+    pub is_watched: bool,
 }
 
 pub struct Offer {
@@ -195,10 +197,24 @@ impl Transaction {
             self.withdraw_offers(shard, |_| true);
         }
         self.work = Work::Following(request);
-        // It is the first to know that a predecessor is durable, by two hops.
-        let sequencer = shard.standing.coordinator().expect("an open node has one");
-        shard.send(sequencer, Message::Submission(self.submission(Item::Watch)));
+        self.watch_predecessors(shard);
         None
+    }
+
+    /// The sequencer is the first to know that they are durable, by two hops.
+    pub fn watch_predecessors(&mut self, shard: &mut Services) {
+        let Some(sequencer) = shard.standing.coordinator().filter(|_| shard.standing.is_open())
+        else {
+            return;
+        };
+        let watch = |place: &mut Place| {
+            place.predecessor.filter(|_| !std::mem::replace(&mut place.is_watched, true))
+        };
+        let predecessors: Predecessors = self.chains.places.iter_mut().filter_map(watch).collect();
+        if !predecessors.is_empty() {
+            let watch = Submission { transaction: self.id.number, predecessors, item: Item::Watch };
+            shard.send(sequencer, Message::Submission(watch));
+        }
     }
 
     pub fn leave_chains(&mut self, shard: &mut Services) {

@@ -13,12 +13,12 @@
 //!
 //! | Hop | A | B |
 //! |---|---|---|
-//! | 1 | gives B the row, tells its owner, and asks for a timestamp | has the row, answers its client, and asks A |
-//! | 2 | has the timestamp | |
-//! | 3 | | has A's answer, and its own COMMIT |
+//! | 1 | gives B the row, tells its owner, and asks for a timestamp | has the row, and answers its client |
+//! | 2 | has the timestamp, and tells B | |
+//! | 3 | | has A's word, and its own COMMIT |
 //!
-//! A knows B because the owner has *nominated* it (`compute/cache/src/nomination.rs`). If word of that comes too
-//! late, the owner gives B the row, a hop later.
+//! A knows B because the owner has *nominated* it (`compute/cache/src/nomination.rs`). If word of that comes after the COMMIT,
+//! both A and the owner give B the row, and it takes the first grant.
 //!
 //! Only the last lock of a request is handed over, since a later one might be granted before the
 //! predecessor has written its row.
@@ -41,17 +41,16 @@ pub struct Handover {
     successors: Option<SmallVec<[TransactionId; 1]>>,
     /// The newest for each row, with the row's owner.
     nominations: Vec<(Incarnation, Nomination)>,
+    /// The rows that it has handed over before their nomination came.
+    unanswered: SmallVec<[RowKey; 1]>,
+    /// While it takes a row from its patron, which will say unasked that it is stamped.
+    patron: Option<TransactionId>,
     pub has_reserved: bool,
     /// Its last ticket from before it last asked for a row that it held. That sends the row's nominee back to the queue.
     locked_again_after: Ticket,
 }
 
 impl Handover {
-    pub fn note_nomination(&mut self, owner: Incarnation, new: Nomination) {
-        self.nominations.retain(|(_, old)| (old.page.tree, &old.key) != (new.page.tree, &new.key));
-        self.nominations.push((owner, new));
-    }
-
     /// Whether another transaction may be holding its rows too.
     pub fn is_under_way(&self) -> bool {
         self.successors.is_some()
@@ -83,7 +82,7 @@ impl Transaction {
 
     /// For a commit that is about to make its claims.
     pub fn hand_over(&mut self, shard: &mut Services, commit: &Commit) {
-        let mut nominations = std::mem::take(&mut self.handover.nominations);
+        let nominations = std::mem::take(&mut self.handover.nominations);
         for (owner, Nomination { page, key, .. }) in &nominations {
             let row = RowKey { tree: page.tree, key: key.clone() };
             if self.held.contains_key(&row) && self.in_demand.iter().all(|(known, _)| *known != row)
@@ -98,25 +97,56 @@ impl Transaction {
             return;
         }
         self.handover.successors = Some(SmallVec::new());
-        // One with a premise about the schema may run again, and lock its rows once more.
-        nominations.retain(|(_, it)| {
-            it.patron.1 > self.handover.locked_again_after && commit.schema.is_none()
-        });
-        for (row, location) in &self.in_demand {
-            let is_claimed = |it: &Write| it.row == *row && !matches!(it.claim, Premise::Held);
-            let nomination = (nominations.iter())
-                .find(|(_, it)| it.page.tree == row.tree && it.key == row.key)
-                .filter(|_| !commit.writes.iter().any(is_claimed));
-            if let Some(&(owner, Nomination { nominee: (nominee, ticket), page, .. })) = nomination
-            {
-                let (to, nominee, patron) = (nominee.node, nominee.number, self.id.number);
-                let location = Location { page: page.number, node: owner };
-                shard.send(to, Message::HandedOver { nominee, ticket, patron, location });
+        for (row, location) in self.in_demand.clone() {
+            let is_claimed = |it: &Write| it.row == row && !matches!(it.claim, Premise::Held);
+            let mut answered = None;
+            // One with a premise about the schema may run again, and lock its rows once more.
+            if commit.schema.is_none() && !commit.writes.iter().any(is_claimed) {
+                self.handover.unanswered.push(row.clone());
+                let nomination = nominations
+                    .iter()
+                    .find(|(_, it)| it.page.tree == row.tree && it.key == row.key);
+                answered = nomination
+                    .filter(|(owner, it)| self.answer_nominee(shard, *owner, it))
+                    .map(|(_, it)| it.nominee);
             }
-            let answered = nomination.map(|(_, it)| it.nominee);
-            let committing = Action::Committing { key: row.key.clone(), answered };
-            shard.cache.submit(self.id, Ticket::NONE, row.tree, Some(*location), committing);
+            let committing = Action::Committing { key: row.key, answered };
+            shard.cache.submit(self.id, Ticket::NONE, row.tree, Some(location), committing);
         }
+    }
+
+    pub fn handle_nomination(&mut self, shard: &mut Services, owner: Incarnation, new: Nomination) {
+        let is_late = self.answer_nominee(shard, owner, &new);
+        mark!(patron_answers_late_nomination, is_late);
+        let known = &mut self.handover.nominations;
+        known.retain(|(_, old)| (old.page.tree, &old.key) != (new.page.tree, &new.key));
+        known.extend((!is_late).then_some((owner, new)));
+    }
+
+    /// Gives a nominee its row, if that is being handed over. Says whether it has.
+    fn answer_nominee(
+        &mut self,
+        shard: &mut Services,
+        owner: Incarnation,
+        nomination: &Nomination,
+    ) -> bool {
+        let &Nomination { patron: (_, grant), nominee: (nominee, ticket), page, ref key } =
+            nomination;
+        let Handover { successors: Some(successors), unanswered, locked_again_after, .. } =
+            &mut self.handover
+        else {
+            return false;
+        };
+        let place = unanswered.iter().position(|it| it.tree == page.tree && it.key == *key);
+        let Some(place) = place.filter(|_| grant > *locked_again_after) else { return false };
+        unanswered.swap_remove(place);
+        successors.push(nominee);
+        let (patron, location) = (self.id.number, Location { page: page.number, node: owner });
+        shard.send(
+            nominee.node,
+            Message::HandedOver { nominee: nominee.number, ticket, patron, location },
+        );
+        true
     }
 
     /// The owner may have answered too, or may yet.
@@ -129,7 +159,9 @@ impl Transaction {
     ) {
         if matches!(self.work, Work::Acquiring(_)) {
             mark!(patron_answers_nominee);
+            self.handover.patron = Some(patron);
             self.handle_lock_answer(shard, ticket, location, Outcome::HandedOver(patron), None);
+            self.handover.patron = None;
         }
     }
 
@@ -145,7 +177,9 @@ impl Transaction {
         shard.metrics.handovers += 1;
         if !planted!(successor_does_not_wait) {
             self.handover.predecessor = Some(predecessor);
-            self.ask_predecessor(shard);
+            if self.handover.patron != Some(predecessor) {
+                self.ask_predecessor(shard);
+            }
         }
     }
 
@@ -163,6 +197,7 @@ impl Transaction {
     pub fn carry_handover_into_era(&mut self, shard: &mut Services) {
         mark!(handover_meets_eviction, self.handover.predecessor.is_some());
         self.handover.nominations.clear();
+        self.handover.unanswered.clear();
         if planted!(successor_forgets_predecessor) {
             self.handover.predecessor = None;
         }

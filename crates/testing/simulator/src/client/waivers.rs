@@ -75,7 +75,10 @@ impl Transaction<'_> {
             }
             Recall::ByEpoch => {
                 let mut others = world.with(|world| world.staying_nodes());
-                others.retain(|it| ![me, writer].contains(it) && world.with(|it| it.is_stormy()));
+                others.retain(|it| {
+                    ![me, writer].contains(it)
+                        && world.with(|it| it.shape.weather == crate::shape::Weather::Stormy)
+                });
                 let leaver = self.client.random.pick_any(&others).ok_or(Stop::GaveUp)?;
                 world.with(|world| world.stall_syncs(true));
                 let commit = self.client.write_blindly(writer, [entry]);
