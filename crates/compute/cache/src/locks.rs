@@ -126,10 +126,11 @@ impl LockTable {
         if self.locks.gap_at(key).is_some() {
             return false;
         }
-        let mut holder = Some(holder);
+        let (transaction, mut holder) = (holder.transaction, Some(holder));
         let held =
             || RowLocks { holders: holder.take().into_iter().collect(), ..RowLocks::default() };
         self.locks.rows.get_or_insert_with(key, held);
+        self.hoards.note_request(transaction, key);
         holder.is_none()
     }
 

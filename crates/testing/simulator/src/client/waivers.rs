@@ -47,7 +47,7 @@ impl Transaction<'_> {
     async fn recall_waiver(&mut self, recall: Recall) -> Result<(), Stop> {
         self.patient = true;
         let (world, writer) = (self.client.world.clone(), self.client.any_other_node()?);
-        let (tree, me) = (self.waive_claims_in_new_tree().await?, self.client.process);
+        let (tree, me) = (self.waive_claims_in_new_tree(writer).await?, self.client.process);
         let entry = self.client.workload.key(tree, &[KEYS]);
         let round = world.with(|world| world.shape.node.round_interval);
         let set_delay = |delay| {
@@ -101,15 +101,15 @@ impl Transaction<'_> {
         self.read_all(tree).await
     }
 
-    async fn waive_claims_in_new_tree(&mut self) -> Result<TreeId, Stop> {
+    async fn waive_claims_in_new_tree(&mut self, writer: usize) -> Result<TreeId, Stop> {
         let (world, tree, me) = (self.client.world.clone(), self.new_tree()?, self.client.process);
         let waived = |world: &mut World| -> u64 {
-            world.nodes[me].shards().iter().map(|it| it.metrics().waived_claims).sum()
+            world.nodes[writer].shards().iter().map(|it| it.metrics().waived_claims).sum()
         };
         let before = world.with(waived);
         for number in 0..MOST_ROUNDS_TO_WAIVE {
             let entry = self.client.workload.key(tree, &[number % KEYS]);
-            world.join(&[self.client.write_blindly(me, [entry])]).await;
+            world.join(&[self.client.write_blindly([me, writer][number % 2], [entry])]).await;
             world.sleep(world.with(|world| world.shape.node.round_interval)).await;
             if world.with(waived) > before {
                 return Ok(tree);
