@@ -26,8 +26,9 @@ impl Hub {
     pub fn submit(&self, transaction: TransactionId, request: Request, hubs: &[Arc<Hub>]) {
         let mut posted = self.input(|core, now| {
             core.submit(now, transaction, request);
-            let is_worth_it =
-                hubs.len() > 1 && core.requests() <= limit() && core.shard.wants_flush();
+            let is_worth_it = hubs.len() > 1
+                && core.requests() <= MOST_REQUESTS_IN_FLIGHT
+                && core.shard.wants_flush();
             if is_worth_it { self.pass_on(core, now) } else { Posted::default() }
         });
         for visit in 0.. {
@@ -69,11 +70,4 @@ impl Hub {
             core
         })
     }
-}
-
-fn limit() -> usize {
-    static LIMIT: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-        std::env::var("TP_BORROW").map_or(MOST_REQUESTS_IN_FLIGHT, |it| it.parse().unwrap())
-    });
-    *LIMIT
 }
