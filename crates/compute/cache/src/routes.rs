@@ -15,6 +15,8 @@ use crate::message::Operation;
 
 /// A copy this young is not fetched again, however many operations it has misled.
 const FRESH: Duration = Duration::from_millis(20);
+/// The same while the copy below it is being fetched. Over a slow link, each doubt would start that descent again.
+const FRESH_IN_A_DESCENT: Duration = Duration::from_secs(1);
 /// A copy that hints have grown to this many times its size is fetched again.
 const MAX_GROWTH: usize = 3;
 /// After so many steps to the right among copies, and each time that they have doubled, those above are in doubt.
@@ -239,11 +241,12 @@ impl Routes {
     /// Drops the copies that lead to `position`, unless they are fresh.
     pub fn doubt(&mut self, tree: TreeId, position: Position<'_>, now: Moment) {
         self.ahead.doubt(tree, position);
-        let mut stale = Vec::new();
-        let note = |id, copy: &Copy| stale.extend((now - copy.fetched > FRESH).then_some(id));
+        let mut path = Vec::new();
         // A path that ends at a missing copy has been doubted as far as it goes.
-        let _ = self.descend(tree, 1, position, note);
-        stale.into_iter().for_each(|id| self.remove(id));
+        let end = self.descend(tree, 1, position, |id, copy| path.push((id, now - copy.fetched)));
+        let is_being_fetched = matches!(end, Err(Missing(id)) if self.fetching.contains_key(&id));
+        let fresh = if is_being_fetched { FRESH_IN_A_DESCENT } else { FRESH };
+        path.into_iter().filter(|&(_, age)| age > fresh).for_each(|(id, _)| self.remove(id));
     }
 
     /// For a path that ends at a missing copy. If it has gone far to the right on its last level, the copies
