@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 455: 426 fixed, 9 refused, 7 left, 13 no bug.
+Of 456: 427 fixed, 9 refused, 7 left, 13 no bug.
 
 ## backups
 
@@ -451,6 +451,7 @@ Of 455: 426 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [An xml value lost its declaration when it was stored](xml-loses-its-declaration.md) | fixed |
 | stop | [ANALYZE at the first site ended a standby's readers](analyze-ends-a-standbys-readers.md) | fixed |
 | stop | [Changes that are instant in PostgreSQL rewrote or read the table](instant-migration-rewrites-the-table.md) | fixed |
+| stop | [REFRESH MATERIALIZED VIEW failed once the view had a megabyte of rows](large-refresh-failed.md) | fixed |
 | stop | [DDL on an old partition stopped all payments while a report was open](online-ddl-stops-payments.md) | fixed |
 | stop | [A refusal made a table of the last release unreadable](refused-pattern-closed-an-old-table.md) | fixed |
 | stop | [REINDEX did not let the upgrade try again, if the table had no index left](reindex-leaves-a-table-stuck.md) | fixed |

@@ -8,8 +8,15 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tinyvec::TinyVec;
 
 /// A key. Short ones, which are nearly all, need no allocation, and are cloned in one move.
-#[derive(Clone, Default, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Key(TinyVec<[u8; 28]>);
+
+impl Default for Key {
+    #[inline]
+    fn default() -> Key {
+        Key::from(&[][..])
+    }
+}
 
 impl Key {
     pub const MAX_BYTES: usize = 2704;
@@ -78,8 +85,15 @@ impl Key {
 }
 
 impl From<&[u8]> for Key {
+    #[inline]
     fn from(bytes: &[u8]) -> Key {
-        Key(bytes.into())
+        // The library would make the array, and then fill it, a byte at a time.
+        let mut inline = [0; 28];
+        let Some(start) = inline.get_mut(..bytes.len()) else {
+            return Key(TinyVec::Heap(bytes.to_vec()));
+        };
+        start.copy_from_slice(bytes);
+        Key(TinyVec::Inline(tinyvec::ArrayVec::from_array_len(inline, bytes.len())))
     }
 }
 

@@ -24,6 +24,7 @@ use crate::row_locks::committed;
 use crate::sample::continue_sample;
 use crate::sharers::Revoked;
 use crate::site::Site;
+use crate::split::fills_many_leaves;
 use crate::survey::survey;
 
 /// The most that one operation reads from a page that has stretched.
@@ -76,6 +77,11 @@ impl PageCache {
         {
             owned.deferred.push(operation);
             return self.pool.revoke(&mut self.site, index, revoked);
+        }
+        if needs_own_page(owned, &operation, &self.site) {
+            mark!(gap_waits_for_its_own_page);
+            owned.deferred.push(operation);
+            return self.pool.want_split(index);
         }
         if operation.action.installs() && must_not_grow(owned, operation.transaction, &self.site)
             || is_behind_an_install(owned, &operation)
@@ -381,6 +387,16 @@ fn must_not_grow(owned: &Owned, writer: TransactionId, site: &Site) -> bool {
         && !site.stores_are_full
         && (is_past(MAX_STRETCH_FOR_READERS) || !locks.keeps_a_reader_waiting(writer))
         || owned.writing.is_some() && page.memory_bytes() > config.max_page_bytes
+}
+
+/// Many loaders lock their gaps on one leaf. If they all filled them there, one shard would make all their pages.
+fn needs_own_page(owned: &Owned, operation: &Operation, site: &Site) -> bool {
+    let Contents { page, locks, .. } = &owned.contents;
+    fills_many_leaves(&operation.action, &site.config)
+        && locks.gap_starts().nth(1).is_some()
+        && !site.stores_are_full
+        && page.memory_bytes() <= site.config.max_page_bytes
+        && !locks.keeps_a_reader_waiting(operation.transaction)
 }
 
 /// A release of no lock only asks whether its transaction's installs have been made.

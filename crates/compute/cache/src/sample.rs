@@ -36,10 +36,10 @@ pub fn continue_sample(
 /// And how many there are in all.
 fn first_rows(leaf: &Leaf) -> (RowBatch, u32) {
     let (mut rows, mut count) = (RowBatch::default(), 0);
-    for (_, row) in leaf.scan(&KeyRange::default(), Timestamp::MAX, false).flatten() {
+    for (key, row) in leaf.scan(&KeyRange::default(), Timestamp::MAX, false).flatten() {
         count += 1;
         if rows.len() < MAX_ROWS_PER_LEAF && rows.size_bytes() + row.len() <= MAX_BYTES_PER_LEAF {
-            rows.push(&[], &row);
+            rows.push(key, &row);
         }
     }
     (rows, count)

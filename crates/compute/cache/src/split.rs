@@ -18,10 +18,10 @@ use tidepool_base::storage::{PageVersion, PageWrite};
 use tidepool_base::{Key, KeyRange, PageId, Timestamp, planted};
 use tidepool_btree::{Link, Page, ROOT};
 
-use crate::config::Placement;
+use crate::config::{Config, Placement};
 use crate::contents::{Contents, Stored, next_version};
 use crate::handover::Moves;
-use crate::message::{Message, Operation};
+use crate::message::{Action, Message, Operation};
 use crate::pool::{Cuts, Pool, Writing};
 use crate::relink::RecentLinks;
 use crate::runs::PageNumbers;
@@ -43,6 +43,12 @@ struct Split {
     right: Option<u64>,
     version: PageVersion,
     ahead: Option<Ahead>,
+    /// Its pieces are about to be filled, each to many times its size.
+    is_for_gaps: bool,
+}
+
+pub fn fills_many_leaves(action: &Action, config: &Config) -> bool {
+    matches!(action, Action::Fill { rows, .. } if rows.size_bytes() >= ORDERED_PIECES * config.page_bytes)
 }
 
 /// What is left to do when a page has been cut.
@@ -108,7 +114,9 @@ impl Splits {
         // All of it might go to one piece, which could then not be written.
         let has_long_history = page.memory_bytes() > site.config.max_page_bytes
             && page.leaf().is_some_and(|leaf| leaf.loose_bytes() > site.config.max_page_bytes / 2);
-        if starts.is_empty() || has_shrunk || has_long_history {
+        let is_for_gaps = owned.contents.locks.gap_starts().nth(1).is_some()
+            && owned.deferred.iter().any(|it| fills_many_leaves(&it.action, &site.config));
+        if (starts.is_empty() || has_shrunk) && !is_for_gaps || has_long_history {
             return std::mem::take(&mut owned.deferred);
         }
         // A page for each gap, so that many nodes fill them at once.
@@ -123,6 +131,7 @@ impl Splits {
         // Leaves that are made ahead of their rows are to spread the load of a tail.
         let is_ordered = page.leaf().is_some()
             && ahead.is_none()
+            && !is_for_gaps
             && (page.right.is_none() || starts.len() >= ORDERED_PIECES);
         let (mut left, mut pieces) = (id, Vec::new());
         for (start, offset) in starts.into_iter().zip(1..) {
@@ -161,7 +170,7 @@ impl Splits {
         }
         let right = pool.owned[index].contents.page.right;
         let split = Some(Box::new(Cuts(pieces.iter().map(|piece| piece.start.clone()).collect())));
-        self.under_way.insert(id, Split { pieces, steps_left, right, version, ahead });
+        self.under_way.insert(id, Split { pieces, steps_left, right, version, ahead, is_for_gaps });
         pool.owned[index].writing = Some(Writing { mark, split });
         Vec::new()
     }
@@ -206,7 +215,7 @@ impl Splits {
         index: usize,
     ) -> Finished {
         let id = pool.id(index);
-        let Split { pieces, right, version, ahead, .. } =
+        let Split { pieces, right, version, ahead, is_for_gaps, .. } =
             self.under_way.remove(&id).expect("the page was splitting");
         site.counters.splits += 1;
         let owned = &mut pool.owned[index];
@@ -227,7 +236,9 @@ impl Splits {
                 ..Contents::new(page, Stored::after_image(version))
             })
             .collect();
-        for (contents, offset) in made.iter_mut().zip(1..) {
+        for (contents, offset) in
+            made.iter_mut().zip((1..).step_by(if is_for_gaps { 2 * BULK_PIECES } else { 1 }))
+        {
             contents.usage.place = old.usage.place.saturating_add(offset);
         }
         for (link, contents) in pieces.iter().zip(&mut made).rev() {
@@ -244,6 +255,7 @@ impl Splits {
             Placement::Operations => true,
             Placement::Adaptive => {
                 ahead.is_some()
+                    || is_for_gaps
                     || pieces.len() >= BULK_PIECES
                     || old.usage.main_user(site.homes.shard_count()).is_none()
             }

@@ -278,7 +278,7 @@ pub struct SampledLeaf {
     /// How many leaves the tree would have if all walks were like this one.
     pub leaves: f64,
     pub row_count: u32,
-    /// The first few, without their keys.
+    /// The first few.
     pub rows: RowBatch,
 }
 
@@ -327,7 +327,7 @@ impl LockMode {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WaitPolicy {
     Wait,
     /// Fail with [`crate::EngineError::WouldWait`].

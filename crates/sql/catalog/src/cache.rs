@@ -229,11 +229,11 @@ impl CatalogCache {
         })
     }
 
-    /// A key for a new row of a table that has no primary key.
+    /// Keys for new rows of a table that has no primary key.
     ///
-    /// Its first part is a tree id that this process took and never uses as one, so it is unique
+    /// Their first part is a tree id that this process took and never uses as one, so it is unique
     /// with no coordination, and each node fills leaves of its own.
-    pub fn new_row_key(&self) -> Result<Key> {
+    pub fn new_row_keys(&self, count: usize) -> Result<RowKeys> {
         let prefix = match self.node.row_id_prefix.get() {
             Some(prefix) => prefix,
             None => {
@@ -241,7 +241,26 @@ impl CatalogCache {
                 self.node.row_id_prefix.get_or_init(|| fresh)
             }
         };
-        let counter = self.node.row_id_counter.fetch_add(1, Ordering::Relaxed);
-        Ok(Table::key_from(&[Value::Int(prefix.0 as i64), Value::Int(counter)]))
+        let first = self.node.row_id_counter.fetch_add(count as i64, Ordering::Relaxed);
+        Ok(RowKeys { prefix: *prefix, first })
+    }
+}
+
+/// Hidden keys that follow each other.
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
+pub struct RowKeys {
+    prefix: TreeId,
+    first: i64,
+}
+
+impl RowKeys {
+    pub fn take(&mut self) -> Key {
+        let first = self.nth(0);
+        self.first += 1;
+        first
+    }
+
+    pub fn nth(self, index: usize) -> Key {
+        Table::key_from(&[Value::Int(self.prefix.0 as i64), Value::Int(self.first + index as i64)])
     }
 }

@@ -61,7 +61,7 @@ mod weight;
 
 pub use access::{Access, DefaultGrants, Grantable, Privileges, Role};
 pub use annotations::{FunctionAnnotations, ReplicaIdentity, TableAnnotations};
-pub use cache::{CatalogCache, NodeCatalog, Spawner};
+pub use cache::{CatalogCache, NodeCatalog, RowKeys, Spawner};
 pub use collation::{Collation, DefinedCollation};
 pub use database::{Database, NewIds, renumbered};
 pub use deferral::{Event, Firing};

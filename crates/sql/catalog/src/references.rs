@@ -7,6 +7,7 @@
 
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use tidepool_base::{Key, KeyRange, RowBatch};
 use tidepool_txn::{EngineError, LockMode, RowKey, Scanner, Transaction, View, WaitPolicy};
 use tidepool_types::{Context, Result, Value, sql_error};
@@ -14,7 +15,7 @@ use tidepool_types::{Context, Result, Value, sql_error};
 use crate::{Catalog, CatalogSession, Departure, ForeignKey, Index, ObjectId, Table};
 
 /// A reference that a write has put in doubt. It holds if its parent exists or no child makes it.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Obligation {
     pub child: ObjectId,
     pub key: ObjectId,
@@ -22,7 +23,7 @@ pub struct Obligation {
     pub cause: Cause,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Cause {
     ChildWritten,
     ParentRemoved,

@@ -9,6 +9,7 @@ use tidepool_base::{Change, Key, Row, TreeId, planted};
 use tidepool_txn::{EngineError, Isolation, TableLock, TableLockMode, Transaction, ViewAge};
 use tidepool_types::{Context, Result, SqlError, sql_error};
 
+use crate::RowKeys;
 use crate::deferral::{DeferralMark, Deferrals};
 use crate::drawing::Attempt;
 use crate::quota::Quota;
@@ -28,6 +29,7 @@ pub struct CatalogSession {
     pub(crate) drawn: RefCell<Vec<(ObjectId, i64)>>,
     pub(crate) attempt: RefCell<Attempt>,
     pub(crate) deferrals: RefCell<Deferrals>,
+    lent_row_keys: RefCell<Option<RowKeys>>,
     pub(crate) temporary: RefCell<Temporary>,
     pub(crate) temporary_quota: Quota,
     /// The transaction's id, once it has been asked for.
@@ -127,6 +129,7 @@ impl CatalogSession {
     pub fn new(cache: Rc<CatalogCache>) -> Rc<CatalogSession> {
         let (draft, drawn, attempt, deferrals, temporary, id, in_use) = Default::default();
         Rc::new(CatalogSession {
+            lent_row_keys: RefCell::default(),
             cache,
             listener: Default::default(),
             draft,
@@ -530,7 +533,19 @@ impl CatalogSession {
     }
 
     pub fn new_row_key(&self) -> Result<Key> {
-        self.cache.new_row_key()
+        match &mut *self.lent_row_keys.borrow_mut() {
+            Some(lent) => Ok(lent.take()),
+            None => Ok(self.new_row_keys(1)?.take()),
+        }
+    }
+
+    pub fn new_row_keys(&self, count: usize) -> Result<RowKeys> {
+        self.cache.new_row_keys(count)
+    }
+
+    /// For a worker, whose rows then keep their leader's order. It must insert no more than there are keys.
+    pub fn use_row_keys(&self, keys: RowKeys) {
+        self.lent_row_keys.replace(Some(keys));
     }
 }
 

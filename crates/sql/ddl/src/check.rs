@@ -1,7 +1,7 @@
 //! `tidepool_check_table(regclass)`: verifies a table against its indexes while it is in use.
 //!
 //! Every row must have its entries, and every entry its row. Both hold at every snapshot, so each
-//! batch is compared at a snapshot of its own, and none is kept for long.
+//! batch is compared at a snapshot of its own, and none is kept for long. That is slow, so a large table first tries `checksums.rs`.
 
 use tidepool_base::{Key, KeyRange, RowBatch, TreeId};
 use tidepool_catalog::{EntryList, Index, ObjectId, Table};
@@ -38,6 +38,9 @@ impl Ddl<'_> {
             return Ok(Some(format!(
                 "index \"{name}\" is from an earlier release, and is not used until REINDEX"
             )));
+        }
+        if self.have_equal_sums(&layout).await? {
+            return Ok(None);
         }
         for (position, tree) in table.trees().enumerate() {
             let mut start = Key::new();

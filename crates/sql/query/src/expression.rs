@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use pg_query::{NodeEnum, protobuf as ast};
+use serde::{Deserialize, Serialize};
 use tidepool_catalog::{Function, ObjectId, StoredSql, Table};
 use tidepool_txn::{Loan, TableLock, View};
 use tidepool_types::{CastContext, Context, Result, Type, Value, Volatility};
@@ -31,15 +32,18 @@ pub enum Purpose {
     Policy,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Expression {
     expr: Expr,
     data_type: Type,
+    #[serde(skip)]
     needs: Needs,
     may_wait: bool,
     /// `SELECT expr`, if it has subqueries.
+    #[serde(skip)]
     query: Option<Arc<Plan>>,
     /// If it reads tables.
+    #[serde(skip)]
     guess_habit: Option<Arc<tidepool_txn::GuessHabit>>,
 }
 
@@ -73,6 +77,11 @@ impl Expression {
         let mut binder = Binder::new(environment, &[], None);
         let bound = binder.table_expression(node, table, purpose, target)?;
         Expression::finish(binder, bound)
+    }
+
+    /// Whether any session would compute the same, such as a worker's. Only then may it be sent to one.
+    pub fn is_self_contained(&self) -> bool {
+        self.query.is_none() && self.expr.is_plain()
     }
 
     /// The columns that it names, also in subqueries, each with its relation.

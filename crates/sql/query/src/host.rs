@@ -167,6 +167,16 @@ impl IndexProgress {
     }
 }
 
+/// How far a COPY FROM has come.
+#[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
+pub struct CopyProgress {
+    pub table: ObjectId,
+    pub bytes: u64,
+    pub rows: u64,
+    /// By its WHERE.
+    pub excluded_rows: u64,
+}
+
 /// What code that runs as another role may leave behind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Acting {
@@ -268,6 +278,8 @@ pub trait Host {
 
     /// Others see it until the statement ends.
     fn show_progress(&self, _progress: IndexProgress) {}
+
+    fn show_copy_progress(&self, _progress: CopyProgress) {}
 
     /// Whether the end of the transaction is of no concern to the connection, so that a statement
     /// which is all of it may commit by itself, and try again if that fails.

@@ -40,11 +40,11 @@ pub use bind::{
     row_type_of,
 };
 pub use deparse::{deparse, deparse_expression};
-pub use execute::{Budget, Execution, Extent, IdleRuns, WorkSpace};
+pub use execute::{Budget, Execution, Extent, IdleRuns, WorkSpace, write_pieces};
 pub use expression::{Expression, Purpose};
 pub use host::{
-    Acting, CURRENT_OF, Environment, Host, HostFunction, INSTEAD_OF, IndexProgress, Pending,
-    Precedence, SetRows, SuspendedCall, TriggerCall, Variables, transition_variable,
+    Acting, CURRENT_OF, CopyProgress, Environment, Host, HostFunction, INSTEAD_OF, IndexProgress,
+    Pending, Precedence, SetRows, SuspendedCall, TriggerCall, Variables, transition_variable,
 };
 pub use parse::{
     Statement, bounded_tokens, check_stack_depth, parse, parse_as, parse_expression,

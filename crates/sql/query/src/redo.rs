@@ -4,13 +4,14 @@
 //! version, or its lack of one, and so does a function or a subquery that groups, sorts or limits. What is computed
 //! from those rows is computed again, and an outer join whose condition now fails gives NULLs.
 
+use serde::{Deserialize, Serialize};
 use tidepool_types::{Result, bail};
 
 use crate::expr::{Expr, Slot, Slots};
 use crate::node::{JoinKind, Kind, Lock, Node};
 use crate::parse::with_room;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Redo {
     /// Fails if all these are NULL: an outer join has found no row of their source.
     Keep(Vec<Slot>),

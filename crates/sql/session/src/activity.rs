@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 use tidepool_base::TransactionId;
 use tidepool_catalog::ObjectId;
-use tidepool_query::IndexProgress;
+use tidepool_query::{CopyProgress, IndexProgress};
 use tidepool_types::Context;
 
 use crate::client::Status;
@@ -36,6 +36,7 @@ pub struct Activity {
     pub lock_holder: Option<TransactionId>,
     pub advisory_locks: BTreeSet<AdvisoryLock>,
     pub index_progress: Option<IndexProgress>,
+    pub copy_progress: Option<CopyProgress>,
 }
 
 #[derive(Clone, Debug, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -70,6 +71,7 @@ impl Activity {
             lock_holder: None,
             advisory_locks: BTreeSet::new(),
             index_progress: None,
+            copy_progress: None,
         }
     }
 
@@ -96,7 +98,7 @@ impl Activity {
     }
 
     pub(crate) fn show_working(&mut self, context: &Context, query: &str) {
-        (self.rests, self.index_progress) = (None, None);
+        (self.rests, self.index_progress, self.copy_progress) = (None, None, None);
         self.state_changed = context.statement_time;
         self.query.clear();
         self.query.push_str(&query[..query.floor_char_boundary(MAX_QUERY_BYTES)]);
@@ -105,7 +107,7 @@ impl Activity {
     }
 
     pub(crate) fn show_resting(&mut self, status: Status, worked_until: i64) {
-        (self.rests, self.index_progress) = (Some(status), None);
+        (self.rests, self.index_progress, self.copy_progress) = (Some(status), None, None);
         self.state_changed = self.state_changed.max(worked_until);
         if status == Status::Idle {
             (self.transaction, self.transaction_began) = (None, None);

@@ -34,9 +34,13 @@ struct Credentials {
 /// A worker has no client. A notice fails it, and so leaves the work to the leader, who has one.
 struct Mute(Arc<Interrupt>);
 
-async fn perform(job: Job, _host: &mut dyn Host, _team: &Rc<Team>, _brief: &[u8]) -> Result<()> {
+async fn perform(job: Job, host: &mut dyn Host, team: &Rc<Team>, brief: &[u8]) -> Result<()> {
     match job {
         Job::Query => Err(SqlError::unsupported("a query in workers")),
+        Job::Write => tidepool_query::write_pieces(host, team, brief).await,
+        Job::Copy => tidepool_ddl::store_chunks(host, team, brief).await,
+        Job::Build => tidepool_ddl::build_share(host, team, brief).await,
+        Job::Check => tidepool_ddl::sum_share(host, team, brief).await,
     }
 }
 

@@ -477,6 +477,10 @@ impl Host for Session {
         );
     }
 
+    fn show_copy_progress(&self, progress: tidepool_query::CopyProgress) {
+        self.activity.lock().copy_progress = Some(progress);
+    }
+
     fn show_progress(&self, progress: tidepool_query::IndexProgress) {
         self.activity.lock().index_progress = Some(progress);
     }

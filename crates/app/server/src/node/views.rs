@@ -77,6 +77,9 @@ pub(super) fn all(process: &Arc<Process>) -> Vec<VirtualSource> {
             tuple: Int2, virtualxid: Text, transactionid: Xid, classid: Oid, objid: Oid,
             objsubid: Int2, virtualtransaction: Text, pid: Int4, mode: Text, granted: Bool,
             fastpath: Bool, waitstart: TIMESTAMPTZ),
+        view!("pg_stat_progress_copy", copy_progress, pid: Int4, datid: Oid, datname: Name, relid: Oid,
+            command: Text, type: Text, bytes_processed: Int8, bytes_total: Int8, tuples_processed: Int8,
+            tuples_excluded: Int8),
         view!("pg_stat_progress_create_index", index_progress, pid: Int4, datid: Oid, datname: Name,
             relid: Oid, index_relid: Oid, command: Text, phase: Text, lockers_total: Int8,
             lockers_done: Int8, current_locker_pid: Int8, blocks_total: Int8, blocks_done: Int8,
@@ -236,6 +239,26 @@ async fn postgres_activity(process: &Process, viewer: &Viewer) -> Rows {
     };
     let answers = ask_members::<Sessions>(process, || ForNode::Sessions).await;
     answers.flat_map(|(_, answer)| answer.unwrap_or_default().sessions).map(make).collect()
+}
+
+async fn copy_progress(process: &Process, viewer: &Viewer) -> Rows {
+    let answers = ask_members::<Sessions>(process, || ForNode::Sessions).await;
+    let make = |Session { activity, .. }| {
+        let progress = activity.copy_progress?;
+        Some(row![
+            activity.process_id,
+            activity.database,
+            viewer.catalog.name_of(activity.database),
+            progress.table,
+            "COPY FROM",
+            "PIPE",
+            progress.bytes as i64,
+            0,
+            progress.rows as i64,
+            progress.excluded_rows as i64,
+        ])
+    };
+    answers.flat_map(|(_, it)| it.unwrap_or_default().sessions).filter_map(make).collect()
 }
 
 /// Blocks are reckoned from the bytes of the rows read, so they fall short by the pages' free space.

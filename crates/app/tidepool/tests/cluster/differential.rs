@@ -76,6 +76,15 @@ fn generated_changes_get_postgresqls_answers_wherever_they_spill() {
 }
 
 #[test]
+fn generated_changes_get_postgresqls_answers_from_workers() {
+    let forced =
+        |kib: &u64| format!("-c debug_parallel_query=on -c tidepool.transaction_memory={kib}");
+    compare_with(Postgres::start(), &[0, 2, 16_384], forced, |pair, kib| {
+        pair.run_generated(Subject::Changes, 500, 60 + kib)
+    });
+}
+
+#[test]
 fn a_hundred_thousand_generated_statements_get_postgresqls_answers() {
     use Subject::{Changes, Expressions, Queries};
     let parts = [

@@ -23,6 +23,9 @@ use crate::{LockMode, RowKey};
 /// An *attempt* is a range of steps: those since a savepoint or a rerun point, or those dealt to a worker.
 pub type Step = u64;
 
+/// Each piece of a delegate's work begins at a multiple of this, other than zero.
+pub const STEPS_PER_PIECE: Step = 1 << 26;
+
 /// Names a large transaction for ever. It is a tree id that is never used as one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct WriterId(pub u64);

@@ -144,6 +144,14 @@ impl Slot {
         }
     }
 
+    /// For a delegate, whose intent must add to those on the key. It may land after its successor's.
+    pub fn keep_only_from(&mut self, first: Step) {
+        if !tidepool_base::planted!(delegate_writes_whole_intents) {
+            self.versions.retain(|(step, _)| *step >= first);
+            self.spilled_mode = None;
+        }
+    }
+
     /// Of its versions and its committed row.
     pub fn held_bytes(&self) -> usize {
         self.written_bytes() + self.remembered_bytes()
@@ -167,6 +175,10 @@ impl Buffer {
     /// The step that the next write or lock will get.
     pub fn now(&self) -> Step {
         self.next_step
+    }
+
+    pub fn skip_to(&mut self, step: Step) {
+        self.next_step = self.next_step.max(step);
     }
 
     pub fn take_step(&mut self) -> Step {

@@ -754,10 +754,11 @@ impl State {
         mode: LockMode,
         mut locked: LockedRow,
     ) -> bool {
-        if let Some(spill) = &self.spill
+        if let Some(spill) = &mut self.spill
             && let Some(found) = locked.row.take_if(|row| Covered::decode(row).is_some())
         {
             let own = Covered::decode(&found).expect("it was just decoded");
+            spill.meet(&own.intents[0]);
             self.buffer.restore(position, &own.intents[0], &spill.undone);
             locked.row = own.row.map(Row::from);
         }

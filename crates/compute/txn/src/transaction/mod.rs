@@ -51,7 +51,9 @@ use savepoints::Savepoints;
 pub use scanner::Scanner;
 use smallvec::SmallVec;
 use spill::{Allowance, Spill};
-pub use spill::{clean_up_after_writers, noted_tree};
+pub use spill::{
+    Delegation, Mandate, PieceId, Receipt, TreeUse, clean_up_after_writers, noted_tree,
+};
 use table_locks::TableLocks;
 use tidepool_base::{Change, Row, Timestamp, TransactionId, TreeId};
 pub use view::{Loan, View, ViewAge};

@@ -9,6 +9,16 @@ use crate::{Reply, Request, SchemaVersion, TableLock, TableLockMode};
 pub(super) struct TableLocks(SmallVec<[(TableLock, TableLockMode); 4]>);
 
 impl TableLocks {
+    /// In the order in which it took them.
+    pub fn held(&self) -> impl Iterator<Item = TableLock> {
+        self.0.iter().map(|(lock, _)| *lock)
+    }
+
+    /// For a delegate, whose leader holds these.
+    pub fn borrow(&mut self, locks: Vec<TableLock>) {
+        self.0.extend(locks.into_iter().map(|lock| (lock, TableLockMode::Shared)));
+    }
+
     pub fn has_closed(&self) -> bool {
         self.0.iter().any(|(_, mode)| *mode == TableLockMode::Exclusive)
     }

@@ -64,6 +64,10 @@ impl ViewState {
         self.guess_habit.take()
     }
 
+    pub fn move_to(&mut self, step: Step, snapshot: Option<Timestamp>) {
+        (self.step, self.snapshot) = (step, snapshot);
+    }
+
     pub fn lies_within(&self, above: Step, through: Step) -> bool {
         self.handles > 0 && above < self.step && self.step <= through
     }

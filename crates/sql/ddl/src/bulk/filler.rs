@@ -33,41 +33,40 @@ impl Runs {
     pub fn size_bytes(&self) -> usize {
         self.0.iter().map(Run::size_bytes).sum()
     }
+}
 
-    /// Adds a complete row and its index entries.
-    pub async fn add_row(
-        &mut self,
-        ddl: &mut Ddl<'_>,
-        layout: &TableLayout,
-        values: &[Value],
-    ) -> Result<()> {
+/// Makes a complete row's entries, each with the position of its tree among the table's.
+pub async fn whole_row(
+    ddl: &mut Ddl<'_>,
+    layout: &TableLayout,
+    values: &[Value],
+    key: &[u8],
+    mut take: impl FnMut(usize, &[u8], &[u8]),
+) -> Result<()> {
+    let table = layout.table();
+    take(0, key, &table.encode_row(values)?);
+    for index in (0..table.indexes.len()).filter(|&at| table.indexes[at].upkeep == Upkeep::Full) {
+        index_entries(ddl, layout, index, (key, values), &mut take).await?;
+    }
+    Ok(())
+}
+
+/// The same, for one index.
+pub async fn index_entries(
+    ddl: &mut Ddl<'_>,
+    layout: &TableLayout,
+    index: usize,
+    (key, values): (&[u8], &[Value]),
+    take: &mut impl FnMut(usize, &[u8], &[u8]),
+) -> Result<()> {
+    let (entries, list) = layout.listed_entries(ddl.host, index, values, key).await?;
+    entries.iter().for_each(|entry| take(index + 1, &entry.key, &entry.row));
+    if let Some(list) = list {
         let table = layout.table();
-        let key = table.key_of(values)?.map_or_else(|| ddl.session.new_row_key(), Ok)?;
-        self.0[0].push(&key, &table.encode_row(values)?);
-        for index in (0..table.indexes.len()).filter(|&at| table.indexes[at].upkeep == Upkeep::Full)
-        {
-            self.add_entry(ddl, layout, index, values, &key).await?;
-        }
-        Ok(())
+        let at = table.trees().position(|it| Some(it) == table.indexes[index].reverse_tree);
+        take(at.expect("it has a list"), key, &list.encode()?);
     }
-
-    pub async fn add_entry(
-        &mut self,
-        ddl: &mut Ddl<'_>,
-        layout: &TableLayout,
-        index: usize,
-        values: &[Value],
-        key: &[u8],
-    ) -> Result<()> {
-        let (entries, list) = layout.listed_entries(ddl.host, index, values, key).await?;
-        entries.iter().for_each(|entry| self.0[index + 1].push(&entry.key, &entry.row));
-        if let Some(list) = list {
-            let table = layout.table();
-            let at = table.trees().position(|it| Some(it) == table.indexes[index].reverse_tree);
-            self.0[at.expect("it has a list")].push(key, &list.encode()?);
-        }
-        Ok(())
-    }
+    Ok(())
 }
 
 /// What a duplicate key is a failure of.
@@ -81,7 +80,7 @@ pub struct Filler {
     /// The definition to publish.
     pub table: Table,
     activity: Activity,
-    in_flight: VecDeque<Commit>,
+    commits: Commits,
     /// Written to trees that the catalog's definition of the table does not name.
     unpublished_bytes: u64,
 }
@@ -92,9 +91,42 @@ struct Commit {
     all_absent: Pin<Box<dyn Future<Output = Result<bool, EngineError>>>>,
 }
 
+/// The errands that are in flight, oldest first.
+#[derive(Default)]
+pub struct Commits(VecDeque<Commit>);
+
+impl Commits {
+    /// Many workers keep the owners busy with few each, and payments share their logs.
+    pub const FOR_A_WORKER: usize = 3;
+
+    pub fn start(&mut self, ddl: &Ddl<'_>, tree: TreeId, entries: RowBatch) -> Result<()> {
+        let writes = entries.iter().map(|(key, row)| insertion(tree, key, row)).collect();
+        let all_absent = Box::pin(Errand::begin(ddl.transaction.engine())?.commit(writes));
+        self.0.push_back(Commit { tree, entries, all_absent });
+        Ok(())
+    }
+
+    /// Stops at one that is refused, and returns its entries.
+    pub async fn wait_until_at_most(&mut self, most: usize) -> Result<Option<(TreeId, RowBatch)>> {
+        while self.0.len() > most
+            && let Some(Commit { tree, entries, all_absent }) = self.0.pop_front()
+        {
+            if !all_absent.await? {
+                return Ok(Some((tree, entries)));
+            }
+        }
+        Ok(None)
+    }
+}
+
+pub fn insertion(tree: TreeId, key: &[u8], row: &[u8]) -> Write {
+    let (at, change) = (RowKey { tree, key: Key::from(key) }, Change::Put(Row::from(row)));
+    Write { row: at, change, claim: Premise::Absent }
+}
+
 impl Filler {
     pub fn new(table: Table, activity: Activity) -> Filler {
-        Filler { table, activity, in_flight: VecDeque::new(), unpublished_bytes: 0 }
+        Filler { table, activity, commits: Commits::default(), unpublished_bytes: 0 }
     }
 
     /// Writes out the runs that have grown long enough.
@@ -161,26 +193,14 @@ impl Filler {
             ddl.session.charge_temporary(&ddl.transaction, bytes, self.unpublished_bytes).await?;
         }
         self.wait_until_at_most(ddl, COMMITS_IN_FLIGHT - 1).await?;
-        let write = |(key, row): (&[u8], &[u8])| Write {
-            row: RowKey { tree, key: Key::from(key) },
-            change: Change::Put(Row::from(row)),
-            claim: Premise::Absent,
-        };
-        let errand = Errand::begin(ddl.transaction.engine())?;
-        let all_absent = Box::pin(errand.commit(entries.iter().map(write).collect()));
-        self.in_flight.push_back(Commit { tree, entries, all_absent });
-        Ok(())
+        self.commits.start(ddl, tree, entries)
     }
 
     async fn wait_until_at_most(&mut self, ddl: &Ddl<'_>, most: usize) -> Result<()> {
-        while self.in_flight.len() > most
-            && let Some(Commit { tree, entries, all_absent }) = self.in_flight.pop_front()
-        {
-            if !all_absent.await? {
-                return Err(self.find_duplicate(ddl, tree, &entries).await?);
-            }
+        match self.commits.wait_until_at_most(most).await? {
+            Some((tree, entries)) => Err(self.find_duplicate(ddl, tree, &entries).await?),
+            None => Ok(()),
         }
-        Ok(())
     }
 
     async fn find_duplicate(
@@ -201,10 +221,14 @@ impl Filler {
         Ok(duplicate(ddl, &self.table, self.activity, tree, key, row))
     }
 
+    pub async fn flush(&mut self, ddl: &Ddl<'_>, runs: &mut Runs) -> Result<()> {
+        self.write_runs(ddl, runs, |_| true).await?;
+        self.wait_until_at_most(ddl, 0).await
+    }
+
     /// Writes all that is left, and stores the definition that names the new trees.
     pub async fn publish(mut self, ddl: &Ddl<'_>, mut runs: Runs) -> Result<()> {
-        self.write_runs(ddl, &mut runs, |_| true).await?;
-        self.wait_until_at_most(ddl, 0).await?;
+        self.flush(ddl, &mut runs).await?;
         ddl.session.note_outrun(&ddl.transaction, &self.table);
         self.table.rebuilds += 1;
         ddl.session.put(self.table);
@@ -212,7 +236,7 @@ impl Filler {
     }
 }
 
-fn is_enough(batch: &RowBatch) -> bool {
+pub fn is_enough(batch: &RowBatch) -> bool {
     batch.len() >= COMMIT_ENTRIES || batch.size_bytes() >= COMMIT_BYTES
 }
 

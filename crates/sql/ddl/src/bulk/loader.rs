@@ -8,16 +8,17 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidepool_base::{Change, Key, Row, TreeId};
-use tidepool_catalog::{Catalog, ForeignKey, InUse, Object, Partition, PartitionBound, Table};
-use tidepool_query::TableLayout;
-use tidepool_txn::{
-    EngineError, Isolation, LockMode, MAX_TRANSACTION_BYTES, Premise, RowKey, Write,
+use tidepool_base::{Key, Row, TreeId};
+use tidepool_catalog::{
+    Catalog, ForeignKey, InUse, Object, Partition, PartitionBound, Table, Upkeep,
 };
+use tidepool_query::TableLayout;
+use tidepool_txn::{EngineError, Isolation, LockMode, MAX_TRANSACTION_BYTES, RowKey};
 use tidepool_types::{Result, SqlError, Value, sql_error};
 
 use super::Parents;
-use super::filler::{Activity, Filler, Runs, duplicate};
+use super::filler::{Activity, Filler, Runs, duplicate, insertion, whole_row};
+use super::rebuild::Recipe;
 use super::run::Run;
 use crate::context::Ddl;
 
@@ -43,6 +44,8 @@ pub struct Loader {
     /// A part's parents may lie in a later part.
     checks_parents_last: bool,
     private: Option<Filler>,
+    /// A private load may leave the indexes to its end, and then sort each one's entries all together.
+    indexes_later: bool,
     /// Keeps its functions from altering the table.
     _in_use: Option<InUse>,
 }
@@ -78,6 +81,7 @@ impl Loader {
         let ordinary_bytes = match () {
             () if !may_go_private => BYTES_PER_PART,
             () if can_go_on_filling(ddl, &table) => 0,
+            () if is_new && ddl.host.parallelism().is_forced => 0,
             () if is_new && !ddl.transaction.has_touched(table.tree) => ORDINARY_BYTES_IN_NEW_TABLE,
             () => ORDINARY_BYTES.saturating_sub(ddl.transaction.written_bytes()),
         };
@@ -93,6 +97,7 @@ impl Loader {
             may_go_private,
             checks_parents_last: false,
             private: None,
+            indexes_later: false,
         }
     }
 
@@ -106,11 +111,36 @@ impl Loader {
         &self.layout
     }
 
+    pub fn is_private(&self) -> bool {
+        self.private.is_some()
+    }
+
+    /// For a private load. Writes all that it has, and returns the trees that others may then add rows to.
+    pub async fn trees_for_workers(&mut self, ddl: &Ddl<'_>) -> Result<Vec<TreeId>> {
+        let filler = self.private.as_mut().expect("it is private");
+        filler.flush(ddl, &mut self.runs).await?;
+        Ok(filler.table.trees().take(if self.indexes_later { 1 } else { usize::MAX }).collect())
+    }
+
+    pub fn count_rows_of_workers(&mut self, rows: u64) {
+        self.rows += rows;
+    }
+
     /// For a row that has had its defaults from [`Self::layout`].
     pub async fn push_whole(&mut self, ddl: &mut Ddl<'_>, values: &mut [Value]) -> Result<()> {
         ddl.transaction.breathe().await?;
         self.layout.validate(ddl.host, values).await?;
-        self.runs.add_row(ddl, &self.layout, values).await?;
+        let key = self.table.key_of(values)?.map_or_else(|| ddl.session.new_row_key(), Ok)?;
+        let runs = &mut self.runs.0;
+        match self.indexes_later {
+            true => runs[0].push(&key, &self.table.encode_row(values)?),
+            false => {
+                whole_row(ddl, &self.layout, values, &key, |tree, key, row| {
+                    runs[tree].push(key, row)
+                })
+                .await?
+            }
+        }
         self.rows += 1;
         let entries = self.rows * self.runs.0.len() as u64;
         match &mut self.private {
@@ -125,14 +155,19 @@ impl Loader {
         }
     }
 
-    async fn go_private(&mut self, ddl: &Ddl<'_>) -> Result<()> {
+    async fn go_private(&mut self, ddl: &mut Ddl<'_>) -> Result<()> {
         // The change feed could not tell a private tree's new rows from its old ones.
         if ddl.session.is_followed(&ddl.transaction, &self.table).await? {
             (self.may_go_private, self.ordinary_bytes) = (false, BYTES_PER_PART);
             self.checks_parents_last = refers_to_itself(&self.table);
             return self.write_with_locks(ddl).await;
         }
-        let old = match ddl.close_table(self.table.id).await {
+        // A REFRESH has its view in use, and so could not close it again.
+        let is_closed = self.table.materialized.is_some()
+            && ddl.session.has_to_itself(&ddl.transaction, self.table.id);
+        let closed =
+            if is_closed { ddl.table(self.table.id) } else { ddl.close_table(self.table.id).await };
+        let old = match closed {
             // Another load, or DDL, is waiting for this one to leave the table. A part's parents
             // must not lie in a later part.
             Err(error)
@@ -158,7 +193,17 @@ impl Loader {
             ddl.renew_trees(&mut filler.table)?;
             // Their entries are copied as they are.
             filler.table.old_indexes.clone_from(&old.old_indexes);
-            for (from, to) in old.trees().zip(filler.table.trees().collect::<Vec<_>>()) {
+            self.indexes_later = ddl.host.parallelism().maintenance_workers > 1
+                && !old.indexes.is_empty()
+                && !old.is_temporary()
+                && old.indexes.iter().all(|it| it.ready && it.upkeep == Upkeep::Full)
+                && self.layout.stores_rows_by_itself();
+            let (tables, recipe) = ((&*old, &mut filler.table), Arc::new(Recipe::Copy));
+            let is_copied = ddl.build_with_workers(tables, (&self.layout, &recipe), None).await?;
+            let trees = Vec::from_iter(old.trees().zip(filler.table.trees()));
+            for &(from, to) in
+                &trees[is_copied.into()..if self.indexes_later { 1 } else { trees.len() }]
+            {
                 filler.copy_tree(ddl, from, to).await?;
             }
         }
@@ -184,6 +229,12 @@ impl Loader {
         let rows = self.rows;
         if self.private.is_some() || self.checks_parents_last {
             match self.private.take() {
+                Some(mut filler) if self.indexes_later => {
+                    filler.flush(ddl, &mut self.runs).await?;
+                    let tables = (&filler.table.clone(), filler.table);
+                    Box::pin(ddl.fill_trees(tables, self.layout, Recipe::LoadedIndexes, None))
+                        .await?;
+                }
                 Some(filler) => filler.publish(ddl, self.runs).await?,
                 None => self.write_with_locks(ddl).await?,
             }
@@ -254,9 +305,7 @@ impl Loader {
                 if last_key.replace(key) == Some(key) {
                     return Err(duplicate(ddl, &table, Activity::Inserting, tree, key, row));
                 }
-                let (at, change) =
-                    (RowKey { tree, key: Key::from(key) }, Change::Put(Row::from(row)));
-                writes.push(Write { row: at, change, claim: Premise::Absent });
+                writes.push(insertion(tree, key, row));
             }
         }
         let (mut required, mut values) = (BTreeSet::new(), Vec::new());

@@ -1,5 +1,6 @@
 //! Writing more than a transaction can hold: loads, index builds and rewrites. See README.md.
 
+mod building;
 mod filler;
 mod loader;
 mod online;
@@ -11,8 +12,10 @@ mod run;
 mod sorter;
 mod stretch;
 
+pub use building::build_share;
+pub use filler::{Runs, insertion, whole_row};
 pub use loader::{Loaded, Loader};
 pub use parents::Parents;
 pub use rebuild::{Conversion, contains_nulls, violated_by_some_row};
 pub use reverse::{lacks_reverse_tree, needs_reverse_tree};
-pub use rows::{TableRows, TreeRows};
+pub use rows::{DealtRows, TableRows, TreeRows};

@@ -2,14 +2,17 @@
 
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use tidepool_catalog::{ColumnDefault, ObjectId, Table};
 use tidepool_query::{Expression, IndexProgress, TableLayout};
 use tidepool_types::{Result, SqlError, SqlState, Value, sql_error};
 
-use super::filler::{Activity, Filler, Runs};
+use super::filler::{Activity, Filler, Runs, index_entries, whole_row};
+use super::rows::TreeRows;
 use crate::context::Ddl;
 
 /// How a rewrite comes by a column's new values.
+#[derive(Serialize, Deserialize)]
 pub enum Conversion {
     None,
     /// The column is new, and each row gets its default or generated value.
@@ -18,6 +21,18 @@ pub enum Conversion {
     Expressions(Vec<(u16, Expression)>),
     /// Each column has the values of the old one at this position, or none.
     Rearranged(Vec<Option<u16>>),
+}
+
+/// What is made of each of a table's rows.
+#[derive(Serialize, Deserialize)]
+pub enum Recipe {
+    Rows(Conversion),
+    /// Only the entries of the indexes at these positions.
+    Indexes(Vec<usize>),
+    /// Those of all indexes, at the end of a load.
+    LoadedIndexes,
+    /// Only the row, as it is.
+    Copy,
 }
 
 impl Ddl<'_> {
@@ -45,45 +60,37 @@ impl Ddl<'_> {
         self.session.note_renewal(&self.transaction, vec![old.clone()], None).await?;
         self.host.debug(format_args!("rewriting table \"{}\"", table.name));
         let layout = self.layout_for_rewriting(&table, &conversion)?;
-        // A column's own sequence was checked when it was bound, and gives the same to any role.
-        let is_default_called = matches!(conversion, Conversion::Default(at)
-            if matches!(table.column(at).default, Some(ColumnDefault::Expression(_))));
-        let (mut runs, mut rows) = (Runs::new(&table), self.rows_of(old));
-        let mut filler = Filler::new(table, Activity::Indexing);
-        while let Some((_, values)) = rows.next().await? {
-            if let Conversion::Rearranged(sources) = &conversion {
-                let value = |at: &Option<u16>| at.map(|at| values[usize::from(at)].clone());
-                *values = sources.iter().map(|at| value(at).unwrap_or_default()).collect();
-            }
-            values.resize(filler.table.columns.len(), Value::Null);
-            if let Conversion::Expressions(conversions) = &conversion {
-                let before = values.clone();
-                for (position, expression) in conversions {
-                    values[usize::from(*position)] = match expression.needs_host() {
-                        true => {
-                            self.as_caller(old, async |host| {
-                                expression.evaluate(host, &before).await
-                            })
-                            .await?
-                        }
-                        false => expression.evaluate(self.host, &before).await?,
-                    };
-                }
-                let columns = filler.table.columns.iter().zip(&mut *values);
-                columns
-                    .filter(|(column, _)| column.dropped)
-                    .for_each(|(_, value)| *value = Value::Null);
-            }
-            if is_default_called {
-                self.as_caller(old, async |host| layout.fill_defaults(host, values).await).await?;
-            } else {
-                layout.fill_defaults(self.host, values).await?;
-            }
-            let validity = layout.validate(self.host, values).await;
-            validity.map_err(|error| as_alteration_error(&filler.table, error))?;
-            runs.add_row(self, &layout, values).await?;
+        self.fill_trees((old, table), layout, Recipe::Rows(conversion), None).await
+    }
+
+    /// Fills the empty trees that a recipe makes, and stores the definition.
+    pub(super) async fn fill_trees(
+        &mut self,
+        (old, mut table): (&Table, Table),
+        layout: Arc<TableLayout>,
+        recipe: Recipe,
+        mut progress: Option<IndexProgress>,
+    ) -> Result<()> {
+        let (scanning, recipe) = (self.start_scanning(old), Arc::new(recipe));
+        progress.into_iter().for_each(|it| self.host.show_progress(it));
+        let is_built =
+            Box::pin(self.build_with_workers((old, &mut table), (&layout, &recipe), progress))
+                .await?;
+        let (mut runs, mut filler) = (Runs::new(&table), Filler::new(table, recipe.activity()));
+        let (mut rows, mut values) = (TreeRows::new(self, old.tree), Vec::new());
+        while !is_built && let Some(row) = rows.next().await? {
+            let keep = |tree: usize, key: &[u8], row: &[u8]| runs.0[tree].push(key, row);
+            recipe.follow(self, (old, &layout), row, &mut values, keep).await?;
             filler.relieve(self, &mut runs).await?;
+            if let Some(progress) = &mut progress {
+                progress.rows += 1;
+                progress.bytes += (row.0.len() + row.1.len()) as u64;
+                if progress.rows % 1024 == 1 {
+                    self.host.show_progress(*progress);
+                }
+            }
         }
+        drop(scanning);
         filler.publish(self, runs).await
     }
 
@@ -135,21 +142,122 @@ impl Ddl<'_> {
         let layout = self.layout_of(&table)?;
         let positions: Vec<usize> =
             (0..table.indexes.len()).filter(|&at| built.contains(&table.indexes[at].id)).collect();
-        let (mut runs, mut rows) = (Runs::new(&table), self.rows_of(&table));
-        let index = built.first().copied().unwrap_or_default();
-        let mut progress = IndexProgress::start(table.id, index, false);
-        let mut filler = Filler::new(table, Activity::Indexing);
-        while let Some((key, values)) = rows.next().await? {
-            for &position in &positions {
-                runs.add_entry(self, &layout, position, values, key).await?;
+        let progress =
+            IndexProgress::start(table.id, built.first().copied().unwrap_or_default(), false);
+        self.fill_trees((&table.clone(), table), layout, Recipe::Indexes(positions), Some(progress))
+            .await
+    }
+}
+
+impl Recipe {
+    /// Whether it fills the tree with this position among the table's.
+    pub fn fills(&self, tree: usize) -> bool {
+        match self {
+            Recipe::Rows(_) => true,
+            Recipe::LoadedIndexes => tree > 0,
+            Recipe::Copy => tree == 0,
+            Recipe::Indexes(positions) => positions.iter().any(|index| index + 1 == tree),
+        }
+    }
+
+    pub fn activity(&self) -> Activity {
+        if let Recipe::LoadedIndexes = self { Activity::Inserting } else { Activity::Indexing }
+    }
+
+    /// Rows that get new hidden keys must get them in order.
+    pub fn suits_workers(&self, old: &Table, layout: &TableLayout) -> bool {
+        match self {
+            Recipe::Indexes(positions) => {
+                positions.iter().all(|&it| layout.is_index_self_contained(it))
             }
-            filler.relieve(self, &mut runs).await?;
-            (progress.rows, progress.bytes) = (progress.rows + 1, rows.bytes);
-            if progress.rows % 1024 == 1 {
-                self.host.show_progress(progress);
+            Recipe::LoadedIndexes | Recipe::Copy => true,
+            Recipe::Rows(Conversion::Expressions(all))
+                if !all.iter().all(|it| it.1.is_self_contained()) =>
+            {
+                false
+            }
+            Recipe::Rows(_) => {
+                layout.is_self_contained()
+                    && (old.primary_key.is_none() || layout.table().primary_key.is_some())
             }
         }
-        filler.publish(self, runs).await
+    }
+
+    /// Makes the entries for one row of `old`, as [`whole_row`] does. `values` is scratch space.
+    pub async fn follow(
+        &self,
+        ddl: &mut Ddl<'_>,
+        (old, layout): (&Table, &TableLayout),
+        (key, row): (&[u8], &[u8]),
+        values: &mut Vec<Value>,
+        mut take: impl FnMut(usize, &[u8], &[u8]),
+    ) -> Result<()> {
+        values.clear();
+        if !matches!(self, Recipe::Copy) {
+            old.decode_row(row, values)?;
+        }
+        match self {
+            Recipe::Copy => {
+                take(0, key, row);
+                Ok(())
+            }
+            Recipe::Indexes(_) | Recipe::LoadedIndexes => {
+                for position in (0..layout.table().indexes.len()).filter(|it| self.fills(it + 1)) {
+                    index_entries(ddl, layout, position, (key, values), &mut take).await?;
+                }
+                Ok(())
+            }
+            Recipe::Rows(conversion) => {
+                conversion.apply(ddl, (old, layout), values).await?;
+                let key = match layout.table().key_of(values)? {
+                    Some(own) => own,
+                    None if old.primary_key.is_none() => key.into(),
+                    None => ddl.session.new_row_key()?,
+                };
+                whole_row(ddl, layout, values, &key, take).await
+            }
+        }
+    }
+}
+
+impl Conversion {
+    /// Turns a row of `old` into a valid one of the layout's table.
+    async fn apply(
+        &self,
+        ddl: &mut Ddl<'_>,
+        (old, layout): (&Table, &TableLayout),
+        values: &mut Vec<Value>,
+    ) -> Result<()> {
+        let table = layout.table();
+        if let Conversion::Rearranged(sources) = self {
+            let value = |at: &Option<u16>| at.map(|at| values[usize::from(at)].clone());
+            *values = sources.iter().map(|at| value(at).unwrap_or_default()).collect();
+        }
+        values.resize(table.columns.len(), Value::Null);
+        if let Conversion::Expressions(conversions) = self {
+            let before = values.clone();
+            for (position, expression) in conversions {
+                values[usize::from(*position)] = match expression.needs_host() {
+                    true => {
+                        ddl.as_caller(old, async |host| expression.evaluate(host, &before).await)
+                            .await?
+                    }
+                    false => expression.evaluate(ddl.host, &before).await?,
+                };
+            }
+            let columns = table.columns.iter().zip(&mut *values);
+            columns
+                .filter(|(column, _)| column.dropped)
+                .for_each(|(_, value)| *value = Value::Null);
+        }
+        // A column's own sequence was checked when it was bound, and gives the same to any role.
+        if matches!(*self, Conversion::Default(at) if matches!(table.column(at).default, Some(ColumnDefault::Expression(_))))
+        {
+            ddl.as_caller(old, async |host| layout.fill_defaults(host, values).await).await?;
+        } else {
+            layout.fill_defaults(ddl.host, values).await?;
+        }
+        layout.validate(ddl.host, values).await.map_err(|error| as_alteration_error(table, error))
     }
 }
 

@@ -3,6 +3,7 @@
 use rustc_hash::FxHashSet;
 use tidepool_base::{Fields, Key, KeyRange, Row, RowBatch, TreeId};
 use tidepool_catalog::{Scanning, Table};
+use tidepool_query::workers::{Deal, Packet, Team};
 use tidepool_txn::{Scanner, Transaction, View};
 use tidepool_types::{Result, Value};
 
@@ -65,6 +66,57 @@ impl TreeRows {
             None => self.scanner = None,
         }
         Ok(())
+    }
+}
+
+/// A worker's share of a tree's rows, at its leader's snapshot.
+pub struct DealtRows<'a> {
+    team: &'a Team,
+    view: View,
+    scan: u32,
+    tree: TreeId,
+    ranges: std::vec::IntoIter<KeyRange>,
+    scanner: Option<Scanner>,
+}
+
+impl<'a> DealtRows<'a> {
+    /// All workers give the same `scan` for one tree.
+    pub fn new(ddl: &Ddl<'_>, team: &'a Team, scan: u32, tree: TreeId) -> DealtRows<'a> {
+        team.want(scan, tree, vec![KeyRange::default()]);
+        DealtRows {
+            team,
+            view: ddl.transaction.view(),
+            scan,
+            tree,
+            ranges: Default::default(),
+            scanner: None,
+        }
+    }
+
+    /// `take_in` gets the packets that come while it waits.
+    pub async fn next(
+        &mut self,
+        mut take_in: impl AsyncFnMut(Packet) -> Result<()>,
+    ) -> Result<Option<RowBatch>> {
+        loop {
+            if let Some(scanner) = &mut self.scanner
+                && let Some(rows) = scanner.next_batch(BATCH_ROWS).await?
+            {
+                return Ok(Some(rows));
+            }
+            self.scanner = self.ranges.next().map(|range| self.view.scan(self.tree, range, false));
+            if self.scanner.is_none() {
+                match self.team.take_deal(self.scan) {
+                    Deal::Ranges(ranges) => self.ranges = ranges.into_iter(),
+                    Deal::Done => return Ok(None),
+                    Deal::Pending => {
+                        if let Some(packet) = self.team.wait().await? {
+                            take_in(packet).await?;
+                        }
+                    }
+                }
+            }
+        }
     }
 }
 
@@ -146,7 +198,7 @@ impl Ddl<'_> {
         }
     }
 
-    fn start_scanning(&self, table: &Table) -> Scanning {
+    pub(super) fn start_scanning(&self, table: &Table) -> Scanning {
         if table.partitioning.is_none()
             && !self.session.is_blank_tree(&self.transaction, table.tree)
         {

@@ -18,6 +18,7 @@ pub struct Sorter {
     file: Rc<Budget>,
     run: Run,
     tapes: Vec<Tape>,
+    run_bytes: usize,
 }
 
 /// A sorted run, of which one block is at hand.
@@ -44,15 +45,26 @@ pub struct Sorted {
 impl Sorter {
     pub fn new(transaction: &Transaction, host: &dyn Host) -> Sorter {
         let file = Budget::new(host.work_space().clone(), host.memory_limit_bytes());
-        Sorter { transaction: transaction.clone(), file, run: Run::default(), tapes: Vec::new() }
+        Sorter {
+            transaction: transaction.clone(),
+            file,
+            run: Run::default(),
+            tapes: Vec::new(),
+            run_bytes: UNSORTED_BYTES,
+        }
+    }
+
+    /// For one of so many that share the memory.
+    pub fn among(self, sorters: usize) -> Sorter {
+        Sorter { run_bytes: UNSORTED_BYTES / sorters.max(1), ..self }
     }
 
     pub fn size_bytes(&self) -> usize {
-        self.tapes.len() * UNSORTED_BYTES + self.run.size_bytes()
+        self.tapes.len() * self.run_bytes + self.run.size_bytes()
     }
 
     pub async fn push(&mut self, key: &[u8], row: &[u8]) -> Result<()> {
-        if self.run.size_bytes() >= UNSORTED_BYTES {
+        if self.run.size_bytes() >= self.run_bytes {
             Box::pin(self.end_run(true)).await?;
         }
         self.run.push(key, row);

@@ -2,25 +2,27 @@
 
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
 use tidepool_query::{NodeEnum, ast};
 use tidepool_types::{Encoding, Result, SqlError, bail, sql_error};
 
 use crate::syntax::{self, inner, option_boolean, option_text, refuse};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Syntax {
     Text,
     Csv,
     Binary,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Header {
     Absent,
     Present,
     MustMatch,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Format {
     pub syntax: Syntax,
     /// Of lines. The text within the binary format is always in the client's.
@@ -374,7 +376,7 @@ pub struct Search {
 }
 
 /// The decoded fields of one line.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Fields {
     bytes: Vec<u8>,
     ranges: Vec<Option<Range<usize>>>,

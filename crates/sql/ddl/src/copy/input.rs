@@ -1,40 +1,45 @@
 //! COPY FROM: bytes, in pieces of any size, to rows.
 
-use std::borrow::Cow;
 use std::sync::Arc;
 
 use tidepool_base::Row;
 use tidepool_catalog::{InUse, Privileges, Table};
-use tidepool_query::{Event, Expression, Host, Purpose, TableLayout, TableWriter, ast};
+use tidepool_query::workers::encode;
+use tidepool_query::{
+    CopyProgress, Event, Expression, Host, Purpose, TableLayout, TableWriter, ast,
+};
 use tidepool_types::{
-    Context, Result, SqlError, SqlState, Type, Value, Volatility, bail, checked_utf8, sql_error,
+    Result, SqlError, SqlState, Type, Value, Volatility, bail, checked_utf8, sql_error,
 };
 
+use super::chunks::{Brief, Chunks, LONGEST_RECORD_BYTES};
 use super::copied_columns;
-use super::format::{BINARY_SIGNATURE, Fields, Format, Header, Search, Syntax};
+use super::format::{Fields, Format, Header, Search, Syntax};
+use super::records::{BYTE_ORDER_MARK, Parser, read_binary_header, read_tuple};
 use crate::bulk::{Loaded, Loader};
 use crate::context::Ddl;
 use crate::syntax::{inner, required};
 
 /// A line may spell a row in several times the row's size.
 const MAX_LINE_BYTES: usize = 4 * Row::MAX_BYTES;
-/// Spreadsheets put it at the start of a file in UTF-8.
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+/// A load whose workers have failed so often goes on without.
+const MOST_TEAMS: u32 = 8;
 
 pub struct CopyIn {
-    table: Arc<Table>,
-    columns: Vec<u16>,
-    format: Format,
-    filter: Option<Expression>,
+    parser: Parser,
     destination: Destination,
     /// What has come but is not yet a whole line.
     pending: Vec<u8>,
     search: Search,
     stage: Stage,
     is_first: bool,
-    line_number: u64,
-    fields: Fields,
     values: Vec<Value>,
+    /// While workers store the records.
+    chunks: Option<Box<Chunks>>,
+    teams_left: u32,
+    /// Whether a default draws from a sequence, or otherwise needs this session.
+    computes_defaults: bool,
+    progress: CopyProgress,
 }
 
 enum Destination {
@@ -45,6 +50,15 @@ enum Destination {
         rows: u64,
         _in_use: InUse,
     },
+}
+
+impl Destination {
+    fn layout(&self) -> &TableLayout {
+        match self {
+            Destination::Loader(loader) => loader.layout(),
+            Destination::Writer { writer, .. } => writer.named_layout(),
+        }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -113,6 +127,14 @@ impl CopyIn {
         let layout = TableLayout::new(&ddl.environment(), &table, &columns)?;
         let is_watched = !Loader::suits(&layout)
             || filter.iter().any(|it| it.volatility() == Volatility::Volatile);
+        let suits_workers = ddl.host.parallelism().maintenance_workers > 1
+            && !table.is_temporary()
+            && layout.stores_rows_by_itself()
+            && filter.iter().all(Expression::is_self_contained);
+        let (teams_left, computes_defaults) =
+            (if suits_workers { MOST_TEAMS } else { 0 }, !layout.is_self_contained());
+        let progress = CopyProgress { table: id, ..CopyProgress::default() };
+        ddl.host.show_copy_progress(progress);
         let destination = match is_watched {
             true => {
                 let _in_use = ddl.session.start_using(&[id.table_lock()].into());
@@ -127,28 +149,28 @@ impl CopyIn {
             ))),
         };
         let has_header = format.syntax == Syntax::Binary || format.header != Header::Absent;
+        let (filter, fields) = (filter.map(Arc::new), Fields::default());
         Ok(CopyIn {
-            table,
-            columns,
-            format,
-            filter,
+            parser: Parser { table, columns, format, filter, line_number: 0, fields },
             destination,
             pending: Vec::new(),
             search: Search::default(),
             stage: if has_header { Stage::Header } else { Stage::Rows },
             is_first,
-            line_number: 0,
-            fields: Fields::default(),
             values: Vec::new(),
+            chunks: None,
+            teams_left,
+            computes_defaults,
+            progress,
         })
     }
 
     pub fn column_count(&self) -> usize {
-        self.columns.len()
+        self.parser.columns.len()
     }
 
     pub fn is_binary(&self) -> bool {
-        self.format.syntax == Syntax::Binary
+        self.parser.format.syntax == Syntax::Binary
     }
 
     /// After an error, the statement has failed and nothing more may be called.
@@ -164,12 +186,20 @@ impl CopyIn {
                 true => self.take_tuple(&mut rest),
                 false => self.take_line(&mut rest),
             };
-            match taken.map_err(|error| self.locate(error))? {
-                Taken::Row => self.store(&mut ddl).await.map_err(|error| self.locate(error))?,
-                Taken::Other => {}
-                Taken::Nothing => break,
+            match taken.map_err(|error| self.locate(error)) {
+                Ok(Taken::Record(record)) => self.take_in(&mut ddl, record).await?,
+                Ok(Taken::Other) => {}
+                Ok(Taken::Nothing) => break,
+                // An earlier line's error comes first.
+                Err(error) => {
+                    return Box::pin(self.take_back_chunks(&mut ddl)).await.and(Err(error));
+                }
             }
         }
+        self.progress.bytes += bytes.len() as u64;
+        ddl.host.show_copy_progress(
+            self.progress_with(self.chunks.as_ref().map(|it| it.done).unwrap_or_default()),
+        );
         if self.stage == Stage::Ended {
             return self.expect_no_more(rest);
         }
@@ -184,12 +214,21 @@ impl CopyIn {
         Ok(())
     }
 
+    fn progress_with(&self, more: CopyProgress) -> CopyProgress {
+        let own = self.progress;
+        CopyProgress {
+            rows: own.rows + more.rows,
+            excluded_rows: own.excluded_rows + more.excluded_rows,
+            ..own
+        }
+    }
+
     fn expect_no_more(&self, bytes: &[u8]) -> Result<()> {
         if self.is_binary() && !bytes.is_empty() {
             bail!(BAD_COPY_FILE_FORMAT, "received copy data after EOF marker");
         }
         // Other writers of CSV don't quote such a value, and PostgreSQL 15 drops the rows after it.
-        if self.format.syntax == Syntax::Csv && !bytes.trim_ascii().is_empty() {
+        if self.parser.format.syntax == Syntax::Csv && !bytes.trim_ascii().is_empty() {
             let error = sql_error!(BAD_COPY_FILE_FORMAT, "received copy data after EOF marker");
             return Err(self.locate(
                 error.with_hint("A line of \\. ends the data. Quote it if it is a value."),
@@ -204,7 +243,7 @@ impl CopyIn {
         let may_commit = self.is_first && is_last;
         self.search.is_at_end = true;
         self.feed(host, &[]).await?;
-        match (self.stage, self.format.syntax) {
+        match (self.stage, self.parser.format.syntax) {
             (Stage::Header, Syntax::Binary) => {
                 bail!(BAD_COPY_FILE_FORMAT, "COPY file signature not recognized")
             }
@@ -216,6 +255,7 @@ impl CopyIn {
             (_, Syntax::Csv) => bail!(BAD_COPY_FILE_FORMAT, "unterminated CSV quoted field"),
             _ => bail!(BAD_COPY_FILE_FORMAT, "unexpected EOF in COPY data"),
         }
+        Box::pin(self.take_back_chunks(&mut Ddl::new(host))).await?;
         match self.destination {
             Destination::Loader(loader) => loader.finish(&mut Ddl::new(host), may_commit).await,
             Destination::Writer { mut writer, rows, _in_use } => {
@@ -224,51 +264,46 @@ impl CopyIn {
         }
     }
 
-    fn take_line(&mut self, rest: &mut &[u8]) -> Result<Taken> {
-        let Some((end, next)) = self.format.find_line_end(rest, &mut self.search)? else {
+    fn take_line<'a>(&mut self, rest: &mut &'a [u8]) -> Result<Taken<'a>> {
+        let Some((end, next)) = self.parser.format.find_line_end(rest, &mut self.search)? else {
             return Ok(Taken::Nothing);
         };
         let line = &rest[..end];
         *rest = &rest[next..];
-        self.line_number += 1;
+        self.parser.line_number += 1;
         // In CSV it is data, unless a line's end follows.
-        if line == b"\\." && (next > end || self.format.syntax == Syntax::Text) {
+        if line == b"\\." && (next > end || self.parser.format.syntax == Syntax::Text) {
             if std::mem::replace(&mut self.stage, Stage::Ended) == Stage::Header {
                 self.check_header(b"")?;
             }
             return Ok(Taken::Other);
         }
-        // Escapes stand for bytes of UTF-8, so the fields are checked only once those are decoded.
-        let line = match self.format.encoding.is_converted() {
-            true => Cow::Owned(self.format.encoding.decode(line)?.into_owned().into_bytes()),
-            false => Cow::Borrowed(line),
-        };
         if std::mem::replace(&mut self.stage, Stage::Rows) == Stage::Header {
-            return self.check_header(&line).map(|()| Taken::Other);
+            return self.check_header(&self.parser.in_utf8(line)?).map(|()| Taken::Other);
         }
-        self.format.split(&line, &mut self.fields)?;
-        if self.columns.is_empty() && line.is_empty() {
-            self.fields.clear();
-        }
-        Ok(Taken::Row)
+        Ok(Taken::Record(line))
     }
 
     fn check_header(&mut self, line: &[u8]) -> Result<()> {
         // A header that is not checked for its encoding could hide that the file is in UTF-16.
         let line = checked_utf8(line)?.as_bytes();
-        if self.format.header != Header::MustMatch {
+        if self.parser.format.header != Header::MustMatch {
             return Ok(());
         }
-        self.format.split(line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line), &mut self.fields)?;
-        let (given, expected) = (self.fields.len(), self.columns.len());
+        self.parser
+            .format
+            .split(line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line), &mut self.parser.fields)?;
+        let (given, expected) = (self.parser.fields.len(), self.parser.columns.len());
         if given != expected {
             bail!(
                 BAD_COPY_FILE_FORMAT,
                 "wrong number of fields in header line: got {given}, expected {expected}"
             );
         }
-        for (number, (field, &position)) in (1..).zip(self.fields.iter().zip(&self.columns)) {
-            let expected = &self.table.column(position).name;
+        for (number, (field, &position)) in
+            (1..).zip(self.parser.fields.iter().zip(&self.parser.columns))
+        {
+            let expected = &self.parser.table.column(position).name;
             if field != Some(expected.as_bytes()) {
                 let given = String::from_utf8_lossy(field.unwrap_or_default());
                 bail!(
@@ -280,33 +315,83 @@ impl CopyIn {
         Ok(())
     }
 
-    fn take_tuple(&mut self, rest: &mut &[u8]) -> Result<Taken> {
+    fn take_tuple<'a>(&mut self, rest: &mut &'a [u8]) -> Result<Taken<'a>> {
         let mut input = *rest;
-        let taken = match self.stage {
-            Stage::Header => {
-                read_binary_header(&mut input).map(|header| header.map(|()| Stage::Rows))
-            }
-            _ => read_tuple(&mut input, &mut self.fields),
+        let goes_on = match self.stage {
+            Stage::Header => read_binary_header(&mut input).map(|header| header.map(|()| true)),
+            _ => read_tuple(&mut input, |_| {}),
         };
-        let Some(stage) = taken.transpose()? else { return Ok(Taken::Nothing) };
-        let is_row =
-            (std::mem::replace(&mut self.stage, stage), stage) == (Stage::Rows, Stage::Rows);
-        (*rest, self.line_number) = (input, self.line_number + u64::from(is_row));
-        Ok(if is_row { Taken::Row } else { Taken::Other })
+        let Some(goes_on) = goes_on.transpose()? else { return Ok(Taken::Nothing) };
+        let (record, is_row) =
+            (&rest[..rest.len() - input.len()], goes_on && self.stage == Stage::Rows);
+        self.stage = if goes_on { Stage::Rows } else { Stage::Ended };
+        (*rest, self.parser.line_number) = (input, self.parser.line_number + u64::from(is_row));
+        Ok(if is_row { Taken::Record(record) } else { Taken::Other })
     }
 
-    async fn store(&mut self, ddl: &mut Ddl<'_>) -> Result<()> {
-        self.convert(ddl.host.context())?;
-        let layout = match &self.destination {
-            Destination::Loader(loader) => loader.layout(),
-            Destination::Writer { writer, .. } => writer.named_layout(),
+    /// Stores a record, or has a worker do so.
+    async fn take_in(&mut self, ddl: &mut Ddl<'_>, record: &[u8]) -> Result<()> {
+        if record.len() > LONGEST_RECORD_BYTES {
+            Box::pin(self.take_back_chunks(ddl)).await?;
+        }
+        let Some(chunks) = &mut self.chunks else {
+            self.store(ddl, (&[], record)).await.map_err(|error| self.locate(error))?;
+            if let (Destination::Loader(loader), None, 1..) =
+                (&mut self.destination, &self.chunks, self.teams_left)
+                && loader.is_private()
+            {
+                let trees = Box::pin(loader.trees_for_workers(ddl)).await?;
+                let brief =
+                    Brief { parser: self.parser.clone(), layout: loader.layout().clone(), trees };
+                self.chunks = Box::pin(Chunks::start(ddl, &brief)).await?.map(Box::new);
+                self.teams_left -= 1;
+            }
+            return Ok(());
         };
-        layout.fill_defaults(ddl.host, &mut self.values).await?;
-        if let Some(filter) = &self.filter
-            && !filter.evaluate(ddl.host, &self.values).await?.is_true()
+        let mut defaults = Vec::new();
+        if self.computes_defaults {
+            self.values.fill(Value::Null);
+            self.destination.layout().fill_defaults(ddl.host, &mut self.values).await?;
+            defaults = encode(&self.values)?;
+        }
+        if chunks.push(self.parser.line_number, &defaults, record)
+            && Box::pin(chunks.send(ddl)).await.is_err()
         {
+            Box::pin(self.take_back_chunks(ddl)).await?;
+        }
+        Ok(ddl.transaction.breathe().await?)
+    }
+
+    async fn take_back_chunks(&mut self, ddl: &mut Ddl<'_>) -> Result<()> {
+        let (Some(chunks), Destination::Loader(loader)) =
+            (self.chunks.take(), &mut self.destination)
+        else {
+            return Ok(());
+        };
+        let ((done, left), last_line) = (chunks.take_back(ddl).await?, self.parser.line_number);
+        loader.count_rows_of_workers(done.rows);
+        self.progress = self.progress_with(done);
+        for chunk in left {
+            for (line, record) in (chunk.first_line..).zip(chunk.records.iter()) {
+                self.parser.line_number = line;
+                self.store(ddl, record).await.map_err(|error| self.locate(error))?;
+            }
+        }
+        self.parser.line_number = last_line;
+        Ok(())
+    }
+
+    /// See [`Parser::make_row`].
+    async fn store(&mut self, ddl: &mut Ddl<'_>, record: (&[u8], &[u8])) -> Result<()> {
+        if !self
+            .parser
+            .make_row(ddl.host, self.destination.layout(), record, &mut self.values)
+            .await?
+        {
+            self.progress.excluded_rows += 1;
             return Ok(ddl.transaction.breathe().await?);
         }
+        self.progress.rows += 1;
         match &mut self.destination {
             Destination::Loader(loader) => loader.push_whole(ddl, &mut self.values).await,
             Destination::Writer { writer, rows, .. } => {
@@ -317,58 +402,9 @@ impl CopyIn {
         }
     }
 
-    /// Turns the line's fields into a value for each of the table's columns.
-    fn convert(&mut self, context: &Context) -> Result<()> {
-        if self.fields.len() > self.columns.len() {
-            bail!(BAD_COPY_FILE_FORMAT, "extra data after last expected column");
-        }
-        self.values.clear();
-        self.values.resize(self.table.columns.len(), Value::Null);
-        let mut fields = self.fields.iter();
-        for &position in &self.columns {
-            let column = self.table.column(position);
-            let value = match fields.next() {
-                None => bail!(BAD_COPY_FILE_FORMAT, "missing data for column \"{}\"", column.name),
-                Some(None) => continue,
-                Some(Some(bytes)) if self.format.syntax == Syntax::Binary => {
-                    Value::from_binary(bytes, &column.data_type, context)
-                }
-                Some(Some(bytes)) => checked_utf8(bytes)
-                    .and_then(|text| Value::parse(text, &column.data_type, context)),
-            };
-            self.values[usize::from(position)] = value.map_err(|error| {
-                error.with_context(format_args!(
-                    "COPY {}, line {}, column {}",
-                    self.table.name, self.line_number, column.name
-                ))
-            })?;
-        }
-        Ok(())
-    }
-
-    fn likely_cause(&self, error: &SqlError) -> Option<&'static str> {
-        let first = self.fields.iter().next().flatten().unwrap_or_default();
-        let is_unsplit = self.fields.len() == 1 && self.columns.len() > 1;
-        match error.state {
-            SqlState::CHARACTER_NOT_IN_REPERTOIRE | SqlState::UNTRANSLATABLE_CHARACTER => Some(
-                "Name the file's encoding, as in ENCODING 'WIN1252'. Convert UTF-16 to UTF-8 first.",
-            ),
-            _ if is_unsplit && first.trim_ascii().is_empty() => {
-                Some("The line is empty. A file may have no blank lines, even at its end.")
-            }
-            _ if is_unsplit && first.iter().any(|byte| b";,|\t".contains(byte)) => {
-                Some("The line is one field. Name the file's delimiter, as in DELIMITER ';'.")
-            }
-            _ if self.line_number == 1 && first.starts_with(BYTE_ORDER_MARK) => {
-                Some("The file begins with a byte order mark. Save it without one.")
-            }
-            _ => None,
-        }
-    }
-
     /// Adds the line to an error, unless the error is about rows that came before it.
     fn locate(&self, error: SqlError) -> SqlError {
-        let error = match self.likely_cause(&error) {
+        let error = match self.parser.likely_cause(&error) {
             Some(hint) if error.hint.is_none() && !self.is_binary() => error.with_hint(hint),
             _ => error,
         };
@@ -378,7 +414,10 @@ impl CopyIn {
         if is_located || is_late {
             error
         } else {
-            error.with_context(format_args!("COPY {}, line {}", self.table.name, self.line_number))
+            error.with_context(format_args!(
+                "COPY {}, line {}",
+                self.parser.table.name, self.parser.line_number
+            ))
         }
     }
 }
@@ -394,39 +433,10 @@ fn bind_filter(
     inner(&statement.where_clause).map(bind).transpose()
 }
 
-enum Taken {
-    /// `fields` holds it.
-    Row,
+enum Taken<'a> {
+    /// A line without its end, or a binary tuple.
+    Record(&'a [u8]),
     Other,
     /// More input is needed.
     Nothing,
-}
-
-fn read_number<const BYTES: usize>(input: &mut &[u8]) -> Option<[u8; BYTES]> {
-    input.split_off(..BYTES)?.try_into().ok()
-}
-
-/// `None` if the header has not all come.
-fn read_binary_header(input: &mut &[u8]) -> Option<Result<()>> {
-    let is_signed = input.split_off(..BINARY_SIGNATURE.len())? == BINARY_SIGNATURE;
-    let critical_flags = u32::from_be_bytes(read_number(input)?) >> 16;
-    if !is_signed || critical_flags != 0 {
-        return Some(Err(sql_error!(BAD_COPY_FILE_FORMAT, "COPY file signature not recognized")));
-    }
-    let extension = u32::from_be_bytes(read_number(input)?);
-    input.split_off(..extension as usize).map(|_| Ok(()))
-}
-
-/// The stage after the next tuple, or `None` if it has not all come.
-fn read_tuple(input: &mut &[u8], fields: &mut Fields) -> Option<Result<Stage>> {
-    let count = i16::from_be_bytes(read_number(input)?);
-    fields.clear();
-    for _ in 0..count {
-        match i32::from_be_bytes(read_number(input)?) {
-            -1 => fields.push(None),
-            ..-1 => return Some(Err(sql_error!(BAD_COPY_FILE_FORMAT, "invalid field size"))),
-            length => fields.push(Some(input.split_off(..length as usize)?)),
-        }
-    }
-    Some(Ok(if count == -1 { Stage::Ended } else { Stage::Rows }))
 }

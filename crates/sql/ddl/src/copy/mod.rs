@@ -1,9 +1,12 @@
 //! COPY FROM STDIN and COPY TO STDOUT. The connection carries the bytes.
 
+mod chunks;
 mod format;
 mod input;
 mod output;
+mod records;
 
+pub use chunks::store_chunks;
 pub use input::CopyIn;
 pub use output::CopyOut;
 use tidepool_catalog::{Column, ColumnDefault};

@@ -44,6 +44,7 @@ pub struct Counts {
     pub loops: u64,
     pub rows: u64,
     pub pushed_down: bool,
+    pub writers: usize,
     /// Over all loops, and with the inputs: until the first row, and in all.
     pub startup: Duration,
     pub total: Duration,
@@ -317,6 +318,11 @@ impl Printer<'_> {
         let (title, mut details) = self.describe(node);
         details.retain(|detail| !detail.1.is_empty());
         let counts = self.profile.as_mut().map(|profile| *profile.of(node));
+        details.extend(
+            counts
+                .filter(|it| it.writers > 0)
+                .map(|it| ("Writers Launched", it.writers.to_string())),
+        );
         Step {
             title,
             details,

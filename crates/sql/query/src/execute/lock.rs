@@ -10,6 +10,7 @@ use tidepool_catalog::{Departure, Index, Table};
 use tidepool_txn::{EngineError, Isolation, LockMode, Locked, RowKey, View, WaitPolicy};
 use tidepool_types::{Result, SqlError, Value, sql_error};
 
+use super::delegating::Fed;
 use super::lock_listed::{MAX_LISTED_KEYS, lock_listed, take_joined};
 use super::operator::{Cursor, Operator};
 use super::rows::{Rows, recycle, weigh};
@@ -98,6 +99,11 @@ impl<'p> LockRows<'p> {
             misses: 0,
             may_peek: false,
         }
+    }
+
+    /// For the lock below `write`, when their rows come in pieces.
+    pub fn fed(write: &'p Node, run: &Run<'p>) -> Self {
+        LockRows { input: Fed::below(write), ..LockRows::new(&write.inputs[0], run) }
     }
 
     fn peeks(&self) -> bool {
@@ -305,6 +311,14 @@ impl<'p> Operator<'p> for LockRows<'p> {
         self.newest.clear();
         self.ruled_out.clear();
         true
+    }
+
+    fn give_up_input(&mut self, run: &mut Run<'p>) -> Option<Cursor<'p>> {
+        let has_no_row = matches!(self.stage, Stage::Locking) && self.position == self.saved.len();
+        has_no_row.then(|| {
+            run.write(&self.overwritten, &self.newest);
+            std::mem::replace(&mut self.input, Cursor::below(self.node))
+        })
     }
 
     fn expect_rows(&mut self, count: usize) {

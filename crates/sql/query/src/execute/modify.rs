@@ -5,14 +5,15 @@ use tidepool_txn::{EngineError, Isolation, LockMode, Locked, RowKey, WaitPolicy}
 use tidepool_types::{Result, Value, sql_error};
 
 use super::budget::Reservation;
-use super::lock::{current_key, has_left, load, recheck};
+use super::delegating::{Delegating, Fed, is_fed_whole_rows, may_be_large, source_of};
+use super::lock::{LockRows, current_key, has_left, load, recheck};
 use super::operator::{Cursor, Operator};
 use super::rows::{blank, recycle};
 use super::run::Run;
 use super::wait::{Errand, Halt, Step};
 use crate::expr::{Expr, Slot};
 use crate::node::TableSlots;
-use crate::node::{Action, Conflict, ConflictUpdate, Merge, Modify, Node};
+use crate::node::{Action, Conflict, ConflictUpdate, Kind, Merge, Modify, Node};
 use crate::write::RowPolicy;
 use crate::{Event, Host, TableWriter};
 
@@ -24,6 +25,7 @@ const MAX_BATCH_BYTES: usize = 1 << 20;
 const DOUBT_AFTER_CONFLICT: u8 = 32;
 
 pub struct Writing<'p> {
+    node: &'p Node,
     modify: &'p Modify,
     input: Cursor<'p>,
     writer: TableWriter,
@@ -37,6 +39,22 @@ pub struct Writing<'p> {
     memory: Reservation,
     /// ON CONFLICT has not come into play lately, as with idempotency keys.
     expects_no_conflict: bool,
+    scale: Scale,
+    /// How many more rows it writes before it next thinks of workers.
+    rows_until_review: usize,
+    delegating: Option<Box<Delegating<'p>>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Scale {
+    Small,
+    Unknown,
+    /// It has written a batch of rows, and goes on.
+    Large,
+    /// Its rows come from a [`Fed`].
+    Piece {
+        has_whole_rows: bool,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -70,11 +88,13 @@ impl RowPolicy for Guard<'_, '_> {
 }
 
 impl<'p> Writing<'p> {
-    pub fn new(node: &'p Node, modify: &'p Modify, run: &Run<'p>) -> Self {
+    pub fn new(node: &'p Node, run: &Run<'p>) -> Self {
+        let Kind::Modify(modify) = &node.kind else { unreachable!("it writes") };
         let assigned = modify.action.parts().flat_map(Action::assignments).map(|it| it.0);
         let mut writer = TableWriter::new(modify.layout.clone()).setting(assigned);
         writer.stays_in_partition = matches!(modify.action, Action::Insert { .. });
         Writing {
+            node,
             modify,
             input: Cursor::below(node),
             writer,
@@ -84,11 +104,54 @@ impl<'p> Writing<'p> {
             pending: 0..0,
             memory: run.reservation(),
             expects_no_conflict: false,
+            scale: if may_be_large(node) { Scale::Unknown } else { Scale::Small },
+            rows_until_review: 0,
+            delegating: None,
+        }
+    }
+
+    /// Each pass writes the rows of [`Run::piece`].
+    pub fn of_pieces(node: &'p Node) -> Cursor<'p> {
+        Cursor::hidden(node, |node, run| {
+            let input = match std::ptr::eq(source_of(node), &node.inputs[0]) {
+                true => Fed::below(node),
+                false => Cursor::hidden(node, |node, run| Box::new(LockRows::fed(node, run))),
+            };
+            let plain = Writing::new(node, run);
+            let scale = Scale::Piece { has_whole_rows: is_fed_whole_rows(plain.modify) };
+            Box::new(Writing { input, scale, ..plain })
+        })
+    }
+
+    /// Between two rows: hands the rest over to workers, if it is time and they can do it.
+    #[cold]
+    fn review(&mut self, run: &mut Run<'p>, host: &dyn Host) {
+        if std::mem::replace(&mut self.scale, Scale::Large) == Scale::Unknown
+            && !host.parallelism().is_forced
+        {
+            self.rows_until_review = MAX_BATCH_ROWS;
+            return;
+        }
+        self.rows_until_review = usize::MAX;
+        if Delegating::suits(self.node, run, host) {
+            let source = match std::ptr::eq(source_of(self.node), &self.node.inputs[0]) {
+                true => Some(std::mem::replace(&mut self.input, Cursor::below(self.node))),
+                false => self.input.give_up_input(run),
+            };
+            match source {
+                Some(source) => {
+                    self.delegating = Some(Box::new(Delegating::new(self.node, source, run)))
+                }
+                None => self.rows_until_review = 1,
+            }
         }
     }
 
     /// Writes the input's row, or the next that was made ahead.
     pub async fn write(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
+        if let Some(delegating) = &mut self.delegating {
+            return Box::pin(delegating.advance(run, host)).await;
+        }
         let is_written = match &self.modify.action {
             _ if self.stage == Stage::Beginning => {
                 Box::pin(self.begin(host)).await.map(|()| false)?
@@ -111,6 +174,7 @@ impl<'p> Writing<'p> {
     }
 
     fn stage_after_row(&mut self) -> Stage {
+        self.rows_until_review = self.rows_until_review.saturating_sub(1);
         if !self.pending.is_empty() {
             return Stage::Writing;
         }
@@ -137,7 +201,12 @@ impl<'p> Writing<'p> {
     /// Makes the next rows to insert.
     fn gather(&mut self, values: &'p [Expr], run: &mut Run<'p>, host: &dyn Host) -> Step<()> {
         while self.input.peek(run, host)? {
-            run.evaluate_each(host, values, &mut self.row)?;
+            match self.scale {
+                Scale::Piece { has_whole_rows: true } => {
+                    self.row.swap_with_slice(&mut run.slots[self.modify.of.columns()])
+                }
+                _ => run.evaluate_each(host, values, &mut self.row)?,
+            }
             self.input.consume();
             self.memory.add_values(&self.row)?;
             self.ahead.extend(self.row.iter_mut().map(std::mem::take));
@@ -426,7 +495,7 @@ impl<'p> Writing<'p> {
 
 impl<'p> Operator<'p> for Writing<'p> {
     fn held_bytes(&self) -> usize {
-        self.input.held_bytes()
+        self.input.held_bytes() + self.delegating.as_ref().map_or(0, |it| it.held_bytes())
     }
 
     fn open(&mut self, run: &mut Run<'p>) {
@@ -442,10 +511,17 @@ impl<'p> Operator<'p> for Writing<'p> {
         } else {
             Stage::Beginning
         };
+        self.rows_until_review = if self.scale == Scale::Unknown { 0 } else { usize::MAX };
         self.input.open(run);
     }
 
     fn next(&mut self, run: &mut Run<'p>, host: &dyn Host) -> Step {
+        if self.rows_until_review == 0 && self.stage == Stage::Reading {
+            self.review(run, host);
+        }
+        if let Some(delegating) = &mut self.delegating {
+            return delegating.next(run, host);
+        }
         match (self.stage, &self.modify.action) {
             (Stage::Written, _) => {
                 self.stage = self.stage_after_row();
@@ -476,6 +552,9 @@ impl<'p> Operator<'p> for Writing<'p> {
         blank(&mut self.row);
         recycle(&mut self.ahead);
         self.pending = 0..0;
-        true
+        if self.scale == Scale::Large {
+            self.scale = Scale::Unknown;
+        }
+        self.delegating.is_none()
     }
 }

@@ -44,6 +44,11 @@ pub trait Operator<'p> {
 
     /// Before the first row: it may stand in for several rows with their groups, in [`Run::summary`].
     fn allow_summaries(&mut self, _aggregate: &'p Aggregate) {}
+
+    /// Gives up its input, with the slots as that left them, unless it has rows of it in hand. It can then only be dropped.
+    fn give_up_input(&mut self, _run: &mut Run<'p>) -> Option<Cursor<'p>> {
+        None
+    }
 }
 
 pub type AnyOperator<'p> = Box<dyn Operator<'p> + 'p>;
@@ -185,6 +190,10 @@ impl<'p> Cursor<'p> {
         self.state = State::Open;
     }
 
+    pub fn give_up_input(&mut self, run: &mut Run<'p>) -> Option<Cursor<'p>> {
+        self.operator.as_mut().filter(|_| self.state == State::Open)?.give_up_input(run)
+    }
+
     pub fn is_halted(&self) -> bool {
         self.state == State::Halted
     }
@@ -252,6 +261,6 @@ fn operator_for<'p>(node: &'p Node, run: &Run<'p>) -> AnyOperator<'p> {
             Some(row) => Box::new(lock_one::LockOne::new(node, lock, row)),
             None => Box::new(lock::LockRows::new(node, run)),
         },
-        Kind::Modify(modify) => Box::new(modify::Writing::new(node, modify, run)),
+        Kind::Modify(_) => Box::new(modify::Writing::new(node, run)),
     }
 }

@@ -60,6 +60,8 @@ pub struct Run<'p> {
     pub bounds: Vec<Bound>,
     /// See [`Operator::allow_summaries`].
     pub summary: Option<crate::pushdown::Summary>,
+    /// For the next pass of a [`super::delegating::Fed`].
+    pub piece: Option<Box<super::delegating::Piece>>,
     /// For EXPLAIN ANALYZE.
     pub profile: Option<Profile>,
     /// By length, the last key that was put in a slot. It is written over if nothing else has kept it.
@@ -109,6 +111,7 @@ impl<'p> Run<'p> {
             join_filters: Vec::new(),
             bounds: Vec::new(),
             summary: None,
+            piece: None,
             profile: None,
             short_keys: Default::default(),
             budget: Budget::new(host.work_space().clone(), 0),

@@ -177,11 +177,9 @@ pub enum Kind {
     },
     /// Starts these CTEs afresh.
     With(Vec<usize>),
-    /// This and all after it are never sent to a worker.
-    #[serde(skip)]
     Lock(Box<Lock>),
-    #[serde(skip)]
     Modify(Box<Modify>),
+    /// It is never sent to a worker, and so comes last.
     #[serde(skip)]
     Computed {
         source: Computed,

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use tidepool_txn::{Doubt, LockMode, WaitPolicy};
 
 use super::TableSlots;
@@ -10,7 +11,7 @@ use crate::redo::Redo;
 use crate::write::TableLayout;
 
 /// Locks the rows of some tables, and leaves their newest versions in the slots.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Lock {
     pub targets: Vec<LockTarget>,
     /// What must still be true if a row has changed since the snapshot.
@@ -24,12 +25,15 @@ pub struct Lock {
     /// Whether a statement with a list of keys has no other part that reads.
     pub is_alone: bool,
     /// If the input is a list of primary keys, or is joined to one: how often locking them before reading has failed lately.
+    #[serde(skip)]
     pub listed: Option<Doubt>,
     /// Whether the rows are for an UPDATE or a DELETE.
     pub is_for_writing: bool,
     /// The only row that the input can give, which need not be read first.
+    #[serde(skip)]
     pub only_row: Option<OnlyRow>,
     /// What the UPDATE above will do to that row, if that can be said without seeing it.
+    #[serde(skip)]
     pub forecast: Option<Arc<crate::plan::IncrementPlan>>,
 }
 
@@ -47,7 +51,7 @@ pub struct OnlyRow {
     pub is_alone: bool,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LockTarget {
     pub of: TableSlots,
     pub mode: LockMode,
@@ -55,7 +59,7 @@ pub struct LockTarget {
 }
 
 /// Writes a row for each of its input, and leaves it in the table's slots for RETURNING.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Modify {
     pub of: TableSlots,
     pub layout: Arc<TableLayout>,
@@ -67,7 +71,7 @@ pub struct Modify {
 }
 
 /// What RETURNING may ask of a write, beside the row that it leaves.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Aftermath {
     /// The row as it was, as a record of this `shape`, unless it was inserted.
     pub old: Slot,
@@ -79,7 +83,7 @@ pub struct Aftermath {
 
 /// What row-level security asks of a new row before it is written. Each test reads the row in the
 /// table's slots, and is true or fails.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NewRowPolicies {
     pub inserted: Option<Expr>,
     pub updated: Option<Expr>,
@@ -91,7 +95,7 @@ impl NewRowPolicies {
     }
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Action {
     /// A value for every column.
     Insert {
@@ -104,13 +108,13 @@ pub enum Action {
     Merge(Merge),
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Merge {
     pub on: Vec<Expr>,
     pub clauses: Vec<MergeClause>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MergeClause {
     pub matched: bool,
     pub conditions: Vec<Expr>,
@@ -120,7 +124,7 @@ pub struct MergeClause {
     pub action: Option<Action>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Conflict {
     /// The indexes whose collisions count. `None` is the primary key.
     pub arbiters: Vec<Option<usize>>,
@@ -128,10 +132,11 @@ pub struct Conflict {
     pub is_inferred: bool,
     pub update: Option<ConflictUpdate>,
     /// How many more runs must pass without a conflict, before one may assume that it has none.
+    #[serde(skip)]
     pub doubt: Doubt,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ConflictUpdate {
     pub excluded: TableSlots,
     /// The subqueries that set several columns, which are computed once, before the assignments.

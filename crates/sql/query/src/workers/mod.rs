@@ -30,6 +30,14 @@ pub struct Parallelism {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Job {
     Query,
+    /// Locks and writes the rows that its leader sends.
+    Write,
+    /// Stores chunks of a COPY.
+    Copy,
+    /// Fills a range of new trees.
+    Build,
+    /// Compares a table with its indexes.
+    Check,
 }
 
 /// All that a worker is told at its start.
@@ -45,6 +53,15 @@ pub struct Contract {
     pub brief: Vec<u8>,
     /// Where each worker runs.
     shards: Vec<Incarnation>,
+}
+
+/// For briefs and packets.
+pub fn encode<T: Serialize>(value: &T) -> Result<Vec<u8>, SqlError> {
+    postcard::to_stdvec(value).map_err(SqlError::internal)
+}
+
+pub fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T, SqlError> {
+    postcard::from_bytes(bytes).map_err(SqlError::internal)
 }
 
 const LOSS: &str = "a node that was working on the statement has left the cluster";

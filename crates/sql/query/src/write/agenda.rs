@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tidepool_catalog::Obligation;
+use tidepool_catalog::{Cause, Obligation};
 use tidepool_types::{Result, Value};
 
 use super::TableLayout;
@@ -39,6 +39,8 @@ struct State {
     has_failed_early: bool,
     batches: Vec<Batch>,
     bytes: usize,
+    /// A worker makes no check and puts none off. It hands them all to its leader.
+    is_for_leader: bool,
 }
 
 enum Step {
@@ -78,6 +80,34 @@ impl State {
 }
 
 impl Agenda {
+    pub fn for_leader() -> Agenda {
+        Agenda(Rc::new(State { is_for_leader: true, ..State::default() }.into()))
+    }
+
+    pub(super) fn is_for_leader(&self) -> bool {
+        self.0.borrow().is_for_leader
+    }
+
+    pub fn take_checks(&self) -> Vec<Obligation> {
+        self.0.replace(State { is_for_leader: true, ..State::default() }).checks
+    }
+
+    /// Takes on a worker's checks of foreign keys.
+    pub async fn adopt_checks(&self, host: &mut dyn Host, checks: Vec<Obligation>) -> Result<()> {
+        let session = host.catalog_session();
+        let catalog = session.last_seen();
+        for check in checks {
+            let keys = catalog.table(check.child).map_or(&[][..], |it| &it.foreign_keys);
+            let deferrable =
+                keys.iter().find(|it| it.id == check.key).and_then(|it| it.deferrability());
+            match check.cause != Cause::ParentRestricted && session.defers(check.key, deferrable) {
+                true => session.defer(check),
+                false => self.add_check(check),
+            }
+        }
+        if self.has_many_checks() { self.check_early(host).await } else { Ok(()) }
+    }
+
     pub(super) fn add_check(&self, obligation: Obligation) {
         let checks = &mut self.0.borrow_mut().checks;
         if checks.last() != Some(&obligation) {
@@ -137,7 +167,7 @@ impl Agenda {
 
     pub(super) fn has_many_checks(&self) -> bool {
         let state = self.0.borrow();
-        state.checks.len() >= CHECKS_AT_ONCE && !state.has_failed_early
+        state.checks.len() >= CHECKS_AT_ONCE && !state.has_failed_early && !state.is_for_leader
     }
 
     pub(super) async fn check_early(&self, host: &mut dyn Host) -> Result<()> {

@@ -124,7 +124,9 @@ impl TableWriter {
     }
 
     fn require(&self, host: &dyn Host, key: &ForeignKey, obligation: Obligation) {
-        match host.catalog_session().defers(key.id, key.deferrability()) {
+        match host.catalog_session().defers(key.id, key.deferrability())
+            && !self.agenda.is_for_leader()
+        {
             true => host.catalog_session().defer(obligation),
             false => self.agenda.add_check(obligation),
         }

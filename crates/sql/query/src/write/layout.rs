@@ -17,7 +17,7 @@ use crate::partitions::Partitions;
 use crate::{Environment, Host};
 
 /// Rows here have a value for every column of the table, and NULL for those that were dropped.
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct TableLayout {
     pub(crate) table: Arc<Table>,
     /// Of the catalog that it was bound against.
@@ -59,7 +59,7 @@ impl RowPolicy for NoPolicy {
 }
 
 /// What a column's domain asks of its value.
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct DomainCheck {
     pub column: u16,
     /// The domain's.
@@ -170,6 +170,29 @@ impl TableLayout {
         self.defaults.iter().map(|it| &it.1).chain(self.constraints()).any(Expr::calls_functions)
     }
 
+    /// Whether a row can be made, checked and given its entries in any session, such as a worker's.
+    pub fn is_self_contained(&self) -> bool {
+        self.stores_rows_by_itself() && self.defaults.iter().all(|it| it.1.is_plain())
+    }
+
+    /// The same, for a row that has its defaults.
+    pub fn stores_rows_by_itself(&self) -> bool {
+        let routers = self.partitions.iter().flat_map(|all| all.routers.values());
+        let keys = routers.flat_map(|router| &router.key);
+        self.constraints()
+            .chain(self.generated.iter().map(|it| &it.1))
+            .chain(keys)
+            .all(Expr::is_plain)
+            && (0..self.indexes.len()).all(|it| self.is_index_self_contained(it))
+    }
+
+    pub fn is_index_self_contained(&self, position: usize) -> bool {
+        let IndexShape { parts, predicate, is_doubtful, .. } = &self.indexes[position];
+        !is_doubtful
+            && self.table.indexes[position].reverse_tree.is_none()
+            && parts.iter().chain(predicate).all(Expr::is_plain)
+    }
+
     pub(crate) fn constraints(&self) -> impl Iterator<Item = &Expr> {
         self.checks.iter().chain(self.domain_checks.iter().map(|it| &it.test))
     }
@@ -187,7 +210,7 @@ impl TableLayout {
 
     /// Whether an UPDATE that names the columns `assigned` sets this one. As in PostgreSQL, it sets
     /// a generated column if it names one that this is computed from, or if a trigger could.
-    pub(super) fn is_set(&self, column: u16, assigned: &[u16]) -> bool {
+    pub(crate) fn is_set(&self, column: u16, assigned: &[u16]) -> bool {
         let Some((_, expr)) = self.generated.iter().find(|it| it.0 == column) else {
             return assigned.contains(&column);
         };

@@ -27,21 +27,23 @@ pub(super) struct Queued {
 
 impl Occasion<'_> {
     fn concerns(&self, trigger: &Trigger, layout: &TableLayout) -> bool {
+        trigger.for_each_row == (self.old.is_some() || self.new.is_some())
+            && self.is_event_of(trigger, layout)
+    }
+
+    fn is_event_of(&self, trigger: &Trigger, layout: &TableLayout) -> bool {
         let sets_one = || {
             trigger
                 .update_columns
                 .iter()
                 .any(|&at| self.assigned.contains(&at) || layout.is_set(at, self.assigned))
         };
-        trigger.for_each_row == (self.old.is_some() || self.new.is_some())
-            && match self.event {
-                Event::Insert => trigger.on_insert,
-                Event::Update => {
-                    trigger.on_update && (trigger.update_columns.is_empty() || sets_one())
-                }
-                Event::Delete => trigger.on_delete,
-                Event::Truncate => trigger.on_truncate,
-            }
+        match self.event {
+            Event::Insert => trigger.on_insert,
+            Event::Update => trigger.on_update && (trigger.update_columns.is_empty() || sets_one()),
+            Event::Delete => trigger.on_delete,
+            Event::Truncate => trigger.on_truncate,
+        }
     }
 }
 
@@ -72,6 +74,12 @@ impl Queued {
 }
 
 impl TableLayout {
+    /// Whether any trigger, of a row or of the statement, may fire for such a write.
+    pub(crate) fn may_fire_for(&self, event: Event, assigned: &[u16]) -> bool {
+        let occasion = Occasion { event, old: None, new: None, assigned };
+        self.table.triggers.iter().any(|it| it.may_fire() && occasion.is_event_of(it, self))
+    }
+
     /// Fires the BEFORE triggers, each of which may change `new`. Returns whether to go on.
     pub(super) async fn fire_before(
         &self,

@@ -3,6 +3,8 @@
 //! Each that is offered has one byte for a character and agrees with ASCII, so a message or a file
 //! can be cut into its parts before they are converted.
 
+use serde::{Deserialize, Serialize};
+
 use std::borrow::Cow;
 use std::sync::OnceLock;
 
@@ -11,7 +13,7 @@ use encoding_rs as web;
 use crate::{Result, SqlError, bail, checked_utf8, sql_error};
 
 /// By PostgreSQL's number for it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Encoding(u8);
 
 /// The library follows the web's standard, which differs from PostgreSQL as each variant says.

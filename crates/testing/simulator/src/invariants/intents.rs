@@ -4,14 +4,18 @@ use std::collections::BTreeMap;
 
 use tidepool_base::{Change, Timestamp};
 use tidepool_txn::RowKey;
-use tidepool_txn::intent::{Intent, Step, Undone, WriterId};
+use tidepool_txn::intent::{Intent, STEPS_PER_PIECE, Step, Undone, WriterId};
 
 use crate::check::{Verdict, require};
 use crate::history::Record;
 use crate::world::World;
 
 #[derive(Default)]
-pub struct Outcomes(BTreeMap<WriterId, (Timestamp, Undone)>);
+pub struct Outcomes {
+    by_writer: BTreeMap<WriterId, (Timestamp, Undone)>,
+    /// Intents that were in neither a log nor a page before their writer had ended.
+    withdrawn: Vec<(RowKey, Change)>,
+}
 
 pub(super) fn intent_of(change: &Change) -> Option<Intent<'_>> {
     if let Change::Put(row) = change { Intent::decode(row) } else { None }
@@ -22,15 +26,26 @@ impl Outcomes {
     pub(super) fn follow(&mut self, record: &Record) -> bool {
         record.writes.iter().all(|(row, change)| match (WriterId::of_outcome_key(row), change) {
             (Some(writer), Change::Put(undone)) => {
-                self.0.insert(writer, (record.timestamp, Undone::decode(undone))).is_none()
+                self.by_writer.insert(writer, (record.timestamp, Undone::decode(undone))).is_none()
             }
             _ => true,
         })
     }
 
+    /// Whether a delegate may have withdrawn this intent. If so, it must never come to count.
+    pub(super) fn take_for_withdrawn(&mut self, row: &RowKey, change: &Change) -> bool {
+        let is_of_open_piece = |it: Intent<'_>| {
+            let has_piece = it.versions.first().is_some_and(|(step, _)| *step >= STEPS_PER_PIECE);
+            has_piece && !it.is_whole && self.of(&it).is_none()
+        };
+        let may_be = intent_of(change).is_some_and(is_of_open_piece);
+        self.withdrawn.extend(may_be.then(|| (row.clone(), change.clone())));
+        may_be
+    }
+
     /// `None` while its writer has no outcome. Then the commit's timestamp, if any of its writes counts.
     pub(super) fn of(&self, intent: &Intent<'_>) -> Option<Option<Timestamp>> {
-        let (committed, undone) = self.0.get(&intent.writer)?;
+        let (committed, undone) = self.by_writer.get(&intent.writer)?;
         Some(intent.last_write(Step::MAX, undone).map(|_| *committed))
     }
 }
@@ -50,6 +65,15 @@ impl World {
                 now,
                 "{} wrote a second outcome",
                 record.transaction
+            );
+        }
+        for (row, change) in &self.stored_pages.outcomes.withdrawn {
+            let counts = intent_of(change).and_then(|it| outcomes.of(&it)).flatten();
+            require!(
+                counts.is_none(),
+                "horizon",
+                now,
+                "a lost intent on {row:?} counts at {counts:?}"
             );
         }
         let mut held_until = BTreeMap::<&RowKey, (WriterId, Timestamp)>::new();

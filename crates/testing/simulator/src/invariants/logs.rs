@@ -125,7 +125,8 @@ impl World {
             let (record, (row, change)) = self.random.pick(&writes);
             require!(
                 self.history.dropped_trees.contains_key(&row.tree)
-                    || self.stored_pages.have(row, record.timestamp, change),
+                    || self.stored_pages.have(row, record.timestamp, change)
+                    || self.stored_pages.outcomes.take_for_withdrawn(row, change),
                 "horizon",
                 now,
                 "log {name} was trimmed, but no stored page has what {} wrote to {row:?} at {}",

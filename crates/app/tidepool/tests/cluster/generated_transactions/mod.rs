@@ -106,7 +106,10 @@ impl Play {
 
     fn set_memory(&mut self, who: Who) {
         let memory = [0, 1, 4, 8, 16, 32, 64].choose(&mut self.statements.random).unwrap();
-        let sql = format!("SET tidepool.transaction_memory = '{memory}kB'");
+        let has_workers = if [1, 8, 64].contains(memory) { "on" } else { "off" };
+        let sql = format!(
+            "SET tidepool.transaction_memory = '{memory}kB'; SET debug_parallel_query = {has_workers}"
+        );
         self.ask(who, 0, &sql, None);
     }
 
@@ -114,7 +117,12 @@ impl Play {
         let (is_repeatable, has_reporter) = (self.chance(0.2), self.chance(0.4));
         let mut batch = Batch { is_repeatable, has_reporter, ..Batch::default() };
         let report_at = self.statements.random.random_range(0..STEPS);
-        self.ask(Who::Batch, 0, "RESET tidepool.transaction_memory", None);
+        self.ask(
+            Who::Batch,
+            0,
+            "RESET tidepool.transaction_memory; RESET debug_parallel_query",
+            None,
+        );
         let level = if is_repeatable { "REPEATABLE READ" } else { "READ COMMITTED" };
         self.both(Who::Batch, &format!("BEGIN ISOLATION LEVEL {level}; SELECT 1"));
         // Rows that are locked before the first spill are written again without waiting for batches.

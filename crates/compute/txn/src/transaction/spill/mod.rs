@@ -2,6 +2,7 @@
 //! rows' own pages, as intents. `README.md` here has the writer's side of that.
 
 mod batch;
+mod delegation;
 mod guards;
 mod notes;
 
@@ -11,12 +12,14 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use batch::Batches;
+use delegation::Delegate;
+pub use delegation::{Delegation, Mandate, PieceId, Receipt, TreeUse};
 use notes::Notes;
 pub use notes::{clean_up_after_writers, noted_tree};
 use tidepool_base::{Change, Key, KeyRange, Row, TreeId};
 
 use super::{Isolation, Result, Source, State, Transaction, View};
-use crate::intent::{Step, Uncommitted, Undone, WriterId};
+use crate::intent::{Intent, Step, Uncommitted, Undone, WriterId};
 use crate::{EngineError, Premise, Reply, Request, RowKey, WaitPolicy, Write};
 
 /// What a transaction keeps in memory before it spills, unless it is told otherwise.
@@ -61,12 +64,22 @@ pub(super) struct Spill {
     written_bytes: usize,
     /// The trees in which no one else can delete a row.
     guarded: BTreeSet<TreeId>,
+    delegate: Option<Delegate>,
 }
 
 /// What has been spilled to one tree.
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 struct Extent {
     keys: KeyRange,
     first_write: Step,
+}
+
+impl Extent {
+    fn include(&mut self, other: &Extent) {
+        self.keys.start = (&self.keys.start).min(&other.keys.start).clone();
+        self.keys.end = (&self.keys.end).max(&other.keys.end).clone();
+        self.first_write = self.first_write.min(other.first_write);
+    }
 }
 
 impl Transaction {
@@ -133,16 +146,7 @@ impl Transaction {
         self.request_raw(Request::Lock { rows, mode: WriterId::AT_WORK, wait }).await?;
         let state = &mut *self.state();
         state.has_spilled = true;
-        state.spill = Some(Box::new(Spill {
-            writer,
-            batches: Batches::new(self.0.engine.clone(), self.id()),
-            notes: Notes::default(),
-            trees: BTreeMap::new(),
-            through: 0,
-            undone: Undone::default(),
-            written_bytes: 0,
-            guarded: BTreeSet::new(),
-        }));
+        state.spill = Some(Box::new(Spill::new(writer, self)));
         Ok(())
     }
 
@@ -151,7 +155,17 @@ impl Transaction {
         {
             let State { buffer, savepoints, spill, .. } = &mut *self.usable_state()?;
             let (spill, before) = (spill.as_mut().expect("it is spilling"), buffer.written_bytes());
-            let (slots, moved) = buffer.evict();
+            spill.delegate.as_ref().map_or(Ok(()), |it| it.check(buffer.now()))?;
+            let (mut slots, moved) = buffer.evict();
+            if let Some(delegate) = &mut spill.delegate {
+                for (slot, marks) in &mut slots {
+                    slot.keep_only_from(delegate.first_step());
+                    marks.retain(|(step, _)| *step >= delegate.first_step());
+                    if slot.mode.is_some() {
+                        delegate.note_locked(&slot.row);
+                    }
+                }
+            }
             savepoints.follow_slots(moved);
             spill.written_bytes += before - buffer.written_bytes();
             spill.through = buffer.now();
@@ -266,6 +280,25 @@ impl View {
 }
 
 impl Spill {
+    fn new(writer: WriterId, transaction: &Transaction) -> Spill {
+        Spill {
+            writer,
+            batches: Batches::new(transaction.0.engine.clone(), transaction.id()),
+            notes: Notes::default(),
+            trees: BTreeMap::new(),
+            through: 0,
+            undone: Undone::default(),
+            written_bytes: 0,
+            guarded: BTreeSet::new(),
+            delegate: None,
+        }
+    }
+
+    /// For an intent of this writer that has come back with a lock.
+    pub fn meet(&mut self, intent: &Intent<'_>) {
+        self.delegate.iter_mut().for_each(|it| it.meet(intent, &self.undone));
+    }
+
     pub fn has_touched(&self, tree: TreeId) -> bool {
         self.trees.contains_key(&tree)
     }
@@ -281,7 +314,7 @@ impl Spill {
 
     /// The write that makes all the intents count.
     pub fn outcome(&self) -> Write {
-        assert_eq!(self.batches.len(), 0);
+        assert!(self.batches.len() == 0 && self.delegate.is_none());
         let change = Change::Put(self.undone.encode());
         Write { row: self.writer.outcome_key(), change, claim: Premise::Held }
     }

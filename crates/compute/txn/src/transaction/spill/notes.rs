@@ -32,6 +32,11 @@ pub struct Notes {
 }
 
 impl Notes {
+    /// Keeps a delegate's notes apart from those of all others.
+    pub fn skip_to(&mut self, number: u64) {
+        self.count = number;
+    }
+
     /// Adds the notes that are due to a batch. Returns whether one is its tree's first.
     pub fn append_to(&mut self, writer: WriterId, batch: &mut Vec<Write>) -> bool {
         let known = self.unnoted.len();

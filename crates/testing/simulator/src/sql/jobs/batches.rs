@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use crate::sql::client::{Client, Result};
-use crate::sql::connection::{Statement, sql};
+use crate::sql::connection::{Reply, Statement, sql};
 
 pub(super) const SCHEMA: &str = "
 CREATE TABLE shelves (id int PRIMARY KEY, digest bigint NOT NULL);
@@ -21,7 +21,11 @@ CREATE INDEX ON stock (n, shelf);
 
 CREATE TABLE gauges (shelf int PRIMARY KEY, level int NOT NULL);
 
-INSERT INTO gauges VALUES (1, 0), (2, 0);";
+INSERT INTO gauges VALUES (1, 0), (2, 0);
+
+CREATE TABLE crates (id int NOT NULL, rest int NOT NULL);
+
+CREATE INDEX ON crates (rest);";
 
 const SHELVES: usize = 2;
 const ROWS: usize = 24;
@@ -47,6 +51,9 @@ impl Client {
             self.query(sql("select id from stock where shelf = $1 for update", [shelf])).await?;
         }
         self.query(format!("set local tidepool.transaction_memory = {memory}")).await?;
+        if self.random.percent(50) {
+            self.query("set local debug_parallel_query = on").await?;
+        }
         let rows = self.query(sql("select id, n from stock where shelf = $1", [shelf])).await?;
         let mut model = Model(rows.iter().map(|row| (row[0], row[1])).collect());
         let (mut savepoints, mut unsent) = (Vec::<Model>::new(), Vec::new());
@@ -107,7 +114,11 @@ impl Client {
             }
             5..=6 => {
                 ids.clone().for_each(|id| _ = rows.entry(id).or_insert(0));
-                let new = "select $1::int, generate_series($2::int, $3::int), 0";
+                // Of two rows with one key, the first counts.
+                let new = self.random.pick(&[
+                    "select $1::int, generate_series($2::int, $3::int), 0",
+                    "select $1::int, id, n from generate_series(0, 1) n, generate_series($2::int, $3::int) id order by n",
+                ]);
                 format!("insert into stock {new} on conflict do nothing")
             }
             7 => {
@@ -149,6 +160,29 @@ impl Client {
             });
         }
         Ok(())
+    }
+
+    /// Workers load a table and build its index. Each row must be there once, whichever of them dies.
+    pub(super) async fn reload(&mut self) -> Result {
+        let rows = self.random.between(1..=80);
+        let start = ["begin", "set local debug_parallel_query = on", "truncate crates"];
+        self.run_all(&start.map(Statement::from)).await?;
+        self.announce(format!("copy crates, {rows} rows"));
+        if let Err(failure) = self.connection()?.start_copy("crates").await {
+            self.judge_reply(Reply { results: Vec::new(), failure: Some(failure.clone()) });
+            return Err(failure);
+        }
+        let lines: String = (0..rows).map(|id| format!("{id}\t{}\n", id % 3)).collect();
+        self.connection()?.copy_data(&lines).await;
+        self.connection()?.end_copy().await;
+        self.receive().await.failure.map_or(Ok(()), Err)?;
+        let by_index = "select count(*) from crates where rest in (0, 1, 2)";
+        let counts = format!("select count(*), count(distinct id), ({by_index}) from crates");
+        let counts = self.query(counts).await?.remove(0);
+        self.require(counts.iter().all(|&it| it == rows as i64), "atomic", || {
+            format!("a load of {rows} rows has left {counts:?}: rows, ids and entries")
+        });
+        self.query("commit").await.map(drop)
     }
 
     /// A batch lowers its gauge only in passing.

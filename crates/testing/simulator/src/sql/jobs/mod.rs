@@ -38,6 +38,7 @@ pub enum Job {
     CheckShelves,
     WatchGauge,
     TouchStock,
+    Reload,
 }
 
 impl Job {
@@ -94,7 +95,7 @@ impl Job {
             Job::Report(_) | Job::CheckCards => "jobs: reports",
             Job::HoldRow | Job::TakeTurn | Job::GoOffCall => "jobs: with locks",
             Job::ChangeCards | Job::Book | Job::Offend => "jobs: with triggers",
-            Job::Load => "jobs: loads",
+            Job::Load | Job::Reload => "jobs: loads",
             Job::Batch => "jobs: batches",
             Job::CheckShelves | Job::WatchGauge | Job::TouchStock => "jobs: beside batches",
             Job::Reindex | Job::Alter | Job::Tighten | Job::CreateTable | Job::Overload => {
@@ -164,7 +165,9 @@ impl Workload {
     }
 
     pub fn with_batches(self, random: &mut Random) -> Workload {
-        let jobs = [Job::Batch, Job::Batch, Job::CheckShelves, Job::WatchGauge, Job::TouchStock];
+        let mut jobs =
+            vec![Job::Batch, Job::Batch, Job::CheckShelves, Job::WatchGauge, Job::TouchStock];
+        jobs.extend(random.percent(25).then_some(Job::Reload));
         Workload {
             jobs: Mix::of_all(random, &jobs),
             has_migrations: false,
@@ -212,6 +215,7 @@ impl Client {
             Job::Batch => self.run_batch().await,
             Job::CheckShelves => self.check_shelves().await,
             Job::WatchGauge => self.watch_gauge().await,
+            Job::Reload => self.reload().await,
             Job::TouchStock => self.touch_stock().await,
         }
     }

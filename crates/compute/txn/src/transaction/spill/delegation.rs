@@ -1,0 +1,294 @@
+//! Writing through *delegates*: transactions on other shards, whose intents count if this one, their *leader*, commits.
+//!
+//! The leader cuts a statement's work into *pieces*, and gives each a range of steps, in order.
+//!
+//! **Invariants.** A piece counts only once the leader has accepted it, which it does in order, and only after all its
+//! intents have landed. The leader itself writes nothing while a piece is open. A delegate fails if it meets the write of a
+//! later piece, so what counts is what one writer would have made of the pieces in turn.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidepool_base::{Timestamp, TransactionId, TreeId, mark, planted};
+
+use super::super::buffer::Slot;
+use super::super::{Isolation, Result, Source, State, Transaction, View};
+use super::{Allowance, BATCH_BYTES, Extent, Spill};
+use crate::intent::{Intent, STEPS_PER_PIECE, Step, Undone, WriterId};
+use crate::{EngineError, Reply, Request, RowKey, SchemaVersion, TableLock};
+
+/// What a delegate needs to stand in for its leader, in one statement.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Mandate {
+    writer: WriterId,
+    leader: TransactionId,
+    snapshot: Timestamp,
+    is_repeatable: bool,
+    /// Of the statement's view.
+    step: Step,
+    undone: Undone,
+    trees: BTreeMap<TreeId, Extent>,
+    table_locks: Vec<TableLock>,
+    memory_bytes: usize,
+}
+
+/// Names a piece by its first step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PieceId(Step);
+
+/// A delegate's word that all of a piece's intents are durable and in their pages.
+#[derive(Serialize, Deserialize)]
+pub struct Receipt {
+    piece: PieceId,
+    trees: BTreeMap<TreeId, Extent>,
+    written_bytes: usize,
+    table_locks: Vec<TableLock>,
+}
+
+/// The leader's side. Dropping it undoes the pieces that it has not accepted.
+pub struct Delegation {
+    transaction: Transaction,
+    schema: SchemaVersion,
+    /// The steps of the pieces that are open.
+    open: Range<Step>,
+}
+
+/// The delegate's side.
+pub(super) struct Delegate {
+    steps: Range<Step>,
+    /// The keys that it has locked for each piece that may still be undone.
+    locked: VecDeque<(PieceId, Vec<RowKey>)>,
+    pub has_met_later_piece: bool,
+    /// How many of its table locks its leader knows of.
+    told_table_locks: usize,
+}
+
+/// What delegates may do to a tree that they read or write.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum TreeUse {
+    KeepsRows,
+    /// They may delete rows, or take them from their keys.
+    TakesRows,
+}
+
+impl View {
+    /// Spills all that the transaction has, so that delegates can see it. `None` if it can't have any.
+    pub async fn delegate(
+        &self,
+        uses: &[(TreeId, TreeUse)],
+    ) -> Result<Option<(Delegation, Mandate)>> {
+        let transaction = self.transaction();
+        let snapshot = self.snapshot().await?;
+        transaction.observe(Source::Anything).await?;
+        if !transaction.may_delegate(uses) {
+            return Ok(None);
+        }
+        if transaction.state().spill.is_none() {
+            transaction.relieve().await?;
+        }
+        transaction.finish_spilling().await?;
+        let (step, state) = (self.step(), transaction.state());
+        let spill = state.spill.as_ref().expect("it is spilling");
+        let mandate = Mandate {
+            writer: spill.writer,
+            leader: transaction.id(),
+            snapshot,
+            is_repeatable: state.isolation != Isolation::ReadCommitted,
+            step,
+            undone: spill.undone.clone(),
+            trees: spill.trees.clone(),
+            table_locks: state.table_locks.held().collect(),
+            memory_bytes: state.allowance.memory_bytes.min(BATCH_BYTES),
+        };
+        let (schema, now) = (transaction.0.engine.schema_version(), state.buffer.now());
+        Ok(Some((Delegation { transaction: transaction.clone(), schema, open: now..now }, mandate)))
+    }
+}
+
+impl Delegation {
+    pub fn open_piece(&mut self) -> Result<PieceId> {
+        let State { buffer, spill, .. } = &mut *self.transaction.usable_state()?;
+        let first = buffer.now().max(1).next_multiple_of(STEPS_PER_PIECE);
+        buffer.skip_to(first + STEPS_PER_PIECE);
+        spill.as_mut().expect("it is spilling").through = buffer.now();
+        self.open = if self.open.is_empty() { first } else { self.open.start }..buffer.now();
+        Ok(PieceId(first))
+    }
+
+    /// Makes the oldest open piece count, unless DDL may have got between its delegate's table locks and the leader's.
+    pub fn accept(&mut self, receipt: Receipt) -> Result<bool> {
+        assert!(self.open.contains(&receipt.piece.0));
+        for lock in receipt.table_locks {
+            if self.transaction.try_enter(lock)? != Some(self.schema) {
+                return Ok(false);
+            }
+        }
+        let state = &mut *self.transaction.usable_state()?;
+        let spill = state.spill.as_mut().expect("it is spilling");
+        spill.written_bytes += receipt.written_bytes;
+        for (tree, theirs) in receipt.trees {
+            spill.trees.entry(tree).and_modify(|own| own.include(&theirs)).or_insert(theirs);
+        }
+        self.open.start = receipt.piece.0 + STEPS_PER_PIECE;
+        Ok(true)
+    }
+
+    /// No piece before this one is open.
+    pub fn first_open(&self) -> PieceId {
+        PieceId(self.open.start)
+    }
+}
+
+impl Drop for Delegation {
+    fn drop(&mut self) {
+        if let Some(spill) = self.transaction.state().spill.as_mut()
+            && !self.open.is_empty()
+            && !planted!(open_piece_counts)
+        {
+            mark!(open_pieces_are_undone);
+            spill.undone.add(self.open.clone());
+        }
+    }
+}
+
+impl Transaction {
+    /// Increments and foreign keys' locks stay in memory. No delegate would see the one, or tell the other that its row has gone.
+    fn may_delegate(&self, uses: &[(TreeId, TreeUse)]) -> bool {
+        let State { isolation, buffer, attempt, .. } = &*self.state();
+        let is_in_the_way = |slot: &Slot| {
+            let mut uses = uses.iter().filter(|(tree, _)| *tree == slot.row.tree);
+            uses.any(|&(_, it)| {
+                slot.is_increment() || it == TreeUse::TakesRows && slot.only_shares_key()
+            })
+        };
+        *isolation != Isolation::Serializable
+            && !attempt.staging.is_staged()
+            && !buffer.slots().iter().any(is_in_the_way)
+    }
+
+    /// Interrupts the work if it waits this long for one row.
+    pub async fn with_lock_patience<T>(
+        &self,
+        patience: Duration,
+        work: impl Future<Output = T>,
+    ) -> T {
+        let mut work = std::pin::pin!(work);
+        loop {
+            if let Ok(done) = tokio::time::timeout(patience / 4, &mut work).await {
+                self.interrupt().withdraw(EngineError::LockTimeout);
+                return done;
+            } else if self.0.engine.lock_wait(self.id()) >= Some(patience) {
+                self.interrupt().raise(EngineError::LockTimeout);
+            }
+        }
+    }
+
+    /// Makes a transaction that has locked and written nothing a delegate, and returns the view of its leader's statement.
+    pub async fn take_mandate(&self, mandate: Mandate) -> Result<View> {
+        let Mandate { writer, leader, snapshot, is_repeatable, step, undone, trees, .. } = mandate;
+        self.observe(Source::Anything).await?;
+        if self.request_raw(Request::Represent { leader, writer }).await? == Reply::Refused {
+            return Err(EngineError::Cancelled);
+        }
+        {
+            let state = &mut *self.state();
+            state.isolation =
+                if is_repeatable { Isolation::RepeatableRead } else { Isolation::ReadCommitted };
+            state.snapshot = is_repeatable.then_some(snapshot);
+            state.allowance = Allowance::of(mandate.memory_bytes);
+            state.table_locks.borrow(mandate.table_locks);
+            state.buffer.skip_to(step);
+            let told_table_locks = state.table_locks.held().count();
+            let delegate = Delegate {
+                steps: step..step,
+                locked: VecDeque::new(),
+                has_met_later_piece: false,
+                told_table_locks,
+            };
+            let spill =
+                Spill { undone, trees, delegate: Some(delegate), ..Spill::new(writer, self) };
+            (state.spill, state.has_spilled) = (Some(Box::new(spill)), true);
+        }
+        let view = self.view();
+        view.own_state().move_to(step, Some(snapshot).filter(|_| !is_repeatable));
+        Ok(view)
+    }
+
+    /// For a delegate. Those before `first_open` will not be withdrawn.
+    pub fn begin_piece(&self, piece: PieceId, first_open: PieceId) -> Result<()> {
+        let State { buffer, spill, .. } = &mut *self.usable_state()?;
+        let Spill { delegate, notes, .. } = &mut **spill.as_mut().expect("it is a delegate");
+        let delegate = delegate.as_mut().expect("it is a delegate");
+        buffer.skip_to(piece.0);
+        notes.skip_to(piece.0);
+        delegate.steps = piece.0..piece.0 + STEPS_PER_PIECE;
+        delegate.locked.retain(|(earlier, _)| *earlier >= first_open);
+        delegate.locked.push_back((piece, Vec::new()));
+        Ok(())
+    }
+
+    pub async fn finish_piece(&self) -> Result<Receipt> {
+        match planted!(piece_is_reported_early) {
+            true => self.send_batches()?,
+            false => self.finish_spilling().await?,
+        }
+        let State { buffer, spill, table_locks, .. } = &mut *self.usable_state()?;
+        // What can't become an intent would end with the delegate.
+        if buffer.slots().iter().any(|slot| slot.mode.is_some() || slot.newest().is_some()) {
+            return Err(EngineError::TooLarge);
+        }
+        let Spill { delegate, trees, written_bytes, .. } =
+            &mut **spill.as_mut().expect("it is a delegate");
+        let delegate = delegate.as_mut().expect("it is a delegate");
+        let table_locks = Vec::from_iter(table_locks.held().skip(delegate.told_table_locks));
+        delegate.told_table_locks += table_locks.len();
+        let (piece, written_bytes) = (PieceId(delegate.steps.start), std::mem::take(written_bytes));
+        Ok(Receipt { piece, trees: trees.clone(), written_bytes, table_locks })
+    }
+
+    /// For a delegate whose leader has undone all pieces from `first` on. Frees their rows, and ends.
+    pub async fn withdraw_pieces(&self, first: PieceId) -> Result<()> {
+        self.land_batches().await?;
+        let request = {
+            let spill = &mut self.usable_state()?.spill;
+            let delegate =
+                spill.as_mut().and_then(|it| it.delegate.as_mut()).expect("it is a delegate");
+            let undone = delegate.locked.drain(..).filter(|(piece, _)| *piece >= first);
+            Request::Withdraw {
+                rows: undone.flat_map(|it| it.1).collect(),
+                steps: first.0..delegate.steps.end,
+            }
+        };
+        self.request_raw(request).await?;
+        self.let_go().await;
+        Ok(())
+    }
+}
+
+impl Delegate {
+    /// Fails if what it has in memory must not become intents.
+    pub fn check(&self, now: Step) -> Result<()> {
+        match () {
+            () if self.has_met_later_piece => Err(EngineError::ConcurrentUpdate),
+            () if now > self.steps.end => Err(EngineError::TooLarge),
+            () => Ok(()),
+        }
+    }
+
+    /// For an intent of its writer that has come with a lock.
+    pub fn meet(&mut self, intent: &Intent<'_>, undone: &Undone) {
+        let is_later = |&(step, _): &(Step, _)| step >= self.steps.end && !undone.contains(step);
+        self.has_met_later_piece |=
+            intent.versions.iter().any(is_later) && !planted!(piece_follows_later_one);
+    }
+
+    pub fn first_step(&self) -> Step {
+        self.steps.start
+    }
+
+    pub fn note_locked(&mut self, row: &RowKey) {
+        self.locked.back_mut().into_iter().for_each(|(_, rows)| rows.push(row.clone()));
+    }
+}

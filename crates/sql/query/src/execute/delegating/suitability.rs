@@ -1,0 +1,199 @@
+//! Which writes can be left to workers, and what those need of the plan.
+
+use tidepool_base::TreeId;
+use tidepool_catalog::{Event, ReferentialAction};
+use tidepool_txn::{TreeUse, WaitPolicy};
+
+use super::super::run::Run;
+use crate::expr::{Deferred, Expr, Operation, Slot};
+use crate::node::{Action, Kind, Modify, Node, Program, Subquery, SubqueryForm};
+use crate::{Host, TableLayout};
+
+/// All below a write and the lock of its rows.
+pub fn source_of(write: &Node) -> &Node {
+    let input = &write.inputs[0];
+    if matches!(&input.kind, Kind::Lock(lock) if lock.is_for_writing) {
+        &input.inputs[0]
+    } else {
+        input
+    }
+}
+
+/// False for the common statements that write one row, or a few that they list.
+pub fn may_be_large(write: &Node) -> bool {
+    !matches!(&write.inputs[0].kind, Kind::Lock(lock) if lock.only_row.is_some() || lock.listed.is_some())
+        && !matches!(&write.first_source().kind, Kind::Unit | Kind::Values { .. } if is_chain(write))
+}
+
+fn is_chain(node: &Node) -> bool {
+    node.inputs.len() <= 1 && node.inputs.iter().all(is_chain)
+}
+
+/// Whether the leader must make an INSERT's rows, as it must to draw from a sequence in order.
+pub fn is_fed_whole_rows(modify: &Modify) -> bool {
+    matches!(&modify.action, Action::Insert { values, .. } if !values.iter().all(Expr::is_plain))
+}
+
+pub fn fed_slots(write: &Node) -> Vec<Slot> {
+    match &write.kind {
+        Kind::Modify(modify) if is_fed_whole_rows(modify) => {
+            modify.of.columns().map(Slot).collect()
+        }
+        _ => source_of(write).carried.clone(),
+    }
+}
+
+/// The part of the test that is cheap. Reading ahead must not show, and the leader must lock and write nothing meanwhile.
+pub fn suits(write: &Node, run: &Run<'_>, host: &dyn Host) -> bool {
+    let Kind::Modify(modify) = &write.kind else { return false };
+    let (mut is_alone, mut has_effects) = (true, false);
+    run.program.for_each(&mut |node| {
+        is_alone &= match &node.kind {
+            Kind::Modify(_) => std::ptr::eq(node, write),
+            Kind::Lock(lock) => {
+                lock.is_for_writing
+                    && lock.batched
+                    && matches!(&lock.targets[..], [it] if it.wait == WaitPolicy::Wait)
+            }
+            Kind::Scan(scan) => scan.takes.is_none(),
+            _ => true,
+        };
+        node.kind.each_expr(&mut |expr| has_effects |= expr.has_effects());
+    });
+    is_alone
+        && (modify.may_read_ahead || !has_effects)
+        && !(run.program.calls_functions || run.is_read_in_part || run.shares_view)
+        && (modify.layout.leaves.is_empty() || !host.catalog_session().has_changes())
+        && layouts(modify).all(|layout| suits_table(modify, layout, host))
+}
+
+fn layouts(modify: &Modify) -> impl Iterator<Item = &TableLayout> {
+    modify.layout.leaves.values().chain([&modify.layout]).map(|it| &**it)
+}
+
+fn assigned(modify: &Modify) -> Vec<u16> {
+    modify.action.parts().flat_map(Action::assignments).map(|it| it.0).collect()
+}
+
+/// Whether a row may leave the table, or one of its partitions, or give up a key that others can refer to.
+fn takes_rows_away(modify: &Modify, layout: &TableLayout) -> bool {
+    let (table, assigned) = (&layout.table, assigned(modify));
+    let unique = table.indexes.iter().filter(|it| it.unique).flat_map(|it| &it.reads);
+    modify.action.parts().any(|it| matches!(it, Action::Delete))
+        || table.partition.is_some() && !assigned.is_empty()
+        || table.key_columns().iter().chain(unique).any(|&it| layout.is_set(it, &assigned))
+}
+
+fn suits_table(modify: &Modify, layout: &TableLayout, host: &dyn Host) -> bool {
+    let (table, assigned) = (&layout.table, assigned(modify));
+    let does = |event| match event {
+        Event::Insert => modify.action.parts().any(|it| matches!(it, Action::Insert { .. })),
+        Event::Delete => modify.action.parts().any(|it| matches!(it, Action::Delete)),
+        _ => !assigned.is_empty(),
+    };
+    // A row that moves to another partition is deleted and inserted.
+    let may_move = table.partition.is_some() && does(Event::Update);
+    let events = [Event::Insert, Event::Update, Event::Delete]
+        .into_iter()
+        .filter(|&it| does(it) || may_move);
+    // The leader's check of a parent that has gone locks its key, which no open piece may then write.
+    let only_checks =
+        |action| matches!(action, ReferentialAction::NoAction | ReferentialAction::Restrict);
+    let suits_children = layout.referenced_by.iter().all(|(_, key)| match modify.action {
+        Action::Delete => only_checks(key.on_delete),
+        _ => !takes_rows_away(modify, layout),
+    });
+    // A row that is only locked leaves no step, by which an earlier piece could tell that it has come late.
+    let has_condition = matches!(&modify.action, Action::Insert { conflict: Some(it), .. }
+        if it.update.as_ref().is_some_and(|it| !it.condition.is_empty()));
+    let catalog = host.catalog_session().last_seen();
+    let is_written = |id| {
+        layouts(modify).any(|it| it.table.id == id)
+            || catalog.ancestors_of(table.id).any(|it| it.id == id)
+    };
+    suits_children
+        && layout.stores_rows_by_itself()
+        && !(table.is_temporary() || has_condition)
+        && !events.into_iter().any(|event| layout.may_fire_for(event, &assigned))
+        && table.exclusions.is_empty()
+        && table.indexes.iter().all(|it| it.deferrable.is_none())
+        && !table.foreign_keys.iter().any(|key| is_written(key.parent))
+}
+
+/// The write with its lock and their subqueries, over a source that has only its slots. `None` if they need the leader's session.
+pub fn program_for_workers(write: &Node, whole: &Program) -> Option<Program> {
+    let over = |node: &Node, input| Node {
+        carried: node.carried.clone(),
+        ..node.kind.clone().over([input])
+    };
+    let blank = || Kind::Unit.over([]);
+    let (source, input) = (source_of(write), &write.inputs[0]);
+    let fed = Node { carried: source.carried.clone(), ..blank() };
+    let root = over(write, if std::ptr::eq(source, input) { fed } else { over(input, fed) });
+
+    let (mut is_used, mut unseen, mut is_portable) =
+        (vec![false; whole.subqueries.len()], vec![&root], true);
+    while let Some(tree) = unseen.pop() {
+        tree.for_each(&mut |node| {
+            is_portable &= match &node.kind {
+                Kind::ReadCte { .. }
+                | Kind::With(_)
+                | Kind::Computed { .. }
+                | Kind::Partitions(_)
+                | Kind::Functions { .. } => false,
+                Kind::Scan(scan) => !scan.of.table.is_temporary(),
+                _ => true,
+            };
+            node.kind.each_expr(&mut |expr| {
+                is_portable &= note_subqueries(expr, whole, &mut is_used, &mut unseen)
+            });
+        });
+    }
+    let subquery = |(subquery, is_used): (&Subquery, bool)| match is_used {
+        true => subquery.clone(),
+        false => Subquery { node: blank(), ..subquery.clone() },
+    };
+    let subqueries = whole.subqueries.iter().zip(is_used).map(subquery).collect();
+    let (outputs, ctes, partitioned) = Default::default();
+    is_portable.then(|| Program { root, subqueries, outputs, ctes, partitioned, ..whole.clone() })
+}
+
+/// Returns whether all else in the expression can be computed anywhere.
+fn note_subqueries<'p>(
+    expr: &Expr,
+    whole: &'p Program,
+    is_used: &mut [bool],
+    unseen: &mut Vec<&'p Node>,
+) -> bool {
+    !expr.is_volatile()
+        && !expr.any(&mut |part| match part {
+            &Expr::Apply(Operation::Deferred(Deferred::Subquery { id, .. }), _) => {
+                if std::mem::replace(&mut is_used[id], true) {
+                    return false;
+                }
+                unseen.push(&whole.subqueries[id].node);
+                matches!(&whole.subqueries[id].form, SubqueryForm::Quantified { test, .. } if !note_subqueries(test, whole, is_used, unseen))
+            }
+            other => matches!(other, Expr::Apply(Operation::Deferred(_), _)),
+        })
+}
+
+/// Of a program for workers.
+pub fn trees_in_use(program: &Program) -> Vec<(TreeId, TreeUse)> {
+    let mut trees = Vec::new();
+    program.for_each(&mut |node| match &node.kind {
+        Kind::Scan(scan) => trees.extend(scan.of.table.trees().map(|it| (it, TreeUse::KeepsRows))),
+        Kind::Modify(modify) => {
+            for layout in layouts(modify) {
+                let usage = if takes_rows_away(modify, layout) {
+                    TreeUse::TakesRows
+                } else {
+                    TreeUse::KeepsRows
+                };
+                trees.extend(layout.table.trees().map(|it| (it, usage)));
+            }
+        }
+        _ => {}
+    });
+    trees
+}
