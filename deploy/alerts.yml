@@ -80,3 +80,8 @@ groups:
         expr: sum(increase(tidepool_engine_errors_total{sqlstate="08007"}[15m])) > 0
         labels: {severity: ticket}
         annotations: {summary: Clients were told that the outcome of a commit is unknown.}
+
+      - alert: TidepoolTransactionInDoubt
+        expr: max(tidepool_oldest_prepared_transaction_seconds) > 300
+        labels: {severity: page}
+        annotations: {summary: "A prepared transaction has not been finished, and keeps its locks."}

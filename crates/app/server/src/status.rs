@@ -20,6 +20,10 @@ use crate::book::StoreStatuses;
 use crate::margin::{Healing, Margin};
 use crate::{ClusterOptions, Histogram, ServerError, advice};
 
+pub(crate) const OLDEST_PREPARED: &str = "oldest_prepared_transaction_seconds";
+/// A transaction manager that is at work decides within moments.
+const OVERDUE_PREPARED_SECONDS: u64 = 60;
+
 #[derive(Clone, Debug, Serialize)]
 pub struct ClusterStatus {
     pub cluster: Option<ClusterId>,
@@ -253,6 +257,16 @@ fn about_probation(ProbationReport { name, failures, time_left }: &ProbationRepo
     )
 }
 
+fn about_prepared_transactions(nodes: &[Reached<NodeStatus>]) -> Option<String> {
+    let ages =
+        nodes.iter().flat_map(|it| &it.status).filter_map(|it| it.metrics.get(OLDEST_PREPARED));
+    let seconds = ages.max().filter(|age| **age >= OVERDUE_PREPARED_SECONDS)?;
+    Some(format!(
+        "a transaction has been prepared for {seconds} s, and keeps its locks; see pg_prepared_xacts, \
+         and have its manager finish it"
+    ))
+}
+
 impl Health {
     fn of(
         state: Option<&State>,
@@ -335,6 +349,7 @@ impl Health {
                 .chain(cuts)
                 .chain(no_node)
                 .chain(numbers)
+                .chain(about_prepared_transactions(nodes))
                 .chain(advice)
                 .collect(),
         }

@@ -73,12 +73,16 @@ impl TreeId {
     pub const TABLE_LOCKS: TreeId = TreeId(0);
     /// Lists the trees that no definition names. A commit drops one by listing it with an empty row.
     pub const GARBAGE: TreeId = TreeId(3);
+    /// Has the records of prepared transactions.
+    pub const PREPARED: TreeId = TreeId(7);
     /// Has a row for each big transaction that has committed.
     pub const OUTCOMES: TreeId = TreeId(8);
     /// Says where big transactions have left intents.
     pub const SPILLS: TreeId = TreeId(9);
     /// The state of the change feed, and its slots.
     pub const FEED: TreeId = TreeId(12);
+    /// How far a restore, a standby or a backup has come. It is about this cluster, so it is never restored.
+    pub const RESTORE_STATE: TreeId = TreeId(Self::FIRST_UNRESERVED.0 - 1);
 }
 
 impl Timestamp {
@@ -138,6 +142,18 @@ impl fmt::Display for PageId {
 pub struct TransactionId {
     pub node: Incarnation,
     pub number: u64,
+}
+
+impl TransactionId {
+    /// A prepared transaction runs on no node. `number` must be unique for ever.
+    pub fn of_prepared(number: u64) -> TransactionId {
+        TransactionId { node: Incarnation(0), number }
+    }
+
+    #[inline]
+    pub fn is_prepared(self) -> bool {
+        self.node == Incarnation(0)
+    }
 }
 
 impl fmt::Debug for TransactionId {

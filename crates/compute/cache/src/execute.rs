@@ -245,6 +245,17 @@ impl PageCache {
                 outbox.answer(caller, Outcome::Released);
             }
             Action::LockMany { keys, want } => lock_many((keys, want), caller, page, locks, outbox),
+            Action::Pledge { key, prepared, holds } => {
+                locks.change_holders(prepared, &key, leaf(page), outbox, |row| {
+                    row.pledge(transaction, (prepared, &holds), &key, leaf(page))
+                });
+                outbox.answer(caller, Outcome::Granted(None));
+            }
+            Action::Redeem { key, prepared } => {
+                let grant = (transaction, caller.ticket);
+                locks.change_holders(transaction, &key, leaf(page), outbox, |row| row.redeem(prepared, grant));
+                outbox.answer(caller, Outcome::Granted(None));
+            }
             Action::Clear { sight } => unblocked = locks.clear(transaction, sight),
             Action::Sample { .. } | Action::Cut { .. } => {
                 unreachable!("it leaves no trace, and so has gone ahead")
@@ -370,6 +381,7 @@ fn rights_in_the_way(action: &Action, contents: &mut Contents) -> Option<Revoked
         Action::Lock { want, .. } | Action::LockMany { want, .. } => {
             want.mode.writes() && !planted!(copies_not_revoked)
         }
+        Action::Pledge { holds, .. } => holds.iter().any(|hold| hold.mode().writes()),
         other => other.installs(),
     };
     writes.then_some(Revoked::All)

@@ -42,6 +42,7 @@ mod outbox;
 mod overtaking;
 mod page_cache;
 mod placement;
+mod pledges;
 mod pool;
 mod programs;
 mod queue;

@@ -517,6 +517,20 @@ impl LockTable {
         may
     }
 
+    /// Makes `holder` one of a key's holders outside its queue, and then lets in whoever can go ahead.
+    pub fn change_holders(
+        &mut self,
+        holder: TransactionId,
+        key: &Key,
+        leaf: &Leaf,
+        outbox: &mut Outbox,
+        change: impl FnOnce(&mut RowLocks),
+    ) {
+        self.hoards.note_request(holder, key);
+        change(self.locks.rows.get_or_insert_with(key, RowLocks::default));
+        self.settle(key, leaf, outbox);
+    }
+
     /// Who has the key in exactly this mode.
     pub fn holder_in(&self, key: &[u8], mode: LockMode) -> Option<TransactionId> {
         self.locks.rows.get(key)?.holders.iter().find(|it| it.mode == mode).map(|it| it.transaction)
@@ -859,6 +873,7 @@ fn probe<'a>(
     sight: Sight,
     outbox: &mut Outbox,
 ) -> Vec<TransactionId> {
+    let writers = writers.filter(|it| !it.transaction.is_prepared());
     let mut writers = Vec::from_iter(writers.map(|it| (it.transaction, it.is_brief)));
     writers.sort_unstable();
     writers.dedup_by_key(|&mut (transaction, _)| transaction);

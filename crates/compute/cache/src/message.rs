@@ -9,6 +9,7 @@ use tidepool_base::{
 };
 use tidepool_btree::{Link, Page, Position};
 use tidepool_protocol::intent::{Uncommitted, WriterId};
+use tidepool_protocol::prepared::Hold;
 use tidepool_protocol::{LockMode, LockedRow, Premise};
 
 use crate::contents::Contents;
@@ -210,6 +211,17 @@ pub enum Action {
         timestamp: Timestamp,
         has_strayed: bool,
     },
+    /// Grants a prepared transaction its locks on the key, whoever else holds it (`pledges.rs`).
+    Pledge {
+        key: Key,
+        prepared: TransactionId,
+        holds: Box<[Hold]>,
+    },
+    /// Makes those locks the transaction's own.
+    Redeem {
+        key: Key,
+        prepared: TransactionId,
+    },
 }
 
 impl Action {
@@ -228,6 +240,8 @@ impl Action {
             | Action::Offer { key, .. }
             | Action::Install { key, .. }
             | Action::Fill { key, .. }
+            | Action::Pledge { key, .. }
+            | Action::Redeem { key, .. }
             | Action::Inquire { key }
             | Action::Withdraw { key, .. }
             | Action::Retire { start: key }
@@ -263,6 +277,8 @@ impl Action {
             | Action::Cancel { key, .. }
             | Action::Release { key, .. }
             | Action::Committing { key, .. }
+            | Action::Pledge { key, .. }
+            | Action::Redeem { key, .. }
             | Action::Stamped { key } => key.shorten(),
             Action::LockMany { keys, .. } => keys.iter_mut().for_each(Key::shorten),
             Action::Scan { range, .. } | Action::Validate { range, .. } => {

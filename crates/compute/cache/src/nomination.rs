@@ -63,7 +63,8 @@ impl RowLocks {
             return None;
         };
         let mut blockers = self.holders.iter().filter(|it| it.blocks(caller.transaction, want));
-        let patron = blockers.clone().map(|it| (it.transaction, it.grant)).max()?;
+        let patron = blockers.clone().map(|it| (it.transaction, it.grant)).max();
+        let patron = patron.filter(|(patron, _)| !patron.is_prepared())?;
         let is_open_increment = |it: &Holder| {
             it.transaction == patron.0 && it.reservation.is_some() && it.turn == Turn::Exclusive
         };

@@ -72,7 +72,7 @@ impl Outbox {
 
     /// For the holder of a lock that someone has begun to wait for.
     pub(crate) fn hasten(&mut self, holder: TransactionId) {
-        if holder.node != self.me {
+        if holder.node != self.me && !holder.is_prepared() {
             self.send(holder.node, Message::Awaited { transaction: holder.number });
         }
     }

@@ -32,7 +32,7 @@ use crate::wal::Log;
 const LOG_HESITATION: Duration = Duration::from_millis(100);
 const LOG_REFUSAL: Duration = Duration::from_secs(3);
 
-pub const LAST_RESERVED_NUMBER: u64 = 1;
+pub const LAST_RESERVED_NUMBER: u64 = 2;
 
 /// What the rounds of reports have found.
 #[derive(Default)]

@@ -29,6 +29,10 @@ pub struct TableLocks {
     closures: Vec<Closure>,
     /// Rises whenever the schema may have changed.
     pub schema_version: SchemaVersion,
+    /// Whether it has heard of every closure of a prepared transaction, as it has once it has been open in this era.
+    is_caught_up: bool,
+    /// Until then, those that have ended. Another shard may tell of one before it hears so too.
+    redeemed: Vec<TransactionId>,
 }
 
 impl TableLocks {
@@ -77,6 +81,36 @@ impl TableLocks {
     pub fn open_all(&mut self) {
         self.closures.clear();
         self.schema_version += 1;
+        self.is_caught_up = false;
+    }
+
+    pub fn pledge(&mut self, closures: Vec<(TransactionId, TableLock)>) {
+        for (prepared, table_lock) in closures {
+            self.close(table_lock, prepared, Ticket::NONE, Vec::new());
+        }
+    }
+
+    pub fn redeem(&mut self, prepared: TransactionId, closer: TransactionId) {
+        let pledged = self.closures.iter_mut().filter(|closure| closure.closer == prepared);
+        pledged.for_each(|closure| closure.closer = closer);
+        self.redeemed.extend((!self.is_caught_up).then_some(prepared));
+    }
+
+    /// What a newcomer must be told. Call it once all have entered the epoch: the newcomer hears of later changes by itself.
+    pub fn pledged(&self) -> Vec<(TransactionId, TableLock)> {
+        let pledged =
+            self.closures.iter().filter(|it| it.closer.is_prepared() && self.is_caught_up);
+        pledged.map(|closure| (closure.closer, closure.table_lock)).collect()
+    }
+
+    /// Takes in another shard's [`Self::pledged`].
+    pub fn catch_up(&mut self, mut closures: Vec<(TransactionId, TableLock)>) {
+        closures.retain(|(prepared, _)| !self.is_caught_up && !self.redeemed.contains(prepared));
+        self.pledge(closures);
+    }
+
+    pub fn note_caught_up(&mut self) {
+        (self.is_caught_up, self.redeemed) = (true, Vec::new());
     }
 
     pub fn closed(&self) -> impl Iterator<Item = TableLock> {

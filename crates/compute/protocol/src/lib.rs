@@ -10,6 +10,7 @@ mod error;
 pub mod intent;
 mod post;
 mod premise;
+pub mod prepared;
 mod request;
 
 pub use dispenser::{Dispensed, Dispenser, Generation, SequenceCall, Values};
@@ -19,5 +20,5 @@ pub use post::{POST_BELL, Post, Roster};
 pub use premise::Premise;
 pub use request::{
     Awaited, Commit, Cost, KeyLock, LONG_WAIT, LockMode, LockedRow, ReadSet, Reply, Request,
-    RowKey, SampledLeaf, Scan, Span, TableLock, TableLockMode, WaitPolicy, Write,
+    RowKey, SampledLeaf, Scan, Span, TableLock, TableLockMode, WaitPolicy, Write, standby_mark,
 };

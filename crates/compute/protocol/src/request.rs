@@ -9,6 +9,7 @@ use tidepool_base::{
 
 use crate::Premise;
 use crate::intent::{Step, Uncommitted, WriterId};
+use crate::prepared::{Holdings, TwoPhase};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RowKey {
@@ -31,6 +32,11 @@ impl RowKey {
         marked.key.extend_from_slice(&[mark]);
         marked
     }
+}
+
+/// While this row is there, the cluster is a standby, and its sessions only read.
+pub fn standby_mark() -> RowKey {
+    RowKey { tree: TreeId::RESTORE_STATE, key: b"standby"[..].into() }
 }
 
 #[derive(Clone, Debug)]
@@ -129,6 +135,10 @@ pub enum Request {
         mode: TableLockMode,
         wait: bool,
     },
+    /// Gives up a table lock that it has only just closed. The reply is `Unlocked`.
+    Reopen(TableLock),
+    /// Lists its locks, for the record of a prepared transaction. It costs no message.
+    Holdings,
     /// Says that this transaction's client also runs that one, on the same node, so that whoever
     /// waits for one waits for both. It replaces any earlier companion, and costs no message.
     Accompany(TransactionId),
@@ -193,6 +203,7 @@ pub enum Reply {
     Released,
     Reserved,
     Entered(crate::SchemaVersion),
+    Holdings(Box<Holdings>),
     Accompanied,
     Noted,
     Dispensed(crate::Dispensed),
@@ -397,6 +408,7 @@ pub struct Commit {
     /// It repeats a commit of another cluster, with a little added. That one kept to the limit on a
     /// record's size, so this one is not refused for it.
     pub is_history: bool,
+    pub two_phase: Option<Arc<TwoPhase>>,
 }
 
 #[derive(Clone, Debug)]

@@ -16,6 +16,7 @@ use tidepool_base::{
 };
 
 use crate::intent::{Covered, Intent, Step, Uncommitted, Undone, WriterId};
+use crate::prepared::TwoPhase;
 use crate::{
     Commit, Cost, Dispenser, Engine, EngineError, KeyLock, LockMode, LockedRow, Premise, Pushdown,
     Reply, Request, RowKey, Scan, SchemaVersion, SequenceCall, TableLock, TableLockMode,
@@ -301,7 +302,7 @@ impl Engine for MemoryEngine {
 
 impl Database {
     fn recover(&mut self) {
-        for id in self.transactions.keys().copied().collect::<Vec<_>>() {
+        for id in Vec::from_iter(self.transactions.keys().copied().filter(|it| !it.is_prepared())) {
             self.release_all(id);
             self.open(id).doomed = true;
         }
@@ -434,6 +435,14 @@ impl Database {
                 entered.map_err(|stop| if *wait { stop } else { or_fail(stop) })?;
                 Reply::Entered(self.schema_version)
             }
+            Request::Reopen(table_lock) => {
+                let closed = (*table_lock, TableLockMode::Exclusive);
+                self.open(id).table_locks.retain(|held| *held != closed);
+                self.wake_all(id);
+                Reply::Unlocked
+            }
+            // Nothing here loses a prepared transaction's locks, so its record need not list them.
+            Request::Holdings => Reply::Holdings(Box::default()),
             Request::DrawEarly(_) | Request::DiscardDraw => Reply::Noted,
             Request::Sequence(sequence, call) => {
                 let dispenser = self.dispenser.get_or_insert(Dispenser::new(Default::default()));
@@ -715,6 +724,8 @@ impl Database {
     ) -> Result<Option<LockedRow>, Stop> {
         match *premise {
             Premise::Fetch => self.lock(id, row, mode).map(Some),
+            Premise::Any => self.claim_blindly(id, row, mode).map(|()| None),
+            Premise::Peek => self.wait_to_lock(id, row, mode).map(|()| None),
             Premise::FetchUnlessTaken if self.is_taken(row) => Err(Stop::Refused),
             Premise::FetchUnlessTaken => self.lock(id, row, mode).map(Some),
             Premise::Late => match self.lock(id, row, mode) {
@@ -890,6 +901,10 @@ impl Database {
         if self.are_disks_full && !commit.writes.is_empty() {
             return Err(Stop::Failed(EngineError::DiskFull));
         }
+        if let Some(TwoPhase::Redeem(pledge)) = commit.two_phase.as_deref() {
+            self.move_locks(pledge.prepared, id);
+            self.transactions.remove(&pledge.prepared);
+        }
         for write in &commit.writes {
             let row = &write.row;
             let mode = match write.change {
@@ -947,8 +962,30 @@ impl Database {
         }
         let resolved = self.resolve(id, commit);
         self.install(resolved.iter().chain(&commit.writes));
+        if let Some(TwoPhase::Pledge(pledges)) = commit.two_phase.as_deref() {
+            commit.writes.iter().for_each(|write| self.unlock(id, &write.row));
+            self.move_locks(id, pledges[0].prepared);
+        }
         self.release_all(id);
         Ok(Reply::Committed)
+    }
+
+    /// With the intents. As in a cluster, only its record says which table locks a prepared transaction has entered.
+    fn move_locks(&mut self, from: TransactionId, to: TransactionId) {
+        let old = self.transactions.entry(from).or_default();
+        let (locked, mut table_locks) =
+            (std::mem::take(&mut old.locked), std::mem::take(&mut old.table_locks));
+        table_locks.retain(|(_, mode)| *mode == TableLockMode::Exclusive);
+        for row in &locked {
+            let holders = self.locks.get_mut(row).into_iter().flatten();
+            holders.filter(|(holder, _)| *holder == from).for_each(|(holder, _)| *holder = to);
+            let intent = self.intents.remove(&(from, row.clone()));
+            self.intents.extend(intent.map(|intent| ((to, row.clone()), intent)));
+        }
+        let new = self.transactions.entry(to).or_default();
+        new.locked.extend(locked);
+        new.table_locks.extend(table_locks);
+        self.wake_all(from);
     }
 
     fn install<'a>(&mut self, writes: impl Iterator<Item = &'a Write>) {

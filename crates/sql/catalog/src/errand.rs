@@ -1,15 +1,17 @@
 //! Small transactions that commit on their own, beside the client's.
 
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
 
-use tidepool_base::{Key, KeyRange, Row, RowBatch, Timestamp, TransactionId, TreeId};
+use tidepool_base::{Change, Key, KeyRange, Row, RowBatch, Timestamp, TransactionId, TreeId};
+use tidepool_txn::prepared::{Pledge, TwoPhase};
 use tidepool_txn::{
     Commit, Engine, EngineError, Interrupt, LockMode, Reply, Request, RowKey, Scan, SchemaVersion,
-    SequenceCall, TableLock, TableLockMode, Values, WaitPolicy, Write,
+    SequenceCall, TableLock, TableLockMode, Values, WaitPolicy, Write, standby_mark,
 };
 
 type Result<T> = std::result::Result<T, EngineError>;
@@ -207,7 +209,28 @@ impl Errand {
 
     /// The same for a restore or a standby: see [`Commit::is_history`].
     pub async fn commit_history(self, writes: Vec<Write>) -> Result<bool> {
-        self.submit(Commit { writes, is_history: true, ..Commit::default() }).await
+        let two_phase = self.pledges_due_after(&writes).await?.map(Into::into);
+        self.submit(Commit { writes, is_history: true, two_phase, ..Commit::default() }).await
+    }
+
+    /// Another cluster's prepared transactions get their locks here as they are restored, or as a standby is promoted.
+    async fn pledges_due_after(&self, writes: &[Write]) -> Result<Option<TwoPhase>> {
+        let mark = standby_mark();
+        let promotes = writes.iter().any(|it| it.row == mark && it.change == Change::Delete);
+        let mut records = BTreeMap::from_iter(writes.iter().filter_map(|it| match &it.change {
+            Change::Put(row) if it.row.tree == TreeId::PREPARED => {
+                Some((it.row.key.clone(), row.clone()))
+            }
+            _ => None,
+        }));
+        if !promotes && (records.is_empty() || self.read(mark, None).await?.is_some()) {
+            return Ok(None);
+        }
+        let (snapshot, mut rest) = (self.snapshot().await?, Some(KeyRange::default()));
+        while let Some(rows) = self.scan(TreeId::PREPARED, &mut rest, snapshot, 256).await? {
+            records.extend(rows.iter().map(|(key, row)| (key.into(), row.into())));
+        }
+        Ok(Some(Pledge::all_in(&records)).filter(|all| !all.is_empty()).map(TwoPhase::Pledge))
     }
 
     fn submit(self, commit: Commit) -> impl Future<Output = Result<bool>> + use<> {

@@ -89,10 +89,10 @@ async fn free_abandoned_trees(engine: &Rc<dyn Engine>) -> Result<usize, EngineEr
             .filter_map(|(key, _)| key.try_into().ok());
         for tree in keys.map(|key| TreeId(u64::from_be_bytes(key))) {
             let errand = Errand::begin(engine)?;
-            // The lock waits out a commit that is still publishing the tree.
+            // The entry is locked by a commit that is still publishing the tree, and by a prepared transaction that will.
             if errand.close(table_locks::for_tree(tree), false).await?
                 && let Some(Some(listing)) = errand
-                    .lock_all(vec![entry(tree)], LockMode::Update, WaitPolicy::Wait)
+                    .lock_all(vec![entry(tree)], LockMode::Update, WaitPolicy::Skip)
                     .await?
                     .pop()
                 && listing.row.is_some_and(|row| !is_kept(engine, &row))

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidepool_base::{Change, KeyRange, Row, Timestamp, TreeId};
+pub use tidepool_txn::standby_mark;
 use tidepool_txn::{RowKey, TableLock};
 use tidepool_types::Result;
 
@@ -10,16 +11,10 @@ use crate::stored::{self, GARBAGE, OBJECT_IDS, OBJECTS, TRANSACTION_NUMBERS};
 use crate::{Errand, Index, Object, ObjectId, Table};
 
 /// The reserved trees whose rows must last. All are empty until the first DDL.
-pub const CATALOG_TREES: [TreeId; 5] =
-    [TreeId::OUTCOMES, TreeId::SPILLS, OBJECTS, OBJECT_IDS, TRANSACTION_NUMBERS];
+pub const CATALOG_TREES: [TreeId; 6] =
+    [TreeId::PREPARED, TreeId::OUTCOMES, TreeId::SPILLS, OBJECTS, OBJECT_IDS, TRANSACTION_NUMBERS];
 
-/// How far a restore, a standby or a backup has come. It is about this cluster, so it is never restored.
-pub const RESTORE_STATE: TreeId = TreeId(TreeId::FIRST_UNRESERVED.0 - 1);
-
-/// While this row is there, the cluster is a standby, and its sessions only read.
-pub fn standby_mark() -> RowKey {
-    RowKey { tree: RESTORE_STATE, key: b"standby"[..].into() }
-}
+pub const RESTORE_STATE: TreeId = TreeId::RESTORE_STATE;
 
 /// What a standby must close to make these changes. Its users only read, so as at the first site they are
 /// kept out only of what they could not go on reading.

@@ -54,6 +54,7 @@ mod table;
 mod table_locks;
 mod temporary;
 mod transaction_ids;
+mod two_phase;
 mod type_links;
 mod verifier;
 mod virtual_table;

@@ -67,7 +67,7 @@ impl CatalogSession {
         self.charge_temporary(transaction, transaction.written_bytes() as u64, 0).await
     }
 
-    fn temporary_trees(&self) -> Vec<TreeId> {
+    pub(crate) fn temporary_trees(&self) -> Vec<TreeId> {
         let catalog = self.last_seen();
         catalog.temporary_objects().flat_map(Object::trees).collect()
     }

@@ -81,7 +81,7 @@ pub(crate) struct Draft {
     new_ids: BTreeSet<ObjectId>,
     first_draw: Option<crate::ids::Drawn>,
     /// Every tree made, even if a savepoint has undone the step that named it.
-    new_trees: Vec<TreeId>,
+    pub new_trees: Vec<TreeId>,
     /// Those of them that are listed as garbage, because they are filled in private.
     listed_trees: Vec<TreeId>,
     /// The listed trees that no savepoint has seen, and that may therefore be filled further.
@@ -340,6 +340,18 @@ impl CatalogSession {
 
     /// Commits the transaction along with its DDL, and ends it as [`Transaction::commit`] does.
     pub async fn commit(&self, transaction: &Transaction) -> Result<()> {
+        self.finish_statements(transaction).await?;
+        if self.draft.borrow().is_empty() && self.temporary.borrow().is_idle() {
+            return Ok(transaction.commit().await?);
+        }
+        Box::pin(self.commit_draft(transaction)).await?;
+        Box::pin(self.tidy_register()).await;
+        Ok(())
+    }
+
+    /// Does what the statements have left for the transaction's end.
+    #[inline]
+    pub(crate) async fn finish_statements(&self, transaction: &Transaction) -> Result<()> {
         self.mark_ended(transaction).inspect_err(|_| {
             transaction.rollback();
             self.rollback();
@@ -357,11 +369,6 @@ impl CatalogSession {
             )?;
         }
         self.forget_snapshots();
-        if self.draft.borrow().is_empty() && self.temporary.borrow().is_idle() {
-            return Ok(transaction.commit().await?);
-        }
-        Box::pin(self.commit_draft(transaction)).await?;
-        Box::pin(self.tidy_register()).await;
         Ok(())
     }
 
@@ -411,7 +418,7 @@ impl CatalogSession {
     }
 
     /// Writes the draft into the transaction, and returns the trees that its commit makes garbage.
-    async fn stage(
+    pub(crate) async fn stage(
         &self,
         transaction: &Transaction,
         draft: &Draft,
@@ -518,7 +525,7 @@ impl CatalogSession {
         }
     }
 
-    fn abandon(&self, draft: Draft) {
+    pub(crate) fn abandon(&self, draft: Draft) {
         self.forget_values(&draft.new_trees);
         let engine = self.cache.engine.clone();
         draft.new_trees.iter().for_each(|&tree| engine.drop_tree(tree));
@@ -682,11 +689,11 @@ impl Drop for CatalogSession {
 }
 
 impl Draft {
-    fn is_empty(&self) -> bool {
+    pub fn is_empty(&self) -> bool {
         self.steps.is_empty() && self.new_ids.is_empty() && self.new_trees.is_empty()
     }
 
-    fn net_changes(&self) -> BTreeMap<ObjectId, Option<&Object>> {
+    pub fn net_changes(&self) -> BTreeMap<ObjectId, Option<&Object>> {
         net_changes(&self.steps)
     }
 }

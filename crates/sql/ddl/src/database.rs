@@ -195,6 +195,14 @@ impl Ddl<'_> {
         is_forced: bool,
     ) -> Result<Vec<Object>> {
         self.see_off_sessions(database, is_forced).await?;
+        let prepared = tidepool_txn::list_prepared(self.transaction.engine()).await?;
+        let detail = match prepared.iter().filter(|it| it.1.label.database == database.id.0).count()
+        {
+            0 => None,
+            1 => Some("There is 1 prepared transaction using the database.".to_owned()),
+            count => Some(format!("There are {count} prepared transactions using the database.")),
+        };
+        detail.map_or(Ok(()), |detail| Err(in_use(database).with_detail(detail)))?;
         self.close(database.id).await?;
         for object in self.session.cache().objects_of(database.id).await? {
             if !object.trees().is_empty() {
@@ -224,7 +232,7 @@ impl Ddl<'_> {
             }
             self.count_rows(&pause).await?;
         }
-        bail!(OBJECT_IN_USE, "database \"{}\" is being accessed by other users", database.name)
+        Err(in_use(database))
     }
 
     async fn count_rows(&mut self, query: &str) -> Result<u64> {
@@ -348,4 +356,12 @@ fn apply_option(database: &mut Database, option: &ast::DefElem) -> Result<()> {
         }
     }
     Ok(())
+}
+
+fn in_use(database: &Database) -> tidepool_types::SqlError {
+    let name = &database.name;
+    tidepool_types::sql_error!(
+        OBJECT_IN_USE,
+        "database \"{name}\" is being accessed by other users"
+    )
 }

@@ -101,6 +101,11 @@ impl AdvisoryLocks {
         self.holder.is_some()
     }
 
+    /// Whether the holder has a lock for the open transaction, since the session has that key too.
+    pub fn has_lent(&self) -> bool {
+        !self.lent.is_empty()
+    }
+
     pub fn count_held(&self) -> usize {
         self.activity.lock().advisory_locks.len() + self.lent.len()
     }

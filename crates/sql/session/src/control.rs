@@ -119,12 +119,18 @@ impl Session {
         if let Some(transaction) = self.transaction.take() {
             self.catalog.clean_up_after(&transaction);
         }
+        self.leave_block().await;
+        Ok(())
+    }
+
+    /// For a transaction that has been committed or prepared.
+    #[inline]
+    pub(crate) async fn leave_block(&mut self) {
         self.subtransactions.clear();
         self.end_settings(true);
         self.advisory.end_transaction().await;
         self.close_block();
         self.block.has_committed_part = false;
-        Ok(())
     }
 
     async fn commit_work(&mut self) -> Result<()> {
@@ -318,7 +324,10 @@ impl Session {
             Kind::TransStmtPrepare if self.block.phase == Phase::Failed => {
                 self.end_block("ROLLBACK", false).await
             }
-            _ => Err(SqlError::unsupported("two-phase commit")),
+            Kind::TransStmtPrepare => self.prepare_transaction(&statement.gid).await,
+            Kind::TransStmtCommitPrepared => self.finish_prepared(&statement.gid, true).await,
+            Kind::TransStmtRollbackPrepared => self.finish_prepared(&statement.gid, false).await,
+            kind => unreachable!("{kind:?} is no rare statement"),
         }
     }
 

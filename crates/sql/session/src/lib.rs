@@ -43,6 +43,7 @@ mod signal;
 mod statement;
 mod statistics;
 mod subtransaction;
+mod two_phase;
 mod upgrade;
 mod utility;
 mod views;

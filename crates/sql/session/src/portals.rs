@@ -152,6 +152,11 @@ impl Portals {
         running.map(|(name, _)| name.clone()).collect()
     }
 
+    /// Whether the open transaction has declared a cursor WITH HOLD.
+    pub fn has_new_held(&self) -> bool {
+        self.named.values().any(|portal| portal.is_held && portal.number > 0)
+    }
+
     pub fn named(&self) -> &BTreeMap<String, Portal> {
         &self.named
     }

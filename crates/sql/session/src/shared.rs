@@ -39,6 +39,8 @@ pub struct NodeSessions {
     registered: Mutex<BTreeMap<i32, Registered>>,
     first_process_id: AtomicI32,
     pub(crate) signals_in_flight: Semaphore,
+    /// How many more transactions it may prepare before it counts those of the cluster again.
+    pub(crate) preparing_credit: AtomicI32,
     /// Each thread's.
     pub(crate) statistics: Mutex<Vec<Arc<statistics::Table>>>,
 }
@@ -59,6 +61,7 @@ impl NodeSessions {
             registered: Mutex::default(),
             gauge: Arc::default(),
             inbox: Arc::default(),
+            preparing_credit: AtomicI32::new(0),
             first_process_id: AtomicI32::new(1 << OWN_ID_BITS),
             signals_in_flight: Semaphore::new(MAX_SIGNALS_IN_FLIGHT),
             statistics: Mutex::default(),

@@ -54,6 +54,11 @@ impl Parsed {
                 .is_some_and(|node| is_query(node) || matches!(node, NodeEnum::CallStmt(_))),
             runs_alone: node.as_ref().is_some_and(|node| match node {
                 NodeEnum::DiscardStmt(it) => it.target() == DiscardMode::DiscardAll,
+                NodeEnum::TransactionStmt(it) => matches!(
+                    it.kind(),
+                    TransactionStmtKind::TransStmtCommitPrepared
+                        | TransactionStmtKind::TransStmtRollbackPrepared
+                ),
                 _ => tidepool_ddl::runs_alone(node),
             }),
             node,

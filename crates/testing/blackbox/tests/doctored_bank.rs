@@ -276,3 +276,15 @@ fn a_wrong_payday() {
     breaks(Live, |it| run(it).longest_wait_ms.push(90_000.0));
     breaks(Standby, |it| copy(it, Standby, Some(1)).get_mut("payday-debits").unwrap()[0][1] -= 1);
 }
+
+#[test]
+fn a_prepared_transaction_that_is_lost_or_repeated_or_has_lost_its_lock() {
+    breaks(Durable, |it| _ = later(it, "Prepare"));
+    breaks(Backup, |it| copy(it, Backup, Some(Time::MAX)).get_mut("prepared").unwrap().clear());
+    breaks(Atomic, |it| table(it, "vouchers")[0][2] += 1);
+    let finished = |it: &mut History| vec![table(it, "vouchers")[0][0]];
+    breaks(Atomic, |it| *values(later(it, "Finish")) = finished(it));
+    breaks(Durable, |it| {
+        *table(it, "prepared") = [vec![finished(it)], table(it, "prepared").clone()].concat()
+    });
+}

@@ -52,3 +52,17 @@ fn an_epoch_meets_a_move_and_a_round_a_demoted_node() {
 fn a_lock_under_a_copy_meets_a_writer() {
     assert_reached("local_lock_is_surrendered", |seed| Shape::draw(seed, None));
 }
+
+#[test]
+fn a_prepared_transaction_meets_a_recovery_a_queue_ddl_and_a_spill() {
+    for mark in [
+        "prepared_transaction_meets_recovery",
+        "pledge_meets_queue",
+        "closer_meets_prepared_transaction",
+    ] {
+        assert_reached(mark, |seed| Shape::draw(seed, None).with_sql());
+    }
+    assert_reached("prepared_transaction_has_spilled", |seed| {
+        Shape::draw(seed, None).with_spills()
+    });
+}

@@ -113,6 +113,7 @@ async fn run(
     if hub.index == 0 {
         spawn_local(keep_collecting_garbage(engine.clone()));
         spawn_local(super::feed::keep(process.clone(), engine.clone()));
+        spawn_local(super::prepared::keep_watching(process.clone(), engine.clone()));
     }
     let links = Links::start(process.clone(), hub.clone(), main_loop);
     let (same_hub, same_admission) = (hub.clone(), admission.clone());

@@ -29,6 +29,7 @@ mod outbox;
 mod pace;
 mod ports;
 mod prefault;
+mod prepared;
 mod relay;
 mod report;
 mod strain;
@@ -81,6 +82,7 @@ pub(crate) struct Process {
     clients: Arc<tidepool_pgwire::Server>,
     catalogs: Arc<tidepool_catalog::SharedCatalogs>,
     prefault: prefault::Prefault,
+    prepared: Mutex<prepared::Census>,
     drain_requested: Notify,
     is_draining: AtomicBool,
     /// Whether clients on other machines may log in without TLS.
@@ -178,6 +180,7 @@ impl Process {
             secret,
             started: Instant::now(),
             prefault: prefault::Prefault::default(),
+            prepared: Mutex::default(),
             drain_requested: Notify::new(),
             is_draining: AtomicBool::new(false),
             admits_cleartext: AtomicBool::new(false),

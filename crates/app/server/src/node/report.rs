@@ -126,6 +126,7 @@ impl Process {
             (sum.0 + it.queued as u64, sum.1 + it.waited.as_micros() as u64)
         });
         let is_demoted = self.supervisor.lock().is_demoted(now());
+        let prepared = *self.prepared.lock();
         numbers.extend([
             ("queued_transactions", "Transactions that overload keeps from beginning.", queued),
             ("admission_wait_microseconds_total", "Transactions' waits to begin.", queueing),
@@ -148,6 +149,16 @@ impl Process {
                 "demoted",
                 "Whether it has lost its share, for being slow or for flapping.",
                 is_demoted.into(),
+            ),
+            (
+                "prepared_transactions",
+                "In the cluster, as its coordinator counts them.",
+                prepared.count,
+            ),
+            (
+                crate::status::OLDEST_PREPARED,
+                "The age of the oldest of those.",
+                prepared.oldest_seconds,
             ),
             ("members", "Nodes in the cluster.", view.members.len() as u64),
         ]);

@@ -99,10 +99,11 @@ impl Cause {
             | Request::Represent { .. }
             | Request::Withdraw { .. }
             | Request::LetGo
+            | Request::Holdings
             | Request::Accompany(_)
             | Request::Assist(_)
             | Request::Spill { .. } => Cause::Lock,
-            Request::TableLock { .. } => Cause::TableLock,
+            Request::TableLock { .. } | Request::Reopen(_) => Cause::TableLock,
             Request::Commit(_) => Cause::Commit,
             Request::DrawEarly(_) | Request::DiscardDraw | Request::Sequence(..) => Cause::Sequence,
         }

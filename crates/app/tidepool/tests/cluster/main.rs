@@ -67,6 +67,7 @@ mod strangers;
 mod stuck_logs;
 mod takeovers;
 mod threads;
+mod two_phase;
 mod upgrades;
 mod views;
 mod watchers;

@@ -8,6 +8,7 @@ use tidepool_base::{Change, KeyRange, Row, TreeId};
 use tidepool_catalog::{OBJECTS, curtain, standby_mark};
 use tidepool_server::ClusterOptions;
 use tidepool_txn::RowKey;
+use tidepool_txn::prepared::Heading;
 
 use crate::archive::{Archive, KeyOptions};
 use crate::changes::{Changes, parts};
@@ -182,13 +183,20 @@ async fn write_log(
     Ok(())
 }
 
-/// The notes of intents follow the outcomes, or their writers could be taken for failed. The
-/// definitions come last. If they take several commits, a curtain hides them until the final one.
+/// The definitions come last. If they take several commits, a curtain hides them until the final one.
+///
+/// Behind them, and behind the same curtain, come the prepared transactions, whose table locks would keep them out. Each
+/// heading follows its pieces. The notes of intents follow those and the outcomes, or their writers could be taken for failed.
 async fn write_catalog(target: &Target, catalog: Changes, last: &State) -> Result<(), Error> {
-    let (definitions, mut others): (Vec<_>, Vec<_>) =
-        catalog.by_key.into_iter().partition(|(row, _)| row.tree == OBJECTS);
-
-    others.sort_by_key(|(row, _)| row.tree == TreeId::SPILLS);
+    let place = |row: &RowKey| match row.tree {
+        OBJECTS => Some(0),
+        TreeId::PREPARED => Some(1 + u8::from(Heading::name_in(&row.key).is_some())),
+        TreeId::SPILLS => Some(3),
+        _ => None,
+    };
+    let (mut definitions, others): (Vec<_>, Vec<_>) =
+        catalog.by_key.into_iter().partition(|(row, _)| place(row).is_some());
+    definitions.sort_by_key(|(row, _)| place(row));
     let mut definitions: Vec<_> = parts(definitions, BYTES_OF_DEFINITIONS).collect();
     let mut last_part = definitions.pop().unwrap_or_default();
     if !definitions.is_empty() {

@@ -1,6 +1,6 @@
 //! Which of the first site's trees a copy needs.
 //!
-//! Those that the catalog names, and those that a later commit may name: the ones that are listed
+//! Those that the catalog or a prepared transaction names, and those that a later commit may name: the ones that are listed
 //! while a load fills them, and the ones that a big transaction has spilled to. A tree is freed once it
 //! is none of these. The first site never takes such a tree up again, so no later turn writes to it.
 
@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Change, Key, TreeId};
 use tidepool_catalog::{CATALOG_TREES, GARBAGE, OBJECTS, listed_tree, trees_named_by};
+use tidepool_txn::prepared::Heading;
 use tidepool_txn::{RowKey, noted_tree};
 
 use crate::Error;
@@ -26,6 +27,8 @@ pub(crate) struct Listed {
 pub(crate) struct Trees {
     by_object: BTreeMap<Key, Vec<TreeId>>,
     named: BTreeSet<TreeId>,
+    /// By the key of each prepared transaction that has made any.
+    prepared: BTreeMap<Key, Vec<TreeId>>,
     pub listed: Listed,
     /// The keys of the notes that say where intents are.
     spilled: BTreeMap<TreeId, BTreeSet<Key>>,
@@ -33,7 +36,9 @@ pub(crate) struct Trees {
 
 impl Trees {
     pub fn is_named(&self, tree: TreeId) -> bool {
-        CATALOG_TREES.contains(&tree) || self.named.contains(&tree)
+        CATALOG_TREES.contains(&tree)
+            || self.named.contains(&tree)
+            || self.prepared.values().any(|trees| trees.contains(&tree))
     }
 
     pub fn is_kept(&self, tree: TreeId) -> bool {
@@ -81,6 +86,12 @@ impl Trees {
                         newly_named.extend_from_slice(&trees);
                         self.by_object.insert(key.clone(), trees);
                     }
+                }
+                TreeId::PREPARED if Heading::name_in(key).is_some() => {
+                    loosened.extend(self.prepared.remove(key).into_iter().flatten());
+                    let trees = row.map(|row| Heading::decode(row).label.new_trees);
+                    self.prepared
+                        .extend(trees.filter(|it| !it.is_empty()).map(|it| (key.clone(), it)));
                 }
                 GARBAGE if let Some(tree) = listed_tree(key) => {
                     let Listed { unkept, temporary } = &mut self.listed;

@@ -6,7 +6,7 @@
 //! | `Sealing` | its share of the former members' logs | they are fenced before any page is read |
 //! | `Listing` | `Listed` from all | the directory is complete |
 //! | `Replaying` | `Dealt`, and then `Replayed` from all | every logged commit is installed |
-//! | `Relocking` | `Relocked` from all | open transactions hold their locks again |
+//! | `Relocking` | `Relocked` from all | open and prepared transactions hold their locks again |
 //!
 //! A node reaches each of those barriers with the last of its shards (`transport/merge.rs`).
 //!
@@ -16,13 +16,14 @@
 use tidepool_base::control::View;
 use tidepool_base::{Timestamp, planted};
 
+use crate::recovery::prepared::prefetch_records;
 use crate::recovery::relock::Relock;
 use crate::recovery::replay::{Replay, fence_former_members};
 use crate::services::Services;
 use crate::standing::Step;
 use crate::transactions::open::Transactions;
 use crate::transport::merge::Part;
-use crate::transport::message::{Barrier, Message};
+use crate::transport::message::{Barrier, Message, TableLockMessage};
 
 /// How far the members have got in this epoch.
 #[derive(Default)]
@@ -126,7 +127,12 @@ impl Recovery {
                 Step::Entering => unreachable!(),
                 Step::Sealing => self.replay.seal_share(shard),
                 Step::Listing => self.send_holdings(shard),
-                Step::Replaying => self.replay.start(shard),
+                Step::Replaying => {
+                    if shard.standing.coordinator() == Some(shard.me) {
+                        prefetch_records(shard);
+                    }
+                    self.replay.start(shard)
+                }
                 Step::Relocking => self.relock.start(shard, transactions),
                 Step::Open => self.open(shard, transactions),
             }
@@ -141,6 +147,10 @@ impl Recovery {
         for (home, pages) in shard.cache.holdings() {
             shard.send(home, Message::Holdings(pages));
         }
+        let pledged = shard.table_locks.pledged();
+        if !pledged.is_empty() && !planted!(newcomer_misses_pledged_table) {
+            shard.broadcast(Message::TableLock(TableLockMessage::Pledged(pledged)));
+        }
         shard.reach(Barrier::Listed);
     }
 
@@ -148,6 +158,7 @@ impl Recovery {
         if !std::mem::replace(&mut self.has_recovered, true) {
             shard.metrics.recoveries += u64::from(!self.progress.is_recovered);
             shard.table_locks.schema_version += 1;
+            shard.table_locks.note_caught_up();
             transactions.finish_recovery(shard);
         }
         transactions.unpark(shard);

@@ -2,5 +2,6 @@
 
 pub(crate) mod membership;
 pub(crate) mod newcomers;
+pub(crate) mod prepared;
 pub(crate) mod relock;
 pub(crate) mod replay;

@@ -9,6 +9,7 @@ use tidepool_base::{Incarnation, TransactionId, planted};
 use tidepool_cache::{Action, Answer, Handover, Location, Locks, Outcome, Ticket, Want};
 use tidepool_protocol::{EngineError, RowKey};
 
+use crate::recovery::prepared::{PLEDGING_NUMBER, Pledging};
 use crate::services::Services;
 use crate::standing::Step;
 use crate::transactions::Transaction;
@@ -20,6 +21,7 @@ use crate::transport::message::Barrier;
 pub struct Relock {
     has_begun: bool,
     unanswered: BTreeMap<(u64, Ticket), RowKey>,
+    pledging: Pledging,
 }
 
 impl Relock {
@@ -30,6 +32,9 @@ impl Relock {
             if !planted!(survivor_forgets_locks) {
                 transactions.with_each(|it| !it.held.is_empty(), |it| self.ask(shard, it));
             }
+        }
+        if shard.standing.coordinator() == Some(shard.me) && !planted!(recovery_forgets_prepared) {
+            self.pledging.start(shard);
         }
         self.finish(shard);
     }
@@ -60,7 +65,8 @@ impl Relock {
 
     #[inline]
     pub fn awaits(&self, answer: &Answer) -> bool {
-        self.unanswered.contains_key(&(answer.transaction, answer.ticket))
+        answer.transaction == PLEDGING_NUMBER
+            || self.unanswered.contains_key(&(answer.transaction, answer.ticket))
     }
 
     pub fn handle_answer(
@@ -70,6 +76,10 @@ impl Relock {
         from: Incarnation,
         Answer { transaction: number, ticket, page, outcome, .. }: Answer,
     ) {
+        if number == PLEDGING_NUMBER {
+            self.pledging.handle_answer(shard, outcome);
+            return self.finish(shard);
+        }
         let row = self.unanswered.remove(&(number, ticket)).expect("it was awaited");
         let location = Location { page: page.number, node: from };
         match (transactions.get_mut(number).and_then(|it| it.held.get_mut(&row)), outcome) {
@@ -96,7 +106,7 @@ impl Relock {
     }
 
     pub fn is_done(&self) -> bool {
-        self.unanswered.is_empty()
+        self.unanswered.is_empty() && self.pledging.is_done()
     }
 
     fn finish(&self, shard: &mut Services) {

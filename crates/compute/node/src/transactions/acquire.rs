@@ -329,7 +329,8 @@ impl Acquisition {
                 self.waiting_since = Some(shard.now);
             }
             let is_claim = matches!(self.purpose, Purpose::Commit(_));
-            let mut want = Want { is_claim, principal: asker.principal(), ..item.want.clone() };
+            let principal = asker.principal().or_else(|| asker.redeemed());
+            let mut want = Want { is_claim, principal, ..item.want.clone() };
             if is_last && matches!(self.purpose, Purpose::Lock | Purpose::Reserve) {
                 (want.handover, self.predecessor) = (Handover::Takes, None);
             }

@@ -135,16 +135,19 @@ impl Committing {
 
 impl Transaction {
     pub fn start_commit(&mut self, shard: &mut Services, mut commit: Commit) {
+        self.two_phase = commit.two_phase.take();
         let bytes = commit.writes.iter().map(record_bytes).sum::<usize>();
         // Full stores take that too: a backup needs one more, to cover the last commits.
         let is_backup_note = commit.is_history && commit.writes.len() == 1;
-        if bytes > MAX_RECORD_BYTES && !commit.is_history {
+        if bytes > MAX_RECORD_BYTES && !commit.is_history && self.redeemed().is_none() {
             self.turn_down(shard, &commit);
             return self.reply(shard, Err(EngineError::TooLarge));
         } else if (shard.log.stores_are_full || shard.log.room.is_some_and(|room| bytes > room))
             && !commit.writes.is_empty()
             && !self.frees_space(&commit)
             && !is_backup_note
+            // Its locks may be what keeps a table from being dropped.
+            && (self.redeemed().is_none() || crate::wal::is_bulk(&commit.writes))
         {
             self.turn_down(shard, &commit);
             return self.reply(shard, Err(EngineError::DiskFull));
@@ -175,6 +178,7 @@ impl Transaction {
         let shares_log = !self.held.is_empty() && self.may_share_log(shard, &commit.writes);
         if has_claims
             && !shares_log
+            && self.two_phase.is_none()
             && is_brief
             && !commit.may_pass_on
             && (!commit.writes.iter().any(claims_deletion) || planted!(early_deletion))
@@ -355,7 +359,8 @@ impl Transaction {
         shard.log.add(committing.timestamp, id, &committing.writes, committing.owners());
         // It can now fail only with its node, which escrow allows for. Nothing that it wrote can
         // be read before the install.
-        for (RowKey { tree, key }, location) in self.in_demand.drain(..) {
+        let passes_on = !self.pledges();
+        for (RowKey { tree, key }, location) in self.in_demand.drain(..).filter(|_| passes_on) {
             let stamped = Action::Stamped { key };
             shard.cache.submit(self.id, Ticket::NONE, tree, Some(location), stamped);
         }
@@ -367,6 +372,7 @@ impl Transaction {
         shard.metrics.commits += 1;
         shard.metrics.logging += shard.now - self.committing().since;
         if !self.committing().is_from_before(shard.standing.view.era) {
+            self.move_closures(shard);
             return match self.closed.is_empty()
                 || planted!(sql_rows_go_before_definitions)
                 || planted!(schema_version_stays)
@@ -381,7 +387,9 @@ impl Transaction {
     }
 
     pub fn install(&mut self, shard: &mut Services) {
-        if self.committing().writes.iter().any(super::spilling::writes_intent) {
+        if self.two_phase.is_some() {
+            return self.move_pledges(shard);
+        } else if self.committing().writes.iter().any(super::spilling::writes_intent) {
             return self.install_intents(shard);
         }
         let count = self.committing().places.len();

@@ -91,7 +91,7 @@ impl Transaction {
             }
         }
         // A tentative commit may go back to being an open transaction, which must have its rows to itself.
-        let is_final = !commit.is_tentative && self.closed.is_empty();
+        let is_final = !commit.is_tentative && self.closed.is_empty() && !self.pledges();
         let is_chained = commit.may_pass_on || self.chains.is_following();
         if self.in_demand.is_empty() || !is_final || is_chained || !is_unhindered(commit) {
             return;

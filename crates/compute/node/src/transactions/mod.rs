@@ -27,6 +27,7 @@ pub(crate) mod stamping;
 pub(crate) mod surviving;
 pub(crate) mod table_locks;
 pub(crate) mod waiving;
+pub(crate) mod two_phase;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -130,6 +131,8 @@ pub struct Transaction {
     pub writer: Option<tidepool_protocol::intent::WriterId>,
     /// How many scans have borrowed its snapshots. For a borrower, [`Self::extent`] of its lender.
     pub lent_operations: u64,
+    /// Of its commit, until that has been seen to.
+    pub two_phase: Option<std::sync::Arc<tidepool_protocol::prepared::TwoPhase>>,
     pub cost: Cost,
 }
 
@@ -168,6 +171,7 @@ impl Transaction {
             leader: None,
             writer: None,
             lent_operations: 0,
+            two_phase: None,
             cost: Cost::default(),
         }
     }
@@ -277,6 +281,8 @@ impl Transaction {
             Request::TableLock { table_lock, mode, wait } => {
                 self.start_table_lock(shard, table_lock, mode, wait)
             }
+            Request::Reopen(table_lock) => self.reopen_table_lock(shard, table_lock),
+            Request::Holdings => self.reply(shard, Ok(Reply::Holdings(self.holdings().into()))),
             Request::DiscardDraw => self.reply(shard, Ok(Reply::Noted)),
             Request::DrawEarly(sequence) => self.draw_early(shard, sequence),
             Request::Sequence(sequence, call) => self.call_dispenser(shard, sequence, call),
@@ -330,6 +336,9 @@ impl Transaction {
             }
             Work::DrawingKey(_) => self.handle_key_locked(shard, ticket, location, &outcome),
             Work::Taking(_) => self.handle_taken(shard, ticket, location, outcome),
+            Work::Committing(_) if self.two_phase.is_some() => {
+                self.handle_pledge_moved(shard, ticket, location)
+            }
             Work::Committing(_) => self.handle_commit_answer(shard, ticket, from, outcome),
             Work::Unlocking { first, outstanding } if ticket >= *first => {
                 *outstanding -= 1;

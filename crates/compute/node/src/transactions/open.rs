@@ -360,6 +360,11 @@ impl Transactions {
                     |it| it.retry_entering(shard),
                 );
             }
+            TableLockMessage::Pledge(closures) => shard.table_locks.pledge(closures),
+            TableLockMessage::Pledged(closures) => shard.table_locks.catch_up(closures),
+            TableLockMessage::Redeem { prepared, closer } => {
+                shard.table_locks.redeem(prepared, TransactionId { node: from, number: closer })
+            }
             TableLockMessage::Opened { closer } => {
                 self.with(closer, |closer| match closer.work {
                     Work::Idle => closer.handle_parted(shard),

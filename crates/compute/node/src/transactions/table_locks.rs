@@ -240,6 +240,14 @@ impl Transaction {
         shard.cache.submit(self.id, Ticket::NONE, row.tree, location, release);
     }
 
+    pub fn reopen_table_lock(&mut self, shard: &mut Services, table_lock: TableLock) {
+        self.closed.retain(|&closed| closed != table_lock);
+        let (closer, row, table_lock) = (self.id.number, row_of(table_lock), Some(table_lock));
+        let open = TableLockMessage::Open { closer, table_lock, wants_answer: false };
+        shard.broadcast(Message::TableLock(open));
+        self.start_unlock(shard, [(row, Locks::All)].into_iter());
+    }
+
     /// See [`Stage::Announcing`].
     pub fn announce_definitions(&mut self, shard: &mut Services) {
         /// No one closes this one, so to open it only raises the version.

@@ -238,6 +238,15 @@ pub enum TableLockMessage {
     Opened {
         closer: u64,
     },
+    /// Each of these prepared transactions keeps that table lock closed.
+    Pledge(Vec<(TransactionId, TableLock)>),
+    /// All that the sender knows of, for the shards that have yet to open in this era.
+    Pledged(Vec<(TransactionId, TableLock)>),
+    /// What the prepared transaction keeps closed is now the closer's.
+    Redeem {
+        prepared: TransactionId,
+        closer: u64,
+    },
 }
 
 /// A transaction's call on the dispenser.

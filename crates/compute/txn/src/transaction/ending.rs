@@ -101,6 +101,7 @@ impl Transaction {
             may_pass_on,
             schema,
             is_history: false,
+            two_phase: None,
         }))
     }
 

@@ -26,6 +26,7 @@ mod savepoints;
 mod scanner;
 mod spill;
 mod table_locks;
+mod two_phase;
 mod view;
 
 use std::cell::{RefCell, RefMut};
@@ -56,6 +57,7 @@ pub use spill::{
 };
 use table_locks::TableLocks;
 use tidepool_base::{Change, Row, Timestamp, TransactionId, TreeId};
+pub use two_phase::{Decision, Prepared, list_prepared};
 pub use view::{Loan, View, ViewAge};
 use view::{Reads, ViewState};
 

@@ -91,7 +91,11 @@ impl Transaction {
         self.keep_to_script(&request)?;
         let is_interruptible = !matches!(
             request,
-            Request::Unlock(_) | Request::Weaken(_) | Request::Unfollow | Request::Accompany(_)
+            Request::Unlock(_)
+                | Request::Weaken(_)
+                | Request::Reopen(_)
+                | Request::Unfollow
+                | Request::Accompany(_)
         );
         if is_interruptible {
             interrupt.check()?;

@@ -65,6 +65,14 @@ impl Transaction {
         }
         match self.request(Request::TableLock { table_lock, mode, wait }).await? {
             Reply::Entered(version) => {
+                if mode != TableLockMode::Shared
+                    && let Err(error) = Box::pin(self.outwait_prepared(table_lock, wait)).await
+                {
+                    if mode == TableLockMode::Exclusive {
+                        self.request(Request::Reopen(table_lock)).await?;
+                    }
+                    return Err(error);
+                }
                 if mode != TableLockMode::Outwait {
                     self.state().table_locks.0.push((table_lock, mode));
                 }
@@ -72,6 +80,10 @@ impl Transaction {
             }
             reply => unreachable!("{reply:?} to a table_lock"),
         }
+    }
+
+    pub fn has_entered(&self, table_lock: TableLock) -> bool {
+        self.state().table_locks.0.iter().any(|(held, _)| *held == table_lock)
     }
 
     pub fn has_closed(&self, table_lock: TableLock) -> bool {

@@ -10,7 +10,7 @@ use crate::server::{PASSWORD, TestServer, on_both};
 fn tidepool_plays_them() {
     let server = TestServer::start();
     play_all(
-        &["alone", "together", "queueing", "unlike"],
+        &["alone", "together", "queueing", "two-phase", "unlike"],
         &[("user", "tidepool")],
         PASSWORD,
         |_| server.port,
@@ -20,9 +20,12 @@ fn tidepool_plays_them() {
 #[test]
 fn postgres_plays_them() {
     let postgres = Postgres::start();
-    play_all(&["alone", "together", "queueing", "racing"], &[("user", "postgres")], "", |_| {
-        postgres.port()
-    });
+    play_all(
+        &["alone", "together", "queueing", "racing", "two-phase"],
+        &[("user", "postgres")],
+        "",
+        |_| postgres.port(),
+    );
 }
 
 #[test]

@@ -243,7 +243,7 @@ static ALL: &[Definition] = &[
     setting("max_connections", "", Constant),
     setting("max_identifier_length", "63", Constant),
     setting("max_index_keys", "32", Constant),
-    setting("max_prepared_transactions", "0", Constant),
+    setting("max_prepared_transactions", "10000", Constant),
     setting("server_encoding", "UTF8", Constant),
     setting("server_version", SERVER_VERSION, Constant),
     setting("server_version_num", "150000", Constant),

@@ -13,6 +13,7 @@ pub mod payday;
 mod procedures;
 mod standby;
 mod surge;
+mod two_phase;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -137,6 +138,9 @@ pub enum Request {
     PaydayTotal,
     /// The fees so far.
     PaydayFees,
+    Prepare,
+    /// The id of the `Prepare` that it has finished, if any.
+    Finish,
 }
 
 impl Request {
@@ -208,7 +212,7 @@ struct Workload {
     check_reads: fn(&mut Judge),
 }
 
-const WORKLOADS: [Workload; 7] = [
+const WORKLOADS: [Workload; 8] = [
     ledger::WORKLOAD,
     large::WORKLOAD,
     procedures::WORKLOAD,
@@ -216,6 +220,7 @@ const WORKLOADS: [Workload; 7] = [
     migrations::WORKLOAD,
     feeds::WORKLOAD,
     counters::WORKLOAD,
+    two_phase::WORKLOAD,
 ];
 
 /// The database must be empty.

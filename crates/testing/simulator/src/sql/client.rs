@@ -70,6 +70,7 @@ impl Client {
             }
             let job = match self.world.with(|world| world.clients.must_commit) {
                 true if self.random.percent(50) => Job::Ping,
+                _ if self.workload.prepared_percent > 0 && self.random.percent(3) => Job::Seal,
                 _ => self.workload.jobs.pick(&mut self.random),
             };
             let outcome = self.attempt(async |client| client.work(job).await).await;
@@ -271,7 +272,7 @@ impl Client {
         }
     }
 
-    fn accuse(&self, rule: &'static str, detail: String) {
+    pub(super) fn accuse(&self, rule: &'static str, detail: String) {
         let detail = format!("client {}: {detail}, for {}", self.number, self.last_request);
         self.world.with(|world| world.judge(Err(Violation { rule, at: world.now(), detail })));
     }
@@ -298,7 +299,8 @@ impl Client {
     /// Sends statements, the last of which commits.
     pub(super) async fn commit(&mut self, number: i64, statements: &[Statement]) -> Reply {
         self.amend(number, |write| write.outcome = Outcome::Unknown);
-        let reply = self.send(statements).await;
+        let locks = self.world.with(|world| world.sql.history.writes[&number].deed.locks());
+        let reply = self.send_commit(statements, &locks).await;
         self.conclude(number, reply.failure.as_ref());
         reply
     }

@@ -59,7 +59,9 @@ impl Locks {
     }
 
     pub fn waits_by_process(&self) -> Vec<(i32, i32)> {
-        let waits = self.waits.iter().map(|it| self.process_of(it.0).zip(self.process_of(it.1)));
+        // As in PostgreSQL, a prepared transaction shows as process 0.
+        let blocker = |it: TransactionId| self.process_of(it).or(it.is_prepared().then_some(0));
+        let waits = self.waits.iter().map(|it| self.process_of(it.0).zip(blocker(it.1)));
         BTreeSet::from_iter(waits.flatten()).into_iter().collect()
     }
 }

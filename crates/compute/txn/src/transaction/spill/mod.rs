@@ -15,6 +15,7 @@ use batch::Batches;
 use delegation::Delegate;
 pub use delegation::{Delegation, Mandate, PieceId, Receipt, TreeUse};
 use notes::Notes;
+pub(super) use notes::scan;
 pub use notes::{clean_up_after_writers, noted_tree};
 use tidepool_base::{Change, Key, KeyRange, Row, TreeId};
 

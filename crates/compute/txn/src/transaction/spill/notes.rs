@@ -170,7 +170,7 @@ async fn commit(errand: &Transaction, writes: Vec<Write>) -> Result<()> {
 }
 
 /// The first rows of a range as they are now, and the rest of it. No snapshot is held for longer.
-async fn scan(
+pub(in crate::transaction) async fn scan(
     engine: &Rc<dyn Engine>,
     tree: TreeId,
     range: KeyRange,

@@ -93,7 +93,8 @@ impl Client {
         }
         unsent.push(sql("update gauges set level = 0 where shelf = $1", [shelf]));
         unsent.push(self.random.pick(&["commit", "commit", "commit", "rollback"]).into());
-        self.run_all(&unsent).await.map(drop)
+        let lock = sql("select id from shelves where id = $1 for update nowait", [shelf]);
+        self.send_commit(&unsent, &[lock]).await.failure.map_or(Ok(()), Err)
     }
 
     fn any_rows(&mut self) -> RangeInclusive<i64> {

@@ -7,6 +7,7 @@ mod migrations;
 mod reports;
 mod rules;
 mod transfers;
+mod two_phase;
 
 use self::reports::Report;
 pub use self::transfers::Style;
@@ -27,6 +28,7 @@ pub enum Job {
     Book,
     Offend,
     Load,
+    Seal,
 
     Reindex,
     Alter,
@@ -93,7 +95,7 @@ impl Job {
             Job::Transfer(_) => "jobs: transfers",
             Job::Deliver => "jobs: deliveries",
             Job::Report(_) | Job::CheckCards => "jobs: reports",
-            Job::HoldRow | Job::TakeTurn | Job::GoOffCall => "jobs: with locks",
+            Job::HoldRow | Job::TakeTurn | Job::GoOffCall | Job::Seal => "jobs: with locks",
             Job::ChangeCards | Job::Book | Job::Offend => "jobs: with triggers",
             Job::Load | Job::Reload => "jobs: loads",
             Job::Batch => "jobs: batches",
@@ -125,6 +127,8 @@ pub struct Workload {
     pub message_percent: u32,
     pub impatient_percent: u32,
     pub long_pause_per_mille: u32,
+    /// Of the commits, how many take two phases.
+    pub prepared_percent: u32,
 }
 
 impl Workload {
@@ -156,6 +160,7 @@ impl Workload {
             message_percent: random.pick(&[0, 30, 100]),
             impatient_percent: random.pick(&[0, 0, 5, 20]),
             long_pause_per_mille: random.pick(&[0, 0, 2, 10]),
+            prepared_percent: random.pick(&[0, 0, 0, 0, 10, 60]),
         }
     }
 
@@ -208,6 +213,7 @@ impl Client {
             Job::Offend => self.offend().await,
             Job::Overload => self.overload().await,
             Job::Load => self.load().await,
+            Job::Seal => self.seal().await,
             Job::Reindex => self.reindex().await,
             Job::Alter => self.alter().await,
             Job::Tighten => self.tighten().await,

@@ -205,3 +205,6 @@ CREATE DOMAIN weight AS int;
 CREATE TABLE parcels (request bigint, line int, weight weight, PRIMARY KEY (request, line));
 
 CREATE INDEX parcels_by_line ON parcels (line);
+
+-- Prepared transactions lock it whole.
+CREATE TABLE seals (id int);

@@ -1,0 +1,97 @@
+//! Giving prepared transactions their locks again, after the replay and before any request.
+//!
+//! The replay has settled which records exist, and none comes or goes until the cluster opens. So one shard reads them all
+//! and pledges their locks. A standby does not: no one writes there but the first site, which has kept those locks itself.
+
+use std::collections::BTreeMap;
+
+use tidepool_base::{Key, KeyRange, Row, Timestamp, TransactionId, TreeId, mark};
+use tidepool_cache::{Action, Outcome, Ticket};
+use tidepool_protocol::prepared::Pledge;
+use tidepool_protocol::{RowKey, standby_mark};
+
+use crate::services::{LAST_RESERVED_NUMBER, Services};
+use crate::transactions::two_phase::{pledge_closures, pledge_rows};
+
+/// The transaction in whose name this is done.
+pub const PLEDGING_NUMBER: u64 = LAST_RESERVED_NUMBER;
+/// Answers are told apart by their kind.
+const TICKET: Ticket = Ticket(1);
+
+#[derive(Default)]
+pub struct Pledging {
+    has_begun: bool,
+    records: BTreeMap<Key, Row>,
+    outstanding: usize,
+    /// Those that keep a table lock closed, without their rows.
+    closers: Vec<Pledge>,
+}
+
+impl Pledging {
+    pub fn start(&mut self, shard: &mut Services) {
+        // A shard may have joined since this was last called.
+        self.closers.iter().for_each(|pledge| pledge_closures(shard, pledge));
+        if !std::mem::replace(&mut self.has_begun, true) {
+            self.scan(shard, KeyRange::default());
+        }
+    }
+
+    fn scan(&mut self, shard: &mut Services, range: KeyRange) {
+        let scan = Action::Scan {
+            range,
+            snapshot: Timestamp::MAX,
+            is_guess: false,
+            reverse: false,
+            is_bulk: true,
+            is_batched: false,
+            program: None,
+            uncommitted: None,
+        };
+        self.submit(shard, TreeId::PREPARED, scan);
+    }
+
+    fn submit(&mut self, shard: &mut Services, tree: TreeId, action: Action) {
+        self.outstanding += 1;
+        shard.cache.submit(own_id(shard), TICKET, tree, None, action);
+    }
+
+    pub fn handle_answer(&mut self, shard: &mut Services, outcome: Outcome) {
+        self.outstanding -= 1;
+        match outcome {
+            Outcome::Rows { rows, rest } => {
+                self.records.extend(rows.iter().map(|(key, row)| (key.into(), row.into())));
+                if let Some(rest) = rest {
+                    self.scan(shard, rest);
+                } else if !self.records.is_empty() {
+                    let RowKey { tree, key } = standby_mark();
+                    self.submit(shard, tree, Action::Glimpse { key, is_batched: false });
+                }
+            }
+            // It is no standby.
+            Outcome::Row(None) => {
+                mark!(prepared_transaction_meets_recovery);
+                for mut pledge in Pledge::all_in(&std::mem::take(&mut self.records)) {
+                    pledge_rows(shard, own_id(shard), &pledge, || TICKET);
+                    pledge_closures(shard, &pledge);
+                    self.outstanding += std::mem::take(&mut pledge.holdings.rows).len();
+                    self.closers.extend((!pledge.holdings.closed.is_empty()).then_some(pledge));
+                }
+            }
+            _ => self.records.clear(),
+        }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.outstanding == 0
+    }
+}
+
+/// Has the first page loaded beside the replay's, so that a recovery need not wait for the stores once more.
+pub fn prefetch_records(shard: &mut Services) {
+    let glimpse = Action::Glimpse { key: Default::default(), is_batched: true };
+    shard.cache.submit(own_id(shard), Ticket::NONE, TreeId::PREPARED, None, glimpse);
+}
+
+fn own_id(shard: &Services) -> TransactionId {
+    TransactionId { node: shard.me, number: PLEDGING_NUMBER }
+}
