@@ -257,6 +257,17 @@ fn a_setting_that_the_target_lacks_is_refused() {
 }
 
 #[test]
+fn an_audit_trail_goes_on() {
+    let it = Move::new("CREATE USER app");
+    alter_system(&it, &["shared_preload_libraries = pgaudit"]);
+    alter_system(&it, &["pgaudit.log = 'ddl, role'"]);
+    it.source("CREATE EXTENSION pgaudit; ALTER ROLE app SET pgaudit.log = 'write'");
+    it.cut_over();
+    it.assert_same("SHOW pgaudit.log");
+    it.assert_same("SELECT rolconfig FROM pg_roles WHERE rolname = 'app'");
+}
+
+#[test]
 fn text_keeps_its_order_unless_the_operator_consents() {
     let it = Move::new("");
     let import = |from: &str, to: &str| {

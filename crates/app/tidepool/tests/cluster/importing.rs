@@ -139,6 +139,42 @@ fn long_values_are_right_while_the_source_waits_for_a_standby() {
 }
 
 #[test]
+fn a_large_batch_is_applied_by_many_connections_and_is_whole_whenever_they_stop() {
+    let it = Move::new(
+        "CREATE TABLE cards (id int PRIMARY KEY, code int UNIQUE, uses int DEFAULT 0);
+         INSERT INTO cards SELECT id, id FROM generate_series(1, 3000) id;
+         CREATE TABLE swipes (card int); ALTER TABLE swipes REPLICA IDENTITY FULL; INSERT INTO swipes VALUES (1)",
+    );
+    let books = "SELECT sum(id * code), sum(uses), (SELECT count(*) FROM swipes) FROM cards";
+    let swipe = "UPDATE cards SET uses = uses + 1; INSERT INTO swipes SELECT id FROM cards";
+    let await_books = || eventually("the books agree", || it.target(books) == it.source(books));
+    drop(it.follow());
+    for is_decided in [false, true] {
+        // The run ends just before it stores the position, or as if just after.
+        it.target(
+            "CREATE FUNCTION stop() RETURNS trigger LANGUAGE plpgsql
+                 AS 'BEGIN ASSERT NOT EXISTS (TABLE pg_prepared_xacts); RETURN NULL; END';
+             CREATE TRIGGER stop AFTER UPDATE ON tidepool_import.progress EXECUTE FUNCTION stop();
+             ALTER TABLE tidepool_import.progress ENABLE ALWAYS TRIGGER stop",
+        );
+        it.source(swipe);
+        fail(&mut it.import(&["--follow"]));
+        assert_eq!(it.target("SELECT count(*) > 1 FROM pg_prepared_xacts"), ["t"]);
+        it.target(&format!(
+            "DROP FUNCTION stop CASCADE; UPDATE tidepool_import.progress
+             SET applied = split_part(gid, ' ', 2)::bigint FROM pg_prepared_xacts WHERE {is_decided}"
+        ));
+        let _run = it.follow();
+        await_books();
+    }
+    let _run = it.follow();
+    // Each code passes to a row of another connection's.
+    it.source("UPDATE cards SET code = -code; UPDATE cards SET code = 3001 + code");
+    await_books();
+    assert_eq!(it.target("SELECT count(*) FROM pg_prepared_xacts"), ["0"]);
+}
+
+#[test]
 fn a_gap_in_the_changes_is_an_error() {
     let it = Move::new(&format!(
         "CREATE TABLE accounts (id int PRIMARY KEY, balance int, {SPARSE});

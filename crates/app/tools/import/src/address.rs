@@ -47,7 +47,9 @@ impl Address {
 
     /// What the source's roles wrote runs there as its owner, and never as the importing role.
     pub fn of_target(url: &str) -> Result<Address, Error> {
-        let address = Address::parse("target", url, "TIDEPOOL_PASSWORD")?;
+        let mut address = Address::parse("target", url, "TIDEPOOL_PASSWORD")?;
+        // Any node will do, so its many connections use all that are listed.
+        address.config.load_balance_hosts(postgres::config::LoadBalanceHosts::Random);
         Ok(Address { own_settings: CONFINEMENT, ..address })
     }
 

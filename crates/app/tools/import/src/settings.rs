@@ -31,8 +31,9 @@ const TUNING: &str = "
     recursive_worktable_factor scram_iterations seq_page_cost stats_fetch_consistency synchronize_seqscans
     synchronous_commit tcp_ temp_ trace_ track_ update_process_title vacuum_ wal_ work_mem";
 
-/// Any other may keep an audit trail, check passwords, mask columns or run jobs.
-const HARMLESS_LIBRARIES: &str = "auto_explain pg_prewarm pg_stat_statements pg_trgm plpgsql";
+/// These only tune, or tidepool does their work itself. Any other may check passwords, mask columns or run jobs.
+const HARMLESS_LIBRARIES: &str =
+    "auto_explain pg_prewarm pg_stat_statements pg_trgm pgaudit plpgsql";
 
 pub(crate) struct Setting {
     /// `None` for everyone.

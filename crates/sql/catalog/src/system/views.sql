@@ -30,8 +30,13 @@ FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE c.relkind = 
 SELECT d.oid AS datid, d.datname, count(a.pid) AS numbackends
 FROM pg_database d LEFT JOIN pg_stat_activity a ON a.datid = d.oid GROUP BY 1, 2
 
--- pg_stat_archiver pg_stat_bgwriter pg_stat_wal
+-- pg_stat_archiver pg_stat_wal
 SELECT
+
+-- pg_stat_bgwriter
+SELECT 0 AS checkpoints_timed, 0 AS checkpoints_req, 0 AS checkpoint_write_time, 0 AS checkpoint_sync_time,
+  0 AS buffers_checkpoint, 0 AS buffers_clean, 0 AS maxwritten_clean, 0 AS buffers_backend,
+  0 AS buffers_backend_fsync, 0 AS buffers_alloc, timestamptz 'epoch' AS stats_reset
 
 -- pg_shadow
 SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper,

@@ -1,10 +1,11 @@
-//! The net effect of some of the source's transactions, and applying it in one of the target's.
+//! The net effect of some of the source's transactions, and the writes that it comes to.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use postgres::error::SqlState;
 use postgres::{Client, Transaction};
 
+use super::lanes::Write;
 use super::pgoutput::{Field, Relation, Tuple};
 use super::progress::Progress;
 use super::replica::Replica;
@@ -21,11 +22,19 @@ struct Row {
     origin: Tuple,
 }
 
+/// What has become of one key.
+struct Fate {
+    /// Among the table's keys, by their first changes.
+    rank: usize,
+    /// Whether the source had no such key before the batch.
+    is_new: bool,
+    row: Option<Row>,
+}
+
 #[derive(Default)]
 pub(super) struct Batch {
     truncated: BTreeSet<Relation>,
-    /// For each key that changed, its last row if it has one.
-    keyed: BTreeMap<Relation, HashMap<Tuple, Option<Row>>>,
+    keyed: BTreeMap<Relation, HashMap<Tuple, Fate>>,
     /// For tables without a key, in order: the row that goes and the one that comes.
     keyless: Vec<(Relation, Option<Tuple>, Option<Tuple>)>,
     pub bytes: usize,
@@ -36,7 +45,17 @@ impl Batch {
         self.bytes == 0 && self.truncated.is_empty()
     }
 
-    pub fn change(&mut self, replica: &Replica, old: Option<Tuple>, mut new: Option<Tuple>) {
+    /// If so, no other transaction can write to some of its tables meanwhile.
+    pub fn truncates(&self) -> bool {
+        !self.truncated.is_empty()
+    }
+
+    pub fn change(
+        &mut self,
+        replica: &Replica,
+        [old, mut new]: [Option<Tuple>; 2],
+        is_insert: bool,
+    ) {
         let size = |field: &Field| match field {
             Field::Text(text) => 32 + text.len(),
             Field::Unchanged => LONG_VALUE_BYTES,
@@ -53,13 +72,14 @@ impl Batch {
             return;
         };
         let rows = self.keyed.entry(replica.table.relation).or_default();
-        let earlier = rows.insert(origin.clone(), None).flatten();
+        let earlier = fate_of(rows, origin.clone(), is_insert).row.take();
         let Some(mut fields) = new else { return };
         if let Some(earlier) = earlier {
             fill(&mut fields, &earlier.fields);
             origin = earlier.origin;
         }
-        rows.insert(replica.key_of(&fields), Some(Row { fields, origin }));
+        let fate = fate_of(rows, replica.key_of(&fields), false);
+        fate.row = Some(Row { fields, origin });
     }
 
     pub fn truncate(&mut self, relation: Relation) {
@@ -68,25 +88,26 @@ impl Batch {
         self.keyless.retain(|change| change.0 != relation);
     }
 
-    /// All of a table's old rows go before any new one comes, so no unique value is ever held twice.
+    /// Truncates, and deletes from tables without a key. Returns the other writes, which may be made in any order.
     ///
     /// Until the target has been verified, `point` is the source at the snapshot that it is catching
     /// up with.
-    pub fn apply(
+    pub fn begin<'a>(
         self,
-        replicas: &Replicas,
+        replicas: &'a Replicas,
         progress: &Progress,
         mut point: Option<&mut Client>,
         target: &mut Transaction<'_>,
-    ) -> Result<(), Error> {
+    ) -> Result<Vec<Write<'a>>, Error> {
         let name = |relation| format!("ONLY {}", replicas[relation].table.quoted_name);
         truncate(&Vec::from_iter(self.truncated.iter().map(name)), target)?;
-        for (relation, changes) in self.keyed {
-            let replica = &replicas[&relation];
-            let (keys, rows): (Vec<_>, Vec<_>) = changes.into_iter().unzip();
-            let (partial, whole): (Vec<_>, Vec<_>) =
-                rows.into_iter().flatten().partition(|row| row.fields.contains(&Field::Unchanged));
-            let mut rows = match &mut point {
+        let mut writes = Vec::new();
+        for (relation, mut fates) in self.keyed {
+            let (replica, is_exact) = (&replicas[&relation], progress.is_exact(relation));
+            let is_partial = |row: &mut Row| row.fields.contains(&Field::Unchanged);
+            let partial =
+                Vec::from_iter(fates.values_mut().filter_map(|it| it.row.take_if(is_partial)));
+            let completed = match &mut point {
                 // One that is not there has a change still to come.
                 Some(source) => {
                     let keys = partial.iter().map(|row| replica.key_of(&row.fields));
@@ -94,9 +115,17 @@ impl Batch {
                 }
                 None => complete(replica, partial, progress, target)?,
             };
-            rows.extend(whole.into_iter().map(|row| row.fields));
-            replica.delete(target, &keys)?;
-            replica.insert(target, &rows)?;
+            for fields in completed {
+                let fate = fate_of(&mut fates, replica.key_of(&fields), false);
+                fate.row = Some(Row { fields, origin: Tuple::new() });
+            }
+            let mut fates = Vec::from_iter(fates);
+            fates.sort_unstable_by_key(|(_, fate)| fate.rank);
+            writes.extend(fates.into_iter().map(|(key, Fate { is_new, row, .. })| Write {
+                replica,
+                key: Some(key).filter(|_| !(is_new && is_exact)),
+                row: row.map(|row| row.fields),
+            }));
         }
         let mut added = BTreeMap::<Relation, Vec<Tuple>>::new();
         for (relation, old, new) in self.keyless {
@@ -108,8 +137,18 @@ impl Batch {
             }
             rows.extend(new);
         }
-        added.iter().try_for_each(|(relation, rows)| replicas[relation].insert(target, rows))
+        for (relation, rows) in added {
+            let replica = &replicas[&relation];
+            writes.extend(rows.into_iter().map(|row| Write { replica, key: None, row: Some(row) }));
+        }
+        Ok(writes)
     }
+}
+
+/// `is_new` counts only if this is the key's first change.
+fn fate_of(fates: &mut HashMap<Tuple, Fate>, key: Tuple, is_new: bool) -> &mut Fate {
+    let rank = fates.len();
+    fates.entry(key).or_insert(Fate { rank, is_new, row: None })
 }
 
 fn truncate(tables: &[String], target: &mut Transaction<'_>) -> Result<(), Error> {

@@ -2,6 +2,7 @@
 
 mod batch;
 mod cutover;
+mod lanes;
 mod partitions;
 mod pgoutput;
 mod progress;
@@ -121,7 +122,10 @@ fn attempt(
         Some(Progress { stage: Stage::CutOver, name, .. }) => {
             return clean_up(name, &mut reader, &mut keeper);
         }
-        Some(progress) => *slot = Some(progress.name.clone()),
+        Some(progress) => {
+            *slot = Some(progress.name.clone());
+            lanes::recover(progress, &mut keeper)?;
+        }
         None => {}
     }
     let mut watch = Watch::begin(&mut reader)?;
@@ -293,7 +297,8 @@ impl<'a> Import<'a> {
     }
 
     fn stream(&mut self) -> Result<Stream<'a>, Error> {
-        Stream::open(self.source, &mut self.reader, self.replicas, &self.progress)
+        let lanes = lanes::Lanes::new(self.target, self.jobs());
+        Stream::open(self.source, &mut self.reader, self.replicas, &self.progress, lanes)
     }
 
     fn copy(&mut self) -> Result<(), Error> {

@@ -38,6 +38,7 @@ pub(super) enum Message {
         relation: Relation,
         old: Option<Tuple>,
         new: Option<Tuple>,
+        is_insert: bool,
     },
     Truncate(Vec<Relation>),
     Other,
@@ -60,12 +61,12 @@ pub(super) fn decode(mut data: Bytes) -> Option<Message> {
             });
             Message::Relation { relation, columns: columns.collect::<Option<_>>()? }
         }
-        b'I' | b'U' | b'D' => {
+        change @ (b'I' | b'U' | b'D') => {
             let (relation, mut old, mut new) = (data.try_get_u32().ok()?, None, None);
             while let Ok(kind) = data.try_get_u8() {
                 *if kind == b'N' { &mut new } else { &mut old } = Some(tuple(data)?);
             }
-            Message::Change { relation, old, new }
+            Message::Change { relation, old, new, is_insert: change == b'I' }
         }
         b'T' => {
             let (count, _options) = (data.try_get_u32().ok()?, take(data, 1)?);

@@ -13,7 +13,7 @@ use crate::schema::Schema;
 /// The advisory locks of whoever runs the import, and of a run that waits to take over for the cutover.
 pub(super) const RUNNER: i64 = 0x7469_6465_0001;
 pub(super) const SUCCESSOR: i64 = 0x7469_6465_0002;
-/// Shared by the connections that copy pieces, which may outlive the one that holds [`RUNNER`].
+/// Shared by the connections that copy pieces or apply changes, which may outlive the one that holds [`RUNNER`].
 pub(super) const COPIERS: i64 = 0x7469_6465_0003;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -1,5 +1,6 @@
 //! One table that is kept up to date, and the statements that change it on the target.
 
+use std::borrow::Borrow;
 use std::collections::HashSet;
 use std::io::{BufRead, Write};
 
@@ -12,6 +13,7 @@ use crate::Error;
 use crate::rows::Table;
 
 const KEYS_PER_STATEMENT: usize = 1000;
+const MESSAGE_BYTES: usize = 64 << 10;
 
 /// To spell such a key would run the domain's checks as the importing role, on both sides.
 const HAS_DOMAIN_WITHIN_KEY: &str = "
@@ -159,7 +161,11 @@ impl Replica {
         Ok(rows)
     }
 
-    pub fn delete(&self, target: &mut impl GenericClient, keys: &[Tuple]) -> Result<(), Error> {
+    pub fn delete(
+        &self,
+        target: &mut impl GenericClient,
+        keys: &[impl Borrow<Tuple>],
+    ) -> Result<(), Error> {
         let name = &self.table.quoted_name;
         for condition in self.conditions(keys) {
             target.batch_execute(&format!("DELETE FROM ONLY {name} WHERE {condition}"))?;
@@ -168,7 +174,8 @@ impl Replica {
     }
 
     /// Between them, they hold for the rows with these keys.
-    fn conditions(&self, keys: &[Tuple]) -> Vec<String> {
+    fn conditions(&self, keys: &[impl Borrow<Tuple>]) -> Vec<String> {
+        let keys: Vec<&Tuple> = keys.iter().map(Borrow::borrow).collect();
         let columns = || self.key.iter().map(|&position| &self.columns[position]);
         // IN finds its operators by the search path, which is empty.
         if columns().any(|column| column.operator_schema.is_some()) {
@@ -179,15 +186,18 @@ impl Replica {
                 format!("{quoted_name}::{data_type} OPERATOR({schema}.=) {}", column.literal(field))
             };
             let has_key = |key| Vec::from_iter(columns().zip(key).map(is_equal)).join(" AND ");
-            return keys.iter().map(has_key).collect();
+            return keys.into_iter().map(has_key).collect();
         }
         let list = |items: Vec<String>| format!("({})", items.join(", "));
         let values = |key: &Tuple| {
             list(columns().zip(key).map(|(column, field)| column.literal(field)).collect())
         };
         let names = list(columns().map(|column| column.quoted_name.clone()).collect());
-        let has_key_among = |keys: &[Tuple]| {
-            format!("{names} IN (VALUES {})", Vec::from_iter(keys.iter().map(values)).join(", "))
+        let has_key_among = |keys: &[&Tuple]| {
+            format!(
+                "{names} IN (VALUES {})",
+                Vec::from_iter(keys.iter().copied().map(values)).join(", ")
+            )
         };
         keys.chunks(KEYS_PER_STATEMENT).map(has_key_among).collect()
     }
@@ -207,15 +217,18 @@ impl Replica {
         Ok(target.execute(&sql, &[])? == 1)
     }
 
-    pub fn insert(&self, target: &mut impl GenericClient, rows: &[Tuple]) -> Result<(), Error> {
+    pub fn insert(&self, target: &mut impl GenericClient, rows: &[&Tuple]) -> Result<(), Error> {
         if rows.is_empty() {
             return Ok(());
         }
-        let mut sink = target.copy_in(&self.table.copy_in())?;
+        let (mut sink, mut text) = (target.copy_in(&self.table.copy_in())?, Vec::new());
         for row in rows {
-            let fields: Vec<_> = row.iter().map(copy_text).collect();
-            writeln!(sink, "{}", fields.join("\t"))?;
+            spell_for_copy(row, &mut text);
+            if text.len() >= MESSAGE_BYTES {
+                sink.write_all(text.drain(..).as_slice())?;
+            }
         }
+        sink.write_all(&text)?;
         Ok(sink.finish().map(drop)?)
     }
 }
@@ -239,16 +252,22 @@ fn quote(field: &Field) -> String {
     }
 }
 
-fn copy_text(field: &Field) -> String {
-    match field {
-        Field::Text(text) => text
-            .replace('\\', "\\\\")
-            .replace('\t', "\\t")
-            .replace('\n', "\\n")
-            .replace('\r', "\\r"),
-        Field::Null => "\\N".to_owned(),
-        Field::Unchanged => unreachable!("such a row is completed first"),
+fn spell_for_copy(row: &Tuple, line: &mut Vec<u8>) {
+    for (position, field) in row.iter().enumerate() {
+        line.extend((position > 0).then_some(b'\t'));
+        match field {
+            Field::Text(text) => text.bytes().for_each(|byte| match byte {
+                b'\\' => line.extend(b"\\\\"),
+                b'\t' => line.extend(b"\\t"),
+                b'\n' => line.extend(b"\\n"),
+                b'\r' => line.extend(b"\\r"),
+                _ => line.push(byte),
+            }),
+            Field::Null => line.extend(b"\\N"),
+            Field::Unchanged => unreachable!("such a row is completed first"),
+        }
     }
+    line.push(b'\n');
 }
 
 /// As COPY TO spells it.

@@ -6,7 +6,8 @@ use std::sync::Mutex;
 use postgres::Client;
 
 use super::batch::Replicas;
-use super::progress::{COPIERS, Piece};
+use super::lanes::connect_writer;
+use super::progress::Piece;
 use super::replica::Replica;
 use super::walsender::{Lsn, WalSender};
 use crate::address::Address;
@@ -77,10 +78,7 @@ pub(super) fn copy(
     }
     let runner = Mutex::new(&mut *keeper);
     let connect = || {
-        let mut copier = target.connect()?;
-        copier.execute("SELECT pg_advisory_lock_shared($1)", &[&COPIERS])?;
-        // If this is still the run that holds the import, any successor will wait for that lock.
-        runner.lock().expect("no job panics").batch_execute("SELECT")?;
+        let copier = connect_writer(target, &mut **runner.lock().expect("no job panics"))?;
         Ok((rows::reader(source, &point.snapshot)?, copier))
     };
     in_parallel(

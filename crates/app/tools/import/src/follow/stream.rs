@@ -1,11 +1,13 @@
-//! Reading the source's changes, and applying them a batch at a time.
+//! Reading the source's changes, and applying them a batch at a time. The next is read while one is applied.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use postgres::Client;
 use postgres::types::PgLsn;
 
 use super::batch::{Batch, Replicas};
+use super::lanes::{self, Lanes};
 use super::pgoutput::{Message, decode};
 use super::progress::Progress;
 use super::walsender::{Event, Lsn, WalSender};
@@ -16,12 +18,30 @@ const BATCH_TIME: Duration = Duration::from_millis(200);
 const BATCH_BYTES: usize = 16 << 20;
 
 pub(super) struct Stream<'a> {
+    collector: Collector<'a>,
+    lanes: Lanes<'a>,
+    /// It was sent before any position that the caller learns of afterwards, so it lies before any later end.
+    ahead: Option<Collected>,
+    /// Whether a step has failed, and its batch with it.
+    has_gap: bool,
+    /// How old the last transaction that was applied was by then. Zero if there was none.
+    pub lag: Duration,
+}
+
+struct Collector<'a> {
     sender: WalSender,
     replicas: &'a Replicas,
+    /// Everything before this has been collected.
+    reached: Lsn,
     /// The commit of a transaction that has begun to arrive, and was beyond the end of the last batch.
     put_off: Option<Lsn>,
-    /// How old the last transaction that was applied was when the source sent it. Zero if there was none.
-    pub lag: Duration,
+}
+
+struct Collected {
+    batch: Batch,
+    reached: Lsn,
+    /// How old its last transaction was when the source sent it, and when that was.
+    last: Option<(Duration, Instant)>,
 }
 
 impl<'a> Stream<'a> {
@@ -30,6 +50,7 @@ impl<'a> Stream<'a> {
         reader: &mut Client,
         replicas: &'a Replicas,
         progress: &Progress,
+        lanes: Lanes<'a>,
     ) -> Result<Stream<'a>, Error> {
         let mut sender = WalSender::connect(source)?;
         sender.start(&progress.name, progress.applied)?;
@@ -45,7 +66,8 @@ impl<'a> Stream<'a> {
                 between {kept} and {end}. A side was restored, or the slot was moved; start again"
             )));
         }
-        Ok(Stream { sender, replicas, put_off: None, lag: Duration::ZERO })
+        let collector = Collector { sender, replicas, reached: progress.applied, put_off: None };
+        Ok(Stream { collector, lanes, ahead: None, has_gap: false, lag: Duration::ZERO })
     }
 
     /// Applies exactly what committed before `end`.
@@ -65,14 +87,19 @@ impl<'a> Stream<'a> {
     /// The stream can't go on afterwards.
     pub fn has_changes_before(mut self, end: Lsn, progress: &Progress) -> Result<bool, Error> {
         loop {
-            let (batch, reached) = self.collect(end, progress)?;
+            let Collected { batch, reached, .. } = self.next(end, progress)?;
             if !batch.is_empty() || reached >= end {
                 return Ok(!batch.is_empty());
             }
         }
     }
 
-    /// Applies one batch, of transactions that committed before `end`. For `point`, see [`Batch::apply`].
+    fn next(&mut self, end: Lsn, progress: &Progress) -> Result<Collected, Error> {
+        let ahead = self.ahead.take();
+        ahead.map_or_else(|| self.collector.collect(end, progress.applied, &true.into()), Ok)
+    }
+
+    /// Applies one batch, of transactions that committed before `end`. For `point`, see [`Batch::begin`].
     pub fn step(
         &mut self,
         end: Lsn,
@@ -80,33 +107,73 @@ impl<'a> Stream<'a> {
         target: &mut Client,
         progress: &mut Progress,
     ) -> Result<(), Error> {
-        let (batch, reached) = self.collect(end, progress)?;
-        let (began, mut transaction) = (Instant::now(), target.transaction()?);
-        if !batch.is_empty() {
-            // Neither triggers nor foreign keys act: the source has logged their effects.
-            transaction.batch_execute("SET LOCAL session_replication_role = replica")?;
-            batch.apply(self.replicas, progress, point, &mut transaction)?;
-            self.lag += began.elapsed();
+        if std::mem::replace(&mut self.has_gap, true) {
+            return Err(std::io::Error::other("the last changes could not be applied").into());
         }
-        progress.applied = reached;
-        progress.store(&mut transaction)?;
-        Ok(transaction.commit()?)
+        let Collected { batch, reached, last } = self.next(end, progress)?;
+        let Stream { collector, lanes, .. } = self;
+        let (replicas, applied, is_wanted) = (collector.replicas, progress.applied, false.into());
+        self.ahead = std::thread::scope(|scope| {
+            let collect = || collector.collect(end, applied, &is_wanted);
+            let ahead = (reached < end && !batch.is_empty()).then(|| scope.spawn(collect));
+            let outcome = apply((batch, reached), replicas, point, lanes, target, progress);
+            is_wanted.store(true, Relaxed);
+            outcome.and(ahead.map(|it| it.join().expect("the collector panicked")).transpose())
+        })?;
+        self.lag = last.map_or(Duration::ZERO, |(age, sent)| age + sent.elapsed());
+        self.has_gap = false;
+        Ok(())
     }
+}
 
-    /// Takes whole transactions.
-    fn collect(&mut self, end: Lsn, progress: &Progress) -> Result<(Batch, Lsn), Error> {
-        let (mut batch, mut reached, mut open) =
-            (Batch::default(), progress.applied, self.put_off.take());
-        let (began, mut confirmed) = (Instant::now(), None::<Instant>);
-        self.lag = Duration::ZERO;
-        loop {
-            let is_enough = batch.bytes >= BATCH_BYTES || began.elapsed() >= BATCH_TIME;
-            if open.is_none() && (reached >= end || is_enough) {
-                return Ok((batch, reached.min(end)));
+fn apply(
+    (batch, reached): (Batch, Lsn),
+    replicas: &Replicas,
+    point: Option<&mut Client>,
+    lanes: &mut Lanes<'_>,
+    target: &mut Client,
+    progress: &mut Progress,
+) -> Result<(), Error> {
+    let (mut transaction, mut prepared) = (target.transaction()?, Vec::new());
+    if !batch.is_empty() {
+        // Neither triggers nor foreign keys act: the source has logged their effects.
+        transaction.batch_execute("SET LOCAL session_replication_role = replica")?;
+        let truncates = batch.truncates();
+        let writes = batch.begin(replicas, progress, point, &mut transaction)?;
+        match truncates {
+            true => lanes::apply(&Vec::from_iter(&writes), &mut transaction)?,
+            false => {
+                prepared = lanes.prepare(&writes, (&progress.name, reached), &mut transaction)?
             }
-            if confirmed.is_none_or(|then| then.elapsed() >= BATCH_TIME) {
-                self.sender.confirm(progress.applied)?;
-                confirmed = Some(Instant::now());
+        }
+    }
+    progress.applied = reached;
+    progress.store(&mut transaction)?;
+    transaction.commit()?;
+    lanes.commit(&prepared)
+}
+
+impl Collector<'_> {
+    /// Takes whole transactions, for a moment at least, and then until they are wanted or are many.
+    fn collect(
+        &mut self,
+        end: Lsn,
+        applied: Lsn,
+        is_wanted: &AtomicBool,
+    ) -> Result<Collected, Error> {
+        let (mut batch, mut reached, mut open) =
+            (Batch::default(), self.reached, self.put_off.take());
+        let (began, mut confirmed, mut age) = (Instant::now(), None::<Instant>, None);
+        loop {
+            let now = Instant::now();
+            let is_due = now - began >= BATCH_TIME && is_wanted.load(Relaxed);
+            if open.is_none() && (reached >= end || is_due || batch.bytes >= BATCH_BYTES) {
+                self.reached = reached.min(end);
+                return Ok(Collected { batch, reached: self.reached, last: age.zip(Some(now)) });
+            }
+            if confirmed.is_none_or(|then| now - then >= BATCH_TIME) {
+                self.sender.confirm(applied)?;
+                confirmed = Some(now);
             }
             let (data, sent) = match self.sender.next()? {
                 Some(Event::Data(data, sent)) => (data, sent),
@@ -126,7 +193,7 @@ impl<'a> Stream<'a> {
                 Message::Begin { commit } => open = Some(commit),
                 Message::Commit { end, time } => {
                     (reached, open) = (reached.max(end), None);
-                    self.lag = Duration::from_micros((sent - time).max(0) as u64);
+                    age = Some(Duration::from_micros((sent - time).max(0) as u64));
                 }
                 Message::Relation { relation, columns } => {
                     if let Some(replica) = self.replicas.get(&relation)
@@ -139,11 +206,10 @@ impl<'a> Stream<'a> {
                         return Err(super::schema_changed());
                     }
                 }
-                Message::Change { relation, old, new } => {
+                Message::Change { relation, old, new, is_insert } => {
                     if let Some(replica) = is_news(relation) {
-                        let [old, new] =
-                            [old, new].map(|it| it.map(|it| replica.without_generated(it)));
-                        batch.change(replica, old, new);
+                        let rows = [old, new].map(|it| it.map(|it| replica.without_generated(it)));
+                        batch.change(replica, rows, is_insert);
                     }
                 }
                 Message::Truncate(relations) => {
