@@ -16,7 +16,7 @@ use tidepool_base::{
 };
 
 use crate::intent::{Covered, Intent, Step, Uncommitted, Undone, WriterId};
-use crate::prepared::TwoPhase;
+use crate::prepared::{TwoPhase, presence_key};
 use crate::{
     Commit, Cost, Dispenser, Engine, EngineError, KeyLock, LockMode, LockedRow, Premise, Pushdown,
     Reply, Request, RowKey, Scan, SchemaVersion, SequenceCall, TableLock, TableLockMode,
@@ -964,6 +964,7 @@ impl Database {
         self.install(resolved.iter().chain(&commit.writes));
         if let Some(TwoPhase::Pledge(pledges)) = commit.two_phase.as_deref() {
             commit.writes.iter().for_each(|write| self.unlock(id, &write.row));
+            self.hold(id, &presence_key(pledges[0].prepared), Hold::Lock(LockMode::Update));
             self.move_locks(id, pledges[0].prepared);
         }
         self.release_all(id);
