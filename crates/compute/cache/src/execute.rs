@@ -253,7 +253,9 @@ impl PageCache {
             }
             Action::Redeem { key, prepared } => {
                 let grant = (transaction, caller.ticket);
-                locks.change_holders(transaction, &key, leaf(page), outbox, |row| row.redeem(prepared, grant));
+                locks.change_holders(transaction, &key, leaf(page), outbox, |row| {
+                    row.redeem(prepared, grant)
+                });
                 outbox.answer(caller, Outcome::Granted(None));
             }
             Action::Clear { sight } => unblocked = locks.clear(transaction, sight),

@@ -1,6 +1,7 @@
 //! Other people's clients: the programs in `examples/`, and sysbench.
 
 use std::io::Write;
+use std::net::TcpStream;
 use std::process::{Command, Stdio};
 use std::sync::Once;
 
@@ -117,6 +118,36 @@ fn sqlalchemy_with_alembic() {
         succeed(&mut client(&cluster, &format!("alembic -c sqlalchemy/alembic.ini {step}")));
     }
     pays_through_a_failure(&cluster, "python3 sqlalchemy/pay.py");
+}
+
+#[test]
+fn postgres_exporter_scrapes_without_an_error() {
+    let (cluster, ports) = (start("--nodes 1"), tidepool_testbed::Ports::reserve());
+    rows(
+        &mut cluster.connect(0),
+        "SELECT pg_create_logical_replication_slot('watched', 'pgoutput')",
+    );
+    let address = format!("127.0.0.1:{}", ports.first);
+    let url = format!(
+        "postgresql://tidepool:{PASSWORD}@127.0.0.1:{}/tidepool?sslmode=disable",
+        cluster.port(0)
+    );
+    let mut exporter =
+        client(&cluster, &format!("prometheus-postgres-exporter --web.listen-address={address}"));
+    let _exporter = Background::start(exporter.env("DATA_SOURCE_NAME", url));
+    eventually("it listens", || TcpStream::connect(&address).is_ok());
+    let mut scrape = TcpStream::connect(&address).unwrap();
+    scrape.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+    let metrics = std::io::read_to_string(scrape).unwrap();
+    for expected in [
+        "pg_up 1",
+        "pg_exporter_last_scrape_error 0",
+        "pg_scrape_collector_success{collector=\"bgwriter\"} 1",
+        "pg_scrape_collector_success{collector=\"database\"} 1",
+        "slot_name=\"watched\"",
+    ] {
+        assert!(metrics.contains(expected), "no {expected} in\n{metrics}");
+    }
 }
 
 #[test]

@@ -141,6 +141,22 @@ fn a_restored_cluster_and_a_promoted_standby_have_the_locks() {
 }
 
 #[test]
+fn the_change_feed_has_one_when_it_commits() {
+    let cluster = start("--nodes 2");
+    let client = &mut cluster.connect(1);
+    client.batch_execute(SCHEMA).unwrap();
+    rows(client, "SELECT pg_create_logical_replication_slot('books', 'test_decoding')");
+    prepare_all(&cluster);
+    let changes = "SELECT split_part(data, ':', 1) || ' ' || count(*) FROM pg_logical_slot_get_changes('books', NULL, NULL)
+        WHERE data LIKE 'table%' GROUP BY split_part(data, ':', 1) ORDER BY 1";
+    assert_eq!(rows(client, changes), [""; 0]);
+    cluster.kill("node0");
+    commit_all(&cluster, 1);
+    let counts = ["accounts 3", "cards 1", "lines 5000", "loaded 20000"];
+    assert_eq!(rows(client, changes), counts.map(|it| format!("table public.{it}")));
+}
+
+#[test]
 fn only_its_role_or_a_superuser_finishes_one_and_only_in_its_database() {
     let cluster = start("--nodes 1");
     let (admin, mut config) = (&mut cluster.connect(0), cluster.config(0));

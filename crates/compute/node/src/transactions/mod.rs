@@ -26,8 +26,8 @@ pub(crate) mod spilling;
 pub(crate) mod stamping;
 pub(crate) mod surviving;
 pub(crate) mod table_locks;
-pub(crate) mod waiving;
 pub(crate) mod two_phase;
+pub(crate) mod waiving;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;

@@ -19,6 +19,8 @@ impl Transaction {
     pub fn waive_claims(&self, shard: &mut Services, commit: &Commit, claims: &mut [Item]) {
         let is_plain = commit.reads.is_none()
             && !commit.is_history
+            // To redeem its locks would recall the waiver, and so wait for its own installs.
+            && self.two_phase.is_none()
             && self.closed.is_empty()
             && self.writer.is_none()
             && !self.writes_intents;
