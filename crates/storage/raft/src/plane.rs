@@ -236,8 +236,12 @@ impl Plane {
     fn is_being_readmitted(&self, raft: &Raft) -> bool {
         let metrics = raft.metrics();
         let membership = metrics.borrow_watched().membership_config.clone();
-        let lists = membership.membership().get_joint_config();
-        lists.iter().any(|voters| !voters.contains(&self.config.me.0))
+        // Raft's metrics are empty until it has taken its first step.
+        let (lists, record) = (membership.membership().get_joint_config(), self.log.record());
+        lists
+            .iter()
+            .chain(record.lists_of_voters())
+            .any(|voters| !voters.contains(&self.config.me.0))
     }
 
     async fn connect_to_peers(self: Arc<Self>) {

@@ -90,10 +90,15 @@ impl Plane {
         let (named, me) = (self.named_voters(), self.me().0);
         let (mut wanted, mut spare, mut are_all_in) = (BTreeSet::from([me]), BTreeSet::new(), true);
         for &store in named.union(voters).filter(|store| **store != me) {
-            let (last_answer, refuses_calls) = self.peers.get(StoreId(store)).attendance();
+            let peer = self.peers.get(StoreId(store));
+            let ((last_answer, refuses_calls), process) = (peer.attendance(), peer.process());
             let silence = last_answer.map_or(leads_since, |at| at.max(leads_since)).elapsed();
             let is_missed = refuses_calls || silence >= SILENCE_LIMIT;
-            if is_missed && !self.is_reached_by_another(store, voters).await? {
+            // One that has restarted meanwhile may have found itself a voter, and said that it is ready.
+            if is_missed
+                && !self.is_reached_by_another(store, voters).await?
+                && peer.process() == process
+            {
                 continue;
             } else if !named.contains(&store) {
                 spare.insert(store);

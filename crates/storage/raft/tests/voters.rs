@@ -1,7 +1,10 @@
 //! Three voters on real sockets and disks, each on a thread that can be stopped or held up.
 
+use std::collections::BTreeMap;
+use std::future::poll_fn;
 use std::path::PathBuf;
-use std::sync::{Arc, mpsc};
+use std::pin::pin;
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
@@ -21,6 +24,7 @@ struct Voters {
     running: Vec<Option<(Runtime, ControlPlane)>>,
     maps: watch::Sender<Arc<StoreMap>>,
     leaps: u64,
+    when_first_ready: Arc<Mutex<BTreeMap<usize, ControlStatus>>>,
     _ports: Ports,
 }
 
@@ -35,6 +39,7 @@ impl Voters {
             running,
             maps: watch::Sender::default(),
             leaps: 0,
+            when_first_ready: Arc::default(),
             _ports: ports,
         }
     }
@@ -74,7 +79,18 @@ impl Voters {
         })
         .unwrap();
         let (running, accepting) = (plane.clone(), plane.clone());
-        runtime.spawn(async move { panic!("{}", running.run().await) });
+        let when_first_ready = self.when_first_ready.clone();
+        runtime.spawn(async move {
+            let mut run = pin!(running.run());
+            let watched = poll_fn(|context| {
+                let (progress, status) = (run.as_mut().poll(context), running.status());
+                if status.waiting_for.is_none() {
+                    when_first_ready.lock().unwrap().entry(store).or_insert(status);
+                }
+                progress
+            });
+            panic!("{}", watched.await)
+        });
         runtime.spawn(async move {
             loop {
                 accepting.accept(listener.accept().await);
@@ -320,5 +336,19 @@ fn a_second_process_that_takes_itself_for_a_voter_has_no_say() {
     twin.start_with(leader, list);
     thread::sleep(Duration::from_secs(2));
     assert!(!twin.votes(leader));
+    voters.advance();
+}
+
+/// A rolling restart goes on to the next store as soon as the last says that it is ready.
+#[test]
+fn a_voter_that_was_taken_out_is_at_no_moment_ready_before_it_is_back_in() {
+    let mut voters = Voters::created();
+    voters.write_off(1);
+    voters.when_first_ready.lock().unwrap().clear();
+    voters.start(1);
+    eventually(|| voters.when_first_ready.lock().unwrap().contains_key(&1));
+    let all = (0..3).map(StoreId).collect();
+    assert_eq!(voters.when_first_ready.lock().unwrap()[&1].voters, Some(all));
+    voters.stop(0);
     voters.advance();
 }
