@@ -402,7 +402,7 @@ pub struct Commit {
     pub is_tentative: bool,
     /// Whether the rows that it holds may go to [`Premise::Successor`]s before it is durable.
     pub may_pass_on: bool,
-    /// It is refused unless this is still the version when all its claims are granted. After a [`LONG_WAIT`] it fails
+    /// It is refused unless this is still the version when all its claims are granted. After a [`LONG_WAIT`] in a queue it fails
     /// with [`crate::EngineError::DefinitionsChanged`] instead, and the transaction stays open with locks on their keys.
     pub schema: Option<crate::SchemaVersion>,
     /// It repeats a commit of another cluster, with a little added. That one kept to the limit on a

@@ -141,6 +141,8 @@ pub struct Acquisition {
     outstanding: usize,
     /// When this wave began, if it waits for a lock.
     waiting_since: Option<Moment>,
+    /// The same of the first such wave. Time that went on a recovery or on other delays earns no place in a queue.
+    queued_since: Option<Moment>,
     /// The newest timestamp that the shard had heard of when it first asked.
     began: Option<Timestamp>,
     /// Who has handed over the last item, if it has been granted so.
@@ -169,6 +171,7 @@ impl Acquisition {
             first: Ticket::NONE,
             outstanding: 0,
             waiting_since: None,
+            queued_since: None,
             began: None,
             predecessor: None,
             stop: None,
@@ -327,6 +330,7 @@ impl Acquisition {
             self.outstanding += 1;
             if waits {
                 self.waiting_since = Some(shard.now);
+                self.queued_since.get_or_insert(shard.now);
             }
             let is_claim = matches!(self.purpose, Purpose::Commit(_));
             let principal = asker.principal().or_else(|| asker.redeemed());
@@ -698,7 +702,7 @@ impl Transaction {
                 self.handover.is_under_way() || self.held.values().any(Held::is_deferred);
             if acquisition.stop.is_none()
                 && !(self.held.is_empty() && acquisition.items.iter().all(is_insert))
-                && self.asked_at.is_some_and(|it| shard.now - it >= LONG_WAIT)
+                && acquisition.queued_since.is_some_and(|it| shard.now - it >= LONG_WAIT)
                 && !shares_rows
             {
                 return self.keep_place(shard, acquisition);

@@ -137,3 +137,21 @@ fn a_transaction_that_ends_in_the_middle_of_a_recovery_leaves_no_lock() {
         assert!(is_free(&mut cluster, other, 0, LockMode::Update), "after {steps} steps");
     }
 }
+
+/// All the commits in flight would otherwise run again with ordinary locks, one after another on each hot row.
+#[test]
+fn a_commit_that_has_waited_only_for_a_recovery_keeps_no_locks_for_its_next_run() {
+    let (mut cluster, [owner, writer, other]) = start();
+    let transaction = cluster.begin(writer);
+    let Request::Commit(mut guessed) = commit([Write { claim: Premise::Present, ..put(0, 11) }])
+    else {
+        unreachable!()
+    };
+    (guessed.is_tentative, guessed.schema) = (true, Some(cluster.node(writer).schema_version()));
+    cluster.kill_unnoticed(owner);
+    cluster.submit(transaction, Request::Commit(guessed));
+    cluster.rest();
+    cluster.replace(&[owner], []);
+    assert_eq!(cluster.answer(transaction), Ok(Reply::Refused));
+    assert!(is_free(&mut cluster, other, 0, LockMode::Update));
+}

@@ -246,8 +246,9 @@ impl Transaction {
             && !planted!(sql_definitions_not_checked)
         {
             mark!(definitions_change_before_a_lock);
-            // The wait of an earlier run counts too.
-            let has_waited = since.elapsed() >= LONG_WAIT || state.attempt.inherited.is_some();
+            // The wait of an earlier run counts too. One for a recovery doesn't: all would then queue for the hot rows.
+            let has_waited = (LONG_WAIT..self.0.engine.since_eviction()).contains(&since.elapsed())
+                || state.attempt.inherited.is_some();
             // Deferred increments wait in no queue, but would in a run that has inherited locks.
             let has_deferred = (state.buffer.slots().iter())
                 .any(|slot| slot.is_increment() && state.defers_increments_in(slot.row.tree));
