@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 456: 427 fixed, 9 refused, 7 left, 13 no bug.
+Of 458: 429 fixed, 9 refused, 7 left, 13 no bug.
 
 ## backups
 
@@ -106,6 +106,7 @@ Of 456: 427 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [The clock was read ahead of an earlier insert's locks](clock-is-read-ahead-of-an-insert.md) | fixed |
 | promise | [`clock_timestamp()` under a row's lock ran backward](clock-runs-backward-on-a-hot-row.md) | fixed |
 | promise | [A transaction that had committed was answered with 57P01, if its session then lost an advisory lock](commit-reported-as-lost-advisory-locks.md) | fixed |
+| promise | [After a recovery or DDL at full load, some commits waited up to a second for hot rows](convoy-after-a-recovery.md) | fixed |
 | promise | [DDL on any table could still cost a waiter its place in the queue](ddl-costs-a-waiter-its-place.md) | fixed |
 | promise | [Transfers with deferred increments deadlocked after a node's death](deferred-increments-deadlock-in-a-rerun.md) | fixed |
 | promise | [An INSERT draws for its later rows before it waits for an earlier one](insert-draws-for-rows-ahead.md) | left |
@@ -508,6 +509,7 @@ Of 456: 427 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [A second process that took itself for a store became a second leader](second-process-as-a-store.md) | fixed |
 | stop | [A name whose first address was silent could never be called](silent-address-hid-the-next.md) | fixed |
 | stop | [With one name server dead, no link could be made](slow-lookup.md) | fixed |
+| stop | [A restarted store said that it was ready before it was a voter again](store-is-ready-before-it-votes.md) | fixed |
 | stop | [A member that could not commit kept out a node that could](useless-member.md) | fixed |
 | stop | [A write waited without end for a page that could not be read](write-waits-for-a-page.md) | fixed |
 | promise | [During a long statement, a join or a restart of the stores evicted healthy nodes](busy-thread-makes-no-links.md) | fixed |

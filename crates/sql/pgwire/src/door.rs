@@ -45,8 +45,13 @@ impl Arrival {
 }
 
 impl Server {
-    /// `None` if the client wants no session, or has been turned away.
-    pub async fn greet(&self, stream: TcpStream, courier: Option<&dyn Courier>) -> Option<Arrival> {
+    /// `None` if the client wants no session, or has been turned away. The work of a handshake waits for `before_tls`.
+    pub async fn greet(
+        &self,
+        stream: TcpStream,
+        courier: Option<&dyn Courier>,
+        before_tls: impl AsyncFn(),
+    ) -> Option<Arrival> {
         let (place, address) = (self.lobby.enter()?, stream.peer_addr().ok()?);
         _ = stream.set_nodelay(true);
         _ = keepalive::configure(&stream, Keepalive::default());
@@ -54,7 +59,8 @@ impl Server {
         let socket = Socket::new(Stream::Left(stream));
         let patience = Duration::from_secs(self.options.login_timeout_seconds.min(u32::MAX.into()));
         let deadline = Instant::now() + patience;
-        let opening = timeout_at(deadline, self.first_words(&socket, &mut input, courier));
+        let opening =
+            timeout_at(deadline, self.first_words(&socket, &mut input, courier, before_tls));
         let outcome = match contain_future(pin!(place.keep_for(opening))).await {
             Ok(outcome) => outcome?.unwrap_or_else(|_| Err(too_slow())),
             Err(panic) => Err(self.report(panic)),
@@ -80,9 +86,11 @@ impl Server {
         socket: &Socket,
         input: &mut Input,
         courier: Option<&dyn Courier>,
+        before_tls: impl AsyncFn(),
     ) -> Result<Option<Vec<u8>>> {
         let is_direct = socket.peek().await.map_err(lost)? == Some(TLS_HANDSHAKE);
         if is_direct {
+            before_tls().await;
             socket.start_tls(self.tls.config.clone()).map_err(lost)?;
         }
         let mut asked_before = Vec::new();
@@ -104,6 +112,9 @@ impl Server {
                         bail!(PROTOCOL_VIOLATION, "received unencrypted data after SSL request");
                     }
                     let starts_tls = request == TLS_REQUEST && !is_direct;
+                    if starts_tls {
+                        before_tls().await;
+                    }
                     socket.write_all(if starts_tls { b"S" } else { b"N" }).await.map_err(lost)?;
                     if starts_tls {
                         socket.start_tls(self.tls.config.clone()).map_err(lost)?;

@@ -282,7 +282,7 @@ impl Worker {
 
     /// Serves one client until either side ends the connection, all on this thread.
     pub async fn serve(self: Rc<Self>, stream: TcpStream, turnstile: Option<&dyn Turnstile>) {
-        if let Some(arrival) = self.server.greet(stream, None).await {
+        if let Some(arrival) = self.server.greet(stream, None, async || ()).await {
             self.serve_arrival(arrival, turnstile).await;
         }
     }

@@ -4,6 +4,7 @@
 //! On a quiet host a silence of a quarter of a second means trouble. On a host that keeps all its processes waiting now
 //! and then, it may not. So the patience grows with the delays that *most* members have had lately, which a few
 //! bad nodes can't bring about. It also grows for one member while many of its own renewals are late.
+//! A demoted one has all there is: it is known to be slow, and its silence costs the others less than a recovery would.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -44,6 +45,7 @@ struct Attendance {
     delay: Duration,
     /// The mean delay of its last renewals, of which none counts for more than [`FIRST_DELAY`].
     unsteadiness: Duration,
+    is_demoted: bool,
 }
 
 impl Silences {
@@ -70,9 +72,15 @@ impl Silences {
         self.members.retain(|&incarnation, _| view.member_with(incarnation).is_some());
         let (heard, delay) = (self.listened, self.common_delay);
         for member in &view.members {
-            let newcomer =
-                Attendance { heard, last_renewal: None, delay, unsteadiness: Duration::ZERO };
-            self.members.entry(member.incarnation).or_insert(newcomer);
+            let newcomer = Attendance {
+                heard,
+                last_renewal: None,
+                delay,
+                unsteadiness: Duration::ZERO,
+                is_demoted: false,
+            };
+            self.members.entry(member.incarnation).or_insert(newcomer).is_demoted =
+                member.is_demoted();
         }
     }
 
@@ -93,7 +101,10 @@ impl Silences {
     }
 
     pub fn patience_with(&self, incarnation: Incarnation) -> Duration {
-        let own = self.members.get(&incarnation).map(|it| it.unsteadiness * UNSTEADY_TAIL);
+        let own = self.members.get(&incarnation).map(|it| match it.is_demoted {
+            true => LONGEST_PATIENCE,
+            false => it.unsteadiness * UNSTEADY_TAIL,
+        });
         self.patience().max(own.unwrap_or_default().min(LONGEST_PATIENCE))
     }
 

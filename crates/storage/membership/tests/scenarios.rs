@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidepool_base::control::{ControlCommand, ControlEvent};
+use tidepool_base::control::{ControlCommand, ControlEvent, Duty, Slowness};
 use tidepool_base::storage::Reach;
 use tidepool_base::{ClusterId, Epoch, Incarnation, Moment, StoreId};
 use tidepool_membership::timing::TOLERATED_SILENCE;
@@ -350,6 +350,21 @@ fn the_patience_grows_for_one_node_while_it_is_often_late() {
     assert_eq!(cluster.evictions(), 0);
     cluster.nodes[1].running = false;
     cluster.run_until(350, |cluster| cluster.names() == "node0 node2");
+}
+
+#[test]
+fn a_demoted_node_has_the_longest_patience() {
+    let mut cluster = Cluster::of(3);
+    let (member, epoch) = (cluster.nodes[1].incarnation.unwrap(), cluster.state.view.epoch);
+    let command =
+        Command::Assign { member, duty: Duty::Demoted(Slowness::Delay { millis: 50 }), epoch };
+    cluster.append(0, &Proposal { term: cluster.term, command });
+    cluster.run(100);
+    cluster.pause(&[1], 1400);
+    cluster.run(100);
+    assert_eq!(cluster.evictions(), 0);
+    cluster.nodes[1].running = false;
+    cluster.run_until(1600, |cluster| cluster.names() == "node0 node2");
 }
 
 #[test]

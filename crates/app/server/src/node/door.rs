@@ -1,11 +1,13 @@
 //! The thread that takes new sockets. It runs no SQL, so a cancel request never waits for a statement.
 
-use std::cell::RefCell;
+use std::cell::{LazyCell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
+use tidepool_base::Moment;
+use tidepool_net::now;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, LocalOptions};
 use tokio::task::spawn_local;
@@ -61,15 +63,24 @@ impl Door {
     /// last, since the newcomer may be here to end that.
     async fn let_in(self: Rc<Self>, stream: TcpStream) {
         let Process { clients, hubs, .. } = &*self.calls.0;
-        if let Some(arrival) = clients.greet(stream, Some(&self.calls)).await {
+        // Only a socket that goes on to TLS or to a login takes a turn.
+        let turn = LazyCell::new(|| {
             let share = hubs.iter().map(|hub| hub.vitals.demand.lock().share_of_regulars).sum();
-            let delay = self.logins.borrow_mut().delay(tidepool_net::now(), hubs.len(), share);
-            if !delay.is_zero() && arrival.wait_for(tokio::time::sleep(delay)).await.is_none() {
-                return;
-            }
+            self.logins.borrow_mut().take_turn(now(), hubs.len(), share)
+        });
+        let before_tls = async || wait_until(turn.handshake).await;
+        if let Some(arrival) = clients.greet(stream, Some(&self.calls), before_tls).await
+            && arrival.wait_for(wait_until(turn.login)).await.is_some()
+        {
             let threads = hubs.iter().zip(&self.inboxes);
             let best = threads.min_by_key(|(hub, inbox)| (hub.vitals.is_stuck(), inbox.load()));
             best.expect("there is a thread").1.send(arrival).await;
         }
+    }
+}
+
+async fn wait_until(moment: Moment) {
+    if moment > now() {
+        tokio::time::sleep(moment - now()).await;
     }
 }
