@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 458: 429 fixed, 9 refused, 7 left, 13 no bug.
+Of 459: 430 fixed, 9 refused, 7 left, 13 no bug.
 
 ## backups
 
@@ -169,6 +169,7 @@ Of 458: 429 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [While most nodes were slow, one lost its lease or was evicted](slow-majority-costs-a-node-its-place.md) | no bug |
 | promise | [A node behind a slow link fetched its routes again and again](slow-node-fetched-its-routes-again-and-again.md) | fixed |
 | promise | [A stale route walked along a whole level of inner pages](stale-route-walks-a-whole-level.md) | fixed |
+| promise | [Upkeep queued its reads of pages before those of transactions](upkeep-queued-its-reads-before-transactions.md) | fixed |
 
 ## large-transactions
 

@@ -9,5 +9,4 @@ down, a round trip for each level. Over that link every copy was too old when th
 
 **Fix.** While the copy at the end of a path is being fetched, those above it count as fresh for a second.
 
-**Test.** `simulator --like 150 --stack full --seeds 60`: 10 of 57 failed without the fix, and 3 of 60 with it. Seed 150 itself still fails, on a `Sample` that takes 2.4 s. That shape has
-tiny pages and caches, and two slow nodes of four. A sample visits every level's owner, so we take the rest to be the depth of the tree; that was not traced.
+**Test.** `simulator --like 150 --stack full --seeds 60`: 10 of 57 failed without the fix, and 3 of 60 with it. Seed 150 itself then failed for [another cause](upkeep-queued-its-reads-before-transactions.md).

@@ -192,6 +192,7 @@ impl PageCache {
         }
         if let Some(waiting) = self.pool.awaited.get_mut(&id) {
             operation.waited_for_store = true;
+            self.loads.note_waiter(&mut self.site, &operation);
             return waiting.push(operation);
         }
         let home = self.site.homes.of(id);

@@ -46,6 +46,7 @@ mod pledges;
 mod pool;
 mod programs;
 mod queue;
+mod read_queue;
 mod relink;
 mod report;
 mod retire;

@@ -3,8 +3,6 @@
 //! What is read may be a *ghost*, or may hide one (`README.md`). Such a page is written again
 //! before anything may use it.
 
-use std::collections::VecDeque;
-
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tidepool_base::storage::{PageVersion, PageWrite, StorageCommand, StoredPage};
@@ -14,15 +12,13 @@ use tidepool_btree::Page;
 use crate::contents::{Contents, Stored, next_version};
 use crate::message::Operation;
 use crate::pool::Pool;
+use crate::read_queue::ReadQueue;
 use crate::retire::sparse_bytes;
 use crate::site::Site;
 
-const MAX_LOADS_IN_FLIGHT: usize = 512;
-
 #[derive(Default)]
 pub struct Loads {
-    in_flight: usize,
-    queued: VecDeque<PageId>,
+    queue: ReadQueue,
     /// Pages that are being written before they are used, each as it will then be stored.
     repeating: FxHashMap<PageId, StoredPage>,
     /// Pages that turned out, before the directory was complete, to have been dropped.
@@ -33,20 +29,31 @@ impl Loads {
     /// Reads a page that no one owns. Only its home does this, so two nodes never do at once.
     pub fn load(&mut self, site: &mut Site, pool: &mut Pool, mut operation: Operation) {
         operation.waited_for_store = true;
-        self.read(site, operation.page);
+        self.queue.push(operation.page, operation.action.is_background());
+        self.start_loads(site);
         pool.awaited.insert(operation.page, vec![operation]);
     }
 
     pub fn read(&mut self, site: &mut Site, page: PageId) {
-        self.queued.push_back(page);
+        self.queue.push(page, false);
+        self.start_loads(site);
+    }
+
+    /// For another operation on a page that is awaited.
+    pub fn note_waiter(&mut self, site: &mut Site, operation: &Operation) {
+        if !operation.action.is_background() {
+            self.queue.promote(operation.page);
+            self.start_loads(site);
+        }
+    }
+
+    pub fn review(&mut self, site: &mut Site) {
+        self.queue.overlook_stuck_reads(site.now);
         self.start_loads(site);
     }
 
     fn start_loads(&mut self, site: &mut Site) {
-        while self.in_flight < MAX_LOADS_IN_FLIGHT
-            && let Some(page) = self.queued.pop_front()
-        {
-            self.in_flight += 1;
+        while let Some(page) = self.queue.start_next(site.now) {
             site.counters.store_reads += 1;
             site.outbox.storage.push_back(StorageCommand::ReadPage { page });
         }
@@ -60,7 +67,7 @@ impl Loads {
         id: PageId,
         found: StoredPage,
     ) -> Vec<Operation> {
-        self.in_flight -= 1;
+        self.queue.finish(id, site.now);
         self.start_loads(site);
         match (pool.owned.get_index_of(&id), &found) {
             (Some(index), StoredPage::Dropped) => {

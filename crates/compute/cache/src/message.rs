@@ -307,6 +307,16 @@ impl Action {
         )
     }
 
+    /// Whether it is upkeep, or part of a long read.
+    pub(crate) fn is_background(&self) -> bool {
+        match self {
+            Action::Read { is_bulk, .. } | Action::Scan { is_bulk, .. } => *is_bulk,
+            Action::Retire { .. } | Action::RemoveLink { .. } | Action::NameHeir { .. } => true,
+            Action::Detour(detour) => detour.operation.action.is_background(),
+            _ => false,
+        }
+    }
+
     pub(crate) fn is_batched(&self) -> bool {
         match self {
             Action::Read { is_batched, .. }

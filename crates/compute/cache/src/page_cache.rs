@@ -219,6 +219,7 @@ impl PageCache {
         if self.site.now >= self.next_upkeep {
             self.next_upkeep = self.site.now + UPKEEP_INTERVAL;
             self.moves.renew_allowance();
+            self.loads.review(&mut self.site);
             self.pool.write_due_pages(&mut self.site);
             self.pool.tidy(&self.site);
             self.tidy_intents();
