@@ -18,6 +18,8 @@ pub struct BloomFilter {
     kind: Option<Kind>,
     /// A key's bits all lie in one of these.
     words: Vec<[u8; 8]>,
+    /// If it was made in parts: where each starts among the words, and its length.
+    parts: Vec<(u32, u32)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -26,6 +28,8 @@ enum Kind {
     Date,
     Uuid,
     Text,
+    /// The keys are of the type of the column that it is for.
+    Any,
 }
 
 impl BloomFilter {
@@ -33,7 +37,7 @@ impl BloomFilter {
     pub fn of<'k>(id: u64, keys: impl ExactSizeIterator<Item = &'k Value>) -> Option<BloomFilter> {
         let count = Some(keys.len()).filter(|count| *count <= MAX_KEYS)?;
         let words = vec![[0; 8]; 16 + count * BITS_PER_KEY / 64];
-        let mut filter = BloomFilter { id, kind: None, words };
+        let mut filter = BloomFilter { id, kind: None, words, parts: Vec::new() };
         for key in keys.filter(|key| !key.is_null()) {
             let (_, hash) = hash(key).filter(|it| *filter.kind.get_or_insert(it.0) == it.0)?;
             let (place, bits) = filter.bits(hash);
@@ -47,7 +51,7 @@ impl BloomFilter {
     pub fn may_have(&self, value: &Value) -> bool {
         match hash(value) {
             _ if value.is_null() || self.kind.is_none() => false,
-            Some((kind, hash)) if Some(kind) == self.kind => {
+            Some((kind, hash)) if self.kind == Some(Kind::Any) || self.kind == Some(kind) => {
                 let (place, bits) = self.bits(hash);
                 self.words.get(place).is_none_or(|word| u64::from_le_bytes(*word) & bits == bits)
             }
@@ -59,10 +63,52 @@ impl BloomFilter {
         size_of::<BloomFilter>() + size_of_val(&self.words[..])
     }
 
-    fn bits(&self, hash: u64) -> (usize, u64) {
-        let place = ((hash >> 32) * self.words.len() as u64) >> 32;
-        (place as usize, 1 << (hash & 63) | 1 << (hash >> 6 & 63) | 1 << (hash >> 12 & 63))
+    /// From what [`part_of`] has made of the keys that [`part_for`] gives each.
+    pub fn of_parts(id: u64, all: &[Vec<u8>]) -> BloomFilter {
+        let (mut words, mut parts) = (Vec::new(), Vec::new());
+        for (part, _) in all.iter().map(|bytes| bytes.as_chunks()) {
+            parts.push((words.len() as u32, part.len() as u32));
+            words.extend_from_slice(part);
+        }
+        BloomFilter { id, kind: Some(Kind::Any), words, parts }
     }
+
+    #[inline]
+    fn bits(&self, hash: u64) -> (usize, u64) {
+        let part = self.parts.get(part_for(hash, self.parts.len())).copied();
+        let (start, length) = part.unwrap_or((0, self.words.len() as u32));
+        let (place, bits) = bits_among(hash, length as usize);
+        (start as usize + place, bits)
+    }
+}
+
+#[inline]
+fn bits_among(hash: u64, words: usize) -> (usize, u64) {
+    let place = ((hash >> 32) * words as u64) >> 32;
+    (place as usize, 1 << (hash & 63) | 1 << (hash >> 6 & 63) | 1 << (hash >> 12 & 63))
+}
+
+/// It goes by bits that nothing else does.
+#[inline]
+pub fn part_for(hash: u64, parts: usize) -> usize {
+    ((hash >> 18 & 0x3fff) as usize * parts) >> 14
+}
+
+/// The words for some keys, given the bytes of their hashes.
+pub fn part_of(hashes: &[u8]) -> Vec<u8> {
+    let (hashes, _) = hashes.as_chunks();
+    let mut words = vec![0_u64; 2 + hashes.len() * BITS_PER_KEY / 64];
+    for hash in hashes {
+        let (place, bits) = bits_among(u64::from_le_bytes(*hash), words.len());
+        words[place] |= bits;
+    }
+    words.into_iter().flat_map(u64::to_le_bytes).collect()
+}
+
+/// `None` for a value that every filter passes.
+#[inline]
+pub fn hash_of(value: &Value) -> Option<u64> {
+    hash(value).map(|(_, hash)| hash)
 }
 
 #[inline]

@@ -332,7 +332,7 @@ impl Plan {
 }
 
 /// Cloning recurses without a look at the stack, and a deep stack is too dear to set up each time.
-fn copy_of(program: &Program) -> Program {
+pub(crate) fn copy_of(program: &Program) -> Program {
     let mut nodes = 0;
     program.for_each(&mut |_| nodes += 1);
     if nodes <= 32 { with_room(|| program.clone()) } else { with_deep_stack(|| program.clone()) }

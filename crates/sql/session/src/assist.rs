@@ -36,7 +36,7 @@ struct Mute(Arc<Interrupt>);
 
 async fn perform(job: Job, host: &mut dyn Host, team: &Rc<Team>, brief: &[u8]) -> Result<()> {
     match job {
-        Job::Query => Err(SqlError::unsupported("a query in workers")),
+        Job::Query => tidepool_query::run_fragment(host, team, brief).await,
         Job::Write => tidepool_query::write_pieces(host, team, brief).await,
         Job::Copy => tidepool_ddl::store_chunks(host, team, brief).await,
         Job::Build => tidepool_ddl::build_share(host, team, brief).await,

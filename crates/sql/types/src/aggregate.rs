@@ -197,6 +197,11 @@ impl Accumulator {
         }
     }
 
+    /// Whether workers may share a group. As in PostgreSQL, the last digits of a float then vary.
+    pub fn is_divisible(&self) -> bool {
+        self.is_mergeable() || matches!(self.state, State::Fold(..) | State::FloatSpread(..))
+    }
+
     pub fn merge(&mut self, other: &Accumulator) -> Result<()> {
         match (&mut self.state, &other.state) {
             (State::Count, State::Count) => {}
@@ -206,9 +211,50 @@ impl Accumulator {
                 *sum = sum.add(more)?;
                 *squares = squares.add(more_squares)?;
             }
+            (State::FloatSpread(_, sum, squares), State::FloatSpread(_, more, more_squares)) => {
+                let (own, others) = (self.count as f64, other.count as f64);
+                let distance = if own * others > 0.0 { *sum / own - more / others } else { 0.0 };
+                let between = own * others * distance * distance / (own + others).max(1.0);
+                *sum = float::add(*sum, *more)?;
+                *squares = match sum.is_finite() {
+                    true => float::checked(*squares + more_squares + between, false, true)?,
+                    false => f64::NAN,
+                };
+            }
             _ => return Err(SqlError::internal("these aggregates cannot be merged")),
         }
         self.count += other.count;
+        Ok(())
+    }
+
+    /// The state, for [`Self::merge_part`]. The commonest are plain numbers.
+    pub fn to_part(&self) -> Result<Value> {
+        Ok(match &self.state {
+            _ if self.count == 0 => Value::Null,
+            State::Count => Value::Int(self.count),
+            State::IntegerSum(sum, Total::Int8 | Total::Numeric)
+                if let Ok(sum) = i64::try_from(*sum) =>
+            {
+                Value::Int(sum)
+            }
+            State::Fold(fold, value) if *fold != Fold::Average => value.copied(),
+            _ => postcard::to_stdvec(self).map_err(SqlError::internal)?.into(),
+        })
+    }
+
+    #[inline]
+    pub fn merge_part(&mut self, part: &Value) -> Result<()> {
+        match (&mut self.state, part) {
+            (_, Value::Null) => return Ok(()),
+            (State::Count, Value::Int(count)) => self.count += count - 1,
+            (State::IntegerSum(sum, _), Value::Int(more)) => *sum += i128::from(*more),
+            (State::Fold(fold, state), _) if *fold != Fold::Average => fold.combine(state, part)?,
+            _ => {
+                return self
+                    .merge(&postcard::from_bytes(part.as_bytes()?).map_err(SqlError::internal)?);
+            }
+        }
+        self.count += 1;
         Ok(())
     }
 

@@ -94,6 +94,12 @@ impl Function {
         builtin::overloads(name).is_some()
     }
 
+    /// Whether another node would make the very same of it.
+    pub fn can_travel(&self) -> bool {
+        let whole = |it: &Function| format!("{it:?}");
+        Function::resolve(self.name, &self.arguments).is_ok_and(|it| whole(&it) == whole(self))
+    }
+
     /// The extension that has a function of this name. It resolves as `extension.name`.
     pub fn extension_of(name: &str) -> Option<&'static str> {
         let has = |functions: &str| functions.split(' ').any(|known| known == name);

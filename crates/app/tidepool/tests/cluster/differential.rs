@@ -85,6 +85,18 @@ fn generated_changes_get_postgresqls_answers_from_workers() {
 }
 
 #[test]
+fn generated_queries_get_postgresqls_answers_from_workers() {
+    // With no cost, even the rows of one leaf are dealt out to all workers.
+    let forced = |part: &(Subject, u64, u64)| {
+        format!("-c debug_parallel_query=on -c parallel_setup_cost={}", part.1)
+    };
+    let parts = [(Subject::Queries, 0, 70), (Subject::Queries, 1000, 71), (Subject::Rights, 0, 72)];
+    compare_with(Postgres::start(), &parts, forced, |pair, &(subject, _, seed)| {
+        pair.run_generated(subject, 800, seed)
+    });
+}
+
+#[test]
 fn a_hundred_thousand_generated_statements_get_postgresqls_answers() {
     use Subject::{Changes, Expressions, Queries};
     let parts = [

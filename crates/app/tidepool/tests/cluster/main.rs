@@ -47,6 +47,7 @@ mod online_ddl;
 mod open_transactions;
 mod operating;
 mod outcomes;
+mod parallel_reads;
 mod parallel_writes;
 mod payday;
 mod plans;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidepool_base::{Timestamp, TransactionId};
+use tidepool_base::{Timestamp, TransactionId, planted};
 
 use super::{Isolation, Result, Transaction};
 use crate::{Reply, Request, Span};
@@ -22,6 +22,11 @@ impl Transaction {
     /// For a new transaction. It then reads at `snapshot`, which `leader` holds.
     pub async fn assist(&self, leader: TransactionId, snapshot: Timestamp) -> Result<()> {
         self.request(Request::Assist(leader)).await?;
+        let snapshot = if planted!(sql_worker_takes_own_snapshot) {
+            self.take_snapshot().await?
+        } else {
+            snapshot
+        };
         let (operations_seen, state) = (self.0.engine.short_operations(), &mut *self.state());
         (state.isolation, state.snapshot) = (Isolation::RepeatableRead, Some(snapshot));
         state.courtesy = Some(Box::new(Courtesy { operations_seen, owed: Duration::ZERO }));

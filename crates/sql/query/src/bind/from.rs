@@ -275,6 +275,8 @@ impl<'a> Binder<'a> {
             alone: false,
             takes: None,
             must_read_rows: false,
+            keeps_order: false,
+            share: None,
         };
         let family =
             self.catalog.descendants_of(scan.of.table.id).into_iter().chain([&scan.of.table]);

@@ -12,7 +12,7 @@ use super::tape::Tape;
 use super::wait::Step;
 use crate::Host;
 use crate::expr::Expr;
-use crate::node::{Aggregate, JoinMethod, KeyTerm, Kind, Node};
+use crate::node::{Aggregate, JoinMethod, KeyTerm, Kind, Node, Phase};
 
 /// At most so many groups that have ended are given before more are read. It starts with one, for a LIMIT's sake.
 const MAX_ENDED_GROUPS: usize = 256;
@@ -27,6 +27,8 @@ pub struct Grouping<'p> {
     /// The grouping sets that the last row has yet to be added to.
     sets: std::ops::Range<usize>,
     is_in_order: bool,
+    /// Its groups are partial, and so may be given more than once.
+    may_give_early: bool,
     ended_groups: usize,
     /// The keys' slots as the input has left them. A key that is a column is given in that column's slot.
     newest: Vec<Value>,
@@ -52,6 +54,8 @@ impl<'p> Grouping<'p> {
                 && !aggregate.shares_input_slots
                 && !keys.is_empty()
                 && come_together(&keys, &node.inputs[0]),
+            may_give_early: matches!(aggregate.phase, Phase::Partial(_))
+                && !aggregate.shares_input_slots,
             groups,
             stage: Stage::Reading,
             sets: 0..0,
@@ -67,7 +71,9 @@ impl<'p> Grouping<'p> {
             self.groups.make_room(run)?;
             if let Some(set) = self.sets.next() {
                 self.groups.add(set, context)?;
-            } else if self.is_in_order && self.groups.has_ended(self.ended_groups) {
+            } else if self.is_in_order && self.groups.has_ended(self.ended_groups)
+                || self.may_give_early && self.groups.is_ripe()
+            {
                 return Ok(false);
             } else if !self.input.peek(run, host)? {
                 return Ok(true);
@@ -80,14 +86,19 @@ impl<'p> Grouping<'p> {
             } else {
                 self.groups.evaluate(run, host)?;
                 self.input.consume();
-                self.sets = 0..self.aggregate.sets.len();
+                self.sets = match self.aggregate.phase {
+                    Phase::Final(set) => {
+                        run.slots[set.0].as_int().map(|it| it as usize..it as usize + 1)?
+                    }
+                    _ => 0..self.aggregate.sets.len(),
+                };
             }
         }
     }
 }
 
 /// Whether the rows that agree in all these keys come one after another.
-fn come_together(keys: &[&Expr], mut input: &Node) -> bool {
+pub fn come_together(keys: &[&Expr], mut input: &Node) -> bool {
     let scan = loop {
         match &input.kind {
             Kind::Scan(scan) if scan.takes.is_none() => break scan,

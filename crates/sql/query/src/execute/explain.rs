@@ -13,7 +13,8 @@ use super::instance::Operators;
 use crate::bind::syntax::{each, optional};
 use crate::expr::{Deferred, Expr, Operation};
 use crate::node::{
-    Action, Computed, Estimate, JoinKind, JoinMethod, KeyTerm, Kind, Node, Program, Scan, SortKey,
+    Action, Computed, Estimate, JoinKind, JoinMethod, KeyTerm, Kind, Node, Phase, Program, Route,
+    Scan, SortKey,
 };
 use crate::parse::with_room;
 use crate::{Host, OutputColumn};
@@ -39,8 +40,10 @@ enum Format {
 #[derive(Default)]
 pub struct Profile(FxHashMap<usize, Counts>);
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, serde::Serialize, serde::Deserialize)]
 pub struct Counts {
+    /// Of a gather: how many have made its rows.
+    pub workers: usize,
     pub loops: u64,
     pub rows: u64,
     pub pushed_down: bool,
@@ -51,10 +54,17 @@ pub struct Counts {
     /// Whether the present loop has yet to give a row.
     pub is_starting: bool,
     /// When it was asked for the row that it is working on.
+    #[serde(skip)]
     pub asked: Option<Instant>,
 }
 
 impl Counts {
+    /// Takes in a worker's.
+    pub fn add(&mut self, other: Counts) {
+        (self.loops, self.rows) = (self.loops + other.loops, self.rows + other.rows);
+        (self.startup, self.total) = (self.startup + other.startup, self.total + other.total);
+    }
+
     pub fn note_answer(&mut self, is_row: bool) {
         let taken = self.asked.take().map_or(Duration::ZERO, |asked| asked.elapsed());
         (self.rows, self.total) = (self.rows + u64::from(is_row), self.total + taken);
@@ -306,7 +316,13 @@ impl Printer<'_> {
             let cte = &program.ctes[*id];
             below.push((Some(format!("CTE {}", cte.name)), with_room(|| self.step(&cte.node))));
         }
-        below.extend(node.inputs.iter().map(|input| (None, with_room(|| self.step(input)))));
+        let launched = self.profile.as_mut().map(|profile| profile.of(node).workers);
+        match &node.kind {
+            Kind::Gather(gather) if launched != Some(0) => below = self.fragment(&gather.fragment),
+            _ => {
+                below.extend(node.inputs.iter().map(|input| (None, with_room(|| self.step(input)))))
+            }
+        }
         for id in subqueries {
             if self.shown.insert(id) {
                 below.push((
@@ -316,6 +332,9 @@ impl Printer<'_> {
             }
         }
         let (title, mut details) = self.describe(node);
+        if let (Kind::Gather(_), Some(count)) = (&node.kind, launched) {
+            details.push(("Workers Launched", count.to_string()));
+        }
         details.retain(|detail| !detail.1.is_empty());
         let counts = self.profile.as_mut().map(|profile| *profile.of(node));
         details.extend(
@@ -331,6 +350,17 @@ impl Printer<'_> {
             is_timed: self.options.timing,
             below,
         }
+    }
+
+    fn fragment(&mut self, program: &Program) -> Vec<(Option<String>, Step)> {
+        let (profile, shown) = (self.profile.take(), BTreeSet::new());
+        let (mut printer, mut steps) = (Printer { program, profile, shown, ..*self }, Vec::new());
+        for cte in program.ctes.iter().filter(|cte| cte.readers > 0) {
+            steps.push((Some(format!("CTE {}", cte.name)), printer.step(&cte.node)));
+        }
+        steps.push((None, printer.step(&program.root.inputs[0])));
+        self.profile = printer.profile;
+        steps
     }
 
     fn describe(&self, node: &Node) -> (String, Vec<(&'static str, String)>) {
@@ -398,7 +428,11 @@ impl Printer<'_> {
                 ("Filter", Some(("Filter", self.list(conditions, " AND "))))
             }
             Kind::Aggregate(aggregate) => (
-                "Aggregate",
+                match aggregate.phase {
+                    Phase::Whole => "Aggregate",
+                    Phase::Partial(_) => "Partial Aggregate",
+                    Phase::Final(_) => "Finalize Aggregate",
+                },
                 Some(("Group Key", self.list(aggregate.keys.iter().map(|it| &it.1), ", "))),
             ),
             Kind::Window(_) => ("WindowAgg", None),
@@ -416,7 +450,27 @@ impl Printer<'_> {
             Kind::SetOperation { .. } => ("Except", None),
             Kind::Recursive { .. } => ("Recursive Union", None),
             Kind::With(_) => ("With", None),
-            Kind::Barrier => ("Barrier", None),
+            Kind::Barrier | Kind::Presorted(_) => ("Barrier", None),
+            Kind::Solo => ("First Worker Only", None),
+            Kind::Gather(gather) => {
+                let is_merge = matches!(&gather.fragment.root.kind, Kind::Exchange(it) if !it.order.is_empty());
+                let planned = Some(("Workers Planned", gather.workers.to_string()));
+                (if is_merge { "Gather Merge" } else { "Gather" }, planned)
+            }
+            Kind::Exchange(exchange) => {
+                let (title, keys) = match &exchange.route {
+                    Route::Hash(keys) => ("Redistribute", &keys[..]),
+                    Route::InTurn => ("Redistribute", &[][..]),
+                    Route::Everyone => ("Broadcast", &[][..]),
+                    Route::First | Route::Leader => ("Collect", &[][..]),
+                };
+                let details = vec![
+                    ("Hash Key", self.list(keys, ", ")),
+                    ("Merge Key", self.sort_keys(&exchange.order)),
+                    ("Filter Key", self.list(exchange.filters.iter().map(|it| &it.key), ", ")),
+                ];
+                return (title.to_owned(), details);
+            }
             Kind::Lock(lock) if lock.only_row.is_some() => ("LockRows by Key", None),
             Kind::Lock(_) => ("LockRows", None),
         };
@@ -468,7 +522,8 @@ impl Printer<'_> {
             if scan.alias == table.name { String::new() } else { format!(" {}", scan.alias) };
         let details =
             vec![("Key", self.keys(access)), ("Filter", self.list(&scan.filter, " AND "))];
-        (format!("{method} on {}{alias}", table.name), details)
+        let shared = if scan.share.is_some() { "Parallel " } else { "" };
+        (format!("{shared}{method} on {}{alias}", table.name), details)
     }
 
     fn sort_keys(&self, keys: &[SortKey]) -> String {

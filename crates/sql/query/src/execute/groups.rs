@@ -15,7 +15,7 @@ use super::sorter::Sorter;
 use super::tape::{Split, Tape};
 use super::wait::Step;
 use crate::Host;
-use crate::node::{Aggregate, AggregateCall};
+use crate::node::{Aggregate, AggregateCall, Phase};
 use crate::pushdown::Summary;
 
 pub struct Groups<'p> {
@@ -108,6 +108,12 @@ impl<'p> Groups<'p> {
             && self.len() > if is_large() { 1 } else { count }
     }
 
+    /// Whether groups that will be merged again had better be given now, than spilled later.
+    #[inline]
+    pub fn is_ripe(&self) -> bool {
+        (self.memory.bytes() > self.memory.budget().limit_bytes() / 4) && self.has_ended(1)
+    }
+
     /// Forgets the groups in the table.
     pub fn clear(&mut self) {
         self.table.recycle();
@@ -165,7 +171,12 @@ impl<'p> Groups<'p> {
             }
             let (inputs, is_sorted) =
                 (&self.inputs[inputs.clone()], call.distinct || !call.order.is_empty());
-            if !is_sorted && !*is_weighed {
+            if let Phase::Final(_) = self.aggregate.phase {
+                match is_weighed {
+                    true => weighed(state, &mut self.memory, |state| state.merge_part(&inputs[0]))?,
+                    false => state.merge_part(&inputs[0])?,
+                }
+            } else if !is_sorted && !*is_weighed {
                 state.add(inputs, context)?;
             } else if is_sorted
                 || held.is_some()
@@ -261,7 +272,10 @@ impl<'p> Groups<'p> {
         self.set_aside.extend(tapes.into_iter().flatten().map(|tape| (tape, self.depth + 1)));
         // An empty set has its one group even if there are no rows.
         for (set, keys) in self.aggregate.sets.iter().enumerate() {
-            if keys.is_empty() && self.depth == 0 {
+            if keys.is_empty()
+                && self.depth == 0
+                && !matches!(self.aggregate.phase, Phase::Final(_))
+            {
                 self.group_of_inputs(set)?;
             }
         }
@@ -296,7 +310,7 @@ impl<'p> Groups<'p> {
 
     /// Leaves a group in the slots. They are given in the order of their numbers, and once each.
     pub fn give(&mut self, group: usize, run: &mut Run<'_>, context: &Context) -> Step<()> {
-        let Aggregate { keys, sets, groupings, .. } = self.aggregate;
+        let Aggregate { keys, sets, groupings, phase, .. } = self.aggregate;
         let states = &mut self.states[group * self.calls.len()..];
         for (Call { call, held, .. }, state) in self.calls.iter_mut().zip(&mut *states) {
             let Some(held) = held else { continue };
@@ -305,7 +319,12 @@ impl<'p> Groups<'p> {
             }
         }
         for (Call { call, is_weighed, .. }, state) in self.calls.iter().zip(states) {
-            run.slots[call.output.0].set(state.finish()?);
+            let is_partial = matches!(phase, Phase::Partial(_));
+            run.slots[call.output.0].set(if is_partial {
+                state.to_part()?
+            } else {
+                state.finish()?
+            });
             if let Some(empty) = is_weighed.then(|| call.function.accumulator()).flatten() {
                 let given = std::mem::replace(state, empty);
                 self.memory.give_back(given.size_bytes().saturating_sub(state.size_bytes()));
@@ -313,6 +332,9 @@ impl<'p> Groups<'p> {
         }
         let values = self.table.key(group);
         keys.iter().zip(values).for_each(|(key, value)| run.slots[key.0.0].set(value.copied()));
+        if let Phase::Partial(set) = phase {
+            run.slots[set.0].set(values.get(keys.len()).map_or(Value::Int(0), Value::copied));
+        }
         for (slot, arguments) in groupings {
             let set = &sets[values.get(keys.len()).map_or(Ok(0), Value::as_int)? as usize];
             let bits =

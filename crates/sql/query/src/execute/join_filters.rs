@@ -79,6 +79,11 @@ impl Run<'_> {
         Ok(())
     }
 
+    /// For the rest of the run.
+    pub fn keep_filter(&mut self, scan: &Node, slot: Slot, filter: Rc<BloomFilter>) {
+        self.join_filters.push(JoinFilter { maker: std::ptr::null(), scan, slot, filter });
+    }
+
     /// To be called before `maker` runs its input again.
     pub fn drop_filters(&mut self, maker: &Node) {
         self.join_filters.retain(|it| !std::ptr::eq(it.maker, maker));

@@ -7,7 +7,7 @@
 use tidepool_types::Result;
 
 use super::operator::{Cursor, Operator};
-use super::repeated::collect_matches;
+use super::repeated::{collect_matches, is_at_hand};
 use super::rows::{KeyTable, Rows};
 use super::run::Run;
 use super::wait::{Errand, Halt, Step};
@@ -66,9 +66,14 @@ impl<'p> KeysAhead<'p> {
     /// For the next of the saved rows. If their matches don't fit, the next try is for fewer.
     pub async fn collect(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
         let rows = self.position..self.saved.len().min(self.position + self.rows_per_scan);
-        for &id in self.node.keys_ahead.iter().filter(|_| rows.len() >= LEAST_BATCH_ROWS) {
+        for &id in &self.node.keys_ahead {
             let scan = run.program.subqueries[id].node.first_source();
             let Kind::Repeated(repeated) = &scan.kind else { unreachable!("the planner saw one") };
+            if rows.len() < LEAST_BATCH_ROWS
+                && !(is_at_hand(scan) && self.rows_per_scan >= LEAST_BATCH_ROWS)
+            {
+                continue;
+            }
             let mut wanted = KeyTable::new(repeated.keys.len());
             for row in rows.clone() {
                 run.rest().await?;

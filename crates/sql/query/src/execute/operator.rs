@@ -5,8 +5,8 @@ use std::time::Instant;
 use super::run::Run;
 use super::wait::{Errand, Halt, Step};
 use super::{
-    aggregate, cte, hash_join, join, lock, lock_one, modify, partitions, queue, repeated, scan,
-    set_operation, simple, sort, sources, window,
+    aggregate, cte, hash_join, join, lock, lock_one, modify, parallel, partitions, queue, repeated,
+    scan, set_operation, simple, sort, sources, window,
 };
 use crate::Host;
 use crate::node::{Aggregate, JoinMethod, Kind, Node};
@@ -229,7 +229,11 @@ fn operator_for<'p>(node: &'p Node, run: &Run<'p>) -> AnyOperator<'p> {
         Kind::Repeated(repeated) => Box::new(repeated::RepeatedScan::new(node, repeated)),
         Kind::Partitions(scan) => Box::new(partitions::PartitionReader::new(node, scan)),
         Kind::ReadCte { id, outputs, .. } => Box::new(cte::ReadCte::new(*id, outputs)),
-        Kind::Barrier => unreachable!("the planner removes barriers"),
+        Kind::Barrier | Kind::Presorted(_) => unreachable!("the planner removes it"),
+        Kind::Gather(gather) => Box::new(parallel::Gathering::new(node, gather)),
+        Kind::Exchange(exchange) => Box::new(parallel::Receiving::new(node, exchange)),
+        Kind::Solo if run.station().team.me() == 0 => Box::new(simple::Append::new(node)),
+        Kind::Solo => Box::new(sources::Values::new(&[], &[])),
         Kind::With(ids) => Box::new(cte::With { ids, input: Cursor::below(node) }),
         Kind::Recursive { working, all, columns, .. } => {
             Box::new(cte::Recursive::new(node, *working, *all, columns, run))

@@ -14,7 +14,7 @@ use tidepool_types::{Result, Value};
 use super::operator::{Cursor, Operator};
 use super::rows::{recycle, weigh};
 use super::run::Run;
-use super::scan::{MAX_RANGES_AT_ONCE, TableScan};
+use super::scan::{MAX_RANGES_AT_ONCE, TableScan, ask_for_share};
 use super::wait::{Errand, Halt, Step};
 use crate::Host;
 use crate::node::{Aggregate, Kind, Node, PartitionScan};
@@ -77,7 +77,8 @@ impl<'p> PartitionReader<'p> {
         let Some(all) = &of.partitions else { return Ok(()) };
         let mut chosen = all.prune(of.table.id, &known);
         chosen.retain(|partition| leaves.binary_search(partition).is_ok());
-        for partition in &chosen {
+        // A worker's leader has entered them.
+        for partition in chosen.iter().filter(|_| run.station.is_none()) {
             let planned = &all.leaves[partition].table;
             host.catalog_session().enter_partition(host.transaction(), planned, *is_target).await?;
         }
@@ -120,6 +121,11 @@ impl<'p> PartitionReader<'p> {
     pub async fn start_more(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
         if !std::mem::replace(&mut self.is_chosen, true) {
             self.choose(run, host).await?;
+        }
+        if run.station.is_some() {
+            for arm in self.arms[self.started..].iter().take(MAX_RANGES_AT_ONCE) {
+                ask_for_share(&self.node.inputs[arm.input], run, host).await?;
+            }
         }
         let is_ahead =
             |arm: &Arm| run.started_scans.iter().any(|it| it.is_of(&self.node.inputs[arm.input]));
@@ -170,6 +176,7 @@ impl<'p> PartitionReader<'p> {
             if let Kind::Scan(scan) = &node.kind
                 && (scan.access.is_keyed() || !self.scan.order.is_empty())
                 && scan.access.searches.is_empty()
+                && scan.share.is_none()
                 && !scan.access.has_subquery()
             {
                 let mut is_plain = true;

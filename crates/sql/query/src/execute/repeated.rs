@@ -77,6 +77,11 @@ impl<'p> RepeatedScan<'p> {
     }
 }
 
+/// Whether workers have read the table for it already.
+pub fn is_at_hand(node: &Node) -> bool {
+    matches!(node.inputs[1].kind, crate::node::Kind::Exchange(_))
+}
+
 /// Keeps the rows that have the `wanted` keys, in place of any kept before. Returns false if they don't fit.
 pub async fn collect_matches<'p>(
     node: &'p Node,
@@ -144,7 +149,8 @@ impl<'p> Operator<'p> for RepeatedScan<'p> {
                 Source::Uncounted => {
                     let kept = run.repetitions.entry(self.node).or_default();
                     (kept.count, self.source) = (kept.count + 1, Source::Unchosen);
-                    if kept.count == SCANS_BEFORE_HASHING && kept.table.is_none() {
+                    let patience = if is_at_hand(self.node) { 1 } else { SCANS_BEFORE_HASHING };
+                    if kept.count == patience && kept.table.is_none() {
                         return Err(Halt::Errand);
                     }
                 }

@@ -64,6 +64,8 @@ pub struct Run<'p> {
     pub piece: Option<Box<super::delegating::Piece>>,
     /// For EXPLAIN ANALYZE.
     pub profile: Option<Profile>,
+    /// If it is a worker's.
+    pub station: Option<Box<super::parallel::Station>>,
     /// By length, the last key that was put in a slot. It is written over if nothing else has kept it.
     short_keys: [Option<Arc<[u8]>>; MAX_SHORT_KEY_BYTES + 1],
     pub(super) budget: Rc<Budget>,
@@ -113,6 +115,7 @@ impl<'p> Run<'p> {
             summary: None,
             piece: None,
             profile: None,
+            station: None,
             short_keys: Default::default(),
             budget: Budget::new(host.work_space().clone(), 0),
             evaluations: Evaluations::default(),

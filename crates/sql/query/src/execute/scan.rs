@@ -38,6 +38,9 @@ const MAX_FETCHED_ROWS: usize = 512;
 const MAX_BATCH_BYTES: usize = 1 << 20;
 /// How many ranges of keys are started in one round trip.
 pub const MAX_RANGES_AT_ONCE: usize = 64;
+/// Enough for a whole run of leaves that was dealt to a worker, and how many it starts at once.
+const DEALT_RANGE_ROWS: usize = 2048;
+const DEALT_RANGES_AT_ONCE: usize = 16;
 
 pub struct TableScan<'p> {
     node: &'p Node,
@@ -46,6 +49,8 @@ pub struct TableScan<'p> {
     source: Option<Source>,
     /// If so, `source` has only a part of the keys.
     list: Option<LongList>,
+    /// The same, for a worker that may yet be dealt more.
+    awaits_deal: bool,
     /// What a range has given, or an index. It is read from `offset` on.
     batch: RowBatch,
     offset: usize,
@@ -94,6 +99,7 @@ impl<'p> TableScan<'p> {
             },
             source: None,
             list: None,
+            awaits_deal: scan.share.is_some(),
             batch: RowBatch::default(),
             offset: 0,
             fetched: Fetched::default(),
@@ -136,7 +142,9 @@ impl<'p> TableScan<'p> {
 
     /// Whether it has all of its rows at hand.
     pub fn is_all_read(&self) -> bool {
-        self.is_source_read() && self.list.as_ref().is_none_or(LongList::is_read)
+        !self.awaits_deal
+            && self.is_source_read()
+            && self.list.as_ref().is_none_or(LongList::is_read)
     }
 
     fn has_unfetched(&self) -> bool {
@@ -229,7 +237,17 @@ impl<'p> TableScan<'p> {
             }
             self.filters = run.filters_of(self.node);
         }
-        if (self.source.is_none() || self.is_source_read())
+        if let Some(share) = scan.share
+            && (self.source.is_none() || self.is_source_read())
+        {
+            if self.source.is_none() {
+                run.station_mut().begin_once(share)?;
+                Box::pin(ask_for_share(self.node, run, host)).await?;
+            }
+            let deal = Box::pin(run.station_mut().next_deal(share)).await?;
+            self.awaits_deal = deal.is_some();
+            self.source = Some(Source::of_ranges(scan, deal.unwrap_or_default()));
+        } else if (self.source.is_none() || self.is_source_read())
             && let Some(list) = &mut self.list
         {
             self.source = Some(Box::pin(Source::next_of(list, scan, run, host)).await?);
@@ -288,7 +306,9 @@ impl<'p> TableScan<'p> {
             let is_long = matches!(&self.source, Some(Source::Ranges { started, batches: 1.., .. })
                 if started.front().is_some_and(|it| !it.is_finished()));
             let seems_short = scan.access.is_keyed() && self.node.estimate.cost < SHORT_SCAN_COST;
-            let is_pushed = is_table && (is_long || self.aggregate.is_some() && !seems_short);
+            let is_dealt = scan.share.is_some();
+            let is_pushed =
+                is_table && (is_long || is_dealt || self.aggregate.is_some() && !seems_short);
             if is_pushed {
                 self.make_program(run, host);
             }
@@ -303,7 +323,12 @@ impl<'p> TableScan<'p> {
                 if rest.is_empty() {
                     return Ok(RowBatch::default());
                 }
-                let count = (wanted / 8).clamp(1, MAX_RANGES_AT_ONCE);
+                let (count, rows) = match is_dealt {
+                    true => (DEALT_RANGES_AT_ONCE, DEALT_RANGE_ROWS),
+                    false => {
+                        ((wanted / 8).clamp(1, MAX_RANGES_AT_ONCE), wanted.min(FIRST_RANGE_ROWS))
+                    }
+                };
                 let next = rest.drain(rest.len().saturating_sub(count)..).rev();
                 started.extend(
                     next.map(|range| run.view().scan(tree_of(scan), range, scan.access.reverse)),
@@ -311,7 +336,7 @@ impl<'p> TableScan<'p> {
                 if started.len() > 1 {
                     started.iter_mut().for_each(|scanner| _ = push_down(scanner));
                     let scanners = &mut Vec::from_iter(started.iter_mut());
-                    Box::pin(Scanner::read_ahead(scanners, wanted.min(FIRST_RANGE_ROWS))).await?;
+                    Box::pin(Scanner::read_ahead(scanners, rows)).await?;
                 }
                 continue;
             };
@@ -471,6 +496,21 @@ impl<'p> Operator<'p> for TableScan<'p> {
             (self.wanted_rows, self.is_limited) = (count, true);
         }
     }
+}
+
+/// If the node is a scan that workers share, has the leader start to deal it out.
+pub async fn ask_for_share<'p>(
+    node: &'p Node,
+    run: &mut Run<'p>,
+    host: &mut dyn Host,
+) -> Result<()> {
+    if let Kind::Scan(scan) = &node.kind
+        && let Some(share) = scan.share.filter(|it| !run.station().team.has_wanted(*it))
+    {
+        let all = ranges(scan, run, host).await?;
+        run.station().team.want(share, tree_of(scan), all);
+    }
+    Ok(())
 }
 
 fn first_rows(scan: &Scan) -> usize {

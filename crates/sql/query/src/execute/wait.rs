@@ -86,6 +86,7 @@ pub enum Errand<'a, 'p> {
     KeysAhead(&'a mut KeysAhead<'p>),
     Repeated(&'a mut RepeatedScan<'p>),
     JoinFilters(&'a mut HashJoin<'p>),
+    Gather(&'a mut super::parallel::Gathering<'p>),
     Virtual(&'a mut Virtual<'p>),
     Functions(&'a mut Functions<'p>),
 }
@@ -104,6 +105,7 @@ impl<'p> Errand<'_, 'p> {
             Errand::KeysAhead(ahead) => Box::pin(ahead.collect(run, host)).await,
             Errand::Repeated(scan) => Box::pin(scan.hash(run, host)).await,
             Errand::JoinFilters(join) => Box::pin(join.filter_left(run)).await,
+            Errand::Gather(gathering) => Box::pin(gathering.gather(run, host)).await,
             Errand::Virtual(table) => Box::pin(table.compute(run, host)).await,
             Errand::Functions(functions) => Box::pin(functions.call(run, host)).await,
         }

@@ -15,6 +15,7 @@ pub struct Aggregate {
     pub groupings: Vec<(Slot, Vec<usize>)>,
     /// An operator above it fills its input's slots too. So the input must end before a group is given.
     pub shares_input_slots: bool,
+    pub phase: super::Phase,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

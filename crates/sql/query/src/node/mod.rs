@@ -6,6 +6,7 @@
 //! correlated subquery, a LATERAL item and the inner side of an index join all work alike.
 
 mod grouping;
+mod parallel;
 mod scan;
 mod visit;
 mod write;
@@ -17,6 +18,7 @@ use tidepool_catalog::{Sequence, Table, VirtualTable};
 use tidepool_types::{Comparison, Text, Type};
 
 pub use self::grouping::*;
+pub use self::parallel::*;
 pub use self::scan::*;
 pub use self::write::*;
 use crate::expr::{Expr, Operation, Slot, Slots};
@@ -177,14 +179,21 @@ pub enum Kind {
     },
     /// Starts these CTEs afresh.
     With(Vec<usize>),
+    Exchange(Box<Exchange>),
+    /// Its input's rows in the first worker, and none in the others.
+    Solo,
+    /// Its input comes in this order by itself, but would not from workers. The planner removes it.
+    Presorted(Vec<SortKey>),
     Lock(Box<Lock>),
     Modify(Box<Modify>),
-    /// It is never sent to a worker, and so comes last.
+    /// These two are never sent to a worker, and so come last.
     #[serde(skip)]
     Computed {
         source: Computed,
         outputs: Vec<Slot>,
     },
+    #[serde(skip)]
+    Gather(Arc<Gather>),
 }
 
 #[derive(Clone, Debug)]
@@ -256,7 +265,7 @@ impl Program {
         self.trees().map(|tree| tree.estimate.cost).sum()
     }
 
-    fn trees(&self) -> impl Iterator<Item = &Node> {
+    pub fn trees(&self) -> impl Iterator<Item = &Node> {
         let subqueries = self.subqueries.iter().map(|it| &it.node);
         subqueries.chain(self.ctes.iter().map(|it| &it.node)).chain([&self.root])
     }
@@ -283,10 +292,9 @@ impl Subquery {
 impl Node {
     /// The node that reads the first rows when this one is run.
     pub fn first_source(&self) -> &Node {
-        let first = self
-            .inputs
-            .first()
-            .filter(|_| !matches!(self.kind, Kind::Repeated(_) | Kind::Partitions(_)));
+        let first = self.inputs.first().filter(|_| {
+            !matches!(self.kind, Kind::Repeated(_) | Kind::Partitions(_) | Kind::Exchange(_))
+        });
         first.map_or(self, Node::first_source)
     }
 
@@ -296,7 +304,7 @@ impl Node {
         match &self.kind {
             Kind::Scan(scan) => scan.of.columns().contains(&slot.0).then_some((self, slot)),
             Kind::Partitions(scan) => scan.of.columns().contains(&slot.0).then_some((self, slot)),
-            Kind::Filter(_) => self.inputs[0].scan_behind(slot),
+            Kind::Filter(_) | Kind::Exchange(_) => self.inputs[0].scan_behind(slot),
             Kind::Project(columns) => match columns.iter().find(|column| column.0 == slot) {
                 Some((_, source)) => self.inputs[0].scan_behind(source.as_slot()?),
                 None => self.inputs[0].scan_behind(slot),

@@ -56,6 +56,10 @@ pub struct Scan {
     /// Its rows will be locked without waiting. Reading each first waits for a writer that has been
     /// acknowledged, so an index's entry won't do.
     pub must_read_rows: bool,
+    /// Its order stands in for a sort.
+    pub keeps_order: bool,
+    /// Each worker reads only the keys that it is dealt under this number.
+    pub share: Option<u32>,
 }
 
 /// The conditions of a scan that depend on the outer row.

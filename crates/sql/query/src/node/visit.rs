@@ -21,7 +21,10 @@ impl Kind {
                 slots.extend(calls.iter().flat_map(|call| &call.outputs).chain(ordinality));
             }
             Kind::Project(columns) => slots.extend(columns.iter().map(|column| column.0)),
-            Kind::Aggregate(Aggregate { keys, calls, groupings, .. }) => {
+            Kind::Aggregate(Aggregate { keys, calls, groupings, phase, .. }) => {
+                if let Phase::Partial(set) = phase {
+                    slots.insert(*set);
+                }
                 slots.extend(keys.iter().map(|key| key.0));
                 slots.extend(calls.iter().map(|call| call.output));
                 slots.extend(groupings.iter().map(|grouping| grouping.0));
@@ -50,6 +53,26 @@ impl Kind {
         }
     }
 
+    /// The subqueries that the operator itself runs.
+    pub fn subqueries(&self) -> Vec<usize> {
+        fn of_access(access: &Access, ids: &mut Vec<usize>) {
+            for term in &access.equal {
+                if let KeyTerm::AnyOfSubquery { id, .. } = term {
+                    ids.push(*id);
+                }
+            }
+            access.choices.iter().for_each(|choice| of_access(choice, ids));
+        }
+        let mut ids = Vec::new();
+        self.each_expr(&mut |expr| expr.for_each(&mut |part| ids.extend(part.subquery())));
+        if let Kind::Scan(scan) = self {
+            of_access(&scan.access, &mut ids);
+        }
+        ids.sort_unstable();
+        ids.dedup();
+        ids
+    }
+
     /// The slots that the operator itself reads.
     pub fn add_read_to(&self, slots: &mut Slots) {
         self.each_expr(&mut |expr| expr.add_slots_to(slots));
@@ -57,6 +80,7 @@ impl Kind {
             Kind::ReadCte { outer: columns, .. }
             | Kind::SetOperation { columns, .. }
             | Kind::Recursive { columns, .. } => slots.extend(columns),
+            Kind::Aggregate(Aggregate { phase: Phase::Final(set), .. }) => _ = slots.insert(*set),
             Kind::Lock(lock) => {
                 slots.extend(lock.targets.iter().flat_map(|target| target.of.address()));
                 lock.redo.iter().for_each(|step| step.add_kept_to(slots));
@@ -120,16 +144,6 @@ macro_rules! each_expr {
                     Kind::Values { rows, .. } => rows.$iter().flatten().for_each(visit),
                     Kind::Filter(exprs) | Kind::Distinct(exprs) => exprs.$iter().for_each(visit),
                     Kind::Scan(scan) => {
-                        let Scan { filter, access: Access { equal, lower, upper, like, searches, .. }, .. } =
-                            &$($mutable)? **scan;
-                        searches.$iter().for_each(|TermSearch { value, .. }| visit(value));
-                        filter.$iter().chain(like).for_each(&mut *visit);
-                        for term in equal {
-                            if let KeyTerm::Value(expr) | KeyTerm::AnyOf(expr) = term {
-                                visit(expr);
-                            }
-                        }
-                        lower.$iter().chain(upper).for_each(|(bound, _)| visit(bound));
                         let Scan { filter, access, .. } = &$($mutable)? **scan;
                         filter.$iter().for_each(&mut *visit);
                         access.$name(visit);
@@ -195,7 +209,16 @@ macro_rules! each_expr {
                     }
                     Kind::Unit | Kind::Computed { .. } | Kind::ReadCte { .. } | Kind::Append => {}
                     Kind::SetOperation { .. } | Kind::Recursive { .. } | Kind::With(_) => {}
-                    Kind::Barrier => {}
+                    Kind::Barrier | Kind::Solo | Kind::Gather(_) => {}
+                    Kind::Presorted(keys) => keys.$iter().for_each(|SortKey { expr, .. }| visit(expr)),
+                    Kind::Exchange(exchange) => {
+                        let Exchange { route, order, filters, .. } = &$($mutable)? **exchange;
+                        order.$iter().for_each(|SortKey { expr, .. }| visit(expr));
+                        filters.$iter().for_each(|KeyFilter { key, .. }| visit(key));
+                        if let Route::Hash(keys) = route {
+                            keys.$iter().for_each(visit);
+                        }
+                    }
                 }
             }
         }

@@ -33,6 +33,7 @@ pub struct Evidence<'a> {
     pub values: Option<Values<'a>>,
     /// The plan is for this run alone, and worth trying any condition on the samples.
     pub is_tailored: bool,
+    pub parallelism: crate::workers::Parallelism,
 }
 
 pub struct Estimator<'a> {
@@ -116,6 +117,14 @@ impl<'a> Estimator<'a> {
             listed: RefCell::default(),
             measured: RefCell::default(),
         }
+    }
+
+    pub fn parallelism(&self) -> crate::workers::Parallelism {
+        self.evidence.parallelism
+    }
+
+    pub fn has_sample(&self, of: &TableSlots) -> bool {
+        self.knowledge_of(of).is_some_and(|it| it.get().sample.is_some())
     }
 
     pub fn has_statistics(&self) -> bool {

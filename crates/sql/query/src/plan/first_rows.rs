@@ -43,6 +43,8 @@ impl Planner<'_> {
             let cost = cost(&sorted);
             sorted = passing(Kind::Sort { keys, keep }, sorted);
             sorted.estimate.cost = cost;
+        } else {
+            sorted = self.rely_on_order(sorted, wanted);
         }
         sorted.estimate.ordered = ordered;
         sorted

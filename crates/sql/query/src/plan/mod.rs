@@ -19,6 +19,7 @@ mod join_filters;
 mod join_graph;
 mod keys;
 mod moment;
+mod parallel;
 mod partitions;
 mod prune;
 mod queue;
@@ -132,6 +133,7 @@ pub fn improve(program: &mut Program, evidence: Evidence<'_>) -> Result<Assumpti
     let has_ctes = reached.seen.iter().any(|tree| matches!(tree, Tree::Cte(_)));
     moment::choose(program, has_subqueries, has_ctes);
     ahead::mark_read_ahead(program);
+    parallel::add_gathers(program, estimator);
     Ok(estimator.oracle.assumptions())
 }
 

@@ -42,6 +42,7 @@ pub struct Refinement {
 #[derive(Debug, Default)]
 struct Plans {
     known: Vec<(ObjectId, Arc<Statistics>)>,
+    parallelism: crate::workers::Parallelism,
     plans: Vec<(Arc<Plan>, Assumptions)>,
 }
 
@@ -99,7 +100,9 @@ impl Refinement {
         let cache = host.catalog_session().cache();
         let mut known = cache.statistics_of_all(&self.tables).await;
         let latest = &mut *self.latest.lock();
-        let is_same = latest.known.len() == known.len() + self.families.len()
+        let parallelism = host.parallelism();
+        let is_same = latest.parallelism == parallelism
+            && latest.known.len() == known.len() + self.families.len()
             && latest.known.iter().zip(&known).all(|(old, new)| Arc::ptr_eq(&old.1, &new.1));
         if !is_same {
             for (parent, partitions) in &self.families {
@@ -107,14 +110,14 @@ impl Refinement {
                     known.iter().filter(|it| partitions.contains(&it.0)).map(|it| it.1.clone());
                 known.push((*parent, cache.combined_statistics(samples.collect())));
             }
-            *latest = Plans { known, plans: Vec::new() };
+            *latest = Plans { known, parallelism, plans: Vec::new() };
         }
-        let (Plans { known, plans }, values) =
+        let (Plans { known, plans, .. }, values) =
             (latest, Values { parameters, context: host.context() });
         let replan = |is_tailored| {
             first.replanned(
                 &self.bound,
-                Evidence { statistics: known, values: Some(values), is_tailored },
+                Evidence { statistics: known, values: Some(values), is_tailored, parallelism },
             )
         };
         let plan = match plans.iter().find(|it| it.1.hold_for(values)) {

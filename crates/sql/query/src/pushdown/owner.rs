@@ -20,7 +20,7 @@ const DECLINES_TO_GIVE_UP: usize = 3;
 const PAGES_PER_RETRY: usize = 64;
 const MAX_PROGRAMS: usize = 16;
 const MAX_FILTERS: usize = 256;
-const MAX_FILTER_BYTES: usize = 4 << 20;
+const MAX_FILTER_BYTES: usize = 8 << 20;
 
 /// What a node gives its engine, to run the programs of scans from every node.
 #[derive(Default)]

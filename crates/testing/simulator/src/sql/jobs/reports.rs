@@ -42,6 +42,7 @@ impl Client {
                 self.saw(asked, vec![rows.first().map_or(unused, |row| Account::of(row))], false);
                 return Ok(());
             }
+            Report::Statement if self.random.percent(50) => self.with_workers().await?,
             Report::Statement => self.query(with(by_subquery)).await?,
             Report::Function => self.query(with("turnover(id)")).await?,
             Report::Cursor => {
@@ -81,6 +82,20 @@ impl Client {
                 return Ok(rows);
             }
         }
+    }
+
+    async fn with_workers(&mut self) -> Result<Rows> {
+        let cost = self.random.pick(&[0, 1000]);
+        self.query("begin").await?;
+        self.query("set local debug_parallel_query = on").await?;
+        self.query(format!("set local parallel_setup_cost = {cost}")).await?;
+        let query = format!(
+            "{ACCOUNTS}, coalesce(total, 0) from accounts left join \
+             (select account, sum(amount) as total from entries group by 1) e on account = id order by id"
+        );
+        let rows = self.query(query).await?;
+        self.query("commit").await?;
+        Ok(rows)
     }
 
     async fn in_two_statements(&mut self) -> Result<Rows> {

@@ -1,0 +1,106 @@
+//! Large queries that use every shard: they give what one thread would, whatever befalls a worker.
+
+use std::thread;
+
+use tidepool_testbed::{Client, Cluster, eventually, rows, sqlstate};
+
+use crate::start;
+
+const TABLES: &str = "
+    CREATE TABLE owners (id int PRIMARY KEY, region int, name text);
+    CREATE TABLE moves (id int, day int, owner int, amount numeric(9,2), PRIMARY KEY (id, day)) PARTITION BY RANGE (day);
+    CREATE TABLE early PARTITION OF moves FOR VALUES FROM (0) TO (50);
+    CREATE TABLE late PARTITION OF moves FOR VALUES FROM (50) TO (100);
+    INSERT INTO owners SELECT i, i % 7, md5(i::text) FROM generate_series(1, 3000) i;
+    INSERT INTO moves SELECT i, i % 100, nullif(i * 7919 % 3100, 0), i * 31 % 9973 / 100.0 FROM generate_series(1, 20000) i;
+    ANALYZE";
+
+fn connect(cluster: &Cluster, node: u16) -> Client {
+    let mut client = cluster.connect(node);
+    rows(&mut client, "SET parallel_setup_cost = 10");
+    client
+}
+
+fn workers_of(client: &mut Client, query: &str) -> usize {
+    let plan = rows(client, &format!("EXPLAIN ANALYZE {query}"));
+    let counts = plan.iter().filter_map(|line| line.trim().strip_prefix("Workers Launched: "));
+    counts.map(|count| count.parse().unwrap()).min().unwrap_or(0)
+}
+
+fn assert_same_as_serial(client: &mut Client, query: &str) {
+    let parallel = rows(client, query);
+    rows(client, "SET max_parallel_workers_per_gather = 0");
+    assert!(parallel == rows(client, query) && !parallel.is_empty(), "{query}");
+    rows(client, "RESET max_parallel_workers_per_gather");
+}
+
+#[test]
+fn every_operator_gives_the_serial_answer_from_workers() {
+    let cluster = start("--nodes 2 --threads 2");
+    let mut client = connect(&cluster, 0);
+    client.batch_execute(TABLES).unwrap();
+    for query in include_str!("parallel_reads.sql").split_terminator(";\n") {
+        assert!(workers_of(&mut client, query) > 1, "{query}");
+        assert_same_as_serial(&mut client, query);
+    }
+
+    let total = "SELECT count(*), sum(amount) FROM moves JOIN owners o ON o.id = owner";
+    let before = rows(&mut client, total);
+    rows(&mut client, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    rows(&mut cluster.connect(1), "DELETE FROM moves WHERE id % 10 = 0");
+    assert!(workers_of(&mut client, total) > 1);
+    assert_eq!(rows(&mut client, total), before, "workers read at their leader's snapshot");
+    rows(&mut client, "DELETE FROM owners WHERE id < 100");
+    assert_ne!(rows(&mut client, total), before);
+    assert_same_as_serial(&mut client, total);
+    rows(&mut client, "ROLLBACK");
+
+    let failing = "SELECT sum(1 / (owner - 77)) FROM moves";
+    assert_eq!(sqlstate(&mut client, failing), "22012");
+    let unreached = format!("SELECT count(*) FROM moves WHERE day >= 0 OR id > ({failing})");
+    assert_eq!(rows(&mut client, &unreached), ["18000"]);
+
+    let policy = "CREATE ROLE clerk; GRANT SELECT ON moves TO clerk; ALTER TABLE moves ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY own ON moves USING (owner % 2 = current_setting('app.half')::int AND current_user = 'clerk')";
+    rows(&mut client, policy);
+    let odd = rows(&mut client, "SELECT count(*) FROM moves WHERE owner % 2 = 1");
+    rows(&mut client, "SET ROLE clerk; SET app.half = 1");
+    assert!(workers_of(&mut client, "SELECT count(*) FROM moves") > 1);
+    assert_eq!(rows(&mut client, "SELECT count(*) FROM moves"), odd);
+    assert_eq!(sqlstate(&mut client, total), "42501");
+}
+
+#[test]
+fn a_cancel_ends_the_workers_and_a_dead_one_costs_only_time() {
+    let cluster = start("--nodes 4 --threads 1");
+    let (mut client, mut holder) = (connect(&cluster, 0), cluster.connect(1));
+    client.batch_execute(TABLES).unwrap();
+    let gate = "CREATE TABLE gate AS SELECT 1 AS n; SET debug_parallel_query = on;
+        CREATE FUNCTION pass(id int) RETURNS int LANGUAGE plpgsql STABLE PARALLEL SAFE
+        AS 'BEGIN IF id % 500 = 0 THEN RETURN (SELECT n FROM gate); END IF; RETURN 1; END'";
+    rows(&mut client, gate);
+    let query =
+        "SELECT count(*), sum(n) FROM (SELECT sum(pass(id)) AS n FROM moves GROUP BY owner) t";
+    assert_eq!(workers_of(&mut client, query), 4);
+
+    let mut watcher = cluster.connect(1);
+    let mut waiting = || rows(&mut watcher, "SELECT FROM pg_locks WHERE NOT granted").len();
+    let cancel =
+        format!("SELECT pg_cancel_backend({})", rows(&mut client, "SELECT pg_backend_pid()")[0]);
+    rows(&mut holder, "BEGIN; LOCK gate");
+    thread::scope(|scope| {
+        let report = scope.spawn(|| sqlstate(&mut client, query));
+        eventually("workers wait at the gate", || waiting() > 1);
+        rows(&mut holder, &cancel);
+        assert_eq!(report.join().unwrap(), "57014");
+    });
+    eventually("they have all ended", || waiting() == 0);
+    thread::scope(|scope| {
+        let report = scope.spawn(|| rows(&mut client, query));
+        eventually("workers wait at the gate", || waiting() > 1);
+        cluster.kill("node3");
+        rows(&mut holder, "COMMIT");
+        assert_eq!(report.join().unwrap(), ["3100|20000"]);
+    });
+    assert_eq!(workers_of(&mut client, query), 3);
+}
