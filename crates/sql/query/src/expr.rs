@@ -301,15 +301,22 @@ impl Expr {
 
     /// Whether any part of it may read at its statement's snapshot.
     pub fn reads_tables(&self) -> bool {
-        self.has_subquery() || self.calls_reader()
+        self.has_subquery() || self.calls_nonvolatile(Volatility::Immutable)
     }
 
-    /// Whether any part of it calls a function that may read at its statement's snapshot.
+    /// Whether any part of it calls a function that is declared to read at its statement's snapshot. No snapshot is
+    /// taken ahead for an IMMUTABLE one. If that reads all the same, the statement takes its snapshot then.
     pub fn calls_reader(&self) -> bool {
+        self.calls_nonvolatile(Volatility::Stable)
+    }
+
+    fn calls_nonvolatile(&self, least: Volatility) -> bool {
         self.any(&mut |part| match part {
             Expr::Apply(Operation::Deferred(deferred), _) => match deferred {
                 Deferred::Fold(_) => true,
-                Deferred::Function(function) => function.volatility != Volatility::Volatile,
+                Deferred::Function(function) => {
+                    (least..Volatility::Volatile).contains(&function.volatility)
+                }
                 Deferred::Host(function) => function.name.ends_with("_current_snapshot"),
                 Deferred::Subquery { .. } | Deferred::NextValue(_) | Deferred::Sequence(_) => false,
             },

@@ -251,10 +251,10 @@ impl Expression {
             return Ok(None);
         };
         let view = host.transaction().current_view();
-        if all.iter().any(|each| each.expr.calls_volatile()) {
-            view.snapshot().await?;
-        } else {
+        if !all.iter().any(|each| each.expr.calls_volatile()) {
             view.guess(habit);
+        } else if all.iter().any(|each| each.expr.has_subquery() || each.expr.calls_reader()) {
+            view.snapshot().await?;
         }
         Ok(Some(view.make_current()))
     }
