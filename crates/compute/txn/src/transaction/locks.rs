@@ -196,6 +196,11 @@ impl Transaction {
         self.state().buffer.find(row)?.mode
     }
 
+    /// Whether it has locked a key, and found no row there.
+    pub fn has_found_free(&self, row: &RowKey) -> bool {
+        self.state().buffer.find(row).and_then(Slot::stable).is_some_and(|it| it.row.is_none())
+    }
+
     /// Keeps a lock that it holds until the transaction ends, whatever is rolled back before.
     pub fn keep_lock(&self, row: &RowKey) {
         let buffer = &mut self.state().buffer;

@@ -6,7 +6,7 @@
 //! [`Departure`].
 
 use tidepool_base::Key;
-use tidepool_catalog::{Departure, Index, Table};
+use tidepool_catalog::{Departure, Index, Table, Upkeep};
 use tidepool_txn::{EngineError, Isolation, LockMode, Locked, RowKey, View, WaitPolicy};
 use tidepool_types::{Result, SqlError, Value, sql_error};
 
@@ -194,6 +194,9 @@ impl<'p> LockRows<'p> {
                 let fit = if kept < keys.len() { kept } else { 4 * kept };
                 self.batch_rows = self.batch_rows.min(fit.max(2));
                 self.ruled_out.push(Departure::rule_out(run.view(), keys).await?);
+                if self.lock.is_for_writing && target.mode == LockMode::Delete {
+                    lock_unique_entries(&target.of, &keys[..kept], run.view()).await?;
+                }
             }
         }
         Ok(())
@@ -324,6 +327,39 @@ impl<'p> Operator<'p> for LockRows<'p> {
     fn expect_rows(&mut self, count: usize) {
         self.input.expect_rows(count);
     }
+}
+
+/// For locked rows that are about to be deleted, so that their entries don't cost a round trip each.
+async fn lock_unique_entries(of: &TableSlots, rows: &[RowKey], view: &View) -> Result<()> {
+    let (mut entries, mut values) = (Vec::new(), Vec::new());
+    for rows in rows.chunk_by(|one, next| one.tree == next.tree) {
+        let leaves = of.partitions.iter().flat_map(|all| all.leaves.values().map(|it| &it.table));
+        let mut tables = leaves.chain([&of.table]);
+        let Some(table) = tables.find(|it| it.tree == rows[0].tree) else { continue };
+        let is_plain = |index: &&Index| {
+            index.unique && index.predicate.is_none() && index.upkeep == Upkeep::Full
+        };
+        let indexes = table.indexes.iter().filter(is_plain);
+        let indexes = Vec::from_iter(indexes.filter_map(|it| Some((it, it.plain_columns()?))));
+        // A trigger may spare its row, and so may the conditions if the row has changed.
+        if indexes.is_empty() || table.triggers.iter().any(|it| it.before && it.on_delete) {
+            continue;
+        }
+        for at in rows.iter().filter(|at| view.newer_version(at).is_none()) {
+            let Some(row) = view.get(at).await? else { continue };
+            values.clear();
+            table.decode_row(&row, &mut values)?;
+            for (index, columns) in &indexes {
+                let parts =
+                    Vec::from_iter(columns.iter().map(|&it| values[usize::from(it)].clone()));
+                let entry = index.entry(table, &parts, &at.key)?;
+                entries.extend(
+                    entry.may_collide.then_some(RowKey { tree: index.tree, key: entry.key }),
+                );
+            }
+        }
+    }
+    Ok(view.transaction().lock_ahead(&entries, LockMode::Delete).await?)
 }
 
 /// [`Departure::check`]. If the conditions name the row by one of its keys, a second run must not take another row for it.

@@ -20,6 +20,8 @@ use crate::{Event, Host, TableWriter};
 const MAX_BATCH_ROWS: usize = 256;
 /// A larger INSERT would lose too much by running again.
 const MAX_ASSUMED_ROWS: usize = 16;
+/// The legs of a transfer may be hot, and only a lock that is taken by itself can join a chain.
+const MOST_ROWS_LOCKED_SINGLY: usize = 3;
 const MAX_BATCH_BYTES: usize = 1 << 20;
 /// Wrong guesses must stay rare enough for the transaction to go on making its other guesses.
 const DOUBT_AFTER_CONFLICT: u8 = 32;
@@ -248,11 +250,17 @@ impl<'p> Writing<'p> {
             }
             false => self.pending.len() > 1,
         };
+        let width = self.row.len();
+        let rows = self.pending.clone().map(|row| &self.ahead[row * width..][..width]);
         // A row that a policy will refuse must not wait for a hidden one's key.
         if is_plain && is_worthwhile && self.modify.policies.is_empty() {
-            let width = self.row.len();
-            let rows = self.pending.clone().map(|row| &self.ahead[row * width..][..width]);
             Box::pin(self.writer.lock_ahead(host, rows)).await?;
+        } else if let Action::Insert { conflict: Some(conflict), .. } = &self.modify.action
+            && self.pending.len() > MOST_ROWS_LOCKED_SINGLY
+            && self.modify.policies.is_empty()
+            && !(self.expects_no_conflict && host.transaction().is_speculating())
+        {
+            Box::pin(self.writer.lock_arbiters_ahead(host, rows, conflict)).await?;
         }
         Ok(())
     }

@@ -40,6 +40,19 @@ UPDATE 1
 (requests: 2)
 > ROLLBACK
 
+-- The unique keys of an upsert or a deletion are locked together.
+> CREATE TABLE coupons (id int PRIMARY KEY, code int UNIQUE, uses int)
+> INSERT INTO coupons SELECT id, id, 0 FROM accounts WHERE id <= 30 ON CONFLICT DO NOTHING \requests
+INSERT 30
+(requests: 4)
+> INSERT INTO coupons SELECT id, id, 0 FROM accounts WHERE id <= 30 ON CONFLICT (id) DO UPDATE SET uses = 1 \requests
+INSERT 30
+(requests: 4)
+> DELETE FROM coupons \requests
+DELETE 30
+(requests: 5)
+> DROP TABLE coupons
+
 -- Many rows are read, and locked, together.
 > SELECT count(*) FROM accounts WHERE id IN (3, 1, 4, 1, 5, 9, 2, 6) \requests
 7
