@@ -44,7 +44,7 @@ UPDATE 1
 > CREATE TABLE coupons (id int PRIMARY KEY, code int UNIQUE, uses int)
 > INSERT INTO coupons SELECT id, id, 0 FROM accounts WHERE id <= 30 ON CONFLICT DO NOTHING \requests
 INSERT 30
-(requests: 4)
+(requests: 5)
 > INSERT INTO coupons SELECT id, id, 0 FROM accounts WHERE id <= 30 ON CONFLICT (id) DO UPDATE SET uses = 1 \requests
 INSERT 30
 (requests: 4)
