@@ -30,10 +30,14 @@ impl RowLocks {
         for hold in holds {
             let mut holder = Holder::of(prepared, Ticket::NONE, hold.mode());
             self.has_had_deleter |= holder.mode == LockMode::Delete;
-            if let Hold::Reservation { increment, is_exclusive } = hold {
-                let row = leaf.newest(key).0.filter(|_| !planted!(pledge_reserves_nothing));
-                holder.reservation = row.and_then(|row| Terms::of(increment, &row));
-                holder.reservation.iter().for_each(|terms| self.reserved.add(terms));
+            // A reservation whose terms can't be told is a plain lock, beside which nothing is reserved.
+            if let Hold::Reservation { increment, is_exclusive } = hold
+                && let Some(terms) = leaf.newest(key).0.and_then(|row| Terms::of(increment, &row))
+            {
+                let terms =
+                    if planted!(pledge_reserves_nothing) { Terms::default() } else { terms };
+                self.reserved.add(&terms);
+                holder.reservation = Some(terms);
                 holder.turn = if *is_exclusive { Turn::Exclusive } else { Turn::Shared };
             }
             self.holders.push(holder);

@@ -128,10 +128,8 @@ fn postgres_exporter_scrapes_without_an_error() {
         "SELECT pg_create_logical_replication_slot('watched', 'pgoutput')",
     );
     let address = format!("127.0.0.1:{}", ports.first);
-    let url = format!(
-        "postgresql://tidepool:{PASSWORD}@127.0.0.1:{}/tidepool?sslmode=disable",
-        cluster.port(0)
-    );
+    let url =
+        format!("postgresql://tidepool@127.0.0.1:{}/tidepool?sslmode=disable", cluster.port(0));
     let mut exporter =
         client(&cluster, &format!("prometheus-postgres-exporter --web.listen-address={address}"));
     let _exporter = Background::start(exporter.env("DATA_SOURCE_NAME", url));

@@ -16,6 +16,7 @@ const SCHEMA: &str = "
     CREATE TABLE lines (id int PRIMARY KEY, n int);
     CREATE INDEX ON lines (n);
     CREATE TABLE rates (rate int);
+    SET LOCAL tidepool.transaction_memory = '64kB'; -- so a recovery finds these rows as intents
     INSERT INTO accounts SELECT id, id, 100 FROM generate_series(1, 5) id;
     INSERT INTO lines SELECT generate_series(1, 5000), 0";
 

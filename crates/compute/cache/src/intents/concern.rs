@@ -5,6 +5,7 @@ use tidepool_base::KeyRange;
 use tidepool_btree::{Intents, Pending};
 use tidepool_protocol::Premise;
 use tidepool_protocol::intent::{Uncommitted, WriterId};
+use tidepool_protocol::prepared::Hold;
 
 use crate::message::{Action, Operation, Sight};
 
@@ -30,6 +31,12 @@ pub fn writers_in_the_way(intents: &Intents, action: &Action) -> SmallVec<[Write
             let (start, end) =
                 (keys.first().cloned().unwrap_or_default(), keys.last().map(|it| it.successor()));
             (intents.within(&KeyRange { start, end }), Some(want.mode), want.writer)
+        }
+        // The terms of a reservation depend on the row, which may be a committed writer's intent still.
+        Action::Pledge { key, holds, .. }
+            if holds.iter().any(|it| matches!(it, Hold::Reservation { .. })) =>
+        {
+            (intents.at(key), None, None)
         }
         Action::LockFirst { range, mode, .. } => (intents.within(range), Some(*mode), None),
         _ => return SmallVec::new(),

@@ -70,7 +70,9 @@ impl Client {
             }
             let job = match self.world.with(|world| world.clients.must_commit) {
                 true if self.random.percent(50) => Job::Ping,
-                _ if self.workload.prepared_percent > 0 && self.random.percent(3) => Job::Seal,
+                _ if self.workload.prepared_percent > 0 && self.random.percent(4) => {
+                    self.random.pick(&[Job::Seal, Job::Earmark])
+                }
                 _ => self.workload.jobs.pick(&mut self.random),
             };
             let outcome = self.attempt(async |client| client.work(job).await).await;

@@ -29,6 +29,7 @@ pub enum Job {
     Offend,
     Load,
     Seal,
+    Earmark,
 
     Reindex,
     Alter,
@@ -95,7 +96,9 @@ impl Job {
             Job::Transfer(_) => "jobs: transfers",
             Job::Deliver => "jobs: deliveries",
             Job::Report(_) | Job::CheckCards => "jobs: reports",
-            Job::HoldRow | Job::TakeTurn | Job::GoOffCall | Job::Seal => "jobs: with locks",
+            Job::HoldRow | Job::TakeTurn | Job::GoOffCall | Job::Seal | Job::Earmark => {
+                "jobs: with locks"
+            }
             Job::ChangeCards | Job::Book | Job::Offend => "jobs: with triggers",
             Job::Load | Job::Reload => "jobs: loads",
             Job::Batch => "jobs: batches",
@@ -214,6 +217,7 @@ impl Client {
             Job::Overload => self.overload().await,
             Job::Load => self.load().await,
             Job::Seal => self.seal().await,
+            Job::Earmark => self.earmark().await,
             Job::Reindex => self.reindex().await,
             Job::Alter => self.alter().await,
             Job::Tighten => self.tighten().await,

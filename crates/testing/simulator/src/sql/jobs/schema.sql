@@ -208,3 +208,7 @@ CREATE INDEX parcels_by_line ON parcels (line);
 
 -- Prepared transactions lock it whole.
 CREATE TABLE seals (id int);
+
+CREATE TABLE funds (id int PRIMARY KEY, amount int NOT NULL CHECK (amount >= 0));
+
+INSERT INTO funds VALUES (1, 1);

@@ -34,40 +34,69 @@ impl Client {
                     && !self.is_patient
                     && self.random.percent(percent) =>
             {
-                Box::pin(self.commit_in_two_phases(work, locks)).await
+                Box::pin(self.commit_in_two_phases(work, locks, 30)).await
             }
             _ => self.send(statements).await,
         }
     }
 
+    /// It is in no one's way, so it can stay prepared while nodes come and go.
     pub(super) async fn seal(&mut self) -> Result {
         self.expected = &["55P03"];
         self.run_all(&["begin".into(), "lock table seals nowait".into()]).await?;
         let locks = ["lock table seals in access share mode nowait".into()];
-        self.commit_in_two_phases(&[], &locks).await.failure.map_or(Ok(()), Err)
+        self.commit_in_two_phases(&[], &locks, 97).await.failure.map_or(Ok(()), Err)
     }
 
-    async fn commit_in_two_phases(&mut self, work: &[Statement], locks: &[Statement]) -> Reply {
+    /// Reserves all of a fund, and leaves it as it was. No one else may then take from it.
+    pub(super) async fn earmark(&mut self) -> Result {
+        self.expected = &["55P03"];
+        let defer = "set local tidepool.increments = deferred";
+        let take = "update funds set amount = amount - 1 where id = 1";
+        self.run_all(&["begin", "set local lock_timeout = 1", defer, take].map(Statement::from))
+            .await?;
         let name = self.fresh_number();
+        let reply = self.prepare(name, &[]).await;
+        if reply.failure.is_none() {
+            self.await_epoch().await;
+            self.inspect(name, &[format!("do 'begin {defer}; {take}; end'").into()]).await;
+            self.decide(name, "rollback", false).await;
+        }
+        reply.failure.map_or(Ok(()), Err)
+    }
+
+    /// Sends the rest of the work, and PREPARE. If that fails, nothing stays prepared.
+    async fn prepare(&mut self, name: i64, work: &[Statement]) -> Reply {
         // If it hung up, the transaction might be prepared only after the rollback below.
         self.is_patient = true;
-        let mut reply =
+        let reply =
             self.send(&[work, &[format!("prepare transaction '{name}'").into()]].concat()).await;
         self.is_patient = false;
-        match &reply.failure {
-            Some(failure) if failure.is_definite() => {}
-            Some(_) => self.decide(name, "rollback", true).await,
-            None => {
-                while self.random.percent(30) {
-                    self.await_epoch().await;
-                    self.inspect(name, locks).await;
-                }
-                let commits = self.random.percent(85);
-                self.decide(name, if commits { "commit" } else { "rollback" }, false).await;
-                let (state, message) =
-                    ("40000".to_owned(), "its manager has rolled it back".to_owned());
-                reply.failure = (!commits).then_some(Failure::Error { state, message });
+        if reply.failure.as_ref().is_some_and(|failure| !failure.is_definite()) {
+            self.decide(name, "rollback", true).await;
+        }
+        reply
+    }
+
+    /// `dawdling` is the chance, in percent, of each further inspection before the decision.
+    async fn commit_in_two_phases(
+        &mut self,
+        work: &[Statement],
+        locks: &[Statement],
+        dawdling: u32,
+    ) -> Reply {
+        let name = self.fresh_number();
+        let mut reply = self.prepare(name, work).await;
+        if reply.failure.is_none() {
+            while self.random.percent(dawdling) && !self.world.with(is_hurried) {
+                self.await_epoch().await;
+                self.inspect(name, locks).await;
             }
+            let commits = self.random.percent(85);
+            self.decide(name, if commits { "commit" } else { "rollback" }, false).await;
+            let (state, message) =
+                ("40000".to_owned(), "its manager has rolled it back".to_owned());
+            reply.failure = (!commits).then_some(Failure::Error { state, message });
         }
         reply
     }
@@ -77,7 +106,6 @@ impl Client {
         let epoch = |world: &mut World| world.membership.view.epoch;
         let (first, waits) = (self.world.with(epoch), self.random.percent(10));
         let deadline = self.world.now() + millis(if waits { 500 } else { 0 });
-        let is_hurried = |world: &mut World| world.clients.must_commit || world.clients.stopping;
         while self.world.now() < deadline
             && self.world.with(epoch) == first
             && !self.world.with(is_hurried)
@@ -136,4 +164,9 @@ impl Client {
         other.is_patient = true;
         other
     }
+}
+
+/// Whether the director is waiting for the clients.
+fn is_hurried(world: &mut World) -> bool {
+    world.clients.must_commit || world.clients.stopping
 }
