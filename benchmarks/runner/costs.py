@@ -13,6 +13,7 @@ from pathlib import Path
 from . import processes
 from .results import Step
 from .servers import Server
+from .threads import ThreadMeter
 
 TICK_US = 1e6 / os.sysconf("SC_CLK_TCK")
 SYSTEM_CALL_SECONDS = 1
@@ -38,6 +39,8 @@ class Meter:
         self.seconds: list[dict[str, float]] = []
         self.last = self.read()
         self.first = {pid for _, pid, _ in self.last}
+        self.threads = ThreadMeter(server.roots() + [("client", pid) for pid in clients])
+        self.busy_threads: list[str] = []
         self.began = self.ended = time.time()
 
     def read(self) -> dict[tuple[str, int, str], float]:
@@ -74,6 +77,7 @@ class Meter:
                 self.totals[f"{role} {name}"] += max(0, value - before)
             self.last |= now
             self.ended = time.time()
+            self.busy_threads = self.threads.describe()
 
     def wait(self, seconds: float, watches_seconds: bool) -> None:
         for second in range(1, int(seconds) + 1) if watches_seconds else []:
@@ -88,6 +92,7 @@ class Meter:
         elapsed = self.ended - self.began
         count = 1 if step.name else max(1, step.tps * elapsed)
         step.costs |= {name: float(f"{cost / count:.4g}") for name, cost in sorted(self.totals.items()) if cost}
+        step.threads = self.busy_threads
         step.stolen = round(self.totals["machine stolen_us"] / 1e6 / elapsed / len(os.sched_getaffinity(0)), 4)
         for second, events in zip(step.timeline, self.seconds, strict=False):
             second |= events

@@ -24,6 +24,8 @@ class Step:
     """For each transaction, or for the whole job, by "role name"."""
     stolen: float = 0
     """The share of our cores' time that the machine's host kept."""
+    threads: list[str] = field(default_factory=list)
+    """For how many cores each kind of thread ran, and waited."""
     timeline: list[dict[str, float]] = field(default_factory=list)
     statement: str = ""
     """The SQL, if the job is one statement of a set."""

@@ -30,6 +30,7 @@ def lines(step: Step, is_verbose: bool, bursts: int) -> list[str]:
         found.append("  " + "; ".join(step.notes + [f"ERROR {error}" for error in step.errors]))
     if is_verbose:
         found.append("  rate/p99 by second: " + " ".join(f"{it['tps']:.0f}/{it['p99_ms']:.0f}" for it in step.timeline))
+        found += [f"  cores: {line}" for line in step.threads]
         found += [f"  {name} {value:g}" for name, value in step.costs.items()]
     if bursts and (seconds := sorted(enumerate(step.timeline, 1), key=lambda it: it[1]["p99_ms"])):
         found.append("  the median second, and the worst:")
