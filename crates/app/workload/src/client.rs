@@ -1,19 +1,19 @@
 //! One client: a connection, and what a careful application does when a request fails.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use rand::RngExt;
 use rand::rngs::SmallRng;
-use rand_distr::Exp1;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::connection::Connection;
 use crate::error::Meaning;
 use crate::receipts::Receipts;
 use crate::scenario::{Bank, Scenario};
+use crate::schedule::Schedule;
 use crate::session::Session;
 use crate::tally::Tally;
 use crate::work::{Transfer, Work};
@@ -31,23 +31,13 @@ pub(crate) struct Crew {
     /// Emptied every second by the thread that reports.
     pub tally: Arc<Mutex<Tally>>,
     pub receipts: RefCell<Receipts>,
-    /// At a fixed rate, the mean time between this crew's requests.
-    pub interval: Option<Duration>,
-    /// When the latest request that a client has taken on is due, counted from the start.
-    pub last_due: Cell<Duration>,
+    /// Without one, each client sends its next request as soon as it is answered.
+    pub schedule: Option<Schedule>,
 }
 
 impl Crew {
     fn tally(&self) -> MutexGuard<'_, Tally> {
         self.tally.lock().expect("no one panics with a tally")
-    }
-
-    /// Requests arrive at random moments, and go to whichever client is free. While none is, they
-    /// fall behind, and that counts as waiting.
-    fn next_due(&self, start: Instant, random: &mut SmallRng) -> Instant {
-        let Some(interval) = self.interval else { return Instant::now() };
-        self.last_due.set(self.last_due.get() + interval.mul_f64(random.sample(Exp1)));
-        start + self.last_due.get()
     }
 }
 
@@ -91,13 +81,13 @@ impl Client {
     pub async fn serve(mut self, start: Instant, end: Instant) {
         loop {
             self.try_to_go_home().await;
-            let due = self.crew.next_due(start, &mut self.random);
-            let now = Instant::now();
+            let (schedule, now) = (self.crew.schedule.as_ref(), Instant::now());
+            let due = schedule.map_or(now, |it| it.next_due(start, &mut self.random));
             if due.max(now) >= end {
                 return;
             }
-            if due > now {
-                sleep_until(due).await;
+            if let Some(schedule) = schedule.filter(|_| due > now) {
+                schedule.wait_until(due).await;
             }
             let work = self.crew.bank.draw(&mut self.random, self.home, due - start);
             let first_endpoint = self.endpoint;

@@ -18,6 +18,7 @@ mod receipts;
 mod report;
 mod run;
 mod scenario;
+mod schedule;
 mod session;
 mod tally;
 mod work;
@@ -37,8 +38,10 @@ const FEE_ACCOUNTS: i64 = 8;
 
 /// Runs a future, and the local tasks that it spawns, on this thread.
 fn block_on<T>(future: impl Future<Output = T>) -> T {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    tokio::task::LocalSet::new().block_on(&runtime.expect("an event loop"), future)
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    // A task that yields then goes on only when all others have had their turn.
+    builder.enable_all().event_interval(u16::MAX.into());
+    builder.build_local(Default::default()).expect("an event loop").block_on(future)
 }
 
 /// Cuts a range into pieces of at most `size`.

@@ -1,6 +1,5 @@
 //! One run: note what is stored, set the clients going, watch them, and audit the books.
 
-use std::cell::Cell;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -16,6 +15,7 @@ use crate::connection::Connection;
 use crate::machines::{Line, Machines, share};
 use crate::receipts::Receipts;
 use crate::scenario::Bank;
+use crate::schedule::Schedule;
 use crate::session::Protocol;
 use crate::tally::Tally;
 use crate::work::Style;
@@ -261,13 +261,12 @@ async fn drive(
     gun: &StartingGun,
 ) -> Receipts {
     let (clients, is_first) = (options.clients as usize, numbers.start == 0);
-    let interval = options.rate.map(|rate| {
+    let schedule = options.rate.map(|rate| {
         let requests = f64::from(rate) * (1.0 + options.scenario.reads_per_transfer());
-        Duration::from_secs_f64(clients as f64 / numbers.len() as f64 / requests)
+        Schedule::new(Duration::from_secs_f64(clients as f64 / numbers.len() as f64 / requests))
     });
-    let (receipts, last_due) = (Default::default(), Cell::default());
-    let crew =
-        Rc::new(Crew { options: options.clone(), bank, tally, receipts, interval, last_due });
+    let receipts = Default::default();
+    let crew = Rc::new(Crew { options: options.clone(), bank, tally, receipts, schedule });
 
     let mut connected = Vec::new();
     for number in numbers {
@@ -289,6 +288,9 @@ async fn drive(
     if let Some((payer, reporter)) = batch_clients {
         tasks.spawn_local(payer.repeat(Duration::from_secs(1), end, Bank::draw_payroll));
         tasks.spawn_local(reporter.repeat(Duration::from_secs(5), end, |bank, _| bank.total()));
+    }
+    if let Some(schedule) = &crew.schedule {
+        schedule.keep_rounds(end).await;
     }
     tasks.join_all().await;
     crew.receipts.take()
