@@ -51,7 +51,9 @@ class Workload(Ladder):
             raise BenchmarkError("".join(said[-5:]).strip())
         summary = json.loads(printed)
         step = Step(clients=clients, tps=summary["tps"], waits_ms={name: summary[key] for name, key in WAITS.items()})
-        step.timeline = [{"tps": it["transfers"], "p99_ms": it["p99_ms"]} for it in summary["timeline"]]
+        step.timeline = [
+            {"tps": it["transfers"], "p50_ms": it["p50_ms"], "p99_ms": it["p99_ms"]} for it in summary["timeline"]
+        ]
         step.notes = [f"{key} p99 {summary[key]['p99_ms']}" for key in OTHER_WORK if key in summary]
         step.notes += [f"{key} {summary[key]}" for key in MISHAPS if summary.get(key)]
         step.tps += round(summary.get("unmeasured", 0) / self.case.number("seconds"))
