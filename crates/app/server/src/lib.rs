@@ -5,6 +5,7 @@
 
 mod admin;
 mod advice;
+mod allocator;
 mod book;
 mod commits;
 mod error;
@@ -24,6 +25,7 @@ mod store;
 mod store_links;
 mod watcher;
 
+pub use allocator::Allocator;
 pub use book::StoreBook;
 pub use commits::Logs;
 pub use error::ServerError;

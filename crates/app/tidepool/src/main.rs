@@ -19,7 +19,7 @@ use tidepool_server::{ClusterOptions, InitOptions, NodeOptions, StoreOptions};
 use crate::processes::Logged;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tidepool_server::Allocator = tidepool_server::Allocator;
 
 /// A SQL database in which any node runs any transaction on any row.
 #[derive(Parser)]

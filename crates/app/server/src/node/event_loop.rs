@@ -61,6 +61,7 @@ pub(super) async fn start(
         if let Some(share) = process.options.core_share {
             share.enter(hub.index, process.hubs.len());
         }
+        crate::allocator::cache_on_this_thread();
         let pace =
             Arc::new(Mutex::new(Pace::new(process.hubs.clone(), process.options.relaying())));
         match paced_event_loop(pace.clone(), hub.clone()) {

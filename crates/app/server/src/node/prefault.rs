@@ -4,8 +4,6 @@
 //! of 24 nodes fill, some shard would be stopped by that for an eighth of the time, and nearly every transaction
 //! needs several (`journal/payday-tail.md`).
 
-use std::hint::black_box;
-
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use rustix::mm::{Advice, madvise};
@@ -30,8 +28,8 @@ impl Prefault {
     pub fn sample(&self) {
         let Some(mut pages) = self.0.try_lock() else { return };
         for _ in 0..SAMPLES_AT_A_TIME {
-            let block = Vec::<u8>::with_capacity(rand::random_range(SAMPLED_SIZES).exp2() as usize);
-            let next = black_box(block.as_ptr()).addr() / HUGE_PAGE_BYTES + 1;
+            let bytes = rand::random_range(SAMPLED_SIZES).exp2() as usize;
+            let next = crate::allocator::next_address(bytes) / HUGE_PAGE_BYTES + 1;
             if pages.known.insert(next) {
                 pages.untouched.push(next);
             }
