@@ -20,6 +20,7 @@ use super::hub::Hub;
 use super::links::Links;
 use super::memory;
 use super::pace::{BUSY, Pace};
+use super::ticker::Ticker;
 use crate::ServerError;
 
 /// Half is for functions that call each other, and half for the deepest statement of the last of them.
@@ -99,6 +100,10 @@ async fn run(
     mut clients: mpsc::Receiver<(Arrival, Presence)>,
     report: oneshot::Sender<Result<Arc<Links>, ServerError>>,
 ) {
+    let ticker = match Ticker::new() {
+        Ok(ticker) => ticker,
+        Err(error) => return drop(report.send(Err(error.into()))),
+    };
     let views = super::views::all(&process);
     let courier: Option<Rc<dyn Courier>> = Some(Rc::new(super::courier::Calls(process.clone())));
     let admission = Admission::new(hub.clone());
@@ -119,7 +124,7 @@ async fn run(
     let links = Links::start(process.clone(), hub.clone(), main_loop);
     let (same_hub, same_admission) = (hub.clone(), admission.clone());
     let same_process = process.clone();
-    spawn_local(links.clone().keep_time(move || {
+    spawn_local(links.clone().keep_time(ticker, move || {
         same_admission.review();
         pace.lock().review(&same_hub);
         if same_hub.vitals.load.lock().ran > BUSY {

@@ -22,14 +22,13 @@ use tidepool_store_client::map::Version;
 use tidepool_store_client::{Lane, StoreMap};
 use tokio::runtime::Handle;
 use tokio::task::{JoinHandle, spawn_blocking};
-use tokio::time::MissedTickBehavior;
 
 use super::hub::Hub;
 use super::ports::Route;
+use super::ticker::Ticker;
 use super::{Process, relay};
 use crate::Relaying;
 
-const TICK: Duration = Duration::from_millis(5);
 /// Hundreds of idle threads would otherwise keep several cores busy.
 const IDLE_TICK: Duration = Duration::from_millis(100);
 /// Everyone waits for a joining node's links to its peers, so its threads' links for pages don't all come first.
@@ -67,11 +66,9 @@ impl Links {
         Arc::new(Links { process, hub, own_loop, main_loop, dialing })
     }
 
-    pub async fn keep_time(self: Arc<Self>, after_each: impl Fn()) {
-        let mut ticks = tokio::time::interval(TICK);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    pub async fn keep_time(self: Arc<Self>, ticker: Ticker, after_each: impl Fn()) {
         loop {
-            ticks.tick().await;
+            ticker.tick().await;
             self.hub.tick();
             self.hub.vitals.note_turn();
             self.follow_membership();

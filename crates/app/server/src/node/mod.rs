@@ -36,6 +36,7 @@ mod strain;
 mod supervision;
 mod tally;
 mod tasks;
+mod ticker;
 mod views;
 mod vitals;
 mod watchdog;

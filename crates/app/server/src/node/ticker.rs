@@ -1,0 +1,40 @@
+//! A shard's ticks, from a timer of the kernel's.
+//!
+//! With one of the event loop's own, each sleep would have a timeout. The kernel then sets the hardware's timer
+//! before the sleep and again after it, which takes a virtual machine 4 to 7 µs, thousands of times a second.
+
+use std::os::fd::OwnedFd;
+use std::time::Duration;
+
+use rustix::time::{
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, timerfd_create, timerfd_settime,
+};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+
+const TICK: Duration = Duration::from_millis(5);
+
+pub(super) struct Ticker(AsyncFd<OwnedFd>);
+
+impl Ticker {
+    /// The first tick comes at once.
+    #[allow(unsafe_code, reason = "tokio can't tell that the descriptor is owned")]
+    pub fn new() -> std::io::Result<Ticker> {
+        let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
+        // SAFETY: an owned descriptor stays open, and the same, until it is dropped.
+        let ticker = Ticker(unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?);
+        ticker.set(Duration::from_nanos(1));
+        Ok(ticker)
+    }
+
+    pub async fn tick(&self) {
+        self.0.readable().await.expect("the event loop is running").clear_ready();
+        self.set(TICK);
+    }
+
+    fn set(&self, delay: Duration) {
+        let it_value = delay.try_into().expect("it is short");
+        let once = Itimerspec { it_value, it_interval: Default::default() };
+        timerfd_settime(&self.0, TimerfdTimerFlags::empty(), &once).expect("it is a timer");
+    }
+}
