@@ -58,7 +58,9 @@ pub(crate) fn cache_on_this_thread() {
 /// Where the calling thread's heap, as opposed to its cache, would put a block of this size.
 pub(crate) fn next_address(bytes: usize) -> usize {
     let cache = CACHE.take();
-    let address = std::hint::black_box(Vec::<u8>::with_capacity(bytes)).as_ptr().addr();
+    let block = std::hint::black_box(Vec::<u8>::with_capacity(bytes));
+    let address = block.as_ptr().addr();
+    drop(block);
     CACHE.set(cache);
     address
 }
