@@ -2,7 +2,7 @@
 //! and every storage command is carried out, so a count of steps is a count of waits in a row.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tidepool_base::control::{ControlEvent, Duty, Member, Slowness, View};
@@ -55,6 +55,8 @@ pub struct Cluster {
     slow_frames: Vec<Frame>,
     /// Every write of a page, in order, with its size.
     pub page_writes: Vec<(PageId, usize)>,
+    /// The real time that steps have spent there, for `benches/coordinator.rs`.
+    pub time_in_first_node: Duration,
 }
 
 impl Cluster {
@@ -84,6 +86,7 @@ impl Cluster {
             slow_link: None,
             slow_frames: Vec::new(),
             page_writes: Vec::new(),
+            time_in_first_node: Duration::ZERO,
         };
         cluster.replace(&[], 1..=count);
         cluster
@@ -178,6 +181,7 @@ impl Cluster {
         frames.extend(self.slow_frames.extract_if(.., |_| self.slow_link.is_none()));
         let mut commands = std::mem::take(&mut self.held_commands);
         for (&from, node) in &mut self.nodes {
+            let began = Instant::now();
             node.note_space(!self.stores_are_full);
             node.handle_tick(self.now);
             node.switch().transmit(self.now, |frame| {
@@ -188,21 +192,25 @@ impl Cluster {
             });
             commands.extend(std::iter::from_fn(|| Some((from, node.poll_storage()?))));
             while node.poll_ready().is_some() || node.poll_control().is_some() {}
+            self.time_in_first_node += began.elapsed() * u32::from(from.0 == 1);
         }
         for frame in frames {
             if self.deaf.contains(&frame.to.0) {
                 self.held_frames.push(frame);
             } else if let Some(node) = self.nodes.get_mut(&frame.to) {
+                let began = Instant::now();
                 node.switch().receive(self.now, &frame.bytes, &mut Posted::default());
                 node.take_mail(self.now);
+                self.time_in_first_node += began.elapsed() * u32::from(frame.to.0 == 1);
             }
         }
         for (from, command) in commands {
             if self.keeps_waiting(from, &command) {
                 self.held_commands.push((from, command));
             } else if let Some(event) = self.store(from, command) {
-                let now = self.now;
+                let (now, began) = (self.now, Instant::now());
                 self.node(from.0).handle_storage(now, event);
+                self.time_in_first_node += began.elapsed() * u32::from(from.0 == 1);
             }
         }
     }
