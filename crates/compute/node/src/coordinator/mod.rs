@@ -2,6 +2,7 @@
 
 mod deadlock;
 mod numbers;
+mod passed;
 mod rounds;
 mod sequencer;
 

@@ -14,9 +14,10 @@ use std::time::Duration;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 use tidepool_base::{Incarnation, Moment, TransactionId, planted};
-use tidepool_cache::{OfferId, Probe, Ticket, Verdict};
+use tidepool_cache::{OfferId, Probe, Verdict};
 
 use crate::coordinator::numbers::Numbers;
+use crate::coordinator::passed::Passed;
 use crate::services::Services;
 use crate::transport::message::{Item, Message, Predecessors, Submission};
 
@@ -36,7 +37,7 @@ pub struct Sequencer {
     held: FxHashMap<TransactionId, Held>,
     followers: FxHashMap<TransactionId, SmallVec<[TransactionId; 1]>>,
     /// The transactions that will draw no more, with the offers that are in the log. Newest first.
-    passed: [FxHashMap<TransactionId, SmallVec<[Ticket; 2]>>; 2],
+    passed: [Passed; 2],
     /// The followers that wait to hear of offers which are not in the log yet. Newest first.
     watches: [FxHashMap<OfferId, TransactionId>; 2],
     next_forgetting: Moment,
@@ -44,7 +45,7 @@ pub struct Sequencer {
 
 impl Sequencer {
     fn has_passed(&self, offer: &OfferId, item: &Item) -> bool {
-        let passed = self.passed.iter().find_map(|passed| passed.get(&offer.transaction));
+        let passed = self.passed.iter().find_map(|passed| passed.get(offer.transaction));
         passed.is_some_and(|offers| {
             matches!(item, Item::Draw(_))
                 || offers.contains(&offer.version)
