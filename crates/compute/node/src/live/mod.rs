@@ -269,6 +269,12 @@ impl LiveShard {
         let shard = &mut self.services;
         let was_hesitant = shard.is_log_hesitant();
         while let Some(records) = shard.log.take_durable(end) {
+            // They have lain untouched for a whole sync.
+            for record in records.iter().take(2 * WARMING_BATCH) {
+                if let Appended::Own(number) = record {
+                    self.transactions.get(*number).inspect(|&it| prefetch(it));
+                }
+            }
             for record in records {
                 match record {
                     Appended::Own(number) => {
