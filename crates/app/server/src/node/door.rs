@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use tidepool_base::Moment;
+use tidepool_base::control::View;
+use tidepool_base::{Incarnation, Moment};
 use tidepool_net::now;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, LocalOptions};
@@ -18,6 +19,9 @@ use super::event_loop::Inbox;
 use super::logins::Logins;
 
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
+/// Threads of the node, and shards of the cluster. In the first case the siblings hardly notice the coordinator's
+/// clients. In the second its roles can fill a thread.
+const ENOUGH_TO_SPARE_ONE: [(u16, usize); 2] = [(8, 12), (2, 48)];
 
 struct Door {
     calls: Calls,
@@ -62,7 +66,7 @@ impl Door {
     /// the same shard, with its pages and its block of ids. A thread that is stuck in a statement comes
     /// last, since the newcomer may be here to end that.
     async fn let_in(self: Rc<Self>, stream: TcpStream) {
-        let Process { clients, hubs, .. } = &*self.calls.0;
+        let Process { clients, hubs, shared, .. } = &*self.calls.0;
         // Only a socket that goes on to TLS or to a login takes a turn.
         let turn = LazyCell::new(|| {
             let share = hubs.iter().map(|hub| hub.vitals.demand.lock().share_of_regulars).sum();
@@ -73,14 +77,44 @@ impl Door {
             && arrival.wait_for(wait_until(turn.login)).await.is_some()
         {
             let threads = hubs.iter().zip(&self.inboxes);
-            let best = threads.min_by_key(|(hub, inbox)| (hub.vitals.is_stuck(), inbox.load()));
+            let membership = shared.switch.membership();
+            let spared = membership.and_then(|(me, view)| thread_to_spare(me, &view));
+            let best = threads.min_by_key(|(hub, inbox)| {
+                (hub.vitals.is_stuck(), Some(hub.index) == spared, inbox.load())
+            });
             best.expect("there is a thread").1.send(arrival).await;
         }
     }
 }
 
+/// Every commit of the cluster waits for the coordinator's thread. So that gets no clients, if the node can afford it.
+fn thread_to_spare(me: Incarnation, view: &View) -> Option<usize> {
+    let (threads, shards) = (view.member_with(me)?.shards, view.shard_count());
+    let can_afford_it = ENOUGH_TO_SPARE_ONE.iter().any(|least| threads >= least.0 && shards >= least.1);
+    (can_afford_it && view.staying_shards().next() == Some(me)).then_some(0)
+}
+
 async fn wait_until(moment: Moment) {
     if moment > now() {
         tokio::time::sleep(moment - now()).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidepool_base::control::Member;
+
+    use super::*;
+
+    #[test]
+    fn only_the_coordinator_of_a_large_cluster_is_spared() {
+        let spared = |(nodes, shards): (u16, u16)| {
+            let first_shards = (0..nodes).map(|node| Incarnation((1 + node * shards).into()));
+            let member = |incarnation| Member { incarnation, shards, ..Member::default() };
+            let view = View { members: first_shards.clone().map(member).collect(), ..View::default() };
+            Vec::from_iter(first_shards.filter_map(|me| Some((me.0, thread_to_spare(me, &view)?))))
+        };
+        assert!([(1, 8), (6, 4), (60, 1)].map(spared).iter().all(Vec::is_empty));
+        assert_eq!([(1, 24), (3, 8), (24, 4)].map(spared), [[(1, 0)]; 3]);
     }
 }
