@@ -102,7 +102,8 @@ impl Payment {
     fn begin(cluster: &mut Cluster, role: Role, number: u32) -> Payment {
         let id = cluster.begin(2 + number % (NODES - 1));
         let scattered = number.wrapping_mul(0x9e37_79b9) >> 8;
-        let (any, hot) = (scattered % ACCOUNTS, scattered % HOT_ACCOUNTS * (ACCOUNTS / HOT_ACCOUNTS));
+        let (any, hot) =
+            (scattered % ACCOUNTS, scattered % HOT_ACCOUNTS * (ACCOUNTS / HOT_ACCOUNTS));
         let request = match role {
             Role::Timestamps => commit([put(any, number.into())]),
             Role::OrderedIds => Request::Sequence(SEQUENCE, SequenceCall::Draw(1)),
@@ -135,7 +136,11 @@ impl Payment {
             Some(Ok(Reply::Locked(rows))) => {
                 let row = rows[0].as_ref().and_then(|it| it.row.as_deref()).expect("it exists");
                 let write = Write { claim: Premise::Held, ..put(self.account, value_of(row) + 1) };
-                Request::Commit(Commit { writes: vec![write], may_pass_on: true, ..Commit::default() })
+                Request::Commit(Commit {
+                    writes: vec![write],
+                    may_pass_on: true,
+                    ..Commit::default()
+                })
             }
             Some(other) => panic!("{other:?} to a payment"),
         };

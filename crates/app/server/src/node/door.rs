@@ -90,7 +90,8 @@ impl Door {
 /// Every commit of the cluster waits for the coordinator's thread. So that gets no clients, if the node can afford it.
 fn thread_to_spare(me: Incarnation, view: &View) -> Option<usize> {
     let (threads, shards) = (view.member_with(me)?.shards, view.shard_count());
-    let can_afford_it = ENOUGH_TO_SPARE_ONE.iter().any(|least| threads >= least.0 && shards >= least.1);
+    let can_afford_it =
+        ENOUGH_TO_SPARE_ONE.iter().any(|least| threads >= least.0 && shards >= least.1);
     (can_afford_it && view.staying_shards().next() == Some(me)).then_some(0)
 }
 
@@ -111,7 +112,8 @@ mod tests {
         let spared = |(nodes, shards): (u16, u16)| {
             let first_shards = (0..nodes).map(|node| Incarnation((1 + node * shards).into()));
             let member = |incarnation| Member { incarnation, shards, ..Member::default() };
-            let view = View { members: first_shards.clone().map(member).collect(), ..View::default() };
+            let view =
+                View { members: first_shards.clone().map(member).collect(), ..View::default() };
             Vec::from_iter(first_shards.filter_map(|me| Some((me.0, thread_to_spare(me, &view)?))))
         };
         assert!([(1, 8), (6, 4), (60, 1)].map(spared).iter().all(Vec::is_empty));
