@@ -33,6 +33,8 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const LEAST_LEAVES: usize = 4;
 /// Those that are left over when the rush ends are retired, and then crossed one by one.
 const MOST_LEAVES: usize = 256;
+/// Only a batch that is known to have gone too quickly grows beyond that. It is enough for a million rows a second.
+const MOST_LEAVES_IN_A_RUSH: usize = 2048;
 /// Whoever looks for the newest row passes all the empty leaves. More such scans than this, in the
 /// time of one batch, cost more than the batch saves.
 const MOST_SCANS: u16 = 64;
@@ -88,6 +90,8 @@ impl Tails {
         };
         let is_overtaken = has_rows(id);
         let was_missed = is_overtaken && batch.as_ref().is_some_and(|it| !has_rows(it.middle));
+        let is_rush = batch.as_ref().is_some_and(|it| site.now - it.made < BATCH_TIME);
+        let most_leaves = if is_rush { MOST_LEAVES_IN_A_RUSH } else { MOST_LEAVES };
         let plan = batch.map(|batch| batch.next);
         let contents = &mut pool.owned[index].contents;
         let (page, usage) = (&contents.page, &mut contents.usage);
@@ -102,7 +106,9 @@ impl Tails {
             return None;
         }
         let plan = match plan {
-            Some(plan) if is_overtaken => Plan { leaves: MOST_LEAVES.min(2 * plan.leaves), ..plan },
+            Some(plan) if is_overtaken => {
+                Plan { leaves: most_leaves.clamp(plan.leaves, 2 * plan.leaves), ..plan }
+            }
             Some(plan) => plan,
             None => {
                 let rate = usage.writes_per_second(site.now);
@@ -179,7 +185,7 @@ impl Plan {
     fn adjusted(self, reached: Moment) -> Option<Plan> {
         let lasted = self.previously_reached.map_or(BATCH_TIME / 2, |previous| reached - previous);
         let factor = BATCH_TIME.div_duration_f64(lasted).min(2.0);
-        let leaves = MOST_LEAVES.min((self.leaves as f64 * factor) as usize);
+        let leaves = MOST_LEAVES_IN_A_RUSH.min((self.leaves as f64 * factor) as usize);
         (leaves >= LEAST_LEAVES).then_some(Plan {
             leaves,
             previously_reached: Some(reached),
