@@ -11,7 +11,11 @@ use tidepool_base::Moment;
 use super::window::{Place, Window};
 
 /// A saturated thread lets in as many transactions as it ends in this time. Fewer would make thinner batches.
-const RESIDENCE: Duration = Duration::from_millis(15);
+const RESIDENCE: Duration = Duration::from_millis(30);
+/// The same in a *flood*, when a few modest connections run among greedy ones. It costs up to a tenth of the throughput.
+const RESIDENCE_IN_A_FLOOD: Duration = Duration::from_millis(12);
+/// The most of the transactions that those few begin, and how long one of theirs is remembered.
+const FEW: (f64, Duration) = (0.2, Duration::from_secs(2));
 const LEAST_LIMIT: f64 = 8.0;
 /// How many may arrive at once on a calm thread.
 const BURST: f64 = 64.0;
@@ -133,6 +137,10 @@ pub(super) struct Queue {
     usually_running: f64,
     begun_a_second: f64,
     begun_since_review: u32,
+    /// Of the last hundred transactions or so.
+    modest_share: f64,
+    /// Until when a modest connection is taken to be there.
+    has_modest_until: Moment,
     /// Of all waiters together.
     pub waited: Duration,
 }
@@ -151,6 +159,8 @@ impl Default for Queue {
             usually_running: 0.0,
             begun_a_second: 0.0,
             begun_since_review: 0,
+            modest_share: 0.0,
+            has_modest_until: Moment::ZERO,
             waited: Duration::ZERO,
         }
     }
@@ -170,6 +180,11 @@ impl Queue {
         let run = client.run.replace(client.run.get().saturating_add(1));
         let is_suspect = f64::from(run) <= RUNS_TO_CLEAR * self.usual_run;
         let lane = Lane { appetite: client.end_pause(now), is_suspect };
+        let is_modest = lane.appetite == Appetite::Modest;
+        self.modest_share += (f64::from(is_modest) - self.modest_share) / 100.0;
+        if is_modest {
+            self.has_modest_until = now + FEW.1;
+        }
         if self.waiting == 0 && !round_is_long && self.has_room() && !self.is_held(lane) {
             return self.let_in(client, lane);
         }
@@ -253,7 +268,7 @@ impl Queue {
         let weight = (seconds / 0.1).min(1.0);
         self.begun_a_second += (f64::from(begun) / seconds - self.begun_a_second) * weight;
         self.usually_running += (self.all.running() - self.usually_running) * weight;
-        self.follow_strain(strain);
+        self.follow_strain(now, strain);
         self.follow_jam(is_jammed);
         self.all.note_review();
         self.suspects.note_review();
@@ -261,9 +276,11 @@ impl Queue {
         self.admit(now);
     }
 
-    fn follow_strain(&mut self, strain: Strain) {
+    fn follow_strain(&mut self, now: Moment, strain: Strain) {
         let (limit, running) = (self.all.limit, self.all.running());
-        let enough = (self.begun_a_second * RESIDENCE.as_secs_f64()).max(LEAST_LIMIT);
+        let is_flood = now < self.has_modest_until && self.modest_share < FEW.0;
+        let residence = if is_flood { RESIDENCE_IN_A_FLOOD } else { RESIDENCE };
+        let enough = (self.begun_a_second * residence.as_secs_f64()).max(LEAST_LIMIT);
         self.all.limit = enough.max(match strain {
             Strain::Saturated => limit.min(running) * 0.95,
             _ if self.has_room() => (limit + 1.0).min(BURST.max(2.0 * running)),

@@ -69,6 +69,24 @@ fn greedy_connections_take_turns_and_one_that_pauses_passes_them() {
 }
 
 #[test]
+fn a_saturated_thread_gives_up_throughput_only_for_a_connection_that_pauses() {
+    let mut thread = Thread::default();
+    let (crowd, modest) = (thread.crowd(200), Rc::<Client>::default());
+    let mut running_after = |has_modest: bool| {
+        for _ in 0..500 {
+            (0..4).for_each(|_| thread.tick(Strain::Saturated, false));
+            if has_modest {
+                thread.arrive(&modest);
+            }
+            thread.turn_over(&crowd);
+            thread.queue.leave(thread.now, &modest);
+        }
+        crowd.len() - thread.queue.waiting()
+    };
+    assert!(matches!([false, true, false].map(&mut running_after), [200, ..20, 200]));
+}
+
+#[test]
 fn transactions_that_never_end_keep_no_one_out() {
     for (strain, is_jammed, most_ticks) in [
         (Strain::Light, false, 8),
