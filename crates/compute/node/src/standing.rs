@@ -13,6 +13,7 @@ pub const UNHEARD_PEER: &str = "it does not hear another node, and neither has b
 
 /// For this long after the lease has run out, answers wait for it to come back. Then all transactions fail.
 const LEASE_GRACE: Duration = Duration::from_millis(1500);
+const LONGEST_TICK: Duration = Duration::from_millis(25);
 
 /// How far the change to the newest epoch has got (`recovery/membership.rs`).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,8 +51,9 @@ pub struct Standing {
     pub step: Step,
     /// When the shard was last open.
     pub closed_at: Moment,
-    /// When it entered this era, unless that is the cluster's first.
-    pub heard_of_eviction_at: Option<Moment>,
+    /// For how long it has been in this era at least, unless that is the cluster's first.
+    pub since_eviction: Duration,
+    last_tick: Moment,
     pub lease_until: Moment,
     pub departure: Departure,
     pub is_demoted: bool,
@@ -64,7 +66,8 @@ impl Standing {
             view: View::default(),
             step: Step::Entering,
             closed_at: now,
-            heard_of_eviction_at: None,
+            since_eviction: Duration::MAX,
+            last_tick: now,
             lease_until: Moment::ZERO,
             departure: Departure::Staying,
             is_demoted: false,
@@ -78,9 +81,15 @@ impl Standing {
             self.closed_at = now;
         }
         if view.era > self.view.era.max(Epoch(1)) {
-            self.heard_of_eviction_at = Some(now);
+            (self.since_eviction, self.last_tick) = (Duration::ZERO, now);
         }
         (self.view, self.step) = (view, Step::Entering);
+    }
+
+    /// Leases allow for a clock that jumps ahead, so a long gap counts for little.
+    pub fn note_tick(&mut self, now: Moment) {
+        let gap = now - std::mem::replace(&mut self.last_tick, now);
+        self.since_eviction = self.since_eviction.saturating_add(gap.min(LONGEST_TICK));
     }
 
     pub fn has_given_up_on_lease(&self, now: Moment) -> bool {

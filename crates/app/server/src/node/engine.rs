@@ -83,7 +83,7 @@ impl Engine for LocalEngine {
 
     fn since_eviction(&self) -> std::time::Duration {
         let core = self.hub.core.lock();
-        core.shard.live().map(|it| it.since_eviction(tidepool_net::now())).unwrap_or_default()
+        core.shard.live().map(|it| it.since_eviction()).unwrap_or_default()
     }
 
     fn new_tree(&self) -> Result<TreeId, EngineError> {

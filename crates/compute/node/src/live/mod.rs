@@ -340,6 +340,7 @@ impl LiveShard {
         shard.traffic.note_tick(&shard.metrics, view.shard_count(), self.transactions.iter().len());
         messages.is_busy =
             shard.traffic.keeps_channels_busy(messages.switch.shard_count(), view.members.len());
+        shard.standing.note_tick(now);
         self.transactions.review(shard);
         if let Some(coordinator) = &mut self.coordinator {
             coordinator.handle_tick(shard);

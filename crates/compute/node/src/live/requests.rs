@@ -96,8 +96,8 @@ impl LiveShard {
         self.services.cache.short_operations()
     }
 
-    pub fn since_eviction(&self, now: Moment) -> Duration {
-        self.services.standing.heard_of_eviction_at.map_or(Duration::MAX, |then| now - then)
+    pub fn since_eviction(&self) -> Duration {
+        self.services.standing.since_eviction
     }
 
     pub fn new_tree(&mut self) -> Result<TreeId, EngineError> {

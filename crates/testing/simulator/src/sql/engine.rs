@@ -97,8 +97,7 @@ impl Engine for SimulatedEngine {
     }
 
     fn since_eviction(&self) -> std::time::Duration {
-        let least =
-            self.call(|node, now| node.shards().iter().map(|it| it.since_eviction(now)).min());
+        let least = self.call(|node, _| node.shards().iter().map(|it| it.since_eviction()).min());
         least.flatten().unwrap_or_default()
     }
 
