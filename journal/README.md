@@ -131,6 +131,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Partitions share their parent's slots and its table lock](partitions.md)
 - [Big transactions write intents](big-transactions.md)
 - [Intents belong to the page](intents-in-pages.md)
+- [A prepared transaction has no keeper](prepared-transactions.md)
 - [A notification is a row](notifications.md)
 - [Several databases, and nothing below the catalog knows](databases.md)
 - [GIN indexes of hashed terms](inverted-indexes.md)

@@ -12,7 +12,7 @@ may each die at any time. Only the last option of each pair was built.
 
 Tables without a key can't be treated so, and get one snapshot and one transaction.
 
-Batches have since become single transactions ([why](bugs/import-deadlocks-with-itself.md)).
+Batches have since become atomic ([why](bugs/import-deadlocks-with-itself.md)).
 
 **What the test found.** `TRUNCATE` is not transactional for an older snapshot, which sees the table empty. The
 comparison of checksums then failed although the copy was right. Such a table is now left out of that comparison,
@@ -32,3 +32,22 @@ with a warning.
 
 Only the last of each was built. **A wrong guess:** that a dump without a table is the dump from before it existed. Its entries come in another order,
 and `SET default_table_access_method` moves between them. So the fingerprint, and the record of what is omitted or built, now go by the objects' sorted SQL.
+
+## Applying in parallel
+
+| Option | What decided |
+|---|---|
+| Lanes that each commit with a position of their own | The target would no longer be the source at one position, which long values and unique indexes rely on |
+| **Lanes that prepare, and one commit that decides** | A batch stays atomic. If two lanes meet on a unique value, all roll back, and one connection applies it |
+
+Only the last was built. With it came two savings: the next batch is read while one is applied, and a key that the source has inserted is not deleted first.
+
+`benchmarks/import`, one run each of 15 s, with the source, the import, two nodes and three stores on four cores of a busy machine. The time includes the import's start.
+
+| pgbench transactions a second | Source | Import |
+|---|---|---|
+| Before | 8,025 | 11,678 |
+| The two savings (`--jobs 1`) | 8,068 | 14,294 |
+| And eight lanes | 7,045 | 14,039 |
+
+So the savings gain about a fifth, though the server differs between the builds too. The lanes gained nothing there, where no core was free. What they gain on a large machine has not been measured.

@@ -24,7 +24,8 @@ pub(crate) fn declare() -> [VirtualSource; 3] {
         }
         .with_rows(|_| Box::pin(async { Ok(Vec::new()) }))
     };
-    let settings = ["name", "setting", "unit", "context", "vartype", "source", "boot_val"];
+    let settings =
+        ["name", "setting", "unit", "context", "vartype", "source", "boot_val", "short_desc"];
     let cursors = [
         ("name", Type::Text),
         ("statement", Type::Text),

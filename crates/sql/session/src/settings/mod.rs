@@ -215,6 +215,8 @@ impl Settings {
                 definition.type_name().into(),
                 source.into(),
                 default.into(),
+                // No setting has a description, and `postgres_exporter` takes no null.
+                "".into(),
             ]
         };
         definitions::in_order().map(row).collect()
