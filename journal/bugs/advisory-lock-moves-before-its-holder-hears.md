@@ -13,4 +13,7 @@ read or write of the old holder could succeed. But a program that leads for as l
 
 Locks for a transaction don't wait: some banks take one for each payment, and what a transaction does is fenced anyway.
 
-**Test.** The simulator's rule `exclusion`, with the planted bug `sql_advisory_lock_moves_early`.
+**A sibling,** which the new rule found in `--sql` seed 41. A node that gave up on its lease, its log or a recovery freed such locks at once, and might never be evicted. It now keeps them until
+their sessions have ended. I first blamed that seed's jump of the clock for cutting the 0.7 s short. That was not it, but could have been, so they are counted in ticks.
+
+**Test.** The simulator's rule `exclusion`, with the planted bugs `sql_advisory_lock_moves_early` and `sql_stall_frees_advisory_lock`.

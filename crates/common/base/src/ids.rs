@@ -71,6 +71,8 @@ impl TreeId {
     pub const FIRST_UNRESERVED: TreeId = TreeId(1024);
     /// Holds no rows. Its keys are locked by transactions that close a table lock.
     pub const TABLE_LOCKS: TreeId = TreeId(0);
+    /// Holds no rows either.
+    pub const ADVISORY_LOCKS: TreeId = TreeId(17);
     /// Lists the trees that no definition names. A commit drops one by listing it with an empty row.
     pub const GARBAGE: TreeId = TreeId(3);
     /// Has the records of prepared transactions.

@@ -24,7 +24,6 @@ use crate::activity::{Activity, AdvisoryLock};
 use crate::restore::Restore;
 use crate::vouching::Sentry;
 
-const LOCKS: TreeId = TreeId(17);
 /// For how long a holder outlasts its node's lease.
 const PATIENCE: Duration = Duration::from_millis(500);
 /// By then its sentry has looked, however slow its clock.
@@ -49,7 +48,7 @@ impl Call {
         if database != ObjectId::FIRST_DATABASE {
             key.extend_from_slice(&database.0.to_be_bytes());
         }
-        let key = RowKey { tree: LOCKS, key };
+        let key = RowKey { tree: TreeId::ADVISORY_LOCKS, key };
         let mode = if name.ends_with("_shared") { LockMode::Share } else { LockMode::Update };
         let wait = if name.contains("_try_") { WaitPolicy::Skip } else { WaitPolicy::Wait };
         let is_for_transaction = name.contains("_xact_");

@@ -4,10 +4,10 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId, mark, planted};
+use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId, TreeId, mark, planted};
 use tidepool_btree::Horizon;
 use tidepool_cache::{Probe, Ticket, Wait};
-use tidepool_protocol::{Dispensed, EngineError, Reply, Request, SchemaVersion, TableLock};
+use tidepool_protocol::{Dispensed, EngineError, Reply, Request, RowKey, SchemaVersion, TableLock};
 
 use crate::services::{LAST_RESERVED_NUMBER, Services};
 use crate::standing::{EVICTED, NO_LEASE};
@@ -376,7 +376,19 @@ impl Transactions {
 
     pub fn fail_all(&mut self, shard: &mut Services, reason: &'static str) {
         let is_live = |it: &Transaction| it.failure.is_none() || it.asked_at.is_some();
-        self.with_each(is_live, |it| it.fail(shard, EngineError::NotServing(reason)));
+        let is_advisory = |row: &RowKey| row.tree == TreeId::ADVISORY_LOCKS;
+        self.with_each(is_live, |it| {
+            let holds_for_session =
+                it.companion.is_some() && !it.held.is_empty() && it.held.keys().all(is_advisory);
+            // It lets go when its session ends. Until then the client takes the locks for its own.
+            match holds_for_session
+                && matches!(it.work, Work::Idle)
+                && !planted!(sql_stall_frees_advisory_lock)
+            {
+                true => it.failure = Some(EngineError::NotServing(reason)),
+                false => it.fail(shard, EngineError::NotServing(reason)),
+            }
+        });
         self.offer_unvouched_replies(shard);
     }
 
