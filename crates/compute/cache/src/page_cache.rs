@@ -205,7 +205,12 @@ impl PageCache {
     pub fn maintain(&mut self) {
         self.work_off_backlog();
         self.programs.begin_batch();
+        let mut taken = 0_usize;
         while let Some(scan) = self.programs.take_postponed() {
+            if taken.is_multiple_of(crate::WARMING_BATCH) {
+                self.warm(self.programs.postponed.iter().take(crate::WARMING_BATCH));
+            }
+            taken += 1;
             self.dispatch(scan);
         }
         if self.site.is_open {

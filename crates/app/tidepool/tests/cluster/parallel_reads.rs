@@ -13,6 +13,8 @@ const TABLES: &str = "
     CREATE TABLE late PARTITION OF moves FOR VALUES FROM (50) TO (100);
     INSERT INTO owners SELECT i, i % 7, md5(i::text) FROM generate_series(1, 3000) i;
     INSERT INTO moves SELECT i, i % 100, nullif(i * 7919 % 3100, 0), i * 31 % 9973 / 100.0 FROM generate_series(1, 20000) i;
+    CREATE TABLE cards (id int PRIMARY KEY, owner int, issued int); CREATE INDEX ON cards (owner, issued);
+    INSERT INTO cards SELECT i, i * 13 % 3100, i * 17 % 501 FROM generate_series(1, 9000) i;
     ANALYZE";
 
 fn connect(cluster: &Cluster, node: u16) -> Client {
@@ -53,6 +55,12 @@ fn every_operator_gives_the_serial_answer_from_workers() {
     rows(&mut client, "DELETE FROM owners WHERE id < 100");
     assert_ne!(rows(&mut client, total), before);
     assert_same_as_serial(&mut client, total);
+    rows(&mut client, "ROLLBACK");
+    rows(
+        &mut client,
+        "BEGIN; SET LOCAL tidepool.transaction_memory = 0; UPDATE moves SET amount = 1",
+    );
+    assert_eq!(rows(&mut client, "SELECT sum(amount) FROM moves"), ["18000.00"]);
     rows(&mut client, "ROLLBACK");
 
     let failing = "SELECT sum(1 / (owner - 77)) FROM moves";

@@ -19,3 +19,7 @@ SELECT count(*) FROM (SELECT owner FROM early EXCEPT ALL SELECT owner FROM late 
 SELECT count(*) FROM (SELECT amount FROM early UNION SELECT amount + 1 FROM late) t;
 WITH sums AS (SELECT owner, sum(amount) AS total FROM moves GROUP BY 1)
   SELECT count(*) FROM sums a JOIN sums b ON b.owner = a.owner + 1 WHERE a.total + b.total > (SELECT max(total) FROM sums);
+SELECT sum(l.id) FROM owners o, LATERAL (SELECT id FROM cards WHERE owner = o.id ORDER BY issued DESC, id DESC LIMIT 1) l;
+SELECT count(*), sum((SELECT max(issued) FROM cards WHERE owner = o.id)) FROM owners o;
+SELECT region, sum((SELECT sum(amount) FROM cards c JOIN moves m ON m.id = c.id WHERE c.owner = o.id)) FROM owners o GROUP BY 1 ORDER BY 1;
+SELECT count(*) FROM owners o WHERE name LIKE 'ab%' AND id % 500 < (SELECT min(issued) FROM cards WHERE owner = o.id);

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use tidepool_base::{Timestamp, TransactionId, planted};
+use tidepool_base::{KeyRange, Timestamp, TransactionId, TreeId, planted};
 
-use super::{Isolation, Result, Transaction};
+use super::{Isolation, Result, Transaction, View};
 use crate::{Reply, Request, Span};
 
 /// So a shard that is half busy with payments gives a worker about a tenth of its time, and a quiet one all.
@@ -53,5 +53,15 @@ impl Transaction {
             Reply::Cut(pieces) => Ok(pieces),
             reply => unreachable!("{reply:?} to a cut"),
         }
+    }
+}
+
+impl View {
+    /// Whether it sees anything in a tree that a worker at its snapshot would not.
+    pub fn sees_own_writes_in(&self, tree: TreeId) -> bool {
+        let (step, all) = (self.step(), KeyRange::default());
+        self.may_see_spilled(tree, &all)
+            || (self.transaction().state().buffer.range(tree, &all))
+                .any(|(_, slot)| slot.visible_at(step).is_some())
     }
 }

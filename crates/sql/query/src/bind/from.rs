@@ -277,6 +277,7 @@ impl<'a> Binder<'a> {
             must_read_rows: false,
             keeps_order: false,
             share: None,
+            key_filters: Vec::new(),
         };
         let family =
             self.catalog.descendants_of(scan.of.table.id).into_iter().chain([&scan.of.table]);

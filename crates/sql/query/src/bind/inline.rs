@@ -74,7 +74,7 @@ impl Binder<'_> {
         self.inlined.as_deref().filter(|it| it.barrier == self.barrier)
     }
 
-    /// The body's one expression, for a call in a condition. Elsewhere it would open no index.
+    /// The body's one expression, for a call in a condition, where it may open an index, or one that a query makes for each row.
     pub(super) fn inline_value(
         &mut self,
         function: &Arc<Function>,
@@ -82,10 +82,18 @@ impl Binder<'_> {
     ) -> Option<Expr> {
         let is_condition =
             matches!(self.levels.last()?.clause, Clause::Plain("WHERE" | "JOIN conditions"));
+        let is_for_each_row = arguments.iter().any(|it| it.reads(|_| true))
+            && matches!(
+                self.levels.last()?.clause,
+                Clause::Select
+                    | Clause::Having
+                    | Clause::WindowDefinition
+                    | Clause::Plain("GROUP BY" | "ORDER BY")
+            );
         let is_in_value = self.inlined().is_some_and(|it| !it.function.returns_set);
         let Returns::Value(result) = &function.returns else { return None };
         if function.returns_set
-            || !(is_condition || is_in_value)
+            || !(is_condition || is_for_each_row || is_in_value)
             || !arguments.iter().all(Expr::is_plain)
         {
             return None;

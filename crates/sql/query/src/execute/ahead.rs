@@ -27,6 +27,10 @@ pub struct ReadAhead<'p> {
     carried: &'p [crate::expr::Slot],
     /// The scans to start, and about how many rows of each will be read.
     targets: Vec<(&'p Node, usize)>,
+    /// For each, the node above it that may have a hash table in its place.
+    stand_ins: Vec<Option<&'p Node>>,
+    /// A worker has no client that waits for the first rows, and takes so many times as many at once.
+    scale: usize,
     saved: Rows,
     /// For each target, the scans of those of `saved` whose turn is still to come, and how many each row has.
     started: Vec<(std::vec::IntoIter<TableScan<'p>>, Vec<usize>)>,
@@ -48,14 +52,20 @@ impl<'p> ReadAhead<'p> {
         let target = |&(subquery, rows): &(Option<usize>, usize)| {
             let tree =
                 subquery.map_or_else(|| &node.inputs[1], |id| &run.program.subqueries[id].node);
-            Some((tree.first_source(), rows))
-                .filter(|it| matches!(it.0.kind, Kind::Scan(_) | Kind::Partitions(_)))
+            let stand_in =
+                Some(tree.first_source()).filter(|it| matches!(it.kind, Kind::Repeated(_)));
+            let scan = stand_in.map_or(tree, |it| &it.inputs[0]).first_source();
+            matches!(scan.kind, Kind::Scan(_) | Kind::Partitions(_))
+                .then_some(((scan, rows), stand_in))
         };
+        let (targets, stand_ins) = node.read_ahead.iter().filter_map(target).unzip();
         let carried = &node.inputs[0].carried;
         ReadAhead {
             input: KeysAhead::below(node),
             carried,
-            targets: node.read_ahead.iter().filter_map(target).collect(),
+            targets,
+            stand_ins,
+            scale: if run.station.is_some() { 4 } else { 1 },
             saved: Rows::new(carried.len(), run.reservation()),
             started: Vec::new(),
             position: None,
@@ -65,8 +75,14 @@ impl<'p> ReadAhead<'p> {
 
     pub async fn start_scans(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
         self.started.clear();
-        (self.position, self.batch_rows) = (Some(0), (self.batch_rows * 4).min(MAX_RANGES_AT_ONCE));
-        for &(node, rows) in &self.targets {
+        (self.position, self.batch_rows) =
+            (Some(0), (self.batch_rows * 4).min(self.scale * MAX_RANGES_AT_ONCE));
+        let most_scans = self.scale * MAX_SCANS_AT_ONCE;
+        for (&(node, rows), stand_in) in self.targets.iter().zip(&self.stand_ins) {
+            if !is_needed(*stand_in, run) {
+                self.started.push((Vec::new().into_iter(), vec![0; self.saved.len()]));
+                continue;
+            }
             let (mut scans, mut counts) = (Vec::with_capacity(self.saved.len()), Vec::new());
             let mut partitions = match &node.kind {
                 Kind::Partitions(scan) => Some(PartitionReader::new(node, scan)),
@@ -77,7 +93,7 @@ impl<'p> ReadAhead<'p> {
                 let before = scans.len();
                 match &mut partitions {
                     None => scans.push(TableScan::aimed(node, run, host).await),
-                    Some(_) if before >= MAX_SCANS_AT_ONCE => {}
+                    Some(_) if before >= most_scans => {}
                     Some(reader) => scans.extend(reader.first_scans(rows, run, host).await?),
                 }
                 counts.push(scans.len() - before);
@@ -85,11 +101,15 @@ impl<'p> ReadAhead<'p> {
             TableScan::start_all(&mut scans, rows, run).await?;
             let served = counts.iter().filter(|count| **count > 0).count();
             self.batch_rows =
-                self.batch_rows.min(1 + MAX_SCANS_AT_ONCE * (served + 1) / (scans.len() + 1));
+                self.batch_rows.min(1 + most_scans * (served + 1) / (scans.len() + 1));
             self.started.push((scans.into_iter(), counts));
         }
         Ok(())
     }
+}
+
+fn is_needed(stand_in: Option<&Node>, run: &Run<'_>) -> bool {
+    stand_in.is_none_or(|node| super::repeated::keeps_probing(node, run))
 }
 
 impl<'p> Operator<'p> for ReadAhead<'p> {
@@ -99,7 +119,7 @@ impl<'p> Operator<'p> for ReadAhead<'p> {
     }
 
     fn next(&mut self, run: &mut Run<'p>, host: &dyn Host) -> Step {
-        if self.targets.is_empty() {
+        if self.saved.len() == 0 && !self.stand_ins.iter().any(|it| is_needed(*it, run)) {
             return self.input.next(run, host);
         }
         for (node, _) in &self.targets {

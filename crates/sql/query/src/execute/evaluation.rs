@@ -58,6 +58,7 @@ impl<'p> Run<'p> {
             _ if self.evaluations.is_resuming() => self.resume(host, expr),
             Expr::Slot(slot) => Ok(Some(self.slots[slot.0].copied())),
             _ if self.stumbles() => Err(self.stumble(expr)),
+            _ if self.station.is_some() => self.value_in_worker(host, expr).map(Some),
             _ => self.begin_evaluation(host, expr).map(Some),
         }
     }
@@ -121,6 +122,16 @@ impl<'p> Run<'p> {
             }
             Err(stop) => Ok(self.deal_with(host, condition, stop)?.is_true()),
         }
+    }
+
+    fn value_in_worker(&mut self, host: &dyn Host, expr: &'p Expr) -> Step<Value> {
+        let question = self.station.as_mut().and_then(|it| it.by_date.question(expr, &self.slots));
+        let Some(question) = question else { return self.begin_evaluation(host, expr) };
+        if let Some(known) = self.station().by_date.answer(&question) {
+            return Ok(known);
+        }
+        self.begin_evaluation(host, expr)
+            .inspect(|it| self.station_mut().by_date.keep(question, it))
     }
 
     fn begin_evaluation(&mut self, host: &dyn Host, expr: &'p Expr) -> Step<Value> {

@@ -7,7 +7,7 @@
 use tidepool_types::Result;
 
 use super::operator::{Cursor, Operator};
-use super::repeated::{collect_matches, is_at_hand};
+use super::repeated::{collect_matches, is_at_hand, patience};
 use super::rows::{KeyTable, Rows};
 use super::run::Run;
 use super::wait::{Errand, Halt, Step};
@@ -69,8 +69,9 @@ impl<'p> KeysAhead<'p> {
         for &id in &self.node.keys_ahead {
             let scan = run.program.subqueries[id].node.first_source();
             let Kind::Repeated(repeated) = &scan.kind else { unreachable!("the planner saw one") };
-            if rows.len() < LEAST_BATCH_ROWS
-                && !(is_at_hand(scan) && self.rows_per_scan >= LEAST_BATCH_ROWS)
+            if patience(scan, run).is_none()
+                || rows.len() < LEAST_BATCH_ROWS
+                    && !(is_at_hand(scan) && self.rows_per_scan >= LEAST_BATCH_ROWS)
             {
                 continue;
             }

@@ -6,6 +6,7 @@
 mod aggregate;
 mod ahead;
 mod budget;
+mod by_date;
 mod cte;
 mod current_row;
 mod deferred;

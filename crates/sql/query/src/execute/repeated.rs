@@ -82,6 +82,21 @@ pub fn is_at_hand(node: &Node) -> bool {
     matches!(node.inputs[1].kind, crate::node::Kind::Exchange(_))
 }
 
+/// At which of its runs it makes the table, if ever.
+pub fn patience(node: &Node, run: &Run<'_>) -> Option<usize> {
+    match &node.inputs[1].kind {
+        crate::node::Kind::Exchange(rows) => run.station().has_had(rows.stream).then_some(1),
+        _ => Some(SCANS_BEFORE_HASHING),
+    }
+}
+
+/// Whether it will run its first input from now on.
+pub fn keeps_probing(node: &Node, run: &Run<'_>) -> bool {
+    let kept = run.repetitions.get(&std::ptr::from_ref(node));
+    kept.is_none_or(|it| it.table.is_none())
+        && patience(node, run).is_none_or(|patience| kept.is_some_and(|it| it.count >= patience))
+}
+
 /// Keeps the rows that have the `wanted` keys, in place of any kept before. Returns false if they don't fit.
 pub async fn collect_matches<'p>(
     node: &'p Node,
@@ -147,10 +162,11 @@ impl<'p> Operator<'p> for RepeatedScan<'p> {
         loop {
             match &mut self.source {
                 Source::Uncounted => {
+                    let patience = patience(self.node, run);
                     let kept = run.repetitions.entry(self.node).or_default();
                     (kept.count, self.source) = (kept.count + 1, Source::Unchosen);
-                    let patience = if is_at_hand(self.node) { 1 } else { SCANS_BEFORE_HASHING };
-                    if kept.count == patience && kept.table.is_none() {
+
+                    if Some(kept.count) == patience && kept.table.is_none() {
                         return Err(Halt::Errand);
                     }
                 }

@@ -304,7 +304,7 @@ impl Node {
         match &self.kind {
             Kind::Scan(scan) => scan.of.columns().contains(&slot.0).then_some((self, slot)),
             Kind::Partitions(scan) => scan.of.columns().contains(&slot.0).then_some((self, slot)),
-            Kind::Filter(_) | Kind::Exchange(_) => self.inputs[0].scan_behind(slot),
+            Kind::Filter(_) | Kind::Exchange(_) | Kind::Solo => self.inputs[0].scan_behind(slot),
             Kind::Project(columns) => match columns.iter().find(|column| column.0 == slot) {
                 Some((_, source)) => self.inputs[0].scan_behind(source.as_slot()?),
                 None => self.inputs[0].scan_behind(slot),

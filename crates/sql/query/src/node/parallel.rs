@@ -26,6 +26,16 @@ pub struct Exchange {
     pub order: Vec<SortKey>,
     pub is_reread: bool,
     pub filters: Vec<KeyFilter>,
+    /// On this stream, each worker tells all how many rows it has sent.
+    pub tally: Option<u32>,
+    pub condition: Option<Threshold>,
+}
+
+/// An exchange, and all below it, is skipped unless an earlier one has had so many rows.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Threshold {
+    pub tally: u32,
+    pub rows: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,8 +53,7 @@ pub struct KeyFilter {
     /// For the keys' hashes. The next is for the parts of the filter.
     pub stream: u32,
     pub key: Expr,
-    /// By [`super::Scan::share`].
-    pub scans: Vec<u32>,
+
     pub slot: Slot,
 }
 

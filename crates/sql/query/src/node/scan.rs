@@ -60,10 +60,12 @@ pub struct Scan {
     pub keeps_order: bool,
     /// Each worker reads only the keys that it is dealt under this number.
     pub share: Option<u32>,
+    /// By [`super::KeyFilter::stream`].
+    pub key_filters: Vec<u32>,
 }
 
 /// The conditions of a scan that depend on the outer row.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Repeated {
     /// Equalities, as the table's side and the outer row's.
     pub keys: Vec<(Expr, Expr)>,

@@ -377,7 +377,18 @@ impl Planner<'_> {
     fn step(&self, kind: JoinKind, left: &Left<'_>, right: &Leaf, mut on: Vec<Expr>) -> Step {
         on.sort_by_key(Expr::may_wait);
         let (rows, own) = (left.estimate.rows, right.planned.estimate);
-        let mut matches = own.rows * self.estimator.selectivity(&on);
+        // What an OR says of one table has thinned that out already.
+        let implied = |condition: &Expr| {
+            let is_or = matches!(condition, Expr::Apply(Operation::Or, _));
+            let sides = [left.filled, &right.filled]
+                .into_iter()
+                .filter(|_| is_or && kind == JoinKind::Inner);
+            let shares = sides.filter_map(|others| implied_without(condition, others));
+            let counted: f64 = shares.map(|it| self.estimator.selectivity([&it])).product();
+            if counted < 1.0 { counted.max(self.estimator.selectivity([condition])) } else { 1.0 }
+        };
+        let mut matches =
+            own.rows * self.estimator.selectivity(&on) / on.iter().map(implied).product::<f64>();
         let mut is_known = false;
         // A keyed scan beside one row is not worth keeping, and a LIMIT may end it early.
         let is_read_once = rows <= 1.0

@@ -29,6 +29,7 @@ mod rewrite;
 mod semi_joins;
 mod shortcut;
 mod simplify;
+mod unbinding;
 mod widening;
 
 pub(crate) use keys::listed_values;
@@ -134,6 +135,7 @@ pub fn improve(program: &mut Program, evidence: Evidence<'_>) -> Result<Assumpti
     moment::choose(program, has_subqueries, has_ctes);
     ahead::mark_read_ahead(program);
     parallel::add_gathers(program, estimator);
+    unbinding::keep_small_tables(program, estimator);
     Ok(estimator.oracle.assumptions())
 }
 

@@ -24,9 +24,15 @@ impl Planner<'_> {
         demand: &Demand,
     ) -> Node {
         let of = &scan.of;
+        // Above them, a subquery can be run for the rows of all partitions together.
+        let is_for_each_row = &mut |it: &Expr| {
+            it.subquery().is_some_and(|id| self.subqueries[id].correlated)
+                && it.reads(|slot| of.contains(slot))
+        };
         // Which partition a row came from is known only above the partitions' own scans.
-        let (above, conditions): (Vec<_>, Vec<_>) =
-            conditions.into_iter().partition(|it| it.reads(|slot| Some(slot) == of.partition()));
+        let (above, conditions): (Vec<_>, Vec<_>) = conditions.into_iter().partition(|it| {
+            it.reads(|slot| Some(slot) == of.partition()) || it.any(is_for_each_row)
+        });
         let (mut tests, bounds) = (Vec::new(), super::widening::narrow_bounds(&conditions, of));
         for part in partitions.routers.values().flat_map(|router| &router.key) {
             if tests.iter().all(|test: &KeyTest| test.part != *part) {

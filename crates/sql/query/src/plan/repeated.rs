@@ -25,7 +25,7 @@ pub(super) fn hash_repeated_scans(node: &mut Node) {
 /// The conditions that depend on the outer row, and the scan without them.
 fn split(scan: &Scan) -> Option<(Repeated, Scan)> {
     let is_outer = |expr: &Expr| expr.reads(|slot| !scan.of.contains(slot));
-    let is_own = |expr: &Expr| expr.reads(|slot| scan.of.contains(slot));
+
     // One bound that depends on the outer row leaves about half of the rows, which is as bad as none.
     let mut access = scan.access.clone();
     let take = |bound: &mut Option<(Expr, bool)>| bound.take_if(|it| is_outer(&it.0)).is_some();
@@ -35,6 +35,14 @@ fn split(scan: &Scan) -> Option<(Repeated, Scan)> {
     if is_aimed || !scan.filter.iter().any(is_outer) {
         return None;
     }
+    let (repeated, filter) = split_filter(scan);
+    (!repeated.keys.is_empty()).then(|| (repeated, Scan { access, filter, ..scan.clone() }))
+}
+
+/// The conditions that depend on the outer row or may wait, and the others.
+pub(super) fn split_filter(scan: &Scan) -> (Repeated, Vec<Expr>) {
+    let is_outer = |expr: &Expr| expr.reads(|slot| !scan.of.contains(slot));
+    let is_own = |expr: &Expr| expr.reads(|slot| scan.of.contains(slot));
     let (mut repeated, mut filter) = (Repeated::default(), Vec::new());
     for condition in &scan.filter {
         let is_key = |&(own, test, outer): &(&Expr, _, &Expr)| {
@@ -51,5 +59,5 @@ fn split(scan: &Scan) -> Option<(Repeated, Scan)> {
             None => filter.push(condition.clone()),
         }
     }
-    (!repeated.keys.is_empty()).then(|| (repeated, Scan { access, filter, ..scan.clone() }))
+    (repeated, filter)
 }

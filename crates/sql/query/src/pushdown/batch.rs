@@ -12,6 +12,7 @@ pub type Rows<'page> = [(&'page [u8], &'page [u8])];
 pub struct Buffers {
     selected: Vec<u32>,
     starts: Vec<u32>,
+    spare: Vec<Vec<i64>>,
 }
 
 pub struct Batch<'a> {
@@ -20,15 +21,32 @@ pub struct Batch<'a> {
     selected: &'a mut Vec<u32>,
     /// For each column that has been located, and one more: where it starts in each selected row.
     starts: &'a mut Vec<u32>,
+    /// These are still in the processor's cache, which the allocator's memory is not.
+    spare: &'a mut Vec<Vec<i64>>,
 }
 
 impl<'a> Batch<'a> {
-    pub fn new(rows: &'a Rows<'a>, Buffers { selected, starts }: &'a mut Buffers) -> Batch<'a> {
+    pub fn new(
+        rows: &'a Rows<'a>,
+        Buffers { selected, starts, spare }: &'a mut Buffers,
+    ) -> Batch<'a> {
         selected.clear();
         selected.extend(0..rows.len() as u32);
         starts.clear();
         starts.resize(rows.len(), 0);
-        Batch { rows, selected, starts }
+        Batch { rows, selected, starts, spare }
+    }
+
+    /// This number for each selected row.
+    pub fn column_of(&mut self, number: i64) -> Vec<i64> {
+        let mut column = self.spare.pop().unwrap_or_default();
+        column.resize(self.len(), number);
+        column
+    }
+
+    pub fn recycle(&mut self, mut column: Vec<i64>) {
+        column.clear();
+        self.spare.push(column);
     }
 
     pub fn len(&self) -> usize {

@@ -150,7 +150,7 @@ impl Number {
     pub fn evaluate(&self, batch: &mut Batch<'_>) -> Option<Numbers> {
         let (digits, scale) = match &self.term {
             Term::Column(column) => read_column(batch, *column, self.kind == Kind::Numeric)?,
-            Term::Constant(digits, scale) => (vec![*digits; batch.len()], *scale),
+            Term::Constant(digits, scale) => (batch.column_of(*digits), *scale),
             Term::Arithmetic(arithmetic, sides, range) => {
                 let (mut left, mut right) = (sides[0].evaluate(batch)?, sides[1].evaluate(batch)?);
                 let scale = match arithmetic {
@@ -165,6 +165,7 @@ impl Number {
                     Arithmetic::Divide => combine(results, others, *range, i64::checked_div),
                     Arithmetic::Remainder => combine(results, others, *range, i64::checked_rem),
                 }?;
+                batch.recycle(right.digits);
                 (left.digits, scale)
             }
         };
@@ -174,7 +175,7 @@ impl Number {
 
 fn read_column(batch: &mut Batch<'_>, column: usize, is_numeric: bool) -> Option<(Vec<i64>, u8)> {
     batch.locate(column);
-    let (mut all, mut common) = (vec![NULL; batch.len()], None);
+    let (mut all, mut common) = (batch.column_of(NULL), None);
     for (row, place) in batch.selected().zip(&mut all) {
         *place = match batch.field(row, column)? {
             Field::Null => continue,
@@ -211,6 +212,10 @@ fn combine(
 }
 
 impl Numbers {
+    pub fn recycle(self, batch: &mut Batch<'_>) {
+        batch.recycle(self.digits);
+    }
+
     /// Brings both to the greater of their scales, and returns that.
     fn align(&mut self, other: &mut Numbers) -> Option<u8> {
         let scale = self.scale.max(other.scale);
@@ -312,7 +317,9 @@ impl Test {
                         less & (left < right) | equal & (left == right) | greater & (left > right);
                     is_so & (left != NULL) & (right != NULL)
                 };
-                Some(left.digits.iter().zip(&right.digits).map(holds).collect())
+                let verdicts = left.digits.iter().zip(&right.digits).map(holds).collect();
+                [left, right].into_iter().for_each(|it| it.recycle(batch));
+                Some(verdicts)
             }
             Test::Either(is_or, parts) => {
                 let mut all = vec![!is_or; batch.len()];

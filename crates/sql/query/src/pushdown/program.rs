@@ -9,7 +9,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use tidepool_base::{Field, Row, RowBatch, planted};
 use tidepool_catalog::Column;
-use tidepool_types::{Accumulator, Context, Result, SqlError, Value};
+use tidepool_types::{Accumulator, Context, Result, SqlError, Type, Value};
 
 use super::batch::{Batch, Buffers, Rows};
 use super::kernels::{Number, Numbers, Test};
@@ -132,6 +132,7 @@ impl Program {
             let Some(filter) = filter else { continue };
             let (values, count) = (pass.values(key)?, pass.batch.len());
             pass.batch.narrow((0..count).map(|place| filter.may_have(&values.get(place))));
+            values.recycle(&mut pass.batch);
         }
         slow.iter().try_for_each(|condition| pass.keep_if(condition))?;
         if pass.batch.len() == 0 {
@@ -155,6 +156,12 @@ pub fn left_to_the_reader() -> SqlError {
 }
 
 impl Values {
+    fn recycle(self, batch: &mut Batch<'_>) {
+        if let Values::Numbers(numbers) = self {
+            numbers.recycle(batch);
+        }
+    }
+
     #[inline(always)]
     fn get(&self, place: usize) -> Value {
         match self {
@@ -209,15 +216,27 @@ impl Pass<'_> {
         values.map(Values::Any)
     }
 
-    fn row_by_row<T>(
+    fn row_by_row<T: Clone>(
         &mut self,
         compiled: &Compiled,
         mut each: impl FnMut(Inputs<'_>) -> Result<T>,
     ) -> Result<Vec<T>> {
         compiled.columns.last().into_iter().for_each(|&last| self.batch.locate(last));
         self.slots.resize(self.program.columns.len(), Value::Null);
-        let mut results = Vec::with_capacity(self.batch.len());
+        let (mut results, mut last) = (Vec::<T>::with_capacity(self.batch.len()), None);
+        // Neighbouring rows are often of one day.
+        let is_date = |at: usize| {
+            self.program.columns[at].as_ref().is_some_and(|it| it.data_type == Type::Date)
+        };
+        let only_date =
+            compiled.columns.first().filter(|it| compiled.columns.len() == 1 && is_date(**it));
         for row in self.batch.selected() {
+            if let Some(field) = only_date.map(|&position| self.batch.encoded(row, position))
+                && last.replace(field) == Some(field)
+            {
+                results.extend(results.last().cloned());
+                continue;
+            }
             self.note_work(compiled.parts * self.batch.size_bytes(row).max(512))?;
             for &position in &compiled.columns {
                 let column =
@@ -274,6 +293,7 @@ impl Pass<'_> {
                 for (state, (sum, count)) in states.iter_mut().step_by(calls.len()).zip(sums) {
                     state.add_sum(sum, scale, count)?;
                 }
+                values.into_iter().for_each(|it| it.recycle(&mut self.batch));
                 continue;
             }
             for (place, &group) in groups.iter().enumerate().filter(|it| *it.1 != NO_GROUP) {

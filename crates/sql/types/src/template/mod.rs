@@ -12,7 +12,7 @@ use crate::{Result, SqlError};
 
 const MAX_TEMPLATE_BYTES: usize = 1 << 16;
 
-/// Longer ones first, where one starts another. All but the words may be in either case.
+/// By their first letters, and longer ones first where one starts another. All but the words may be in either case.
 #[rustfmt::skip]
 const DATETIME_KEYWORDS: &[&str] = &[
     "A.D.", "A.M.", "AD", "AM", "B.C.", "BC", "CC", "DAY", "DDD", "DD", "DY", "Day", "Dy", "D",
@@ -48,18 +48,18 @@ fn parse(mut rest: &str) -> Result<Vec<Item<'_>>> {
     let mut items = Vec::new();
     while !rest.is_empty() {
         let is_tight = take_any(&mut rest, &["FM", "fm", "TM", "tm"]).is_some();
+        let first = rest.as_bytes().first().map_or(0, u8::to_ascii_uppercase);
+        let alike =
+            &DATETIME_KEYWORDS[DATETIME_KEYWORDS.partition_point(|it| it.as_bytes()[0] < first)..];
+        let alike = alike.iter().take_while(|it| it.as_bytes()[0] == first);
         let starts_it = |keyword: &&&str| {
-            keyword.as_bytes().first()
-                == rest.as_bytes().first().map(u8::to_ascii_uppercase).as_ref()
-                && rest
-                    .get(..keyword.len())
-                    .is_some_and(|start| start.eq_ignore_ascii_case(keyword))
+            rest.get(..keyword.len()).is_some_and(|start| start.eq_ignore_ascii_case(keyword))
         };
         let is_in_its_case = |keyword: &&&str| {
             rest.starts_with(**keyword)
                 || !rest.bytes().take(keyword.len()).any(|it| it.is_ascii_uppercase())
         };
-        let candidates: SmallVec<[_; 8]> = DATETIME_KEYWORDS.iter().filter(starts_it).collect();
+        let candidates: SmallVec<[_; 8]> = alike.filter(starts_it).collect();
         let Some(known) = candidates.iter().copied().find(is_in_its_case) else {
             take_literal(&mut rest, |character, quoted| {
                 items.push(Item::Literal(character, quoted))

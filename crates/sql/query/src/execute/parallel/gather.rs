@@ -48,7 +48,11 @@ impl<'p> Gathering<'p> {
             host.transaction().interrupt().check()?;
             host.transaction().failure().map_or(Ok(()), Err)?;
             if !is_loss(&error) {
-                host.debug(format_args!("running without workers: {}", error.message));
+                // Its message may quote a row that the statement would never show.
+                host.debug(format_args!(
+                    "running without workers: one has failed with {}",
+                    error.state.as_str()
+                ));
                 break;
             }
             mark!(query_loses_worker);
@@ -59,9 +63,10 @@ impl<'p> Gathering<'p> {
     /// Why workers would not see what the leader does, or not be worth it.
     fn obstacle(&self, run: &Run<'p>, host: &dyn Host) -> Option<&'static str> {
         let (transaction, fragment) = (host.transaction(), &self.gather.fragment);
-        let mut is_written = fragment.calls_functions && transaction.written_bytes() > 0;
+        let mut is_written = fragment.calls_functions
+            && (transaction.written_bytes() > 0 || transaction.has_spilled());
         fragment.for_each(&mut |node| {
-            is_written |= matches!(&node.kind, Kind::Scan(it) if transaction.has_touched(it.of.table.tree));
+            is_written |= matches!(&node.kind, Kind::Scan(it) if run.view().sees_own_writes_in(it.of.table.tree));
         });
         let is_busy =
             host.post_office().is_none_or(|it| it.is_busy()) && !host.parallelism().is_forced;

@@ -23,6 +23,7 @@ use crate::workers::{Deal, Packet, Team};
 
 pub struct Station {
     pub team: Rc<Team>,
+    pub by_date: crate::execute::by_date::ByDate,
     inboxes: BTreeMap<u32, Inbox>,
     memory: Reservation,
     /// The streams and scans that have been begun with, and that would not give their rows again.
@@ -44,7 +45,13 @@ enum Chunk {
 
 impl Station {
     pub fn new(team: Rc<Team>, memory: Reservation) -> Station {
-        Station { team, inboxes: BTreeMap::new(), memory, begun: BTreeSet::new() }
+        Station {
+            team,
+            by_date: Default::default(),
+            inboxes: BTreeMap::new(),
+            memory,
+            begun: BTreeSet::new(),
+        }
     }
 
     /// A tree is run again if an error in it was only met ahead of its time.
@@ -53,6 +60,11 @@ impl Station {
             true => Ok(()),
             false => Err(SqlError::unsupported("a second pass over a worker's share")),
         }
+    }
+
+    /// For an earlier stage: whether it was run.
+    pub fn has_had(&self, stream: u32) -> bool {
+        self.inboxes.contains_key(&stream)
     }
 
     fn inbox(&mut self, stream: u32) -> &mut Inbox {

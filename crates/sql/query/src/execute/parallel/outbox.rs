@@ -143,6 +143,10 @@ impl<'p> Outbox<'p> {
                     .for_each(|it| team.send(maker, filter.stream, it));
             }
         }
+        for (tally, worker) in self.exchange.tally.into_iter().cycle().zip(0..team.size()) {
+            team.send(worker, tally, (self.rows as u64).to_le_bytes().into());
+            team.send(worker, tally, Vec::new());
+        }
         for place in 0..self.buffers.len() {
             self.flush(place, team)?;
             self.receivers(place, team)

@@ -3,7 +3,7 @@
 //! The input of an exchange is a *stage*. All workers run the stages in one order, each to its end, and begin the next
 //! when they have had all the rows of the last.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use tidepool_types::{Result, SqlError};
@@ -15,7 +15,7 @@ use crate::bloom::{self, BloomFilter};
 use crate::execute::explain::Profile;
 use crate::execute::operator::Cursor;
 use crate::execute::run::Run;
-use crate::node::{Exchange, KeyFilter, Kind, Node, Program, Route};
+use crate::node::{Exchange, KeyFilter, Kind, Node, Program, Route, Threshold};
 use crate::parse::{with_deep_stack, with_room};
 use crate::workers::Team;
 
@@ -25,7 +25,7 @@ pub async fn run_fragment(host: &mut dyn Host, team: &Rc<Team>, brief: &[u8]) ->
         with_deep_stack(|| postcard::from_bytes(brief)).map_err(SqlError::internal)?;
     host.catalog_session().current().await?;
     let mut stages = Stages { program: &fragment, seen: BTreeSet::new(), order: Vec::new() };
-    stages.add(&fragment.root);
+    stages.add(&fragment.root, None);
 
     let mut run = Run::new(&fragment, host);
     run.parameters = parameters.into_owned();
@@ -33,8 +33,17 @@ pub async fn run_fragment(host: &mut dyn Host, team: &Rc<Team>, brief: &[u8]) ->
     run.station = Some(Box::new(Station::new(team.clone(), run.reservation())));
     run.begin(host.transaction().view(), host);
     let _current = run.view().make_current();
-    for (node, exchange) in stages.order {
+    let mut tallies = BTreeMap::new();
+    for (node, exchange, condition) in stages.order {
+        if condition.is_some_and(|it| tallies.get(&it.tally) < Some(&it.rows)) {
+            continue;
+        }
         let is_void = run_stage(node, exchange, &mut run, host).await?;
+        if let Some(tally) = exchange.tally {
+            let counts = run.station_mut().take_bytes(tally).await?.concat();
+            tallies
+                .insert(tally, counts.as_chunks().0.iter().map(|it| u64::from_le_bytes(*it)).sum());
+        }
         for (filter, is_void) in exchange.filters.iter().zip(is_void) {
             let id = filter_ids.pop().ok_or_else(|| SqlError::internal("a filter has no id"))?;
             make_filter(filter, id, is_void, &mut run).await?;
@@ -102,7 +111,7 @@ async fn make_filter(filter: &KeyFilter, id: u64, is_void: bool, run: &mut Run<'
     let attachment = postcard::to_stdvec(&*whole).map_err(SqlError::internal)?;
     run.view().transaction().attach(attachment).await?;
     run.program.for_each(&mut |node| {
-        if matches!(&node.kind, Kind::Scan(scan) if scan.share.is_some_and(|it| filter.scans.contains(&it))) {
+        if matches!(&node.kind, Kind::Scan(scan) if scan.key_filters.contains(&filter.stream)) {
             run.keep_filter(node, filter.slot, whole.clone());
         }
     });
@@ -114,18 +123,20 @@ struct Stages<'p> {
     program: &'p Program,
     /// The trees of subqueries and CTEs.
     seen: BTreeSet<*const Node>,
-    order: Vec<(&'p Node, &'p Exchange)>,
+    order: Vec<(&'p Node, &'p Exchange, Option<Threshold>)>,
 }
 
 impl<'p> Stages<'p> {
-    fn add(&mut self, node: &'p Node) {
-        let has_filters =
-            |it: &Node| matches!(&it.kind, Kind::Exchange(it) if !it.filters.is_empty());
+    fn add(&mut self, node: &'p Node, mut condition: Option<Threshold>) {
+        if let Kind::Exchange(exchange) = &node.kind {
+            condition = condition.or(exchange.condition);
+        }
+        let informs_others = |it: &Node| matches!(&it.kind, Kind::Exchange(it) if !it.filters.is_empty() || it.tally.is_some());
         let mut inputs = Vec::from_iter(&node.inputs);
-        if !inputs.first().is_some_and(|first| has_filters(first)) {
+        if !inputs.first().is_some_and(|first| informs_others(first)) {
             inputs.reverse();
         }
-        inputs.into_iter().for_each(|input| with_room(|| self.add(input)));
+        inputs.into_iter().for_each(|input| with_room(|| self.add(input, condition)));
         let program = self.program;
         let mut trees =
             Vec::from_iter(node.kind.subqueries().iter().map(|id| &program.subqueries[*id].node));
@@ -134,11 +145,11 @@ impl<'p> Stages<'p> {
         }
         for tree in trees {
             if self.seen.insert(tree) {
-                with_room(|| self.add(tree));
+                with_room(|| self.add(tree, None));
             }
         }
         if let Kind::Exchange(exchange) = &node.kind {
-            self.order.push((node, exchange));
+            self.order.push((node, exchange, condition));
         }
     }
 }

@@ -5,16 +5,14 @@ use super::spread::{Part, Place, Spreader};
 use crate::execute::come_together;
 use crate::expr::Expr;
 use crate::node::{Aggregate, AggregateCall, Kind, Node, Phase, Route};
+use crate::plan::rewrite::passing;
 
 impl Spreader<'_, '_> {
     /// Either each group's rows are brought to one worker, or each worker groups its own and the states are.
-    pub(super) fn spread_aggregate(
-        &mut self,
-        mut node: Node,
-        appetite: Appetite,
-        work: f64,
-    ) -> Part {
+    pub(super) fn spread_aggregate(&mut self, mut node: Node, appetite: Appetite) -> Part {
         let is_lazy = super::appetite_for(&node, 0, appetite) == Some(Appetite::First);
+        self.compute_subqueries_first(&mut node);
+        let work = super::survey::own_work(&node, &self.serial.subqueries);
         let input = self.spread_input(&mut node, appetite);
         self.serve_subqueries(&node.kind, None);
         let Kind::Aggregate(aggregate) = &node.kind else { unreachable!("it was matched") };
@@ -57,7 +55,15 @@ impl Spreader<'_, '_> {
         let mut input = if input.dealt_by(&keys).is_some() {
             input
         } else if input.is_spread() && may_divide && (keys.is_empty() || !is_better_whole) {
-            let route = counted.filter(|it| input.dealt_by(it).is_none()).map(Route::Hash);
+            // Else each worker would make nearly a group of each row, for each of the sets.
+            let is_many = |key: &&Expr| {
+                let values = self.estimator.distinct([*key]).filter(|it| !self.is_small(*it));
+                aggregate.sets.len() > 1 && values.is_some_and(|it| it * self.workers > rows / 8.0)
+            };
+            let finest =
+                aggregate.keys.iter().map(|key| &key.1).find(is_many).map(|key| vec![key.clone()]);
+            let route =
+                counted.or(finest).filter(|it| input.dealt_by(it).is_none()).map(Route::Hash);
             let input = route.into_iter().fold(input, |it, route| self.exchange(it, route));
             return self.in_two_phases(input, node);
         } else if !keys.is_empty()
@@ -75,6 +81,33 @@ impl Spreader<'_, '_> {
         }
         let is_ordered = is_lazy && !input.is_spread();
         Part { is_ordered, ..input.below(node).in_any_order() }
+    }
+
+    /// In a node of their own, which may have its rows dealt by other keys than those of the groups.
+    fn compute_subqueries_first(&mut self, node: &mut Node) {
+        let Kind::Aggregate(Aggregate { keys, calls, .. }) = &mut node.kind else { return };
+        let unfiltered =
+            calls.iter_mut().filter(|call| call.filter.is_none() && call.order.is_empty());
+        let mut columns = Vec::new();
+        for expr in
+            keys.iter_mut().map(|key| &mut key.1).chain(unfiltered.flat_map(|it| &mut it.arguments))
+        {
+            if expr.any(&mut |it| {
+                it.subquery().is_some_and(|id| self.serial.subqueries[id].correlated)
+            }) {
+                let slot = self.new_slot("subquery");
+                columns.push((slot, std::mem::replace(expr, Expr::Slot(slot))));
+            }
+        }
+        if !columns.is_empty() {
+            let mut project = passing(Kind::Project(columns), node.inputs.remove(0));
+            let moved = project.kind.subqueries();
+            project.read_ahead.extend(
+                node.read_ahead.extract_if(.., |it| it.0.is_some_and(|id| moved.contains(&id))),
+            );
+            project.keys_ahead.extend(node.keys_ahead.extract_if(.., |id| moved.contains(id)));
+            node.inputs.push(project);
+        }
     }
 
     fn in_two_phases(&mut self, input: Part, mut node: Node) -> Part {

@@ -177,7 +177,7 @@ impl<'a, 'e> Spreader<'a, 'e> {
             Kind::With(_) => self.spread_input(&mut node, appetite),
             Kind::Filter(_) | Kind::Project(_) => {
                 let input = self.spread_input(&mut node, appetite);
-                let mut input = self.ready_for_each_row(input, &mut node, work);
+                let mut input = self.ready_for_each_row(input, &mut node, appetite, work);
                 if let (Kind::Project(columns), Place::Spread(dealt)) =
                     (&node.kind, &mut input.place)
                 {
@@ -189,7 +189,7 @@ impl<'a, 'e> Spreader<'a, 'e> {
                 input.below(node)
             }
             Kind::Join(_) => self.spread_join(node, appetite, work),
-            Kind::Aggregate(_) => self.spread_aggregate(node, appetite, work),
+            Kind::Aggregate(_) => self.spread_aggregate(node, appetite),
             Kind::Sort { .. } | Kind::Presorted(_) => self.spread_sort(node, appetite, &[]),
             Kind::Window(_) | Kind::Distinct(_) => self.spread_by_groups(node, appetite),
             Kind::Append | Kind::SetOperation { .. } => self.spread_arms(node, appetite),
@@ -211,7 +211,7 @@ impl<'a, 'e> Spreader<'a, 'e> {
                 is_by_ranges &= matches!(kind, Kind::Partitions(_) | Kind::Filter(_) | Kind::Append)
             }
         });
-        node.inputs.iter_mut().for_each(|arm| self.serve_inner(arm, &mut None));
+        node.for_each(&mut |arm| self.serve_subqueries(&arm.kind, None));
         if appetite == Appetite::First
             || is_ordered
             || !is_by_ranges
@@ -296,7 +296,15 @@ impl<'a, 'e> Spreader<'a, 'e> {
             Route::Everyone | Route::First | Route::Leader => (Place::First, Vec::new()),
         };
         let stream = self.new_number();
-        let exchange = Exchange { stream, route, order, is_reread: false, filters: Vec::new() };
+        let exchange = Exchange {
+            stream,
+            route,
+            order,
+            is_reread: false,
+            filters: Vec::new(),
+            tally: None,
+            condition: None,
+        };
         Part {
             node: passing(Kind::Exchange(Box::new(exchange)), once(part)),
             place,
