@@ -69,18 +69,21 @@ fn statements_come_out_as_they_do_without_workers() {
             if n == 25_000 { bad.into() } else { format!("{},{n:080}", n * 7919 % 30_011) }
         })
     };
-    for bad in ["x,y", "7919,again", "1,2,3", "-1,negative", "0,\"two\nlines\""] {
+    let parted = "PARTITION BY RANGE (n); CREATE TABLE low PARTITION OF loaded FOR VALUES FROM (MINVALUE) TO (9000);
+                  CREATE TABLE high PARTITION OF loaded DEFAULT; COMMIT; BEGIN";
+    let flaws = ["x,y", "7919,again", "-1,negative", "0,\"two\nlines\""];
+    for (bad, shape) in flaws.into_iter().flat_map(|bad| [(bad, ""), (bad, parted)]) {
         let [parallel, serial] = pair.each_mut().map(|client| {
             rows(
                 client,
-                "BEGIN; CREATE TABLE loaded (id serial, n int UNIQUE CHECK (n >= 0), note text)",
+                &format!("BEGIN; CREATE TABLE loaded (id serial, n int UNIQUE CHECK (n >= 0), note text) {shape}"),
             );
             let loaded = copy(client, "loaded (n, note)", lines(bad));
             let found = outcome(
                 client,
                 "SELECT md5(string_agg(l::text, '')), tidepool_check_table('loaded') FROM loaded l",
             );
-            rows(client, "ROLLBACK");
+            rows(client, "ROLLBACK; DROP TABLE IF EXISTS loaded");
             (loaded, found)
         });
         assert_eq!(parallel, serial);

@@ -9,16 +9,20 @@
 //! chain before the link to a page may lack that page, so a break is reported only if it is read again.
 
 mod copies;
+mod examine;
 mod walk;
 
 use std::time::Duration;
 
+use futures_util::future::{join, join_all};
 use indicatif::ProgressBar;
 use tidepool_catalog::ObjectId;
 use tidepool_server::{ClusterOptions, Operator, ServerError, progress_bar};
 
 use crate::copies::Stores;
 
+/// Each has links of its own to the stores, and decodes on a thread of its own.
+const READERS: usize = 12;
 const DATABASES: &str = "SELECT oid::text, datname::text FROM pg_database";
 const TABLES: &str =
     "SELECT oid::text, relname::text FROM pg_class WHERE relkind IN ('r', 'm') AND oid >= 16384";
@@ -38,21 +42,36 @@ pub async fn check(cluster: ClusterOptions) -> Result<Findings, ServerError> {
     let map = operator.map().await?;
     let (_, trees) = operator.inventory().await?;
     let progress = progress_bar("{spinner} {human_pos} pages: {wide_msg}", "pages");
-    let mut findings = Findings::default();
-    let mut stores = Stores::connect(&operator, map, &mut findings).await;
-    for (tree, name) in trees {
-        progress.set_message(name.clone());
-        walk::check_tree(tree, &name, &mut stores, &mut findings, &progress).await;
-        findings.trees += 1;
-    }
+    let (mut findings, mut of_tables) = (Findings::default(), Findings::default());
+    let pages = async {
+        let connect = async |_| {
+            let mut findings = Findings::default();
+            (Stores::connect(&operator, map.clone(), &mut findings).await, findings.problems)
+        };
+        let (mut readers, problems): (Vec<_>, Vec<_>) = join_all((0..READERS).map(connect)).await.into_iter().unzip();
+        findings.problems = problems.concat();
+        for (tree, name) in trees {
+            progress.set_message(name.clone());
+            walk::check_tree(tree, &name, &mut readers, &mut findings, &progress).await;
+            findings.trees += 1;
+        }
+    };
+    let tables = async {
+        for database in operator.query(DATABASES.into()).await?.chunks_exact(2) {
+            let id = database[0].parse().map(ObjectId);
+            let id = id.map_err(|_| ServerError::Refused("a database has no id".into()))?;
+            check_tables(&operator, id, &database[1], &mut of_tables, &progress).await?;
+        }
+        Ok::<(), ServerError>(())
+    };
     progress.enable_steady_tick(Duration::from_millis(100));
-    for database in operator.query(DATABASES.into()).await?.chunks_exact(2) {
-        let id = database[0].parse().map(ObjectId);
-        let id = id.map_err(|_| ServerError::Refused("a database has no id".into()))?;
-        check_tables(&operator, id, &database[1], &mut findings, &progress).await?;
-    }
+    join(pages, tables).await.1?;
     progress.finish_and_clear();
-    Ok(findings)
+    // Each reader reports a store that fails.
+    let mut seen = std::collections::BTreeSet::new();
+    findings.problems.retain(|problem| seen.insert(problem.clone()));
+    findings.problems.extend(of_tables.problems);
+    Ok(Findings { tables: of_tables.tables, ..findings })
 }
 
 async fn check_tables(

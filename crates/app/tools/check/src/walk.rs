@@ -1,13 +1,15 @@
 //! Walking one tree, depth first, with one chain of right links for each level.
 
+use futures_util::future::join_all;
 use indicatif::ProgressBar;
-use tidepool_base::{Key, PageId, StoreId, TreeId};
+use tidepool_base::{Key, PageId, TreeId};
 use tidepool_btree::{Link, Page, ROOT};
-use tidepool_store_client::protocol::PageCopy;
 
 use crate::Findings;
 use crate::copies::Copies;
+use crate::examine::{Examined, read_and_examine};
 
+/// For each reader.
 const PAGES_PER_READ: usize = 32;
 
 /// Ends the walk of a tree: it was dropped, or has a problem that hides the rest.
@@ -16,7 +18,8 @@ struct Stop;
 struct Walk<'a, Stores> {
     tree: TreeId,
     name: &'a str,
-    stores: &'a mut Stores,
+    /// They read side by side.
+    readers: &'a mut [Stores],
     findings: &'a mut Findings,
     progress: &'a ProgressBar,
     /// By level, where the chain goes on. `None` at its end.
@@ -28,12 +31,12 @@ struct Walk<'a, Stores> {
 pub(crate) async fn check_tree(
     tree: TreeId,
     name: &str,
-    stores: &mut impl Copies,
+    readers: &mut [impl Copies],
     findings: &mut Findings,
     progress: &ProgressBar,
 ) {
     let (chains, ends) = Default::default();
-    Walk { tree, name, stores, findings, progress, chains, ends }.run().await.ok();
+    Walk { tree, name, readers, findings, progress, chains, ends }.run().await.ok();
 }
 
 impl<Stores: Copies> Walk<'_, Stores> {
@@ -49,9 +52,7 @@ impl<Stores: Copies> Walk<'_, Stores> {
     }
 
     async fn visit(&mut self, level: usize, link: Link, page: Page) -> Result<(), Stop> {
-        if let Some(flaw) = page.flaw() {
-            return Err(self.report(link.page, flaw));
-        } else if usize::from(page.level()) != level || page.range.start != link.start {
+        if usize::from(page.level()) != level || page.range.start != link.start {
             return Err(self.report(link.page, "is not where the link to it says"));
         }
         let right = page.range.end.clone().zip(page.right);
@@ -63,7 +64,7 @@ impl<Stores: Copies> Walk<'_, Stores> {
         let Some(inner) = page.inner() else { return Ok(()) };
         let links = (0..inner.link_count()).map(|index| inner.link(index));
         let links: Vec<_> = links.map(|(start, page)| Link { start: start.into(), page }).collect();
-        for links in links.chunks(PAGES_PER_READ) {
+        for links in links.chunks(PAGES_PER_READ * self.readers.len()) {
             let numbers: Vec<_> = links.iter().map(|link| link.page).collect();
             for (link, child) in links.iter().zip(self.read(&numbers).await?) {
                 // If it is still in the chain, it is visited from there.
@@ -120,49 +121,19 @@ impl<Stores: Copies> Walk<'_, Stores> {
     async fn read(&mut self, numbers: &[u64]) -> Result<Vec<Page>, Stop> {
         let ids: Vec<_> =
             numbers.iter().map(|&number| PageId { tree: self.tree, number }).collect();
+        let shares = self.readers.iter_mut().zip(ids.chunks(PAGES_PER_READ));
+        let (all, problems): (Vec<_>, Vec<_>) =
+            join_all(shares.map(|(reader, ids)| read_and_examine(reader, ids))).await.into_iter().unzip();
+        self.findings.problems.extend(problems.into_iter().flatten());
         let mut pages = Vec::new();
-        for (&id, mut copies) in ids.iter().zip(self.stores.read(&ids, self.findings).await) {
-            // A store leaves out the bytes of what does not fit into its reply.
-            if copies.iter().any(|(_, copy)| matches!(copy, PageCopy::Held(_))) {
-                copies = self.stores.read(&[id], self.findings).await.remove(0);
-            }
-            pages.push(self.compare(id.number, &copies)?);
+        for (&number, Examined { page, faults, lagging_copies }) in numbers.iter().zip(all.into_iter().flatten()) {
+            faults.iter().for_each(|fault| _ = self.report(number, fault));
+            self.findings.lagging_copies += lagging_copies;
+            pages.push(page.ok_or(Stop)?);
         }
         self.findings.pages += pages.len() as u64;
         self.progress.inc(pages.len() as u64);
         Ok(pages)
-    }
-
-    /// The newest of a page's copies.
-    fn compare(&mut self, number: u64, copies: &[(StoreId, PageCopy)]) -> Result<Page, Stop> {
-        let mut sent = Vec::new();
-        for (store, copy) in copies {
-            match copy {
-                PageCopy::Sent(piece) => sent.push(piece),
-                PageCopy::Lost(_) => {
-                    _ = self.report(number, &format!("is damaged on store {store}"))
-                }
-                PageCopy::Dropped => return Err(Stop),
-                PageCopy::Absent | PageCopy::Held(_) => {}
-            }
-        }
-        if copies.len() < self.stores.quorum() {
-            return Err(self.report(number, "cannot be read from a quorum of stores"));
-        }
-        sent.sort_by_key(|piece| piece.version);
-        if sent
-            .windows(2)
-            .any(|two| two[0].version == two[1].version && two[0].bytes != two[1].bytes)
-        {
-            return Err(self.report(number, "has copies of one version that differ"));
-        }
-        let Some(newest) = sent.last() else {
-            return Page::initial(number).ok_or_else(|| self.report(number, "is on no store"));
-        };
-        let current = sent.iter().filter(|piece| piece.version == newest.version).count();
-        self.findings.lagging_copies += (copies.len() - current) as u64;
-        Page::from_stored(&newest.bytes)
-            .map_err(|why| self.report(number, &format!("cannot be decoded: {why}")))
     }
 
     fn report(&mut self, number: u64, problem: &str) -> Stop {
@@ -179,9 +150,9 @@ mod tests {
 
     use futures_util::FutureExt;
     use tidepool_base::storage::{PageVersion, PageWrite};
-    use tidepool_base::{Epoch, KeyRange};
+    use tidepool_base::{Epoch, KeyRange, StoreId};
     use tidepool_btree::FIRST_LEAF;
-    use tidepool_store_client::protocol::Piece;
+    use tidepool_store_client::protocol::{PageCopy, Piece};
 
     use super::*;
 
@@ -224,7 +195,7 @@ mod tests {
         let leaf = |start, right| between(Page::initial(FIRST_LEAF).unwrap(), start, right);
         let parent =
             |start, page, right| between(Page::root(1, &[link(start, page)]), start, right);
-        let mut stores = Changing(BTreeMap::from([
+        let stores = Changing(BTreeMap::from([
             (ROOT, vec![Page::root(2, &[link("", 10), link("m", 11)])]),
             (10, vec![parent("", FIRST_LEAF, Some(link("m", 11)))]),
             (11, vec![parent("m", 21, None)]),
@@ -233,7 +204,7 @@ mod tests {
             (22, vec![leaf("t", None)]),
         ]));
         let (mut findings, progress) = (Findings::default(), ProgressBar::hidden());
-        check_tree(TreeId(2000), "t", &mut stores, &mut findings, &progress)
+        check_tree(TreeId(2000), "t", &mut [stores], &mut findings, &progress)
             .now_or_never()
             .unwrap();
         findings.problems

@@ -6,7 +6,7 @@ use tidepool_base::Row;
 use tidepool_catalog::{InUse, Privileges, Table};
 use tidepool_query::workers::encode;
 use tidepool_query::{
-    CopyProgress, Event, Expression, Host, Purpose, TableLayout, TableWriter, ast,
+    CopyProgress, Event, Expression, Host, Inserter, Purpose, TableLayout, TableWriter, ast,
 };
 use tidepool_types::{
     Result, SqlError, SqlState, Type, Value, Volatility, bail, checked_utf8, sql_error,
@@ -24,6 +24,7 @@ use crate::syntax::{inner, required};
 const MAX_LINE_BYTES: usize = 4 * Row::MAX_BYTES;
 /// A load whose workers have failed so often goes on without.
 const MOST_TEAMS: u32 = 8;
+const ROWS_ONE_BY_ONE: u64 = 16;
 
 pub struct CopyIn {
     parser: Parser,
@@ -48,6 +49,8 @@ enum Destination {
     Writer {
         writer: Box<TableWriter>,
         rows: u64,
+        /// Takes the rows after the first few, if nothing could tell. With the line of each that it holds.
+        inserter: Option<(Inserter, Vec<u64>)>,
         _in_use: InUse,
     },
 }
@@ -138,9 +141,11 @@ impl CopyIn {
         let destination = match is_watched {
             true => {
                 let _in_use = ddl.session.start_using(&[id.table_lock()].into());
+                let is_unseen = filter.iter().all(Expression::is_self_contained);
+                let inserter = Inserter::new(&layout, ddl.host).filter(|_| is_unseen).map(|it| (it, Vec::new()));
                 let mut writer = TableWriter::new(layout);
                 writer.begin(ddl.host, Event::Insert).await?;
-                Destination::Writer { writer: Box::new(writer), rows: 0, _in_use }
+                Destination::Writer { writer: Box::new(writer), rows: 0, inserter, _in_use }
             }
             false => Destination::Loader(Box::new(Loader::new(
                 &ddl,
@@ -192,7 +197,7 @@ impl CopyIn {
                 Ok(Taken::Nothing) => break,
                 // An earlier line's error comes first.
                 Err(error) => {
-                    return Box::pin(self.take_back_chunks(&mut ddl)).await.and(Err(error));
+                    return Box::pin(self.catch_up(&mut ddl)).await.and(Err(error));
                 }
             }
         }
@@ -255,10 +260,10 @@ impl CopyIn {
             (_, Syntax::Csv) => bail!(BAD_COPY_FILE_FORMAT, "unterminated CSV quoted field"),
             _ => bail!(BAD_COPY_FILE_FORMAT, "unexpected EOF in COPY data"),
         }
-        Box::pin(self.take_back_chunks(&mut Ddl::new(host))).await?;
+        Box::pin(self.catch_up(&mut Ddl::new(host))).await?;
         match self.destination {
             Destination::Loader(loader) => loader.finish(&mut Ddl::new(host), may_commit).await,
-            Destination::Writer { mut writer, rows, _in_use } => {
+            Destination::Writer { mut writer, rows, _in_use, .. } => {
                 writer.finish(host).await.map(|()| Loaded { rows, has_committed: false })
             }
         }
@@ -335,7 +340,9 @@ impl CopyIn {
             Box::pin(self.take_back_chunks(ddl)).await?;
         }
         let Some(chunks) = &mut self.chunks else {
-            self.store(ddl, (&[], record)).await.map_err(|error| self.locate(error))?;
+            if let Err(error) = self.store(ddl, (&[], record)).await {
+                return Box::pin(self.flush_inserter(ddl)).await.and(Err(self.locate(error)));
+            }
             if let (Destination::Loader(loader), None, 1..) =
                 (&mut self.destination, &self.chunks, self.teams_left)
                 && loader.is_private()
@@ -360,6 +367,25 @@ impl CopyIn {
             Box::pin(self.take_back_chunks(ddl)).await?;
         }
         Ok(ddl.transaction.breathe().await?)
+    }
+
+    /// Stores all records that have been read.
+    async fn catch_up(&mut self, ddl: &mut Ddl<'_>) -> Result<()> {
+        self.take_back_chunks(ddl).await?;
+        self.flush_inserter(ddl).await
+    }
+
+    async fn flush_inserter(&mut self, ddl: &mut Ddl<'_>) -> Result<()> {
+        let Destination::Writer { inserter: Some((inserter, lines)), rows, .. } = &mut self.destination else {
+            return Ok(());
+        };
+        let (lines, mut inserted) = (std::mem::take(lines), 0);
+        if !lines.is_empty() && let Err(error) = inserter.flush(ddl.host, &mut inserted).await {
+            let Some(line) = lines.get(inserted) else { return Err(error) };
+            return Err(error.with_context(format_args!("COPY {}, line {line}", self.parser.table.name)));
+        }
+        *rows += inserted as u64;
+        Ok(())
     }
 
     async fn take_back_chunks(&mut self, ddl: &mut Ddl<'_>) -> Result<()> {
@@ -394,6 +420,13 @@ impl CopyIn {
         self.progress.rows += 1;
         match &mut self.destination {
             Destination::Loader(loader) => loader.push_whole(ddl, &mut self.values).await,
+            Destination::Writer { inserter: Some((inserter, lines)), rows: ROWS_ONE_BY_ONE.., .. } => {
+                lines.push(self.parser.line_number);
+                match inserter.push(&mut self.values) {
+                    true => Box::pin(self.flush_inserter(ddl)).await,
+                    false => Ok(ddl.transaction.breathe().await?),
+                }
+            }
             Destination::Writer { writer, rows, .. } => {
                 ddl.transaction.breathe().await?;
                 *rows += u64::from(Box::pin(writer.insert(ddl.host, &mut self.values)).await?);

@@ -23,8 +23,8 @@ use crate::node::{Kind, Lock, LockTarget, Node, TableSlots};
 use crate::redo::Redo;
 
 const MAX_BATCH_ROWS: usize = MAX_LISTED_KEYS;
-/// A transaction that spills has many rows to go, and would spend most of its time waiting.
-const MAX_SPILLING_BATCH_ROWS: usize = 2048;
+/// A statement that has filled a batch may have many rows to go, and would spend most of its time waiting.
+const MAX_LATER_BATCH_ROWS: usize = 2048;
 const MISSES_BEFORE_PEEKING: usize = 2;
 
 pub struct LockRows<'p> {
@@ -184,8 +184,7 @@ impl<'p> LockRows<'p> {
         host.transaction().unlock_all_unused(&listed).await?;
         if self.saved.len() > 1 && self.is_batched {
             let transaction = host.transaction();
-            self.batch_rows =
-                if transaction.has_spilled() { MAX_SPILLING_BATCH_ROWS } else { MAX_BATCH_ROWS };
+            self.batch_rows = MAX_LATER_BATCH_ROWS;
             for (target, keys) in self.lock.targets.iter().zip(keys) {
                 run.view().clear_doubts(keys).await?;
                 transaction.lock_ahead(keys, target.mode).await?;

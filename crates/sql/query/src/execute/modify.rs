@@ -5,7 +5,7 @@ use tidepool_txn::{EngineError, Isolation, LockMode, Locked, RowKey, WaitPolicy}
 use tidepool_types::{Result, Value, sql_error};
 
 use super::budget::Reservation;
-use super::delegating::{Delegating, Fed, is_fed_whole_rows, may_be_large, source_of};
+use super::delegating::{Delegating, Fed, Piece, is_fed_whole_rows, may_be_large, source_of};
 use super::lock::{LockRows, current_key, has_left, load, recheck};
 use super::operator::{Cursor, Operator};
 use super::rows::{blank, recycle};
@@ -22,6 +22,7 @@ const MAX_BATCH_ROWS: usize = 256;
 const MAX_ASSUMED_ROWS: usize = 16;
 /// The legs of a transfer may be hot, and only a lock that is taken by itself can join a chain.
 const MOST_ROWS_LOCKED_SINGLY: usize = 3;
+const MAX_LATER_BATCH_ROWS: usize = 2048;
 const MAX_BATCH_BYTES: usize = 1 << 20;
 /// Wrong guesses must stay rare enough for the transaction to go on making its other guesses.
 const DOUBT_AFTER_CONFLICT: u8 = 32;
@@ -45,6 +46,8 @@ pub struct Writing<'p> {
     /// How many more rows it writes before it next thinks of workers.
     rows_until_review: usize,
     delegating: Option<Box<Delegating<'p>>>,
+    /// A copy of the rows that a MERGE is about to be fed.
+    to_merge: Option<Box<Piece>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -109,6 +112,7 @@ impl<'p> Writing<'p> {
             scale: if may_be_large(node) { Scale::Unknown } else { Scale::Small },
             rows_until_review: 0,
             delegating: None,
+            to_merge: None,
         }
     }
 
@@ -202,6 +206,7 @@ impl<'p> Writing<'p> {
 
     /// Makes the next rows to insert.
     fn gather(&mut self, values: &'p [Expr], run: &mut Run<'p>, host: &dyn Host) -> Step<()> {
+        let most_rows = if matches!(self.scale, Scale::Piece { .. }) { MAX_LATER_BATCH_ROWS } else { MAX_BATCH_ROWS };
         while self.input.peek(run, host)? {
             match self.scale {
                 Scale::Piece { has_whole_rows: true } => {
@@ -214,7 +219,7 @@ impl<'p> Writing<'p> {
             self.ahead.extend(self.row.iter_mut().map(std::mem::take));
             self.pending.end += 1;
             let is_full =
-                self.pending.end >= MAX_BATCH_ROWS || self.memory.bytes() >= MAX_BATCH_BYTES;
+                self.pending.end >= most_rows || self.memory.bytes() >= MAX_BATCH_BYTES;
             if is_full || !self.modify.may_read_ahead {
                 break;
             }
@@ -437,6 +442,34 @@ impl<'p> Writing<'p> {
         Ok(true)
     }
 
+    /// Locks together the rows that a MERGE will write, as far as it can tell without a subquery. An error is left for its row's turn.
+    async fn lock_for_merge(&mut self, merge: &'p Merge, mut piece: Piece, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
+        let (of, mut new_rows) = (&self.modify.of, Vec::new());
+        let mut old_rows = [(LockMode::NoKeyUpdate, Vec::new()), (LockMode::Delete, Vec::new())];
+        'rows: while piece.pop_into(&source_of(self.node).carried, run)? {
+            run.rest().await?;
+            let value = |expr: &Expr| expr.is_plain().then(|| run.inputs(host).evaluate(expr).ok()).flatten();
+            for clause in merge.clauses.iter().filter(|it| it.matched != run.slots[of.key().0].is_null()) {
+                let Some(tests) = clause.conditions.iter().map(value).collect::<Option<Vec<_>>>() else { break 'rows };
+                if !tests.iter().all(Value::is_true) {
+                    continue;
+                }
+                match &clause.action {
+                    Some(Action::Insert { values, .. }) => new_rows.extend(values.iter().map(value).collect::<Option<Vec<_>>>()),
+                    Some(Action::Update(_)) => old_rows[0].1.push(current_key(of, run)?),
+                    // All rows are first locked in the source's order.
+                    Some(_) => old_rows.iter_mut().try_for_each(|it| current_key(of, run).map(|at| it.1.push(at)))?,
+                    None => {}
+                }
+                break;
+            }
+        }
+        for (mode, keys) in old_rows {
+            host.transaction().lock_ahead(&keys, mode).await?;
+        }
+        self.writer.lock_ahead(host, new_rows.iter().map(Vec::as_slice)).await
+    }
+
     /// Takes the first clause that applies. If the lock finds the row changed, it chooses again.
     async fn merge(
         &mut self,
@@ -445,6 +478,11 @@ impl<'p> Writing<'p> {
         host: &mut dyn Host,
     ) -> Result<bool> {
         run.prepare_to_wait().await?;
+        if let Some(piece) = self.to_merge.take() {
+            let slots = run.slots.clone();
+            Box::pin(self.lock_for_merge(merge, *piece, run, host)).await?;
+            run.slots[..slots.len()].clone_from_slice(&slots);
+        }
         let of = &self.modify.of;
         let (mut matched, mut is_newest) = (!run.slots[of.key().0].is_null(), false);
         loop {
@@ -520,6 +558,9 @@ impl<'p> Operator<'p> for Writing<'p> {
             Stage::Beginning
         };
         self.rows_until_review = if self.scale == Scale::Unknown { 0 } else { usize::MAX };
+        if let (Scale::Piece { .. }, Action::Merge(_)) = (self.scale, &self.modify.action) {
+            self.to_merge.clone_from(&run.piece);
+        }
         self.input.open(run);
     }
 

@@ -17,6 +17,9 @@ pub(super) fn keep_order_of_effects(program: &mut Program) {
     let others = program.subqueries.iter().map(|it| &it.node);
     let others_read_settings =
         others.chain(program.ctes.iter().map(|it| &it.node)).any(reads_settings);
+    if in_program == 0 && !calls_functions && !super::queue::may_abandon_locking(program) {
+        program.for_each_mut(&mut batch_locks_that_are_all_read);
+    }
     program.for_each_mut(&mut |node| match &mut node.kind {
         Kind::Lock(lock) => {
             lock.input_has_effects = has_effects(&node.inputs[0], in_ctes);
@@ -30,6 +33,15 @@ pub(super) fn keep_order_of_effects(program: &mut Program) {
         }
         _ => {}
     });
+}
+
+/// As in `SELECT count(*) FROM (SELECT ... FOR UPDATE) l`, by which a batch job takes its locks in order.
+fn batch_locks_that_are_all_read(node: &mut Node) {
+    if matches!(node.kind, Kind::Aggregate(_) | Kind::Sort { .. })
+        && let Kind::Lock(lock) = &mut super::queue::beneath_projections(&mut node.inputs[0]).kind
+    {
+        lock.batched |= lock.targets.iter().all(|it| it.wait == tidepool_txn::WaitPolicy::Wait);
+    }
 }
 
 /// The CTEs make their rows as they are read.

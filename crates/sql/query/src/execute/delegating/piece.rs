@@ -11,7 +11,7 @@ use crate::Host;
 use crate::expr::Slot;
 use crate::node::Node;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Piece {
     /// Of those that have not been read.
     rows: usize,

@@ -20,13 +20,13 @@ pub fn source_of(write: &Node) -> &Node {
 }
 
 /// False for the common statements that write one row, or a few that they list.
-pub fn may_be_large(write: &Node) -> bool {
-    !matches!(&write.inputs[0].kind, Kind::Lock(lock) if lock.only_row.is_some() || lock.listed.is_some())
-        && !matches!(&write.first_source().kind, Kind::Unit | Kind::Values { .. } if is_chain(write))
-}
-
-fn is_chain(node: &Node) -> bool {
-    node.inputs.len() <= 1 && node.inputs.iter().all(is_chain)
+pub fn may_be_large(node: &Node) -> bool {
+    match (&node.kind, &node.inputs[..]) {
+        (Kind::Lock(lock), _) if lock.only_row.is_some() || lock.listed.is_some() => false,
+        (Kind::Values { rows, .. }, _) => rows.len() > super::LEAST_ROWS,
+        (_, [input]) => crate::parse::with_room(|| may_be_large(input)),
+        (other, _) => !matches!(other, Kind::Unit),
+    }
 }
 
 /// Whether the leader must make an INSERT's rows, as it must to draw from a sequence in order.
@@ -64,7 +64,11 @@ pub fn suits(write: &Node, run: &Run<'_>, host: &dyn Host) -> bool {
         && (modify.may_read_ahead || !has_effects)
         && !(run.program.calls_functions || run.is_read_in_part || run.shares_view)
         && (modify.layout.leaves.is_empty() || !host.catalog_session().has_changes())
-        && layouts(modify).all(|layout| suits_table(modify, layout, host))
+        && suits_tables(modify, host)
+}
+
+pub fn suits_tables(modify: &Modify, host: &dyn Host) -> bool {
+    layouts(modify).all(|layout| suits_table(modify, layout, host))
 }
 
 fn layouts(modify: &Modify) -> impl Iterator<Item = &TableLayout> {
@@ -154,8 +158,7 @@ pub fn program_for_workers(write: &Node, whole: &Program) -> Option<Program> {
         false => Subquery { node: blank(), ..subquery.clone() },
     };
     let subqueries = whole.subqueries.iter().zip(is_used).map(subquery).collect();
-    let (outputs, ctes, partitioned) = Default::default();
-    is_portable.then(|| Program { root, subqueries, outputs, ctes, partitioned, ..whole.clone() })
+    is_portable.then(|| Program { root, subqueries, labels: whole.labels.clone(), ..Program::default() })
 }
 
 /// Returns whether all else in the expression can be computed anywhere.
