@@ -132,6 +132,8 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Big transactions write intents](big-transactions.md)
 - [Intents belong to the page](intents-in-pages.md)
 - [A prepared transaction has no keeper](prepared-transactions.md)
+- [Large statements write from every shard](parallel-writes.md)
+- [Loads and index builds stay in the log](parallel-builds.md)
 - [A notification is a row](notifications.md)
 - [Several databases, and nothing below the catalog knows](databases.md)
 - [GIN indexes of hashed terms](inverted-indexes.md)

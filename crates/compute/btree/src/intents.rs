@@ -62,6 +62,10 @@ impl Intents {
         self.need_image
     }
 
+    pub fn memory_bytes(&self) -> usize {
+        self.memory_bytes
+    }
+
     pub fn all(&self) -> &[Pending] {
         &self.list
     }

@@ -17,6 +17,8 @@ use crate::site::Site;
 const MAX_WRITES_IN_FLIGHT: usize = 2048;
 /// Bounds the pause that one step of upkeep can cause, to a few milliseconds.
 const MAX_WRITES_PER_UPKEEP: usize = 640;
+/// A page whose rows have all changed takes as long as many others.
+const LOOSE_BYTES_PER_WRITE: usize = 2048;
 const TIDIED_PER_UPKEEP: usize = 64;
 /// A page with this much unpruned history is written sooner, and so pruned.
 const HOT_LOOSE_BYTES: usize = 32 << 10;
@@ -75,8 +77,10 @@ impl Pool {
                 if owned.contents.unsaved.is_none_or(|unsaved| unsaved.due != due) {
                     continue;
                 } else if is_free && self.make_fit(site, index) {
+                    let loose = |leaf: &Leaf| leaf.loose_bytes() + leaf.intents().memory_bytes();
+                    written += 1 + self.owned[index].contents.page.leaf().map_or(0, loose)
+                        / LOOSE_BYTES_PER_WRITE;
                     self.write(site, index);
-                    written += 1;
                 } else {
                     postponed.push(Reverse((due, id)));
                 }

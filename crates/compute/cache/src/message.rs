@@ -485,9 +485,15 @@ impl Want {
         }
     }
 
+    /// A delegate's claim that a key is free is then refused, whatever the intent says.
+    pub fn finds_own_intent(&self, key: &[u8], leaf: &tidepool_btree::Leaf) -> bool {
+        leaf.intents().at(key).iter().any(|it| Some(it.writer) == self.writer)
+            && !planted!(claim_passes_own_intent)
+    }
+
     /// Its leader can take the rows in order instead, so it gives way in a deadlock.
     pub fn is_of_delegate(&self) -> bool {
-        self.principal.is_some() && !self.is_claim
+        self.principal.is_some() && self.writer.is_some()
     }
 
     /// The holder may take the row from its key without asking for more. No one waits for it without a snapshot.

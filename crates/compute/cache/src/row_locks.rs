@@ -202,7 +202,9 @@ impl RowLocks {
                 };
             }
             Premise::AbsentSince(since) => {
-                if !matches!(leaf.newest(key), (None, changed) if changed <= *since) {
+                if !matches!(leaf.newest(key), (None, changed) if changed <= *since)
+                    || want.finds_own_intent(key, leaf)
+                {
                     return Some(Outcome::Refused);
                 }
             }

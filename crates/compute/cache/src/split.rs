@@ -48,7 +48,14 @@ struct Split {
 }
 
 pub fn fills_many_leaves(action: &Action, config: &Config) -> bool {
-    matches!(action, Action::Fill { rows, .. } if rows.size_bytes() >= ORDERED_PIECES * config.page_bytes)
+    let bytes = match action {
+        Action::Fill { rows, .. } => rows.size_bytes(),
+        Action::Intend { intents, .. } => {
+            intents.iter().map(|(key, row)| key.len() + row.len()).sum()
+        }
+        _ => return false,
+    };
+    bytes >= ORDERED_PIECES * config.page_bytes
 }
 
 /// What is left to do when a page has been cut.

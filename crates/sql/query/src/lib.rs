@@ -40,7 +40,9 @@ pub use bind::{
     row_type_of,
 };
 pub use deparse::{deparse, deparse_expression};
-pub use execute::{Budget, Execution, Extent, IdleRuns, Inserter, WorkSpace, run_fragment, write_pieces};
+pub use execute::{
+    Budget, Execution, Extent, IdleRuns, Inserter, WorkSpace, run_fragment, write_pieces,
+};
 pub use expression::{Expression, Purpose};
 pub use host::{
     Acting, CURRENT_OF, CopyProgress, Environment, Host, HostFunction, INSTEAD_OF, IndexProgress,

@@ -69,6 +69,9 @@ async fn work(thread: &Rc<ThreadSessions>, team: &Rc<Team>, contract: Contract) 
     session.block.modes.read_only |= matches!(contract.job, Job::Query);
     session.begin(None).await?;
     session.transaction().assist(contract.leader, contract.snapshot).await?;
+    if matches!(contract.job, Job::Write | Job::Copy | Job::Build) {
+        session.transaction().give_way_for_longer();
+    }
     perform(contract.job, &mut session, team, &contract.brief).await?;
     Ok(session.interrupt().check()?)
 }

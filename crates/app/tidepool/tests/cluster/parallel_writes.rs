@@ -65,8 +65,8 @@ fn statements_come_out_as_they_do_without_workers() {
     assert_eq!(workers_of(&mut pair[0], "UPDATE wallets SET n = 0 WHERE id < 1000"), None);
 
     let lines = |bad: &'static str| {
-        (1..=30_000).map(move |n| {
-            if n == 25_000 { bad.into() } else { format!("{},{n:080}", n * 7919 % 30_011) }
+        (1..=9000).map(move |n| {
+            if n == 8000 { bad.into() } else { format!("{},{n:0300}", n * 7919 % 30_011) }
         })
     };
     let parted = "PARTITION BY RANGE (n); CREATE TABLE low PARTITION OF loaded FOR VALUES FROM (MINVALUE) TO (9000);

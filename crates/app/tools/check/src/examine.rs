@@ -16,7 +16,10 @@ pub(crate) struct Examined {
 }
 
 /// With the problems that it has had with stores.
-pub(crate) async fn read_and_examine(stores: &mut impl Copies, ids: &[PageId]) -> (Vec<Examined>, Vec<String>) {
+pub(crate) async fn read_and_examine(
+    stores: &mut impl Copies,
+    ids: &[PageId],
+) -> (Vec<Examined>, Vec<String>) {
     let (mut findings, quorum) = (Findings::default(), stores.quorum());
     let mut all = stores.read(ids, &mut findings).await;
     for (&id, copies) in ids.iter().zip(&mut all) {
@@ -26,10 +29,13 @@ pub(crate) async fn read_and_examine(stores: &mut impl Copies, ids: &[PageId]) -
         }
     }
     let all = Vec::from_iter(ids.iter().map(|id| id.number).zip(all));
-    let work = move || all.iter().map(|(number, copies)| examine(*number, copies, quorum)).collect();
+    let work =
+        move || all.iter().map(|(number, copies)| examine(*number, copies, quorum)).collect();
     match ids {
         [_] | [_, _] => (work(), findings.problems),
-        _ => (tokio::task::spawn_blocking(work).await.expect("it does not panic"), findings.problems),
+        _ => {
+            (tokio::task::spawn_blocking(work).await.expect("it does not panic"), findings.problems)
+        }
     }
 }
 
@@ -44,7 +50,8 @@ fn examine(number: u64, copies: &[(StoreId, PageCopy)], quorum: usize) -> Examin
         }
     }
     sent.sort_by_key(|piece| piece.version);
-    let differ = sent.windows(2).any(|two| two[0].version == two[1].version && two[0].bytes != two[1].bytes);
+    let differ =
+        sent.windows(2).any(|two| two[0].version == two[1].version && two[0].bytes != two[1].bytes);
     let newest = match sent.last() {
         _ if copies.len() < quorum => Err("cannot be read from a quorum of stores".into()),
         _ if differ => Err("has copies of one version that differ".into()),

@@ -48,7 +48,8 @@ pub async fn check(cluster: ClusterOptions) -> Result<Findings, ServerError> {
             let mut findings = Findings::default();
             (Stores::connect(&operator, map.clone(), &mut findings).await, findings.problems)
         };
-        let (mut readers, problems): (Vec<_>, Vec<_>) = join_all((0..READERS).map(connect)).await.into_iter().unzip();
+        let (mut readers, problems): (Vec<_>, Vec<_>) =
+            join_all((0..READERS).map(connect)).await.into_iter().unzip();
         findings.problems = problems.concat();
         for (tree, name) in trees {
             progress.set_message(name.clone());

@@ -123,10 +123,15 @@ impl<Stores: Copies> Walk<'_, Stores> {
             numbers.iter().map(|&number| PageId { tree: self.tree, number }).collect();
         let shares = self.readers.iter_mut().zip(ids.chunks(PAGES_PER_READ));
         let (all, problems): (Vec<_>, Vec<_>) =
-            join_all(shares.map(|(reader, ids)| read_and_examine(reader, ids))).await.into_iter().unzip();
+            join_all(shares.map(|(reader, ids)| read_and_examine(reader, ids)))
+                .await
+                .into_iter()
+                .unzip();
         self.findings.problems.extend(problems.into_iter().flatten());
         let mut pages = Vec::new();
-        for (&number, Examined { page, faults, lagging_copies }) in numbers.iter().zip(all.into_iter().flatten()) {
+        for (&number, Examined { page, faults, lagging_copies }) in
+            numbers.iter().zip(all.into_iter().flatten())
+        {
             faults.iter().for_each(|fault| _ = self.report(number, fault));
             self.findings.lagging_copies += lagging_copies;
             pages.push(page.ok_or(Stop)?);

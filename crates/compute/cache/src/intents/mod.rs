@@ -212,6 +212,10 @@ impl Writers {
             return locks.lock(operation, caller, leaf, outbox);
         }
         let met = leaf.intents().at(key);
+        if want.is_claim && want.finds_own_intent(key, leaf) {
+            outbox.answer(caller, Outcome::Refused);
+            return false;
+        }
         for intent in met {
             match self.state_for(intent.writer, sight_of(&operation)) {
                 _ if want.writer == Some(intent.writer) => {

@@ -335,6 +335,9 @@ impl Acquisition {
             let is_claim = matches!(self.purpose, Purpose::Commit(_));
             let principal = asker.principal().or_else(|| asker.redeemed());
             let mut want = Want { is_claim, principal, ..item.want.clone() };
+            if asker.writes_intents && !want.is_blind() {
+                want.writer = asker.writer;
+            }
             if is_last && matches!(self.purpose, Purpose::Lock | Purpose::Reserve) {
                 (want.handover, self.predecessor) = (Handover::Takes, None);
             }

@@ -27,14 +27,14 @@ impl Transactions {
     pub(super) fn prepare_batch(
         &mut self,
         batch: u64,
-        writer: TransactionId,
+        spiller: TransactionId,
         mut writes: Vec<Write>,
     ) -> Request {
         let mut held = rustc_hash::FxHashMap::default();
         let principal =
-            self.get_mut(writer.number).filter(|it| it.id == writer && it.failure.is_none());
+            self.get_mut(spiller.number).filter(|it| it.id == spiller && it.failure.is_none());
         let failure = principal.is_none().then_some(EngineError::Recovery);
-        let leader = principal.as_ref().and_then(|it| it.leader);
+        let (leader, writer) = principal.as_ref().and_then(|it| it.leader.zip(it.writer)).unzip();
         if let Some(principal) = principal {
             held.reserve(writes.len().min(2 * principal.held.len()));
             let mut last = None;
@@ -55,8 +55,8 @@ impl Transactions {
         }
         if let Some(batch) = self.get_mut(batch).filter(|it| it.failure.is_none()) {
             (batch.held, batch.failure, batch.leader) = (held, failure, leader);
-            (batch.companion, batch.writes_intents) = (Some(writer), true);
-        } else if let Some(principal) = self.get_mut(writer.number) {
+            (batch.companion, batch.writes_intents, batch.writer) = (Some(spiller), true, writer);
+        } else if let Some(principal) = self.get_mut(spiller.number) {
             principal.held.extend(held);
         }
         Request::Commit(Commit { writes, ..Commit::default() })

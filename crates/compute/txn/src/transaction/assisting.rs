@@ -13,9 +13,13 @@ const REST_PER_OPERATION: Duration = Duration::from_micros(100);
 const SHORTEST_REST: Duration = Duration::from_millis(1);
 const LONGEST_REST: Duration = Duration::from_millis(2);
 
+/// A row that is written costs its log and its page's owner more than it costs the worker.
+const WRITERS_FACTOR: u32 = 4;
+
 pub(super) struct Courtesy {
     operations_seen: u64,
     owed: Duration,
+    factor: u32,
 }
 
 impl Transaction {
@@ -29,18 +33,24 @@ impl Transaction {
         };
         let (operations_seen, state) = (self.0.engine.short_operations(), &mut *self.state());
         (state.isolation, state.snapshot) = (Isolation::RepeatableRead, Some(snapshot));
-        state.courtesy = Some(Box::new(Courtesy { operations_seen, owed: Duration::ZERO }));
+        state.courtesy =
+            Some(Box::new(Courtesy { operations_seen, owed: Duration::ZERO, factor: 1 }));
         Ok(())
+    }
+
+    /// For a worker that writes.
+    pub fn give_way_for_longer(&self) {
+        self.state().courtesy.iter_mut().for_each(|it| it.factor = WRITERS_FACTOR);
     }
 
     /// A worker rests, for the longer the more short transactions its shard has had. Each breath includes this.
     pub async fn give_way(&self) {
         let rest = self.state().courtesy.as_deref_mut().and_then(|courtesy| {
-            let Courtesy { operations_seen: seen, owed } = courtesy;
+            let Courtesy { operations_seen: seen, owed, factor } = courtesy;
             let before = std::mem::replace(seen, self.0.engine.short_operations());
             let more = u32::try_from(seen.saturating_sub(before)).unwrap_or(u32::MAX);
             *owed = LONGEST_REST.min(*owed + REST_PER_OPERATION * more);
-            (*owed >= SHORTEST_REST).then(|| std::mem::take(owed))
+            (*owed >= SHORTEST_REST).then(|| std::mem::take(owed) * *factor)
         });
         if let Some(rest) = rest {
             Box::pin(tokio::time::sleep(rest)).await;

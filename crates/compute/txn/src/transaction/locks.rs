@@ -97,6 +97,8 @@ impl Transaction {
         // A rehearsal's keys may come of stale rows, and so be taken, and be others than its performance's.
         if self.state().attempt.staging.is_staged() {
             return Ok(());
+        } else if self.state().assumes_free_since().is_some() {
+            return if self.is_spill_due() { Box::pin(self.relieve()).await } else { Ok(()) };
         }
         self.lock_while_narrow(rows, LockMode::NoKeyUpdate, WaitPolicy::UnlessTaken).await
     }
@@ -296,6 +298,11 @@ impl Transaction {
                 // Values that are left over were drawn ahead of this key's lock.
                 let is_late = state.attempt.draws.has_spare_values();
                 state.assume(position, if is_late { Premise::Late } else { Premise::Absent });
+                return state.write(position, Change::Put(value)).map(|()| true);
+            } else if let Some(since) = state.assumes_free_since()
+                && state.buffer.slot(position).is_blank()
+            {
+                state.buffer.slot(position).premise = Some(Premise::AbsentSince(since));
                 return state.write(position, Change::Put(value)).map(|()| true);
             }
         }
@@ -615,6 +622,10 @@ impl Transaction {
 }
 
 impl State {
+    fn assumes_free_since(&self) -> Option<Timestamp> {
+        self.spill.as_ref()?.assumes_free_since()
+    }
+
     pub(super) fn is_untouched(&self, row: &RowKey) -> bool {
         self.buffer.find(row).is_none_or(Slot::is_at_most_required)
     }
@@ -789,6 +800,8 @@ impl State {
         let holds = match premise {
             None => !slot.is_increment() || !mode.writes() || sum.is_some(),
             Some(Premise::Absent | Premise::Late) => locked.row.is_none() && is_unchanged,
+            // A delegate has come to one of its own keys again. Its leader will find the duplicate.
+            Some(Premise::AbsentSince(_)) => false,
             Some(Premise::Present) => locked.row.is_some(),
             Some(Premise::Allows { increment, .. }) => sum
                 .as_ref()

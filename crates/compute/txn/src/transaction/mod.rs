@@ -53,7 +53,7 @@ pub use scanner::Scanner;
 use smallvec::SmallVec;
 use spill::{Allowance, Spill};
 pub use spill::{
-    Delegation, Mandate, PieceId, Receipt, TreeUse, clean_up_after_writers, noted_tree,
+    Delegation, Landing, Mandate, PieceId, Receipt, TreeUse, clean_up_after_writers, noted_tree,
 };
 use table_locks::TableLocks;
 use tidepool_base::{Change, Row, Timestamp, TransactionId, TreeId};

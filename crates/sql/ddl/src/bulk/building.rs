@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidepool_base::{Key, RowBatch, TreeId};
+use tidepool_base::{Key, RowBatch, TreeId, planted};
 use tidepool_catalog::{Errand, Table};
 use tidepool_query::workers::{Job, Packet, Team, decode, encode, is_loss};
 use tidepool_query::{Host, IndexProgress, TableLayout};
@@ -232,7 +232,7 @@ pub async fn build_share(host: &mut dyn Host, team: &Team, brief: &[u8]) -> Resu
     for (tree, all) in outgoing.iter_mut().enumerate() {
         all.iter_mut()
             .enumerate()
-            .filter(|it| !it.1.is_empty())
+            .filter(|it| !it.1.is_empty() && (it.0 > 0 || !planted!(builder_keeps_last_entries)))
             .for_each(|(worker, entries)| send(tree, worker, entries));
     }
     (0..team.size()).for_each(|worker| team.send(worker, NO_MORE_ENTRIES, Vec::new()));

@@ -20,7 +20,7 @@ use super::records::Parser;
 use crate::bulk::{Runs, insertion, whole_row};
 use crate::context::Ddl;
 
-const CHUNK_RECORDS: usize = 4096;
+const CHUNK_RECORDS: usize = 2048;
 const CHUNK_BYTES: usize = 256 << 10;
 const FORCED_CHUNK_RECORDS: usize = 3;
 /// A longer record is not worth sending, and might not fit into a packet.
@@ -130,7 +130,8 @@ impl Chunks {
 
     /// Dismisses the workers, once they are done or have failed. Returns how many rows they have stored, and the other chunks.
     pub async fn take_back(mut self, ddl: &Ddl<'_>) -> Result<(CopyProgress, Vec<Chunk>)> {
-        _ = self.wait_until_at_most(0).await;
+        // A test leaves a few in doubt, as a death would.
+        _ = self.wait_until_at_most(if ddl.host.parallelism().is_forced { 2 } else { 0 }).await;
         let Chunks { team, receipts, sent, filling, mut done, .. } = self;
         drop(team);
         let mut left = Vec::new();

@@ -142,7 +142,9 @@ impl CopyIn {
             true => {
                 let _in_use = ddl.session.start_using(&[id.table_lock()].into());
                 let is_unseen = filter.iter().all(Expression::is_self_contained);
-                let inserter = Inserter::new(&layout, ddl.host).filter(|_| is_unseen).map(|it| (it, Vec::new()));
+                let inserter = Inserter::new(&layout, ddl.host)
+                    .filter(|_| is_unseen)
+                    .map(|it| (it, Vec::new()));
                 let mut writer = TableWriter::new(layout);
                 writer.begin(ddl.host, Event::Insert).await?;
                 Destination::Writer { writer: Box::new(writer), rows: 0, inserter, _in_use }
@@ -376,13 +378,19 @@ impl CopyIn {
     }
 
     async fn flush_inserter(&mut self, ddl: &mut Ddl<'_>) -> Result<()> {
-        let Destination::Writer { inserter: Some((inserter, lines)), rows, .. } = &mut self.destination else {
+        let Destination::Writer { inserter: Some((inserter, lines)), rows, .. } =
+            &mut self.destination
+        else {
             return Ok(());
         };
         let (lines, mut inserted) = (std::mem::take(lines), 0);
-        if !lines.is_empty() && let Err(error) = inserter.flush(ddl.host, &mut inserted).await {
+        if !lines.is_empty()
+            && let Err(error) = inserter.flush(ddl.host, &mut inserted).await
+        {
             let Some(line) = lines.get(inserted) else { return Err(error) };
-            return Err(error.with_context(format_args!("COPY {}, line {line}", self.parser.table.name)));
+            return Err(
+                error.with_context(format_args!("COPY {}, line {line}", self.parser.table.name))
+            );
         }
         *rows += inserted as u64;
         Ok(())
@@ -420,7 +428,11 @@ impl CopyIn {
         self.progress.rows += 1;
         match &mut self.destination {
             Destination::Loader(loader) => loader.push_whole(ddl, &mut self.values).await,
-            Destination::Writer { inserter: Some((inserter, lines)), rows: ROWS_ONE_BY_ONE.., .. } => {
+            Destination::Writer {
+                inserter: Some((inserter, lines)),
+                rows: ROWS_ONE_BY_ONE..,
+                ..
+            } => {
                 lines.push(self.parser.line_number);
                 match inserter.push(&mut self.values) {
                     true => Box::pin(self.flush_inserter(ddl)).await,

@@ -28,12 +28,17 @@ impl Inserter {
         let modify = Box::new(Modify {
             of: TableSlots { table: layout.table.clone(), first: Slot(width), partitions: None },
             layout: layout.clone(),
-            action: Action::Insert { values: (0..width).map(|it| Expr::Slot(Slot(it))).collect(), conflict: None },
+            action: Action::Insert {
+                values: (0..width).map(|it| Expr::Slot(Slot(it))).collect(),
+                conflict: None,
+            },
             may_read_ahead: true,
             policies: Default::default(),
             aftermath: None,
         });
-        let is_unseen = !layout.calls_functions() && !layout.minds_earlier_rows() && suits_tables(&modify, host);
+        let is_unseen = !layout.calls_functions()
+            && !layout.minds_earlier_rows()
+            && suits_tables(&modify, host);
         is_unseen.then_some(Inserter { modify, rows: Vec::new(), bytes: 0 })
     }
 
@@ -46,10 +51,14 @@ impl Inserter {
 
     /// Inserts the rows, and checks their foreign keys. Counts them in `inserted`, which so tells which has failed.
     pub async fn flush(&mut self, host: &mut dyn Host, inserted: &mut usize) -> Result<()> {
-        let (rows, outputs) = (std::mem::take(&mut self.rows), Vec::from_iter((0..self.modify.of.first.0).map(Slot)));
+        let (rows, outputs) =
+            (std::mem::take(&mut self.rows), Vec::from_iter((0..self.modify.of.first.0).map(Slot)));
         self.bytes = 0;
         let source = Node { carried: outputs.clone(), ..Kind::Values { rows, outputs }.over([]) };
-        let (root, labels) = (Kind::Modify(self.modify.clone()).over([source]), vec![Default::default(); self.modify.of.key().0 + 1]);
+        let (root, labels) = (
+            Kind::Modify(self.modify.clone()).over([source]),
+            vec![Default::default(); self.modify.of.key().0 + 1],
+        );
         let program = Program { root, labels, ..Program::default() };
         let (mut run, mut write) = (Run::new(&program, host), Cursor::new(&program.root));
         run.begin(host.transaction().view(), host);

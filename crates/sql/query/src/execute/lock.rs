@@ -24,7 +24,7 @@ use crate::redo::Redo;
 
 const MAX_BATCH_ROWS: usize = MAX_LISTED_KEYS;
 /// A statement that has filled a batch may have many rows to go, and would spend most of its time waiting.
-const MAX_LATER_BATCH_ROWS: usize = 2048;
+const MAX_LATER_BATCH_ROWS: usize = 1024;
 const MISSES_BEFORE_PEEKING: usize = 2;
 
 pub struct LockRows<'p> {

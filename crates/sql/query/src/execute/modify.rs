@@ -22,7 +22,7 @@ const MAX_BATCH_ROWS: usize = 256;
 const MAX_ASSUMED_ROWS: usize = 16;
 /// The legs of a transfer may be hot, and only a lock that is taken by itself can join a chain.
 const MOST_ROWS_LOCKED_SINGLY: usize = 3;
-const MAX_LATER_BATCH_ROWS: usize = 2048;
+const MAX_LATER_BATCH_ROWS: usize = 1024;
 const MAX_BATCH_BYTES: usize = 1 << 20;
 /// Wrong guesses must stay rare enough for the transaction to go on making its other guesses.
 const DOUBT_AFTER_CONFLICT: u8 = 32;
@@ -206,7 +206,11 @@ impl<'p> Writing<'p> {
 
     /// Makes the next rows to insert.
     fn gather(&mut self, values: &'p [Expr], run: &mut Run<'p>, host: &dyn Host) -> Step<()> {
-        let most_rows = if matches!(self.scale, Scale::Piece { .. }) { MAX_LATER_BATCH_ROWS } else { MAX_BATCH_ROWS };
+        let most_rows = if matches!(self.scale, Scale::Piece { .. }) {
+            MAX_LATER_BATCH_ROWS
+        } else {
+            MAX_BATCH_ROWS
+        };
         while self.input.peek(run, host)? {
             match self.scale {
                 Scale::Piece { has_whole_rows: true } => {
@@ -218,8 +222,7 @@ impl<'p> Writing<'p> {
             self.memory.add_values(&self.row)?;
             self.ahead.extend(self.row.iter_mut().map(std::mem::take));
             self.pending.end += 1;
-            let is_full =
-                self.pending.end >= most_rows || self.memory.bytes() >= MAX_BATCH_BYTES;
+            let is_full = self.pending.end >= most_rows || self.memory.bytes() >= MAX_BATCH_BYTES;
             if is_full || !self.modify.may_read_ahead {
                 break;
             }
@@ -443,22 +446,39 @@ impl<'p> Writing<'p> {
     }
 
     /// Locks together the rows that a MERGE will write, as far as it can tell without a subquery. An error is left for its row's turn.
-    async fn lock_for_merge(&mut self, merge: &'p Merge, mut piece: Piece, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
+    async fn lock_for_merge(
+        &mut self,
+        merge: &'p Merge,
+        mut piece: Piece,
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Result<()> {
         let (of, mut new_rows) = (&self.modify.of, Vec::new());
         let mut old_rows = [(LockMode::NoKeyUpdate, Vec::new()), (LockMode::Delete, Vec::new())];
         'rows: while piece.pop_into(&source_of(self.node).carried, run)? {
             run.rest().await?;
-            let value = |expr: &Expr| expr.is_plain().then(|| run.inputs(host).evaluate(expr).ok()).flatten();
-            for clause in merge.clauses.iter().filter(|it| it.matched != run.slots[of.key().0].is_null()) {
-                let Some(tests) = clause.conditions.iter().map(value).collect::<Option<Vec<_>>>() else { break 'rows };
+            let value = |expr: &Expr| {
+                expr.is_plain().then(|| run.inputs(host).evaluate(expr).ok()).flatten()
+            };
+            for clause in
+                merge.clauses.iter().filter(|it| it.matched != run.slots[of.key().0].is_null())
+            {
+                let Some(tests) = clause.conditions.iter().map(value).collect::<Option<Vec<_>>>()
+                else {
+                    break 'rows;
+                };
                 if !tests.iter().all(Value::is_true) {
                     continue;
                 }
                 match &clause.action {
-                    Some(Action::Insert { values, .. }) => new_rows.extend(values.iter().map(value).collect::<Option<Vec<_>>>()),
+                    Some(Action::Insert { values, .. }) => {
+                        new_rows.extend(values.iter().map(value).collect::<Option<Vec<_>>>())
+                    }
                     Some(Action::Update(_)) => old_rows[0].1.push(current_key(of, run)?),
                     // All rows are first locked in the source's order.
-                    Some(_) => old_rows.iter_mut().try_for_each(|it| current_key(of, run).map(|at| it.1.push(at)))?,
+                    Some(_) => old_rows
+                        .iter_mut()
+                        .try_for_each(|it| current_key(of, run).map(|at| it.1.push(at)))?,
                     None => {}
                 }
                 break;

@@ -22,6 +22,8 @@ pub struct Batches {
     writer: TransactionId,
     /// Oldest first.
     in_flight: VecDeque<Batch>,
+    /// Also those that have landed.
+    pub made: usize,
 }
 
 struct Batch {
@@ -38,7 +40,7 @@ struct Batch {
 
 impl Batches {
     pub fn new(engine: Rc<dyn Engine>, writer: TransactionId) -> Batches {
-        Batches { engine, writer, in_flight: VecDeque::new() }
+        Batches { engine, writer, in_flight: VecDeque::new(), made: 0 }
     }
 
     pub fn len(&self) -> usize {
@@ -65,7 +67,7 @@ impl Batches {
                 let opens_tree = notes.append_to(writer, &mut writes);
                 let writes = std::mem::take(&mut writes);
                 self.in_flight.push_back(Batch { keys, waits, opens_tree, writes, carrier: None });
-                bytes = 0;
+                (bytes, self.made) = (0, self.made + 1);
             }
         }
     }
@@ -120,7 +122,7 @@ fn push_intents(writer: WriterId, (slot, marks): Evicted, writes: &mut Vec<Write
     let claim = if slot.mode >= slot.mode_to_write().or(Some(LockMode::KeyShare)) {
         Premise::Held
     } else {
-        Premise::Any
+        slot.premise.clone().unwrap_or(Premise::Any)
     };
     let (change, is_whole, at) = (Change::Put(intent.encode()), intent.is_whole, writes.len());
     drop(intent);

@@ -47,6 +47,13 @@ pub struct Receipt {
     table_locks: Vec<TableLock>,
 }
 
+/// A piece whose intents are on their way.
+pub struct Landing {
+    receipt: Receipt,
+    /// How many its delegate had made by its end.
+    batches: usize,
+}
+
 /// The leader's side. Dropping it undoes the pieces that it has not accepted.
 pub struct Delegation {
     transaction: Transaction,
@@ -57,10 +64,14 @@ pub struct Delegation {
 
 /// The delegate's side.
 pub(super) struct Delegate {
+    leader: TransactionId,
+    snapshot: Timestamp,
     steps: Range<Step>,
     /// The keys that it has locked for each piece that may still be undone.
     locked: VecDeque<(PieceId, Vec<RowKey>)>,
-    pub has_met_later_piece: bool,
+    has_met_later_piece: bool,
+    /// If it takes the keys that it inserts for free: since when no one may have written them.
+    pub assumes_free_since: Option<Timestamp>,
     /// How many of its table locks its leader knows of.
     told_table_locks: usize,
 }
@@ -100,7 +111,7 @@ impl View {
             undone: spill.undone.clone(),
             trees: spill.trees.clone(),
             table_locks: state.table_locks.held().collect(),
-            memory_bytes: state.allowance.memory_bytes.min(BATCH_BYTES),
+            memory_bytes: state.allowance.memory_bytes.min(BATCH_BYTES / 4),
         };
         let (schema, now) = (transaction.0.engine.schema_version(), state.buffer.now());
         Ok(Some((Delegation { transaction: transaction.clone(), schema, open: now..now }, mandate)))
@@ -202,9 +213,12 @@ impl Transaction {
             state.buffer.skip_to(step);
             let told_table_locks = state.table_locks.held().count();
             let delegate = Delegate {
+                leader,
                 steps: step..step,
                 locked: VecDeque::new(),
                 has_met_later_piece: false,
+                snapshot,
+                assumes_free_since: None,
                 told_table_locks,
             };
             let spill =
@@ -217,53 +231,73 @@ impl Transaction {
     }
 
     /// For a delegate. Those before `first_open` will not be withdrawn.
-    pub fn begin_piece(&self, piece: PieceId, first_open: PieceId) -> Result<()> {
+    ///
+    /// A piece that `assumes_free_keys` locks none that it inserts. Its batches claim them, a gap at a time, and fail if one is taken.
+    pub fn begin_piece(
+        &self,
+        piece: PieceId,
+        first_open: PieceId,
+        assumes_free_keys: bool,
+    ) -> Result<()> {
         let State { buffer, spill, .. } = &mut *self.usable_state()?;
         let Spill { delegate, notes, .. } = &mut **spill.as_mut().expect("it is a delegate");
         let delegate = delegate.as_mut().expect("it is a delegate");
         buffer.skip_to(piece.0);
         notes.skip_to(piece.0);
+        delegate.assumes_free_since = assumes_free_keys.then_some(delegate.snapshot);
         delegate.steps = piece.0..piece.0 + STEPS_PER_PIECE;
         delegate.locked.retain(|(earlier, _)| *earlier >= first_open);
         delegate.locked.push_back((piece, Vec::new()));
         Ok(())
     }
 
-    pub async fn finish_piece(&self) -> Result<Receipt> {
-        match planted!(piece_is_reported_early) {
-            true => self.send_batches()?,
-            false => self.finish_spilling().await?,
-        }
+    /// Sends off the rest of the piece. The next may begin while that lands.
+    pub fn end_piece(&self) -> Result<Landing> {
+        self.send_batches()?;
         let State { buffer, spill, table_locks, .. } = &mut *self.usable_state()?;
         // What can't become an intent would end with the delegate.
         if buffer.slots().iter().any(|slot| slot.mode.is_some() || slot.newest().is_some()) {
             return Err(EngineError::TooLarge);
         }
-        let Spill { delegate, trees, written_bytes, .. } =
+        let Spill { delegate, trees, written_bytes, batches, .. } =
             &mut **spill.as_mut().expect("it is a delegate");
         let delegate = delegate.as_mut().expect("it is a delegate");
         let table_locks = Vec::from_iter(table_locks.held().skip(delegate.told_table_locks));
         delegate.told_table_locks += table_locks.len();
         let (piece, written_bytes) = (PieceId(delegate.steps.start), std::mem::take(written_bytes));
-        Ok(Receipt { piece, trees: trees.clone(), written_bytes, table_locks })
+        let receipt = Receipt { piece, trees: trees.clone(), written_bytes, table_locks };
+        Ok(Landing { receipt, batches: batches.made })
+    }
+
+    pub async fn await_landing(&self, Landing { receipt, batches }: Landing) -> Result<Receipt> {
+        let made = self.usable_state()?.spill.as_ref().expect("it is a delegate").batches.made;
+        if !planted!(piece_is_reported_early) {
+            self.wait_for_batches(made - batches).await?;
+        }
+        Ok(receipt)
     }
 
     /// For a delegate whose leader has undone all pieces from `first` on. Frees their rows, and ends.
     pub async fn withdraw_pieces(&self, first: PieceId) -> Result<()> {
-        self.land_batches().await?;
-        let request = {
-            let spill = &mut self.usable_state()?.spill;
-            let delegate =
-                spill.as_mut().and_then(|it| it.delegate.as_mut()).expect("it is a delegate");
-            let undone = delegate.locked.drain(..).filter(|(piece, _)| *piece >= first);
-            Request::Withdraw {
-                rows: undone.flat_map(|it| it.1).collect(),
-                steps: first.0..delegate.steps.end,
-            }
+        // A batch that has failed has ended this transaction, but not the intents of those before it.
+        _ = self.land_batches().await;
+        let (represent, withdraw) = {
+            let state = &mut *self.state();
+            let Spill { writer, delegate, .. } =
+                &mut **state.spill.as_mut().expect("it is a delegate");
+            let Delegate { leader, locked, steps, .. } =
+                delegate.as_mut().expect("it is a delegate");
+            let rows =
+                locked.drain(..).filter(|(piece, _)| *piece >= first).flat_map(|it| it.1).collect();
+            (
+                Request::Represent { leader: *leader, writer: *writer },
+                Request::Withdraw { rows, steps: first.0..steps.end },
+            )
         };
-        self.request_raw(request).await?;
         self.let_go().await;
-        Ok(())
+        let helper = self.begin_helper()?;
+        helper.request_raw(represent).await?;
+        helper.request_raw(withdraw).await.map(drop)
     }
 }
 

@@ -13,11 +13,11 @@ use std::task::{Context, Poll, Waker};
 
 use batch::Batches;
 use delegation::Delegate;
-pub use delegation::{Delegation, Mandate, PieceId, Receipt, TreeUse};
+pub use delegation::{Delegation, Landing, Mandate, PieceId, Receipt, TreeUse};
 use notes::Notes;
 pub(super) use notes::scan;
 pub use notes::{clean_up_after_writers, noted_tree};
-use tidepool_base::{Change, Key, KeyRange, Row, TreeId};
+use tidepool_base::{Change, Key, KeyRange, Row, Timestamp, TreeId};
 
 use super::{Isolation, Result, Source, State, Transaction, View};
 use crate::intent::{Intent, Step, Uncommitted, Undone, WriterId};
@@ -162,7 +162,7 @@ impl Transaction {
                 for (slot, marks) in &mut slots {
                     slot.keep_only_from(delegate.first_step());
                     marks.retain(|(step, _)| *step >= delegate.first_step());
-                    if slot.mode.is_some() {
+                    if slot.mode.is_some() || slot.premise.is_some() {
                         delegate.note_locked(&slot.row);
                     }
                 }
@@ -298,6 +298,10 @@ impl Spill {
     /// For an intent of this writer that has come back with a lock.
     pub fn meet(&mut self, intent: &Intent<'_>) {
         self.delegate.iter_mut().for_each(|it| it.meet(intent, &self.undone));
+    }
+
+    pub fn assumes_free_since(&self) -> Option<Timestamp> {
+        self.delegate.as_ref()?.assumes_free_since
     }
 
     pub fn has_touched(&self, tree: TreeId) -> bool {

@@ -14,10 +14,10 @@ use crate::Host;
 use crate::node::Node;
 use crate::workers::{Job, Team, decode, encode};
 
-/// One to work on, and the next.
-const PIECES_PER_WORKER: usize = 2;
+/// One that is landing, one to work on, and the next.
+const PIECES_PER_WORKER: usize = 3;
 /// Those that are done wait for all before them, and are undone if one of those fails.
-const OPEN_PIECES_PER_WORKER: usize = 4;
+const OPEN_PIECES_PER_WORKER: usize = 6;
 /// One thread reads the source, and could not keep more busy.
 const MOST_WORKERS: usize = 64;
 const LARGEST_BRIEF_BYTES: usize = 2 << 20;
@@ -103,10 +103,17 @@ impl Crew {
             && self.open.len() < OPEN_PIECES_PER_WORKER * self.loads.len()
     }
 
-    pub fn deal(&mut self, piece: Piece, host: &dyn Host) -> Result<()> {
+    /// If it `is_hopeful`, an INSERT takes its keys for free.
+    pub fn deal(&mut self, mut piece: Piece, is_hopeful: bool, host: &dyn Host) -> Result<()> {
+        // An earlier try may have left intents on its keys.
+        let is_hopeful = !std::mem::replace(&mut piece.was_dealt, true) && is_hopeful;
         let keys = host.catalog_session().new_row_keys(piece.len())?;
         let (id, worker) = (self.delegation.open_piece()?, self.idlest());
-        self.team.send(worker, PIECES, encode(&(id, self.delegation.first_open(), keys, &piece))?);
+        self.team.send(
+            worker,
+            PIECES,
+            encode(&(id, self.delegation.first_open(), keys, is_hopeful, &piece))?,
+        );
         self.loads[worker] += 1;
         self.open.push_back(Dealt { id, piece, outcome: None });
         Ok(())

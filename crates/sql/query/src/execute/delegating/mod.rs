@@ -13,7 +13,8 @@ mod worker;
 
 use std::collections::VecDeque;
 
-use tidepool_base::mark;
+use rustc_hash::FxHashSet;
+use tidepool_base::{Key, mark};
 use tidepool_types::{Result, SqlError, Value};
 
 use self::crew::{Crew, News};
@@ -28,16 +29,18 @@ use crate::Host;
 use crate::expr::Slot;
 use crate::node::{Action, Kind, Modify, Node};
 use crate::redo::Redo;
+use crate::workers::decode;
 
 /// Fewer rows take less time than it does to hire workers and to spill.
 const LEAST_ROWS: usize = 2048;
 /// Pieces grow with the statement, so that a short one has work for all.
-const PIECE_ROWS: std::ops::RangeInclusive<usize> = 256..=4096;
+const PIECE_ROWS: std::ops::RangeInclusive<usize> = 256..=2048;
 const FORCED_PIECE_ROWS: usize = 2;
 const PIECE_BYTES: usize = 256 << 10;
 /// A piece with a wider row would not fit into a packet.
 const LARGEST_SENT_BYTES: usize = 2 << 20;
 const MOST_HELD_BYTES: usize = 16 << 20;
+const MOST_REMEMBERED_CHECKS: usize = 200_000;
 /// Each team that fails early has the leader do this many times as many pieces before it hires the next.
 const BACKOFF: usize = 4;
 
@@ -61,6 +64,8 @@ pub struct Delegating<'p> {
     own: Cursor<'p>,
     /// What a worker's piece has returned, and is yet to be passed on.
     returned: Piece,
+    /// Most rows have the same parents as earlier ones.
+    checked: FxHashSet<Key>,
 }
 
 impl<'p> Delegating<'p> {
@@ -91,6 +96,7 @@ impl<'p> Delegating<'p> {
             next_own_turns: 1,
             own: Writing::of_pieces(node),
             returned: Piece::default(),
+            checked: FxHashSet::default(),
         }
     }
 
@@ -132,7 +138,7 @@ impl<'p> Delegating<'p> {
                 .waiting
                 .pop_front_if(|it| crew.has_room() && it.size_bytes() <= LARGEST_SENT_BYTES)
             {
-                crew.deal(piece, host)?;
+                crew.deal(piece, self.next_own_turns <= BACKOFF, host)?;
             }
             let may_read = self.ending.is_none()
                 && self.waiting.is_empty()
@@ -141,7 +147,12 @@ impl<'p> Delegating<'p> {
                 News::Accepted(done) => {
                     self.returned = done.returned;
                     let agenda = run.agenda.get_or_insert_default().clone();
-                    return agenda.adopt_checks(host, done.checks).await;
+                    if self.checked.len() > MOST_REMEMBERED_CHECKS {
+                        self.checked.clear();
+                    }
+                    let new = done.checks.into_iter().filter(|it| self.checked.insert(it.clone()));
+                    let checks = new.map(|it| decode(&it)).collect::<Result<_>>()?;
+                    return agenda.adopt_checks(host, checks).await;
                 }
                 News::Nothing if may_read => self.read_piece(run, host).await,
                 News::Nothing => self.crew = None,

@@ -18,6 +18,7 @@ pub struct Piece {
     #[serde(with = "serde_bytes")]
     bytes: Vec<u8>,
     offset: usize,
+    pub was_dealt: bool,
 }
 
 impl Piece {

@@ -142,6 +142,7 @@ pub fn program_for_workers(write: &Node, whole: &Program) -> Option<Program> {
             is_portable &= match &node.kind {
                 Kind::ReadCte { .. }
                 | Kind::With(_)
+                | Kind::Gather(_)
                 | Kind::Computed { .. }
                 | Kind::Partitions(_)
                 | Kind::Functions { .. } => false,
@@ -158,7 +159,12 @@ pub fn program_for_workers(write: &Node, whole: &Program) -> Option<Program> {
         false => Subquery { node: blank(), ..subquery.clone() },
     };
     let subqueries = whole.subqueries.iter().zip(is_used).map(subquery).collect();
-    is_portable.then(|| Program { root, subqueries, labels: whole.labels.clone(), ..Program::default() })
+    is_portable.then(|| Program {
+        root,
+        subqueries,
+        labels: whole.labels.clone(),
+        ..Program::default()
+    })
 }
 
 /// Returns whether all else in the expression can be computed anywhere.

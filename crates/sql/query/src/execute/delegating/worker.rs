@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use tidepool_catalog::Obligation;
-use tidepool_txn::{Mandate, Receipt};
+use tidepool_base::Key;
+use tidepool_txn::{Landing, Mandate, Receipt};
 use tidepool_types::{Result, SqlError, Value};
 
 use super::super::modify::Writing;
@@ -14,7 +13,7 @@ use super::super::run::Run;
 use super::LARGEST_SENT_BYTES;
 use super::piece::Piece;
 use crate::Host;
-use crate::node::Program;
+use crate::node::{Action, Kind, Program};
 use crate::workers::{Team, decode, encode};
 use crate::write::Agenda;
 
@@ -30,37 +29,49 @@ pub type Outcome = Option<(Receipt, Done)>;
 pub struct Done {
     /// One for each row that was written.
     pub returned: Piece,
-    /// Foreign keys are the leader's to check, since their locks must last until it commits.
-    pub checks: Vec<Obligation>,
+    /// Foreign keys are the leader's to check, since their locks must last until it commits. Each is an encoded obligation.
+    pub checks: Vec<Key>,
 }
 
 /// A worker's part in [`crate::workers::Job::Write`]. It goes on until it is dismissed or withdrawn.
 pub async fn write_pieces(host: &mut dyn Host, team: &Team, brief: &[u8]) -> Result<()> {
     let (program, parameters, mandate): (Program, Vec<Value>, Mandate) = decode(brief)?;
+    let only_inserts = matches!(&program.root.kind, Kind::Modify(it) if matches!(it.action, Action::Insert { conflict: None, .. }));
     let (transaction, mut run) = (host.transaction().clone(), Run::new(&program, host));
     run.begin(transaction.take_mandate(mandate).await?, host);
     (run.parameters, run.agenda) = (parameters, Some(Agenda::for_leader()));
-    let (mut write, mut has_failed) = (Writing::of_pieces(&program.root), false);
+    let (mut write, mut has_failed, mut unreported) =
+        (Writing::of_pieces(&program.root), false, None);
     loop {
-        let Some(packet) = team.wait().await? else { continue };
-        if packet.stream == WITHDRAWAL {
-            return Ok(transaction.withdraw_pieces(decode(&packet.bytes)?).await?);
-        }
-        let (id, first_open, keys, piece) = decode(&packet.bytes)?;
-        let mut outcome: Outcome = None;
-        if !has_failed {
-            transaction.begin_piece(id, first_open)?;
+        let packet = if unreported.is_some() { team.receive() } else { team.wait().await? };
+        let mut written = None;
+        if let Some(packet) = packet {
+            if packet.stream == WITHDRAWAL {
+                return Ok(transaction.withdraw_pieces(decode(&packet.bytes)?).await?);
+            }
+            let (id, first_open, keys, is_hopeful, piece) = decode(&packet.bytes)?;
             host.catalog_session().use_row_keys(keys);
-            let work = write_piece(&mut write, piece, &mut run, host);
-            outcome = transaction.with_lock_patience(LOCK_PATIENCE, work).await.ok();
+            let work = transaction
+                .with_lock_patience(LOCK_PATIENCE, write_piece(&mut write, piece, &mut run, host));
+            let goes_on = !has_failed
+                && transaction.begin_piece(id, first_open, only_inserts && is_hopeful).is_ok();
+            let ended = if goes_on { work.await.ok() } else { None };
+            (has_failed, written) = (ended.is_none(), Some((id, ended)));
         }
-        let report = encode(&(id, &outcome))?;
-        has_failed = outcome.is_none() || report.len() > LARGEST_SENT_BYTES;
-        team.send(
-            team.leader(),
-            PIECES,
-            if has_failed { encode(&(id, Outcome::None))? } else { report },
-        );
+        if let Some((id, ended)) = std::mem::replace(&mut unreported, written) {
+            let mut outcome: Outcome = None;
+            if let Some((landing, done)) = ended {
+                outcome = transaction.await_landing(landing).await.ok().zip(Some(done));
+            }
+            let report = encode(&(id, &outcome))?;
+            let is_good = outcome.is_some() && report.len() <= LARGEST_SENT_BYTES;
+            team.send(
+                team.leader(),
+                PIECES,
+                if is_good { report } else { encode(&(id, Outcome::None))? },
+            );
+            has_failed |= !is_good;
+        }
     }
 }
 
@@ -69,7 +80,7 @@ async fn write_piece<'p>(
     piece: Piece,
     run: &mut Run<'p>,
     host: &mut dyn Host,
-) -> Result<(Receipt, Done)> {
+) -> Result<(Landing, Done)> {
     let (mut returned, carried) = (Piece::default(), &run.program.root.carried);
     run.piece = Some(Box::new(piece));
     write.open(run);
@@ -84,8 +95,7 @@ async fn write_piece<'p>(
             Some(true) => returned.push(carried.iter().map(|slot| &run.slots[slot.0]))?,
         }
     }
-    let (mut checks, mut seen) =
-        (run.agenda.as_ref().map(Agenda::take_checks).unwrap_or_default(), FxHashSet::default());
-    checks.retain(|check| encode(check).map_or(true, |it| seen.insert(it)));
-    Ok((host.transaction().finish_piece().await?, Done { returned, checks }))
+    let checks = run.agenda.as_ref().map(Agenda::take_checks).unwrap_or_default();
+    let checks = checks.iter().map(|it| Ok(Key::from(&encode(it)?[..]))).collect::<Result<_>>()?;
+    Ok((host.transaction().end_piece()?, Done { returned, checks }))
 }

@@ -51,7 +51,7 @@ impl Client {
             self.query(sql("select id from stock where shelf = $1 for update", [shelf])).await?;
         }
         self.query(format!("set local tidepool.transaction_memory = {memory}")).await?;
-        if self.random.percent(50) {
+        if self.random.percent(30) {
             self.query("set local debug_parallel_query = on").await?;
         }
         let rows = self.query(sql("select id, n from stock where shelf = $1", [shelf])).await?;
@@ -164,6 +164,7 @@ impl Client {
     }
 
     /// Workers load a table and build its index. Each row must be there once, whichever of them dies.
+    /// Then they must find a duplicate.
     pub(super) async fn reload(&mut self) -> Result {
         let rows = self.random.between(1..=80);
         let start = ["begin", "set local debug_parallel_query = on", "truncate crates"];
@@ -177,13 +178,20 @@ impl Client {
         self.connection()?.copy_data(&lines).await;
         self.connection()?.end_copy().await;
         self.receive().await.failure.map_or(Ok(()), Err)?;
-        let by_index = "select count(*) from crates where rest in (0, 1, 2)";
+        let by_index = format!("select {rows} * (tidepool_check_table('crates') is null)::int");
         let counts = format!("select count(*), count(distinct id), ({by_index}) from crates");
         let counts = self.query(counts).await?.remove(0);
         self.require(counts.iter().all(|&it| it == rows as i64), "atomic", || {
-            format!("a load of {rows} rows has left {counts:?}: rows, ids and entries")
+            format!("a load of {rows} rows has left {counts:?}: rows, ids, and none if the index is wrong")
         });
-        self.query("commit").await.map(drop)
+        self.query("commit").await?;
+        self.expected = &["23505"];
+        let twice = format!(
+            "insert into gauges select -1 - id % {rows}, 0 from generate_series(0, {rows}) id"
+        );
+        self.run_all(&[start[0].into(), start[1].into(), twice.into()]).await?;
+        self.require(false, "constraint", || "one statement has inserted a key twice".into());
+        self.query("rollback").await.map(drop)
     }
 
     /// A batch lowers its gauge only in passing.
