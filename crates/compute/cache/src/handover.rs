@@ -85,6 +85,12 @@ impl Moves {
         let index = pool.owned.get_index_of(&page).expect("a departing page stays put");
         let to = pool.owned[index].departing_to.expect("the page asked to move");
         self.asking.remove(&page);
+        // They follow the page.
+        let deferred = std::mem::take(&mut pool.owned[index].deferred);
+        deferred
+            .into_iter()
+            .filter(|_| !planted!(departing_page_drops_operations))
+            .for_each(|it| site.outbox.requeue(it));
         let (_, mut contents) = pool.remove(index);
         // The page's mark stays held here until the new owner is sure to be counting it.
         if let Some(unsaved) = contents.unsaved {

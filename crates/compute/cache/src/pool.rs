@@ -155,6 +155,7 @@ impl Pool {
     pub fn remove(&mut self, index: usize) -> (PageId, Contents) {
         let (id, owned) = self.remove_owned(index);
         assert!(owned.hollow.is_none(), "page {id} left without its rows");
+        assert!(owned.deferred.is_empty(), "page {id} left operations behind");
         (id, owned.contents)
     }
 
