@@ -3,15 +3,17 @@
 //! The map has each store's own address. But a process may have its own way to a store, by another name or a
 //! proxy, so an address in its `--stores` comes first.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
+use rand::seq::SliceRandom;
 use serde::de::DeserializeOwned;
 use tidepool_base::StoreId;
 use tidepool_net::{Addresses, Secret};
+use tidepool_store_client::map::FEW_STORES;
 use tidepool_store_client::{COPIES, StoreMap};
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -72,7 +74,7 @@ impl StoreBook {
 
     /// Asks every member, and whoever else is listed. Fails only if the options are wrong.
     pub(crate) async fn ask_all(&self, secret: &Secret) -> Result<StoreStatuses, ServerError> {
-        let mut answers = self.ask_until(secret, |_| false).await;
+        let mut answers = self.ask_until(secret, usize::MAX, |_| false).await;
         let is_our_fault =
             |it: &Result<_, _>| it.as_ref().is_err_and(ServerError::is_misconfiguration);
         if !answers.values().any(Result::is_ok)
@@ -90,10 +92,20 @@ impl StoreBook {
         Ok(self.addresses.all().into_iter().filter_map(reach).collect())
     }
 
-    /// The same, until the answers so far are enough or there are no more to wait for.
-    pub(crate) async fn ask_until(
+    /// Asks a few at random, for what any store can tell. All stores may be doing so at once.
+    pub(crate) async fn ask_around(
         &self,
         secret: &Secret,
+        is_enough: impl Fn(&Answers) -> bool,
+    ) -> Answers {
+        self.ask_until(secret, FEW_STORES, is_enough).await
+    }
+
+    /// Asks at `most` so many, until the answers so far are enough or there are no more to wait for.
+    async fn ask_until(
+        &self,
+        secret: &Secret,
+        most: usize,
         is_enough: impl Fn(&Answers) -> bool,
     ) -> Answers {
         let ask = async |address: String| {
@@ -101,30 +113,34 @@ impl StoreBook {
             (address, answer)
         };
         let (mut answers, mut asked, mut asking) =
-            (Answers::new(), Vec::new(), FuturesUnordered::new());
+            (Answers::new(), BTreeSet::new(), FuturesUnordered::new());
         loop {
-            let wanted = Vec::from_iter(self.addresses.all().into_values().chain(self.strangers()));
-            if is_enough(&answers) || wanted.iter().all(|address| answers.contains_key(address)) {
+            let mut wanted =
+                Vec::from_iter(self.addresses.all().into_values().chain(self.strangers()));
+            if is_enough(&answers)
+                || answers.len() == most
+                || wanted.iter().all(|it| answers.contains_key(it))
+            {
                 return answers;
             }
+            wanted.shuffle(&mut rand::rng());
             for address in wanted {
-                if !asked.contains(&address) {
-                    asked.push(address.clone());
+                if asked.len() < most && asked.insert(address.clone()) {
                     asking.push(ask(address));
                 }
             }
             answers.extend(asking.next().await);
-            self.hear(&answers);
+            self.hear(&answers, most);
         }
     }
 
     /// Returns once there is a map.
     pub(crate) async fn find(&self, secret: &Secret) {
         let has_map = || self.map().cluster.is_some();
-        self.ask_until(secret, |_| has_map()).await;
+        self.ask_around(secret, |_| has_map()).await;
         while !has_map() {
             sleep(QUICK_RETRY).await;
-            self.ask_until(secret, |_| has_map()).await;
+            self.ask_around(secret, |_| has_map()).await;
         }
     }
 
@@ -132,7 +148,7 @@ impl StoreBook {
     pub(crate) async fn keep_up(&self, secret: &Secret, is_lost: impl Fn() -> bool) {
         loop {
             if is_lost() || !self.strangers().is_empty() {
-                self.ask_until(secret, |_| false).await;
+                self.ask_around(secret, |_| false).await;
             }
             sleep(RETRY).await;
         }
@@ -165,24 +181,26 @@ impl StoreBook {
         self.listed.iter().zip(&*found).filter(is_stranger).map(|it| it.0.clone()).collect()
     }
 
-    fn hear(&self, answers: &Answers) {
+    fn hear(&self, answers: &Answers, most: usize) {
         let statuses = || answers.values().flatten();
         // One store with another cluster's directory must not lead the process there.
         let votes_for = |cluster| statuses().filter(|it| it.map.cluster == Some(cluster)).count();
         let voices = match self.listed.iter().all(|address| answers.contains_key(address)) {
             true => statuses().filter(|status| status.map.cluster.is_some()).count(),
-            false => self.listed.len(),
+            false => self.listed.len().min(most),
         };
         let mut clusters = statuses().filter_map(|status| status.map.cluster);
         let cluster =
             self.map().cluster.or_else(|| clusters.find(|it| 2 * votes_for(*it) > voices));
         let is_kin = |status: &&StoreStatus| cluster.is_some() && status.map.cluster == cluster;
+        let mut has_news = self.map().cluster.is_none();
         for (address, found) in self.listed.iter().zip(&mut *self.found.lock()) {
             let status = answers.get(address).and_then(|answer| answer.as_ref().ok());
-            *found = status.filter(is_kin).and_then(|status| status.id).or(*found);
+            let store = status.filter(is_kin).and_then(|status| status.id).or(*found);
+            has_news |= std::mem::replace(found, store) != store;
         }
         statuses().filter(is_kin).for_each(|status| self.learn(&status.map));
-        if cluster.is_some() {
+        if cluster.is_some() && has_news {
             let found = self.found.lock();
             self.addresses.replace(choose_addresses(&self.map(), &self.listed, &found));
         }
@@ -195,10 +213,10 @@ fn choose_addresses(
     listed: &[String],
     found: &[Option<StoreId>],
 ) -> BTreeMap<StoreId, String> {
-    let in_map = |address: &String| map.stores.iter().rposition(|entry| entry.address == *address);
-    let known = listed.iter().zip(found).map(|(address, found): (&String, _)| {
-        found.or_else(|| Some(StoreId(in_map(address)? as u16)))
-    });
+    let in_map =
+        BTreeMap::from_iter(map.stores.iter().map(|it| &it.address).zip((0..).map(StoreId)));
+    let known =
+        listed.iter().zip(found).map(|(address, found)| found.or(in_map.get(address).copied()));
     let known = Vec::from_iter(known);
     let is_in_order = listed.len() >= COPIES.min(map.stores.len())
         && (0..).zip(&known).all(|(position, store)| store.is_none_or(|it| it.0 == position));

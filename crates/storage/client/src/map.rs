@@ -14,6 +14,9 @@ use tidepool_base::{ClusterId, Incarnation, PageId, StoreId, TreeId};
 /// The seats of a slice, unless the cluster has only one store.
 pub const COPIES: usize = 3;
 pub const MAX_STORES: usize = 300;
+/// Up to this many, all stores talk to each other. Beyond it only the voters talk to all, or the talk would
+/// grow with the square of their number.
+pub const FEW_STORES: usize = 12;
 
 /// Logs and pages share nothing in a store: no connection, no thread and no file. So no amount of
 /// page traffic can get between a commit and the disk.

@@ -18,6 +18,7 @@ use tidepool_membership::{
 };
 use tidepool_net::{Addresses, Dialer, Greeting, Link, Party, Secret, Service, now};
 use tidepool_store_client::StoreMap;
+use tidepool_store_client::map::FEW_STORES;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -53,7 +54,7 @@ pub struct ControlStatus {
     pub waiting_for: Option<String>,
     /// Raft's, unless they are changing. The dead are not among them.
     pub voters: Option<BTreeSet<StoreId>>,
-    /// The other stores to which it has no link.
+    /// The stores that it calls in vain.
     pub unreached: Vec<StoreId>,
     /// Nothing has ever been written to its log.
     pub is_blank: bool,
@@ -130,7 +131,11 @@ impl ControlPlane {
                     .then(|| "the other stores to make it a voter again".to_owned()),
             },
             voters: settled.map(|voters| voters.into_iter().map(StoreId).collect()),
-            unreached: self.0.others().filter(|it| !self.0.peers.get(*it).is_connected()).collect(),
+            unreached: self
+                .0
+                .contacts()
+                .filter(|it| !self.0.peers.get(*it).is_connected())
+                .collect(),
             is_blank: self.0.log.record().last_log_id().is_none(),
             term: raft.map_or(0, |raft| raft.metrics().borrow_watched().current_term),
             leader: self.0.leader(),
@@ -233,6 +238,32 @@ impl Plane {
         self.config.addresses.stores().into_iter().filter(|store| *store != self.me())
     }
 
+    /// Whom it keeps links to. Among many stores, those are the voters and whomever it has had business with.
+    pub fn contacts(&self) -> impl Iterator<Item = StoreId> {
+        let (are_few, voters) = (self.others().count() < FEW_STORES, self.named_voters());
+        self.others().filter(move |it| are_few || voters.contains(&it.0) || self.peers.has(*it))
+    }
+
+    /// Whom a boot asks for their records. Among many stores, only those that anyone takes for voters.
+    fn informants(
+        &self,
+        records: &BTreeMap<StoreId, Record>,
+    ) -> impl Iterator<Item = StoreId> + use<'_> {
+        let asks_all = self.others().count() < FEW_STORES || self.given_up.lock().is_some();
+        let mut voters = self.named_voters();
+        for record in records.values().chain([&self.log.record()]) {
+            voters.extend(record.lists_of_voters().iter().flatten());
+        }
+        self.others().filter(move |store| asks_all || voters.contains(&store.0))
+    }
+
+    /// Whether it neither votes, nor is meant to.
+    pub fn only_learns(&self, store: StoreId) -> bool {
+        let is_voter = |voters: BTreeSet<u16>| voters.contains(&store.0);
+        self.config.maps.borrow().store(store).is_some_and(|it| !it.votes)
+            && !self.raft.get().and_then(settled_voters).is_none_or(is_voter)
+    }
+
     fn is_being_readmitted(&self, raft: &Raft) -> bool {
         let metrics = raft.metrics();
         let membership = metrics.borrow_watched().membership_config.clone();
@@ -250,7 +281,7 @@ impl Plane {
         let greeting =
             Greeting { caller: Party::Store(*me), ..Greeting::anonymous(Service::Consensus) };
         loop {
-            for store in self.others().filter(|store| called.insert(*store)) {
+            for store in self.contacts().filter(|store| called.insert(*store)) {
                 let (dialer, plane) =
                     (Dialer::to_store(addresses, store, secret.clone(), greeting), self.clone());
                 links.spawn(self.peers.get(store).stay_connected(
@@ -284,9 +315,15 @@ impl Plane {
         let (mut records, mut asked, mut asking) =
             (BTreeMap::new(), BTreeSet::new(), JoinSet::new());
         loop {
-            for store in self.others().filter(|store| asked.insert(*store)) {
+            for store in self.informants(&records).filter(|store| asked.insert(*store)) {
+                // A record grows with the stores, and so does the number of those who ask for it.
+                let turns = u32::from(records.contains_key(&store))
+                    * (self.others().count() / FEW_STORES) as u32;
                 let peer = self.peers.get(store);
-                asking.spawn(async move { (store, peer.call::<Record>(Call::Recover).await) });
+                asking.spawn(async move {
+                    sleep(RETRY * turns * turns).await;
+                    (store, peer.call::<Record>(Call::Recover).await)
+                });
             }
             sleep(RETRY).await;
             while let Some(Ok((store, record))) = asking.try_join_next() {

@@ -3,15 +3,18 @@
 //! A directory that has been used says so itself. A store with an empty one asks the listed stores. If they have a
 //! cluster, it is the member at its address, or else a new one. If none has, it goes by its place in the list.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
+use rand::seq::IteratorRandom;
 use tidepool_base::StoreId;
 use tidepool_net::{Listener, Secret, Service};
 use tidepool_store::planner::Refusal;
 use tidepool_store::{Condition, DataDirectory, LaneStatus, Status, StoreError};
-use tidepool_store_client::map::StoreState;
+use tidepool_store_client::map::{FEW_STORES, StoreState};
 use tokio::net::UdpSocket;
 use tokio::time::{sleep, timeout};
 
@@ -167,7 +170,7 @@ impl Arrival {
     /// Refuses a directory that is another store's, as far as those who answer can tell.
     async fn confirm(&self, id: StoreId) -> Result<StoreId, ServerError> {
         let book = self.options.cluster.book();
-        book.ask_until(&self.secret, |_| book.map().cluster.is_some()).await;
+        book.ask_around(&self.secret, |_| book.map().cluster.is_some()).await;
         let map = book.map();
         let here = map.members().find(|(_, entry)| entry.address == self.address).map(|it| it.0);
         if map.store(id).is_some_and(|entry| entry.state == StoreState::Removed) {
@@ -183,15 +186,33 @@ impl Arrival {
 
     async fn join(&self) -> Result<StoreId, ServerError> {
         let (book, listed) = (self.options.cluster.book(), &self.options.cluster.stores);
+        // Those of the list that were last seen without a cluster.
+        let mut unfounded = BTreeSet::new();
         loop {
             let had_map = book.map().cluster.is_some();
-            let answers =
-                book.ask_until(&self.secret, |_| !had_map && book.map().cluster.is_some()).await;
+            let mut answers =
+                book.ask_around(&self.secret, |_| !had_map && book.map().cluster.is_some()).await;
             let map = book.map();
-            let is_unfounded = |address| {
-                let status = answers.get(address).and_then(|answer| answer.as_ref().ok());
-                status.is_some_and(|it| it.data.cluster().is_none() && !it.is_starting())
-            };
+            if map.cluster.is_some() {
+                unfounded.clear();
+            } else {
+                // Chance alone would take long to come to the last few of a long list.
+                let unseen = listed
+                    .iter()
+                    .filter(|it| !unfounded.contains(*it) && !answers.contains_key(*it));
+                let ask = async |it: &String| {
+                    (it.clone(), ask_store(it, &self.secret, ForStore::Status).await)
+                };
+                let chosen = unseen.sample(&mut rand::rng(), FEW_STORES);
+                answers.extend(join_all(chosen.into_iter().map(ask)).await);
+            }
+            for (address, answer) in answers {
+                match answer.is_ok_and(|it| it.data.cluster().is_none() && !it.is_starting()) {
+                    true => unfounded.insert(address),
+                    false => unfounded.remove(&address),
+                };
+            }
+            let is_unfounded = |address| unfounded.contains(address);
             // After an upgrade, the map lacks the address of a store that has not run since.
             let is_unnamed = |it: &StoreId| {
                 map.members().any(|(id, entry)| id == *it && entry.address.is_empty())
@@ -212,7 +233,7 @@ impl Arrival {
                 book.learn(&map);
                 return Ok(id);
             }
-            sleep(RETRY).await;
+            sleep(RETRY * listed.len().div_ceil(FEW_STORES) as u32).await;
         }
     }
 

@@ -14,6 +14,7 @@ use tidepool_base::Moment;
 
 use crate::map::Version;
 use crate::protocol::{RUN_BYTES, Request, Ticket};
+use crate::{Seat, Slice};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 /// Well below [`OVERDUE`], so that an idle node knows of an outage before a busy one complains.
@@ -27,6 +28,7 @@ const SILENCE: Duration = Duration::from_millis(100);
 const HESITATION: Duration = Duration::from_millis(30);
 /// What a read of a page is expected to bring back.
 const PAGE_BYTES: usize = 4 << 10;
+const MAX_GATHERED_BYTES: usize = 16 << 10;
 
 #[derive(Default)]
 pub(super) struct Channel {
@@ -53,6 +55,10 @@ pub(super) struct Channel {
     /// Whether that reply left out a slice that it holds, or spoke for an earlier boot.
     pub has_idle_seats: bool,
     next_reminder: Moment,
+    /// Whether it is among the client's `due`.
+    pub is_due: bool,
+    /// The seats that its store holds, in order.
+    pub seats: Vec<(Slice, Seat)>,
 }
 
 /// Requests that share calls and a window.
@@ -65,6 +71,8 @@ struct Flow {
     /// The number and cost of each unanswered call, in order.
     in_flight: VecDeque<(u64, usize)>,
     in_flight_bytes: usize,
+    /// All that is queued may wait for company.
+    is_gathering: bool,
 }
 
 /// Reads count by what they bring back, so that the window bounds replies too.
@@ -78,7 +86,7 @@ fn cost(request: &Request) -> usize {
 
 impl Flow {
     fn has_call(&self, window_bytes: usize) -> bool {
-        !self.queue.is_empty() && self.in_flight_bytes < window_bytes
+        !self.queue.is_empty() && !self.is_gathering && self.in_flight_bytes < window_bytes
     }
 
     fn start_call(&mut self, number: u64, window_bytes: usize) -> Vec<(Ticket, Request)> {
@@ -112,10 +120,20 @@ impl Flow {
 }
 
 impl Channel {
-    pub fn push(&mut self, ticket: Ticket, request: Request) {
+    /// Returns whether it is to be sent as soon as the window allows.
+    pub fn push(&mut self, ticket: Ticket, request: Request, may_wait: bool) -> bool {
         let flow = &mut self.flows[usize::from(!matches!(request, Request::ReadPage { .. }))];
         flow.queued_bytes += cost(&request);
+        flow.is_gathering = may_wait
+            && (flow.is_gathering || flow.queue.is_empty())
+            && flow.queued_bytes < MAX_GATHERED_BYTES;
         flow.queue.push_back((ticket, request));
+        !flow.is_gathering
+    }
+
+    /// Returns whether anything had gathered.
+    pub fn stop_gathering(&mut self) -> bool {
+        std::mem::take(&mut self.flows[1].is_gathering)
     }
 
     pub fn clear(&mut self) {
@@ -161,6 +179,10 @@ impl Channel {
         let is_well = self.is_calm() && !self.is_full && !self.has_idle_seats;
         let interval = if is_well { HEARTBEAT_INTERVAL } else { PROBE_INTERVAL };
         self.last_call.is_none_or(|last_call| now - last_call >= interval)
+    }
+
+    pub fn has_queue(&self) -> bool {
+        self.flows.iter().any(|flow| !flow.queue.is_empty() && !flow.is_gathering)
     }
 
     pub fn has_call(&self, window_bytes: usize) -> bool {

@@ -19,10 +19,11 @@ mod slices;
 mod space;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use tidepool_base::storage::{StorageCommand, StorageEvent};
+use tidepool_base::storage::{StorageCommand, StorageEvent, Urgency};
 use tidepool_base::{Incarnation, Moment};
 
 use self::broadcast::Broadcast;
@@ -33,13 +34,16 @@ use self::own_log::OwnLog;
 pub use self::reach::Sounding;
 use self::routing::Seal;
 use self::slices::SliceState;
-use crate::map::Lot;
+use crate::map::{FEW_STORES, Lot};
 use crate::protocol::{self, Call, MapNews, Outcome, Reply, Request, Response, Ticket};
 use crate::{COPIES, Lane, RangeSet, Slice, StoreId};
 
 /// Appends and trims, which are acknowledged cumulatively, all share this ticket.
 const OWN_LOG: Ticket = Ticket(0);
 const KEPT_TASKS: usize = 1024;
+/// Deltas that scatter over many stores would each be a packet and a sync. So they gather for this long for each
+/// group of three. No commit waits for them.
+const GATHERING_PER_GROUP: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
@@ -70,6 +74,9 @@ pub struct QuorumClient {
     is_fenced: bool,
     /// By lane, then by store.
     channels: [Vec<Channel>; 2],
+    /// The channels that may have requests to send.
+    due: Vec<(Lane, StoreId)>,
+    gathering_ends: Moment,
     /// By lane, then by slice.
     slices: [Vec<SliceState>; 2],
     own_log: OwnLog,
@@ -101,6 +108,8 @@ impl QuorumClient {
             waiting_deletions: RangeSet::default(),
             is_fenced: false,
             channels: Lane::ALL.map(|_| (0..COPIES).map(|_| Channel::default()).collect()),
+            due: Vec::new(),
+            gathering_ends: now,
             slices: Default::default(),
             own_log: OwnLog::default(),
             tasks: FxHashMap::default(),
@@ -188,13 +197,23 @@ impl QuorumClient {
         steps.into_iter().for_each(|(ticket, step)| self.take_step(ticket, step));
 
         let stores = self.heard.stores();
+        if now >= self.gathering_ends {
+            self.gathering_ends = now + GATHERING_PER_GROUP * (stores.len() / COPIES) as u32;
+            for &store in &stores {
+                if self.channel(Lane::Page, store).stop_gathering() {
+                    self.note_due(Lane::Page, store);
+                }
+            }
+        }
         for lane in Lane::ALL {
             self.review_space(now, lane);
             for &store in &stores {
                 if self.channel(lane, store).is_probe_due(now) {
                     // A store that has answered everything, but not as was hoped (it had a damaged
                     // entry, say), may do better by now.
-                    if self.channel(lane, store).is_time_to_ask_again(now) {
+                    if self.channel(lane, store).stop_gathering() {
+                        self.note_due(lane, store);
+                    } else if self.channel(lane, store).is_time_to_ask_again(now) {
                         self.ask_again(lane, store);
                     }
                     self.call(now, lane, store);
@@ -204,20 +223,25 @@ impl QuorumClient {
     }
 
     pub fn wants_flush(&self) -> bool {
-        self.channels.iter().flatten().any(|channel| channel.has_call(self.config.window_bytes))
+        let mut due =
+            self.due.iter().map(|(lane, it)| &self.channels[*lane as usize][usize::from(it.0)]);
+        due.any(|channel| channel.has_call(self.config.window_bytes))
     }
 
     /// Makes one frame for each lane of each store that has requests waiting, or a few if they
     /// are large.
     pub fn flush(&mut self, now: Moment) {
-        let window_bytes = self.config.window_bytes;
-        for lane in Lane::ALL {
-            for store in (0..self.channels[lane as usize].len() as u16).map(StoreId) {
-                while self.channel(lane, store).has_call(window_bytes) {
-                    self.call(now, lane, store);
-                }
+        let (window_bytes, mut due) = (self.config.window_bytes, std::mem::take(&mut self.due));
+        due.sort_unstable();
+        due.retain(|&(lane, store)| {
+            while self.channel(lane, store).has_call(window_bytes) {
+                self.call(now, lane, store);
             }
-        }
+            let channel = self.channel(lane, store);
+            channel.is_due = channel.has_queue();
+            channel.is_due
+        });
+        self.due = due;
     }
 
     pub fn poll_frame(&mut self) -> Option<(StoreId, Lane, Bytes)> {
@@ -272,13 +296,25 @@ impl QuorumClient {
     }
 
     fn push(&mut self, lane: Lane, store: StoreId, ticket: Ticket, request: Request) {
+        // A split waits for its empty delta.
+        let may_wait = self.map().stores.len() > FEW_STORES
+            && matches!(&request, Request::WritePage { piece, urgency: Urgency::Routine, .. }
+                if piece.base.is_some() && !piece.bytes.is_empty());
+        if self.channel(lane, store).push(ticket, request, may_wait) {
+            self.note_due(lane, store);
+        }
         let channel = &mut self.channels[lane as usize][usize::from(store.0)];
-        channel.push(ticket, request);
         channel.purge(self.config.backlog_bytes, |ticket, request| {
             self.own_log.is_needed(request)
                 || self.tasks.contains_key(&ticket)
                 || self.broadcasts.contains_key(&ticket)
         });
+    }
+
+    fn note_due(&mut self, lane: Lane, store: StoreId) {
+        if !std::mem::replace(&mut self.channel(lane, store).is_due, true) {
+            self.due.push((lane, store));
+        }
     }
 
     fn handle_responses(
@@ -343,7 +379,10 @@ impl QuorumClient {
         requests.sort_by_key(|(ticket, _)| *ticket);
         let channel = self.channel(lane, store);
         channel.clear();
-        requests.into_iter().for_each(|(ticket, request)| channel.push(ticket, request));
+        requests.into_iter().for_each(|(ticket, request)| _ = channel.push(ticket, request, false));
+        if channel.has_queue() {
+            self.note_due(lane, store);
+        }
     }
 
     fn call(&mut self, now: Moment, lane: Lane, store: StoreId) {

@@ -27,13 +27,14 @@ const ECHO_LIFE: Duration = Duration::from_secs(1);
 impl QuorumClient {
     /// The worst over all slices.
     pub fn reach(&self, now: Moment) -> Reach {
+        let is_prompt = move |it: &Channel| it.map_version.is_some() && it.silent_for(now) < PROMPT;
         let of_slice = |(lane, slice, placement): (_, _, &Placement)| {
             let has_quorum = |counts: &dyn Fn(&Channel) -> bool| {
                 let seats =
                     self.seats_where(lane, slice, |it| it.abstention.is_none() && counts(it));
                 seats.count() >= placement.quorum()
             };
-            if has_quorum(&|it| it.map_version.is_some() && it.silent_for(now) < PROMPT) {
+            if has_quorum(&is_prompt) {
                 Reach::Prompt
             } else if has_quorum(&|channel| !channel.is_overdue(now)) {
                 Reach::Slow
@@ -45,7 +46,20 @@ impl QuorumClient {
             true => Reach::Lost,
             false => Reach::Slow,
         };
-        self.map().all_placements().map(of_slice).max().unwrap_or_else(without_map)
+        if self.map().cluster.is_none() {
+            return without_map();
+        }
+        // This is asked at every tick, so only the slices of stores in some trouble are looked at.
+        let suspects = Lane::ALL.into_iter().flat_map(|lane| {
+            let is_well =
+                move |it: &Channel| is_prompt(it) && it.abstention.is_none() && !it.has_idle_seats;
+            let seats = self.channels[lane as usize]
+                .iter()
+                .filter(move |it| !is_well(it))
+                .flat_map(|it| &it.seats);
+            seats.map(move |&(slice, _)| (lane, slice, &self.map().placements(lane)[slice]))
+        });
+        suspects.map(of_slice).max().unwrap_or(Reach::Prompt)
     }
 
     /// If some slice has no quorum, a sentence that says which stores are missed and why.

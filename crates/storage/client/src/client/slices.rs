@@ -11,7 +11,7 @@ use tidepool_base::Moment;
 use super::QuorumClient;
 use super::channel::Channel;
 use super::operation::{Context, Seats};
-use crate::map::Version;
+use crate::map::{FEW_STORES, Version};
 use crate::protocol::Boots;
 use crate::{Lane, Seat, Slice, StoreId, StoreMap};
 
@@ -50,7 +50,20 @@ impl QuorumClient {
         }
         for lane in Lane::ALL {
             let (before, after) = (old.placements(lane), map.placements(lane));
-            self.channels[lane as usize].resize_with(map.stores.len(), Channel::default);
+            let channels = &mut self.channels[lane as usize];
+            channels.resize_with(map.stores.len(), Channel::default);
+            for channel in channels.iter_mut() {
+                channel.seats.clear();
+                // A large map goes only to a store whose next reply shows that it still lacks it.
+                if map.stores.len() > FEW_STORES {
+                    channel.map_version = channel.map_version.and(Some(map.version));
+                }
+            }
+            for (slice, placement) in after.iter().enumerate() {
+                for (seat, store) in placement.holders().enumerate() {
+                    channels[usize::from(store.0)].seats.push((slice, seat));
+                }
+            }
             // The halves of a slice start out as it was.
             let states = &mut self.slices[lane as usize];
             states.resize(states.len().max(1), SliceState::default());
@@ -82,24 +95,22 @@ impl QuorumClient {
         its_version: Version,
         served: &[(Slice, Boots)],
     ) -> bool {
-        let (mut served, mut has_begun, mut has_idle_seats) =
-            (served.iter().peekable(), false, false);
-        for slice in 0..self.slices[lane as usize].len() {
-            let heard = served.next_if(|(its, _)| *its == slice).map(|(_, boots)| boots);
-            if let Some(heard) = heard.filter(|it| **it != self.slices[lane as usize][slice].boots)
-            {
-                self.learn_boots(lane, slice, heard);
+        for (slice, heard) in served {
+            if self.slices[lane as usize].get(*slice).is_some_and(|it| it.boots != *heard) {
+                self.learn_boots(lane, *slice, heard);
             }
-            let placement = &self.map().placements(lane)[slice];
-            if let Some(seat) = placement.seat_of(store) {
-                // By an earlier map it may have held another seat of the slice.
-                let heard = heard.filter(|_| its_version >= placement.seats[seat].generation);
-                let state = &mut self.slices[lane as usize][slice];
-                let counts = heard.is_some_and(|heard| heard[seat] == state.boots[seat]);
-                has_begun |= counts && state.idle.has(seat);
-                has_idle_seats |= !counts;
-                state.idle.set(seat, !counts);
-            }
+        }
+        let (mut has_begun, mut has_idle_seats) = (false, false);
+        for &(slice, seat) in &self.channels[lane as usize][usize::from(store.0)].seats {
+            let heard = served.binary_search_by_key(&slice, |it| it.0).ok().map(|at| served[at].1);
+            // By an earlier map it may have held another seat of the slice.
+            let generation = self.heard.map.placements(lane)[slice].seats[seat].generation;
+            let heard = heard.filter(|_| its_version >= generation);
+            let state = &mut self.slices[lane as usize][slice];
+            let counts = heard.is_some_and(|heard| heard[seat] == state.boots[seat]);
+            has_begun |= counts && state.idle.has(seat);
+            has_idle_seats |= !counts;
+            state.idle.set(seat, !counts);
         }
         self.channel(lane, store).has_idle_seats = has_idle_seats;
         has_begun

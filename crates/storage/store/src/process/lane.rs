@@ -13,6 +13,7 @@ use tidepool_base::{Incarnation, Moment, StoreId, TreeId};
 use tidepool_net::{
     Addresses, Dialer, Greeting, Link, Receiver, Secret, Sender, Service, shard_of,
 };
+use tidepool_store_client::map::FEW_STORES;
 use tidepool_store_client::{Lane, StoreMap};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::task::{LocalSet, spawn_local, yield_now};
@@ -196,7 +197,11 @@ impl LaneThread {
     }
 
     fn call_new_stores(&self, shared: &Rc<Shared>) {
-        let stores = self.addresses.stores().into_iter().filter(|store| *store != self.config.me);
+        let (known, replica) = (self.addresses.stores(), shared.replica.borrow());
+        let are_few = known.len() <= FEW_STORES;
+        let is_wanted =
+            |it: &StoreId| *it != self.config.me && (are_few || replica.circle().contains(it));
+        let stores = known.into_iter().filter(is_wanted);
         for store in stores.filter(|store| shared.called.borrow_mut().insert(*store)) {
             spawn_local(shared.clone().keep_link(store, self.dialer(store)));
         }

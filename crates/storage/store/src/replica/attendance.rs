@@ -1,12 +1,15 @@
-//! Which other stores are there, and how they are. Every store tells every other, twice a second.
+//! Which other stores are there, and how they are. Every store tells its *circle*, twice a second.
+//!
+//! Among few stores, and for a voter, which may have to plan, that is all others. Else it is those that have a part in
+//! its slices, its witnesses and the voters. **A store judges the silence of none but its circle.**
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidepool_base::{ClusterId, Moment, StoreId, planted};
 use tidepool_store_client::COPIES;
-use tidepool_store_client::map::Version;
+use tidepool_store_client::map::{FEW_STORES, Version};
 
 use super::Replica;
 use crate::peer::{Body, Report};
@@ -18,6 +21,7 @@ const QUICK_HEARTBEAT: Duration = Duration::from_millis(20);
 #[derive(Default)]
 pub(super) struct Attendance {
     stores: BTreeMap<StoreId, Presence>,
+    circle: BTreeSet<StoreId>,
     last_heartbeat: Option<Moment>,
     /// Something has changed that the others, or the planner, wait to hear of.
     pub has_news: bool,
@@ -37,10 +41,6 @@ pub(super) struct Presence {
 }
 
 impl Attendance {
-    pub fn expect(&mut self, now: Moment, stores: impl Iterator<Item = StoreId>) {
-        stores.for_each(|store| _ = self.of(now, store));
-    }
-
     pub fn of(&mut self, now: Moment, store: StoreId) -> &mut Presence {
         self.stores.entry(store).or_insert(Presence { last_heard: now, ..Presence::default() })
     }
@@ -59,6 +59,44 @@ impl Attendance {
 }
 
 impl Replica {
+    /// The stores that it needs links to. Others call it, and are answered on their own links.
+    pub fn circle(&self) -> &BTreeSet<StoreId> {
+        &self.attendance.circle
+    }
+
+    /// At a boot, and for each new map.
+    pub(super) fn draw_circle(&mut self) {
+        let (me, map, witnesses) = (self.config.me, self.map.clone(), &self.counts.witnesses);
+        let is_whole = map.members().count() <= FEW_STORES || map.voters().any(|it| it == me);
+        let is_near = |store| {
+            witnesses.contains(&store)
+                || self.shares().any(|it| it.placement.role_of(store).is_some())
+        };
+        let near = map.members().filter(|(store, it)| is_whole || it.votes || is_near(*store));
+        let end = me.0.saturating_add(COPIES as u16);
+        let mut circle: BTreeSet<StoreId> = match map.cluster {
+            Some(_) => near.map(|(store, _)| store).collect(),
+            None => (me.0.saturating_sub(FEW_STORES as u16)..end).map(StoreId).collect(),
+        };
+        circle.remove(&me);
+        for &store in circle.iter().filter(|_| map.cluster.is_some()) {
+            let is_stranger = !self.circle().contains(&store) && !self.is_in_touch_with(store);
+            let presence = self.attendance.of(self.now, store);
+            if is_stranger {
+                (presence.last_heard, presence.heard_since) = (self.now, None);
+            }
+        }
+        self.attendance.circle = circle;
+        // A large map goes only to those who then show that they still lack it.
+        if map.stores.len() > FEW_STORES {
+            self.attendance.stores.values_mut().for_each(|it| it.map_version = None);
+        }
+    }
+
+    fn presences(&self) -> impl Iterator<Item = (&StoreId, &Presence)> {
+        self.attendance.stores.iter().filter(|(store, _)| self.circle().contains(store))
+    }
+
     /// Reports how the last call to `store` went: whether its machine said that nothing listens.
     pub fn handle_call_outcome(&mut self, store: StoreId, is_refused: bool) {
         let presence = self.attendance.of(self.now, store);
@@ -108,7 +146,7 @@ impl Replica {
     pub(super) fn send_heartbeats(&mut self) {
         let is_urgent = self.attendance.has_news || self.map.cluster.is_none();
         let interval = match is_urgent {
-            true => QUICK_HEARTBEAT,
+            true => QUICK_HEARTBEAT * self.circle().len().div_ceil(FEW_STORES).max(1) as u32,
             false if planted!(no_store_heartbeats) => return,
             false => self.heartbeat_interval(),
         };
@@ -116,17 +154,13 @@ impl Replica {
             return;
         }
         (self.attendance.last_heartbeat, self.attendance.has_news) = (Some(self.now), false);
-        let (me, report) = (self.config.me, Arc::new(self.report()));
-        let stores: Vec<StoreId> = match self.map.cluster {
-            Some(_) => self.map.members().map(|(store, _)| store).collect(),
-            None => (0..me.0.saturating_add(COPIES as u16)).map(StoreId).collect(),
-        };
-        for store in stores.into_iter().filter(|store| *store != me) {
+        let report = Arc::new(self.report());
+        for store in self.circle().clone() {
             self.send_to_peer(store, Body::Heartbeat(report.clone()));
         }
     }
 
-    /// What it knows of all stores, for the planner.
+    /// What it knows of its circle, for the planner.
     pub fn survey(&self) -> Survey {
         let sighting = |(&store, it): (&StoreId, &Presence)| {
             let report = it.report.clone().filter(|(at, _)| self.now - *at < self.longest_gap());
@@ -146,18 +180,12 @@ impl Replica {
             me: self.config.me,
             map: self.map.clone(),
             healing_delay: self.config.healing_delays[self.lane as usize],
-            stores: self
-                .attendance
-                .stores
-                .iter()
-                .map(sighting)
-                .chain([(self.config.me, own)])
-                .collect(),
+            stores: self.presences().map(sighting).chain([(self.config.me, own)]).collect(),
         }
     }
 
     fn report(&self) -> Report {
-        let heard = self.attendance.stores.iter().filter(|(_, it)| it.heard_since.is_some());
+        let heard = self.presences().filter(|(_, it)| it.heard_since.is_some());
         Report {
             words: self.shares().map(|share| share.word(self)).collect(),
             space: self.journal.space(),

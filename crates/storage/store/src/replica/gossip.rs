@@ -22,6 +22,10 @@ impl Replica {
             Body::Heartbeat(report) => {
                 report.words.iter().for_each(|word| self.hear_word(peer, word, |_, _| {}));
                 self.attendance.of(self.now, peer).report = Some((self.now, report));
+                // It has this store for a witness, or for a partner by another map.
+                if !self.circle().contains(&peer) {
+                    self.send_to_peer(peer, Body::Count);
+                }
             }
             Body::Question { number, word, question } => {
                 self.hear_word(peer, &word, |share, it| share.answer(it, peer, number, question));

@@ -157,6 +157,7 @@ impl Replica {
             // In the first batch, whose list of segments covers up what is missing.
             replica.note_damage();
         }
+        replica.draw_circle();
         replica.restore_shares(&map, &shares);
         Ok(replica)
     }

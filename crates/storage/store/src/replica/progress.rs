@@ -36,6 +36,7 @@ pub(super) struct Counts {
     /// Where the journal was when it was opened.
     start: Position,
     unsaved_since: Option<Moment>,
+    pub witnesses: Vec<StoreId>,
     pub last_report: (Moment, Progress),
 }
 

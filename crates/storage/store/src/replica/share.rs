@@ -89,14 +89,16 @@ impl Replica {
         self.map = map.succeeds(&self.map).then(|| map.clone())?;
         let me = self.config.me;
         self.contents.hold(&mut self.journal, Holdings::of(me, self.lane, map));
-        self.attendance.expect(self.now, map.members().map(|it| it.0).filter(|it| *it != me));
         let share_in = |(slice, placement): (Slice, &Placement)| {
             let ((role, seat), placement) = (placement.role_of(me)?, placement.clone());
             let (standing, catch_up, succession) = Default::default();
             Some(Box::new(Share { slice, placement, role, seat, standing, catch_up, succession }))
         };
         let shares = map.placements(self.lane).iter().enumerate().map(share_in).collect();
-        Some(std::mem::replace(&mut self.shares, shares))
+        let earlier = std::mem::replace(&mut self.shares, shares);
+        self.counts.witnesses = self.choose_witnesses();
+        self.draw_circle();
+        Some(earlier)
     }
 
     /// From here on it is as if the replica had booted from a damaged disk.

@@ -24,7 +24,11 @@ impl Replica {
         let (own, (then, told)) = (self.progress_to_tell(false), self.counts.last_report);
         if own > told && self.now - then >= REPORT_INTERVAL {
             self.counts.last_report = (self.now, own);
-            self.witnesses().into_iter().for_each(|store| self.send_to_peer(store, Body::Count));
+            self.counts
+                .witnesses
+                .clone()
+                .into_iter()
+                .for_each(|store| self.send_to_peer(store, Body::Count));
         }
     }
 
@@ -41,12 +45,13 @@ impl Replica {
 
     /// A store that has yet to say what it knows of this disk, unless enough have.
     pub(super) fn awaited_witness(&self) -> Option<StoreId> {
-        let mut silent = self.witnesses().into_iter().filter(|it| !self.attendance.has_heard(*it));
+        let mut silent =
+            self.counts.witnesses.iter().copied().filter(|it| !self.attendance.has_heard(*it));
         silent.next().filter(|_| silent.next().is_some() && !planted!(witness_not_awaited))
     }
 
     /// The holders of the slice that has the fewest of its partners.
-    fn witnesses(&self) -> Vec<StoreId> {
+    pub(super) fn choose_witnesses(&self) -> Vec<StoreId> {
         let (me, placements) = (self.config.me, self.map.placements(self.lane));
         if self.map.members().count() <= COPIES {
             return Vec::new();

@@ -275,6 +275,11 @@ impl Cluster {
         self.await_ready();
     }
 
+    /// Those to whom it has ever sent a frame.
+    pub fn addressees(&self, from: Party) -> usize {
+        self.wires.keys().filter(|wire| wire.0 == from).count()
+    }
+
     pub fn set(&mut self, from: Party, to: Party, weather: Weather) {
         self.wires.entry((from, to)).or_default().weather = weather;
     }

@@ -85,6 +85,32 @@ fn a_store_that_was_healed_away_gets_its_share_back_and_the_groups_are_as_before
 }
 
 #[test]
+fn many_stores_talk_to_few_others_and_heal_all_the_same() {
+    let mut cluster = filled(Cluster::with(24, 0));
+    assert!(cluster.addressees(store(20)) <= 16, "{}", cluster.addressees(store(20)));
+    // The leader is among them, and the next must not take for dead those that it had no word from.
+    let dead = [store(20), A, store(13)];
+    for store in dead {
+        cluster.crash(store);
+        cluster.await_balance();
+    }
+    let survivors = Vec::from_iter(cluster.stores().into_iter().filter(|it| !dead.contains(it)));
+    expect_even(&mut cluster, &survivors);
+    cluster.boot_empty(store(20));
+    cluster.boot(store(13));
+    cluster.await_balance();
+    assert!(
+        cluster.seats_of(Lane::Page, store(20)) > 0 && cluster.seats_of(Lane::Log, store(13)) > 0
+    );
+
+    let version = cluster.map.version;
+    cluster.leader = Some(store(22));
+    cluster.run(3200);
+    assert_eq!(cluster.map.version, version, "a leader that hears only its circle moves nothing");
+    audit(&mut cluster);
+}
+
+#[test]
 fn healing_is_called_off_if_the_store_returns() {
     let mut cluster = filled(Cluster::with(6, 0));
     let seats = |it: &Cluster| {

@@ -123,3 +123,20 @@ fn the_disk_stays_bounded_under_endless_writes() {
     cluster.stores().into_iter().for_each(|store| cluster.boot(store));
     (0..PAGES).for_each(|number| assert_eq!(cluster.read(2, number), text.clone() + "!"));
 }
+
+#[test]
+fn deltas_for_many_stores_gather_and_images_do_not() {
+    let mut cluster = Cluster::with(15, 0);
+    let wants_to_send = |cluster: &mut Cluster, command| {
+        let (now, client) = (cluster.now, &mut cluster.node(1).client);
+        client.handle_command(now, command);
+        client.wants_flush()
+    };
+    for (command, is_sent_at_once) in
+        [(image(1, 1, "a"), true), (delta(1, 2, "b"), false), (delta(1, 3, ""), true)]
+    {
+        assert_eq!(wants_to_send(&mut cluster, command), is_sent_at_once);
+        assert!(cluster.event_within(1, 40).is_some());
+    }
+    assert_eq!(cluster.read(2, 1), "ab");
+}
