@@ -74,7 +74,16 @@ impl StoreBook {
 
     /// Asks every member, and whoever else is listed. Fails only if the options are wrong.
     pub(crate) async fn ask_all(&self, secret: &Secret) -> Result<StoreStatuses, ServerError> {
-        let mut answers = self.ask_until(secret, usize::MAX, |_| false).await;
+        self.ask_some(secret, usize::MAX).await
+    }
+
+    /// The same, for at `most` so many.
+    pub(crate) async fn ask_some(
+        &self,
+        secret: &Secret,
+        most: usize,
+    ) -> Result<StoreStatuses, ServerError> {
+        let mut answers = self.ask_until(secret, most, |_| false).await;
         let is_our_fault =
             |it: &Result<_, _>| it.as_ref().is_err_and(ServerError::is_misconfiguration);
         if !answers.values().any(Result::is_ok)

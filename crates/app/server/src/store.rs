@@ -14,6 +14,7 @@ use tidepool_membership::State;
 use tidepool_net::{Link, Listener, Party, Secret, Service};
 use tidepool_raft::{ControlError, ControlPlane};
 use tidepool_store::{Condition, DataDirectory, DataPath, LaneStatus, Marker};
+use tidepool_store_client::map::FEW_STORES;
 
 use self::lobby::Arrival;
 pub(crate) use self::placing::Amendment;
@@ -318,7 +319,10 @@ impl Monitored for Store {
         }
         let (help, patience) = ("The silence that gets a node evicted.", self.control.patience());
         metrics.gauge("control_patience_milliseconds", help, patience.as_millis() as u64);
-        if let Some(control) = control {
+        // Among many stores, only the voters follow the control plane.
+        let is_informed =
+            map.members().count() <= FEW_STORES || map.voters().any(|it| it == self.id);
+        if let Some(control) = control.filter(|_| is_informed) {
             let (view, leads) = (&control.state.view, u8::from(control.leases.is_some()));
             metrics.gauge("control_leader", "Whether this store leads the control plane.", leads);
             metrics.gauge("control_term", "Rises with each election.", control.term);

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use tidepool_base::storage::{PageVersion, PageWrite, StorageCommand, StorageEvent};
 use tidepool_base::{Epoch, Incarnation, PageId, StoreId};
 use tidepool_net::{Link, Sender, now};
+use tidepool_store_client::map::quietness;
 use tidepool_store_client::{Config, Heard, Lane, QuorumClient};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -141,6 +142,7 @@ impl StoreLinks {
         }
         match timeout(TICK, self.news.recv()).await.ok().flatten() {
             Some((store, lane, News::Connected(sender))) => {
+                sender.quieten(quietness(self.client.map().members().count()));
                 self.senders.insert((store, lane), sender);
             }
             Some((store, lane, News::Frame(frame))) => {

@@ -69,6 +69,7 @@ struct Shared {
     drained: Notify,
     receiver_waits: AtomicBool,
     silent_beats: AtomicU32,
+    quietness: AtomicU32,
     loss_per_mille: AtomicU16,
 }
 
@@ -96,6 +97,7 @@ impl Link {
             drained: Notify::new(),
             receiver_waits: AtomicBool::new(false),
             silent_beats: AtomicU32::new(0),
+            quietness: AtomicU32::new(1),
             loss_per_mille: AtomicU16::new(0),
         });
         tokio::spawn(shared.clone().keep_up());
@@ -212,6 +214,15 @@ impl Sender {
             self.0.flush(&mut output);
         } else if !output.backlog.is_empty() && output.write_to(&self.0.socket).is_err() {
             self.0.close(&mut output, "the other end hung up");
+        }
+    }
+
+    /// Makes the beats so many times longer, which the other end should do too. A packet that is not acknowledged
+    /// still ends the link as soon as silence otherwise would.
+    pub fn quieten(&self, times: u32) {
+        if times > 1 {
+            self.0.quietness.store(times, Relaxed);
+            SockRef::from(&self.0.socket).set_tcp_user_timeout(Some(BEAT * MAX_SILENT_BEATS)).ok();
         }
     }
 
@@ -347,6 +358,9 @@ impl Shared {
                     let per_mille = tcp::info(&self.socket).map_or(0, |info| losses.update(&info));
                     self.loss_per_mille.store(per_mille, Relaxed);
                     self.beat();
+                    if let times @ 2.. = self.quietness.load(Relaxed) {
+                        beats.reset_after(BEAT * times);
+                    }
                 }
                 _ = self.socket.writable(), if has_backlog => self.write_backlog(),
             }

@@ -18,6 +18,11 @@ pub const MAX_STORES: usize = 300;
 /// grow with the square of their number.
 pub const FEW_STORES: usize = 12;
 
+/// Every shard has links to every store. Among this many stores, the idle ones have so many times fewer heartbeats.
+pub fn quietness(stores: usize) -> u32 {
+    (stores / FEW_STORES).clamp(1, 12) as u32
+}
+
 /// Logs and pages share nothing in a store: no connection, no thread and no file. So no amount of
 /// page traffic can get between a commit and the disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

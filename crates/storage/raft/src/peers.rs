@@ -25,8 +25,6 @@ use crate::Types;
 use crate::plane::Plane;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
-/// A learner never stands for election, so it gets a heartbeat that says nothing new only this often.
-const LEARNERS_HEARTBEAT: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum ToVoter {
@@ -170,11 +168,8 @@ impl Peer {
 
 /// A peer, as Raft calls it.
 pub(crate) struct Callee {
-    store: StoreId,
     peer: Peer,
     plane: Weak<Plane>,
-    /// The last request without entries that the peer has answered, encoded, and when.
-    last_heartbeat: Option<(Vec<u8>, Instant)>,
 }
 
 impl RaftNetworkV2<Types> for Callee {
@@ -185,16 +180,7 @@ impl RaftNetworkV2<Types> for Callee {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let heartbeat =
-            request.entries.is_empty().then(|| postcard::to_stdvec(&request).ok()).flatten();
-        let is_repeated = self.last_heartbeat.as_ref().is_some_and(|(last, at)| {
-            heartbeat.as_ref() == Some(last) && at.elapsed() < LEARNERS_HEARTBEAT
-        });
-        if is_repeated && self.plane.upgrade().is_some_and(|it| it.only_learns(self.store)) {
-            return Err(Unreachable::new(&NetError::Closed("a learner is spared this")).into());
-        }
         let answer: StreamAppendResult<Types> = self.peer.call_raft(Call::Append(request)).await?;
-        self.last_heartbeat = heartbeat.filter(|_| answer.is_ok()).map(|it| (it, Instant::now()));
         let stopped = || Unreachable::new(&NetError::Closed("the control plane has stopped"));
         self.plane.upgrade().ok_or_else(stopped)?.outlast_grants().await;
         Ok(answer.map_err(Into::into))
@@ -246,6 +232,10 @@ impl Peers {
         self.0.lock().contains_key(&store)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().is_empty()
+    }
+
     /// From now on it is called, if its address is known.
     pub fn get(&self, store: StoreId) -> Peer {
         self.0.lock().entry(store).or_default().clone()
@@ -259,7 +249,6 @@ impl RaftNetworkFactory<Types> for Network {
 
     async fn new_client(&mut self, target: u16, _: &EmptyNode) -> Callee {
         let Network(peers, plane) = self;
-        let store = StoreId(target);
-        Callee { store, peer: peers.get(store), plane: plane.clone(), last_heartbeat: None }
+        Callee { peer: peers.get(StoreId(target)), plane: plane.clone() }
     }
 }

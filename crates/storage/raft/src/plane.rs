@@ -98,6 +98,9 @@ impl ControlPlane {
 
     /// Returns only if the control plane can't go on, and then the process must end.
     pub async fn run(&self) -> ControlError {
+        while !self.0.takes_part() {
+            sleep(5 * RETRY).await;
+        }
         let mut tasks = JoinSet::new();
         tasks.spawn(self.0.clone().connect_to_peers());
         match self.0.start_raft().await {
@@ -240,7 +243,7 @@ impl Plane {
 
     /// Whom it keeps links to. Among many stores, those are the voters and whomever it has had business with.
     pub fn contacts(&self) -> impl Iterator<Item = StoreId> {
-        let (are_few, voters) = (self.others().count() < FEW_STORES, self.named_voters());
+        let (are_few, voters) = (self.are_few(), self.named_voters());
         self.others().filter(move |it| are_few || voters.contains(&it.0) || self.peers.has(*it))
     }
 
@@ -249,7 +252,7 @@ impl Plane {
         &self,
         records: &BTreeMap<StoreId, Record>,
     ) -> impl Iterator<Item = StoreId> + use<'_> {
-        let asks_all = self.others().count() < FEW_STORES || self.given_up.lock().is_some();
+        let asks_all = self.are_few() || self.given_up.lock().is_some();
         let mut voters = self.named_voters();
         for record in records.values().chain([&self.log.record()]) {
             voters.extend(record.lists_of_voters().iter().flatten());
@@ -257,11 +260,13 @@ impl Plane {
         self.others().filter(move |store| asks_all || voters.contains(&store.0))
     }
 
-    /// Whether it neither votes, nor is meant to.
-    pub fn only_learns(&self, store: StoreId) -> bool {
-        let is_voter = |voters: BTreeSet<u16>| voters.contains(&store.0);
-        self.config.maps.borrow().store(store).is_some_and(|it| !it.votes)
-            && !self.raft.get().and_then(settled_voters).is_none_or(is_voter)
+    /// Among many stores, one has no part until the map names it, or a voter calls it.
+    fn takes_part(&self) -> bool {
+        self.are_few() || self.named_voters().contains(&self.me().0) || !self.peers.is_empty()
+    }
+
+    pub fn are_few(&self) -> bool {
+        self.others().count() < FEW_STORES
     }
 
     fn is_being_readmitted(&self, raft: &Raft) -> bool {
@@ -316,12 +321,13 @@ impl Plane {
             (BTreeMap::new(), BTreeSet::new(), JoinSet::new());
         loop {
             for store in self.informants(&records).filter(|store| asked.insert(*store)) {
-                // A record grows with the stores, and so does the number of those who ask for it.
-                let turns = u32::from(records.contains_key(&store))
-                    * (self.others().count() / FEW_STORES) as u32;
+                // A record grows with the stores.
+                let is_repeat = records.contains_key(&store) && !self.are_few();
                 let peer = self.peers.get(store);
                 asking.spawn(async move {
-                    sleep(RETRY * turns * turns).await;
+                    if is_repeat {
+                        sleep(PATIENCE / 2).await;
+                    }
                     (store, peer.call::<Record>(Call::Recover).await)
                 });
             }

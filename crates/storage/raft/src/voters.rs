@@ -5,7 +5,8 @@
 //! whether or not a dead third is listed, so nothing is given up. That holds only of a dead one. So a
 //! voter that any other reaches stays, or is put back.
 //!
-//! All other stores are learners, so that one is up to date when it is made a voter.
+//! Among few stores all others are learners, so that one is up to date when it is made a voter. A leader could not keep up
+//! its heartbeats to many.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -68,7 +69,9 @@ impl Plane {
         let stored = raft.metrics().borrow_watched().membership_config.clone();
         let voters = BTreeSet::from_iter(stored.membership().voter_ids());
         let nodes = BTreeSet::from_iter(stored.membership().nodes().map(|(store, _)| *store));
-        let members = BTreeSet::from_iter(self.map().members().map(|(store, _)| store.0));
+        let (map, are_few) = (self.map(), self.are_few());
+        let members = map.members().filter(|(_, entry)| are_few || entry.votes);
+        let members = BTreeSet::from_iter(members.map(|(store, _)| store.0));
         let (new, gone) = (&members - &nodes, &(&nodes - &members) - &voters);
         let settled = settled_voters(raft);
         match self.wanted_voters(&voters, leads_since).await.filter(|it| it.is_subset(&nodes)) {

@@ -15,10 +15,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidepool_base::control::Member;
-use tidepool_base::{Epoch, Incarnation};
+use tidepool_base::{Epoch, Incarnation, StoreId};
 use tidepool_net::{Dialer, Greeting, Link, Party, Sender, Service};
 use tidepool_node::{Shard, StorageRoute};
-use tidepool_store_client::map::Version;
+use tidepool_store_client::map::{FEW_STORES, Version, quietness};
 use tidepool_store_client::{Lane, StoreMap};
 use tokio::runtime::Handle;
 use tokio::task::{JoinHandle, spawn_blocking};
@@ -33,6 +33,8 @@ use crate::Relaying;
 const IDLE_TICK: Duration = Duration::from_millis(100);
 /// Everyone waits for a joining node's links to its peers, so its threads' links for pages don't all come first.
 const PAGE_LINK_STAGGER: Duration = Duration::from_micros(500);
+/// Nor do the links to many stores. They are made in waves, this far apart.
+const LINK_WAVE: Duration = Duration::from_millis(60);
 
 pub(super) struct Links {
     process: Arc<Process>,
@@ -166,8 +168,15 @@ impl Links {
     }
 
     async fn stay_connected(self: Arc<Self>, route: Route, mut dialer: Dialer) {
-        if matches!(route, Route::Pages(_)) {
-            tokio::time::sleep(PAGE_LINK_STAGGER * self.hub.index as u32).await;
+        let wave = |store: StoreId| LINK_WAVE * u32::from(store.0 / FEW_STORES as u16);
+        match route {
+            Route::Pages(StorageRoute { store, .. }) => {
+                tokio::time::sleep(PAGE_LINK_STAGGER * self.hub.index as u32 + wave(store)).await;
+            }
+            Route::Logs { store, .. } if !wave(store).is_zero() => {
+                tokio::time::sleep(wave(store)).await
+            }
+            _ => {}
         }
         loop {
             let (link, links) = (dialer.dial().await, self.clone());
@@ -197,6 +206,10 @@ impl Links {
     fn adopt(self: Arc<Self>, route: Route, link: Link) -> Option<Sender> {
         let _on_own_loop = self.own_loop.enter();
         let link = link.move_here().ok()?;
+        if matches!(route, Route::Pages(_) | Route::Logs { .. }) {
+            link.sender
+                .quieten(quietness(self.process.options.cluster.book().map().members().count()));
+        }
         let (sender, receiver) = (link.sender, Arc::new(Mutex::new(link.receiver)));
         self.hub.vitals.share(route, sender.clone(), &receiver);
         match route {

@@ -250,7 +250,13 @@ impl Process {
     async fn refusal_by_the_stores(&self) -> ServerError {
         loop {
             let has_heard_of_cluster = self.supervisor.lock().cluster().cluster.is_some();
-            match self.options.cluster.book().ask_all(&self.secret).await {
+            match self
+                .options
+                .cluster
+                .book()
+                .ask_some(&self.secret, tidepool_store_client::map::FEW_STORES)
+                .await
+            {
                 Err(error) if !(has_heard_of_cluster && error.is_misconfiguration()) => {
                     return error;
                 }

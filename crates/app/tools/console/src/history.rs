@@ -122,7 +122,9 @@ impl Recording {
                 before.inspect(|before| self.history.lock().add(before, &overview));
                 last = Some((status, overview));
             }
-            tokio::time::sleep(INTERVAL).await;
+            // A sample asks every store.
+            let stores = self.operator.options().book().map().members().count();
+            tokio::time::sleep(INTERVAL * (1 + stores as u32 / 32)).await;
         }
     }
 }

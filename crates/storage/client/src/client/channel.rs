@@ -175,9 +175,17 @@ impl Channel {
         is_well && self.flows.iter().any(|flow| flow.queued_bytes + flow.in_flight_bytes > 0)
     }
 
-    pub fn is_probe_due(&self, now: Moment) -> bool {
+    pub fn is_probe_due(&self, now: Moment, quietness: u32) -> bool {
         let is_well = self.is_calm() && !self.is_full && !self.has_idle_seats;
-        let interval = if is_well { HEARTBEAT_INTERVAL } else { PROBE_INTERVAL };
+        // The intervals differ a little, so that the heartbeats to many stores don't all go at once.
+        let drift =
+            self.seats.first().map_or(0, |&(slice, seat)| (7 * slice + 5 * seat) as u32 % 64);
+        let interval = match is_well {
+            true => {
+                HEARTBEAT_INTERVAL * quietness + Duration::from_millis(2) * drift * (quietness - 1)
+            }
+            false => PROBE_INTERVAL * quietness.min(3),
+        };
         self.last_call.is_none_or(|last_call| now - last_call >= interval)
     }
 

@@ -34,7 +34,7 @@ use self::own_log::OwnLog;
 pub use self::reach::Sounding;
 use self::routing::Seal;
 use self::slices::SliceState;
-use crate::map::{FEW_STORES, Lot};
+use crate::map::{FEW_STORES, Lot, quietness};
 use crate::protocol::{self, Call, MapNews, Outcome, Reply, Request, Response, Ticket};
 use crate::{COPIES, Lane, RangeSet, Slice, StoreId};
 
@@ -197,6 +197,9 @@ impl QuorumClient {
         steps.into_iter().for_each(|(ticket, step)| self.take_step(ticket, step));
 
         let stores = self.heard.stores();
+        let own_log = self.map().placements(Lane::Log).get(self.own_slice());
+        let own_log = Vec::from_iter(own_log.into_iter().flat_map(|it| it.holders()));
+        let quietness = quietness(stores.len());
         if now >= self.gathering_ends {
             self.gathering_ends = now + GATHERING_PER_GROUP * (stores.len() / COPIES) as u32;
             for &store in &stores {
@@ -208,7 +211,11 @@ impl QuorumClient {
         for lane in Lane::ALL {
             self.review_space(now, lane);
             for &store in &stores {
-                if self.channel(lane, store).is_probe_due(now) {
+                let has_own_log = lane == Lane::Log && own_log.contains(&store);
+                if self
+                    .channel(lane, store)
+                    .is_probe_due(now, if has_own_log { 1 } else { quietness })
+                {
                     // A store that has answered everything, but not as was hoped (it had a damaged
                     // entry, say), may do better by now.
                     if self.channel(lane, store).stop_gathering() {

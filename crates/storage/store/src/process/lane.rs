@@ -13,7 +13,7 @@ use tidepool_base::{Incarnation, Moment, StoreId, TreeId};
 use tidepool_net::{
     Addresses, Dialer, Greeting, Link, Receiver, Secret, Sender, Service, shard_of,
 };
-use tidepool_store_client::map::FEW_STORES;
+use tidepool_store_client::map::{FEW_STORES, quietness};
 use tidepool_store_client::{Lane, StoreMap};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::task::{LocalSet, spawn_local, yield_now};
@@ -80,6 +80,7 @@ struct Shared {
     /// To those whom we call, the link that we made. To others, the link that they made last.
     routes: RefCell<BTreeMap<Party, Route>>,
     called: RefCell<BTreeSet<StoreId>>,
+    addresses: Addresses,
     has_input: Notify,
     has_room: Notify,
     /// They are confirmed once they are synced.
@@ -102,6 +103,7 @@ impl LaneThread {
             replica: RefCell::new(replica),
             routes: RefCell::default(),
             called: RefCell::default(),
+            addresses: self.addresses.clone(),
             has_input: Notify::new(),
             has_room: Notify::new(),
             enrolments: RefCell::default(),
@@ -263,6 +265,7 @@ impl Shared {
                 |is_refused| self.replica.borrow_mut().handle_call_outcome(peer, is_refused);
             let Link { sender, receiver, .. } = dialer.dial_noting_refusals(|| report(true)).await;
             report(false);
+            sender.quieten(quietness(self.addresses.stores().len()));
             self.routes.borrow_mut().insert(Party::Store(peer), Route { sender, shard: None });
             self.read(receiver, |frame| Some((Party::Store(peer), frame))).await;
         }
@@ -270,6 +273,7 @@ impl Shared {
 
     async fn serve_link(self: Rc<Self>, link: Link) {
         let Link { greeting, sender, receiver } = link;
+        sender.quieten(quietness(self.addresses.stores().len()));
         let route = |from, shard| {
             if !matches!(from, Party::Store(store) if self.called.borrow().contains(&store)) {
                 let route = Route { sender: sender.clone(), shard };

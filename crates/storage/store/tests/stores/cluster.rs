@@ -275,8 +275,10 @@ impl Cluster {
         self.await_ready();
     }
 
-    /// Those to whom it has ever sent a frame.
-    pub fn addressees(&self, from: Party) -> usize {
+    /// To how many it sends frames in the next second.
+    pub fn addressees(&mut self, from: Party) -> usize {
+        self.wires.clear();
+        self.run(1000);
         self.wires.keys().filter(|wire| wire.0 == from).count()
     }
 

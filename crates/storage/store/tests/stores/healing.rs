@@ -87,7 +87,7 @@ fn a_store_that_was_healed_away_gets_its_share_back_and_the_groups_are_as_before
 #[test]
 fn many_stores_talk_to_few_others_and_heal_all_the_same() {
     let mut cluster = filled(Cluster::with(24, 0));
-    assert!(cluster.addressees(store(20)) <= 16, "{}", cluster.addressees(store(20)));
+    assert!(cluster.addressees(store(20)) <= 16);
     // The leader is among them, and the next must not take for dead those that it had no word from.
     let dead = [store(20), A, store(13)];
     for store in dead {
