@@ -10,7 +10,7 @@ use tidepool_protocol::intent::WriterId;
 use tidepool_protocol::{LockMode, Premise};
 
 use crate::contents::Contents;
-use crate::hollow::is_blind_lock;
+use crate::hollow::Remnant;
 use crate::intents::{WriterState, intend};
 use crate::leafwise::{finish_installing, install_many, lock_many, split_off_beyond};
 use crate::locks::{LockTable, misses_row};
@@ -42,8 +42,10 @@ impl PageCache {
     /// Runs an operation on the owned page at `index`, whose fences cover it.
     pub(crate) fn execute(&mut self, index: usize, mut operation: Operation) {
         let owned = &mut self.pool.owned[index];
-        owned.takes_blind_writes |=
-            is_blind_lock(&operation.action) || self.site.waivers.covers_install(&operation);
+        owned.remnant = owned.remnant.max(match self.site.waivers.covers_install(&operation) {
+            true => Remnant::Outline,
+            false => Remnant::for_operation(&operation),
+        });
         if owned.hollow.is_some()
             && !owned.runs_hollow(&self.site.config, operation.page, &operation.action)
         {

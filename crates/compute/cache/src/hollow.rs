@@ -8,12 +8,15 @@
 //! makes a *hollow* page of it: an owned leaf like any other, but with only the changes since. Any
 //! operation that needs more waits while the page is *filled* from the stores. `README.md` has the
 //! argument.
+//!
+//! An insert into a unique index must also know that its key is new. So the outline of a leaf that was once read for
+//! such an insert has a filter of its keys.
 
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 use tidepool_base::storage::{PageVersion, StoredPage};
-use tidepool_base::{Change, Key, KeyRange, PageId, planted};
-use tidepool_btree::{Body, Leaf, Page};
+use tidepool_base::{Change, Key, KeyRange, PageId, Timestamp, mark, planted};
+use tidepool_btree::{Body, KeyFilter, Leaf, Page};
 use tidepool_protocol::Premise;
 
 use crate::config::Config;
@@ -27,6 +30,37 @@ use crate::site::Site;
 /// A page that has this much in loose versions is busy enough to be cached whole.
 const MAX_LOOSE_BYTES: usize = 8 << 10;
 
+/// What is kept of a leaf when it is evicted.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Remnant {
+    Nothing,
+    Outline,
+    OutlineWithKeys,
+}
+
+impl Remnant {
+    /// What would have spared the operation a read. Most inserts go to a tail, which gets none once it is evicted.
+    #[inline]
+    pub fn for_operation(operation: &Operation) -> Remnant {
+        match &operation.action {
+            Action::Lock { want, .. } if want.mode.writes() => match want.premise {
+                Premise::Any => Remnant::Outline,
+                Premise::Absent | Premise::AbsentSince(_) | Premise::FetchUnlessTaken
+                    if operation.waited_for_store =>
+                {
+                    Remnant::OutlineWithKeys
+                }
+                _ => Remnant::Nothing,
+            },
+            _ => Remnant::Nothing,
+        }
+    }
+
+    fn with(keys: &Option<Box<KeyFilter>>) -> Remnant {
+        if keys.is_some() { Remnant::OutlineWithKeys } else { Remnant::Outline }
+    }
+}
+
 /// A clean leaf without its rows.
 struct Outline {
     range: KeyRange,
@@ -36,6 +70,7 @@ struct Outline {
     delta_bytes: u32,
     row_bytes: u32,
     traces: Traces,
+    keys: Option<Box<KeyFilter>>,
 }
 
 impl Outline {
@@ -43,7 +78,10 @@ impl Outline {
         let fences = std::iter::once(&self.range.start).chain(&self.range.end);
         let long_fences = fences.map(|key| key.len()).filter(|bytes| *bytes >= size_of::<Key>());
         // The map adds a hash and a slot.
-        size_of::<(PageId, Outline)>() + 16 + long_fences.sum::<usize>()
+        size_of::<(PageId, Outline)>()
+            + 16
+            + long_fences.sum::<usize>()
+            + self.keys.as_ref().map_or(0, |it| it.memory_bytes())
     }
 }
 
@@ -56,9 +94,9 @@ pub struct Outlines {
 }
 
 impl Outlines {
-    /// Returns whether there was one.
-    pub fn forget(&mut self, id: PageId) -> bool {
-        self.take(id).is_some()
+    /// Returns what kind it was.
+    pub fn forget(&mut self, id: PageId) -> Remnant {
+        self.take(id).map_or(Remnant::Nothing, |outline| Remnant::with(&outline.keys))
     }
 
     pub fn retain(&mut self, is_kept: impl Fn(PageId) -> bool) {
@@ -87,15 +125,31 @@ impl Outlines {
 pub struct Hollow {
     /// The size of the rows that it lacks.
     row_bytes: usize,
+    /// Of those rows.
+    keys: Option<Box<KeyFilter>>,
     /// It takes no operation and starts no write until it is filled.
     pub is_filling: bool,
     /// The stores have refused its delta, so the write in flight waits for the rows.
     owes_image: bool,
 }
 
-pub fn is_blind_lock(action: &Action) -> bool {
-    let Action::Lock { want, .. } = action else { return false };
-    want.mode.writes() && matches!(want.premise, Premise::Any)
+/// Whether this is a writer's lock whose outcome the stored rows can't change.
+fn needs_no_rows(action: &Action, keys: Option<&KeyFilter>) -> bool {
+    let Action::Lock { key, want, .. } = action else { return false };
+    let is_untouched_since = |since| {
+        let is_new = keys.is_some_and(|it| it.forgotten <= since && it.excludes(key));
+        mark!(key_known_to_be_new_without_its_leaf, is_new);
+        is_new
+    };
+    want.mode.writes()
+        && match want.premise {
+            Premise::Any => true,
+            Premise::Absent => is_untouched_since(Timestamp::MAX),
+            Premise::AbsentSince(since) => is_untouched_since(since),
+            // Its answer says when the key may last have been written.
+            Premise::FetchUnlessTaken => is_untouched_since(Timestamp::ZERO),
+            _ => false,
+        }
 }
 
 impl Owned {
@@ -110,7 +164,12 @@ impl Owned {
         };
         match action {
             Action::Lock { key, .. } => {
-                is_blind_lock(action) && locks.is_free(key) && stored.has_room_for_delta(config, id)
+                // A version here may be the replay of one that the whole page has forgotten.
+                let is_vacant = |leaf: &Leaf| leaf.is_vacant(&KeyRange::only(key.clone()));
+                let keys = hollow.keys.as_deref().filter(|_| page.leaf().is_some_and(is_vacant));
+                needs_no_rows(action, keys)
+                    && locks.is_free(key)
+                    && stored.has_room_for_delta(config, id)
             }
             Action::Install { key, change: Change::Put(row), .. } => {
                 has_room(Leaf::size_of_row(key, row))
@@ -131,8 +190,18 @@ impl Pool {
         let Owned { contents: Contents { page, stored, traces, .. }, hollow, .. } = owned;
         // A version from an earlier era may yet be outranked by a ghost, with other fences.
         let is_certain = stored.takes_deltas && stored.version.epoch >= site.era;
-        if owned.takes_blind_writes && is_certain && site.homes.of(id) == site.me {
-            let row_bytes = page.size_bytes() + hollow.map_or(0, |hollow| hollow.row_bytes);
+        if owned.remnant != Remnant::Nothing
+            && is_certain
+            && site.homes.of(id) == site.me
+            && let Some(leaf) = page.leaf()
+        {
+            let row_bytes = page.size_bytes() + hollow.as_ref().map_or(0, |it| it.row_bytes);
+            let keys = match hollow {
+                Some(hollow) if planted!(filter_lacks_new_keys) => hollow.keys.map(|it| *it),
+                Some(hollow) => hollow.keys.and_then(|keys| keys.with(leaf)),
+                None if owned.remnant == Remnant::Outline => None,
+                None => KeyFilter::of(leaf, site.config.page_bytes),
+            };
             let outline = Outline {
                 range: page.range,
                 right: page.right,
@@ -141,6 +210,7 @@ impl Pool {
                 delta_bytes: stored.delta_bytes as u32,
                 row_bytes: row_bytes as u32,
                 traces,
+                keys: keys.map(Box::new),
             };
             self.outlines.insert(id, outline, site.config.cache_bytes / 3);
         }
@@ -154,18 +224,24 @@ impl Pool {
             return None;
         };
         let outline = self.outlines.by_page.get(&id)?;
-        let is_blind = is_blind_lock(&operation.action) || site.waivers.covers_install(operation);
+        let is_blind = needs_no_rows(&operation.action, outline.keys.as_deref())
+            || site.waivers.covers_install(operation);
         if !is_blind || !outline.range.contains(key) {
             return None;
         }
-        let Outline { range, right, version, deltas, delta_bytes, row_bytes, traces } =
+        let Outline { range, right, version, deltas, delta_bytes, row_bytes, traces, keys } =
             self.outlines.take(id)?;
         let page = Page { range, right, body: Body::Leaf(Leaf::default()) };
         let stored =
             Stored { deltas, delta_bytes: delta_bytes as usize, ..Stored::after_image(version) };
         let index = self.insert(id, Contents { traces, ..Contents::new(page, stored) });
-        self.owned[index].hollow =
-            Some(Hollow { row_bytes: row_bytes as usize, is_filling: false, owes_image: false });
+        self.owned[index].remnant = Remnant::with(&keys);
+        self.owned[index].hollow = Some(Hollow {
+            row_bytes: row_bytes as usize,
+            keys,
+            is_filling: false,
+            owes_image: false,
+        });
         site.counters.reads_spared += 1;
         Some(index)
     }

@@ -9,7 +9,7 @@ use tidepool_base::{Incarnation, Key, KeyRange, Moment, PageId, Timestamp, mark,
 use crate::chores::Chores;
 use crate::contents::Contents;
 
-use crate::hollow::{Hollow, Outlines};
+use crate::hollow::{Hollow, Outlines, Remnant};
 use crate::marks::Checkpoints;
 use crate::message::Operation;
 use crate::shared_copies::{Copy, SharedCopies};
@@ -45,8 +45,7 @@ pub struct Owned {
     /// Operations that wait for a revocation, for a split, or for the rows of a hollow page.
     pub deferred: Vec<Operation>,
     pub hollow: Option<Hollow>,
-    /// Then it leaves an outline when it is evicted.
-    pub takes_blind_writes: bool,
+    pub remnant: Remnant,
     /// Rises with each use, and falls as the clock's hand comes by.
     pub uses: u8,
     charged_bytes: usize,
@@ -141,7 +140,7 @@ impl Pool {
             last_copied: Moment::ZERO,
             deferred: Vec::new(),
             hollow: None,
-            takes_blind_writes: self.outlines.forget(id),
+            remnant: self.outlines.forget(id),
             uses: 0,
             charged_bytes: 0,
         };

@@ -371,6 +371,12 @@ impl Leaf {
             && self.intents.is_empty()
     }
 
+    /// Those with any committed version, in no order, and some twice.
+    pub(crate) fn keys(&self) -> impl Iterator<Item = &[u8]> {
+        let packed = (0..self.packed.len()).map(|index| self.packed.get(index).key);
+        packed.chain(self.recent.iter().map(|(key, _)| &key[..]))
+    }
+
     pub(crate) fn forgotten(&self) -> Timestamp {
         self.forgotten
     }

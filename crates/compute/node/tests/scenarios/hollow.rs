@@ -1,13 +1,19 @@
 //! A write that asks nothing of its leaf does not make the node read it.
 
-use crate::cluster::{Cluster, put};
+use tidepool_protocol::{Premise, Reply, Write};
+
+use crate::cluster::{Cluster, commit, put};
 
 const ROWS: u32 = 4000;
 
 /// The even rows, on several times the leaves that fit into the cache.
 fn large_index() -> Cluster {
+    large_index_in(16 << 10)
+}
+
+fn large_index_in(cache_bytes: usize) -> Cluster {
     let mut cluster = Cluster::start(2, |config| {
-        (config.cache.page_bytes, config.cache.cache_bytes) = (4096, 16 << 10);
+        (config.cache.page_bytes, config.cache.cache_bytes) = (4096, cache_bytes);
     });
     for first in (0..ROWS).step_by(50) {
         cluster.commit(1, (first..first + 50).map(|half| put(2 * half, 0)));
@@ -58,4 +64,28 @@ fn hollow_pages_outlive_a_change_of_members_and_outlines_do_not() {
         }
         assert_eq!(sum(&mut cluster, 3), 120, "without {dead:?}");
     }
+}
+
+#[test]
+fn inserts_of_unique_keys_read_a_leaf_only_once_and_no_duplicate_gets_past() {
+    let insert_all_over = |cluster: &mut Cluster, offset: u32| {
+        let is_inserted = |number: &u32| {
+            let transaction = cluster.begin(1 + number / 200 % 2);
+            let write = Write { claim: Premise::Absent, ..put(*number, 1) };
+            let answer = cluster.ask(transaction, commit([write]));
+            cluster.end(transaction);
+            matches!(answer, Ok(Reply::Committed { .. }))
+        };
+        (offset..2 * ROWS).step_by(200).filter(is_inserted).count()
+    };
+    let mut cluster = large_index_in(40 << 10);
+    [1, 3].into_iter().for_each(|offset| assert_eq!(insert_all_over(&mut cluster, offset), 40));
+    let reads = cluster.count(|it| it.cache.store_reads);
+    [5, 7, 9].into_iter().for_each(|offset| assert_eq!(insert_all_over(&mut cluster, offset), 40));
+    assert!(cluster.count(|it| it.cache.store_reads) - reads < 20);
+    // Keys that only hollow pages have had, and keys from before.
+    [5, 9, 1, 2]
+        .into_iter()
+        .for_each(|offset| assert_eq!(insert_all_over(&mut cluster, offset), 0));
+    assert_eq!(sum(&mut cluster, 2), 200);
 }

@@ -1,4 +1,4 @@
-//! Reading a page: every store names its version, and one sends the bytes.
+//! Reading a page: a quorum of stores name their versions, and one sends the bytes. The third is asked if they can't settle it.
 //!
 //! A version may be returned once a quorum has said that it knows of none higher, and a quorum
 //! holds it. The first makes it at least as new as every acknowledged write. The second keeps any
@@ -24,7 +24,7 @@ pub(super) struct PageReading {
     /// Who is asked for the bytes, and who owes an answer.
     senders: Seats,
     asked: Seats,
-    /// Since when a quorum has answered without settling the matter.
+    /// Since when it has been up to fewer than all stores to settle the matter.
     stuck_since: Option<Moment>,
     write_back: Option<WriteBack>,
 }
@@ -44,12 +44,15 @@ fn version_of(copy: &PageCopy) -> Option<PageVersion> {
 
 impl PageReading {
     pub fn new(context: &Context, page: PageId) -> PageReading {
+        let sender = context.choose(page.stable_hash());
+        let second = (sender + 1) % COPIES;
+        let are_all_prompt = context.prompt.count() == COPIES;
         PageReading {
             page,
             copies: Default::default(),
-            senders: Seats::only(context.choose(page.stable_hash())),
-            asked: context.all(),
-            stuck_since: None,
+            senders: Seats::only(sender),
+            asked: context.seats_where(|seat| seat == sender || seat == second || !are_all_prompt),
+            stuck_since: are_all_prompt.then_some(context.now),
             write_back: None,
         }
     }
@@ -84,7 +87,8 @@ impl PageReading {
             // A store that has lost a higher version refuses this one. If the third store can't
             // make up for it, it may be because it has that higher version by now: start again.
             Some(_) if self.asked == Seats::default() => {
-                *self = PageReading::new(context, self.page);
+                *self =
+                    PageReading { asked: context.all(), ..PageReading::new(context, self.page) };
                 Step::Ask(self.asked)
             }
             Some(_) => Step::Wait,
@@ -96,7 +100,9 @@ impl PageReading {
         let is_hedged = self.senders == context.all();
         // If it is only busy then so are the others, and to ask them too would triple the load.
         let is_busy = |seat| self.asked.has(seat) && context.prompt.has(seat);
-        let is_patient = is_hedged || self.senders.iter().all(is_busy);
+        let has_quorum = self.copies.iter().flatten().count() >= context.quorum;
+        let awaited = if has_quorum { self.senders } else { self.asked };
+        let is_patient = is_hedged || awaited.iter().all(is_busy);
         let delay = if is_patient { RETRY_INTERVAL } else { HEDGE_AFTER };
         if self.stuck_since.is_none_or(|since| context.now - since < delay) {
             return Step::Wait;
