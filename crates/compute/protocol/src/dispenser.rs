@@ -90,6 +90,8 @@ struct Supply {
     last_stock: Option<(u64, Moment)>,
     /// The value whose taker was asked to stock ahead.
     asked_with: Option<i64>,
+    /// The draws that got nothing before the last stock came, and since.
+    turned_away: [u64; 2],
 }
 
 impl Dispenser {
@@ -132,11 +134,12 @@ impl Dispenser {
 
 impl Supply {
     fn new(generation: Generation) -> Supply {
-        Supply { generation, stock: Values::default(), last_stock: None, asked_with: None }
+        Supply { generation, stock: Values::default(), last_stock: None, asked_with: None, turned_away: [0; 2] }
     }
 
     fn draw(&mut self, most: u64, now: Moment) -> Dispensed {
         let values = self.stock.take(most);
+        self.turned_away[1] += u64::from(values.count == 0);
         let (size, stocked_at) = self.last_stock.unwrap_or((0, now));
         // A busy sequence is stocked ahead, so that no one waits for the commit.
         let asks_ahead =
@@ -145,7 +148,8 @@ impl Supply {
         let next_size =
             if now - stocked_at < STOCK_LIFE { size * STOCK_GROWTH } else { size / STOCK_GROWTH };
         let wanted = match values.count == 0 || asks_ahead {
-            true => next_size.max(most).clamp(LEAST_STOCK, MOST_STOCK),
+            // However slow the stocking is, it gets ahead of a crowd.
+            true => next_size.max(most).max(self.turned_away[0]).clamp(LEAST_STOCK, MOST_STOCK),
             false => 0,
         };
         Dispensed { generation: self.generation, values, wanted }
@@ -157,6 +161,7 @@ impl Supply {
         } else {
             self.stock = values;
         }
+        self.turned_away = [self.turned_away[1], 0];
         (self.last_stock, self.asked_with) = (Some((values.count, now)), None);
     }
 }
@@ -175,6 +180,21 @@ mod tests {
         let Dispensed { generation, wanted, .. } = call(&mut dispenser, Draw(1));
         call(&mut dispenser, Stock(generation, Values { next: 1, step: 1, count: wanted }));
         dispenser
+    }
+
+    #[test]
+    fn a_crowd_is_served_by_the_second_stock_however_long_each_takes() {
+        let (mut dispenser, mut waiting, mut next) = (Dispenser::new(Epoch(1)), 30_000, 1);
+        for round in 0..3 {
+            let mut serve = |call| dispenser.serve(TreeId(1), call, Moment::ZERO + STOCK_LIFE * 3 * round);
+            let answers = Vec::from_iter((0..waiting).map(|_| serve(Draw(1))).filter(|it| it.values.count == 0));
+            waiting = answers.len();
+            if let Some(&Dispensed { generation, wanted, .. }) = answers.first() {
+                serve(Stock(generation, Values { next, step: 1, count: wanted }));
+                next += wanted as i64;
+            }
+        }
+        assert_eq!(waiting, 0);
     }
 
     #[test]

@@ -95,7 +95,8 @@ impl CatalogSession {
             }
             let dispensed = transaction.draw(sequence.tree).await?;
             if dispensed.values.count == 0 {
-                let stocking = Box::pin(ordered::stock(&self.cache.engine, sequence, dispensed));
+                let stocking = ordered::stock(&self.cache.engine, sequence, dispensed);
+                let stocking = Box::pin(self.cache.node.supplies.once_for_all(sequence, stocking));
                 transaction.wait_for(stocking).await??;
             } else if let Some(spawn) = self.cache.spawner.as_ref().filter(|_| dispensed.wanted > 0)
             {

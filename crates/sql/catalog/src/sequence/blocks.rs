@@ -53,6 +53,8 @@ struct Supply {
     drawn_until: Option<i64>,
     /// Held while drawing, so that one errand serves all who wait.
     drawing: Arc<tokio::sync::Mutex<()>>,
+    /// How often [`Supplies::once_for_all`] has finished its work.
+    rounds: u64,
 }
 
 pub(crate) struct Taken {
@@ -103,6 +105,17 @@ impl Supplies {
                 self.with(sequence, |supply| supply.verify(counter.resets, version));
             }
         }
+    }
+
+    /// Does `work`, unless another of the node's connections finishes the same while this one waits for its turn.
+    pub async fn once_for_all(&self, sequence: &Sequence, work: impl Future<Output = Result<()>>) -> Result<()> {
+        let (drawing, seen) = self.with(sequence, |supply| (supply.drawing.clone(), supply.rounds));
+        let _turn = drawing.lock().await;
+        if self.with(sequence, |supply| supply.rounds) == seen {
+            work.await?;
+            self.with(sequence, |supply| supply.rounds += 1);
+        }
+        Ok(())
     }
 
     /// Draws the next block, unless the sequence may have been altered since schema version

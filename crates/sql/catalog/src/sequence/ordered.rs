@@ -5,7 +5,7 @@
 //!
 //! When a rush begins, hundreds find it empty at once. If all queued for that lock, it would take
 //! seconds to pass among them. So the first becomes the *stocker*, and the others only wait for it
-//! to finish, all together, and then draw again.
+//! to finish, all together, and then draw again. Only one connection of each node comes here at a time.
 
 use std::rc::Rc;
 
