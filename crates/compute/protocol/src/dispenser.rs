@@ -134,7 +134,13 @@ impl Dispenser {
 
 impl Supply {
     fn new(generation: Generation) -> Supply {
-        Supply { generation, stock: Values::default(), last_stock: None, asked_with: None, turned_away: [0; 2] }
+        Supply {
+            generation,
+            stock: Values::default(),
+            last_stock: None,
+            asked_with: None,
+            turned_away: [0; 2],
+        }
     }
 
     fn draw(&mut self, most: u64, now: Moment) -> Dispensed {
@@ -186,8 +192,11 @@ mod tests {
     fn a_crowd_is_served_by_the_second_stock_however_long_each_takes() {
         let (mut dispenser, mut waiting, mut next) = (Dispenser::new(Epoch(1)), 30_000, 1);
         for round in 0..3 {
-            let mut serve = |call| dispenser.serve(TreeId(1), call, Moment::ZERO + STOCK_LIFE * 3 * round);
-            let answers = Vec::from_iter((0..waiting).map(|_| serve(Draw(1))).filter(|it| it.values.count == 0));
+            let mut serve =
+                |call| dispenser.serve(TreeId(1), call, Moment::ZERO + STOCK_LIFE * 3 * round);
+            let answers = Vec::from_iter(
+                (0..waiting).map(|_| serve(Draw(1))).filter(|it| it.values.count == 0),
+            );
             waiting = answers.len();
             if let Some(&Dispensed { generation, wanted, .. }) = answers.first() {
                 serve(Stock(generation, Values { next, step: 1, count: wanted }));

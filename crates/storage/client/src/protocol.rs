@@ -13,9 +13,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tidepool_base::storage::{LogIndex, PageVersion, PageWrite, Urgency};
-use tidepool_base::{ClusterId, Incarnation, PageId, StoreId, TreeId};
+use tidepool_base::{ClusterId, Incarnation, Moment, PageId, StoreId, TreeId};
 
-use crate::map::Version;
+use crate::map::{FEW_STORES, Version};
 use crate::{COPIES, RangeSet, Slice, StoreMap};
 
 /// The first byte of every frame.
@@ -50,6 +50,17 @@ impl MapNews {
     pub fn of(map: &Arc<StoreMap>, receivers_version: Version) -> MapNews {
         let whole = (receivers_version < map.version).then(|| map.clone());
         MapNews { cluster: map.cluster, version: map.version, whole }
+    }
+
+    /// Leaves a large map out until `next`, which is kept for each receiver. One that is behind with its input would
+    /// otherwise get a copy with every frame, and fall further behind.
+    pub fn ration<'kept>(&mut self, now: Moment, next: impl FnOnce() -> &'kept mut Moment) {
+        if self.whole.as_ref().is_some_and(|map| map.stores.len() > FEW_STORES) {
+            match next() {
+                next if now < *next => self.whole = None,
+                next => *next = now + std::time::Duration::from_millis(500),
+            }
+        }
     }
 }
 

@@ -137,7 +137,7 @@ impl ControlPlane {
             unreached: self
                 .0
                 .contacts()
-                .filter(|it| !self.0.peers.get(*it).is_connected())
+                .filter(|it| !(self.0.peers.has(*it) && self.0.peers.get(*it).is_connected()))
                 .collect(),
             is_blank: self.0.log.record().last_log_id().is_none(),
             term: raft.map_or(0, |raft| raft.metrics().borrow_watched().current_term),

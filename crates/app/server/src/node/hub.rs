@@ -56,6 +56,7 @@ pub(super) struct Core {
     pub shard: Shard,
     /// For its pages.
     pub outlets: Outlets,
+    pub shares_page_links: bool,
     pub tally: Tally,
     pub writes: u64,
     pub borrowed_rounds: u64,
@@ -148,6 +149,7 @@ impl Hub {
         let core = Core {
             shard,
             outlets: Outlets::default(),
+            shares_page_links: false,
             tally: Tally::default(),
             writes: 0,
             borrowed_rounds: 0,
@@ -211,6 +213,7 @@ impl Hub {
     pub fn tick(&self) {
         if self.index == 0 {
             self.shared.outbox.choose_relay();
+            self.shared.outbox.release_pages(now());
         }
         self.end_round(|core, now| {
             self.vitals.note_tick(now);
@@ -327,15 +330,27 @@ impl Hub {
         while let Some(report) = core.shard.poll_report() {
             self.shared.reports.send((self.index, report)).ok();
         }
-        let mut for_logs = SmallVec::<[_; 3]>::new();
+        let (mut for_logs, mut for_pages) = (SmallVec::<[_; 3]>::new(), Vec::new());
         while let Some((route, frame)) = core.shard.poll_storage_frame() {
             match route.lane {
                 Lane::Log => {
                     let local = Incarnation(route.caller.0 - self.index as u32);
                     for_logs.push((Route::Logs { local, store: route.store }, route.caller, frame));
                 }
+                Lane::Page if core.shares_page_links => {
+                    let (local, store) =
+                        (Incarnation(route.caller.0 - self.index as u32), route.store);
+                    for_pages.push((Route::SharedPages { local, store }, route.caller, frame));
+                }
                 Lane::Page => core.outlets.hold(Route::Pages(route), (None, frame)),
             }
+        }
+        if !for_pages.is_empty() {
+            self.shared.outbox.hold_for_pages(
+                for_pages,
+                tidepool_net::now(),
+                core.shard.page_spacing(),
+            );
         }
         if !for_logs.is_empty() {
             self.shared.outbox.hold_for_logs(for_logs, core.shard.is_hurried());
@@ -369,13 +384,14 @@ impl Hub {
                 let now = now();
                 receiver.frames().for_each(|it| self.shared.switch.receive(now, it, &mut posted));
             }
-            Route::Logs { local, store } => {
+            Route::Logs { local, store } | Route::SharedPages { local, store } => {
+                let lane = if matches!(route, Route::Logs { .. }) { Lane::Log } else { Lane::Page };
                 let mut receiver = receiver.lock();
                 read(&mut receiver);
                 for (caller, frame) in receiver.frames().filter_map(shard_of) {
                     let index = caller.0.wrapping_sub(local.0) as usize;
                     let Some(bell) = self.shared.bells.get(index) else { continue };
-                    let route = StorageRoute { caller, store, lane: Lane::Log };
+                    let route = StorageRoute { caller, store, lane };
                     bell.post(News::Reply(route, frame.into()));
                     // The reader's own shard gets it with its next input, which needs no round.
                     if index != self.index {

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidepool_base::control::Member;
-use tidepool_base::{Epoch, Incarnation, StoreId};
+use tidepool_base::{Epoch, Incarnation};
 use tidepool_net::{Dialer, Greeting, Link, Party, Sender, Service};
 use tidepool_node::{Shard, StorageRoute};
 use tidepool_store_client::map::{FEW_STORES, Version, quietness};
@@ -34,7 +34,7 @@ const IDLE_TICK: Duration = Duration::from_millis(100);
 /// Everyone waits for a joining node's links to its peers, so its threads' links for pages don't all come first.
 const PAGE_LINK_STAGGER: Duration = Duration::from_micros(500);
 /// Nor do the links to many stores. They are made in waves, this far apart.
-const LINK_WAVE: Duration = Duration::from_millis(60);
+const LINK_WAVE: Duration = Duration::from_millis(20);
 
 pub(super) struct Links {
     process: Arc<Process>,
@@ -97,8 +97,9 @@ impl Links {
             return;
         }
         core.shard.handle_map(tidepool_net::now(), &map);
-        core.outlets
-            .retain(|it| matches!(it, Route::Pages(it) if Some(it.caller) == storage_caller));
+        core.shares_page_links = shares_page_links(&map);
+        let own_caller = storage_caller.filter(|_| !core.shares_page_links);
+        core.outlets.retain(|it| matches!(it, Route::Pages(it) if Some(it.caller) == own_caller));
         self.hub.shared.outbox.follow_membership();
         let mut calls = self.calls(&core.shard, &map);
         for (_, task) in dialing.tasks.extract_if(.., |route, _| calls.remove(route).is_none()) {
@@ -131,7 +132,7 @@ impl Links {
                     greeting,
                 )
             };
-            if let Some(caller) = shard.storage_caller() {
+            if let Some(caller) = shard.storage_caller().filter(|_| !shares_page_links(map)) {
                 let route = Route::Pages(StorageRoute { caller, store, lane: Lane::Page });
                 calls.insert(route, to_store(Service::Page, Party::Node(caller)));
             }
@@ -144,6 +145,10 @@ impl Links {
                     Route::Logs { local, store },
                     to_store(Service::Log, Party::Shards(local)),
                 );
+                if shares_page_links(map) {
+                    let dialer = to_store(Service::Page, Party::Shards(local));
+                    calls.insert(Route::SharedPages { local, store }, dialer);
+                }
             }
         }
 
@@ -168,13 +173,12 @@ impl Links {
     }
 
     async fn stay_connected(self: Arc<Self>, route: Route, mut dialer: Dialer) {
-        let wave = |store: StoreId| LINK_WAVE * u32::from(store.0 / FEW_STORES as u16);
         match route {
-            Route::Pages(StorageRoute { store, .. }) => {
-                tokio::time::sleep(PAGE_LINK_STAGGER * self.hub.index as u32 + wave(store)).await;
-            }
-            Route::Logs { store, .. } if !wave(store).is_zero() => {
-                tokio::time::sleep(wave(store)).await
+            Route::Pages(_) => tokio::time::sleep(PAGE_LINK_STAGGER * self.hub.index as u32).await,
+            Route::Logs { store, .. } | Route::SharedPages { store, .. }
+                if let wave @ 1.. = usize::from(store.0) / FEW_STORES =>
+            {
+                tokio::time::sleep(LINK_WAVE * wave as u32).await;
             }
             _ => {}
         }
@@ -206,7 +210,7 @@ impl Links {
     fn adopt(self: Arc<Self>, route: Route, link: Link) -> Option<Sender> {
         let _on_own_loop = self.own_loop.enter();
         let link = link.move_here().ok()?;
-        if matches!(route, Route::Pages(_) | Route::Logs { .. }) {
+        if matches!(route, Route::SharedPages { .. } | Route::Logs { .. }) {
             link.sender
                 .quieten(quietness(self.process.options.cluster.book().map().members().count()));
         }
@@ -227,13 +231,18 @@ impl Links {
                 break error;
             }
             let posted = self.hub.take_in(route, &receiver, |_| {});
-            if matches!(route, Route::Logs { .. }) {
+            if matches!(route, Route::Logs { .. } | Route::SharedPages { .. }) {
                 self.hub.input(|_, _| ());
             }
             self.hub.deliver(posted, &self.process.hubs);
         };
         tracing::debug!(?route, %error, "a link ended");
     }
+}
+
+/// A thread's own link spares a copy and a hand-over. But among many stores, each would be too quiet to batch anything.
+fn shares_page_links(map: &StoreMap) -> bool {
+    map.stores.len() > FEW_STORES
 }
 
 /// The thread that reads the links with another node. Nodes like this one are numbered a node's shards

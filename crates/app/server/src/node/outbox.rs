@@ -2,7 +2,10 @@
 //!
 //! A write costs several times what a message does. So while cores are short, the threads of a node
 //! *gather*: one that ends a round soon after the last write leaves its messages for the next.
+//!
+//! Among many stores the shards share their links for pages too, and the writes to each are spaced out.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use std::time::Duration;
@@ -20,11 +23,14 @@ use super::ports::{Outlets, Port, Route};
 use super::relay::{self, Choice};
 use crate::Relaying;
 
+/// A frame of this size is worth a write of its own. It may have an image that a split waits for.
+const LARGE_FRAME_BYTES: usize = 2 << 10;
+
 pub(super) struct Outbox {
     switch: Arc<Switch>,
     /// Held while frames are sorted, which keeps them in order, but not while they are written.
     state: Mutex<State>,
-    has_log_frames: AtomicBool,
+    has_store_frames: AtomicBool,
     /// Whether a queue for a hot row waits for one of those.
     is_log_hurried: AtomicBool,
     last_write_nanos: AtomicU64,
@@ -40,6 +46,14 @@ struct State {
     /// The route to the relay, while the node uses it.
     relay: Option<Route>,
     counters: Counters,
+    spacing: Spacing,
+}
+
+#[derive(Default)]
+struct Spacing {
+    /// When each route was last written to, or next will be.
+    turns: FxHashMap<Route, Moment>,
+    awaited: BTreeSet<(Moment, Route)>,
 }
 
 #[derive(Clone, Default)]
@@ -59,11 +73,12 @@ impl Outbox {
             choice: Choice::new(relaying),
             relay: None,
             counters: Counters::default(),
+            spacing: Spacing::default(),
         };
         Outbox {
             switch,
             state: Mutex::new(state),
-            has_log_frames: AtomicBool::new(false),
+            has_store_frames: AtomicBool::new(false),
             is_log_hurried: AtomicBool::new(false),
             last_write_nanos: AtomicU64::new(0),
             timekeeper: Mutex::new(()),
@@ -95,16 +110,17 @@ impl Outbox {
 
     /// Closes the links that the node no longer has a use for.
     pub fn follow_membership(&self) {
-        let State { outlets, relay, counters, .. } = &mut *self.state.lock();
+        let State { outlets, relay, counters, spacing, .. } = &mut *self.state.lock();
         let (me, view) = self.switch.membership().unzip();
         let view: Arc<View> = view.unwrap_or_default();
         let to_relay = me.and_then(|me| relay::route(me, &view));
         let latest = self.switch.latest_incarnation();
         outlets.retain(|route| match route {
             Route::Peer { local, remote } => Some(local) == me && !view.has_lost(remote),
-            Route::Logs { local, .. } => Some(local) == latest,
+            Route::Logs { local, .. } | Route::SharedPages { local, .. } => Some(local) == latest,
             _ => Some(route) == to_relay,
         });
+        spacing.turns.retain(|&route, _| outlets.existing_port(route).is_some());
         relay.take_if(|route| Some(*route) != to_relay);
         counters.sent_bytes.retain(|&node, _| view.member_with(node).is_some());
     }
@@ -136,12 +152,42 @@ impl Outbox {
         frames
             .into_iter()
             .for_each(|(route, shard, frame)| outlets.hold(route, (Some(shard), frame)));
-        self.has_log_frames.store(true, SeqCst);
+        self.has_store_frames.store(true, SeqCst);
         self.is_log_hurried.fetch_or(is_hurried, SeqCst);
     }
 
+    /// The same for pages, whose writes to one store are at least `gap` apart.
+    pub fn hold_for_pages(
+        &self,
+        frames: impl IntoIterator<Item = (Route, Incarnation, Bytes)>,
+        now: Moment,
+        gap: Duration,
+    ) {
+        let State { outlets, spacing, .. } = &mut *self.state.lock();
+        for (route, shard, frame) in frames {
+            let turn = spacing.turns.entry(route).or_default();
+            if frame.len() >= LARGE_FRAME_BYTES {
+                spacing.awaited.insert((now, route));
+            } else if !spacing.awaited.contains(&(*turn, route)) {
+                *turn = now.max(*turn + gap);
+                spacing.awaited.insert((*turn, route));
+            }
+            outlets.port(route).hold((Some(shard), frame));
+        }
+        while let Some(&(_, route)) = spacing.awaited.first().filter(|(turn, _)| *turn <= now) {
+            spacing.awaited.pop_first();
+            outlets.note_unsent(route);
+            self.has_store_frames.store(true, SeqCst);
+        }
+    }
+
+    /// Lets the frames for pages go whose turn has come.
+    pub fn release_pages(&self, now: Moment) {
+        self.hold_for_pages([], now, Duration::ZERO);
+    }
+
     pub fn has_output(&self) -> bool {
-        self.has_log_frames.load(SeqCst) || self.switch.wants_to_transmit()
+        self.has_store_frames.load(SeqCst) || self.switch.wants_to_transmit()
     }
 
     /// When what is waiting must be written, if writes are to be `interval` apart.
@@ -169,8 +215,8 @@ impl Outbox {
     }
 
     fn sort(&self, now: Moment) -> SmallVec<[Arc<Port>; 32]> {
-        let State { outlets, choice, relay, counters } = &mut *self.state.lock();
-        self.has_log_frames.store(false, SeqCst);
+        let State { outlets, choice, relay, counters, .. } = &mut *self.state.lock();
+        self.has_store_frames.store(false, SeqCst);
         self.is_log_hurried.store(false, SeqCst);
         let (mut addressees, mut last) = (0, None);
         self.switch.transmit(now, |frame| {

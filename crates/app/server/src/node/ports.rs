@@ -39,6 +39,11 @@ pub(super) enum Route {
         local: Incarnation,
         store: StoreId,
     },
+    /// For all their pages, among many stores.
+    SharedPages {
+        local: Incarnation,
+        store: StoreId,
+    },
     /// For one shard's pages.
     Pages(StorageRoute),
 }
@@ -51,7 +56,7 @@ pub(super) struct Outlets {
     unsent: Vec<Route>,
 }
 
-/// With its shard, on a route for logs.
+/// With its shard, on a route to a store that shards share.
 type Frame = (Option<Incarnation>, Bytes);
 
 /// Where a route's frames go: into its link, if it has one.
@@ -94,6 +99,13 @@ impl Outlets {
         }
     }
 
+    /// For frames that were given to the port itself.
+    pub fn note_unsent(&mut self, route: Route) {
+        if self.known.get_mut(&route).is_some_and(|(_, it)| !std::mem::replace(it, true)) {
+            self.unsent.push(route);
+        }
+    }
+
     /// The ports that have been given frames, for the caller to write to.
     pub fn take_unsent(&mut self) -> impl Iterator<Item = Arc<Port>> {
         self.unsent.drain(..).filter_map(|route| {
@@ -125,7 +137,7 @@ impl Port {
         self.0.lock().sender.as_ref().is_some_and(|sender| !sender.is_closed())
     }
 
-    fn hold(&self, frame: Frame) {
+    pub fn hold(&self, frame: Frame) {
         let mut port = self.0.lock();
         if port.sender.is_none() {
             port.held_bytes += frame.1.len();

@@ -160,3 +160,24 @@ fn every_store_is_replaced_and_nothing_else_restarts() {
     cluster.up();
     succeed(&mut cluster.tidepool(&["check"]));
 }
+
+/// Past twelve, the stores talk less among themselves, and a node's threads share their links for pages.
+#[test]
+fn a_cluster_grows_past_twelve_stores_and_loses_a_voter_and_its_power() {
+    let cluster = start_with_bank("--stores 12 --nodes 2 --threads 2 --cache-mib 2", 30_000);
+    let pay = || {
+        let mut load = Load::start(&cluster, "--clients 8 --seconds 3 --rate 200");
+        load.wait_for_progress();
+        load
+    };
+    let load = pay();
+    (12..14).for_each(|number| add_store(&cluster, number, "store5"));
+    load.finish();
+    await_rest(&cluster, 14, &[]);
+    let load = pay();
+    cluster.kill("store0");
+    load.finish();
+    await_rest(&cluster, 14, &[0]);
+    cut_power(&cluster, |_| {});
+    pay().finish();
+}

@@ -231,6 +231,11 @@ impl Shard {
         !self.reports.is_empty() || self.life.as_ref().is_some_and(busy)
     }
 
+    /// See [`QuorumClient::spacing`].
+    pub fn page_spacing(&self) -> std::time::Duration {
+        self.life.as_ref().map(|life| life.storage.spacing()).unwrap_or_default()
+    }
+
     pub fn is_hurried(&self) -> bool {
         self.live().is_some_and(LiveShard::is_hurried)
     }

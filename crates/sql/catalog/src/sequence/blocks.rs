@@ -108,7 +108,11 @@ impl Supplies {
     }
 
     /// Does `work`, unless another of the node's connections finishes the same while this one waits for its turn.
-    pub async fn once_for_all(&self, sequence: &Sequence, work: impl Future<Output = Result<()>>) -> Result<()> {
+    pub async fn once_for_all(
+        &self,
+        sequence: &Sequence,
+        work: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
         let (drawing, seen) = self.with(sequence, |supply| (supply.drawing.clone(), supply.rounds));
         let _turn = drawing.lock().await;
         if self.with(sequence, |supply| supply.rounds) == seen {

@@ -52,6 +52,7 @@ pub(super) struct Channel {
     pub is_away: bool,
     /// The version of its map, as of its last reply.
     pub map_version: Option<Version>,
+    pub next_whole_map: Moment,
     /// Whether that reply left out a slice that it holds, or spoke for an earlier boot.
     pub has_idle_seats: bool,
     next_reminder: Moment,

@@ -17,6 +17,7 @@ mod routing;
 mod sealing;
 mod slices;
 mod space;
+mod spacing;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -34,6 +35,7 @@ use self::own_log::OwnLog;
 pub use self::reach::Sounding;
 use self::routing::Seal;
 use self::slices::SliceState;
+use self::spacing::RoundTrip;
 use crate::map::{FEW_STORES, Lot, quietness};
 use crate::protocol::{self, Call, MapNews, Outcome, Reply, Request, Response, Ticket};
 use crate::{COPIES, Lane, RangeSet, Slice, StoreId};
@@ -77,6 +79,7 @@ pub struct QuorumClient {
     /// The channels that may have requests to send.
     due: Vec<(Lane, StoreId)>,
     gathering_ends: Moment,
+    round_trip: RoundTrip,
     /// By lane, then by slice.
     slices: [Vec<SliceState>; 2],
     own_log: OwnLog,
@@ -110,6 +113,7 @@ impl QuorumClient {
             channels: Lane::ALL.map(|_| (0..COPIES).map(|_| Channel::default()).collect()),
             due: Vec::new(),
             gathering_ends: now,
+            round_trip: RoundTrip::default(),
             slices: Default::default(),
             own_log: OwnLog::default(),
             tasks: FxHashMap::default(),
@@ -134,6 +138,9 @@ impl QuorumClient {
             Ok(reply) => reply,
             Err(error) => return tracing::warn!(%store, %error, "dropped a frame"),
         };
+        if lane == Lane::Log {
+            self.round_trip.note_reply(now, store, number);
+        }
         // A reply that has been given up for lost is dropped whole.
         let channel = self.channels[lane as usize].get_mut(usize::from(store.0));
         let Some(channel) = channel.filter(|it| !self.is_fenced && it.expects(number)) else {
@@ -394,15 +401,21 @@ impl QuorumClient {
 
     fn call(&mut self, now: Moment, lane: Lane, store: StoreId) {
         let window_bytes = self.config.window_bytes;
-        let channel = self.channel(lane, store);
+        let (channel, ours) =
+            (&mut self.channels[lane as usize][usize::from(store.0)], &self.heard.map);
         let (number, mut requests) = channel.start_call(now, window_bytes);
         let Channel { map_version, has_idle_seats, .. } = *channel;
+        let mut map = MapNews::of(ours, map_version.unwrap_or(ours.version));
+        map.ration(now, || &mut channel.next_whole_map);
+        if lane == Lane::Log {
+            self.round_trip.note_call(now, store, number);
+        }
         requests.iter_mut().for_each(|(_, request)| self.own_log.refresh(request));
         self.withhold_writes(lane, store, &mut requests);
         let size = requests.iter().map(|(_, request)| request.size_bytes()).sum();
         let call = Call {
             number,
-            map: MapNews::of(self.map(), map_version.unwrap_or(self.map().version)),
+            map,
             boots: if has_idle_seats { self.boots_of_idle_seats(lane, store) } else { Vec::new() },
             progress: self.heard.counts_for(lane, store, number),
             fenced: if lane == Lane::Page { self.fenced.clone() } else { RangeSet::default() },

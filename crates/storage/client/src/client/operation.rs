@@ -15,6 +15,8 @@ use crate::{COPIES, Seat};
 /// What an operation may know about the world.
 pub(super) struct Context {
     pub now: Moment,
+    /// How much longer than usual an answer may rightly take.
+    pub slack: std::time::Duration,
     pub seats: Range<Seat>,
     pub quorum: usize,
     pub responsive: Seats,

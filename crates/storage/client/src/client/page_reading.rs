@@ -104,7 +104,7 @@ impl PageReading {
         let awaited = if has_quorum { self.senders } else { self.asked };
         let is_patient = is_hedged || awaited.iter().all(is_busy);
         let delay = if is_patient { RETRY_INTERVAL } else { HEDGE_AFTER };
-        if self.stuck_since.is_none_or(|since| context.now - since < delay) {
+        if self.stuck_since.is_none_or(|since| context.now - since < delay + context.slack) {
             return Step::Wait;
         }
         self.stuck_since = Some(context.now);

@@ -63,7 +63,7 @@ impl PageWriting {
         if self.lacking == Seats::default() {
             return Step::Wait;
         }
-        let is_patient = context.now - self.started < PATIENCE;
+        let is_patient = context.now - self.started < PATIENCE + context.slack;
         let hopeful = context.seats_where(|seat| {
             let may_answer = is_patient && context.responsive.has(seat) && !self.lacking.has(seat);
             self.done.has(seat) || may_answer

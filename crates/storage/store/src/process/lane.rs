@@ -24,6 +24,7 @@ use crate::planner::Survey;
 use crate::{Condition, Config, Disk, Job, LaneStatus, Party, Replica, StoreError};
 
 const TICK: Duration = Duration::from_millis(10);
+const GATHERING: Duration = Duration::from_millis(2);
 const STALL: Duration = Duration::from_secs(2);
 const SLOW_SYNC: Duration = Duration::from_millis(10);
 
@@ -81,6 +82,8 @@ struct Shared {
     routes: RefCell<BTreeMap<Party, Route>>,
     called: RefCell<BTreeSet<StoreId>>,
     addresses: Addresses,
+    /// Of the page lane: shared links with replies that wait for the other reads that came in the same packet.
+    gathered: Option<RefCell<Vec<(Instant, Sender)>>>,
     has_input: Notify,
     has_room: Notify,
     /// They are confirmed once they are synced.
@@ -104,6 +107,7 @@ impl LaneThread {
             routes: RefCell::default(),
             called: RefCell::default(),
             addresses: self.addresses.clone(),
+            gathered: (self.lane == Lane::Page).then(RefCell::default),
             has_input: Notify::new(),
             has_room: Notify::new(),
             enrolments: RefCell::default(),
@@ -119,6 +123,12 @@ impl LaneThread {
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
+            let end_of_gathering = async {
+                match shared.end_of_gathering() {
+                    Some(end) => tokio::time::sleep_until(end.into()).await,
+                    None => std::future::pending().await,
+                }
+            };
             tokio::select! {
                 biased;
                 _ = ticks.tick() => {
@@ -137,6 +147,7 @@ impl LaneThread {
                     None => return Ok(()),
                 },
                 () = shared.has_input.notified() => {}
+                () = end_of_gathering => {}
             }
             self.carry_out(&shared)?;
         }
@@ -253,10 +264,24 @@ impl Shared {
         while let Some((to, frame)) = replica.poll_frame() {
             if let Some(Route { sender, shard }) = routes.get(&to) {
                 sender.queue_for(*shard, &frame);
-                used.push(sender);
+                match self.gathered.as_ref().filter(|_| shard.is_some()) {
+                    Some(gathered) => gathered.borrow_mut().push((Instant::now(), sender.clone())),
+                    None => used.push(sender),
+                }
             }
         }
         used.into_iter().for_each(Sender::flush);
+        if let Some(gathered) = &self.gathered
+            && self
+                .end_of_gathering()
+                .is_some_and(|end| !replica.is_reading() || end <= Instant::now())
+        {
+            gathered.borrow_mut().drain(..).for_each(|(_, sender)| sender.flush());
+        }
+    }
+
+    fn end_of_gathering(&self) -> Option<Instant> {
+        Some(self.gathered.as_ref()?.borrow().first()?.0 + GATHERING)
     }
 
     async fn keep_link(self: Rc<Self>, peer: StoreId, mut dialer: Dialer) {

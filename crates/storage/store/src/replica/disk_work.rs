@@ -85,6 +85,11 @@ impl Replica {
         is_due && self.wants_seal()
     }
 
+    /// Whether some work waits for payloads.
+    pub fn is_reading(&self) -> bool {
+        !self.disk_work.errands.is_empty()
+    }
+
     /// Whether so much waits for the next sync that more input should wait too.
     pub fn is_batch_full(&self) -> bool {
         !self.is_disk_full() && self.journal.open_bytes() >= FULL_BATCH_BYTES

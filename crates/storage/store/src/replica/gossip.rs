@@ -1,6 +1,7 @@
 //! What every message between stores carries: the map, the fences and the counts.
 
 use tidepool_base::StoreId;
+use tidepool_store_client::map::Version;
 use tidepool_store_client::protocol::{self, MapNews};
 
 use super::outbox::Frame;
@@ -46,7 +47,7 @@ impl Replica {
         let theirs = self.attendance.get(peer).and_then(|presence| presence.map_version);
         let message = PeerMessage {
             sender: self.config.me,
-            map: MapNews::of(&self.map, theirs.unwrap_or(self.map.version)),
+            map: self.map_news(Party::Store(peer), theirs.unwrap_or(self.map.version)),
             doubts: self.doubts,
             fenced: self.fenced.clone(),
             progress: self.counts_to_tell(),
@@ -56,6 +57,12 @@ impl Replica {
         let frame =
             Frame { to: Party::Store(peer), call: None, bytes: protocol::encode(&message, 0) };
         self.send(frame, !matches!(message.body, Body::Count));
+    }
+
+    pub(super) fn map_news(&mut self, to: Party, its_version: Version) -> MapNews {
+        let mut news = MapNews::of(&self.map, its_version);
+        news.ration(self.now, || self.next_whole_maps.entry(to).or_default());
+        news
     }
 
     /// Returns whether the peer is of this cluster, and this replica's map is now as new as the peer's.
@@ -75,9 +82,11 @@ impl Replica {
         let is_level = theirs.cluster.is_some()
             && theirs.cluster == ours.cluster
             && theirs.version <= ours.version;
+        let has_just_had_it = self.next_whole_maps.get(&Party::Store(peer)) > Some(&self.now);
         // The newer sends its map once it knows the other's version. A map that was refused gets no reply.
         let owes_reply = match foreign {
             Some(_) => !matches!(body, Body::Count),
+            None if theirs.version < ours.version && has_just_had_it => false,
             None => theirs.version != ours.version && theirs.whole.is_none(),
         };
         if owes_reply {

@@ -21,15 +21,14 @@ mod upkeep;
 mod witness;
 mod write_off;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tidepool_base::storage::Urgency;
 use tidepool_base::{Incarnation, Moment, StoreId, planted};
 use tidepool_store_client::map::{Role, StoreState};
-use tidepool_store_client::protocol::{
-    self, Call, MAX_ENTRY_BYTES, MapNews, Outcome, Reply, Request,
-};
+use tidepool_store_client::protocol::{self, Call, MAX_ENTRY_BYTES, Outcome, Reply, Request};
 use tidepool_store_client::{Lane, RangeSet, Slice, StoreMap};
 
 use self::attendance::Attendance;
@@ -66,6 +65,8 @@ pub struct Replica {
     journal: Journal,
     contents: Box<dyn Contents>,
     map: Arc<StoreMap>,
+    /// When each of those who have had this map may get it again.
+    next_whole_maps: BTreeMap<Party, Moment>,
     doubts: Doubts,
     birth: u64,
     fenced: RangeSet,
@@ -134,6 +135,7 @@ impl Replica {
             journal,
             contents,
             map: Arc::default(),
+            next_whole_maps: BTreeMap::new(),
             doubts,
             birth,
             fenced,
@@ -363,7 +365,7 @@ impl Replica {
             self.is_disk_full() || (is_settled && !has_found_damage && self.is_standing_synced());
         let (oldest_owed, progress) =
             (self.outbox.oldest_owed(node, number), self.progress_to_tell(!goes_at_once));
-        let map = MapNews::of(&self.map, callers_version);
+        let map = self.map_news(Party::Node(node), callers_version);
         let reply = Reply { number, oldest_owed, map, progress, outcome };
         let (to, bytes) = (Party::Node(node), protocol::encode(&reply, size));
         let frame = Frame { to, call: Some(number), bytes };

@@ -87,6 +87,7 @@ impl Replica {
     /// Makes fresh shares for a newer map, and returns the earlier ones.
     fn replace_map(&mut self, map: &Arc<StoreMap>) -> Option<Vec<Option<Box<Share>>>> {
         self.map = map.succeeds(&self.map).then(|| map.clone())?;
+        self.next_whole_maps.clear();
         let me = self.config.me;
         self.contents.hold(&mut self.journal, Holdings::of(me, self.lane, map));
         let share_in = |(slice, placement): (Slice, &Placement)| {
