@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 459: 430 fixed, 9 refused, 7 left, 13 no bug.
+Of 461: 432 fixed, 9 refused, 7 left, 13 no bug.
 
 ## backups
 
@@ -130,6 +130,7 @@ Of 459: 430 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [DDL that had waited long and then gave up kept all later DDL on its table waiting](closer-keeps-its-turn-for-good.md) | fixed |
 | stop | [A commit whose client was told "unknown" never came to its end](commit-of-unknown-outcome-never-ends.md) | fixed |
 | stop | [Held cursors, prepared statements and settings took a node far past its memory](connections-kept-any-amount-of-memory.md) | fixed |
+| stop | [Thousands of clients at an empty sequence stopped the cluster for good](crowd-at-an-empty-sequence.md) | fixed |
 | stop | [Thousands of holders and waiters on one key delayed all commits](crowd-on-one-lock-delayed-everyone.md) | fixed |
 | stop | [Cursors over set-returning functions took a node far past its memory](cursors-keep-what-functions-returned.md) | fixed |
 | stop | [A role with CREATEDB could multiply the bound on definitions](definitions-are-bounded-by-database.md) | fixed |
@@ -504,6 +505,7 @@ Of 459: 430 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [Stores that were restarted on full disks never served again](full-stores-could-not-boot.md) | fixed |
 | stop | [Full stores that lack more than their reserves hold can't boot](full-stores-lack-more-than-their-reserves.md) | fixed |
 | stop | [A store that had lost nothing could take its disk for an old one](good-disk-passed-for-old.md) | fixed |
+| stop | [A cluster of 180 stores kept no leader](many-stores-kept-no-leader.md) | fixed |
 | stop | [With one store full and another dead, commits spent the reserve, and DROP hung](one-full-store-and-one-dead.md) | fixed |
 | stop | [With one store full and another silent, commits spend the reserve](one-full-store-and-one-silent.md) | fixed |
 | stop | [One request outlasted an audit's patience of 12 s](request-outlasted-twelve-seconds.md) | no bug |

@@ -74,7 +74,7 @@ fn inserts_of_unique_keys_read_a_leaf_only_once_and_no_duplicate_gets_past() {
             let write = Write { claim: Premise::Absent, ..put(*number, 1) };
             let answer = cluster.ask(transaction, commit([write]));
             cluster.end(transaction);
-            matches!(answer, Ok(Reply::Committed { .. }))
+            matches!(answer, Ok(Reply::Committed))
         };
         (offset..2 * ROWS).step_by(200).filter(is_inserted).count()
     };
