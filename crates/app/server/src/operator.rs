@@ -78,12 +78,22 @@ pub struct Piece {
 
 /// A transaction that checks nothing, and that happens once however often it is asked for. Its lane
 /// keeps the number of the last turn taken, and only a higher one is committed.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Turn {
     pub lane: Key,
     /// From 1.
     pub number: u64,
     pub changes: Vec<(RowKey, Change)>,
+    pub overlap: Overlap,
+}
+
+/// Lets a [`Turn`] be sent while those before it are under way.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Overlap {
+    /// Names some turns that were made to follow one another.
+    pub wave: u64,
+    /// If it is not the first of those: how many of its first changes it may lock at once. It then commits only right after the one before.
+    pub ahead: Option<usize>,
 }
 
 /// A point in the order of commits, with what is needed to find all commits up to it.

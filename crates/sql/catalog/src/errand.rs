@@ -178,6 +178,12 @@ impl Errand {
         }
     }
 
+    /// Says whether it has got all. If not, it has got none.
+    pub async fn acquire(&self, locks: Vec<tidepool_txn::KeyLock>) -> Result<bool> {
+        Ok(locks.is_empty()
+            || matches!(self.request(Request::Acquire(locks)).await?, Reply::Locked(_)))
+    }
+
     pub async fn call_dispenser(&self, sequence: TreeId, call: SequenceCall) -> Result<Values> {
         match self.request(Request::Sequence(sequence, call)).await? {
             Reply::Dispensed(dispensed) => Ok(dispensed.values),

@@ -37,6 +37,7 @@ mod supervision;
 mod tally;
 mod tasks;
 mod ticker;
+mod turns;
 mod views;
 mod vitals;
 mod watchdog;

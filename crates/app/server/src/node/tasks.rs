@@ -1,22 +1,17 @@
 //! The node's side of an [`crate::Operator`]'s tasks.
 
-use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
-use tidepool_base::{
-    Change, Edit, Field, Incarnation, Increment, Key, KeyRange, Moment, Row, RowBatch, TreeId,
-};
-use tidepool_catalog::{
-    Errand, RESTORE_STATE, inventory, news_of, table_locks_of_changes, trim_news,
-};
+use tidepool_base::{Incarnation, Key, KeyRange, Moment, RowBatch, TreeId};
+use tidepool_catalog::{Errand, inventory};
 use tidepool_net::Link;
 use tidepool_node::LiveShard;
 use tidepool_pgwire::Worker;
 use tidepool_txn::intent::Uncommitted;
-use tidepool_txn::{Engine, EngineError, Premise, RowKey, Scan, Write};
+use tidepool_txn::{Engine, EngineError, Scan};
 use tokio::time::sleep;
 
 use super::Process;
@@ -24,7 +19,7 @@ use super::engine::LocalEngine;
 use super::feed::{Refusal, read_rows};
 use crate::admin::{Question, answer};
 use crate::operator::Task;
-use crate::{Mark, Piece, Turn, Witness};
+use crate::{Mark, Piece, Witness};
 
 /// Sending a piece takes the node's thread for well under a millisecond.
 const PIECE_BYTES: usize = 1 << 20;
@@ -37,10 +32,9 @@ const MOST_PIECE_BYTES: usize = 16 << 20;
 /// Ends a piece among leaves that show nothing, so that a failure does not undo much work.
 const MOST_SCANS_PER_PIECE: usize = 32;
 const SIGN_OF_LIFE: Duration = Duration::from_secs(1);
-const NO_ROW: &str = "a row to add to is missing";
 const WATERMARK_POLLS: usize = 400;
 
-type Outcome<T> = Result<T, Box<dyn std::error::Error>>;
+pub(super) type Outcome<T> = Result<T, Box<dyn std::error::Error>>;
 
 /// Does the task on a link that was meant for the incarnation `me`.
 pub(super) async fn perform(
@@ -91,7 +85,13 @@ pub(super) async fn perform(
             reply_in_time(link, async { Ok(parcel.commit(&engine).await.map_err(Refusal::of)) })
                 .await
         }
-        Task::Turn(turn) => reply_in_time(link, tasks.take_turn(&turn)).await,
+        Task::Turn(turn) => {
+            let engine: Rc<dyn Engine> = tasks.engine.clone();
+            reply_in_time(link, async {
+                super::turns::take(&engine, tasks.begin()?, Arc::unwrap_or_clone(turn)).await
+            })
+            .await
+        }
         Task::Query(database, sql) => {
             reply(link, worker.query(database, &sql).await.map_err(Into::into)).await
         }
@@ -199,51 +199,6 @@ impl Tasks {
         }
         Err("some commit is not finishing".into())
     }
-
-    async fn take_turn(&self, turn: &Turn) -> Outcome<bool> {
-        let (errand, lane) =
-            (self.begin()?, RowKey { tree: RESTORE_STATE, key: turn.lane.clone() });
-        let (last, number) = (errand.lock(lane.clone()).await?, turn.number as i64);
-        if last.is_some_and(
-            |row| matches!(row.fields().next(), Some(Field::Integer(last)) if last >= number),
-        ) {
-            return Ok(false);
-        }
-        // As DDL does, it waits for those who are using a definition that it changes.
-        for table_lock in table_locks_of_changes(&errand, &turn.changes).await? {
-            errand.close(table_lock, true).await?;
-        }
-        let change = Change::Put(Row::from_iter([Field::Integer(number)]));
-        let mut writes = vec![Write { row: lane, change, claim: Premise::Held }];
-        let engine: Rc<dyn Engine> = self.engine.clone();
-        if let Some((row, item)) = news_of(&engine, turn.changes.iter().map(|it| &it.0)).await? {
-            _ = trim_news(&engine).await;
-            writes.push(Write { row, change: Change::Put(item), claim: Premise::Any });
-        }
-        for (row, change) in turn.changes.iter().cloned() {
-            writes.push(match change {
-                Change::Edit(ref edits) if has_distinct_columns(edits) => {
-                    let increment = Increment { edits: edits.clone(), guards: Vec::new() };
-                    Write { row, change, claim: Premise::escrow(increment) }
-                }
-                Change::Edit(edits) => {
-                    let found = errand.lock(row.clone()).await?;
-                    let edited = found.and_then(|found| Edit::apply_all(&edits, &found));
-                    Write { row, change: Change::Put(edited.ok_or(NO_ROW)?), claim: Premise::Held }
-                }
-                _ => Write { row, change, claim: Premise::Any },
-            });
-        }
-        match errand.commit_history(writes).await? {
-            true => Ok(true),
-            false => Err(NO_ROW.into()),
-        }
-    }
-}
-
-/// Escrow admits such edits whenever they can be made to the row, and need not fetch it.
-fn has_distinct_columns(edits: &[Edit]) -> bool {
-    edits.len() == 1 || BTreeSet::from_iter(edits.iter().map(Edit::column)).len() == edits.len()
 }
 
 /// Keeps as many rows as fit into a piece, at least one, and returns the key of the next.

@@ -443,7 +443,12 @@ fn a_turn_may_be_a_little_larger_than_the_largest_commit() {
         let row = RowKey { tree: TreeId(1 << 40 | number), key: Key::new() };
         (row, Change::Put(Row::from_iter([Field::Bytes(&[7; 1 << 20])])))
     };
-    let turn = Turn { lane: b"lane"[..].into(), number: 1, changes: (0..112).map(put).collect() };
+    let turn = Turn {
+        overlap: Default::default(),
+        lane: b"lane"[..].into(),
+        number: 1,
+        changes: (0..112).map(put).collect(),
+    };
     let operator = operator_of(&cluster);
     assert!(
         tokio::runtime::Runtime::new().unwrap().block_on(operator.take_turn(turn.into())).unwrap()

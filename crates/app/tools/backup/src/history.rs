@@ -75,7 +75,12 @@ impl<'a> Notes<'a> {
     pub async fn write(&self) -> bool {
         let writing = async {
             let number = self.operator.snapshot().await?.0;
-            let turn = Turn { lane: self.lane.clone(), number, changes: Vec::new() };
+            let turn = Turn {
+                overlap: Default::default(),
+                lane: self.lane.clone(),
+                number,
+                changes: Vec::new(),
+            };
             self.operator.take_turn(turn.into()).await?;
             let committed = self.operator.snapshot().await?;
             self.last.update(|last| last.max(Some(Note { number: number as i64, committed })));

@@ -21,6 +21,7 @@ mod target;
 #[cfg(test)]
 mod tests;
 mod trees;
+mod turns;
 mod uplink;
 
 use std::num::NonZeroUsize;

@@ -7,24 +7,24 @@ use std::cell::Cell;
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
-use tidepool_base::{Change, KeyRange, Row, TreeId};
-use tidepool_catalog::{OBJECTS, garbage_entry, standby_mark};
-use tidepool_server::{ClusterOptions, Milestone};
+use futures_util::{StreamExt, stream};
+use tidepool_base::{Change, KeyRange, TreeId};
+use tidepool_catalog::{OBJECTS, standby_mark};
+use tidepool_server::{ClusterOptions, Milestone, Turn};
 use tidepool_txn::RowKey;
 use tokio::time::{Instant, sleep};
 
-use crate::archive::{Archive, File, KeyOptions, Segment, Series};
-use crate::changes::{Changes, size_bytes};
+use crate::archive::{Archive, File, KeyOptions, Series, aside};
 use crate::plan::Wish;
 use crate::survey::Survey;
 use crate::target::{Position, Stage, State, Target};
 use crate::trees::Trees;
+use crate::turns::{Cursor, Schedule, TURNS_AT_ONCE, garbage};
 use crate::{Error, restore, survey};
 
 const POLL: Duration = Duration::from_millis(100);
 /// After this long without a segment, it looks for a series that has taken the place of its own.
 const SILENCE: Duration = Duration::from_secs(10);
-const BYTES_PER_TURN: usize = 4 << 20;
 
 #[derive(Clone, clap::Args)]
 pub struct StandbyOptions {
@@ -76,7 +76,7 @@ pub async fn standby(
         Err(error) if !error.may_pass() => return Err(error),
         _ => {}
     }
-    on_serving(follower.position.time);
+    on_serving(follower.at.position.time);
     let mut heard = Instant::now();
     while !stop.get() {
         match target.overriding_readers(options.max_delay.unsigned_abs(), follower.step()).await {
@@ -113,7 +113,7 @@ async fn take_over(target: &Target, archive: Option<&Archive>) -> Result<Promote
                 Some(archive) => {
                     let mut follower = Follower::load(target, archive).await?;
                     follower.catch_up().await?;
-                    (follower.turn, Stage::Promoting(follower.position), Vec::new())
+                    (follower.at.turn, Stage::Promoting(follower.at.position), Vec::new())
                 }
                 None => (turn, Stage::Promoting(position), Vec::new()),
             },
@@ -137,11 +137,6 @@ async fn take_over(target: &Target, archive: Option<&Archive>) -> Result<Promote
     }
 }
 
-/// Leaves a tree to the cluster's own garbage collector.
-fn garbage(tree: TreeId) -> (RowKey, Change) {
-    (garbage_entry(tree), Change::Put(Row::new()))
-}
-
 async fn trees_at(target: &Target, position: &Position) -> Result<Trees, Error> {
     let (mut rows, mut trees) = (Vec::new(), Trees::default());
     for tree in [OBJECTS, TreeId::SPILLS] {
@@ -159,10 +154,10 @@ struct Follower<'a> {
     target: &'a Target,
     archive: &'a Archive,
     series: Series,
-    /// These three are as of the last turn that the cluster is known to have taken.
-    turn: u64,
-    position: Position,
-    trees: Trees,
+    /// As of the last segment that the cluster is known to have taken.
+    at: Cursor,
+    /// The next, if it has been read meanwhile.
+    next: Option<Schedule>,
 }
 
 impl<'a> Follower<'a> {
@@ -181,82 +176,65 @@ impl<'a> Follower<'a> {
             target,
             archive,
             series: archive.series(position.series.clone()),
-            turn,
-            position,
-            trees,
+            at: Cursor { turn, position, trees },
+            next: None,
         })
     }
 
-    /// Applies the next segment, and says whether there was one.
+    /// Applies the next segments, and says whether there were any.
     async fn step(&mut self) -> Result<bool, Error> {
-        let segment = match self.series.segment(self.position.next_segment).await {
-            Err(Error::Missing(_)) => return Ok(false),
-            segment => segment?,
+        let Schedule { waves, end, .. } = match self.next.take() {
+            Some(schedule) => schedule,
+            None => match self.schedule(self.at.clone()).await {
+                Err(Error::Missing(_)) => return Ok(false),
+                schedule => schedule?,
+            },
         };
-        match self.apply(segment).await? {
-            true => {
-                self.target
-                    .operator
-                    .note(Milestone::Standby, crate::system_time(self.position.time))
-                    .await
-            }
+        let (taken, next) = tokio::join!(self.take_turns(waves, &end), self.schedule(end.clone()));
+        match taken? {
+            true => (self.at, self.next) = (end, next.ok()),
             false => *self = Follower::load(self.target, self.archive).await?,
         }
         Ok(true)
     }
 
-    /// Returns false if some turn was not ours, or may not have been.
-    async fn apply(&mut self, segment: Segment) -> Result<bool, Error> {
-        let (number, applied) = (self.position.next_segment, self.position.through);
-        if !(segment.after..=segment.through).contains(&applied) {
-            return Err(self.series.damaged(File::Log(number), "does not follow the one before"));
-        }
-        self.position.until = segment.until;
-        self.position.newest_incarnation =
-            self.position.newest_incarnation.max(segment.newest_incarnation);
-        let mut writes = segment.writes.into_iter().filter(|write| write.0 > applied).peekable();
-        let (mut changes, mut dead, mut commit) = (Changes::default(), Vec::new(), Vec::new());
-        let mut follows_outcome = false;
-        while let Some(&(timestamp, ..)) = writes.peek() {
-            let of_commit = std::iter::from_fn(|| writes.next_if(|write| write.0 == timestamp));
-            commit.extend(of_commit.map(|(_, row, change)| (row, change)));
-            // A large commit goes alone: beside others it might not fit into a record.
-            let bytes: usize = commit.iter().map(|(row, change)| size_bytes(row, change)).sum();
-            // So does an outcome: its intents must be in their pages before, and their rows must be older than the next.
-            let is_outcome = commit.iter().any(|(row, _)| row.tree == TreeId::OUTCOMES);
-            let must_wait = std::mem::replace(&mut follows_outcome, is_outcome)
-                || is_outcome
-                || changes.added_bytes + bytes > BYTES_PER_TURN
-                || !commit.iter().all(|(row, change)| changes.has_room_for(row, change));
-            if changes.added_bytes > 0
-                && must_wait
-                && !self.take_turn(std::mem::take(&mut changes), std::mem::take(&mut dead)).await?
-            {
-                return Ok(false);
+    async fn schedule(&self, start: Cursor) -> Result<Schedule, Error> {
+        let mut segment = self.series.segment(start.position.next_segment).await?;
+        let mut schedule = Schedule::new(start);
+        loop {
+            let (series, next) = (self.series.clone(), schedule.end.position.next_segment + 1);
+            match tokio::join!(
+                aside(move || schedule.with(segment, &series)),
+                self.series.segment(next)
+            ) {
+                (Ok(longer), Ok(next))
+                    if !longer.is_long() && next.after == longer.end.position.through =>
+                {
+                    (schedule, segment) = (longer, next)
+                }
+                (longer, _) => return longer,
             }
-            dead.extend(self.trees.follow(commit.iter().map(|(row, change)| (row, change)))?);
-            for (row, change) in commit.drain(..).filter(|it| self.trees.keeps(&it.0, &it.1)) {
-                changes.add(row, change).map_err(|it| it.in_segment(&self.series, number))?;
-            }
-            self.position.through = timestamp;
         }
-        (self.position.through, self.position.time) = (segment.through, segment.time);
-        self.position.next_segment += 1;
-        self.take_turn(changes, dead).await
     }
 
-    async fn take_turn(&mut self, changes: Changes, dead: Vec<TreeId>) -> Result<bool, Error> {
-        self.position.listed.clone_from(&self.trees.listed);
-        self.turn += 1;
-        let state = State { turn: self.turn, stage: Stage::Following(self.position.clone()) };
-        let kept = changes.by_key.into_iter().filter(|(row, _)| self.trees.is_kept(row.tree));
-        let dead = std::collections::BTreeSet::from_iter(dead);
-        self.target.advance(&state, kept.chain(dead.into_iter().map(garbage)).collect()).await
+    /// Returns false if some turn was not ours, or may not have been.
+    async fn take_turns(&self, waves: Vec<Vec<Turn>>, end: &Cursor) -> Result<bool, Error> {
+        for wave in waves {
+            let mut outcomes =
+                stream::iter(wave).map(|turn| self.target.take(turn)).buffered(TURNS_AT_ONCE);
+            while let Some(is_ours) = outcomes.next().await {
+                if !is_ours? {
+                    return Ok(false);
+                }
+            }
+        }
+        self.target.operator.note(Milestone::Standby, crate::system_time(end.position.time)).await;
+        Ok(true)
     }
 
     /// Of its series. A place that lacks what the standby has can't tell what else there is.
     async fn last_segment(&self) -> Result<u64, Error> {
-        let last = self.series.last_segment(self.position.next_segment - 1).await?;
+        let last = self.series.last_segment(self.at.position.next_segment - 1).await?;
         last.ok_or_else(|| Error::WrongPlace {
             place: self.archive.place.to_string(),
             series: self.series.name.clone(),
@@ -265,8 +243,10 @@ impl<'a> Follower<'a> {
 
     /// The other series that go further than the standby has come.
     async fn later_series(&self) -> Result<Vec<Survey>, Error> {
-        let (mut all, reach) =
-            (survey::all(self.archive).await?, survey::reach(&self.series, self.position.through));
+        let (mut all, reach) = (
+            survey::all(self.archive).await?,
+            survey::reach(&self.series, self.at.position.through),
+        );
         all.retain(|other| other.series.name != self.series.name && other.reach() > reach);
         Ok(all)
     }
@@ -274,11 +254,11 @@ impl<'a> Follower<'a> {
     /// Returns once the standby has every commit that the archive could restore.
     async fn catch_up(&mut self) -> Result<(), Error> {
         let last = self.last_segment().await?;
-        while self.position.next_segment <= last {
+        while self.at.position.next_segment <= last {
             if !self.step().await? {
                 return Err(self
                     .series
-                    .damaged(File::Log(self.position.next_segment), "is missing"));
+                    .damaged(File::Log(self.at.position.next_segment), "is missing"));
             }
         }
         match self.later_series().await?.into_iter().find(Survey::is_complete) {
@@ -289,13 +269,13 @@ impl<'a> Follower<'a> {
 
     /// Fails if the next segment will never come.
     async fn check_series(&self) -> Result<(), Error> {
-        let next = self.position.next_segment;
+        let next = self.at.position.next_segment;
         let looking = async {
             if self.last_segment().await? >= next {
                 return self.series.segment(next).await.map(drop);
             }
             match self.later_series().await?.iter().any(Survey::is_followed) {
-                true => Err(Error::Abandoned(self.position.time)),
+                true => Err(Error::Abandoned(self.at.position.time)),
                 false => Ok(()),
             }
         };

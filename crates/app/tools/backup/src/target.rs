@@ -54,6 +54,16 @@ pub(crate) struct State {
     pub stage: Stage,
 }
 
+impl State {
+    /// The turn that stores it along with `changes`.
+    pub fn into_turn(self, mut changes: Vec<(RowKey, Change)>) -> Turn {
+        let encoded = postcard::to_stdvec(&self).expect("it is plain data");
+        let row = Row::from_iter([tidepool_base::Field::Bytes(&encoded)]);
+        changes.push((RowKey { tree: RESTORE_STATE, key: STATE_KEY.into() }, Change::Put(row)));
+        Turn { lane: Lane::State.key(), number: self.turn, changes, overlap: Default::default() }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Stage {
     /// Earlier releases cut a restore into other turns, so this one can't go on from theirs.
@@ -152,7 +162,11 @@ impl Target {
         number: u64,
         changes: Vec<(RowKey, Change)>,
     ) -> Result<bool, Error> {
-        let turn = std::sync::Arc::new(Turn { lane: lane.key(), number, changes });
+        self.take(Turn { lane: lane.key(), number, changes, overlap: Default::default() }).await
+    }
+
+    pub async fn take(&self, turn: Turn) -> Result<bool, Error> {
+        let turn = std::sync::Arc::new(turn);
         persist(async || Ok(self.operator.take_turn(turn.clone()).await?)).await
     }
 
@@ -160,12 +174,9 @@ impl Target {
     pub async fn advance(
         &self,
         state: &State,
-        mut changes: Vec<(RowKey, Change)>,
+        changes: Vec<(RowKey, Change)>,
     ) -> Result<bool, Error> {
-        let encoded = postcard::to_stdvec(state).expect("it is plain data");
-        let row = Row::from_iter([tidepool_base::Field::Bytes(&encoded)]);
-        changes.push((RowKey { tree: RESTORE_STATE, key: STATE_KEY.into() }, Change::Put(row)));
-        self.apply(Lane::State, state.turn, changes).await
+        self.take(state.clone().into_turn(changes)).await
     }
 
     /// A turn that changes a definition waits for the sessions that are using it, and all later turns

@@ -23,7 +23,7 @@ pub(crate) struct Listed {
     temporary: BTreeSet<TreeId>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Trees {
     by_object: BTreeMap<Key, Vec<TreeId>>,
     named: BTreeSet<TreeId>,

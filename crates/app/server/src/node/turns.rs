@@ -1,0 +1,85 @@
+//! Taking a [`Turn`] of a restore, a standby or a backup.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tidepool_base::{Change, Edit, Field, Increment, Row};
+use tidepool_catalog::{Errand, RESTORE_STATE, news_of, table_locks_of_changes, trim_news};
+use tidepool_txn::{Engine, LockMode, Premise, RowKey, Write};
+use tokio::time::{Instant, sleep};
+
+use super::tasks::Outcome;
+use crate::{Overlap, Turn};
+
+const NO_ROW: &str = "a row to add to is missing";
+const POLL: Duration = Duration::from_millis(1);
+/// Another run's turn may be waiting for a lock that was taken ahead.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// Says whether it has committed now.
+pub(super) async fn take(engine: &Rc<dyn Engine>, errand: Errand, turn: Turn) -> Outcome<bool> {
+    let Turn { lane, number, changes, overlap: Overlap { wave, ahead } } = turn;
+    let (lane, number, wave) =
+        (RowKey { tree: RESTORE_STATE, key: lane }, number as i64, wave as i64);
+    let mut locked = 0;
+    if let Some(ahead) = ahead {
+        let lock = |(row, change): &(RowKey, Change)| {
+            let mode =
+                if *change == Change::Delete { LockMode::Update } else { LockMode::NoKeyUpdate };
+            Some((row.clone(), mode, premise_of(change)?))
+        };
+        if errand.acquire(changes.iter().take(ahead).filter_map(lock).collect()).await? {
+            locked = ahead;
+        }
+        let deadline = Instant::now() + PATIENCE;
+        while last_turn(errand.read(lane.clone(), None).await?).0 < number - 1
+            && Instant::now() < deadline
+        {
+            sleep(POLL).await;
+        }
+    }
+    let last = last_turn(errand.lock(lane.clone()).await?);
+    if last.0 >= number || ahead.is_some() && last != (number - 1, wave) {
+        return Ok(false);
+    }
+    // As DDL does, it waits for those who are using a definition that it changes.
+    for table_lock in table_locks_of_changes(&errand, &changes).await? {
+        errand.close(table_lock, true).await?;
+    }
+    let change = Change::Put(Row::from_iter([number, wave].map(Field::Integer)));
+    let mut writes = vec![Write { row: lane, change, claim: Premise::Held }];
+    if let Some((row, item)) = news_of(engine, changes.iter().map(|it| &it.0)).await? {
+        _ = trim_news(engine).await;
+        writes.push(Write { row, change: Change::Put(item), claim: Premise::Any });
+    }
+    for (index, (row, change)) in changes.into_iter().enumerate() {
+        writes.push(match (premise_of(&change), change) {
+            (Some(_), change) if index < locked => Write { row, change, claim: Premise::Held },
+            (None, Change::Edit(edits)) => {
+                let found = errand.lock(row.clone()).await?;
+                let edited = found.and_then(|found| Edit::apply_all(&edits, &found));
+                Write { row, change: Change::Put(edited.ok_or(NO_ROW)?), claim: Premise::Held }
+            }
+            (claim, change) => Write { row, change, claim: claim.unwrap_or(Premise::Any) },
+        });
+    }
+    match errand.commit_history(writes).await? {
+        true => Ok(true),
+        false => Err(NO_ROW.into()),
+    }
+}
+
+/// Its number and its wave.
+fn last_turn(lane: Option<Row>) -> (i64, i64) {
+    let mut fields = lane.iter().flat_map(Row::fields);
+    let mut number = || if let Some(Field::Integer(it)) = fields.next() { it } else { 0 };
+    (number(), number())
+}
+
+/// Escrow admits edits of distinct columns whenever they can be made. For others the row must be fetched.
+fn premise_of(change: &Change) -> Option<Premise> {
+    let Change::Edit(edits) = change else { return Some(Premise::Any) };
+    (edits.len() == 1 || BTreeSet::from_iter(edits.iter().map(Edit::column)).len() == edits.len())
+        .then(|| Premise::escrow(Increment { edits: edits.clone(), guards: Vec::new() }))
+}
