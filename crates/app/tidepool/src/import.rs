@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use tidepool_import::{CutOver, Imported, News, Options, Unsupported};
+use tidepool_import::{CutOver, GoBackOptions, Imported, News, Options, Unsupported};
 
 pub fn run(options: &Options) -> anyhow::Result<ExitCode> {
     let rehearsed = "The rehearsal succeeded. Nothing was changed.";
@@ -10,16 +10,8 @@ pub fn run(options: &Options) -> anyhow::Result<ExitCode> {
         match tidepool_import::follow(options, &tell)? {
             None if options.dry_run => println!("{rehearsed}"),
             None => println!("The cutover is another run's."),
-            Some(CutOver { pause, verified, unverified }) => {
-                list(&verified);
-                let (count, seconds) = (verified.len(), pause.as_secs_f64());
-                let tables = count + unverified.len();
-                println!(
-                    "These {count} of the {tables} tables were compared again at the cutover."
-                );
-                if !unverified.is_empty() {
-                    println!("These were not: {}.", unverified.join(", "));
-                }
+            Some(done) => {
+                let seconds = report(&done);
                 println!(
                     "Cut over in {seconds:.1} s. The source is read-only, and admits only superusers. Send the clients to tidepool."
                 );
@@ -39,6 +31,25 @@ pub fn run(options: &Options) -> anyhow::Result<ExitCode> {
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+pub fn go_back(options: &GoBackOptions) -> anyhow::Result<ExitCode> {
+    let seconds = report(&tidepool_import::go_back(options, &tell)?);
+    println!("Went back in {seconds:.1} s. Send the clients to PostgreSQL.");
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Returns the pause in seconds.
+fn report(CutOver { pause, verified, unverified }: &CutOver) -> f64 {
+    list(verified);
+    let (count, tables) = (verified.len(), verified.len() + unverified.len());
+    if tables > 0 {
+        println!("These {count} of the {tables} tables were compared again at the cutover.");
+    }
+    if !unverified.is_empty() {
+        println!("These were not: {}.", unverified.join(", "));
+    }
+    pause.as_secs_f64()
 }
 
 fn tell(news: News<'_>) {

@@ -75,6 +75,8 @@ enum Command {
     AcceptLoss(operate::AcceptLoss),
     /// Copy a PostgreSQL database into a cluster and verify the copy, or follow it until a cutover
     Import(tidepool_import::Options),
+    /// Return to the PostgreSQL database that has followed the cluster since an import with --way-back
+    GoBack(tidepool_import::GoBackOptions),
     /// Load, run and audit a bank, on tidepool or on PostgreSQL
     #[command(subcommand)]
     Workload(workload::Workload),
@@ -111,6 +113,7 @@ fn main() -> ExitCode {
         Command::Check(check) => check.start_logging().and_then(operate::Check::run),
         Command::AcceptLoss(accept_loss) => accept_loss.run(),
         Command::Import(options) => import::run(&options),
+        Command::GoBack(options) => import::go_back(&options),
         Command::Workload(workload) => workload.run(),
     };
     outcome.unwrap_or_else(|error| {

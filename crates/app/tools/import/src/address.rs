@@ -36,8 +36,8 @@ pub(crate) struct Address {
     own_settings: &'static str,
     pub config: Config,
     pub tls: ClientConfig,
-    ssl_mode: String,
-    root_certificate: Option<String>,
+    pub ssl_mode: String,
+    pub root_certificate: Option<String>,
 }
 
 impl Address {

@@ -23,6 +23,7 @@ mod printable;
 mod rows;
 mod schema;
 mod settings;
+mod way_back;
 
 use indicatif::{ProgressBar, ProgressIterator, ProgressStyle};
 use postgres::error::DbError;
@@ -36,6 +37,7 @@ pub use error::Error;
 pub use follow::{CutOver, follow};
 use owners::StandIns;
 use schema::{Schema, Stage};
+pub use way_back::{GoBackOptions, go_back};
 
 #[derive(Clone, clap::Args)]
 #[command(
@@ -75,6 +77,11 @@ pub struct Options {
     /// With --follow: once caught up, make the source read-only, end its sessions, and finish
     #[arg(long, env = "TIDEPOOL_CUT_OVER", requires = "follow")]
     cut_over: bool,
+    /// With --cut-over: have the source follow the target from then on, for `tidepool go-back`. libpq's keywords, such as
+    /// host=..., say how the source reaches the target, if not as --to does
+    #[arg(long, env = "TIDEPOOL_WAY_BACK", requires = "cut_over", value_name = "KEYWORDS")]
+    #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "")]
+    way_back: Option<String>,
 }
 
 /// What an import says while it works.
@@ -165,7 +172,7 @@ pub fn import(options: &Options, tell: &dyn Fn(News<'_>)) -> Result<Option<Impor
             object.create(&mut builder)?;
         }
     }
-    copy_sequences(&mut anchor, &mut builder, &schema)?;
+    copy_sequences(&mut anchor, &mut builder, |it| schema.creates(it))?;
     let mut finishing = builder.transaction()?;
     schema.finish(&mut finishing)?;
     finishing.commit()?;
@@ -196,9 +203,13 @@ fn survey(source: &mut Client, target: &mut Transaction<'_>) -> Result<Differenc
 }
 
 /// Sequences ignore snapshots. Read after the rows, they are at least as far as any of them.
-fn copy_sequences(source: &mut Client, target: &mut Client, schema: &Schema) -> Result<(), Error> {
+fn copy_sequences(
+    source: &mut Client,
+    target: &mut Client,
+    is_wanted: impl Fn(u32) -> bool,
+) -> Result<(), Error> {
     let sequences = "SELECT oid, oid::regclass::text FROM pg_class WHERE relkind = 'S'";
-    for sequence in source.query(sequences, &[])?.iter().filter(|it| schema.creates(it.get(0))) {
+    for sequence in source.query(sequences, &[])?.iter().filter(|it| is_wanted(it.get(0))) {
         // `pg_sequences` has no value for one that was set but not drawn from since.
         let name: &str = sequence.get(1);
         let state = source.query_one(&format!("SELECT last_value, is_called FROM {name}"), &[])?;

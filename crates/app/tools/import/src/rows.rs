@@ -249,3 +249,38 @@ pub(crate) fn in_parallel<Item: Sync, Connections, Output: Send>(
     progress.abandon();
     Ok(outputs?.into_iter().flatten().collect())
 }
+
+pub(crate) fn compare(table: &Table, sent: Checksum, stored: Checksum) -> Result<u64, Error> {
+    let table = table.quoted_name.clone();
+    (sent == stored).then_some(sent.rows).ok_or(Error::Mismatch {
+        table,
+        sent: sent.rows,
+        stored: stored.rows,
+    })
+}
+
+/// The tables that were compared, with their numbers of rows, and the others.
+pub(crate) type Compared = (Vec<(String, u64)>, Vec<String>);
+
+/// For while both sides stand still. It begins no table after `time`.
+pub(crate) fn compare_smallest(
+    mut tables: Vec<Table>,
+    source: &mut Client,
+    target: &mut Client,
+    time: std::time::Duration,
+) -> Result<Compared, Error> {
+    /// Neither side takes longer than a few seconds over a table of this size.
+    const MOST_BLOCKS: i64 = 8192;
+    tables.sort_by_key(|table| table.blocks);
+    let (began, mut verified, mut unverified) = (std::time::Instant::now(), Vec::new(), Vec::new());
+    for table in tables {
+        if table.blocks > MOST_BLOCKS || began.elapsed() > time {
+            unverified.push(table.quoted_name);
+            continue;
+        }
+        let sent = Checksum::read(source, &table, None)?;
+        let rows = compare(&table, sent, Checksum::read(target, &table, None)?)?;
+        verified.push((table.quoted_name, rows));
+    }
+    Ok((verified, unverified))
+}

@@ -7,20 +7,17 @@ use postgres::types::PgLsn;
 use postgres::{Client, Transaction};
 
 use super::progress::Stage;
-use super::rows::compare;
 use super::stream::Stream;
 use super::walsender::Lsn;
 use super::{CutOver, Import, current_schema};
 use crate::access::{Access, Occasion, take_back};
 use crate::address::{APPLICATION, Address};
 use crate::differences::Differences;
-use crate::rows::{Checksum, list_tables};
+use crate::rows::{compare_smallest, list_tables};
 use crate::{Error, News, copy_sequences};
 
 /// While the source stands still, its smallest tables are compared once more, for about this long.
 const VERIFYING_TIME: Duration = Duration::from_secs(3);
-/// Neither side takes longer than the rest of the ten seconds over a table of this many blocks.
-const MAX_VERIFIED_BLOCKS: i64 = 8192;
 
 impl Import<'_> {
     pub(super) fn cut_over(&mut self, stream: Stream<'_>) -> Result<CutOver, Error> {
@@ -52,27 +49,22 @@ impl Import<'_> {
     ) -> Result<CutOver, Error> {
         self.check_source()?;
         stream.apply_until(end, None, &mut self.keeper, &mut self.progress)?;
-        copy_sequences(&mut self.reader, &mut self.keeper, self.schema)?;
+        copy_sequences(&mut self.reader, &mut self.keeper, |it| self.schema.creates(it))?;
 
         let mut tables = list_tables(&mut self.reader)?;
-        tables.sort_by_key(|table| table.blocks);
-        let (verifying, mut verified, mut unverified) = (Instant::now(), Vec::new(), Vec::new());
-        for table in tables {
-            if !self.replicas.contains_key(&table.relation) {
-                continue;
-            } else if table.blocks > MAX_VERIFIED_BLOCKS || verifying.elapsed() > VERIFYING_TIME {
-                unverified.push(table.quoted_name);
-                continue;
-            }
-            let sent = Checksum::read(&mut self.reader, &table, None)?;
-            let rows = compare(&table, sent, Checksum::read(&mut self.keeper, &table, None)?)?;
-            verified.push((table.quoted_name, rows));
-        }
+        tables.retain(|table| self.replicas.contains_key(&table.relation));
+        let (verified, unverified) =
+            compare_smallest(tables, &mut self.reader, &mut self.keeper, VERIFYING_TIME)?;
         let last = flush(&mut self.reader)?;
         if stream.has_changes_before(last, &self.progress)? {
             return Err(Error::Unfit("a superuser or a background worker has written to the source though it is closed; stop it, and cut over again".into()));
         }
 
+        crate::way_back::make_slot(
+            &mut self.reader,
+            &mut self.keeper,
+            self.options.way_back.is_some(),
+        )?;
         let mut transaction = self.keeper.transaction()?;
         carry(self.source, &mut self.reader, &self.progress.undo, &mut transaction)?
             .report(self.options, self.tell)?;

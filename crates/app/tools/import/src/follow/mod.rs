@@ -120,7 +120,7 @@ fn attempt(
         None if slot.is_some() => return Ok(()),
         Some(_) if options.dry_run => return Ok(()),
         Some(Progress { stage: Stage::CutOver, name, .. }) => {
-            return clean_up(name, &mut reader, &mut keeper);
+            return clean_up(name, &mut reader, &mut keeper, target, options);
         }
         Some(progress) => {
             *slot = Some(progress.name.clone());
@@ -165,7 +165,7 @@ fn attempt(
     }
     if let Some(stream) = import.keep_up(watch)? {
         *done = Some(import.cut_over(stream)?);
-        clean_up(&import.progress.name, &mut import.reader, &mut import.keeper)?;
+        clean_up(&import.progress.name, &mut import.reader, &mut import.keeper, target, options)?;
     }
     Ok(())
 }
@@ -268,8 +268,20 @@ fn create_tables(
     Ok(progress)
 }
 
-fn clean_up(name: &str, source: &mut Client, target: &mut Client) -> Result<(), Error> {
+fn clean_up(
+    name: &str,
+    source: &mut Client,
+    target: &mut Client,
+    address: &Address,
+    options: &Options,
+) -> Result<(), Error> {
     drop_slot(name, source)?;
+    crate::way_back::subscribe(
+        source,
+        target,
+        address,
+        options.way_back.as_deref().unwrap_or_default(),
+    )?;
     Progress::remove(target)
 }
 

@@ -3,9 +3,10 @@
 use postgres::Client;
 
 use super::replica::Replica;
-use super::rows::{Point, compare};
+use super::rows::Point;
 use super::stream::Stream;
 use super::{Import, schema_at};
+use crate::rows::compare;
 use crate::rows::{Checksum, Table, copy_piece, list_tables, rewritten_tables};
 use crate::schema::{Object, Schema, Stage};
 use crate::{Error, News};

@@ -11,7 +11,7 @@ use super::progress::Piece;
 use super::replica::Replica;
 use super::walsender::{Lsn, WalSender};
 use crate::address::Address;
-use crate::rows::{self, Checksum, Table, copy_piece, in_parallel, list_tables};
+use crate::rows::{self, Checksum, compare, copy_piece, in_parallel, list_tables};
 use crate::{Error, progress};
 
 /// A snapshot of the source that sees exactly what committed before `position`.
@@ -132,13 +132,4 @@ pub(super) fn verify(
         Ok((relation, compare(&replicas[&relation].table, sent, stored)?))
     };
     sides.into_iter().map(compare).collect()
-}
-
-pub(super) fn compare(table: &Table, sent: Checksum, stored: Checksum) -> Result<u64, Error> {
-    let table = table.quoted_name.clone();
-    (sent == stored).then_some(sent.rows).ok_or(Error::Mismatch {
-        table,
-        sent: sent.rows,
-        stored: stored.rows,
-    })
 }
