@@ -14,7 +14,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import Any, NamedTuple
 
-from . import links, neighbours, processes
+from . import followers, links, neighbours, processes
 from .cases import BenchmarkError, Case
 from .costs import Meter
 from .servers import Tidepool
@@ -26,7 +26,7 @@ SIGNALS = {"kill": signal.SIGKILL, "term": signal.SIGTERM, "pause": signal.SIGST
 OF_LINKS = ["delay", "lose", "cut", "flap", "silence"]
 OF_PROCESSES = [*SIGNALS, *OF_LINKS, "stutter", "crashloop", "wipe", "swap", "restart"]
 OF_NEIGHBOURS = ["login", "flood", "hog"]
-ACTIONS = [*OF_PROCESSES, *OF_NEIGHBOURS, "heal", "roll", "churn", "backup", "add", "forget"]
+ACTIONS = [*OF_PROCESSES, *OF_NEIGHBOURS, "heal", "roll", "churn", "backup", "follow", "add", "forget"]
 COUNT, DUTY_CYCLE = r"[1-9]\d*", r"[1-9]\d*/[1-9]\d*"
 # What must follow these actions, as a pattern and as an example. The others take only a target.
 FORMS = {
@@ -97,6 +97,9 @@ class Faults:
         for event in self.schedule:
             if event.target == "all" and event.action in ("delay", "lose"):
                 self.victims["all"] = []
+            elif (event.action, event.target) == ("follow", "standby"):
+                self.archive = self.back_up(True)
+                self.early = shutil.copytree(self.archive, f"{self.archive}-early")
             elif event.action in OF_PROCESSES and not self.victims.get(event.target):
                 self.victims[event.target] = [it for name in event.target.split("+") for it in self.find(name)]
         if actions & set(OF_LINKS):
@@ -173,6 +176,7 @@ class Faults:
             "flood": ("", lambda: self.flood(int(target), int(event.argument))),
             "hog": ("", lambda: neighbours.hog_cores(*event.duty_cycle(), is_healed)),
             "backup": ("backup complete", lambda: self.back_up(target == "follow")),
+            "follow": ("", lambda: self.notes.append(self.follow(target))),
             "add": ("stores added", self.add_stores),
         }
         if action in whole:
@@ -258,7 +262,7 @@ class Faults:
                 with suppress(OSError), path.open() as file:
                     os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
-    def back_up(self, follows: bool) -> None:
+    def back_up(self, follows: bool) -> str:
         archive = tempfile.mkdtemp(dir=self.trial.scratch)
         command = [str(self.cluster.program), "backup", f"--dir={self.cluster.folder}", f"--to={archive}"]
         backup = subprocess.Popen(
@@ -268,6 +272,12 @@ class Faults:
         self.cluster.strangers.append(("backup", backup))
         if not (backup.stdout and backup.stdout.readline()):  # which says that it is complete
             raise BenchmarkError("the backup failed")
+        return archive
+
+    def follow(self, what: str) -> str:
+        if what == "standby":
+            return followers.replay_on_standby(self.trial, self.cluster, self.early, self.archive, self.is_over)
+        return followers.follow_feed(self.trial, self.cluster, self.is_over)
 
     def add_stores(self) -> None:
         """Starts three empty stores, and waits until they have their share."""

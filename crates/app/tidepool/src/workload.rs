@@ -4,7 +4,9 @@
 use std::process::ExitCode;
 
 use clap::Subcommand;
-use tidepool_workload::{AuditOptions, Check, HistoryOptions, LoadOptions, RunOptions, Second};
+use tidepool_workload::{
+    AuditOptions, Check, FollowOptions, HistoryOptions, LoadOptions, RunOptions, Second,
+};
 
 use crate::operate::Whereabouts;
 
@@ -26,6 +28,8 @@ pub enum Workload {
     Run(RunOptions),
     /// Check that the bank's tables agree with each other
     Audit(AuditOptions),
+    /// Read the bank's change feed until the input ends, check it, and print its lag as JSON
+    Follow(FollowOptions),
 }
 
 impl Workload {
@@ -43,6 +47,12 @@ impl Workload {
                 true
             }
             Workload::Run(options) => run(&options)?,
+            Workload::Follow(options) => {
+                let end_of_input = || drop(std::io::read_to_string(std::io::stdin()));
+                let followed = tidepool_workload::follow(&options, end_of_input)?;
+                println!("{}", serde_json::to_string(&followed)?);
+                followed.is_complete
+            }
             Workload::Audit(options) => show_audit(&tidepool_workload::audit(&options)?),
         };
         Ok(crate::exit_code(passed))

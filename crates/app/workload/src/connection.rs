@@ -24,6 +24,14 @@ pub(crate) struct Connection {
 
 impl Connection {
     pub async fn open(target: &Target, endpoint: &str) -> Result<Connection, Error> {
+        Connection::open_with(target, endpoint, &[]).await
+    }
+
+    pub async fn open_with(
+        target: &Target,
+        endpoint: &str,
+        settings: &[(&str, &str)],
+    ) -> Result<Connection, Error> {
         let open = async {
             let socket = TcpStream::connect(endpoint).await?;
             socket.set_nodelay(true)?;
@@ -32,7 +40,10 @@ impl Connection {
                 Login::new(&target.user, password.as_deref().map(str::as_bytes), Methods::Scram);
             let parameters =
                 [("database", target.database.as_str()), ("application_name", "tidepool workload")];
-            let mut connection = Connection { socket, client: Client::start(login, &parameters)? };
+            let mut connection = Connection {
+                socket,
+                client: Client::start(login, &[&parameters, settings].concat())?,
+            };
             connection.log_in(password.is_some()).await?;
             Ok(connection)
         };
@@ -64,7 +75,7 @@ impl Connection {
     }
 
     /// Sends the output before it waits.
-    async fn receive(&mut self) -> io::Result<Message> {
+    pub async fn receive(&mut self) -> io::Result<Message> {
         loop {
             if let Some(message) = self.client.next_message()? {
                 return Ok(message);

@@ -13,6 +13,10 @@ impl PageCache {
         self.pool.checkpoints.set_horizon(watermark, horizon, is_hurried);
     }
 
+    pub fn prunes_through(&self) -> Option<Timestamp> {
+        self.pool.checkpoints.horizon.as_ref().map(|horizon| horizon.through)
+    }
+
     /// To be called for each round of the epoch, before this shard reports, with the newest timestamp
     /// and how far logs may be trimmed.
     pub fn begin_round(&mut self, issued: Timestamp, saved_through: Timestamp) {

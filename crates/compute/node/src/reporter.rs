@@ -1,6 +1,6 @@
 //! Every shard's side of the rounds that the coordinator leads (`coordinator/rounds.rs`).
 
-use tidepool_base::{Incarnation, Timestamp};
+use tidepool_base::{Incarnation, Timestamp, planted};
 use tidepool_cache::Wait;
 
 use crate::services::Services;
@@ -8,7 +8,7 @@ use crate::transactions::open::Transactions;
 use crate::transport::merge::Part;
 use crate::transport::message::{Report, Round};
 use crate::wal::archive::Holds;
-use crate::wal::retention::{Retention, keeper};
+use crate::wal::retention::{Retention, scribe};
 
 #[derive(Default)]
 pub struct Reporter {
@@ -48,13 +48,18 @@ impl Reporter {
         shard.table_locks.report_waits(shard.me, transactions.entering(), &mut self.waits);
         let held_after = self.holds.limit(shard.now, round.some_log_is_full);
         let needed_after =
-            match shard.config.serves_feed && keeper(&shard.standing.view) == Some(shard.me) {
+            match shard.config.serves_feed && scribe(&shard.standing.view) == Some(shard.me) {
                 true => self.retention.limit(shard.table_locks.schema_version, round),
                 false => Timestamp::MAX,
             };
+        let prunable = installed_through.min(if planted!(feed_holds_no_versions) {
+            Timestamp::MAX
+        } else {
+            needed_after
+        });
         let report = Report {
             installed_through,
-            horizon: transactions.report_horizon(shard, installed_through.min(needed_after)),
+            horizon: transactions.report_horizon(shard, prunable),
             saved_through: shard.cache.report_saved().min(held_after).min(needed_after),
             has_long_log: shard.log.size_bytes() > shard.config.max_log_bytes / 3,
             has_full_log: shard.log.ordinary_bytes() > shard.config.max_log_bytes / 8 * 7,

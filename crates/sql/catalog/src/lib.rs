@@ -103,7 +103,7 @@ pub use sequence::sequence_position;
 pub use session::{CatalogSession, InUse, Mark, Scanning};
 pub use snapshot::{Catalog, Relation};
 pub use statistics::Statistics;
-pub use stored::{GARBAGE, OBJECTS, curtain};
+pub use stored::{GARBAGE, OBJECTS, TRANSACTION_NUMBERS, curtain};
 pub use stored_sql::{Place, StoredSql};
 pub use table::{
     Answers, Check, Column, ColumnDefault, Deferrable, Enabled, Exclusion, ForeignKey, Index,

@@ -29,7 +29,7 @@ pub(crate) const OBJECT_IDS: TreeId = TreeId(2);
 /// See [`crate::garbage`].
 pub const GARBAGE: TreeId = TreeId::GARBAGE;
 /// See [`crate::transaction_ids`].
-pub(crate) const TRANSACTION_NUMBERS: TreeId = TreeId(4);
+pub const TRANSACTION_NUMBERS: TreeId = TreeId(4);
 /// See [`crate::temporary::register`].
 pub(crate) const TEMPORARY_OBJECTS: TreeId = TreeId(5);
 /// See [`crate::news`].

@@ -19,7 +19,7 @@ use crate::record::LEAST_WIDTH;
 use crate::segments::{pause, put, read_all};
 
 pub const MAX_SLOTS: usize = 100;
-/// No one enters it. Closing it raises every node's schema version, which makes the keeper hold the logs.
+/// No one enters it. Closing it raises every node's schema version, which makes the scribe hold the logs.
 const ANNOUNCEMENT: TableLock = TableLock { id: 1, ..FEED_LOCK };
 /// A user that has just left may take this many pauses to let go.
 const PAUSES_FOR_LAST_USER: usize = 50;

@@ -90,11 +90,6 @@ impl Session {
                 "a snapshot-importing transaction must have isolation level SERIALIZABLE or REPEATABLE READ"
             );
         }
-        if !self.block.modes.read_only {
-            return Err(SqlError::unsupported(
-                "importing a snapshot into a transaction that is not READ ONLY",
-            ));
-        }
         self.begin(None).await?;
         let given = u64::from_str_radix(name, 16).ok().filter(|_| name.len() == 16);
         match given.map(tidepool_base::Timestamp) {
@@ -102,6 +97,8 @@ impl Session {
                 if self.catalog.import_snapshot(self.transaction(), snapshot).await? =>
             {
                 self.block.has_queried = true;
+                // It does not hold the snapshot, and so could not tell what others have written since.
+                self.block.modes.read_only = true;
                 Ok(())
             }
             _ => bail!(INVALID_PARAMETER_VALUE, "invalid snapshot identifier: \"{name}\""),

@@ -28,6 +28,8 @@ pub struct Connection {
     pub shown: Vec<i64>,
     /// The payload of every notification.
     pub notifications: Vec<i64>,
+    /// While [`Self::texts`] runs.
+    texts: Option<Vec<Vec<String>>>,
 }
 
 impl Connection {
@@ -63,7 +65,16 @@ impl Connection {
             }
         }
         let (copy_data, is_committing, is_broken, shown, notifications) = Default::default();
-        Ok(Connection { stream, client, copy_data, is_committing, is_broken, shown, notifications })
+        Ok(Connection {
+            stream,
+            client,
+            copy_data,
+            is_committing,
+            is_broken,
+            shown,
+            notifications,
+            texts: None,
+        })
     }
 
     pub fn is_in_transaction(&self) -> bool {
@@ -72,6 +83,13 @@ impl Connection {
 
     pub fn query(&mut self, sql: &str) -> Result<Rows, Answer> {
         self.exchange(|client| client.query(sql))
+    }
+
+    pub fn texts(&mut self, sql: &str) -> Result<Vec<Vec<String>>, Answer> {
+        self.texts = Some(Vec::new());
+        let outcome = self.query(sql);
+        let texts = self.texts.take().unwrap_or_default();
+        outcome.map(|_| texts)
     }
 
     /// For a query that must give just these values.
@@ -120,6 +138,13 @@ impl Connection {
         loop {
             match self.client.receive(&mut self.stream) {
                 Ok(Message::DataRow(row)) => {
+                    let text = |value: io::Result<Option<&[u8]>>| {
+                        String::from_utf8_lossy(value.ok().flatten().unwrap_or_default())
+                            .into_owned()
+                    };
+                    self.texts
+                        .iter_mut()
+                        .for_each(|texts| texts.push(values(&row).map(text).collect()));
                     let row = integers(&row);
                     self.shown.extend(&row);
                     rows.push(row);

@@ -162,6 +162,7 @@ impl World {
             Input::Tick => {
                 let interval = millis(4) + self.random.up_to(millis(4));
                 self.schedule(process, interval, Input::Tick);
+                self.keep_feed(process);
             }
             Input::Flush => node.is_flush_due = false,
             Input::Leave => {

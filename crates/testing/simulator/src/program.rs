@@ -50,6 +50,7 @@ pub trait Program {
     }
     /// The present incarnation of each thread that has one.
     fn shards(&self) -> Vec<&LiveShard>;
+    fn first_shard(&mut self) -> Option<&mut LiveShard>;
     /// Why it is not serving, if it is not.
     fn waiting_for(&mut self, now: Moment) -> Option<String>;
 

@@ -228,7 +228,7 @@ impl Shape {
 
 fn node_config(random: &mut Random, seed: u64) -> Config {
     Config {
-        serves_feed: false,
+        serves_feed: seed % 11 == 6,
         cache: CacheConfig {
             placement: random.pick(&[Placement::Pages, Placement::Operations, Placement::Adaptive]),
             cache_bytes: random.pick(&[4 << 10, 16 << 10, 64 << 10, 1 << 30]),

@@ -95,6 +95,8 @@ pub struct World {
     pub history: History,
     pub membership: Membership,
     pub stored_pages: StoredPages,
+    /// See `invariants/feed.rs`.
+    pub feed_through: tidepool_base::Timestamp,
     pub events: u64,
     pub counts: BTreeMap<&'static str, u64>,
     violation: Option<Violation>,
@@ -118,6 +120,7 @@ impl World {
             history: History::default(),
             membership: Membership::default(),
             stored_pages: StoredPages::default(),
+            feed_through: Default::default(),
             events: 0,
             counts: BTreeMap::new(),
             violation: None,

@@ -2,10 +2,20 @@
 //! `journal/audits/` has longer campaigns, with every fault in every placement mode.
 
 use tidepool_blackbox::Fault::{self, *};
-use tidepool_blackbox::{Campaign, Load, Shape, check, figures};
+use tidepool_blackbox::{Campaign, Load, Plan, Shape, check, figures};
 use tidepool_testbed::Ports;
 
 fn audit(placement: &str, cache_mib: u32, journal_clients: usize, faults: &[Fault]) {
+    audit_beside(&Plan::default(), placement, cache_mib, journal_clients, faults);
+}
+
+fn audit_beside(
+    plan: &Plan,
+    placement: &str,
+    cache_mib: u32,
+    journal_clients: usize,
+    faults: &[Fault],
+) {
     let (ports, mut scratch) = (Ports::reserve(), tempfile::tempdir().unwrap());
     let small = Shape::new(crate::TIDEPOOL.as_ref(), &scratch.path().join("cluster"));
     let shape = Shape { port: ports.first, placement: placement.to_owned(), cache_mib, ..small };
@@ -24,7 +34,7 @@ fn audit(placement: &str, cache_mib: u32, journal_clients: usize, faults: &[Faul
     };
     scratch.disable_cleanup(true);
     println!("if this fails, the logs and the history stay in {}", shape.dir.display());
-    let history = Campaign::run(&shape, &load, &Default::default(), faults).unwrap();
+    let history = Campaign::run(&shape, &load, plan, faults).unwrap();
     history.save(&shape.dir.join("history.jsonl")).unwrap();
     println!("{}", figures(&history));
     let violations = check(&history);
@@ -51,4 +61,10 @@ fn stores_fail() {
 #[test]
 fn the_sequencer_fails_under_chains_and_a_big_transaction() {
     audit("adaptive", 64, 8, &[KillOldest, StutterOldest, CutOldestFromAll, KillEverything]);
+}
+
+#[test]
+fn the_change_feed_misses_nothing() {
+    let faults = [LeaveOldest, KillInRecovery, CutFromPeers, KillEverything];
+    audit_beside(&Plan { feed: true, ..Plan::default() }, "adaptive", 1, 4, &faults);
 }

@@ -216,7 +216,9 @@ async fn publish(
     if super::has_table(connection, "history_parts").await? {
         let changes = find_table(connection, operator).await?.changes(&ids);
         let lane = format!("history {}", ids[0]).as_bytes().into();
-        operator.take_turn(Arc::new(Turn { lane, number: 1, changes })).await?;
+        operator
+            .take_turn(Arc::new(Turn { overlap: Default::default(), lane, number: 1, changes }))
+            .await?;
         let sql =
             "ALTER TABLE transfers DROP CONSTRAINT history_is_unfinished; DROP TABLE history_parts";
         connection.execute(sql).await?;

@@ -120,11 +120,11 @@ impl LiveShard {
         self.reporter.holds.release(holder, after);
     }
 
-    pub fn is_feed_keeper(&self) -> bool {
-        crate::wal::retention::keeper(&self.services.standing.view) == Some(self.services.me)
+    pub fn is_feed_scribe(&self) -> bool {
+        crate::wal::retention::scribe(&self.services.standing.view) == Some(self.services.me)
     }
 
-    /// For a keeper's driver that is about to read the feed's state. `None` if it need not.
+    /// For a scribe's driver that is about to read the feed's state. `None` if it need not.
     pub fn feed_inquiry(&self) -> Option<crate::FeedInquiry> {
         let shard = &self.services;
         self.reporter.retention.inquire(

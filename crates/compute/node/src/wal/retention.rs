@@ -3,12 +3,12 @@
 //! **Invariant:** while the feed's stored state says that it has every commit through P, no log is trimmed and no page is
 //! pruned beyond P.
 //!
-//! In each epoch one shard, the *keeper*, lowers its reports to a *floor*. Its driver reads the stored state and raises the
+//! In each epoch one shard, the *scribe*, lowers its reports to a *floor*. Its driver reads the stored state and raises the
 //! floor. A shard that has been told nothing keeps everything, so the invariant outlasts any failure, and a full stop too.
 //! Where there is no feed the floor rises by itself, until the schema version does, as it does when a feed is started.
 
 use tidepool_base::control::View;
-use tidepool_base::{Incarnation, Timestamp};
+use tidepool_base::{Incarnation, Timestamp, planted};
 use tidepool_protocol::SchemaVersion;
 
 use crate::transport::message::Round;
@@ -32,16 +32,19 @@ pub struct Retention {
 }
 
 /// The oldest node has enough to do, and the newest may be one that comes and goes.
-pub fn keeper(view: &View) -> Option<Incarnation> {
+pub fn scribe(view: &View) -> Option<Incarnation> {
     let staying = view.members.iter().filter(|member| member.is_staying()).take(2).last();
     staying.or(view.members.first()).map(|member| member.incarnation)
 }
 
 impl Retention {
-    /// For the keeper's report.
+    /// For the scribe's report.
     pub fn limit(&mut self, schema_version: SchemaVersion, round: &Round) -> Timestamp {
         if self.idle_version == Some(schema_version) {
             self.floor = self.floor.max(round.issued);
+            return Timestamp::MAX;
+        }
+        if planted!(feed_scribe_holds_only_when_told) && self.floor == Timestamp::ZERO {
             return Timestamp::MAX;
         }
         let obstructs = round.some_log_is_full && round.saved_through >= self.floor;

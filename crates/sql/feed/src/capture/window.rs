@@ -81,6 +81,11 @@ impl Capture {
             Window { writes, roles, images, time: cluster.now(), changes, handovers, intents };
         let mut first = 0;
         for commit in writes.chunk_by(|one, next| one.0 == next.0) {
+            window.find_changes(commit, first)?;
+            // Its outcome may be beside them.
+            if commit.len() == writes.len() {
+                window.spill(&mut self.output, cluster)?;
+            }
             window.take_commit(&mut self.output, commit, first)?;
             first += commit.len();
         }
@@ -123,7 +128,6 @@ impl<'a> Window<'a> {
         first: usize,
     ) -> Result<()> {
         let notes = notes_in(commit, first)?;
-        self.find_changes(commit, first)?;
         let shown = self.without_colliding_transients(commit, &notes);
         self.join_moves();
 
@@ -325,7 +329,7 @@ impl<'a> Window<'a> {
     }
 
     /// Stores the window's intents, as a run for each writer and table.
-    fn spill(&self, output: &mut Output, cluster: &impl Cluster) -> Result<()> {
+    fn spill(&mut self, output: &mut Output, cluster: &impl Cluster) -> Result<()> {
         let mut runs = BTreeMap::<(WriterId, TreeId), Vec<Entry<'_>>>::new();
         for (number, old) in &self.intents {
             let (_, row, change) = &self.writes[*number];
@@ -360,6 +364,7 @@ impl<'a> Window<'a> {
             entries.sort_by_key(|entry| entry.key);
             output.add_run(cluster, writer, tree, !self.roles.contains_key(&tree), &entries)?;
         }
+        self.intents.clear();
         Ok(())
     }
 }

@@ -229,6 +229,8 @@ static ALL: &[Definition] = &[
     setting("archive_mode", "off", Constant),
     setting("cluster_name", "", Constant),
     setting("max_worker_processes", "0", Constant),
+    // `pg_recvlogical` gives its files this mode.
+    setting("data_directory_mode", "0700", Constant),
     setting("block_size", "8192", Constant),
     setting("fsync", "on", Constant),
     setting("in_hot_standby", "off", Constant),

@@ -2,6 +2,7 @@
 
 mod copies;
 mod fault;
+mod feed;
 mod injection;
 mod peak;
 mod zones;
@@ -34,6 +35,9 @@ pub struct Plan {
     /// Keep a standby with readers, promote it, and also restore to a moment under load
     #[arg(long, requires_all = ["backup", "hosts", "bank_clients"])]
     pub standby: bool,
+    /// Read the change feed throughout, and compare what it has said with the tables
+    #[arg(long)]
+    pub feed: bool,
     /// Clients of pgbench at each node, for a surge around some of the faults
     #[arg(long, default_value_t = 0, requires = "bank_clients")]
     pub surge_clients: usize,
@@ -97,6 +101,8 @@ impl Campaign {
             moment,
             began,
         };
+        let consumer =
+            campaign.plan.feed.then(|| feed::Consumer::start(&campaign.cluster)).transpose()?;
         let has_bank = campaign.load.bank.is_on();
         if has_bank {
             bank::create(&mut campaign.cluster.connect(0)?, &campaign.load.bank)?;
@@ -122,6 +128,10 @@ impl Campaign {
             it.history
                 .operations
                 .extend(clients.map(bank::Clients::stop).transpose()?.into_iter().flatten());
+            if let Some(consumer) = consumer {
+                let may_be_lost = it.history.episodes.iter().any(|episode| episode.fills_disks);
+                it.promising(Promise::Feed, |it| consumer.check(&it.cluster, may_be_lost));
+            }
             it.close_books()
         });
         campaign.history.breakdowns.extend(campaign.cluster.panics());

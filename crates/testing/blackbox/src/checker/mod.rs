@@ -54,6 +54,8 @@ pub enum Promise {
     Backup,
     /// A standby shows only states that the first site had, and a promoted one has what `promote` says.
     Standby,
+    /// A slot gives every commit once, whole and in order.
+    Feed,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -245,6 +245,10 @@ impl Program for FullNode {
         self.supervisor.has_left()
     }
 
+    fn first_shard(&mut self) -> Option<&mut LiveShard> {
+        self.threads[0].shard.live_mut()
+    }
+
     fn shards(&self) -> Vec<&LiveShard> {
         self.threads.iter().filter_map(|thread| thread.shard.live()).collect()
     }

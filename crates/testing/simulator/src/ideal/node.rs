@@ -151,6 +151,10 @@ impl Program for IdealNode {
         self.is_leaving && self.node.is_none()
     }
 
+    fn first_shard(&mut self) -> Option<&mut LiveShard> {
+        self.node.as_mut()
+    }
+
     fn shards(&self) -> Vec<&LiveShard> {
         self.node.iter().collect()
     }

@@ -121,6 +121,7 @@ impl World {
         let writes: Vec<_> = records
             .flat_map(|record| record.writes.iter().map(move |write| (record, write)))
             .collect();
+        let newest = writes.iter().map(|(record, _)| record.timestamp).max();
         for _ in 0..WRITES_SAMPLED_PER_TRIM.min(writes.len()) {
             let (record, (row, change)) = self.random.pick(&writes);
             require!(
@@ -134,6 +135,6 @@ impl World {
                 record.timestamp
             );
         }
-        Ok(())
+        self.check_feed_has(newest.unwrap_or_default())
     }
 }

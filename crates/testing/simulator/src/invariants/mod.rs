@@ -1,6 +1,7 @@
 //! The design's invariants, checked while the run goes on by looking inside the nodes and at what
 //! they say to the stores. They catch a bug when it happens, even if no client would have noticed.
 
+mod feed;
 mod intents;
 mod logs;
 mod membership;
@@ -64,6 +65,10 @@ impl World {
         let (now, nodes) = (self.now(), self.nodes.iter().flat_map(|process| process.shards()));
         let waits = nodes.flat_map(|node| node.waits());
         self.history.seen_waiting.extend(waits.map(|wait| (wait.waiter, now)));
+        let shards = self.nodes.iter().flat_map(|process| process.shards());
+        self.check_feed_has(
+            shards.filter_map(|it| it.cache().prunes_through()).max().unwrap_or_default(),
+        )?;
         self.check_ownership()?;
         self.check_fences()
     }

@@ -1,4 +1,4 @@
-//! The keeper of the change feed: the one node in each epoch that holds the logs for it, runs its capture, and bounds it.
+//! The scribe of the change feed: the one node in each epoch that holds the logs for it, runs its capture, and bounds it.
 
 mod capture;
 
@@ -26,14 +26,14 @@ const MOST_OBSTRUCTED_ROUNDS: u32 = 100;
 /// Runs for ever, on the first shard of every node.
 pub(super) async fn keep(process: Arc<Process>, engine: Rc<dyn Engine>) {
     tidepool_feed::ON_DECODING_THREAD.get_or_init(|| super::cores::leave_share);
-    let keeper = Keeper { process, engine, state: watch::Sender::new(None) };
-    tokio::join!(keeper.keep_holding(), keeper.keep_capturing(), keeper.keep_tidying());
+    let scribe = Scribe { process, engine, state: watch::Sender::new(None) };
+    tokio::join!(scribe.keep_holding(), scribe.keep_capturing(), scribe.keep_tidying());
 }
 
-struct Keeper {
+struct Scribe {
     process: Arc<Process>,
     engine: Rc<dyn Engine>,
-    /// As it was last read, while this node is the keeper.
+    /// As it was last read, while this node is the scribe.
     state: watch::Sender<Option<FeedState>>,
 }
 
@@ -55,12 +55,12 @@ impl Process {
     }
 }
 
-impl Keeper {
+impl Scribe {
     async fn keep_holding(&self) {
         loop {
             match self
                 .process
-                .with_first_shard(|shard| (shard.is_feed_keeper(), shard.feed_inquiry()))
+                .with_first_shard(|shard| (shard.is_feed_scribe(), shard.feed_inquiry()))
             {
                 Some((true, Some(inquiry))) => _ = self.look(inquiry).await,
                 Some((true, None)) => {}
@@ -96,7 +96,7 @@ impl Keeper {
                 _ = state.wait_for(|it| !is_active(it)) => continue,
             };
             tracing::debug!(%error, "the capture starts again");
-            // The first failure may come of a race with the last keeper.
+            // The first failure may come of a race with the last scribe.
             if is_lasting(&error) && failed_at.replace(stored.through) == Some(stored.through) {
                 let reason = format!("commits could not be captured: {}", error.message);
                 _ = tidepool_feed::abandon(&self.engine, &stored, &reason).await;

@@ -1,5 +1,6 @@
 //! The change feed.
 
+mod clients;
 mod faults;
 mod messages;
 mod slots;

@@ -174,3 +174,48 @@ fn loads_and_rewrites_reach_a_subscriber() {
     );
     await_equality(&cluster, &mut subscriber);
 }
+
+#[test]
+fn prepared_transactions_and_parallel_statements_reach_a_subscriber() {
+    let (cluster, postgres) = (start("--nodes 2"), Postgres::start());
+    let fill = "INSERT INTO staff SELECT n, NULL, n FROM generate_series(1, 9000) n; INSERT INTO seats VALUES (1), (2); INSERT INTO tallies VALUES (1)";
+    rows(
+        &mut cluster.connect(0),
+        &format!("{SCHEMA} {fill}; CREATE PUBLICATION everything FOR ALL TABLES"),
+    );
+    let mut subscriber = subscribe(&cluster, &postgres);
+    await_equality(&cluster, &mut subscriber);
+
+    let large = "SET debug_parallel_query = on; SET tidepool.transaction_memory = '64kB';
+         UPDATE staff SET filler = 'first' WHERE id = 7; UPDATE staff SET filler = concat(filler, id);
+         SAVEPOINT s; UPDATE staff SET filler = 'undone'; ROLLBACK TO s;
+         UPDATE staff SET badge = -badge; UPDATE staff SET badge = 9001 + badge;
+         DELETE FROM ledger; INSERT INTO ledger SELECT id, id % 5, badge FROM staff; DELETE FROM ledger WHERE id % 3 = 0";
+    for (name, work) in [
+        ("large", large),
+        (
+            "small",
+            "UPDATE seats SET turns = turns + 1 WHERE id = 1; UPDATE seats SET id = 3 WHERE id = 2",
+        ),
+        (
+            "emptying",
+            "INSERT INTO tallies VALUES (2); TRUNCATE tallies; INSERT INTO tallies VALUES (3)",
+        ),
+        (
+            "undone",
+            "SET tidepool.transaction_memory = '1kB'; INSERT INTO seats SELECT generate_series(10, 999)",
+        ),
+    ] {
+        rows(&mut cluster.connect(0), &format!("BEGIN; {work}; PREPARE TRANSACTION '{name}'"));
+    }
+    cluster.kill("node0");
+    cluster.up();
+    let mut client = cluster.connect(1);
+    rows(&mut client, "ROLLBACK PREPARED 'undone'");
+    for name in ["small", "emptying", "large"] {
+        rows(&mut client, &format!("COMMIT PREPARED '{name}'"));
+    }
+    await_equality(&cluster, &mut subscriber);
+    rows(&mut client, &format!("BEGIN; {large}; COMMIT"));
+    await_equality(&cluster, &mut subscriber);
+}
