@@ -49,6 +49,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 
 - [Leases without a disk, and nodes that never look for the leader](leases.md)
 - [Slow nodes, lost packets and cheap epochs](slow-nodes.md)
+- [Faults at full load, storms of logins, and starved hosts](faults-at-peak.md)
 - [A crash is proved, and not waited out](proof-of-death.md)
 - [A short lease that the stores grant: the model](leases-from-the-stores.md)
 - [A short lease from a quorum of the voters](leases-from-the-voters.md)

@@ -46,5 +46,5 @@ Letting each shard read a part from the stores was rejected by reasoning: each w
 | Eight nodes and a store silent | 511 ms | 353 ms |
 | The coordinator killed, at 30,000 interactive transfers a second | 270 ms | 144 ms |
 
-**Open.** Fewer than one request in a thousand waits up to 0.45 s longer than the rest, in both builds. The cause has not been found.
+**Open.** Fewer than one request in a thousand waits up to 0.45 s longer than the rest, in both builds. The cause was [found later](faults-at-peak.md).
 All the rest grows with the checkpoints' lag of 4 s, which was not varied.

@@ -66,7 +66,8 @@ impl Client {
             format!("its session outlived its lock, and heard {turn:?}")
         });
         let mut last = vec![sql("insert into turns values ($1, $2, $3)", [request, lock, turn?])];
-        last.extend(in_transaction.then(|| "commit".into()));
+        // Only "commit" may take two phases. As in PostgreSQL, a prepared transaction can outlive its session's lock.
+        last.extend(in_transaction.then(|| if is_for_session { "end" } else { "commit" }.into()));
         self.commit(request, &last).await.failure.map_or(Ok(()), Err)?;
         if is_for_session {
             let was_held = self.value(sql("select pg_advisory_unlock($1)", [lock])).await?;

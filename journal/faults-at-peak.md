@@ -1,0 +1,56 @@
+# Faults at full load, storms of logins, and starved hosts
+
+**Problem.** At 100,000 transfers a second, fewer than one request in a thousand waited 0.45 s longer after a death than the rest. A storm of logins took the p99 to 1.9 s.
+And three cluster tests had failed on a loaded machine.
+
+## The last thousandth
+
+I expected the replay's length, or admission control. A log of slow requests showed [a convoy on the hot rows](bugs/convoy-after-a-recovery.md) instead, *after* the cluster had opened.
+With that one change, a silent node's longest wait went from 1,715 ms to 565 (12 nodes on 16 busy cores, 30,000 a second, one run each).
+
+What is left of the stop, from a profile of the same cluster:
+
+| Part | ms |
+|---|---|
+| From the last renewal to the verdict | 310 |
+| Committing the view, entering, sealing and listing | 16 |
+| Reading and dealing the dead node's log, while each shard scans its own | 45 |
+| Loading lost pages and installing 10,000 writes on each shard | 100 |
+
+Shards had 73% of that CPU and the stores 12%. No function had over 7%.
+
+| Option | Verdict |
+|---|---|
+| Half the checkpoint lag | It would halve the last two rows, and nearly double the deltas that a cache of this size writes. Reasoned. |
+| Count an install as done once it waits for its page | Its route may be stale, and a reader with a fresh one would pass it. Reasoned. |
+| Scan the own log without decoding changes | Perhaps 25 ms. Not built. |
+
+## DDL and a demoted node
+
+A closer of a table lock asked all nodes at once, so payments were kept out until the slow one had answered. It now asks the demoted nodes first.
+To have such a node leave the view would spare joins and recoveries too. But that takes two more epochs, one at its pace, and a second way to time it. With one node 55 ms away, another's death
+cost 0.27 s (5 nodes on four busy cores), so it was not built.
+
+## Logins
+
+Only the part after the handshake had been paced, and only if regular clients' SQL took 15% of a thread. So 5,000 handshakes ran at once. Both parts now take a turn.
+The price is that the last login of such a storm waits up to 8 s, and not 3.
+
+## Starved hosts
+
+Three nodes under load on four cores, beside bursts of 100 to 400 busy loops in sessions of their own: no eviction and no demotion in seven runs, before or after these changes.
+
+- **One of the three tests had found [a real bug](bugs/store-is-ready-before-it-votes.md),** and no eviction. It failed in 5 of 57 runs beside 16 busy loops, and in none of 87 with the fix.
+- **A node that alone is starved is another matter.** Tests that cut links start a node in their own scheduling group, behind their own threads. With 15 busy loops in that group and 15 more outside, it answered in
+  214 ms and was rightly demoted. Two minutes later one gap of 305 ms evicted it. A demoted node now has the longest patience, since no one waits for it.
+- **The thread that renews the lease locked every link** for its reports, and so could wait for a shard that had lost its core. That work has its own thread now. Found by reading.
+- **A wrong guess: to give that thread `nice -20`.** The longest wait went from 0.9 s to 2.8 twice, and from 1.1 to 1.6 against the same program without the right to it. A group's weight is spread over
+  the cores by its threads' weights, so probably the shards' cores got next to none. The commit "Leave the priority of the lease's thread alone" takes it out.
+
+## Overload
+
+A queue of 15 ms cost payday about 12% of its rate with 30 million accounts, where a transfer takes that long anyway. It is now 30 ms, and 12 ms only while there is a light client to gain by it.
+
+## Other programs on the cores
+
+Still missed. On four busy cores, three pinned nodes kept 42% of their rate, and five unpinned ones 65%. [Unpinning 24](overload.md#other-programs-on-the-cores) had gained little, so nothing was changed.
