@@ -42,7 +42,8 @@ Three nodes under load on four cores, beside bursts of 100 to 400 busy loops in 
 
 - **One of the three tests had found [a real bug](bugs/store-is-ready-before-it-votes.md),** and no eviction. It failed in 5 of 57 runs beside 16 busy loops, and in none of 87 with the fix.
 - **A node that alone is starved is another matter.** Tests that cut links start a node in their own scheduling group, behind their own threads. With 15 busy loops in that group and 15 more outside, it answered in
-  214 ms and was rightly demoted. Two minutes later one gap of 305 ms evicted it. A demoted node now has the longest patience, since no one waits for it.
+  214 ms and was rightly demoted. Two minutes later one gap of 305 ms evicted it. A demoted node now has the longest patience, since no one waits for it. In a second such run there was no needless eviction. But two tests still failed, since the starved
+  node did not come back into service in time. With 18 busy loops in that group and none outside, which is like a load of 140 on 32 cores, all 15 passed.
 - **The thread that renews the lease locked every link** for its reports, and so could wait for a shard that had lost its core. That work has its own thread now. Found by reading.
 - **A wrong guess: to give that thread `nice -20`.** The longest wait went from 0.9 s to 2.8 twice, and from 1.1 to 1.6 against the same program without the right to it. A group's weight is spread over
   the cores by its threads' weights, so probably the shards' cores got next to none. The commit "Leave the priority of the lease's thread alone" takes it out.
@@ -50,6 +51,7 @@ Three nodes under load on four cores, beside bursts of 100 to 400 busy loops in 
 ## Overload
 
 A queue of 15 ms cost payday about 12% of its rate with 30 million accounts, where a transfer takes that long anyway. It is now 30 ms, and 12 ms only while there is a light client to gain by it.
+With hot rows, 30 ms took the model in `admission/tests.rs` down to 27,200 a second, so it stays 15 ms after a jam.
 
 ## Other programs on the cores
 

@@ -14,6 +14,8 @@ use super::window::{Place, Window};
 const RESIDENCE: Duration = Duration::from_millis(30);
 /// The same in a *flood*, when a few modest connections run among greedy ones. It costs up to a tenth of the throughput.
 const RESIDENCE_IN_A_FLOOD: Duration = Duration::from_millis(12);
+/// The same for so many reviews after a jam, since more transactions would only make the next.
+const RESIDENCE_AFTER_A_JAM: (Duration, u32) = (Duration::from_millis(15), 400);
 /// The most of the transactions that those few begin, and how long one of theirs is remembered.
 const FEW: (f64, Duration) = (0.2, Duration::from_secs(2));
 const LEAST_LIMIT: f64 = 8.0;
@@ -279,7 +281,11 @@ impl Queue {
     fn follow_strain(&mut self, now: Moment, strain: Strain) {
         let (limit, running) = (self.all.limit, self.all.running());
         let is_flood = now < self.has_modest_until && self.modest_share < FEW.0;
-        let residence = if is_flood { RESIDENCE_IN_A_FLOOD } else { RESIDENCE };
+        let residence = match is_flood {
+            true => RESIDENCE_IN_A_FLOOD,
+            false if self.reviews_since_jam < RESIDENCE_AFTER_A_JAM.1 => RESIDENCE_AFTER_A_JAM.0,
+            false => RESIDENCE,
+        };
         let enough = (self.begun_a_second * residence.as_secs_f64()).max(LEAST_LIMIT);
         self.all.limit = enough.max(match strain {
             Strain::Saturated => limit.min(running) * 0.95,
