@@ -7,6 +7,6 @@ It restarts store 1, waits until that is ready, and kills store 0. The voters we
 
 **Cause.** Readiness went by Raft's metrics, which list no voters until Raft has taken its first step. No list then lacked the store.
 
-**Fix.** It goes by the recovered log as well. A sibling was found by reading: a leader could take out a voter that had restarted while the leader asked the others about it.
+**Fix.** It goes by the recovered log as well, and so does the status's list of voters. A sibling was found by reading: a leader could take out a voter that had restarted while the leader asked the others about it.
 
 **Test.** `a_voter_that_was_taken_out_is_at_no_moment_ready...` in raft's `voters.rs`, which looks after every step.

@@ -123,7 +123,10 @@ impl ControlPlane {
 
     pub fn status(&self) -> ControlStatus {
         let raft = self.0.raft.get();
-        let settled = raft.and_then(settled_voters);
+        let settled = |_| match self.0.log.record().lists_of_voters() {
+            [voters] => Some(voters.iter().copied().map(StoreId).collect()),
+            _ => None,
+        };
         let leases = self.0.leases.lock().keeper.leases(now());
         let on_probation = self.0.leases.lock().keeper.on_probation(now());
         ControlStatus {
@@ -133,7 +136,7 @@ impl ControlPlane {
                 Some(raft) => (self.0.is_being_readmitted(raft))
                     .then(|| "the other stores to make it a voter again".to_owned()),
             },
-            voters: settled.map(|voters| voters.into_iter().map(StoreId).collect()),
+            voters: raft.and_then(settled),
             unreached: self
                 .0
                 .contacts()
