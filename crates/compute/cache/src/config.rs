@@ -33,7 +33,7 @@ impl Default for Config {
             checkpoint_lag: Duration::from_secs(4),
             deltas_per_image: 48,
             busy_tail_writes: 8000,
-            rounds_before_waiver: trial!("WAIVE", 20),
+            rounds_before_waiver: 20,
         }
     }
 }

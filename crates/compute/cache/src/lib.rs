@@ -4,16 +4,6 @@
 //! and leaves messages, storage commands and answers in its [`Outbox`]. `README.md` has the
 //! protocol and the argument for it.
 
-#[macro_export]
-macro_rules! trial {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("TP_", $name)).map_or($default, |it| it.parse().unwrap())
-        });
-        *VALUE
-    }};
-}
-
 mod ahead;
 mod appetite;
 mod batch;

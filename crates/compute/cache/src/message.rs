@@ -731,8 +731,6 @@ pub enum Message {
     /// A lock that was granted under a copy. It comes before the word that the copy is gone.
     Surrendered(SharedLock),
     Waiver(TreeId, crate::waivers::WaiverMessage),
-    /// One of your transactions is next in line for a hot row.
-    Next,
 }
 
 /// Whether a message is worth a frame of its own, or can ride along with the next that is.

@@ -81,9 +81,6 @@ impl RowLocks {
             Nomination { patron, nominee: nominee.grant(), page: caller.page, key: key.clone() };
         outbox.send(patron.0.node, Message::Nomination(Box::new(nomination)));
         self.nominee = Some(Box::new(nominee));
-        if trial!("NEXT", 0) == 1 {
-            outbox.send(caller.transaction.node, Message::Next);
-        }
         Some(())
     }
 

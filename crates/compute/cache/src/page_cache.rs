@@ -103,7 +103,6 @@ impl PageCache {
             Message::Nomination(nomination) => {
                 self.site.outbox.events.push_back(Event::Nomination { owner: from, nomination })
             }
-            Message::Next => {}
             Message::Hint { tree, level, link } => self.router.routes.learn(tree, level, &link),
             Message::SplitAhead { page, links, end } => {
                 self.router.routes.ahead.learn(page, links, end, self.site.now)

@@ -352,9 +352,8 @@ impl RowLocks {
         let is_fellow = |it: &Waiter| it.operation.transaction.node == transaction.node;
         let mut increments = self.waiters.iter().rev().take_while(|it| it.reserves(true));
         let place = self.waiters.len() - increments.position(is_fellow)?;
-        (self.waiters.len() >= trial!("COHORT", LEAST_WAITERS_FOR_COHORTS as u64) as usize
-            && !increments.all(is_fellow))
-        .then_some(place)
+        (self.waiters.len() >= LEAST_WAITERS_FOR_COHORTS && !increments.all(is_fellow))
+            .then_some(place)
     }
 
     /// Passes the lock straight to the waiters whose turn it is.

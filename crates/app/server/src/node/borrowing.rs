@@ -27,8 +27,7 @@ impl Hub {
         let mut posted = self.input(|core, now| {
             core.submit(now, transaction, request);
             let is_worth_it = hubs.len() > 1
-                && core.requests()
-                    <= tidepool_node::trial!("BORROW", MOST_REQUESTS_IN_FLIGHT as u64) as usize
+                && core.requests() <= MOST_REQUESTS_IN_FLIGHT
                 && core.shard.wants_flush();
             if is_worth_it { self.pass_on(core, now) } else { Posted::default() }
         });
@@ -49,7 +48,6 @@ impl Hub {
                 None => hub.bell().request_round(),
             }
         }
-        self.press(hubs);
         // What is for other nodes, or for a log, is written at the end of this thread's round.
         if hubs.len() > 1 && self.shared.outbox.has_output() {
             self.bell().request_round();

@@ -50,7 +50,6 @@ pub(super) struct Hub {
     pub vitals: Vitals,
     /// Ends a doze.
     needed: Notify,
-    pub pressed: std::sync::atomic::AtomicBool,
 }
 
 pub(super) struct Core {
@@ -163,7 +162,6 @@ impl Hub {
             shared,
             vitals: Vitals::new(now()),
             needed: Notify::new(),
-            pressed: false.into(),
         }
     }
 
@@ -194,9 +192,6 @@ impl Hub {
         }
         let result = input(&mut core, now);
         let wakers = core.take_wakers();
-        if core.shard.live().is_some_and(|it| it.is_pressing()) {
-            self.pressed.store(true, std::sync::atomic::Ordering::Relaxed);
-        }
         let wants_round = !self.bell().is_round_due() && core.shard.wants_flush();
         if self.vitals.is_dozing() && !core.is_idle() {
             self.vitals.set_dozing(false, now);
@@ -269,15 +264,7 @@ impl Hub {
         }
     }
 
-    pub fn press(&self, hubs: &[Arc<Hub>]) {
-        if tidepool_node::trial!("FIRST", 0) > 1
-            && self.pressed.load(std::sync::atomic::Ordering::Relaxed)
-        {
-            self.flush_and_write(hubs);
-        }
-    }
     fn flush_and_write(&self, hubs: &[Arc<Hub>]) {
-        self.pressed.store(false, std::sync::atomic::Ordering::Relaxed);
         self.borrow(self.flush(self.core.lock(), hubs), hubs);
         self.write_if_due();
     }
@@ -286,7 +273,6 @@ impl Hub {
     pub fn deliver(&self, posted: Posted, hubs: &[Arc<Hub>]) {
         let sleeping = self.wake_or_borrow(posted, hubs, MAX_BORROWED_ROUNDS);
         self.borrow(sleeping, hubs);
-        self.press(hubs);
         // This thread's own round, if one is due, will add to the write.
         if !self.bell().is_round_due() {
             self.write_if_due();
@@ -318,13 +304,8 @@ impl Hub {
         let most = if self.vitals.write_interval().is_zero() { Kind::Routine } else { Kind::Brief };
         posted.0.retain(|&mut (index, kind)| {
             let hub = &hubs[index];
-            let is_worth_it = kind <= most
-                && room > 0
-                && (!hub.bell().is_round_due() && !hub.vitals.is_awake()
-                    || kind <= Kind::Routine
-                        && index != self.index
-                        && !hub.vitals.gathers()
-                        && tidepool_node::trial!("READER", 0) == 1);
+            let is_worth_it =
+                kind <= most && room > 0 && !hub.bell().is_round_due() && !hub.vitals.is_awake();
             match is_worth_it {
                 true => room -= 1,
                 false => hub.bell().request_round(),
@@ -401,12 +382,7 @@ impl Hub {
                 let mut receiver = receiver.lock();
                 read(&mut receiver);
                 let now = now();
-                receiver.frames().for_each(|it| {
-                    if tidepool_node::is_hurried(it) {
-                        self.pressed.store(true, std::sync::atomic::Ordering::Relaxed);
-                    }
-                    self.shared.switch.receive(now, it, &mut posted)
-                });
+                receiver.frames().for_each(|it| self.shared.switch.receive(now, it, &mut posted));
             }
             Route::Logs { local, store } | Route::SharedPages { local, store } => {
                 let lane = if matches!(route, Route::Logs { .. }) { Lane::Log } else { Lane::Page };

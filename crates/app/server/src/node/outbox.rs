@@ -132,9 +132,7 @@ impl Outbox {
     /// Takes the relay if it is open and worth taking, and otherwise leaves it.
     pub fn choose_relay(&self) {
         let State { outlets, relay, choice, .. } = &mut *self.state.lock();
-        let membership = (choice.is_relay() || tidepool_node::trial!("CRELAY", 0) > 0)
-            .then(|| self.switch.membership())
-            .flatten();
+        let membership = choice.is_relay().then(|| self.switch.membership()).flatten();
         let route = membership.and_then(|(me, view)| relay::route(me, &view));
         *relay = route.filter(|&route| outlets.port(route).is_open());
     }
@@ -221,17 +219,16 @@ impl Outbox {
         self.has_store_frames.store(false, SeqCst);
         self.is_log_hurried.store(false, SeqCst);
         let (mut addressees, mut last) = (0, None);
-        let is_relay = choice.is_relay();
         self.switch.transmit(now, |frame| {
             // The frames for one node come together.
             addressees += usize::from(frame.has_messages() && last.replace(frame.to) != last);
-            let Frame { from: local, to: remote, bytes, may_relay, is_hurried } = frame;
- let relay = relay.filter(|it| may_relay && (is_relay || matches!(*it, Route::Relay { via, .. } if via == remote && tidepool_node::trial!("CRELAY", 0) & 1 == 1 || via == local && tidepool_node::trial!("CRELAY", 0) & 2 == 2)));
+            let Frame { from: local, to: remote, bytes, may_relay } = frame;
+            let relay = relay.filter(|_| may_relay);
             *counters.sent_bytes.entry(remote).or_default() += bytes.len() as u64;
             counters.peer_bytes += bytes.len() as u64;
             counters.peer_frames += 1;
             counters.relayed_frames += u64::from(relay.is_some());
-            outlets.hold(relay.unwrap_or(Route::Peer { local, remote }), (None, bytes)); if is_hurried && tidepool_node::trial!("FIRST", 0) > 0 { outlets.put_first(Route::Peer { local, remote }); }
+            outlets.hold(relay.unwrap_or(Route::Peer { local, remote }), (None, bytes));
         });
         choice.note_write(addressees);
         self.reaches_few_nodes.store(choice.reaches_few_nodes(), Relaxed);

@@ -98,14 +98,6 @@ impl Pace {
         let now = Instant::now();
         self.round_ended = now;
         let outbox = &hub.shared.outbox;
-        if tidepool_node::trial!("SPIN", 0) > 0
-            && hub.core.lock().shard.live().is_some_and(|it| {
-                tidepool_net::now() - it.hurried_since()
-                    < Duration::from_micros(tidepool_node::trial!("SPIN", 0))
-            })
-        {
-            return hub.bell().request_round();
-        }
         let rest = (self.round_began + self.round).saturating_duration_since(now);
         let rest = Some(rest).filter(|it| !it.is_zero());
         let due = outbox.due(hub.vitals.write_interval());

@@ -106,14 +106,6 @@ impl Outlets {
         }
     }
 
-    /// Behind only the logs.
-    pub fn put_first(&mut self, route: Route) {
-        let logs = self.unsent.iter().take_while(|it| matches!(it, Route::Logs { .. })).count();
-        if let Some(place) = self.unsent.iter().rposition(|it| *it == route) {
-            self.unsent[logs..=place].rotate_right(1);
-        }
-    }
-
     /// The ports that have been given frames, for the caller to write to.
     pub fn take_unsent(&mut self) -> impl Iterator<Item = Arc<Port>> {
         self.unsent.drain(..).filter_map(|route| {

@@ -148,7 +148,6 @@ impl LiveShard {
             Message::Parcel(parcel) => shard.outbox.parcels.push_back(parcel.into()),
             // The operations of an earlier era are over, and its pages in transit are lost.
             _ if epoch < shard.standing.view.era => {}
-            Message::Cache(CacheMessage::Next) => shard.hurry(),
             Message::Cache(message) => shard.cache.handle_message(from, message, is_current),
             Message::Attachment(attachment) => shard.cache.attach(&attachment),
             Message::TableLock(message) => {
@@ -428,12 +427,6 @@ impl LiveShard {
         self.services.outbox.messages.is_hurried(self.services.now)
     }
 
-    pub fn is_pressing(&self) -> bool {
-        self.services.outbox.messages.is_pressing
-    }
-    pub fn hurried_since(&self) -> Moment {
-        self.services.outbox.messages.hurried_since()
-    }
     /// Ends a batch of input: one request for timestamps, one log entry, one visit to the switch.
     pub fn flush(&mut self, now: Moment) {
         if self.services.standing.is_abandoned {

@@ -64,18 +64,12 @@ pub struct Frame {
     pub bytes: Bytes,
     /// Whether it may go by way of a relay.
     pub may_relay: bool,
-    /// Whether a queue for a hot row waits for it.
-    pub is_hurried: bool,
 }
 
 /// The node that sent a frame, and the one that it is for: all that a relay needs to know.
 #[inline]
 pub fn ends_of(mut frame: &[u8]) -> Option<(Incarnation, Incarnation)> {
     Some((Incarnation(frame.try_get_u32_le().ok()?), Incarnation(frame.try_get_u32_le().ok()?)))
-}
-
-pub fn is_hurried(frame: &[u8]) -> bool {
-    frame.get(HEADER_BYTES - 1).is_some_and(|flags| flags & IS_HURRIED != 0)
 }
 
 impl Frame {
@@ -213,13 +207,7 @@ impl Channel {
             self.stopwatch.count_frame(frame.len());
             let may_relay =
                 frame.len() <= MAX_RELAYED_BYTES && now >= self.direct_until && !self.is_hurried();
-            send(Frame {
-                from: self.me,
-                to: self.peer,
-                bytes: frame.clone(),
-                may_relay,
-                is_hurried: self.is_hurried(),
-            });
+            send(Frame { from: self.me, to: self.peer, bytes: frame.clone(), may_relay });
         }
         let is_heartbeat = self.stopwatch.is_due(now);
         if is_heartbeat || !carries_fresh_header || self.transmitted < self.unacknowledged.len() {
@@ -230,13 +218,7 @@ impl Channel {
             } else {
                 Bytes::copy_from_slice(&header)
             };
-            send(Frame {
-                from: self.me,
-                to: self.peer,
-                bytes,
-                may_relay: false,
-                is_hurried: false,
-            });
+            send(Frame { from: self.me, to: self.peer, bytes, may_relay: false });
         }
         (self.has_lingering, self.is_hurried, self.peer_is_hurried) = (false, false, false);
         (self.is_urgent, self.last_sent, self.bytes_to_acknowledge) = (false, now, 0);
@@ -321,9 +303,7 @@ impl Channel {
         if self.transmitted > 0 && now - self.awaiting_since >= RELAY_PATIENCE {
             self.direct_until = now + DIRECT_AFTER_TROUBLE;
         }
-        self.is_urgent |= self.stopwatch.is_due(now)
-            && !(tidepool_cache::trial!("RIDE", 1) > 1 && now - self.last_sent < LINGER)
-            || self.is_due(now);
+        self.is_urgent |= self.stopwatch.is_due(now) || self.is_due(now);
     }
 
     /// Says whether it is time to complain of the peer's silence.
@@ -343,7 +323,7 @@ impl Channel {
 
     fn is_due(&self, now: Moment) -> bool {
         let patience = if self.has_lingering {
-            BRIEF_LINGER * tidepool_cache::trial!("RIDE", 1) as u32
+            BRIEF_LINGER
         } else if !self.filling.is_empty() || self.is_missing(now) {
             LINGER
         } else if !self.is_settled() || self.bytes_to_acknowledge > 0 {

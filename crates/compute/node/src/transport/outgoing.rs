@@ -29,7 +29,6 @@ pub struct Outgoing {
     siblings: Vec<Mail>,
     parts: Vec<(Epoch, Part)>,
     has_urgent: bool,
-    pub is_pressing: bool,
     /// Whether each channel can expect an urgent message within a few milliseconds.
     pub is_busy: bool,
     hurried_until: Moment,
@@ -46,7 +45,6 @@ struct Parcel {
     shards: u16,
     sections: Sections,
     urgency: Urgency,
-    is_hurried: bool,
 }
 
 impl Parcel {
@@ -70,7 +68,6 @@ impl Outgoing {
             has_parcels: false,
             parts: Vec::new(),
             has_urgent: false,
-            is_pressing: false,
             is_busy: false,
             hurried_until: Moment::ZERO,
             unconfirmed: None,
@@ -93,7 +90,6 @@ impl Outgoing {
             node: member.incarnation,
             shards: member.shards,
             sections: Sections::default(),
-            is_hurried: false,
             urgency: Urgency::Whenever,
         }));
         self.unconfirmed = None;
@@ -119,12 +115,6 @@ impl Outgoing {
             let address = Address { from, to: (to.0 - parcel.node.0) as u16, epoch };
             parcel.sections.push(address, kind, |bytes| encode(&message, bytes));
             parcel.raise(urgency);
-            let is_hot = matches!(
-                message,
-                Message::Durable(_) | Message::HandedOver { .. } | Message::StampTaken { .. }
-            );
-            parcel.is_hurried |= is_hot;
-            self.is_pressing |= is_hot;
             self.has_parcels = true;
         }
         self.has_urgent |= urgency == Urgency::Now;
@@ -159,23 +149,18 @@ impl Outgoing {
 
     pub fn hurry(&mut self, now: Moment) {
         self.hurried_until = now + HURRY;
-        self.is_pressing = true;
     }
 
     pub fn is_hurried(&self, now: Moment) -> bool {
         now < self.hurried_until
     }
 
-    pub fn hurried_since(&self) -> Moment {
-        Moment::from_nanos(self.hurried_until.as_nanos().saturating_sub(3_000_000))
-    }
     pub fn wants_flush(&self) -> bool {
         self.has_urgent
     }
 
     pub fn flush(&mut self, now: Moment) {
         self.has_urgent = false;
-        self.is_pressing = false;
         if planted!(barrier_overtakes_messages) && !self.parts.is_empty() {
             self.has_urgent = true;
             return self.flush_parts(now);
@@ -188,13 +173,10 @@ impl Outgoing {
         }
         if std::mem::take(&mut self.has_parcels) {
             let filled = self.parcels.iter().filter(|it| !it.sections.bytes().is_empty());
-            let parcels = filled.map(|it| {
-                (it.node, it.sections.bytes(), it.urgency, it.is_hurried || self.is_hurried(now))
-            });
-            self.switch.send(self.node, parcels, now);
+            let parcels = filled.map(|it| (it.node, it.sections.bytes(), it.urgency));
+            self.switch.send(self.node, parcels, self.is_hurried(now), now);
             for parcel in &mut self.parcels {
                 parcel.sections.clear();
-                parcel.is_hurried = false;
                 parcel.urgency = Urgency::Whenever;
             }
         }
