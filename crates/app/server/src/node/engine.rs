@@ -12,8 +12,6 @@ use super::hub::{Answer, Hub};
 
 pub(super) struct LocalEngine {
     pub hub: Arc<Hub>,
-    /// All those of the node.
-    pub hubs: Vec<Arc<Hub>>,
     pub admission: Rc<Admission>,
 }
 
@@ -27,7 +25,7 @@ impl Engine for LocalEngine {
     }
 
     fn submit(&self, transaction: TransactionId, request: Request) {
-        self.hub.submit(transaction, request, &self.hubs);
+        self.hub.input(|core, now| core.submit(now, transaction, request));
     }
 
     fn poll_reply(&self, transaction: TransactionId, context: &mut Context<'_>) -> Poll<Answer> {

@@ -178,7 +178,7 @@ impl Hub {
         self.input_to(self.core.lock(), input)
     }
 
-    pub fn input_to<T>(
+    fn input_to<T>(
         &self,
         mut core: MutexGuard<Core>,
         input: impl FnOnce(&mut Core, Moment) -> T,
@@ -326,7 +326,7 @@ impl Hub {
     }
 
     /// What doesn't go through the switch.
-    pub fn send_own_output(&self, core: &mut Core) {
+    fn send_own_output(&self, core: &mut Core) {
         while let Some(report) = core.shard.poll_report() {
             self.shared.reports.send((self.index, report)).ok();
         }

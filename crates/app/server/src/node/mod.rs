@@ -12,7 +12,6 @@
 
 mod admission;
 mod bell;
-mod borrowing;
 mod cores;
 mod courier;
 mod door;

@@ -186,7 +186,7 @@ impl Outbox {
         self.hold_for_pages([], now, Duration::ZERO);
     }
 
-    pub fn has_output(&self) -> bool {
+    fn has_output(&self) -> bool {
         self.has_store_frames.load(SeqCst) || self.switch.wants_to_transmit()
     }
 

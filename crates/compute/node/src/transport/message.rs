@@ -142,7 +142,6 @@ impl Message {
             Message::Cache(message) => message.urgency() == Urgency::Whenever,
             Message::WantStamps { .. }
             | Message::Sequence(_)
-            | Message::Submission(_)
             | Message::DrawKey(_)
             | Message::LockDrawnKey(..)
             | Message::AwaitStamp { .. }
