@@ -222,13 +222,16 @@ impl Outbox {
         self.switch.transmit(now, |frame| {
             // The frames for one node come together.
             addressees += usize::from(frame.has_messages() && last.replace(frame.to) != last);
-            let Frame { from: local, to: remote, bytes, may_relay } = frame;
+            let Frame { from: local, to: remote, bytes, may_relay, is_hurried } = frame;
             let relay = relay.filter(|_| may_relay);
             *counters.sent_bytes.entry(remote).or_default() += bytes.len() as u64;
             counters.peer_bytes += bytes.len() as u64;
             counters.peer_frames += 1;
             counters.relayed_frames += u64::from(relay.is_some());
             outlets.hold(relay.unwrap_or(Route::Peer { local, remote }), (None, bytes));
+            if is_hurried {
+                outlets.put_first(Route::Peer { local, remote });
+            }
         });
         choice.note_write(addressees);
         self.reaches_few_nodes.store(choice.reaches_few_nodes(), Relaxed);

@@ -106,6 +106,14 @@ impl Outlets {
         }
     }
 
+    /// Has the route's port written before all but those for logs. Each write that wakes its reader takes about 20 µs.
+    pub fn put_first(&mut self, route: Route) {
+        let logs = self.unsent.iter().take_while(|it| matches!(it, Route::Logs { .. })).count();
+        if let Some(place) = self.unsent[logs..].iter().rposition(|it| *it == route) {
+            self.unsent[logs..][..=place].rotate_right(1);
+        }
+    }
+
     /// The ports that have been given frames, for the caller to write to.
     pub fn take_unsent(&mut self) -> impl Iterator<Item = Arc<Port>> {
         self.unsent.drain(..).filter_map(|route| {

@@ -39,7 +39,7 @@ const FULL_FRAME_BYTES: usize = 256 << 10;
 const WINDOW_BYTES: usize = 4 << 20;
 /// How long a message that no one waits for, or an acknowledgment, waits for a ride.
 const LINGER: Duration = Duration::from_millis(10);
-const BRIEF_LINGER: Duration = Duration::from_millis(3);
+
 const PROMPT_AFTER: Duration = Duration::from_millis(40);
 const RESEND_INTERVAL: Duration = Duration::from_millis(100);
 const SUSPECT_AFTER: Duration = Duration::from_secs(1);
@@ -64,6 +64,8 @@ pub struct Frame {
     pub bytes: Bytes,
     /// Whether it may go by way of a relay.
     pub may_relay: bool,
+    /// Whether the queue for a hot row may be waiting for it.
+    pub is_hurried: bool,
 }
 
 /// The node that sent a frame, and the one that it is for: all that a relay needs to know.
@@ -85,8 +87,7 @@ pub struct Channel {
     /// The frame being filled. It starts with room for the header.
     filling: Vec<u8>,
     is_urgent: bool,
-    /// Whether the frame has a message that must go soon, if not now.
-    has_lingering: bool,
+
     /// The frames after number `acknowledged`. The first `transmitted` of them are on their way.
     unacknowledged: VecDeque<Bytes>,
     acknowledged: u64,
@@ -139,8 +140,7 @@ impl Channel {
             Urgency::Now => {
                 (self.is_urgent, self.is_hurried) = (true, self.is_hurried | is_hurried)
             }
-            Urgency::Soon => self.has_lingering = true,
-            Urgency::Whenever => {}
+            Urgency::Soon | Urgency::Whenever => {}
         }
         if self.filling.len() >= FULL_FRAME_BYTES {
             self.finish_frame(now);
@@ -207,7 +207,13 @@ impl Channel {
             self.stopwatch.count_frame(frame.len());
             let may_relay =
                 frame.len() <= MAX_RELAYED_BYTES && now >= self.direct_until && !self.is_hurried();
-            send(Frame { from: self.me, to: self.peer, bytes: frame.clone(), may_relay });
+            send(Frame {
+                from: self.me,
+                to: self.peer,
+                bytes: frame.clone(),
+                may_relay,
+                is_hurried: self.is_hurried(),
+            });
         }
         let is_heartbeat = self.stopwatch.is_due(now);
         if is_heartbeat || !carries_fresh_header || self.transmitted < self.unacknowledged.len() {
@@ -218,9 +224,15 @@ impl Channel {
             } else {
                 Bytes::copy_from_slice(&header)
             };
-            send(Frame { from: self.me, to: self.peer, bytes, may_relay: false });
+            send(Frame {
+                from: self.me,
+                to: self.peer,
+                bytes,
+                may_relay: false,
+                is_hurried: false,
+            });
         }
-        (self.has_lingering, self.is_hurried, self.peer_is_hurried) = (false, false, false);
+        (self.is_hurried, self.peer_is_hurried) = (false, false);
         (self.is_urgent, self.last_sent, self.bytes_to_acknowledge) = (false, now, 0);
     }
 
@@ -303,7 +315,9 @@ impl Channel {
         if self.transmitted > 0 && now - self.awaiting_since >= RELAY_PATIENCE {
             self.direct_until = now + DIRECT_AFTER_TROUBLE;
         }
-        self.is_urgent |= self.stopwatch.is_due(now) || self.is_due(now);
+        // On a channel that is in use, a heartbeat shares the next write.
+        let is_quiet = now - self.last_sent >= LINGER || !self.is_heard;
+        self.is_urgent |= self.stopwatch.is_due(now) && is_quiet || self.is_due(now);
     }
 
     /// Says whether it is time to complain of the peer's silence.
@@ -322,9 +336,7 @@ impl Channel {
     }
 
     fn is_due(&self, now: Moment) -> bool {
-        let patience = if self.has_lingering {
-            BRIEF_LINGER
-        } else if !self.filling.is_empty() || self.is_missing(now) {
+        let patience = if !self.filling.is_empty() || self.is_missing(now) {
             LINGER
         } else if !self.is_settled() || self.bytes_to_acknowledge > 0 {
             PROMPT_AFTER

@@ -174,6 +174,14 @@ impl Message {
         )
     }
 
+    /// Whether the next writer of a hot row waits for just this.
+    pub fn lets_next_writer_go_on(&self) -> bool {
+        matches!(
+            self,
+            Message::Durable(_) | Message::HandedOver { .. } | Message::StampTaken { .. }
+        )
+    }
+
     pub fn urgency(&self) -> Urgency {
         match self {
             Message::Cache(message) => message.urgency(),

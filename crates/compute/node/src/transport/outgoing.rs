@@ -45,6 +45,8 @@ struct Parcel {
     shards: u16,
     sections: Sections,
     urgency: Urgency,
+    /// Whether or not the shard is.
+    is_hurried: bool,
 }
 
 impl Parcel {
@@ -90,6 +92,7 @@ impl Outgoing {
             node: member.incarnation,
             shards: member.shards,
             sections: Sections::default(),
+            is_hurried: false,
             urgency: Urgency::Whenever,
         }));
         self.unconfirmed = None;
@@ -115,6 +118,7 @@ impl Outgoing {
             let address = Address { from, to: (to.0 - parcel.node.0) as u16, epoch };
             parcel.sections.push(address, kind, |bytes| encode(&message, bytes));
             parcel.raise(urgency);
+            parcel.is_hurried |= message.lets_next_writer_go_on();
             self.has_parcels = true;
         }
         self.has_urgent |= urgency == Urgency::Now;
@@ -173,10 +177,13 @@ impl Outgoing {
         }
         if std::mem::take(&mut self.has_parcels) {
             let filled = self.parcels.iter().filter(|it| !it.sections.bytes().is_empty());
-            let parcels = filled.map(|it| (it.node, it.sections.bytes(), it.urgency));
-            self.switch.send(self.node, parcels, self.is_hurried(now), now);
+            let parcels = filled.map(|it| {
+                (it.node, it.sections.bytes(), it.urgency, it.is_hurried || self.is_hurried(now))
+            });
+            self.switch.send(self.node, parcels, now);
             for parcel in &mut self.parcels {
                 parcel.sections.clear();
+                parcel.is_hurried = false;
                 parcel.urgency = Urgency::Whenever;
             }
         }

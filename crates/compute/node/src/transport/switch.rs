@@ -257,12 +257,11 @@ impl Switch {
     pub(crate) fn send<'a>(
         &self,
         node: Incarnation,
-        parcels: impl Iterator<Item = (Incarnation, &'a [u8], Urgency)>,
-        is_hurried: bool,
+        parcels: impl Iterator<Item = (Incarnation, &'a [u8], Urgency, bool)>,
         now: Moment,
     ) {
         let membership = self.membership.read();
-        for (to, sections, urgency) in parcels {
+        for (to, sections, urgency, is_hurried) in parcels {
             if let Some(peer) = membership.peer(to).filter(|_| membership.is(node)) {
                 self.with_channel(peer, |it| it.send(sections, urgency, is_hurried, now));
             }

@@ -164,7 +164,7 @@ impl FullNode {
     }
 
     fn transmit(&mut self, now: Moment) {
-        self.switch.transmit(now, |Frame { from, to, bytes: frame, may_relay }| {
+        self.switch.transmit(now, |Frame { from, to, bytes: frame, may_relay, .. }| {
             let to = self.relay.filter(|_| may_relay).unwrap_or(to);
             self.frames.push_back(Output::ToPeer { from, to, frame });
         });
