@@ -19,6 +19,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Passing on a hot row before the log is synced](unlock-when-stamped.md)
 - [Handing a hot row over when COMMIT arrives](handing-over-at-commit.md)
 - [Naming the next holder of a hot row in advance](nominating-the-next-holder.md)
+- [A hot row's frames go first, and its waiters stand in cohorts](cohorts.md)
 - [Passing on a hot row before its writer commits](passing-hot-rows-on.md)
 - [Rehearsing a transaction, so that any spelling can join a chain](rehearsals.md)
 - [Chains under overload](overloaded-chains.md)
@@ -92,6 +93,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Links between processes](links.md)
 - [Fewer frames for a transfer that is sent a statement at a time](fewer-frames.md)
 - [Five trips that need not be made](trips-not-made.md)
+- [No claims on an index that no one reads, and the frames that remain](unread-indexes.md)
 - [The fixes and the transport, measured against the last release](fixes-and-transport-measured.md)
 - [The executor, the lease and intents, measured together](executor-and-lease-measured.md)
 - [A relay for small frames](relay.md)

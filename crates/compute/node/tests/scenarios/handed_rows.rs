@@ -226,3 +226,54 @@ fn a_commit_that_shares_a_row_keeps_nothing_for_its_next_run() {
         assert_eq!(cluster.answer(holder), Ok(Reply::Refused));
     }
 }
+
+/// The nodes of the waiters, in the order in which they get the row.
+fn order_of_service(arrivals: &[u32]) -> Vec<u32> {
+    let (mut cluster, [holder, next]) = start(reserve());
+    let mut waiting = vec![next];
+    for &node in arrivals {
+        let waiter = cluster.begin(node);
+        cluster.submit(waiter, reserve());
+        assert!(is_kept_waiting(&mut cluster, waiter));
+        waiting.push(waiter);
+    }
+    cluster.submit(holder, commit([added()]));
+    let mut order = Vec::new();
+    cluster.step_until(|cluster| {
+        let now = cluster.now;
+        let has_row = |it: &TransactionId| cluster.node(it.node.0).take_reply(now, *it).is_some();
+        if let Some(place) = waiting.iter().position(has_row) {
+            order.push(waiting[place].node.0);
+            cluster.submit(waiting.remove(place), commit([added()]));
+        }
+        waiting.is_empty()
+    });
+    cluster.rest();
+    assert_eq!(cluster.read_latest(4, HOT), Some(arrivals.len() as i64 + 2));
+    order.split_off(1)
+}
+
+#[test]
+fn only_in_a_long_queue_do_the_waiters_of_one_node_stand_together() {
+    let first = [2, 3, 4].repeat(4);
+    assert_eq!(order_of_service(&first), first);
+    let order = order_of_service(&[2, 3, 4].repeat(6));
+    assert_eq!(order, [&first[..9], &[2, 2, 2, 3, 3, 3, 4, 4, 4]].concat());
+}
+
+#[test]
+fn a_nomination_that_crosses_the_commit_is_answered_without_the_owner() {
+    let (mut cluster, [holder, next]) = start(reserve());
+    assert_eq!(cluster.ask(holder, commit([added()])), Ok(Reply::Committed));
+    assert_eq!(cluster.answer(next), Ok(Reply::Reserved));
+    let third = cluster.begin(4);
+    cluster.deaf = vec![next.node.0];
+    cluster.submit(third, reserve());
+    assert!(is_kept_waiting(&mut cluster, third));
+    cluster.submit(next, commit([added()]));
+    cluster.deaf = vec![OWNER];
+    assert_eq!(cluster.answer(third), Ok(Reply::Reserved));
+    assert_eq!(cluster.ask(third, commit([added()])), Ok(Reply::Committed));
+    cluster.deaf.clear();
+    assert_eq!(cluster.scan(4), [3, 0]);
+}

@@ -17,6 +17,7 @@ mod full_stores;
 mod guesses;
 mod handed_rows;
 mod handover;
+mod hoards;
 mod hollow;
 mod intents;
 mod leafwise;
