@@ -146,7 +146,7 @@ fn nothing_is_waived_while_anyone_may_hold_a_lock_in_the_tree() {
 
 #[test]
 fn a_write_that_is_overtaken_by_a_later_one_keeps_its_place_in_the_past() {
-    for cache_bytes in [1 << 30, 4 << 10] {
+    for cache_bytes in [1 << 30, 4 << 10, 256] {
         let mut cluster = Cluster::start(OWNER, |config| {
             let cache = &mut config.cache;
             (cache.placement, cache.rounds_before_waiver) = (Placement::Operations, 2);
