@@ -209,6 +209,12 @@ impl Plan {
             self.program.labels.len() * size_of::<Text>() + self.source().map_or(0, str::len);
         self.program.for_each(&mut |node| {
             bytes += size_of_val(node);
+            if let Kind::Gather(gather) = &node.kind {
+                gather.fragment.for_each(&mut |copy| {
+                    bytes += size_of_val(copy);
+                    copy.kind.each_expr(&mut |expr| bytes += expr.size_bytes());
+                });
+            }
             node.kind.each_expr(&mut |expr| bytes += expr.size_bytes());
         });
         bytes

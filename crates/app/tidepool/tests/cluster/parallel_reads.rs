@@ -63,6 +63,16 @@ fn every_operator_gives_the_serial_answer_from_workers() {
     assert_eq!(rows(&mut client, "SELECT sum(amount) FROM moves"), ["18000.00"]);
     rows(&mut client, "ROLLBACK");
 
+    let sums = "SELECT owner, sum(amount) AS total FROM moves GROUP BY 1";
+    rows(
+        &mut client,
+        &format!("CREATE TABLE copied AS {sums}; CREATE MATERIALIZED VIEW kept AS {sums}"),
+    );
+    assert!(workers_of(&mut client, &format!("INSERT INTO copied {sums}")) > 1);
+    let balance = "REFRESH MATERIALIZED VIEW kept;
+        SELECT (SELECT sum(total) FROM copied) + (SELECT sum(total) FROM kept) - 3 * sum(amount) FROM moves";
+    assert_eq!(rows(&mut client, balance), ["0.00"]);
+
     let failing = "SELECT sum(1 / (owner - 77)) FROM moves";
     assert_eq!(sqlstate(&mut client, failing), "22012");
     let unreached = format!("SELECT count(*) FROM moves WHERE day >= 0 OR id > ({failing})");

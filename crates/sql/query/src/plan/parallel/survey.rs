@@ -153,7 +153,10 @@ impl<'a> Survey<'a> {
 
 fn may_name_objects(of: &tidepool_types::Type) -> bool {
     let of = of.element().unwrap_or(of);
-    of.is_object_name() || matches!(of, tidepool_types::Type::Record(_))
+    match of.fields() {
+        Some(fields) => fields.iter().any(|field| may_name_objects(&field.1)),
+        None => of.is_object_name() || matches!(of, tidepool_types::Type::Record(_)),
+    }
 }
 
 /// Without that of the inputs that are run once.
