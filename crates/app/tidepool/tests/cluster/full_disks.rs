@@ -194,3 +194,24 @@ fn a_full_store_gives_its_share_to_those_with_room_and_takes_one_again() {
     load.finish();
     succeed(&mut cluster.tidepool(&["check"]));
 }
+
+#[test]
+fn a_slot_can_be_dropped_and_one_that_stays_is_whole_or_says_that_it_is_lost() {
+    let disks = SmallDisks::start("--nodes 1 --threads 1");
+    let client = &mut disks.cluster.connect(0);
+    rows(
+        client,
+        "SELECT pg_create_logical_replication_slot(name, 'test_decoding') FROM unnest('{one,two}'::text[]) name",
+    );
+    disks.fill(client);
+    rows(client, "SELECT pg_drop_replication_slot('two')");
+    disks.free();
+    eventually("commits resume", || {
+        client.batch_execute("INSERT INTO filler VALUES ('last')").is_ok()
+    });
+    let is_whole = "SELECT count(*) = (SELECT count(*) FROM filler) FROM pg_logical_slot_get_changes('one', NULL, NULL) WHERE data LIKE 'table%'";
+    match client.query_one(is_whole, &[]) {
+        Ok(row) => assert!(row.get::<_, bool>(0)),
+        Err(error) => assert_eq!(error.code().unwrap().code(), "55000"),
+    }
+}
