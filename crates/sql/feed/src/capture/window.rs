@@ -59,7 +59,7 @@ impl Capture {
         cluster: &impl Cluster,
         rest: &[LoggedChange],
     ) -> Result<usize> {
-        let mut writes = first_window(rest, MOST_WRITES);
+        let mut writes = first_window(rest, &self.tables.roles, MOST_WRITES);
         let own_roles = match writes.iter().any(|it| it.1.tree == OBJECTS) {
             true => Some(self.tables.follow(writes, &notes_in(writes, 0)?)?),
             false => None,
@@ -74,7 +74,7 @@ impl Capture {
             } else if is_one {
                 bail!(PROGRAM_LIMIT_EXCEEDED, "a transaction has added to over 2 GiB of rows");
             }
-            writes = first_window(writes, writes.len() / 4);
+            writes = first_window(writes, roles, writes.len() / 4);
         };
         let (changes, handovers, intents) = Default::default();
         let mut window =
@@ -93,11 +93,19 @@ impl Capture {
     }
 }
 
-fn first_window(writes: &[LoggedChange], most: usize) -> &[LoggedChange] {
-    let mut length = 0;
+fn first_window<'a>(writes: &'a [LoggedChange], roles: &Roles, most: usize) -> &'a [LoggedChange] {
+    let (mut length, mut filled) = (0, FxHashSet::default());
+    // A rewrite's rows are not kept as images. So an intent on one must wait for the next reading.
+    let mut lies_on_filling = |(_, row, change): &LoggedChange| {
+        if !roles.contains_key(&row.tree) && intent_of(change).is_none() {
+            filled.insert(row.tree);
+        }
+        intent_of(change).is_some() && filled.contains(&row.tree)
+    };
     for commit in writes.chunk_by(|one, next| one.0 == next.0) {
         if commit.iter().any(|it| [OBJECTS, TreeId::OUTCOMES].contains(&it.1.tree))
             || length + commit.len() > most
+            || commit.iter().any(&mut lies_on_filling)
         {
             return if length == 0 { commit } else { &writes[..length] };
         }

@@ -121,3 +121,28 @@ fn a_slot_that_falls_too_far_behind_fails_and_the_others_go_on() {
     rows(&mut client, "DROP TABLE t");
     assert_eq!(rows(&mut client, CHANGES), ["table public.t: DELETE: n[integer]:0"]);
 }
+
+#[test]
+fn a_large_transaction_changes_rows_that_it_has_just_rewritten() {
+    let cluster = start("--nodes 1");
+    let mut client = cluster.connect(0);
+    rows(
+        &mut client,
+        "CREATE TABLE t (n int PRIMARY KEY, v int); CREATE TABLE other (n int); INSERT INTO t SELECT generate_series(1, 2000)",
+    );
+    rows(&mut client, "SELECT pg_create_logical_replication_slot('one', 'test_decoding')");
+    for (round, kind) in ["numeric", "int", "text"].into_iter().enumerate() {
+        rows(
+            &mut client,
+            &format!(
+                "SET tidepool.transaction_memory = '1kB'; INSERT INTO other SELECT generate_series(1, 500); ALTER TABLE t ALTER v TYPE {kind};
+                 DELETE FROM t WHERE n % 10 = {round}; UPDATE t SET v = n WHERE n % 10 = 9"
+            ),
+        );
+        let changes = rows(&mut client, CHANGES);
+        let count = |what| {
+            changes.iter().filter(|it| it.starts_with(&format!("table public.t: {what}"))).count()
+        };
+        assert_eq!(["INSERT", "UPDATE", "DELETE"].map(count), [0, 200, 200]);
+    }
+}
