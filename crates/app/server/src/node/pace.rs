@@ -184,14 +184,6 @@ impl Pace {
             true => interval.max(FULL_WRITE_INTERVAL.min(worthwhile)),
             false => interval,
         };
-        let (round_trip, nodes) = {
-            let shard = &hub.core.lock().shard;
-            (shard.round_trip(), shard.view().members.len() as u32)
-        };
-        let for_the_network =
-            (round_trip * nodes / 24).min(ROUND_PER_REQUEST.mul_f64(node.requests));
-        let write_interval =
-            if self.shares_machine { write_interval } else { write_interval.max(for_the_network) };
         hub.vitals.set_pace(is_crowded || self.is_choppy, write_interval);
         if hub.index == 0 {
             hub.shared.outbox.note_crowd(is_crowded);

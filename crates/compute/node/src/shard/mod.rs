@@ -236,11 +236,6 @@ impl Shard {
         self.life.as_ref().map(|life| life.storage.spacing()).unwrap_or_default()
     }
 
-    /// See [`QuorumClient::round_trip`].
-    pub fn round_trip(&self) -> std::time::Duration {
-        self.life.as_ref().map(|life| life.storage.round_trip()).unwrap_or_default()
-    }
-
     pub fn is_hurried(&self) -> bool {
         self.live().is_some_and(LiveShard::is_hurried)
     }

@@ -41,11 +41,6 @@ impl RoundTrip {
 }
 
 impl QuorumClient {
-    /// To the stores of the logs, as of late.
-    pub fn round_trip(&self) -> Duration {
-        self.round_trip.smoothed
-    }
-
     /// How long frames for pages may be held back, to go to their store with others.
     pub fn spacing(&self) -> Duration {
         match self.map().stores.len() {
