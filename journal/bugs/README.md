@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 461: 432 fixed, 9 refused, 7 left, 13 no bug.
+Of 462: 433 fixed, 9 refused, 7 left, 13 no bug.
 
 ## backups
 
@@ -163,6 +163,7 @@ Of 461: 432 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [A join of wide rows took gigabytes on every node](wide-rows-exhausted-every-node.md) | fixed |
 | stop | [The check of an XML value ran past its timeout](xml-check-ignored-the-timeout.md) | fixed |
 | promise | [A connection that held one advisory lock leaked every other key](advisory-locks-leaked.md) | fixed |
+| promise | [With a CACHE, 192 shards queued for seconds at a sequence's counter](blocks-too-small-for-their-queue.md) | fixed |
 | promise | [Some bad input gave XX000, and the fuzzer passed it](internal-errors-for-bad-input.md) | fixed |
 | promise | [The superuser could be crowded out, or lock itself out](no-way-in-for-the-superuser.md) | fixed |
 | promise | [A statement that had queued could take twice its `statement_timeout`](queued-statement-takes-two-timeouts.md) | fixed |

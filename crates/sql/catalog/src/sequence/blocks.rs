@@ -32,7 +32,14 @@ const BLOCK_GROWTH: u64 = 8;
 const BLOCK_AFTER_QUEUE: u64 = 256;
 /// And with this many for each connection that queued with it, to last until all have had a turn.
 const VALUES_PER_WAITER: u64 = 64;
+/// And with as many again for each such time in the queue. It has drawn nothing meanwhile, so its demand can't tell.
+const QUEUE_STEP: Duration = Duration::from_millis(100);
 const MAX_BLOCK_VALUES: u64 = 1 << 17;
+
+fn block_after_queue(waiting: u64, queued_for: Duration) -> u64 {
+    let steps = 1 + queued_for.div_duration_f64(QUEUE_STEP) as u64;
+    (waiting * VALUES_PER_WAITER * steps).clamp(BLOCK_AFTER_QUEUE, MAX_BLOCK_VALUES)
+}
 
 /// The blocks of one node, by the tree of their sequence.
 #[derive(Default)]
@@ -144,10 +151,11 @@ impl Supplies {
         version: SchemaVersion,
         count_waiting: impl Fn() -> u64,
     ) -> Result<()> {
+        let began = Instant::now();
         let (counter, has_queued) = Counter::lock_noting_queue(&errand, sequence).await?;
         let waiting = count_waiting();
         let wanted = self.with(sequence, |supply| supply.block_size(Instant::now(), waiting));
-        let after_queue = (waiting * VALUES_PER_WAITER).clamp(BLOCK_AFTER_QUEUE, MAX_BLOCK_VALUES);
+        let after_queue = block_after_queue(waiting, Instant::now() - began);
         let wanted = if has_queued { wanted.max(after_queue) } else { wanted };
         let wanted = wanted.min(largest_block(sequence)).max(sequence.cache as u64);
         let (resets, block) = (counter.resets, counter.draw(errand, sequence, wanted).await?);
@@ -205,5 +213,17 @@ impl Supply {
             return waiting;
         }
         (demand * BLOCK_GROWTH).min(MAX_BLOCK_VALUES)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_queue_for_the_counter_hands_out_a_million_values_a_second() {
+        let (shards, turn) = (100, Duration::from_millis(40));
+        let per_turn = block_after_queue(100, turn * shards);
+        assert!(per_turn as f64 / turn.as_secs_f64() > 1e6);
     }
 }
