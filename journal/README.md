@@ -76,6 +76,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [One store is dead and another restarts; and what an old disk gives away](a-dead-store-and-a-restart.md)
 - [Stores that heal, and disks that may be old: the models](healing-stores.md)
 - [Slices, and a map that moves them](slices.md)
+- [180 stores, and a history that is generated](many-stores.md)
 - [A restart that costs what it missed, and a shorter silence](store-restarts.md)
 - [Other groups as witnesses of an old disk](witnesses.md)
 - [A store whose disk is full](store-full-disk.md)
@@ -108,6 +109,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [One node, one runtime](one-runtime.md)
 - [The node is the unit](the-node-is-the-unit.md)
 - [What helped on separate machines, and what did not](separate-machines.md)
+- [The first figures from separate machines](first-scaling-figures.md)
 
 ## SQL
 

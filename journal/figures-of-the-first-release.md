@@ -171,6 +171,6 @@ its own, twice with the sweep. What would help is one operation for each leaf, a
 ## Elsewhere
 
 - Nodes with many threads: [the runtime's journal](one-runtime.md).
-- Payday and a hot row on separate machines: [scaling](../docs/scaling.md).
+- Payday and a hot row on separate machines: [scaling](first-scaling-figures.md).
 - History that outgrows the caches: [sizing](../docs/sizing.md).
 - Backups under load: [the first version's figures](first-figures.md), not repeated since.

@@ -170,7 +170,7 @@ best of three at `3fcee38`, so not from the same run. These have not been repeat
 Single runs on another machine of the same kind, commit `911e401`: function style with `--hot 100` did
 102,600 a second against 101,400 with `--hot 0`. With private ranges, 97% of row operations were local.
 
-For 6 to 48 nodes on separate machines, see [scaling](../docs/scaling.md).
+For 6 to 48 nodes on separate machines, see [scaling](first-scaling-figures.md).
 
 ## Toward 3 TB
 

@@ -59,3 +59,5 @@ still read its leaf, and so must a deletion.
 
 **What is left.** The processors are now the limit: 280 µs in the nodes against 175, mostly for unpacking a whole leaf to read one row, and 90 in the stores against 18. Half
 of what the stores write is cleaning, because leaves of the index share segments with history that never changes.
+
+**Later: unique indexes.** Their outlines now hold a Bloom filter of the leaf's keys, so a new key needs no read. With idempotency keys, that spared 1.24 reads of a page for each transfer, and left 1.26.

@@ -1,6 +1,6 @@
 # What helped on separate machines, and what did not
 
-The machines are those of [scaling](../docs/scaling.md): 24 nodes of 4 cores, here with one million
+The machines are those of [scaling](first-scaling-figures.md): 24 nodes of 4 cores, here with one million
 accounts unless stated. These are single runs of 4 or 5 s, and the same settings varied by a tenth.
 
 **Problem.** With 30 million accounts, 1,920 clients got 101,000 transfers a second, and half of every

@@ -1,6 +1,6 @@
 # What 300 GB showed about catching up
 
-The run is described in [sizing](../docs/sizing.md). Throughput, a node's death and a cold start were much as at a tenth of the size. A store's
+The run is described [below](#measured-on-44-machines). Throughput, a node's death and a cold start were much as at a tenth of the size. A store's
 return was not. All figures are single runs at 20,000 transfers a second, on stores of two cores whose tunnels took a third of a core.
 
 **An empty store copied 15 MB a second.** It asked one question at a time, and rested for twice as long as each took. On one machine that had
@@ -23,3 +23,24 @@ of the index, so 5.4 million pages are listed, to fetch 15 MB.
 
 **The index was cold after a start.** The first run did 27,000 a second at 11 pieces read for each transfer, and the next 33,400 at 2.6. That is the other reason why
 the review now keeps what it reads.
+
+## Measured on 44 machines
+
+24 stores of 2 cores and 8 GB, 16 nodes of 4 cores with `--cache-mib 768`, and four machines for the load. They are virtual, and their network is tunnelled: an
+idle round trip takes 3 ms, and no load had a p99 under 110 ms. Accounts have 1,000 bytes of random digits, so nearly every transfer reads two pages from the stores. `CACHE 1000`.
+Each figure is one run, and the smaller size ran on a build from before the changes above.
+
+| | 30 million accounts, 31 GB | 300 million, 310 GB |
+|---|---|---|
+| One store's pages | 2.1 GB | 21.2 GB in 21.9 of segments; 5.4 million pages; 440 MB of index |
+| Loading | 105 s | 1,120 s more |
+| Transfers a second from 4,800 clients, the stores' files cold | 39,200 | 33,400; 27,000 just after a start |
+| Written for a transfer by three stores, log and pages | 325 and 373 bytes | 340 and 441 |
+| Pieces of pages read for a transfer | 1.9 | 2.6 |
+| A node killed at 20,000 a second: longest wait; time until p99 was as before | 2.1 s; 7 s | 2.0 s; 10 s |
+| A store killed and restarted under that load: ready after | 16 s | 50 s; 38 and 42 on a later build |
+| A store replaced by an empty one under that load | 15 MB/s | ready after 432 s, the first 250 of them under load |
+| The median second's p99 before and during that | 140 and 135 ms | 160 and 175 ms |
+| All processes killed, files cold: nodes ready; last store ready | not run | 6.6 s; 9.9 s |
+
+Every acknowledged transfer was stored, and at the end all 300 million balances followed from the 9.8 million transfers. Reading them took 260 s.

@@ -2,7 +2,7 @@
 
 **Problem.** Twice the wrong nodes were evicted. In [an audit](audits/shards-and-chains.md), a node that was
 cut off from all others was the last member, and kept two healthy nodes out for 90 s. On
-[separate machines](../docs/scaling.md), three healthy nodes were condemned in turn for one machine's stall.
+[separate machines](first-scaling-figures.md), three healthy nodes were condemned in turn for one machine's stall.
 
 Both came from judging one complaint at a time, with the youngest losing a tie. After a stall TCP brings links back
 one by one, at 0.2, 0.6, 1.4 and 3 s, so the leader often saw a single edge. We infer this from the code and

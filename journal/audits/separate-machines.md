@@ -68,7 +68,7 @@ Applications need the same: a keepalive or a timeout. [guarantees.md](../../docs
 
 - Any commit after `10ec7ec`.
 - More than four nodes or three stores, nodes with several threads, and data larger than the caches.
-- Peak load, except for [one node's loss](../../docs/scaling.md#a-machine-lost-at-peak), without the recorder.
+- Peak load, except for [one node's loss](../first-scaling-figures.md#a-machine-lost-at-peak), without the recorder.
 - Torn blocks, and disks that lie about `fsync`. No missing `fsync` was planted to show that these
   power cuts would catch it. A sync takes under a millisecond here, so little is unsynced at any time.
 - Clocks that drift. Only the time of day jumped, not the monotonic clock.
