@@ -22,10 +22,13 @@ pub(super) enum Role {
 }
 
 /// A table whose changes go into the stream.
+#[derive(Clone)]
 pub(super) struct Followed {
     catalog: Arc<Catalog>,
     pub table: Arc<Table>,
     identity: Vec<u16>,
+    /// The columns of those unique indexes whose entries the present commit may have thrown away.
+    pub unwatched: Vec<u16>,
     description: OnceLock<Vec<u8>>,
 }
 
@@ -38,10 +41,18 @@ impl Followed {
 
     /// Whether a subscriber could not find an updated row by its new values.
     pub fn needs_old_row(&self, old: &[u8], new: &[u8]) -> bool {
-        let differs = |&at: &u16| Fields::of(old).nth(at.into()) != Fields::of(new).nth(at.into());
         self.table.annotations.replica_identity == ReplicaIdentity::Full
-            || self.identity.iter().any(differs)
+            || differ_in(&self.identity, old, new)
     }
+
+    /// Whether the row may have given a unique value to another, with no entry to show it.
+    pub fn may_give_unseen(&self, old: &[u8], new: Option<&[u8]>) -> bool {
+        !self.unwatched.is_empty() && new.is_none_or(|new| differ_in(&self.unwatched, old, new))
+    }
+}
+
+fn differ_in(columns: &[u16], old: &[u8], new: &[u8]) -> bool {
+    columns.iter().any(|&at| Fields::of(old).nth(at.into()) != Fields::of(new).nth(at.into()))
 }
 
 /// A tree that is missing has no name in any committed catalog.
@@ -75,6 +86,7 @@ impl Tables {
                 catalog: catalog.clone(),
                 table: table.clone(),
                 identity: table.identity_columns().unwrap_or_default(),
+                unwatched: Vec::new(),
                 description: OnceLock::new(),
             };
             roles.insert(table.tree, Role::Rows(Arc::new(followed)));
@@ -92,9 +104,12 @@ impl Tables {
     ) -> Result<Roles> {
         self.catalogs.apply(commit.iter().map(|(_, row, change)| (row, change)))?;
         let mut own = self.present_roles();
-        for (tree, old) in std::mem::replace(&mut self.roles, own.clone()) {
-            match (own.get(&tree), &old) {
-                (Some(Role::Other), _) | (None, Role::Unique(_)) => _ = own.insert(tree, old),
+        let before = std::mem::replace(&mut self.roles, own.clone());
+        for (&tree, old) in &before {
+            match (own.get(&tree), old) {
+                (Some(Role::Other), _) | (None, Role::Unique(_)) => {
+                    _ = own.insert(tree, old.clone())
+                }
                 _ => {}
             }
         }
@@ -105,6 +120,19 @@ impl Tables {
                 tables
                     .iter()
                     .for_each(|table| self.add_roles(&mut own, catalog, &Arc::new(table.clone())));
+            }
+        }
+        for (tree, role) in &mut own {
+            let Role::Rows(now) = role else { continue };
+            let (had, kept) = match before.get(tree) {
+                Some(Role::Rows(old)) => (&old.table.indexes, &now.table.indexes[..]),
+                _ => (&now.table.indexes, &[][..]),
+            };
+            let gone =
+                had.iter().filter(|it| it.unique && kept.iter().all(|kept| kept.tree != it.tree));
+            let unwatched = Vec::from_iter(gone.flat_map(|it| it.reads.clone()));
+            if !unwatched.is_empty() {
+                Arc::make_mut(now).unwatched = unwatched;
             }
         }
         Ok(own)

@@ -249,7 +249,7 @@ impl<'a> Window<'a> {
         notes: &[&'r (usize, FeedNote)],
     ) {
         let mut notes = notes.iter().peekable();
-        let add = |(at, part): (usize, Part)| {
+        let mut push = |(at, part): (usize, Part)| {
             let RowChange { table, ref old, from, to, .. } = self.changes[at];
             while let Some((_, note)) = notes.next_if(|it| it.0 < from) {
                 self.add_note(records, note);
@@ -259,6 +259,20 @@ impl<'a> Window<'a> {
             let is_update = old.is_some() && new.is_some();
             let old = old.filter(|old| new.is_none_or(|new| table.needs_old_row(old.0, new.0)));
             records.push(Record::Change { table, is_update, old, new });
+        };
+        let leaves_first = |at: usize| {
+            let RowChange { table, ref old, to, .. } = self.changes[at];
+            old.as_ref().is_some_and(|old| table.may_give_unseen(old, self.images.row(to)))
+        };
+        (0..self.changes.len())
+            .filter(|&at| leaves_first(at))
+            .for_each(|at| push((at, Part::Removal)));
+        let add = |(at, part): (usize, Part)| {
+            if !leaves_first(at) {
+                push((at, part));
+            } else if part != Part::Removal && self.images.row(self.changes[at].to).is_some() {
+                push((at, Part::Arrival));
+            }
         };
         if self.handovers.is_empty() {
             (0..self.changes.len()).map(|at| (at, Part::Whole)).for_each(add);
@@ -303,10 +317,18 @@ impl<'a> Window<'a> {
         let parts = spill.parts.iter().filter_map(|(&source, part)| {
             let followed = self.followed(source)?;
             let is_unwatched = |it: &&Index| {
-                it.unique && part.was_unnamed || followed.table.exclusion(it.id).is_some()
+                it.unique && (part.was_unnamed || spill.parts.contains_key(&it.tree))
+                    || followed.table.exclusion(it.id).is_some()
             };
             let guarded = Vec::from_iter(
-                followed.table.indexes.iter().filter(is_unwatched).flat_map(|it| it.reads.clone()),
+                followed
+                    .table
+                    .indexes
+                    .iter()
+                    .filter(is_unwatched)
+                    .flat_map(|it| &it.reads)
+                    .chain(&followed.unwatched)
+                    .copied(),
             );
             let has_any = !is_for_removals || part.has_removals || !guarded.is_empty();
             let width = if is_for_removals { part.entries } else { part.bytes };

@@ -173,6 +173,18 @@ fn loads_and_rewrites_reach_a_subscriber() {
          UPDATE ledger SET amount = amount * 1.01",
     );
     await_equality(&cluster, &mut subscriber);
+
+    // The entries that would show who took whose value go with the index.
+    rows(&mut client, "INSERT INTO seats SELECT n, n FROM generate_series(1, 300) n");
+    for memory in ["16MB", "1kB"] {
+        let shift = "UPDATE seats SET place = -place - 1; UPDATE seats SET place = -place";
+        rows(
+            &mut client,
+            &format!("SET tidepool.transaction_memory = '{memory}'; {shift}; REINDEX TABLE seats"),
+        );
+        rows(&mut client, &format!("REINDEX TABLE seats; {shift}"));
+    }
+    await_equality(&cluster, &mut subscriber);
 }
 
 #[test]
