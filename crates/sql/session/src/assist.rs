@@ -12,7 +12,7 @@ use tidepool_query::workers::{Contract, Job, Parallelism, PostOffice, Team};
 use tidepool_query::{Host, OutputColumn};
 use tidepool_txn::panics::contain_future;
 use tidepool_txn::{EngineError, Interrupt, Isolation};
-use tidepool_types::{Context, Result, SqlError, Value};
+use tidepool_types::{Context, ObjectNames, Oid, Result, SqlError, Text, Type, Value};
 
 use crate::alarm::Alarm;
 use crate::login::Login;
@@ -33,6 +33,13 @@ struct Credentials {
 
 /// A worker has no client. A notice fails it, and so leaves the work to the leader, who has one.
 struct Mute(Arc<Interrupt>);
+
+impl Mute {
+    fn give_up<T: Default>(&self) -> T {
+        self.0.raise(EngineError::Terminated);
+        T::default()
+    }
+}
 
 async fn perform(job: Job, host: &mut dyn Host, team: &Rc<Team>, brief: &[u8]) -> Result<()> {
     match job {
@@ -71,6 +78,10 @@ async fn work(thread: &Rc<ThreadSessions>, team: &Rc<Team>, contract: Contract) 
     session.transaction().assist(contract.leader, contract.snapshot).await?;
     if matches!(contract.job, Job::Write | Job::Copy | Job::Build) {
         session.transaction().give_way_for_longer();
+    }
+    if !matches!(contract.job, Job::Query) {
+        session.calls.knows_no_names = true;
+        session.context.names = Some(Rc::new(Mute(team.interrupt())));
     }
     perform(contract.job, &mut session, team, &contract.brief).await?;
     Ok(session.interrupt().check()?)
@@ -131,12 +142,31 @@ impl Session {
     }
 }
 
+/// A question about a name fails the worker: only the leader knows the objects that its transaction has made or changed.
+impl ObjectNames for Mute {
+    fn oid_of(&self, _: &Type, _: &str) -> Result<Oid> {
+        Ok(self.give_up())
+    }
+
+    fn name_of(&self, _: &Type, _: Oid) -> Option<Text> {
+        self.give_up()
+    }
+
+    fn lineage_of(&self, _: Oid) -> Vec<Value> {
+        self.give_up()
+    }
+
+    fn partition_tree(&self, _: Oid) -> Vec<Vec<Value>> {
+        self.give_up()
+    }
+}
+
 impl Client for Mute {
     fn row(&self, _: &[Value], _: &[OutputColumn], _: &Formats, _: &Context) -> Result<()> {
         Ok(())
     }
 
     fn notice(&self, _: Severity, _: &SqlError) {
-        self.0.raise(EngineError::Terminated);
+        self.give_up()
     }
 }

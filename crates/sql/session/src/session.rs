@@ -99,6 +99,8 @@ pub(crate) struct Calls {
     pub loops: crate::routine::LentLoops,
     /// The owner of the innermost function that is SECURITY DEFINER.
     pub definer: Option<ObjectId>,
+    /// It is a worker that leaves questions about names to its leader, in whatever role it acts.
+    pub knows_no_names: bool,
     /// What [`Host::act_as`] has put aside: the definer, and the settings if they are to come back.
     own_roles: Vec<(Option<ObjectId>, Option<SavedSettings>)>,
 }

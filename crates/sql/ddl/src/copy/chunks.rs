@@ -176,6 +176,7 @@ pub async fn store_chunks(host: &mut dyn Host, team: &Team, brief: &[u8]) -> Res
         if let Some(packet) = packet {
             let (first_line, records, keys) = decode(&packet.bytes)?;
             let (rows, mut writes) = writes_of(ddl, &mut brief, &records, keys).await?;
+            ddl.transaction.interrupt().check()?;
             writes.push(receipt(receipts, first_line, rows));
             next =
                 Some((first_line, rows, Errand::begin(ddl.transaction.engine())?.commit(writes)));

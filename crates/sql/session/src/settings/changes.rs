@@ -171,6 +171,7 @@ impl Session {
             (settings.is_on("row_security"), settings.get("intervalstyle") == "sql_standard");
         if let Some(names) =
             self.binder.set_scope(role, path, accepts_policies, has_standard_intervals)
+            && !self.calls.knows_no_names
         {
             self.context.names = Some(names);
         }

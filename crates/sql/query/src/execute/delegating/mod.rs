@@ -175,7 +175,9 @@ impl<'p> Delegating<'p> {
             && is_enough(self)
             && self.waiting[0].size_bytes() <= LARGEST_SENT_BYTES
         {
-            self.crew = Crew::hire(self.node, run, host).await?;
+            if host.parallelism().is_forced || host.post_office().is_some_and(|it| !it.is_busy()) {
+                self.crew = Crew::hire(self.node, run, host).await?;
+            }
             self.own_turns = if self.crew.is_some() { 0 } else { usize::MAX };
         }
         Ok(self.crew.is_some())
