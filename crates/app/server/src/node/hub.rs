@@ -251,6 +251,7 @@ impl Hub {
             self.bell().close_round();
             self.flush_and_write(hubs);
             self.vitals.note_turn();
+            self.vitals.note_step();
             after_each();
         }
     }

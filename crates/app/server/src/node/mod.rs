@@ -10,6 +10,15 @@
 //! | capture | the change feed, on one node, while there is a slot | `feed` |
 //! | main | makes links, answers questions, handles signals | this one |
 
+macro_rules! trial {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
+            std::env::var($name).ok().and_then(|it| it.parse().ok()).unwrap_or($default)
+        });
+        *VALUE
+    }};
+}
+
 mod admission;
 mod bell;
 mod cores;
@@ -26,6 +35,7 @@ mod memory;
 mod observer;
 mod outbox;
 mod pace;
+mod polling;
 mod ports;
 mod prefault;
 mod prepared;
