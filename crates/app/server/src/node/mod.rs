@@ -11,12 +11,7 @@
 //! | main | makes links, answers questions, handles signals | this one |
 
 macro_rules! trial {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var($name).ok().and_then(|it| it.parse().ok()).unwrap_or($default)
-        });
-        *VALUE
-    }};
+    ($($it:tt)*) => { tidepool_cache::trial!($($it)*) };
 }
 
 mod admission;

@@ -122,7 +122,7 @@ impl Pace {
         let due = outbox.due(hub.vitals.write_interval());
         if rest.is_none() && due.is_none() {
             return;
-        } else if hub.core.lock().shard.is_hurried() {
+        } else if hub.core.lock().shard.is_hurried() && trial!("TP_HURRY", 1) == 1 {
             return outbox.write(tidepool_net::now());
         }
         // Some thread must make a round when the output that has gathered is due.
@@ -130,9 +130,9 @@ impl Pace {
             due.and_then(|due| Some((outbox.timekeeper.try_lock()?, due - tidepool_net::now())));
         if let Some(rest) = rest.max(keeper.as_ref().map(|(_, wait)| *wait)) {
             hub.vitals.note_turn();
-            if rest >= Duration::from_micros(trial!("TP_LEASTREST", 0)) || keeper.is_some() {
+            if rest >= Duration::from_micros(trial!("TP_SPIN", 0) * 900) || keeper.is_some() {
                 std::thread::sleep(rest);
-            } else if trial!("TP_SPINREST", 0) == 1 {
+            } else if trial!("TP_SPIN", 0) == 1 {
                 while now.elapsed() < rest {
                     std::hint::spin_loop();
                 }
@@ -155,6 +155,10 @@ impl Pace {
         let now = Instant::now();
         if now - self.last_review.0 < REVIEW_INTERVAL {
             return;
+        }
+        let turn = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() as usize / 3;
+        if tidepool_cache::TURN.swap(turn, std::sync::atomic::Ordering::Relaxed) != turn {
+            tidepool_store::set_slice(Duration::from_micros(trial!("TP_SLICE", 0)));
         }
         let usage = self.usage().unwrap_or_default();
         let (then, before) = std::mem::replace(&mut self.last_review, (now, usage));
@@ -215,7 +219,7 @@ impl Pace {
         };
         hub.vitals.set_pace(is_crowded || self.is_choppy, write_interval);
         if hub.index == 0 {
-            hub.shared.outbox.note_crowd(is_crowded);
+            hub.shared.outbox.note_crowd(is_crowded && trial!("TP_RELAY", 1) == 1);
         }
     }
 

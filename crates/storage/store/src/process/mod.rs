@@ -188,3 +188,5 @@ impl Drop for DataPath {
         threads.into_iter().for_each(|thread| drop(thread.join()));
     }
 }
+
+pub use self::scheduling::set_slice;
