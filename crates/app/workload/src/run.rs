@@ -190,7 +190,7 @@ fn drive_all(
         let spawn = |(job, tally): (usize, &Arc<Mutex<Tally>>)| {
             let (numbers, gun) = (share(numbers.clone(), job, jobs), &gun);
             let (bank, tally) = (bank.clone(), tally.clone());
-            scope.spawn(move || in_rounds(drive(options, numbers, bank, tally, gun)))
+            scope.spawn(move || block_on(drive(options, numbers, bank, tally, gun)))
         };
         let threads: Vec<_> = tallies.iter().enumerate().map(spawn).collect();
         gun.connected.wait();
@@ -208,22 +208,6 @@ fn drive_all(
         }
         Ok((collect(&tallies), receipts))
     })
-}
-
-fn in_rounds<T>(future: impl Future<Output = T>) -> T {
-    let round = std::env::var("TP_GEN").ok().and_then(|it| it.parse().ok()).unwrap_or(0);
-    let began = Mutex::new(Instant::now());
-    let rest = move || {
-        let began = &mut *began.lock().unwrap();
-        let rest = Duration::from_micros(round).saturating_sub(began.elapsed());
-        if !rest.is_zero() {
-            std::thread::sleep(rest);
-        }
-        *began = Instant::now();
-    };
-    let runtime =
-        tokio::runtime::Builder::new_current_thread().enable_all().on_thread_park(rest).build();
-    tokio::task::LocalSet::new().block_on(&runtime.expect("an event loop"), future)
 }
 
 /// Lets all threads start at the same moment, once all have connected.

@@ -38,5 +38,3 @@ pub use status::{Condition, Counters, LaneStatus, PageCounts, Status};
 pub use store::Store;
 pub use tidepool_base::{ClusterId, StoreId};
 pub use tidepool_store_client::Lane;
-
-pub use self::process::set_slice;

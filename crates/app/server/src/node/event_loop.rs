@@ -81,8 +81,8 @@ fn paced_event_loop(pace: Arc<Mutex<Pace>>, hub: Arc<Hub>) -> std::io::Result<Lo
     Builder::new_current_thread()
         .enable_all()
         .on_thread_park(move || {
-            let stays_awake = pace.lock().idle(&hub);
-            hub.vitals.set_awake(stays_awake);
+            pace.lock().rest(&hub);
+            hub.vitals.set_awake(false);
         })
         .on_thread_unpark(move || {
             same_hub.vitals.set_awake(true);
@@ -117,7 +117,6 @@ async fn run(
         spawn_local(super::feed::keep(process.clone(), engine.clone()));
         spawn_local(super::prepared::keep_watching(process.clone(), engine.clone()));
     }
-    spawn_local(pace.lock().polling.task());
     let links = Links::start(process.clone(), hub.clone(), main_loop);
     let (same_hub, same_admission) = (hub.clone(), admission.clone());
     let same_process = process.clone();

@@ -68,21 +68,9 @@ impl Links {
         Arc::new(Links { process, hub, own_loop, main_loop, dialing })
     }
 
-    pub async fn keep_time(self: Arc<Self>, after_each: impl Fn()) {
-        let mut ticks = tokio::time::interval(TICK);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        use rustix::time::*;
-        let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::NONBLOCK).unwrap();
-        #[allow(deprecated)]
-        let timer = tokio::io::unix::AsyncFd::new(timer).unwrap();
+    pub async fn keep_time(self: Arc<Self>, ticker: Ticker, after_each: impl Fn()) {
         loop {
-            if trial!("TP_FD", 0) == 1 {
-                let once = Itimerspec { it_interval: Timespec::default(), it_value: TICK.try_into().unwrap() };
-                timerfd_settime(&timer, TimerfdTimerFlags::empty(), &once).unwrap();
-                timer.readable().await.unwrap().clear_ready();
-            } else {
-                ticks.tick().await;
-            }
+            ticker.tick().await;
             self.hub.tick();
             self.hub.vitals.note_turn();
             self.follow_membership();

@@ -21,7 +21,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use super::hub::Hub;
-use super::polling::Polling;
 use super::vitals::Load;
 use crate::Relaying;
 
@@ -66,8 +65,6 @@ pub(super) struct Pace {
     round: Duration,
     round_began: Instant,
     round_ended: Instant,
-    pub polling: Polling,
-    is_polling: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -92,23 +89,7 @@ impl Pace {
             round: Duration::ZERO,
             round_began: now,
             round_ended: now,
-            polling: Polling::default(),
-            is_polling: false,
         }
-    }
-
-    /// Says whether the loop stays awake.
-    pub fn idle(&mut self, hub: &Hub) -> bool {
-        let now = Instant::now();
-        if self.polling.note_idle(now, hub.vitals.steps()) || !self.is_polling {
-            self.rest(hub);
-        } else {
-            self.polling.spent += now - self.round_ended;
-            hub.vitals.note_sleep(now - self.round_began);
-            self.round_ended = now;
-        }
-        self.is_polling = self.polling.go_on(Instant::now());
-        self.is_polling
     }
 
     /// To be called when the loop has nothing left to do, before it waits for input. Meanwhile it
@@ -122,7 +103,7 @@ impl Pace {
         let due = outbox.due(hub.vitals.write_interval());
         if rest.is_none() && due.is_none() {
             return;
-        } else if hub.core.lock().shard.is_hurried() && trial!("TP_HURRY", 1) == 1 {
+        } else if hub.core.lock().shard.is_hurried() {
             return outbox.write(tidepool_net::now());
         }
         // Some thread must make a round when the output that has gathered is due.
@@ -130,14 +111,7 @@ impl Pace {
             due.and_then(|due| Some((outbox.timekeeper.try_lock()?, due - tidepool_net::now())));
         if let Some(rest) = rest.max(keeper.as_ref().map(|(_, wait)| *wait)) {
             hub.vitals.note_turn();
-            if rest >= Duration::from_micros(trial!("TP_SPIN", 0) * 900) || keeper.is_some() {
-                std::thread::sleep(rest);
-            } else if trial!("TP_SPIN", 0) == 1 {
-                while now.elapsed() < rest {
-                    std::hint::spin_loop();
-                }
-                self.polling.spent += rest;
-            }
+            std::thread::sleep(rest);
         }
         if keeper.map(drop).is_some() && outbox.due(Duration::ZERO).is_some() {
             hub.bell().request_round();
@@ -156,10 +130,6 @@ impl Pace {
         if now - self.last_review.0 < REVIEW_INTERVAL {
             return;
         }
-        let turn = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() as usize / 3;
-        if tidepool_cache::TURN.swap(turn, std::sync::atomic::Ordering::Relaxed) != turn {
-            tidepool_store::set_slice(Duration::from_micros(trial!("TP_SLICE", 0)));
-        }
         let usage = self.usage().unwrap_or_default();
         let (then, before) = std::mem::replace(&mut self.last_review, (now, usage));
         let share =
@@ -172,9 +142,6 @@ impl Pace {
         own.requests += (requests as f64 - own.requests) / 4.0;
         own.clients += (clients - own.clients) / 4.0;
         (own.ran, own.waited) = (share(usage.ran, before.ran), share(usage.waited, before.waited));
-        own.ran = (own.ran - share(std::mem::take(&mut self.polling.spent), Duration::ZERO)).max(0.0);
-        let polls = own.ran > BUSY && own.waited < trial!("TP_POLLWAIT", 25) as f64 / 100.0;
-        self.polling.limit = Duration::from_micros(trial!("TP_POLL", 0)) * u32::from(polls);
         *hub.vitals.load.lock() = own;
         let node = self.hubs.iter().fold(Load::default(), |sum, it| sum + *it.vitals.load.lock());
 
@@ -183,16 +150,16 @@ impl Pace {
         let (clients, least_share) =
             if self.is_crowded { TO_STAY_CROWDED } else { TO_BECOME_CROWDED };
         let is_crowded =
-            trial!("TP_CROWD", 1) == 1 && self.shares_machine && node.clients / threads > clients && node.ran > least_share;
+            self.shares_machine && node.clients / threads > clients && node.ran > least_share;
         let is_alone = self.hubs.len() == 1;
         let wake_ups =
             usage.wake_ups.saturating_sub(before.wake_ups) as f64 / (now - then).as_secs_f64();
         let least = if self.is_choppy { TO_STAY_CHOPPY } else { TO_BECOME_CHOPPY };
         let is_choppy = own.clients > least.0 && own.ran > least.1 && wake_ups > least.2;
-        self.is_choppy = is_choppy && trial!("TP_CHOPPY", 1) == 1 && is_alone && self.shares_machine && !is_crowded;
+        self.is_choppy = is_choppy && is_alone && self.shares_machine && !is_crowded;
         self.is_crowded = is_crowded;
         let is_short = is_crowded || node.ran > BUSY && node.waited > node.ran * SHORTAGE;
-        let longest = if is_crowded { LONGEST_CROWDED_ROUND * trial!("TP_ROUND", 800) as u32 / 800 } else { LONGEST_ROUND };
+        let longest = if is_crowded { LONGEST_CROWDED_ROUND } else { LONGEST_ROUND };
         let round = match is_short {
             true => (self.node_round + LENGTHEN).min(longest),
             false => self.node_round.saturating_sub(SHORTEN),
@@ -219,7 +186,7 @@ impl Pace {
         };
         hub.vitals.set_pace(is_crowded || self.is_choppy, write_interval);
         if hub.index == 0 {
-            hub.shared.outbox.note_crowd(is_crowded && trial!("TP_RELAY", 1) == 1);
+            hub.shared.outbox.note_crowd(is_crowded);
         }
     }
 

@@ -19,7 +19,6 @@ const LONGEST_STEP: Duration = Duration::from_secs(8);
 #[derive(Default)]
 pub(super) struct Vitals {
     turns: AtomicU64,
-    steps: AtomicU64,
     is_awake: AtomicBool,
     is_stuck: AtomicBool,
     is_dozing: AtomicBool,
@@ -102,15 +101,6 @@ impl Vitals {
 
     pub fn turns(&self) -> u64 {
         self.turns.load(Relaxed)
-    }
-
-    /// For the shard's own thread, whenever it has had input from a client or a link.
-    pub fn note_step(&self) {
-        self.steps.store(self.steps() + 1, Relaxed);
-    }
-
-    pub fn steps(&self) -> u64 {
-        self.steps.load(Relaxed)
     }
 
     pub fn is_awake(&self) -> bool {

@@ -50,7 +50,7 @@ fn keep_watch(threads: &[Arc<Links>]) -> ! {
     let (mut watches, mut pause) = (vec![Watch::default(); threads.len()], WATCH_INTERVAL);
     loop {
         sleep(pause);
-        pause = Duration::from_millis(trial!("TP_WATCH", 3));
+        pause = WATCH_INTERVAL;
         for (links, watch) in threads.iter().zip(&mut watches) {
             let hub = &links.hub;
             if watch.finds_held_up(hub) && !hub.core.is_locked() {

@@ -152,7 +152,7 @@ impl Outgoing {
     }
 
     pub fn hurry(&mut self, now: Moment) {
-        self.hurried_until = now + HURRY * tidepool_cache::trial!("TP_HURRY", 1) as u32;
+        self.hurried_until = now + HURRY;
     }
 
     pub fn is_hurried(&self, now: Moment) -> bool {

@@ -188,5 +188,3 @@ impl Drop for DataPath {
         threads.into_iter().for_each(|thread| drop(thread.join()));
     }
 }
-
-pub use self::scheduling::set_slice;

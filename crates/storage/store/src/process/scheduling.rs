@@ -9,19 +9,15 @@ const SLICE: Duration = Duration::from_micros(100);
 
 /// From Linux 6.12 on, a thread with shorter slices goes first. It gets no larger a share, so this
 /// needs no privilege. Older kernels ignore it.
-pub fn prefer_short_slices() {
-    set_slice(SLICE);
-}
-
 #[allow(unsafe_code, reason = "no library wraps sched_setattr for ordinary threads")]
-pub fn set_slice(slice: Duration) {
+pub fn prefer_short_slices() {
     let attributes = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,
         sched_policy: 0,
         sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
         sched_nice: rustix::process::getpriority_process(None).unwrap_or(0),
         sched_priority: 0,
-        sched_runtime: slice.as_nanos() as u64,
+        sched_runtime: SLICE.as_nanos() as u64,
         sched_deadline: 0,
         sched_period: 0,
     };

@@ -233,7 +233,6 @@ impl Seat {
     fn end_step(&self, is_background: bool) {
         let Admission { hub, state } = &*self.admission;
         let state = &mut *state.borrow_mut();
-        hub.vitals.note_step();
         let took = now() - state.now;
         if !self.client.is_outside() {
             self.worked.set(self.worked.get() + took);

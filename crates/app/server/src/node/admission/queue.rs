@@ -241,7 +241,7 @@ impl Queue {
     }
 
     fn has_room(&self) -> bool {
-        self.all.running() < self.all.limit || trial!("TP_ADM", 1) == 0
+        self.all.running() < self.all.limit
     }
 
     fn is_held(&self, lane: Lane) -> bool {
