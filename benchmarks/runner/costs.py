@@ -92,7 +92,7 @@ class Meter:
             before = self.totals.copy()
             time.sleep(max(0, self.began + second - time.time()))
             self.sample()
-            self.seconds.append({short: self.totals[name] - before[name] for name, short in SUSPECTS.items()} | {"at": time.time()})
+            self.seconds.append({short: self.totals[name] - before[name] for name, short in SUSPECTS.items()})
         time.sleep(max(0, self.began + seconds - time.time()))
 
     def charge(self, step: Step) -> None:

@@ -207,7 +207,7 @@ impl Pool {
     /// Prunes what was too new to prune when its page was last written.
     pub fn tidy(&mut self, site: &Site) {
         let (hand, count) = (self.checkpoints.tidying_hand, self.owned.len());
-        let indexes = (1..=(TIDIED_PER_UPKEEP / crate::trial!("TP_UP", 1) as usize).min(count)).map(|step| (hand + step) % count);
+        let indexes = (1..=TIDIED_PER_UPKEEP.min(count)).map(|step| (hand + step) % count);
         indexes.clone().for_each(|index| prefetch::<Owned>(&self.owned[index]));
         for index in indexes {
             self.checkpoints.tidying_hand = index;

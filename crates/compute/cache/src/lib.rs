@@ -82,20 +82,3 @@ pub use crate::page_cache::PageCache;
 pub use crate::report::{Counters, HeldPage, HotPage, Obstacle, QueuedRow, Wait};
 pub use crate::shared_copies::SharedCopies;
 pub use crate::waivers::WaiverVotes;
-
-pub static TURN: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(0);
-
-/// TP_PLAN has variants such as `A:1,B:2;C:3`, which take turns.
-#[macro_export]
-macro_rules! trial {
-    ($name:literal, $default:expr) => {{
-        static VALUES: std::sync::LazyLock<Vec<u64>> = std::sync::LazyLock::new(|| {
-            let value = |variant: &str| {
-                let mut pairs = variant.split(',').filter_map(|it| it.split_once(':'));
-                pairs.find(|it| it.0 == &$name[3..]).map_or($default, |it| it.1.parse().unwrap())
-            };
-            std::env::var("TP_PLAN").unwrap_or_default().split(';').map(value).collect()
-        });
-        VALUES[$crate::TURN.load(std::sync::atomic::Ordering::Relaxed) % VALUES.len()]
-    }};
-}

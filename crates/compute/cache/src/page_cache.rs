@@ -222,7 +222,7 @@ impl PageCache {
         }
         self.pool.start_fills(&mut self.site, &mut self.loads);
         if self.site.now >= self.next_upkeep {
-            self.next_upkeep = self.site.now + UPKEEP_INTERVAL / crate::trial!("TP_UP", 1) as u32;
+            self.next_upkeep = self.site.now + UPKEEP_INTERVAL;
             self.moves.renew_allowance();
             self.loads.review(&mut self.site);
             self.pool.write_due_pages(&mut self.site);

@@ -256,9 +256,7 @@ impl Hub {
     }
 
     fn begin_round(&self, hubs: &[Arc<Hub>]) {
-        if self.shared.outbox.reaches_few_nodes() && !self.vitals.gathers()
-            || trial!("TP_EARLY", 0) == 1
-        {
+        if self.shared.outbox.reaches_few_nodes() && !self.vitals.gathers() {
             // Others' operations are answered now, and don't wait for this thread's SQL.
             self.flush_and_write(hubs);
         } else {

@@ -10,10 +10,6 @@
 //! | capture | the change feed, on one node, while there is a slot | `feed` |
 //! | main | makes links, answers questions, handles signals | this one |
 
-macro_rules! trial {
-    ($($it:tt)*) => { tidepool_cache::trial!($($it)*) };
-}
-
 mod admission;
 mod bell;
 mod cores;

@@ -130,8 +130,6 @@ impl Pace {
         if now - self.last_review.0 < REVIEW_INTERVAL {
             return;
         }
-        let turn = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() as usize / 3;
-        tidepool_cache::TURN.store(turn, std::sync::atomic::Ordering::Relaxed);
         let usage = self.usage().unwrap_or_default();
         let (then, before) = std::mem::replace(&mut self.last_review, (now, usage));
         let share =
@@ -161,7 +159,7 @@ impl Pace {
         self.is_choppy = is_choppy && is_alone && self.shares_machine && !is_crowded;
         self.is_crowded = is_crowded;
         let is_short = is_crowded || node.ran > BUSY && node.waited > node.ran * SHORTAGE;
-        let longest = if is_crowded { LONGEST_CROWDED_ROUND * trial!("TP_ROUND", 800) as u32 / 800 } else { LONGEST_ROUND };
+        let longest = if is_crowded { LONGEST_CROWDED_ROUND } else { LONGEST_ROUND };
         let round = match is_short {
             true => (self.node_round + LENGTHEN).min(longest),
             false => self.node_round.saturating_sub(SHORTEN),
@@ -188,7 +186,7 @@ impl Pace {
         };
         hub.vitals.set_pace(is_crowded || self.is_choppy, write_interval);
         if hub.index == 0 {
-            hub.shared.outbox.note_crowd(is_crowded && trial!("TP_RELAY", 1) == 1);
+            hub.shared.outbox.note_crowd(is_crowded);
         }
     }
 
