@@ -68,3 +68,28 @@ impl Schedule {
         self.interval * LEAST_REQUESTS_IN_A_ROUND <= ROUND
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn rounds_start_every_request_and_none_early() {
+        let (schedule, start) = (&Schedule::new(ROUND / 8), Instant::now());
+        let end = start + 100 * ROUND;
+        let client = async |seed| {
+            let mut random = SmallRng::seed_from_u64(seed);
+            while let due = schedule.next_due(start, &mut random)
+                && due < end
+            {
+                if due > Instant::now() {
+                    schedule.wait_until(due).await;
+                }
+                assert!(Instant::now() >= due);
+            }
+        };
+        crate::block_on(async { tokio::join!(client(1), client(2), schedule.keep_rounds(end)) });
+    }
+}
