@@ -102,6 +102,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [What the runtime costs an interactive transfer](choppy-threads.md)
 - [Shedding overload at the door](overload.md)
 - [The tail of payday](payday-tail.md)
+- [Payday with 30 million accounts](payday-at-full-size.md)
 - [Event loops rest while CPU is short](resting-event-loops.md)
 - [Cold caches, and who gets a core](cores-and-caches.md)
 - [One host, many threads](one-host-many-threads.md)
