@@ -147,6 +147,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Rows that outgrow a statement's memory](spilling-rows.md)
 - [Synchronous operators, and columns at the pages' owners](synchronous-operators.md)
 - [Reports: the owners sift, and one thread joins](reports.md)
+- [Queries on every shard](parallel-queries.md)
 - [Answers from memory](answers-from-memory.md)
 - [Rows that change their key](rows-that-change-their-key.md)
 - [Transaction ids are only for those who ask](transaction-ids.md)
