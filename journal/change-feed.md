@@ -17,7 +17,7 @@ What it costs: each changed row is read once more, and written once more, compre
 
 ## The standby
 
-It applied one numbered commit, a *turn*, at a time. One shard locked and installed all of a turn's rows, so it did 39,000 transfers a second on any cluster.
+It applied one numbered commit, a *turn*, at a time. One shard locked and installed all of a turn's rows, so more nodes did not make it faster.
 
 | Option | Why not |
 |---|---|
