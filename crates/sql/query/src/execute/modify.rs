@@ -266,8 +266,9 @@ impl<'p> Writing<'p> {
         } else if let Action::Insert { conflict: Some(conflict), .. } = &self.modify.action
             && self.pending.len() > MOST_ROWS_LOCKED_SINGLY
             && self.modify.policies.is_empty()
-            && !(self.expects_no_conflict && host.transaction().is_speculating())
         {
+            // Among many keys one may well be taken. Checking the guess would then hold that row while it waits for a later key.
+            self.expects_no_conflict = false;
             Box::pin(self.writer.lock_arbiters_ahead(host, rows, conflict)).await?;
         }
         Ok(())
