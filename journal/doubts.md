@@ -6,6 +6,7 @@
 
 - A segment that is stored while its note is only owed keeps the cluster's own next series out of its place, if the cluster or the backup dies before the note
   commits. The backup then refuses, and nothing is lost. Eight full stops, most of them just after pausing a node or two stores, did not show it.
+- An INSERT of two or three rows with ON CONFLICT, which has assumed its keys free, holds an earlier row that conflicts while it waits for a later key. PostgreSQL would not. A larger one was seen to, and no longer does.
 - An import's rehearsal refuses a function whose `record` has one field with different types on two branches. That one was seen, and is left.
 - A commit waits a second at most for its installs. A split that takes longer could still let SKIP LOCKED
   [pass a free row](bugs/taker-passes-a-row-that-was-put-back.md).

@@ -19,7 +19,7 @@ Each count is of requests that may need another node, before the commit, on one 
 | A FOR loop locks a list of up to ten keys at once, since PostgreSQL fetches ten rows ahead. An INSERT into partitions no longer checks at a snapshot that its plan has them all. | the savings bank's `pay()` | 9 | 3 |
 | No snapshot is taken ahead for an IMMUTABLE function. Each had also turned the assumed inserts into locks, all while the accounts were held. | pgledger | 8 | 3 |
 | A subquery that reads only WITH queries needs no snapshot, and is run before the lock. Drawn keys stay assumed. The legs' ids come in one draw. | debit, `credit ... AND EXISTS (SELECT FROM debit)`, and two inserts | 11 | 3 |
-| Keys that come from a join are locked before they are read | `joined`, without a fee | 7 | 2 |
+| Keys that come from a join are locked before they are read | `joined`, without a fee | 7 | 3 |
 | The same for `WITH locked AS (... FOR UPDATE)` | | 6 | 1 |
 | A STABLE function within an expression reads at a guess | `moves` | 13 | 11 |
 | A search by key guesses whatever its estimated cost, which is high for a table that was empty when it was sampled. One draw for both lines. | `books` | 12 | 9 |
@@ -33,6 +33,9 @@ TPC-C's new orders and payments had no needless request.
 
 **A wrong guess.** An INSERT that scans no table seemed safe to leave its key assumed. But a function in its RETURNING reads, and the second run read later than PostgreSQL does.
 `reads-after-waits.txt` caught that.
+
+**Another.** The new forms of WITH statement at first waited for a busy row with no snapshot, as a lone UPDATE does. The audit showed that a later part then finds a row which was inserted
+during the wait. Now they only try their locks, and take a snapshot before any wait. So they join no chain, and `joined` takes 3 requests.
 
 | Not built | Why |
 |---|---|

@@ -116,15 +116,16 @@ async fn lock_keys(
         transaction.has_touched_key(row) || row.key.len() > tidepool_base::Key::MAX_BYTES
     };
     if is_by_keys_alone
+        && !run.program.only_tries_locks
         && rows.iter().all(|row| row.key.len() <= tidepool_base::Key::MAX_BYTES)
         && transaction.lock_incumbents(&rows, mode).await?
     {
         return Ok(rows);
-    } else if !lock.is_alone || rows.iter().any(is_odd) {
+    } else if !(lock.is_alone || is_by_keys_alone) || rows.iter().any(is_odd) {
         return Ok(Vec::new());
     }
     transaction.lock_free(&rows, mode).await?;
-    if rows.iter().all(is_held) {
+    if rows.iter().all(|row| is_held(row) && (lock.is_alone || !transaction.has_found_free(row))) {
         return Ok(rows);
     }
     lock.listed.iter().for_each(|doubt| doubt.add(RUNS_PER_FAILURE));

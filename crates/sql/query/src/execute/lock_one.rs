@@ -152,8 +152,9 @@ impl<'p> LockOne<'p> {
             Location::Nowhere => return Ok(Some(false)),
             Location::Unknown => return Ok(None),
         };
-        let may_wait =
-            target.wait == WaitPolicy::Wait && transaction.isolation() == Isolation::ReadCommitted;
+        let may_wait = !run.program.only_tries_locks
+            && target.wait == WaitPolicy::Wait
+            && transaction.isolation() == Isolation::ReadCommitted;
         let forecast =
             self.lock.forecast.as_ref().filter(|_| may_wait && transaction.may_forecast());
         let forecast = forecast.and_then(|plan| plan.prepare(&run.parameters, host.context()));

@@ -43,6 +43,7 @@ pub(super) fn choose(program: &mut Program, has_subqueries: bool, has_ctes: bool
         batch_locks_of_ctes(program);
         skip_snapshot(&mut program.root, !has_ctes && !has_subqueries);
         program.ctes.iter_mut().for_each(|cte| skip_snapshot(&mut cte.node, false));
+        program.only_tries_locks = has_subqueries || has_ctes && !writes_single_rows(program);
     }
     super::queue::mark_queues(program);
     mark_tried_rows(program);
@@ -88,6 +89,17 @@ fn batch_locks_of_ctes(program: &mut Program) {
             lock.batched |= !lock.input_has_effects && lock.targets[0].wait == WaitPolicy::Wait;
         }
     }
+}
+
+/// Whether each of its locks is for a write to one row, by its key.
+fn writes_single_rows(program: &Program) -> bool {
+    let mut all = true;
+    program.for_each(&mut |node| {
+        if let Kind::Lock(lock) = &node.kind {
+            all &= lock.is_for_writing && lock.only_row.is_some();
+        }
+    });
+    all
 }
 
 fn locks_rows(program: &Program) -> bool {
