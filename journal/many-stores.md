@@ -35,4 +35,4 @@ Two more needed 48 nodes: a stall for good when all shards asked for a sequence 
 - **A store's logs have one thread.** It takes 35% of a core at 255,000 a second on six stores, so it was left.
 - **New logs don't avoid a silent store.** They move after 3.3 to 4.4 s, and have two copies until then.
 - **Healing** goes at 130 MiB/s into one store under load, where 200 is wanted.
-- **The simulator** has no more than twelve stores, and no shared links for pages. One cluster test each covers growing past twelve, and healing there.
+- **The simulator** has no more than twelve stores, and no shared links for pages. Ordinary tests cover growing past twelve, and healing there.
