@@ -68,7 +68,7 @@ impl Links {
         Arc::new(Links { process, hub, own_loop, main_loop, dialing })
     }
 
-    pub async fn keep_time(self: Arc<Self>, ticker: Ticker, after_each: impl Fn()) {
+    pub async fn keep_time(self: Arc<Self>, mut ticker: Ticker, after_each: impl Fn()) {
         loop {
             ticker.tick().await;
             self.hub.tick();
