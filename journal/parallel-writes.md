@@ -30,8 +30,11 @@ The figures for five million rows are from a quiet machine of 32 cores, with 24 
 - We took the message for each row to be much of the cost. It was 6%. The profile is flat: socket writes have 6%, no other function 3%, and copying has 14%. A row passes through a slot, a lock,
   two maps of held locks, an intent, a version and an image.
 - We expected inserts to scale as updates do. But every worker locked and filled the same tail leaf, so they ran at the pace of its owner.
+- We took a worker's names of objects for its leader's. After an uncommitted rename, an UPDATE stored the old name of a `regclass`. Now a worker that is asked for a name leaves its work to the leader.
 
 ## Left
 
 - The bank's first five jobs take a thousand rows or one payment a transaction. They are too small for workers, and wait for round trips that PostgreSQL does not have.
 - Statements with triggers or functions stay serial.
+- Payments do not keep a p99 of 20 ms. At 4,000 a second on four nodes that shared four busy cores it was 48 ms alone, 55 beside an UPDATE, 67 beside an index build and 537 beside `pgbench -i`.
+  We have not found the cause of the last.
