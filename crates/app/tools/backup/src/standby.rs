@@ -219,7 +219,9 @@ impl<'a> Follower<'a> {
 
     /// Returns false if some turn was not ours, or may not have been.
     async fn take_turns(&self, waves: Vec<Vec<Turn>>, end: &Cursor) -> Result<bool, Error> {
-        for wave in waves {
+        // A wave's first turn claims whole gaps, which the locks of the next would get in the way of.
+        let apart = |mut wave: Vec<Turn>| [vec![wave.remove(0)], wave];
+        for wave in waves.into_iter().flat_map(apart) {
             let mut outcomes =
                 stream::iter(wave).map(|turn| self.target.take(turn)).buffered(TURNS_AT_ONCE);
             while let Some(is_ours) = outcomes.next().await {
