@@ -26,6 +26,10 @@ pub(crate) fn for_name(database: ObjectId, schema: ObjectId, name: &str) -> Tabl
     hashed_lock(NAMES, &[place.as_flattened(), name.as_bytes()].concat())
 }
 
+pub(crate) fn is_for_defining(lock: &TableLock) -> bool {
+    [NAMES, DEFINITIONS].contains(&lock.space)
+}
+
 /// The table lock that stands for a name.
 pub fn hashed_lock(space: u8, name: &[u8]) -> TableLock {
     // FNV-1a, because every node and release must agree.

@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tidepool_base::KeyRange;
-use tidepool_txn::{TableLockMode, Transaction};
+use tidepool_txn::{TableLockMode, Transaction, list_prepared};
 use tidepool_types::{Result, bail, sql_error};
 
 use crate::{Catalog, Errand, Object, ObjectId, stored, table_locks, type_links};
@@ -79,7 +79,10 @@ impl Budget {
         transaction
             .hold_table_lock(table_locks::FOR_WEIGHING, TableLockMode::Exclusive, true)
             .await?;
-        let Some(room) = self.limit_bytes.checked_sub(measure(transaction).await? + bytes) else {
+        let promised =
+            count_prepared_definers(transaction).await? * (self.limit_bytes / ALLOWANCE_DIVISOR);
+        let taken = measure(transaction).await? + promised;
+        let Some(room) = self.limit_bytes.checked_sub(taken + bytes) else {
             let megabytes = self.limit_bytes >> 20;
             return Err(sql_error!(
                 PROGRAM_LIMIT_EXCEEDED,
@@ -91,8 +94,18 @@ impl Budget {
             .with_hint("Drop some, or give the nodes a larger --memory-mib or fewer --threads."));
         };
         self.allowance_bytes.store(room / ALLOWANCE_DIVISOR, Relaxed);
+        // So little needs no turn. If the transaction were prepared with the lock, all other DDL would wait for its end.
+        if bytes <= room / ALLOWANCE_DIVISOR {
+            transaction.reopen(table_locks::FOR_WEIGHING).await?;
+        }
         Ok(())
     }
+}
+
+/// Each will add an allowance at most, since one that adds more keeps its turn.
+async fn count_prepared_definers(transaction: &Transaction) -> Result<usize> {
+    let all = transaction.wait_for(list_prepared(transaction.engine())).await??;
+    Ok(all.iter().filter(|(_, it)| it.entered.iter().any(table_locks::is_for_defining)).count())
 }
 
 async fn measure(transaction: &Transaction) -> Result<usize> {

@@ -101,6 +101,16 @@ fn clients_on_different_nodes_get_the_answers_of_postgres() {
 }
 
 #[test]
+fn prepared_ddl_holds_up_no_ddl_of_other_tables() {
+    let cluster = start("--nodes 2");
+    rows(&mut cluster.connect(0), "BEGIN; CREATE TABLE first (); PREPARE TRANSACTION 'first'");
+    let client = &mut cluster.connect(1);
+    rows(client, "SET lock_timeout = '30s'; CREATE TABLE second ()");
+    rows(client, "COMMIT PREPARED 'first'");
+    assert_eq!(rows(client, "SELECT count(*) FROM first, second"), ["0"]);
+}
+
+#[test]
 fn locks_outlive_a_crash_a_drain_and_a_cold_start() {
     let cluster = start_with_prepared("--nodes 2");
     cluster.kill("node0");

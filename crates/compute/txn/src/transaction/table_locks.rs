@@ -82,6 +82,13 @@ impl Transaction {
         }
     }
 
+    /// Gives back a table lock that it has closed, and under which it has changed nothing.
+    pub async fn reopen(&self, table_lock: TableLock) -> Result<()> {
+        self.request(Request::Reopen(table_lock)).await?;
+        self.state().table_locks.0.retain(|held| *held != (table_lock, TableLockMode::Exclusive));
+        Ok(())
+    }
+
     pub fn has_entered(&self, table_lock: TableLock) -> bool {
         self.state().table_locks.0.iter().any(|(held, _)| *held == table_lock)
     }
