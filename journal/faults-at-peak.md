@@ -25,6 +25,24 @@ Shards had 73% of that CPU and the stores 12%. No function had over 7%.
 | Count an install as done once it waits for its page | Its route may be stale, and a reader with a fresh one would pass it. Reasoned. |
 | Scan the own log without decoding changes | Perhaps 25 ms. Not built. |
 
+## Before and after
+
+24 nodes on 32 quiet cores at 100,000 a second, as in [docs/faults.md](../docs/faults.md#measured). One run each, and all audits passed. Much else changed between the two commits, and the later one has
+more capacity to spare, so these are not this work's gains alone. The host kept the cores waiting for 15 to 47 s in each pass of about 85 s.
+
+| Longest wait, ms | `0e0e9ad1` | `be379b23` |
+|---|---|---|
+| `killed-coordinator` | 886, in a backlog long after it | 227 |
+| `silent-node` | 985 | 495 |
+| `silent-zone` | 1,294 | 1,300, but at the zone's return, which is not explained. The p99 at its loss went from 1,135 to 850. |
+| `stuttering-node` | 1,798 | 962 |
+| `distant-coordinator` | 997 | 970 |
+| `lossy-node` | 220 | 110 |
+| `crashing-node` | 456 | 397 |
+| `login-storm` at 60,000, with its p99 | 1,523; 1,437 | 111; 39 |
+
+`flood` gave a light client's p99 of 33 ms before and 4 ms after. The second is not to be believed: that pass took 11 s longer, so the flood probably began after the measured seconds.
+
 ## DDL and a demoted node
 
 A closer of a table lock asked all nodes at once, so payments were kept out until the slow one had answered. It now asks the demoted nodes first.
