@@ -53,6 +53,7 @@ cost 0.27 s (5 nodes on four busy cores), so it was not built.
 
 Only the part after the handshake had been paced, and only if regular clients' SQL took 15% of a thread. So 5,000 handshakes ran at once. Both parts now take a turn.
 The price is that the last login of such a storm waits up to 8 s, and not 3.
+At first that also befell 3,000 logins beside only 200 transfers a second. So a thread now counts as busy only with two transactions running on average.
 
 ## Starved hosts
 

@@ -19,6 +19,8 @@ use super::event_loop::Inbox;
 use super::logins::Logins;
 
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
+/// With fewer transactions than this on average, one slow step could make a thread look busy.
+const LEAST_RUNNING: f64 = 2.0;
 /// Threads of the node, and shards of the cluster. In the first case the siblings hardly notice the coordinator's
 /// clients. In the second its roles can fill a thread.
 const ENOUGH_TO_SPARE_ONE: [(u16, usize); 2] = [(8, 12), (2, 48)];
@@ -69,7 +71,9 @@ impl Door {
         let Process { clients, hubs, shared, .. } = &*self.calls.0;
         // Only a socket that goes on to TLS or to a login takes a turn.
         let turn = LazyCell::new(|| {
-            let share = hubs.iter().map(|hub| hub.vitals.demand.lock().share_of_regulars).sum();
+            let demands = hubs.iter().map(|hub| *hub.vitals.demand.lock());
+            let busy = demands.filter(|it| it.running >= LEAST_RUNNING);
+            let share = busy.map(|it| it.share_of_regulars).sum();
             self.logins.borrow_mut().take_turn(now(), hubs.len(), share)
         });
         let before_tls = async || wait_until(turn.handshake).await;
