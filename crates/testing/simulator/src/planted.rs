@@ -8,19 +8,44 @@ use crate::{Shape, Violation, run, sweep};
 pub const LIST_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/planted-bugs.txt");
 const LIST: &str = include_str!("../planted-bugs.txt");
 const MOST_SEEDS: usize = 4;
+/// How many other courses of a remembered seed's shape are tried.
+const COURSES: u64 = 300;
+
+/// Written `7`, or `7/1093` for `--seed 7 --like 1093`.
+#[derive(Clone, Copy, Debug)]
+pub struct Seed {
+    course: u64,
+    shape: u64,
+}
+
+impl Seed {
+    fn parse(text: &str) -> Option<Seed> {
+        let (course, shape) = text.split_once('/').unwrap_or((text, text));
+        Some(Seed { course: course.parse().ok()?, shape: shape.parse().ok()? })
+    }
+}
+
+impl std::fmt::Display for Seed {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self.course == self.shape {
+            true => write!(f, "{}", self.course),
+            false => write!(f, "{}/{}", self.course, self.shape),
+        }
+    }
+}
 
 /// A line of the list.
 #[derive(Clone, Debug)]
 pub struct Bug {
     pub name: &'static str,
     mode: &'static str,
-    seeds: Vec<u64>,
+    seeds: Vec<Seed>,
     description: &'static str,
 }
 
 /// A seed that fails with the bug and passes without it.
 pub struct Catch {
-    pub seed: u64,
+    pub seed: Seed,
     pub violation: Violation,
 }
 
@@ -37,7 +62,7 @@ impl Bug {
     fn parse(line: &'static str) -> Option<Bug> {
         let mut fields = line.splitn(4, '|').map(str::trim);
         let (name, mode) = (fields.next()?, fields.next()?);
-        let seeds = fields.next()?.split_whitespace().map(|seed| seed.parse().ok());
+        let seeds = fields.next()?.split_whitespace().map(Seed::parse);
         let (seeds, description) = (seeds.collect::<Option<_>>()?, fields.next()?);
         let is_mode = ["engine", "chains", "sql", "spills", "fuzzer", "stores"].contains(&mode);
         (is_mode && !description.is_empty()).then_some(Bug { name, mode, seeds, description })
@@ -60,20 +85,38 @@ impl Bug {
         shape
     }
 
-    /// Tries the seeds that caught it before. A seed keeps its shape when the system changes, so
-    /// they often do again.
+    /// Tries the seeds that caught it before.
     fn try_remembered(&self) -> Option<Catch> {
-        self.seeds.iter().find_map(|&seed| self.search(seed..seed + 1, 1))
+        self.seeds.iter().find_map(|&seed| self.search(0..1, 1, |_| seed))
     }
 
-    fn search(&self, seeds: Range<u64>, threads: usize) -> Option<Catch> {
+    /// A change to the system gives a seed another course, but leaves its shape. A rare bug shows far sooner there than elsewhere.
+    fn try_remembered_shapes(&self, threads: usize) -> Option<Catch> {
+        let count = self.seeds.len() as u64;
+        let seed_of =
+            |turn: u64| Seed { course: turn / count, ..self.seeds[(turn % count) as usize] };
+        self.search(0..COURSES * count, threads, seed_of)
+    }
+
+    fn search(
+        &self,
+        turns: Range<u64>,
+        threads: usize,
+        seed_of: impl Fn(u64) -> Seed + Sync,
+    ) -> Option<Catch> {
         let mut catch = None;
-        let shape_of = |seed| self.plant(Shape::draw(seed, None));
-        sweep(seeds, threads, shape_of, |shape, violation| {
+        let shape_of = |turn| {
+            let seed = seed_of(turn);
+            let mut shape = self.plant(Shape::draw(seed.shape, None));
+            shape.seed = seed.course;
+            shape
+        };
+        sweep(turns, threads, shape_of, |shape, violation| {
             let mut sound = shape.clone();
             sound.planted = None;
             if catch.is_none() && run(&sound, false).is_ok() {
-                catch = Some(Catch { seed: shape.seed, violation });
+                let seed = Seed { course: shape.seed, shape: shape.drawn_from };
+                catch = Some(Catch { seed, violation });
             }
             catch.is_none()
         });
@@ -81,9 +124,9 @@ impl Bug {
     }
 
     /// The list, with `seed` first among this bug's.
-    pub fn remember(&self, seed: u64, list: &str) -> String {
-        let others = self.seeds.iter().filter(|&&other| other != seed);
-        let seeds = [&seed].into_iter().chain(others).take(MOST_SEEDS).map(u64::to_string);
+    pub fn remember(&self, seed: Seed, list: &str) -> String {
+        let others = self.seeds.iter().filter(|other| other.shape != seed.shape);
+        let seeds = [&seed].into_iter().chain(others).take(MOST_SEEDS).map(Seed::to_string);
         let Bug { name, mode, description, .. } = self;
         let new = format!("{name} | {mode} | {} | {description}", Vec::from_iter(seeds).join(" "));
         let is_mine = |line: &str| line.split('|').next().map(str::trim) == Some(name);
@@ -91,7 +134,7 @@ impl Bug {
     }
 }
 
-/// Looks for a catch of each bug: among its remembered seeds, and then among `seeds`.
+/// Looks for a catch of each bug: among its remembered seeds, in their shapes, and then among `seeds`.
 pub fn hunt(
     bugs: &[Bug],
     seeds: Range<u64>,
@@ -115,6 +158,7 @@ pub fn hunt(
     });
     let (_, escaped, report) = &mut *lock();
     for bug in escaped {
-        report(bug, bug.search(seeds.clone(), threads));
+        let anywhere = || bug.search(seeds.clone(), threads, |it| Seed { course: it, shape: it });
+        report(bug, bug.try_remembered_shapes(threads).or_else(anywhere));
     }
 }

@@ -38,7 +38,7 @@ pub struct Shape {
     /// Decides the course of the run.
     pub seed: u64,
     /// The seed that all the rest came from, which is usually the same.
-    drawn_from: u64,
+    pub(crate) drawn_from: u64,
     pub stack: Stack,
     /// The name of a bug that is switched on.
     pub planted: Option<&'static str>,
