@@ -35,7 +35,7 @@ pub struct GoBackOptions {
     #[arg(default_value = "postgres://tidepool@127.0.0.1:5433/tidepool")]
     from: String,
     /// Do without tidepool, which is down for good, and so without the commits that it has not sent
-    #[arg(long)]
+    #[arg(long, env = "TIDEPOOL_GO_BACK_ACCEPT_LOSS")]
     accept_loss: bool,
 }
 
