@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 463: 433 fixed, 9 refused, 8 left, 13 no bug.
+Of 464: 434 fixed, 9 refused, 8 left, 13 no bug.
 
 ## backups
 
@@ -200,6 +200,7 @@ Of 463: 433 fixed, 9 refused, 8 left, 13 no bug.
 | stop | [A queue of spilling transactions took longer to drain than the simulator allows](queue-of-spilling-transactions-drains-slowly.md) | left |
 | promise | [An INSERT waits for a mere lock on a row that a large transaction has just inserted](insert-waits-for-a-locked-new-row.md) | fixed |
 | promise | [NOWAIT could fail just after a large transaction had rolled back](large-rollback-outlives-its-answer.md) | fixed |
+| promise | [A load indexed its first rows twice](load-indexed-its-first-rows-twice.md) | fixed |
 | promise | [NOWAIT and SKIP LOCKED waited behind a sweep that had no room in its log](nowait-waits-for-a-sweep-without-log-room.md) | fixed |
 | promise | [A transaction got 54000 if it widened rows that it had locked before it spilled](resident-rows-never-spill.md) | fixed |
 | promise | [The planner's samples read a large transaction's intents as rows](samples-read-intents-as-rows.md) | fixed |

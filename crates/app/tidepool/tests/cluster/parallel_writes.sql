@@ -10,6 +10,10 @@ ALTER TABLE owners ALTER id TYPE bigint;
 CREATE MATERIALIZED VIEW names AS SELECT id, copy, name FROM owners, generate_series(1, 2) copy;
 CREATE UNIQUE INDEX ON names (name, copy);
 REFRESH MATERIALIZED VIEW names;
+CREATE MATERIALIZED VIEW few AS SELECT id, name FROM owners WHERE id <= 1500;
+CREATE INDEX ON few (name); CREATE INDEX ON few (name, id); CREATE INDEX ON few (id, name); CREATE INDEX ON few (upper(name)); CREATE INDEX ON few (name DESC);
+-- It outgrows its memory, but has too few rows for workers.
+REFRESH MATERIALIZED VIEW few;
 CREATE TABLE wallets (id serial PRIMARY KEY, owner int REFERENCES owners, tag int UNIQUE, n int CHECK (n >= 0));
 INSERT INTO wallets (owner, tag, n) SELECT id / 2 + 1, -id, id % 7 FROM owners ORDER BY name RETURNING *;
 -- fails

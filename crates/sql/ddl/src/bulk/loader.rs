@@ -198,6 +198,10 @@ impl Loader {
                 && !old.is_temporary()
                 && old.indexes.iter().all(|it| it.ready && it.upkeep == Upkeep::Full)
                 && self.layout.stores_rows_by_itself();
+            if self.indexes_later {
+                // The entries of the rows so far will be made again, with all the others.
+                self.runs.0[1..].fill_with(Run::default);
+            }
             let (tables, recipe) = ((&*old, &mut filler.table), Arc::new(Recipe::Copy));
             let is_copied = ddl.build_with_workers(tables, (&self.layout, &recipe), None).await?;
             let trees = Vec::from_iter(old.trees().zip(filler.table.trees()));
