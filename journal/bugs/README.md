@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 464: 434 fixed, 9 refused, 8 left, 13 no bug.
+Of 465: 435 fixed, 9 refused, 8 left, 13 no bug.
 
 ## backups
 
@@ -529,6 +529,7 @@ Of 464: 434 fixed, 9 refused, 8 left, 13 no bug.
 | promise | [On full disks, LISTEN failed, though reads are promised to go on](listen-fails-on-full-disks.md) | fixed |
 | promise | [A dead node's log was not retired, if the coordinator had heard of the death from a peer](log-taken-for-retired-too-soon.md) | fixed |
 | promise | [Does a one-way cut between stores act as a full one?](one-way-cut-between-stores.md) | no bug |
+| promise | [A store's removal was refused just after another had joined](removal-refused-after-a-join.md) | fixed |
 | promise | [On full disks, a temporary table could not be dropped](temporary-table-not-dropped-on-full-disks.md) | fixed |
 | promise | [No timeout ends a commit's wait for a slow log](timeout-does-not-end-a-commit.md) | left |
 | promise | [Notifications piled up for the youngest node after it had gone](youngest-node-never-given-up.md) | fixed |

@@ -11,6 +11,8 @@ use crate::admin::ForStore;
 use crate::store::Amendment;
 use crate::{ClusterOptions, ClusterStatus, ServerError, cluster_status, operate};
 
+/// A store that has just become ready may take this long to count as well at the leader.
+const LONGEST_REPORT_LAG: Duration = Duration::from_secs(4);
 const POLL: Duration = Duration::from_millis(100);
 const REMINDER: Duration = Duration::from_secs(3);
 /// Longer than the planner waits before it gives a new store its share.
@@ -51,10 +53,16 @@ pub async fn remove_store(options: &ClusterOptions, address: &str) -> Result<Sto
             "no store of the cluster is at {address}; they are at {all}"
         )));
     };
-    let answer = operate::ask_leader(options, || ForStore::Amend(Amendment::Remove(store))).await?;
-    Amendment::outcome(answer).map_err(|why| {
-        ServerError::Refused(format!("cannot remove store {store} at {address}: {why}"))
-    })?;
+    let (request, deadline) =
+        (|| ForStore::Amend(Amendment::Remove(store)), Instant::now() + LONGEST_REPORT_LAG);
+    while let Err(why) = Amendment::outcome(operate::ask_leader(options, request).await?) {
+        if Instant::now() >= deadline {
+            return Err(ServerError::Refused(format!(
+                "cannot remove store {store} at {address}: {why}"
+            )));
+        }
+        sleep(POLL).await;
+    }
 
     wait(options, |cluster| {
         let is_removed = cluster.map.store(store).is_some_and(|it| it.state == StoreState::Removed);
