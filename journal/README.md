@@ -97,6 +97,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [No claims on an index that no one reads, and the frames that remain](unread-indexes.md)
 - [The fixes and the transport, measured against the last release](fixes-and-transport-measured.md)
 - [The executor, the lease and intents, measured together](executor-and-lease-measured.md)
+- [Transfers, the feed and a standby, measured after parallel work came](workers-and-feed-measured.md)
 - [A relay for small frames](relay.md)
 - [When a thread rests and relays](crowded-threads.md)
 - [What the runtime costs an interactive transfer](choppy-threads.md)
