@@ -25,13 +25,6 @@
 - `LOCK TABLE ... IN SHARE MODE` keeps out a second such lock, which PostgreSQL admits.
 - REASSIGN OWNED passes over other connections' temporary objects.
 
-## Seen once, and not reproduced
-
-- The simulator with `--sql` gave a needless 40001, "the snapshot is too old", in one of some 450 seeds. A speculating transfer was turned away from its second row, and ran again.
-  The second run waited 0.2 s for its first row. Nothing keeps marks for the `Awaited` of a run that has ended, so the leaf meanwhile forgot the deletion of another key,
-  and `expect_same_row` could no longer tell. The second run should inherit the pin (`pin_marks`). A wrong guess: dating the wait after what the leaf had forgotten changes nothing, as it is later already.
-
-
 ## Seen, and judged harmless
 
 - `lastval()` answers after only a `setval`, where PostgreSQL fails.

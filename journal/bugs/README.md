@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 465: 435 fixed, 9 refused, 8 left, 13 no bug.
+Of 467: 438 fixed, 9 refused, 7 left, 13 no bug.
 
 ## backups
 
@@ -88,6 +88,7 @@ Of 465: 435 fixed, 9 refused, 8 left, 13 no bug.
 | wrong | [WHEN OTHERS caught an abort that was only meant to run the statement again](handler-swallows-a-hidden-abort.md) | fixed |
 | wrong | [An increment dropped the cast that was written around it](increment-drops-its-cast.md) | fixed |
 | wrong | [A snapshot found a hot row by its key but not by an index](index-forgets-a-chained-entry.md) | fixed |
+| wrong | [A statement's later part finds rows that were committed while its first part waited](later-part-reads-after-a-wait.md) | fixed |
 | wrong | [An expression with a literal was not recognised in GROUP BY or ORDER BY](literal-hides-a-grouped-expression.md) | fixed |
 | wrong | [A literal before BETWEEN or IN was read as one type for all its comparisons](literal-takes-its-first-type.md) | fixed |
 | wrong | [A session that had lost its advisory lock went on answering pings](lost-advisory-lock-passes-a-ping.md) | fixed |
@@ -110,15 +111,16 @@ Of 465: 435 fixed, 9 refused, 8 left, 13 no bug.
 | promise | [DDL on any table could still cost a waiter its place in the queue](ddl-costs-a-waiter-its-place.md) | fixed |
 | promise | [Transfers with deferred increments deadlocked after a node's death](deferred-increments-deadlock-in-a-rerun.md) | fixed |
 | promise | [An INSERT draws for its later rows before it waits for an earlier one](insert-draws-for-rows-ahead.md) | left |
-| promise | [A statement's later part finds rows that were committed while its first part waited](later-part-reads-after-a-wait.md) | left |
 | promise | [A listener on a node that was cut off stayed connected](listener-outlives-its-node.md) | fixed |
 | promise | [A function's own `lock_timeout` did not hold for its waits](lock-timeout-of-a-function-is-outrun.md) | fixed |
 | promise | [The wait for an assumed lock counted against a later statement's timeout](lock-wait-counts-against-a-later-statement.md) | fixed |
+| promise | [A lookup through a partitioned table got 40001 after a deferred increment of that row](lookup-through-a-parent-tears-a-deferred-increment.md) | fixed |
 | promise | [Notifications about a hot row came out of commit order](notifications-out-of-order.md) | fixed |
 | promise | [A READ COMMITTED transaction got 40001 for a promise that it could not keep](promise-outlives-speculation.md) | fixed |
 | promise | [`pg_locks` showed an advisory lock that only a discarded run had taken](rerun-leaves-an-advisory-lock-on-show.md) | fixed |
 | promise | [The statements of a batch that ran again shared one timeout](rerun-shares-one-timeout.md) | fixed |
 | promise | [The waits for several rows added up to one lock timeout](rows-share-one-lock-timeout.md) | fixed |
+| promise | [A transaction that had waited for a row got a needless "the snapshot is too old"](second-run-outlives-its-marks.md) | fixed |
 | promise | [A simulated run with SQL could take another course on a busy machine](simulated-run-read-the-real-clock.md) | fixed |
 | promise | [After inserting a key that another had deleted, a statement drew a lower value than that one](spare-values-outlive-a-freed-key.md) | fixed |
 

@@ -1,11 +1,19 @@
 # A statement's later part finds rows that were committed while its first part waited
 
-Area: fast-paths. Kind: promise. Outcome: left.
+Area: fast-paths. Kind: wrong. Outcome: fixed.
 
-`tests/known-issues/fast-paths/later_part_reads_after_a_wait.py` shows it, and passes on PostgreSQL. `0f2cabe1` does this for WITH queries that each write one row by its key.
-"Save round trips in joins, loops, WITH queries and draws" extended it to parts that depend on each other, lock lists of keys, or only lock. Those now only try their locks.
+`WITH credit AS (UPDATE ... WHERE id = 2) UPDATE ... WHERE id = 1` waited for row 1, and then credited an account 2 that had been opened meanwhile. `0f2cabe1` does that too.
+The wait may also be an insert's, for its key, and the later row may have come to match a condition, or have taken another's key.
 
-**Cause.** A statement that reads nothing but the rows that it locks by key may wait with no snapshot (`plan/moment.rs`). Its later parts then take the newest rows.
+**Cause.** A statement that reads nothing but the rows that it locks by key could wait with no snapshot (`plan/moment.rs`). Its later parts then took the newest rows.
 
-**Why it is left.** A snapshot before the first lock costs every transfer in this style a round trip, and its hot rows their hand-over. In some 6,300 random pairs of a
-statement and a holder, before that fix, 11 ended otherwise than in PostgreSQL. Each of those ended as it does there if the statement is sent after the holder's commit.
+**Fix.** While such a statement has a lock to come, its view is wary (`txn/src/transaction/wary.rs`): the transaction only tries its locks, and takes the snapshot
+before any request that may wait. The rule is where all requests pass, so it covers triggers and index entries too. With free rows it costs no message.
+
+**Options that lost.** A snapshot before the first lock costs every transfer in this style two more round trips, and its hot rows their chains. Trying only the rows' locks, as
+statements with subqueries did, left out the waits of inserts, and cost a round trip for them. It is deleted.
+
+**What stays.** A transaction that has shown nothing, and joins the queue of a crowded row, runs as if it had arrived when its turn came. A rehearsed transaction always did.
+`docs/connections.md` says so.
+
+**Test.** The last cases of `together/locking-first.txt`, on PostgreSQL, in memory and on three nodes.

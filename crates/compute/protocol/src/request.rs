@@ -123,6 +123,10 @@ pub enum Request {
     /// Takes locks and reservations of several kinds, waiting as `Lock` does. If one is refused,
     /// none is taken. The reply is `Locked`, with `None` where the premise brings no row.
     Acquire(Vec<KeyLock>),
+    /// The same, but it takes none and fails with [`crate::EngineError::WouldWait`] if one is busy.
+    TryAcquire(Vec<KeyLock>),
+    /// Keeps pages from forgetting the deletions after this time, while the transaction lasts. The reply is `Unlocked`.
+    KeepMarks(Timestamp),
     /// Takes the transaction out of all chains, before it shows anything to its client: it waits
     /// for its predecessors, and withdraws its forecasts. The reply is `Unlocked`.
     LeaveChains,

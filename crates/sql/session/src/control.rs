@@ -46,7 +46,6 @@ impl Session {
             self.gate.admit(&transaction);
             transaction.set_memory(self.settings.transaction_memory_bytes);
             transaction.set_increments(self.settings.increments);
-            transaction.set_awaited(std::mem::take(&mut self.attempt.awaited));
             if let Some(first) =
                 first.filter(|first| self.can_rerun() && self.attempt.should_start(first))
             {
@@ -56,6 +55,8 @@ impl Session {
             }
             self.activity.lock().transaction = Some(transaction.id());
             self.transaction = Some(transaction);
+            let awaited = std::mem::take(&mut self.attempt.awaited);
+            self.transaction().set_awaited(awaited).await?;
             if self.advisory.holds_any() {
                 Box::pin(self.advisory.accompany(self.transaction())).await?;
             }

@@ -94,6 +94,7 @@ impl Cause {
             | Request::Weaken(_)
             | Request::Reserve { .. }
             | Request::Acquire(_)
+            | Request::TryAcquire(_)
             | Request::LeaveChains
             | Request::Unfollow
             | Request::Represent { .. }
@@ -101,6 +102,7 @@ impl Cause {
             | Request::LetGo
             | Request::Holdings
             | Request::Accompany(_)
+            | Request::KeepMarks(_)
             | Request::Assist(_)
             | Request::Spill { .. } => Cause::Lock,
             Request::TableLock { .. } | Request::Reopen(_) => Cause::TableLock,

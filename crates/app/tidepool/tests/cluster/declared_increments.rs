@@ -52,3 +52,20 @@ fn a_table_that_is_restored_from_a_dump_still_defers_them() {
     let totals = writers.map(|mut writer| rows(&mut writer, "COMMIT; SELECT total FROM fees"));
     assert_eq!(totals, [["1"], ["2"]]);
 }
+
+#[test]
+fn a_row_is_read_through_its_parent_after_an_increment() {
+    let cluster = start("");
+    let [mut reader, mut other] = [0, 1].map(|node| cluster.connect(node));
+    let tables = "CREATE TABLE totals (id int PRIMARY KEY, total bigint) PARTITION BY RANGE (id);
+        CREATE TABLE fees PARTITION OF totals DEFAULT WITH (increments = deferred); INSERT INTO fees VALUES (1, 0)";
+    rows(&mut reader, tables);
+    rows(&mut reader, ADD);
+    rows(&mut other, ADD);
+    let reading =
+        std::thread::spawn(move || rows(&mut reader, "SELECT total FROM totals WHERE id = 1"));
+    let waits = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+    eventually("the reader waits", || rows(&mut other, waits) == ["1"]);
+    rows(&mut other, "COMMIT");
+    assert_eq!(reading.join().unwrap(), ["2"]);
+}

@@ -52,6 +52,30 @@ fn a_waiter_that_comes_back_late_leaves_the_new_row_alone() {
 }
 
 #[test]
+fn a_waiter_that_comes_back_late_is_not_confused_by_other_deletions() {
+    let cluster = start("--nodes 1");
+    let [mut holder, mut waiter, mut third, mut other] = [0; 4].map(|node| connect(&cluster, node));
+    holder.query(TABLES).lines();
+    holder.query("BEGIN; SELECT FROM account WHERE id = 1 FOR UPDATE").lines();
+    waiter
+        .query(&format!("{PASS_TURNSTILE}; UPDATE account SET balance = balance + 1 WHERE id = 1"))
+        .send();
+    await_waiters(&mut other, 1);
+    third.query(&format!("BEGIN; {PASS_TURNSTILE}")).send();
+    await_waiters(&mut other, 2);
+    other.query("DELETE FROM account WHERE id = 2").lines();
+    holder.query("DELETE FROM account WHERE id = 1; ROLLBACK").lines();
+    third.lines();
+    // Left to itself, the page would forget that deletion within this time.
+    for _ in 0..70 {
+        other.query("UPDATE account SET balance = 10 WHERE id = 1; SELECT pg_sleep(0.1)").lines();
+    }
+    third.query("COMMIT").lines();
+    assert_eq!(waiter.lines().pop().unwrap(), "UPDATE 1");
+    assert_eq!(holder.query(EFFECTS).lines()[0], "(11)");
+}
+
+#[test]
 fn a_list_of_keys_means_the_rows_that_had_them_before_its_wait() {
     let cluster = start("--nodes 3");
     let [mut holder, mut waiter, mut third] = [0, 1, 2].map(|node| connect(&cluster, node));

@@ -434,6 +434,10 @@ impl Transaction {
         }
     }
 
+    pub fn keep_marks_after(&mut self, times: impl IntoIterator<Item = Timestamp>) {
+        self.awaited_since = times.into_iter().chain(self.awaited_since).min();
+    }
+
     /// For each report. A wait without a snapshot holds pruning back as a snapshot would.
     pub fn pin_marks(&mut self, now: Moment) {
         let since = match &self.work {
@@ -442,6 +446,7 @@ impl Transaction {
             }
             _ => None,
         };
+        let since = since.into_iter().chain(self.awaited_since).min();
         let known = self.pinned_marks.filter(|&(pinned, _)| Some(pinned) == since);
         self.pinned_marks = known.or(since.map(|since| (since, now)));
     }
@@ -489,7 +494,7 @@ impl Transaction {
         self.acquire(shard, Purpose::Reserve, vec![item], WaitPolicy::Wait);
     }
 
-    pub fn start_acquire(&mut self, shard: &mut Services, locks: Vec<KeyLock>) {
+    pub fn start_acquire(&mut self, shard: &mut Services, locks: Vec<KeyLock>, policy: WaitPolicy) {
         let item = |(row, mode, mut premise)| {
             match &mut premise {
                 Premise::Successor { after, .. } => *after = self.chains.forecasters(),
@@ -499,7 +504,7 @@ impl Transaction {
             Item::new(row, mode, premise, false)
         };
         let items = locks.into_iter().map(item).collect();
-        self.acquire(shard, Purpose::Lock, items, WaitPolicy::Wait);
+        self.acquire(shard, Purpose::Lock, items, policy);
     }
 
     pub fn acquire(
@@ -820,7 +825,9 @@ impl Transaction {
         self.drop_acquisition(shard, &acquisition);
         let reply = match acquisition.stop.take().expect("it was told to stop") {
             Ok(Reply::Refused) if acquisition.items.iter().any(|item| item.is_turned_away) => {
-                Ok(Reply::TurnedAway(acquisition.awaited()))
+                let awaited = acquisition.awaited();
+                self.keep_marks_after(awaited.iter().map(|it| it.since));
+                Ok(Reply::TurnedAway(awaited))
             }
             reply => reply,
         };

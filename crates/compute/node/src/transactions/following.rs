@@ -171,7 +171,7 @@ impl Transaction {
     pub fn admit_in_chain(&mut self, shard: &mut Services, request: Request) -> Option<Request> {
         let chains = &self.chains;
         let may_go_ahead = match request {
-            Request::Unfollow | Request::Accompany(_) => true,
+            Request::Unfollow | Request::Accompany(_) | Request::KeepMarks(_) => true,
             Request::DrawEarly(_) | Request::DiscardDraw => true,
             Request::Commit(_) if !chains.is_doomed() => true,
             // Its followers may have drawn already, so it must not commit what it has offered.
@@ -185,6 +185,7 @@ impl Transaction {
                 return None;
             }
             Request::Acquire(_)
+            | Request::TryAcquire(_)
             | Request::Glance(_)
             | Request::Glimpse(_)
             | Request::Sequence(..) => true,

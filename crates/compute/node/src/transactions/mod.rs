@@ -33,7 +33,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId, planted};
 use tidepool_cache::{Action, Answer, Location, Locks, Outcome, Ticket};
-use tidepool_protocol::{Cost, EngineError, Reply, Request, RowKey, TableLock};
+use tidepool_protocol::{Cost, EngineError, Reply, Request, RowKey, TableLock, WaitPolicy};
 
 use crate::services::Services;
 use crate::transactions::acquire::Acquisition;
@@ -115,6 +115,8 @@ pub struct Transaction {
     pub snapshots: SmallVec<[(Timestamp, Moment); 1]>,
     /// See [`Request::Guess`].
     pub guess: Option<Timestamp>,
+    /// The earliest [`tidepool_protocol::Awaited::since`] of this run and those before it.
+    pub awaited_since: Option<Timestamp>,
     /// See [`Self::pin_marks`].
     pub pinned_marks: Option<(Timestamp, Moment)>,
     pub entered: SmallVec<[TableLock; 4]>,
@@ -162,6 +164,7 @@ impl Transaction {
             scan_pace: read::ScanPace::default(),
             snapshots: SmallVec::new(),
             guess: None,
+            awaited_since: None,
             pinned_marks: None,
             entered: SmallVec::new(),
             closed: Vec::new(),
@@ -229,10 +232,17 @@ impl Transaction {
             return;
         }
         self.watch = overdue::Watch::start(shard.now);
-        if !matches!(request, Request::Acquire(_) | Request::Sequence(..)) {
+        if !matches!(request, Request::Acquire(_) | Request::TryAcquire(_) | Request::Sequence(..))
+        {
             self.waste_early_draw(shard);
         }
-        if !matches!(request, Request::Acquire(_) | Request::Lock { .. } | Request::Commit(_)) {
+        if !matches!(
+            request,
+            Request::Acquire(_)
+                | Request::TryAcquire(_)
+                | Request::Lock { .. }
+                | Request::Commit(_)
+        ) {
             self.forget_drawn_value(shard);
         }
         let Some(request) = self.admit_in_chain(shard, request) else { return };
@@ -277,7 +287,8 @@ impl Transaction {
                 let rows = self.chains.provisional_rows();
                 self.start_unlock(shard, rows.into_iter().map(|row| (row, Locks::All)))
             }
-            Request::Acquire(needs) => self.start_acquire(shard, needs),
+            Request::Acquire(needs) => self.start_acquire(shard, needs, WaitPolicy::Wait),
+            Request::TryAcquire(needs) => self.start_acquire(shard, needs, WaitPolicy::Fail),
             Request::TableLock { table_lock, mode, wait } => {
                 self.start_table_lock(shard, table_lock, mode, wait)
             }
@@ -290,6 +301,10 @@ impl Transaction {
                 (self.companion, self.is_worker) = (Some(leader), true);
                 self.lent_operations += LEAST_BULK_OPERATIONS;
                 self.reply(shard, Ok(Reply::Accompanied));
+            }
+            Request::KeepMarks(since) => {
+                self.keep_marks_after([since]);
+                self.reply(shard, Ok(Reply::Unlocked));
             }
             Request::Accompany(other) => {
                 self.companion = Some(other);

@@ -102,7 +102,12 @@ impl Database {
     }
 
     /// While it waits it keeps the earlier locks, and goes on from there.
-    pub(super) fn acquire(&mut self, id: TransactionId, needs: &[KeyLock]) -> Result<Reply, Stop> {
+    pub(super) fn acquire(
+        &mut self,
+        id: TransactionId,
+        needs: &[KeyLock],
+        waits: bool,
+    ) -> Result<Reply, Stop> {
         while let Some((row, mode, premise)) = needs.get(self.open(id).acquired.len()) {
             let before = self.holders(row).count();
             match self.satisfy(id, row, *mode, premise) {
@@ -110,13 +115,13 @@ impl Database {
                     let added = self.holders(row).count() - before;
                     self.open(id).acquired.push((answer, added));
                 }
-                Err(Stop::Refused) => {
+                Err(stop) if !waits || matches!(stop, Stop::Refused) => {
                     self.drop_last_holds(id, row, self.holders(row).count() - before);
                     let acquired = std::mem::take(&mut self.open(id).acquired);
                     for ((row, ..), (_, added)) in needs.iter().zip(acquired) {
                         self.drop_last_holds(id, row, added);
                     }
-                    return Err(Stop::Refused);
+                    return Err(stop);
                 }
                 Err(stop) => return Err(stop),
             }

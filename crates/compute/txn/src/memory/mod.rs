@@ -200,7 +200,8 @@ impl Engine for MemoryEngine {
         let request = open.request.take().expect("a reply needs a request");
         open.blockers.clear();
         open.follows_in_vain &= !matches!(request, Request::Unfollow | Request::LetGo);
-        let may_go_ahead = matches!(request, Request::Acquire(_) | Request::Sequence(..));
+        let may_go_ahead =
+            matches!(request, Request::Acquire(_) | Request::TryAcquire(_) | Request::Sequence(..));
         if open.doomed {
             return Poll::Ready(Err(EngineError::Recovery));
         } else if open.follows_in_vain && !may_go_ahead {
@@ -426,10 +427,11 @@ impl Database {
                 self.reserve(id, row, increment, *is_exclusive)?;
                 Reply::Reserved
             }
-            Request::LeaveChains | Request::Unfollow => Reply::Unlocked,
+            Request::LeaveChains | Request::Unfollow | Request::KeepMarks(_) => Reply::Unlocked,
             // There is no one to tell: its locks are gone as soon as it has ended.
             Request::LetGo => Reply::Released,
-            Request::Acquire(needs) => self.acquire(id, needs)?,
+            Request::Acquire(needs) => self.acquire(id, needs, true)?,
+            Request::TryAcquire(needs) => self.acquire(id, needs, false).map_err(or_fail)?,
             Request::TableLock { table_lock, mode, wait } => {
                 let entered = self.enter(id, *table_lock, *mode);
                 entered.map_err(|stop| if *wait { stop } else { or_fail(stop) })?;

@@ -144,7 +144,7 @@ impl Draws {
         if matches!(request, Request::DrawEarly(_)) {
             self.has_asked_early = true;
         }
-        self.has_just_locked = matches!(request, Request::Acquire(_));
+        self.has_just_locked = matches!(request, Request::Acquire(_) | Request::TryAcquire(_));
         self.lock_requests += u32::from(self.has_just_locked);
         if self.is_ahead && !self.has_just_locked && !matches!(request, Request::DrawEarly(_)) {
             self.habit.iter().for_each(|habit| habit.after_locks.set(None));

@@ -49,8 +49,10 @@ impl Transaction {
         std::mem::take(&mut self.state().awaited)
     }
 
-    pub fn set_awaited(&self, awaited: Vec<Awaited>) {
+    pub async fn set_awaited(&self, awaited: Vec<Awaited>) -> Result<()> {
+        let Some(since) = awaited.iter().map(|it| it.since).min() else { return Ok(()) };
         self.state().awaited = awaited;
+        self.request(Request::KeepMarks(since)).await.map(drop)
     }
 
     #[inline]

@@ -28,6 +28,7 @@ mod spill;
 mod table_locks;
 mod two_phase;
 mod view;
+mod wary;
 
 use std::cell::{RefCell, RefMut};
 use std::collections::BTreeMap;

@@ -10,7 +10,7 @@ use crate::{EngineError, Reply, Request, TableLockMode};
 fn may_go_ahead(request: &Request) -> bool {
     match request {
         // These carry them.
-        Request::Acquire(_) | Request::Commit(_) => true,
+        Request::Acquire(_) | Request::TryAcquire(_) | Request::Commit(_) => true,
         // Their answers are only hints.
         Request::Glance(_) | Request::Glimpse(_) => true,
         // `draws.rs` keeps these in order, and the premise about the schema covers the last.
@@ -55,7 +55,11 @@ impl Transaction {
     }
 
     pub(super) fn request_raw(&self, request: Request) -> Asking<'_> {
-        if self.outruns_guess(&request) || self.outruns_premises(&request) || self.is_rehearsing() {
+        if self.outruns_guess(&request)
+            || self.outruns_snapshot(&request)
+            || self.outruns_premises(&request)
+            || self.is_rehearsing()
+        {
             return Asking::Delayed(Box::pin(self.prepare_and_submit(request)));
         }
         self.submit(request).unwrap_or_else(Asking::Failed)
@@ -73,6 +77,9 @@ impl Transaction {
         if self.outruns_guess(&request) {
             self.settle_guess().await?;
         }
+        if self.outruns_snapshot(&request) {
+            self.settle_wary_views().await?;
+        }
         drop(self.usable_state()?);
         if self.outruns_premises(&request) {
             self.observe(Source::Rows).await?;
@@ -85,7 +92,7 @@ impl Transaction {
         self.submit(request)?.await
     }
 
-    fn submit(&self, request: Request) -> Result<Asking<'_>> {
+    pub(super) fn submit(&self, request: Request) -> Result<Asking<'_>> {
         let Shared { engine, id, interrupt, .. } = &*self.0;
         drop(self.usable_state()?);
         self.keep_to_script(&request)?;
@@ -109,6 +116,7 @@ impl Transaction {
             Request::Lock { .. }
                 | Request::Reserve { .. }
                 | Request::Acquire(_)
+                | Request::TryAcquire(_)
                 | Request::LeaveChains
                 | Request::TableLock { .. }
                 | Request::Commit(_)

@@ -29,6 +29,8 @@ pub(super) struct ViewState {
     /// Whether it has been lent, so that no statement knows all that is read through it.
     was_lent: bool,
     snapshot: Option<Timestamp>,
+    /// Whether it needs its snapshot before the next wait: see `wary.rs`.
+    pub is_wary: bool,
     /// That of its statement, for as long as it reads at a guess or is going to.
     pub guess_habit: Option<Arc<GuessHabit>>,
     memo: Option<Rc<dyn Any>>,
@@ -60,7 +62,7 @@ impl ViewState {
     }
 
     pub fn settle_at(&mut self, snapshot: Timestamp) -> Option<Arc<GuessHabit>> {
-        self.snapshot = Some(snapshot);
+        (self.snapshot, self.is_wary) = (Some(snapshot), false);
         self.guess_habit.take()
     }
 
@@ -618,6 +620,7 @@ impl Drop for View {
         if view.handles > 0 {
             return;
         }
+        view.is_wary = false;
         let guess =
             state.attempt.guess.take_if(|guess| guess.view == self.position).map(|it| it.at);
         // Two snapshots may be one timestamp, which the engine would let go of for both.

@@ -267,7 +267,7 @@ impl Loader {
             {
                 transaction.rollback();
                 ddl.transaction = transaction.begin_separate()?;
-                ddl.transaction.set_awaited(transaction.take_awaited());
+                ddl.transaction.set_awaited(transaction.take_awaited()).await?;
                 self.enter_again(ddl).await?;
                 self.write_with_locks(ddl).await?;
                 ddl.transaction.commit().await?;

@@ -267,6 +267,7 @@ impl<'p> Operator<'p> for LockRows<'p> {
     }
 
     fn open(&mut self, run: &mut Run<'p>) {
+        run.parts_tied_to_snapshot += 1;
         self.is_batched = self.lock.batched && !run.is_read_in_part;
         (self.batch_rows, self.misses) = (if self.is_batched { MAX_BATCH_ROWS } else { 1 }, 0);
         self.may_peek = matches!(&self.lock.targets[..], [only] if only.wait == WaitPolicy::Skip)

@@ -100,6 +100,7 @@ async fn lock_keys(
     if mode == LockMode::KeyShare || keys.len() >= MAX_LISTED_KEYS || !run.view().is_private() {
         return Ok(Vec::new());
     }
+    run.mind_later_parts().await?;
     run.view().approach(keys).await?;
     let is_held = |row: &RowKey| transaction.lock_held(row) >= Some(mode);
     let rows: Vec<_> = keys.iter().filter(|row| !is_held(row)).cloned().collect();
@@ -116,12 +117,14 @@ async fn lock_keys(
         transaction.has_touched_key(row) || row.key.len() > tidepool_base::Key::MAX_BYTES
     };
     if is_by_keys_alone
-        && !run.program.only_tries_locks
         && rows.iter().all(|row| row.key.len() <= tidepool_base::Key::MAX_BYTES)
         && transaction.lock_incumbents(&rows, mode).await?
     {
         return Ok(rows);
-    } else if !(lock.is_alone || is_by_keys_alone) || rows.iter().any(is_odd) {
+    } else if !(lock.is_alone || is_by_keys_alone)
+        || run.view().has_snapshot()
+        || rows.iter().any(is_odd)
+    {
         return Ok(Vec::new());
     }
     transaction.lock_free(&rows, mode).await?;

@@ -133,7 +133,7 @@ impl<'p> LockOne<'p> {
         if target.wait != WaitPolicy::Wait {
             transaction.refuse_to_wait()?;
         }
-        if !row.is_alone && (run.view().has_snapshot() || run.program.needs_snapshot_to_wait)
+        if !row.is_alone && (run.parts_tied_to_snapshot > 0 || run.program.needs_snapshot_to_wait)
             || transaction.has_awaited_in(target.of.table.tree)
         {
             return Ok(None);
@@ -141,23 +141,30 @@ impl<'p> LockOne<'p> {
         if !row.one_time_filters.is_empty() {
             if !Box::pin(run.check(host, &row.one_time_filters)).await? {
                 return Ok(Some(false));
-            } else if run.view().has_snapshot() {
+            } else if run.parts_tied_to_snapshot > 0 {
                 return Ok(None);
             }
         }
 
+        run.locks_to_come = run.locks_to_come.saturating_sub(1);
+        run.mind_later_parts().await?;
         let transaction = host.transaction();
         let at = match locate(&target.of.table, row, &run.inputs(host), transaction).await? {
             Location::At(at) => at,
             Location::Nowhere => return Ok(Some(false)),
             Location::Unknown => return Ok(None),
         };
-        let may_wait = !run.program.only_tries_locks
-            && target.wait == WaitPolicy::Wait
-            && transaction.isolation() == Isolation::ReadCommitted;
+        let may_wait =
+            target.wait == WaitPolicy::Wait && transaction.isolation() == Isolation::ReadCommitted;
         let forecast =
             self.lock.forecast.as_ref().filter(|_| may_wait && transaction.may_forecast());
         let forecast = forecast.and_then(|plan| plan.prepare(&run.parameters, host.context()));
+        if !row.is_alone
+            && run.view().has_snapshot()
+            && !(forecast.is_some() && run.view().leave_snapshot_for_crowd(&at))
+        {
+            return Ok(None);
+        }
         // A forecast's guards tell the owner not to wait for a row that doesn't match.
         let is_sure = self.lock.recheck.len() == row.key.len() + row.one_time_filters.len()
             || forecast.is_some();
@@ -176,6 +183,10 @@ impl<'p> LockOne<'p> {
         }
         let found = match locked {
             Some(Locked { rewritten: true, .. }) if !row.is_alone => None,
+            // An earlier part's insert has waited, so there is a snapshot by now.
+            Some(Locked { changed: true, .. }) if !row.is_alone => {
+                Box::pin(transaction.unlock_unused(&at)).await.map(|()| None)?
+            }
             Some(locked) if self.matches(&at, locked.row.as_ref(), run, host).await? => Some(true),
             // PostgreSQL would not have locked a row that doesn't match.
             Some(_) => {
@@ -250,7 +261,12 @@ impl<'p> Operator<'p> for LockOne<'p> {
         let is_found = match self.stage {
             Stage::Due => return Err(Halt::Errand),
             Stage::Tried(is_found) => is_found,
-            Stage::Ordinary => self.ordinary.next(run, host)?,
+            Stage::Ordinary => {
+                let is_found = self.ordinary.next(run, host)?;
+                // Its only row is locked and matches, and so fits any later snapshot.
+                run.parts_tied_to_snapshot -= usize::from(is_found);
+                is_found
+            }
         };
         self.stage = Stage::Tried(false);
         Ok(is_found)

@@ -43,6 +43,10 @@ pub struct Run<'p> {
     pub is_read_in_part: bool,
     /// If so, how many rows it asks for before either.
     pub first_fetch_rows: usize,
+    /// How many of [`Program::locking_parts`] have not begun.
+    pub locks_to_come: usize,
+    /// How many of them may have passed over a row because of the snapshot.
+    pub parts_tied_to_snapshot: usize,
     pub listings: Vec<super::lock_listed::Listing<'p>>,
     /// Whether each operator must look out for the end of the stack.
     pub is_deep: bool,
@@ -102,6 +106,8 @@ impl<'p> Run<'p> {
             shares_view: false,
             is_read_in_part: false,
             first_fetch_rows: 0,
+            locks_to_come: 0,
+            parts_tied_to_snapshot: 0,
             listings: Vec::new(),
             is_deep: nodes > MAX_SHALLOW_NODES,
             subqueries: program.subqueries.iter().map(|_| None).collect(),
@@ -129,6 +135,7 @@ impl<'p> Run<'p> {
     pub fn begin(&mut self, view: View, host: &dyn Host) {
         self.budget.set_limit(host.memory_limit_bytes());
         self.steps.set(0);
+        (self.locks_to_come, self.parts_tied_to_snapshot) = (self.program.locking_parts, 0);
         self.view = Some(view);
     }
 
@@ -165,6 +172,17 @@ impl<'p> Run<'p> {
     pub async fn prepare_to_wait(&self) -> Result<()> {
         if self.program.needs_snapshot_to_wait && !self.view().has_snapshot() {
             Box::pin(self.view().snapshot()).await?;
+        }
+        self.mind_later_parts().await
+    }
+
+    /// A wait must not let a later part find rows that were committed meanwhile.
+    #[inline]
+    pub async fn mind_later_parts(&self) -> Result<()> {
+        if self.locks_to_come > 0 && !self.view().has_snapshot() {
+            Box::pin(self.view().beware_of_waits()).await?;
+        } else if self.program.locking_parts > 0 {
+            self.view().allow_waits();
         }
         Ok(())
     }

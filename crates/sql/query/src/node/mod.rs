@@ -37,8 +37,8 @@ pub struct Program {
     pub takes_snapshot_first: bool,
     /// Whether it may go on to read at its snapshot after a wait, and so must have that by then.
     pub needs_snapshot_to_wait: bool,
-    /// Whether one part may come to its keys only after another has waited. With no snapshot it then takes only free locks.
-    pub only_tries_locks: bool,
+    /// If it has several parts, how many of them may lock rows with no snapshot.
+    pub locking_parts: usize,
     /// Whether it scans for any row other than those that it locks by their keys.
     pub reads_without_locking: bool,
     /// Whether it may want fewer rows of a lock than that lock's own LIMIT allows.

@@ -8,7 +8,8 @@
 //! Nor may a wait come between them. Only two kinds of statement may lock or write a row with no snapshot:
 //! one that reads nothing but the rows that it locks by their keys, and an INSERT of one row that has read all
 //! it needs by then. Any other takes it before its first lock, if no read has done so yet. So it does before
-//! it gives its caller a row, and once it has computed for a while.
+//! it gives its caller a row, and once it has computed for a while. One of the first kind takes it before it waits,
+//! if another of its parts has yet to find its rows.
 
 use tidepool_txn::WaitPolicy;
 
@@ -43,7 +44,7 @@ pub(super) fn choose(program: &mut Program, has_subqueries: bool, has_ctes: bool
         batch_locks_of_ctes(program);
         skip_snapshot(&mut program.root, !has_ctes && !has_subqueries);
         program.ctes.iter_mut().for_each(|cte| skip_snapshot(&mut cte.node, false));
-        program.only_tries_locks = has_subqueries || has_ctes && !writes_single_rows(program);
+        program.locking_parts = if has_subqueries || has_ctes { count_locks(program) } else { 0 };
     }
     super::queue::mark_queues(program);
     mark_tried_rows(program);
@@ -56,7 +57,8 @@ pub(super) fn choose(program: &mut Program, has_subqueries: bool, has_ctes: bool
     program.for_each(&mut |node| {
         reads_without_locking |= matches!(&node.kind, Kind::Scan(scan) if !is_locked(scan));
     });
-    let is_lookup = scans == 1 && plain.iter().all(|scan| scan.is_by_key());
+    let is_lookup =
+        scans == 1 && program.partitioned.is_empty() && plain.iter().all(|scan| scan.is_by_key());
     let mut trees: Vec<_> = plain.iter().map(|scan| scan.of.table.tree).collect();
     // The head of a queue is taken without a wait, and only by a statement with no snapshot yet.
     let writes_first = program.ctes.iter().any(|cte| cte.writes) && !trees.is_empty() && !takes;
@@ -91,15 +93,10 @@ fn batch_locks_of_ctes(program: &mut Program) {
     }
 }
 
-/// Whether each of its locks is for a write to one row, by its key.
-fn writes_single_rows(program: &Program) -> bool {
-    let mut all = true;
-    program.for_each(&mut |node| {
-        if let Kind::Lock(lock) = &node.kind {
-            all &= lock.is_for_writing && lock.only_row.is_some();
-        }
-    });
-    all
+fn count_locks(program: &Program) -> usize {
+    let mut locks = 0;
+    program.for_each(&mut |node| locks += usize::from(matches!(node.kind, Kind::Lock(_))));
+    locks
 }
 
 fn locks_rows(program: &Program) -> bool {
@@ -132,11 +129,9 @@ fn reads_before_inserting(program: &Program) -> bool {
     else {
         return false;
     };
-    let mut locks = 0;
-    program.for_each(&mut |node| locks += usize::from(matches!(node.kind, Kind::Lock(_))));
     let mut layouts = modify.layout.leaves.values().chain([&modify.layout]);
     matches!(modify.action, Action::Insert { conflict: None, .. })
-        && locks == 0
+        && count_locks(program) == 0
         && layouts
             .all(|it| it.table.triggers.is_empty() && !it.constraints().any(Expr::calls_volatile))
 }

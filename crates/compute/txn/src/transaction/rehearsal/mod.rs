@@ -212,7 +212,7 @@ impl Transaction {
         let is_own = |row: &RowKey| row.tree < TreeId::FIRST_UNRESERVED;
         let locks: Vec<_> = match request {
             Request::Glance(_) | Request::Glimpse(_) | Request::Accompany(_) => return Ok(None),
-            Request::TableLock { .. } => return Ok(None),
+            Request::TableLock { .. } | Request::KeepMarks(_) => return Ok(None),
             Request::ReadLatest(row) if !is_own(row) => {
                 return Ok(Some(Reply::Rows(self.glimpse(std::slice::from_ref(row)).await?)));
             }

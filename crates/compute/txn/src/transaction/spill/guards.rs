@@ -64,7 +64,7 @@ impl Transaction {
         let first = match request {
             Request::Lock { rows, mode, .. } => rows.iter().find_map(|row| closed(row.tree, *mode)),
             Request::LockFirst { tree, mode, .. } => closed(*tree, *mode),
-            Request::Acquire(locks) => {
+            Request::Acquire(locks) | Request::TryAcquire(locks) => {
                 locks.iter().find_map(|(row, mode, _)| closed(row.tree, *mode))
             }
             _ => None,

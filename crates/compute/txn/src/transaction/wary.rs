@@ -1,0 +1,95 @@
+//! Taking a statement's snapshot only if it has to wait.
+//!
+//! A statement that locks several rows by their keys, one part after another, needs no snapshot while each lock is
+//! free. After a wait, though, a later part would find rows that were committed meanwhile.
+//!
+//! **Invariant.** A transaction waits for no lock while one of its views is *wary*. It only tries its locks, and if
+//! one is busy it gives that view its snapshot first.
+//!
+//! The queue of a crowded row is exempt, since a snapshot there would stall the row's chain. Only a transaction that
+//! has shown its client nothing joins one, and it runs as if it had arrived when its turn came.
+
+use super::{Result, Source, State, Transaction, View};
+use crate::{EngineError, KeyLock, Premise, Reply, Request, RowKey, WaitPolicy};
+
+impl View {
+    /// Makes a view that has no snapshot wary.
+    pub async fn beware_of_waits(&self) -> Result<()> {
+        if !self.own_state().is_wary && self.is_timeless() {
+            // The snapshot must follow the waits of earlier statements.
+            self.transaction().observe(Source::Rows).await?;
+            self.own_state().is_wary = true;
+        }
+        Ok(())
+    }
+
+    /// For a statement that will find no row after its next lock. Inserts that it has assumed would wait before that.
+    pub fn allow_waits(&self) {
+        let has_premises = !self.transaction().state().attempt.premises.slots.is_empty();
+        self.own_state().is_wary &= has_premises;
+    }
+
+    /// Gives up the snapshot if the row is crowded, and says whether. All that was read at it must be locked.
+    pub fn leave_snapshot_for_crowd(&self, row: &RowKey) -> bool {
+        let is_crowded = self.transaction().0.engine.is_crowded(row);
+        if is_crowded {
+            let step = self.step();
+            self.own_state().move_to(step, None);
+        }
+        is_crowded
+    }
+}
+
+impl State {
+    pub(super) fn is_wary(&self) -> bool {
+        self.views.iter().any(|view| view.is_wary)
+            && !(self.attempt.staging.is_staged() || self.attempt.premises.is_following)
+    }
+}
+
+impl Transaction {
+    pub(super) fn outruns_snapshot(&self, request: &Request) -> bool {
+        let may_wait = match request {
+            Request::Lock { wait, .. } => {
+                matches!(wait, WaitPolicy::Wait | WaitPolicy::UnlessTaken)
+            }
+            Request::Reserve { .. } | Request::TableLock { .. } | Request::Acquire(_) => true,
+            _ => false,
+        };
+        may_wait && self.state().is_wary()
+    }
+
+    /// It goes ahead of the premises, which are all of the statement's own making.
+    pub(super) async fn settle_wary_views(&self) -> Result<()> {
+        let snapshot = match self.submit(Request::Snapshot)?.await? {
+            Reply::Snapshot(snapshot) => snapshot,
+            reply => unreachable!("{reply:?} to a snapshot"),
+        };
+        let views = &mut self.state().views;
+        views.iter_mut().filter(|it| it.is_wary).for_each(|it| drop(it.settle_at(snapshot)));
+        Ok(())
+    }
+
+    /// [`Request::Acquire`]. If it `finds_rows` and a snapshot has to come first, it is refused, since only that can tell which.
+    pub(super) async fn acquire_warily(
+        &self,
+        needs: Vec<KeyLock>,
+        finds_rows: bool,
+    ) -> Result<Reply> {
+        let joins_crowd = |(row, _, premise): &KeyLock| {
+            matches!(premise, Premise::Successor { .. }) && self.0.engine.is_crowded(row)
+        };
+        if needs.iter().any(joins_crowd) {
+            self.state().views.iter_mut().for_each(|view| view.is_wary = false);
+            return self.request(Request::Acquire(needs)).await;
+        }
+        let again = (!finds_rows).then(|| Request::Acquire(needs.clone()));
+        match (self.request(Request::TryAcquire(needs)).await, again) {
+            (Err(EngineError::WouldWait), Some(again)) => self.request(again).await,
+            (Err(EngineError::WouldWait), None) => {
+                self.settle_wary_views().await.map(|()| Reply::Refused)
+            }
+            (reply, _) => reply,
+        }
+    }
+}
