@@ -13,6 +13,9 @@ before any request that may wait. The rule is where all requests pass, so it cov
 **Options that lost.** A snapshot before the first lock costs every transfer in this style two more round trips, and its hot rows their chains. Trying only the rows' locks, as
 statements with subqueries did, left out the waits of inserts, and cost a round trip for them. It is deleted.
 
+Two first versions fell short. One took the snapshot and then waited for an assumed insert; others' DDL during that wait made the statement run again, with a later snapshot.
+It now runs again before the wait. The other kept the snapshot up to a crowded row, and halved `parts-hot`. Single runs on a busy machine now give 0.9 of the old rate there, and 1.1 for `parts`.
+
 **What stays.** A transaction that has shown nothing, and joins the queue of a crowded row, runs as if it had arrived when its turn came. A rehearsed transaction always did.
 `docs/connections.md` says so.
 

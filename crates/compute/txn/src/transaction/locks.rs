@@ -565,8 +565,8 @@ impl Transaction {
 
     /// Takes all that was assumed in one request. Returns false if that was refused.
     pub(super) async fn lock_assumed(&self, sequel: Sequel) -> Result<bool> {
-        let finds_rows = matches!(sequel, Sequel::Lock(_));
-        let is_plain = finds_rows && !self.state().attempt.staging.is_staged();
+        let is_plain =
+            matches!(sequel, Sequel::Lock(_)) && !self.state().attempt.staging.is_staged();
         let expected =
             if is_plain { self.state().attempt.draws.expect_after_locks() } else { None };
         if let Some(sequence) = expected {
@@ -581,7 +581,7 @@ impl Transaction {
 
         let is_wary = self.state().is_wary();
         let reply = match is_wary {
-            true => Box::pin(self.acquire_warily(needs, finds_rows)).await,
+            true => Box::pin(self.acquire_warily(needs)).await,
             false => self.request(Request::Acquire(needs)).await,
         };
         let answers = match reply {

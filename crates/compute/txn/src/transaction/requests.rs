@@ -92,7 +92,7 @@ impl Transaction {
         self.submit(request)?.await
     }
 
-    pub(super) fn submit(&self, request: Request) -> Result<Asking<'_>> {
+    fn submit(&self, request: Request) -> Result<Asking<'_>> {
         let Shared { engine, id, interrupt, .. } = &*self.0;
         drop(self.usable_state()?);
         self.keep_to_script(&request)?;

@@ -59,23 +59,16 @@ impl Transaction {
         may_wait && self.state().is_wary()
     }
 
-    /// It goes ahead of the premises, which are all of the statement's own making.
     pub(super) async fn settle_wary_views(&self) -> Result<()> {
-        let snapshot = match self.submit(Request::Snapshot)?.await? {
-            Reply::Snapshot(snapshot) => snapshot,
-            reply => unreachable!("{reply:?} to a snapshot"),
-        };
+        let snapshot = Box::pin(self.take_snapshot()).await?;
         let views = &mut self.state().views;
         views.iter_mut().filter(|it| it.is_wary).for_each(|it| drop(it.settle_at(snapshot)));
         Ok(())
     }
 
-    /// [`Request::Acquire`]. If it `finds_rows` and a snapshot has to come first, it is refused, since only that can tell which.
-    pub(super) async fn acquire_warily(
-        &self,
-        needs: Vec<KeyLock>,
-        finds_rows: bool,
-    ) -> Result<Reply> {
+    /// [`Request::Acquire`], which is refused if a lock is busy. For a premise that means a second run, and rightly at
+    /// once: one that came after the wait would take a later snapshot.
+    pub(super) async fn acquire_warily(&self, needs: Vec<KeyLock>) -> Result<Reply> {
         let joins_crowd = |(row, _, premise): &KeyLock| {
             matches!(premise, Premise::Successor { .. }) && self.0.engine.is_crowded(row)
         };
@@ -83,13 +76,9 @@ impl Transaction {
             self.state().views.iter_mut().for_each(|view| view.is_wary = false);
             return self.request(Request::Acquire(needs)).await;
         }
-        let again = (!finds_rows).then(|| Request::Acquire(needs.clone()));
-        match (self.request(Request::TryAcquire(needs)).await, again) {
-            (Err(EngineError::WouldWait), Some(again)) => self.request(again).await,
-            (Err(EngineError::WouldWait), None) => {
-                self.settle_wary_views().await.map(|()| Reply::Refused)
-            }
-            (reply, _) => reply,
+        match self.request(Request::TryAcquire(needs)).await {
+            Err(EngineError::WouldWait) => Ok(Reply::Refused),
+            reply => reply,
         }
     }
 }

@@ -121,10 +121,7 @@ async fn lock_keys(
         && transaction.lock_incumbents(&rows, mode).await?
     {
         return Ok(rows);
-    } else if !(lock.is_alone || is_by_keys_alone)
-        || run.view().has_snapshot()
-        || rows.iter().any(is_odd)
-    {
+    } else if !(lock.is_alone || is_by_keys_alone) || rows.iter().any(is_odd) {
         return Ok(Vec::new());
     }
     transaction.lock_free(&rows, mode).await?;

@@ -183,10 +183,6 @@ impl<'p> LockOne<'p> {
         }
         let found = match locked {
             Some(Locked { rewritten: true, .. }) if !row.is_alone => None,
-            // An earlier part's insert has waited, so there is a snapshot by now.
-            Some(Locked { changed: true, .. }) if !row.is_alone => {
-                Box::pin(transaction.unlock_unused(&at)).await.map(|()| None)?
-            }
             Some(locked) if self.matches(&at, locked.row.as_ref(), run, host).await? => Some(true),
             // PostgreSQL would not have locked a row that doesn't match.
             Some(_) => {
