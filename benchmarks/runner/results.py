@@ -19,6 +19,8 @@ class Step:
     """Only a job has these."""
     committed: int = 0
     """All that were acknowledged, in the warm-up too."""
+    abandoned: int = 0
+    """So many more may have committed: their clients did not wait to hear."""
     waits_ms: dict[str, float] = field(default_factory=dict)
     costs: dict[str, float] = field(default_factory=dict)
     """For each transaction, or for the whole job, by "role name"."""

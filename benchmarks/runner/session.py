@@ -105,6 +105,7 @@ def measure(trial: Trial, result: Result, options: Namespace, needs_load: bool) 
     for step in driver.steps():
         result.steps.append(step)
         print("\n".join(f"  {line}" for line in show.lines(step, options.verbose, options.bursts)), flush=True)
-    if before is not None and (new := stored() - before) != (acknowledged := sum(it.committed for it in result.steps)):
+    acknowledged, abandoned = sum(it.committed for it in result.steps), sum(it.abandoned for it in result.steps)
+    if before is not None and not acknowledged <= (new := stored() - before) <= acknowledged + abandoned:
         result.wrong.append(f"{acknowledged} transactions were acknowledged, but {new} are stored")
     result.wrong += [f"it is not so that {check}" for check in driver.audit()]

@@ -1,5 +1,6 @@
 """Benchmarks that bring their own clients: sysbench, go-tpc's TPC-C, and pgledger's check."""
 
+import os
 import re
 import secrets
 import subprocess
@@ -128,7 +129,8 @@ class Tpcc(Foreign):
     def load(self) -> None:
         if not self.PROGRAM.exists():
             source = self.checkout("pingcap/go-tpc")
-            processes.run(["go", "build", "-C", source, "-buildvcs=false", "-o", self.PROGRAM, "./cmd/go-tpc"])
+            build = ["go", "build", "-C", str(source), "-buildvcs=false", "-o", str(self.PROGRAM), "./cmd/go-tpc"]
+            processes.run(build, os.environ | {"GOEXPERIMENT": "jsonv2"})  # as its Makefile does
         prepare = self.command("prepare", "-T", "24", "--no-check", "--retry-count", "0")
         processes.run(prepare, self.trial.environment())
         self.trial.sql("VACUUM ANALYZE")
@@ -189,5 +191,8 @@ class Pgledger(Foreign):
         return [["env", *self.address, str(CACHE / "pgledger"), "--vacuum=false", *flags]]
 
     def read(self, printed: str) -> Step:
-        [committed] = numbers(r"^Completed transfers: (\d+)", printed)
-        return Step(tps=numbers(r"^Transfers/second: ([\d.]+)", printed)[0], committed=int(committed))
+        """Each worker also counts the transfer that it gives up when the time is over."""
+        [counted] = numbers(r"^Completed transfers: (\d+)", printed)
+        [workers] = numbers(r"^Starting (\d+) workers", printed)
+        [tps] = numbers(r"^Transfers/second: ([\d.]+)", printed)
+        return Step(tps=tps, committed=int(counted - workers), abandoned=int(workers))
