@@ -279,6 +279,14 @@ impl Expr {
         })
     }
 
+    /// Whether it takes the time of day. An attempt that does so ahead of a lock must run again, unless it has
+    /// [observed](tidepool_txn::Source::Clock) first. So this is only for speed.
+    pub fn reads_clock(&self) -> bool {
+        self.any(&mut |part| {
+            matches!(part, Expr::Apply(Operation::Function(function), _) if function.reads_clock())
+        })
+    }
+
     /// Whether it calls a function that a user has defined.
     pub fn calls_functions(&self) -> bool {
         self.any(&mut |part| {

@@ -39,6 +39,8 @@ pub struct Expression {
     #[serde(skip)]
     needs: Needs,
     may_wait: bool,
+    #[serde(skip)]
+    reads_clock: bool,
     /// `SELECT expr`, if it has subqueries.
     #[serde(skip)]
     query: Option<Arc<Plan>>,
@@ -160,9 +162,17 @@ impl Expression {
     }
 
     pub(crate) fn of(expr: Expr, data_type: Type) -> Expression {
-        let may_wait = expr.may_wait();
+        let (may_wait, reads_clock) = (expr.may_wait(), expr.reads_clock());
         let guess_habit = expr.reads_tables().then(Arc::default);
-        Expression { expr, data_type, needs: Needs::default(), may_wait, query: None, guess_habit }
+        Expression {
+            expr,
+            data_type,
+            needs: Needs::default(),
+            may_wait,
+            reads_clock,
+            query: None,
+            guess_habit,
+        }
     }
 
     fn finish(
@@ -272,6 +282,11 @@ impl Expression {
     /// Whether only [`Self::evaluate`] can evaluate it.
     pub fn needs_host(&self) -> bool {
         self.may_wait
+    }
+
+    /// If so, its caller had better observe [`tidepool_txn::Source::Clock`] first.
+    pub fn reads_clock(&self) -> bool {
+        self.reads_clock
     }
 
     /// Whether it reads no input, and all that it calls is IMMUTABLE.

@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use pg_query::NodeEnum;
 use tidepool_catalog::{Function, ObjectId, View};
-use tidepool_txn::{TableLock, Transaction};
+use tidepool_txn::{Source, TableLock, Transaction};
 use tidepool_types::{Context, Result, Text, Type, Value, Volatility};
 
 use crate::bind::{Binder, Needs};
@@ -56,6 +56,8 @@ pub struct Plan {
     pub(crate) explain: Option<ExplainOptions>,
     pub(crate) refinement: Option<Refinement>,
     pub(crate) guess_habit: Option<Arc<tidepool_txn::GuessHabit>>,
+    /// What it is sure to learn from, or likely to.
+    sources: Vec<Source>,
     foldable: Vec<Expr>,
     source: OnceLock<Box<str>>,
 }
@@ -148,6 +150,7 @@ impl Plan {
             shortcut: Shortcut::find(&program),
             refinement: bound.and_then(|bound| Refinement::of(bound, &program)),
             guess_habit: guess_habit(&program),
+            sources: sources_of(&program),
             program,
             explain: None,
             foldable: Vec::new(),
@@ -174,6 +177,7 @@ impl Plan {
                 shortcut: Shortcut::find(&program),
                 refinement: None,
                 guess_habit: guess_habit(&program),
+                sources: Vec::new(),
                 program,
                 explain: self.explain.clone(),
                 foldable: Vec::new(),
@@ -276,8 +280,8 @@ impl Plan {
     /// statement that reads only rows which it locks by their keys shares their request. It could have
     /// waited as long itself, and would then get their newest versions in PostgreSQL too.
     pub async fn await_earlier_statements(&self, transaction: &Transaction) -> Result<()> {
-        if self.program.takes_snapshot_first || self.program.reads_without_locking {
-            transaction.observe(tidepool_txn::Source::Rows).await?;
+        for &source in &self.sources {
+            transaction.observe(source).await?;
         }
         Ok(())
     }
@@ -287,9 +291,9 @@ impl Plan {
         !self.needs.reuses_inferred_type
     }
 
-    /// Whether each of its scans finds one row by a unique key, which no other index could better.
-    pub fn reads_only_by_keys(&self) -> bool {
-        plan::reads_only_by_keys(&self.program)
+    /// Whether constants in place of its parameters might let it lock its rows without reading them first.
+    pub fn needs_constants(&self) -> bool {
+        self.command != Command::Insert && self.writes() && plan::needs_constants(&self.program)
     }
 
     /// Whether planning would have met no error with these values in place of the parameters.
@@ -335,6 +339,19 @@ impl Plan {
     pub fn must_run_to_end(&self) -> bool {
         self.command != Command::Select || self.program.ctes.iter().any(|cte| cte.writes)
     }
+}
+
+fn sources_of(program: &Program) -> Vec<Source> {
+    // Such a query is often for rows that its transaction has just written. If not, its read observes.
+    let (mut scans, mut is_lookup) = (0, !program.calls_functions);
+    program.for_each(&mut |node| match &node.kind {
+        Kind::Scan(scan) if scan.is_by_key() => scans += 1,
+        kind => is_lookup &= matches!(kind, Kind::Project(_) | Kind::Sort { .. }),
+    });
+    let reads_rows =
+        program.takes_snapshot_first || program.reads_without_locking && !(is_lookup && scans == 1);
+    let clock = program.reads_clock().then_some(Source::Clock);
+    reads_rows.then_some(Source::Rows).into_iter().chain(clock).collect()
 }
 
 /// Cloning recurses without a look at the stack, and a deep stack is too dear to set up each time.

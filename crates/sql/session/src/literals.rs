@@ -5,6 +5,7 @@
 //! allowed, the template fails to parse or bind and the query is taken as written. That leaves the
 //! places where both are allowed and differ, as in `ORDER BY 1`: nothing is lifted in those clauses.
 //! They also find their expressions in the select list by comparing them, so then nothing is lifted there.
+//! HAVING, and a comparison in ORDER BY, do give up their literals if there is no earlier one for them to match.
 //!
 //! Comments are left out, since tracers put a new id into each. This is no full lexer: it gives up at
 //! dollar signs and at strings with a prefix.
@@ -67,6 +68,9 @@ struct Clauses<'text> {
     depth: usize,
     last_word: &'text str,
     keeps_next: bool,
+    /// Whether any literal so far has stayed.
+    has_kept: bool,
+    is_after_comparison: bool,
     /// How many SELECTs have begun. Each has one bit of these two sets, and the last bit stands for all later ones too.
     selects: u32,
     /// Those whose lists are kept.
@@ -94,6 +98,8 @@ impl<'text> Clauses<'text> {
         self.keeps_until.take_if(|(depth, ends)| {
             *depth == self.depth && ends.iter().any(|it| is(it)) && !is_after_distinct && !is_name
         });
+        self.is_after_comparison = false;
+        self.keeps_until.take_if(|it| it.0 == self.depth && is("having") && !self.has_kept);
         let mut kept = KEEPING_WORDS.iter().find(|it| is(it.0)).map(|it| it.1);
         if is("select") {
             let number = self.selects.min(u64::BITS - 1);
@@ -134,6 +140,7 @@ impl<'text> Clauses<'text> {
         }
         if !sign.is_ascii_whitespace() {
             self.last_word = "";
+            self.is_after_comparison = sign == b'=';
         }
     }
 
@@ -144,7 +151,9 @@ impl<'text> Clauses<'text> {
         const AS_INTERVAL: &str = "::interval";
         let is_typed = PREFIXED_TYPES.iter().any(|it| it.eq_ignore_ascii_case(self.last_word))
             || rest.get(..AS_INTERVAL.len()).is_some_and(|it| it.eq_ignore_ascii_case(AS_INTERVAL));
-        !std::mem::take(&mut self.keeps_next) && self.keeps_until.is_none() && !is_typed
+        let is_unmatched = std::mem::take(&mut self.is_after_comparison) && !self.has_kept;
+        let is_free = self.keeps_until.is_none_or(|it| is_unmatched && it == (0, AFTER_ORDER));
+        !std::mem::take(&mut self.keeps_next) && is_free && !is_typed
     }
 }
 
@@ -245,6 +254,7 @@ fn lift_by<'text>(
                 (None, at + 1)
             }
         };
+        let is_literal = byte == b'\'' || byte.is_ascii_digit();
         if let Some(literal) =
             literal.filter(|_| clauses.lifts_literal(&text[end..]) && literals.len() < MAX_LITERALS)
         {
@@ -259,6 +269,7 @@ fn lift_by<'text>(
                 copied = end;
             }
         }
+        clauses.has_kept |= is_literal && copied < end;
         at = end;
     }
     // With nothing lifted, the template is run for what it is, and errors must point into it.
@@ -348,6 +359,11 @@ mod tests {
                 "SELECT '1 day'::interval, date '2020-01-31', $1",
             ),
             ("SELECT a FROM t WHERE b = 1 ORDER BY 1", "SELECT a FROM t WHERE b = $1 ORDER BY 1"),
+            (
+                "SELECT a GROUP BY a HAVING sum(b) > 5 ORDER BY 1",
+                "SELECT a GROUP BY a HAVING sum(b) > $1 ORDER BY 1",
+            ),
+            ("SELECT a FROM t ORDER BY a = 7 DESC, 1", "SELECT a FROM t ORDER BY a = $1 DESC, 1"),
         ] {
             assert_eq!(template_of(text).as_deref(), Some(template));
         }
@@ -362,6 +378,9 @@ mod tests {
             "((SELECT f(1))) ORDER BY f(1)",
             "SELECT f(1) FROM t WINDOW w AS () ORDER BY (f(1))",
             "SELECT a IS DISTINCT FROM 1, a + 2 FROM t GROUP BY ROLLUP (a, a + 2)",
+            "SELECT a GROUP BY ROLLUP (a, a + 2) HAVING a + 2 > 3",
+            "SELECT a + 2 AS b GROUP BY ROLLUP (a, b) HAVING a + 2 > 3",
+            "SELECT random() >= 0.5 FROM t ORDER BY random() >= 0.5",
             "COMMIT /* now */",
             "SELECT -2147483648, -9223372036854775808",
         ] {

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::rc::Rc;
 
 use smallvec::SmallVec;
-use tidepool_query::{Expression, Host, Plan};
+use tidepool_query::{Expression, Host};
 use tidepool_types::{Result, Type, Value};
 
 use crate::literals::{self, Literal, Literals};
@@ -214,7 +214,7 @@ impl Session {
             let is_interval = |of: &Type| matches!(of.element().unwrap_or(of), Type::Interval(_));
             let suits = !prepared.parameters().iter().any(is_interval)
                 && match &prepared.action {
-                    Action::Query(plan) => plan.suits_literals() && !self.needs_constants(plan),
+                    Action::Query(plan) => plan.suits_literals() && !plan.needs_constants(),
                     Action::Call(_, arguments) => arguments.iter().all(Expression::suits_literals),
                     Action::Fill(..) | Action::Other => false,
                 };
@@ -238,17 +238,6 @@ impl Session {
             return Ok(None);
         }
         Ok(Some(prepared))
-    }
-
-    /// A write takes its shortcuts through a partial index, or one on an expression, only with constants.
-    fn needs_constants(&self, plan: &Plan) -> bool {
-        let catalog = self.catalog.last_seen();
-        let tables = plan.dependencies().iter().filter_map(|&id| catalog.table(id));
-        let mut indexes = tables.flat_map(|table| &table.indexes);
-        plan.command() != tidepool_query::Command::Insert
-            && plan.writes()
-            && !plan.reads_only_by_keys()
-            && indexes.any(|index| index.predicate.is_some() || index.plain_columns().is_none())
     }
 }
 

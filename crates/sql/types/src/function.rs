@@ -210,6 +210,11 @@ impl Function {
         matches!(self.implementation, Implementation::Aggregate(_))
     }
 
+    pub fn reads_clock(&self) -> bool {
+        let name = self.name.trim_start_matches("uuid-ossp.");
+        matches!(name, "clock_timestamp" | "uuidv7" | "uuid_generate_v1" | "uuid_generate_v1mc")
+    }
+
     pub fn returns_set(&self) -> bool {
         matches!(self.implementation, Implementation::Set(_))
     }

@@ -96,6 +96,13 @@ SELECT id FROM entries WHERE id < 9 ORDER BY account, id DESC LIMIT 922337203685
 SELECT account, sum(amount), count(*) FROM entries GROUP BY account ORDER BY account LIMIT 3 OFFSET 1;
 SELECT account, status, count(*) FROM entries GROUP BY 1, 2 ORDER BY 1 DESC, 3, 2 LIMIT 5;
 SELECT account, count(*) FROM entries GROUP BY account HAVING count(*) = 12 ORDER BY account LIMIT 3;
+SELECT array(SELECT (account, sum(amount), max(status)) FROM entries GROUP BY account HAVING sum(amount) > 600 ORDER BY account DESC LIMIT 4 OFFSET 1)::text;
+SELECT array(SELECT account FROM entries GROUP BY 1 HAVING count(*) + 0 > 40 ORDER BY 1, count(*) LIMIT 5);
+SELECT array(SELECT account FROM entries GROUP BY 1 HAVING count(*) + 0 > 40 ORDER BY 1 NULLS FIRST LIMIT 5);
+SELECT array(SELECT (account, status) FROM entries GROUP BY account, status HAVING count(*) > 1 ORDER BY account, status LIMIT 5)::text;
+SELECT array(SELECT (account, id) FROM entries GROUP BY id, account HAVING min(amount) > 90 ORDER BY account, id LIMIT 5)::text;
+SELECT array(SELECT account FROM entries GROUP BY 1 HAVING count(DISTINCT status) > 1 ORDER BY 1 LIMIT 3);
+SELECT n, array(SELECT account FROM entries WHERE account > n GROUP BY 1 HAVING avg(amount) > n ORDER BY 1 LIMIT 2) FROM generate_series(10, 110, 50) n;
 SELECT account, count(*) FROM entries GROUP BY ROLLUP (account) ORDER BY account DESC, 2 LIMIT 3;
 SELECT DISTINCT account FROM entries ORDER BY account DESC LIMIT 3;
 SELECT count(*) FROM (SELECT DISTINCT account FROM entries LIMIT 7) e;

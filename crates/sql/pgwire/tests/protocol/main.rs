@@ -16,5 +16,6 @@ mod reruns;
 mod scenarios;
 mod server;
 mod sessions;
+mod trips;
 mod turnstile;
 mod vanishing;

@@ -75,6 +75,7 @@ impl Binder<'_> {
     }
 
     /// The body's one expression, for a call in a condition, where it may open an index, or one that a query makes for each row.
+    /// An UPDATE that calls nothing needs no snapshot, and may be an increment.
     pub(super) fn inline_value(
         &mut self,
         function: &Arc<Function>,
@@ -90,10 +91,11 @@ impl Binder<'_> {
                     | Clause::WindowDefinition
                     | Clause::Plain("GROUP BY" | "ORDER BY")
             );
+        let is_assigned = matches!(self.levels.last()?.clause, Clause::Plain("UPDATE"));
         let is_in_value = self.inlined().is_some_and(|it| !it.function.returns_set);
         let Returns::Value(result) = &function.returns else { return None };
         if function.returns_set
-            || !(is_condition || is_for_each_row || is_in_value)
+            || !(is_condition || is_for_each_row || is_assigned || is_in_value)
             || !arguments.iter().all(Expr::is_plain)
         {
             return None;

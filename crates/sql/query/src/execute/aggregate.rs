@@ -45,15 +45,18 @@ enum Stage {
 
 impl<'p> Grouping<'p> {
     pub fn new(node: &'p Node, aggregate: &'p Aggregate, run: &Run<'p>) -> Self {
-        let groups = Groups::new(aggregate, run.reservation());
+        let mut groups = Groups::new(aggregate, run.reservation());
         let keys = Vec::from_iter(aggregate.keys.iter().map(|key| &key.1));
+        let is_in_order = groups.is_plain()
+            && !aggregate.shares_input_slots
+            && !keys.is_empty()
+            && come_together(&keys, &node.inputs[0]);
+        groups.keeps_order =
+            is_in_order && node.inputs[0].kind.orders_groups() && aggregate.can_stream();
         Grouping {
             aggregate,
             input: ReadAhead::below(node),
-            is_in_order: groups.is_plain()
-                && !aggregate.shares_input_slots
-                && !keys.is_empty()
-                && come_together(&keys, &node.inputs[0]),
+            is_in_order,
             may_give_early: matches!(aggregate.phase, Phase::Partial(_))
                 && !aggregate.shares_input_slots,
             groups,
@@ -102,6 +105,10 @@ pub fn come_together(keys: &[&Expr], mut input: &Node) -> bool {
     let scan = loop {
         match &input.kind {
             Kind::Scan(scan) if scan.takes.is_none() => break scan,
+            kind @ Kind::FirstGroups { keys: order, .. } if kind.orders_groups() => {
+                return keys.iter().all(|key| order.contains(key))
+                    && order.iter().all(|key| keys.contains(&key));
+            }
             Kind::Filter(_) | Kind::Project(_) => {}
             Kind::Join(join) if !matches!(join.method, JoinMethod::Hash { .. }) => {}
             _ => return false,

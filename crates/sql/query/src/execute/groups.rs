@@ -38,6 +38,8 @@ pub struct Groups<'p> {
     /// or else the states of a summary's group.
     set_aside: Vec<(Tape, usize)>,
     holds_back: bool,
+    /// No group is set aside. For a caller who gives them as they end.
+    pub keeps_order: bool,
 }
 
 struct Call<'p> {
@@ -88,6 +90,7 @@ impl<'p> Groups<'p> {
             overflow: None,
             set_aside: Vec::new(),
             holds_back: false,
+            keeps_order: false,
         }
     }
 
@@ -222,7 +225,7 @@ impl<'p> Groups<'p> {
         let (group, is_new) = self.table.intern_within(key, &mut self.memory)?;
         if is_new {
             self.start_states()?;
-            if self.overflow.is_none() && self.memory.is_crowded() {
+            if self.overflow.is_none() && !self.keeps_order && self.memory.is_crowded() {
                 self.overflow = Some(Split::new(self.inputs.len() + 2, self.depth, &self.memory));
             }
         }

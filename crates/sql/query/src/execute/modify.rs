@@ -42,6 +42,8 @@ pub struct Writing<'p> {
     memory: Reservation,
     /// ON CONFLICT has not come into play lately, as with idempotency keys.
     expects_no_conflict: bool,
+    /// It did in the last run, as with running totals.
+    expects_conflict: bool,
     scale: Scale,
     /// How many more rows it writes before it next thinks of workers.
     rows_until_review: usize,
@@ -109,6 +111,7 @@ impl<'p> Writing<'p> {
             pending: 0..0,
             memory: run.reservation(),
             expects_no_conflict: false,
+            expects_conflict: false,
             scale: if may_be_large(node) { Scale::Unknown } else { Scale::Small },
             rows_until_review: 0,
             delegating: None,
@@ -268,7 +271,7 @@ impl<'p> Writing<'p> {
             && self.modify.policies.is_empty()
         {
             // Among many keys one may well be taken. Checking the guess would then hold that row while it waits for a later key.
-            self.expects_no_conflict = false;
+            (self.expects_no_conflict, self.expects_conflict) = (false, false);
             Box::pin(self.writer.lock_arbiters_ahead(host, rows, conflict)).await?;
         }
         Ok(())
@@ -289,6 +292,12 @@ impl<'p> Writing<'p> {
         run.note_partition(&self.modify.of, self.writer.layout().table.id);
         if let Some(Conflict { update: Some(update), .. }) = conflict {
             run.slots[update.excluded.key().0] = Value::Null;
+        }
+        if let Some(conflict) = conflict.filter(|_| self.expects_conflict)
+            && let Some(written) = Box::pin(self.resolve_likely(conflict, run, host)).await?
+        {
+            conflict.doubt.set(DOUBT_AFTER_CONFLICT);
+            return Ok(written);
         }
         if let Some(conflict) = conflict
             && !(self.expects_no_conflict && self.writer.will_assume_free(host, &self.row).await)
@@ -318,6 +327,24 @@ impl<'p> Writing<'p> {
         run.slots[aftermath.old.0] = old.into();
         run.slots[aftermath.is_kept.0] = (event != Event::Delete).then_some(true).into();
         run.slots[aftermath.action.0] = event.name().into();
+    }
+
+    /// [`Self::resolve`] for the row that is likely to conflict. If that does not, it keeps no lock on it.
+    async fn resolve_likely(
+        &mut self,
+        conflict: &'p Conflict,
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Result<Option<bool>> {
+        let Some(key) = self.writer.likely_conflict(host, conflict, &self.row).await? else {
+            return Ok(None);
+        };
+        let written = self.resolve(conflict, (key.clone(), false), run, host).await?;
+        if written.is_none() {
+            let at = RowKey { tree: self.writer.layout().table().tree, key };
+            host.transaction().unlock_unused(&at).await?;
+        }
+        Ok(written)
     }
 
     /// Does what ON CONFLICT says to the row at `key`. `None` if by now that no longer conflicts.
@@ -570,6 +597,7 @@ impl<'p> Operator<'p> for Writing<'p> {
             Action::Insert { conflict: Some(Conflict { doubt, .. }), .. } => doubt.fade(),
             _ => 0,
         };
+        self.expects_conflict = doubt == DOUBT_AFTER_CONFLICT;
         // A wrong guess would read again after its wait.
         self.expects_no_conflict = doubt == 0 && !run.program.needs_snapshot_to_wait;
         self.writer.restart(run.agenda.get_or_insert_default());

@@ -50,6 +50,7 @@ pub struct Run<'p> {
     pub listings: Vec<super::lock_listed::Listing<'p>>,
     /// Whether each operator must look out for the end of the stack.
     pub is_deep: bool,
+    pub reads_clock: bool,
     /// Each of these two kinds is made when it is first needed, and taken out while it runs.
     pub subqueries: Vec<Option<Box<SubqueryRun<'p>>>>,
     pub ctes: Vec<Option<Box<CteRows<'p>>>>,
@@ -81,6 +82,12 @@ pub struct Run<'p> {
 }
 
 impl Program {
+    pub(crate) fn reads_clock(&self) -> bool {
+        let mut found = false;
+        self.for_each(&mut |node| node.kind.each_expr(&mut |expr| found |= expr.reads_clock()));
+        found
+    }
+
     /// Takes the snapshot, unless that may be put off, and makes sure that the plan fits it.
     pub(super) async fn fix_moment(&self, view: &View, host: &dyn Host) -> Result<()> {
         view.lock_deferred_increments(&self.scanned_trees).await?;
@@ -110,6 +117,7 @@ impl<'p> Run<'p> {
             parts_tied_to_snapshot: 0,
             listings: Vec::new(),
             is_deep: nodes > MAX_SHALLOW_NODES,
+            reads_clock: program.reads_clock(),
             subqueries: program.subqueries.iter().map(|_| None).collect(),
             ctes: program.ctes.iter().map(|_| None).collect(),
             agenda: None,

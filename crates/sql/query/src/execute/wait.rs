@@ -12,6 +12,7 @@ use std::future::poll_fn;
 use std::pin::pin;
 
 use tidepool_txn::EngineError;
+use tidepool_txn::Source;
 use tidepool_types::{Result, SqlError, Value};
 
 use super::ahead::ReadAhead;
@@ -93,6 +94,9 @@ pub enum Errand<'a, 'p> {
 
 impl<'p> Errand<'_, 'p> {
     async fn run(self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
+        // A lock may bring a row that its last writer has yet to commit.
+        let precedes_clock =
+            run.reads_clock && matches!(self, Errand::LockOne(_) | Errand::Lock(_));
         match self {
             Errand::Scan(scan) => scan.fetch(run, host).await,
             Errand::Lookup(join) => join.fetch(run).await,
@@ -108,7 +112,11 @@ impl<'p> Errand<'_, 'p> {
             Errand::Gather(gathering) => Box::pin(gathering.gather(run, host)).await,
             Errand::Virtual(table) => Box::pin(table.compute(run, host)).await,
             Errand::Functions(functions) => Box::pin(functions.call(run, host)).await,
+        }?;
+        if precedes_clock {
+            Box::pin(host.transaction().observe(Source::Clock)).await?;
         }
+        Ok(())
     }
 }
 

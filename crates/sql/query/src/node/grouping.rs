@@ -18,6 +18,26 @@ pub struct Aggregate {
     pub phase: super::Phase,
 }
 
+impl Aggregate {
+    /// Whether it can give each group as soon as that has ended, however little memory it has.
+    pub fn can_stream(&self) -> bool {
+        let holds_nothing_back = |call: &AggregateCall| {
+            let is_mergeable = call.function.accumulator().is_some_and(|it| it.is_mergeable());
+            is_mergeable && !call.distinct && call.order.is_empty()
+        };
+        matches!(&self.sets[..], [only] if (0..self.keys.len()).all(|key| only.contains(&key)))
+            && !self.shares_input_slots
+            && self.calls.iter().all(holds_nothing_back)
+    }
+}
+
+impl super::Kind {
+    /// Whether an aggregate that [can stream](Aggregate::can_stream) its rows must keep their order. No sort follows.
+    pub fn orders_groups(&self) -> bool {
+        matches!(self, Self::FirstGroups { count, .. } if *count == Expr::NULL)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AggregateCall {
     pub output: Slot,

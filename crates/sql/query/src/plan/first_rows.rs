@@ -88,14 +88,7 @@ impl Planner<'_> {
         if aggregate.sets[0].len() != aggregate.keys.len() {
             return None;
         }
-        let as_key = |key: &SortKey| {
-            aggregate.keys.iter().find(|it| Some(it.0) == key.expr.as_slot())?;
-            Some(SortKey {
-                expr: substitute(&key.expr, &aggregate.keys, &Slots::new())?,
-                order: key.order,
-            })
-        };
-        let mut order = Vec::from_iter(demand.order.iter().map_while(as_key));
+        let mut order = order_of_input(aggregate, demand);
         if demand.order.is_empty() {
             let first = aggregate.keys.first().filter(|it| it.1.is_plain());
             order
@@ -111,6 +104,32 @@ impl Planner<'_> {
                 limited(Kind::FirstGroups { count: count.clone(), keys }, planned, &prefix)
             })
         })
+    }
+
+    /// The same where HAVING keeps only a `share` of the groups, so that no one knows how many are needed: the rows of
+    /// all, in order. The groups then come in that order too, and are read only as far as they are asked for.
+    pub(super) fn ordered_groups(
+        &self,
+        aggregate: &Aggregate,
+        input: &Node,
+        conditions: &[Expr],
+        demand: &Demand,
+        share: f64,
+    ) -> Option<Node> {
+        let (order, groups) = (order_of_input(aggregate, demand), demand.rows? / share.max(1e-9));
+        let keys = Vec::from_iter(order.iter().map(|key| key.expr.clone()));
+        if keys.is_empty()
+            || !aggregate.keys.iter().all(|key| keys.contains(&key.1))
+            || !aggregate.can_stream()
+            || !may_replan(input)
+        {
+            return None;
+        }
+        let mut wanted = Demand { order, rows: Some(groups), most: None };
+        let planned = self.plan(input.clone(), conditions.to_vec(), &wanted);
+        wanted.rows = Some(groups * self.rows_of_each(&keys, &planned));
+        let all = Kind::FirstGroups { count: Expr::NULL, keys };
+        planned.estimate.ordered.then(|| limited(all, planned, &wanted))
     }
 
     /// Each arm gives its own first rows.
@@ -198,6 +217,16 @@ impl Planner<'_> {
         planned.estimate.ordered = ordered && !demand.order.is_empty();
         self.filtered(passing(kind, planned), above)
     }
+}
+
+/// As much of the demanded order as is by the groups' keys.
+fn order_of_input(aggregate: &Aggregate, demand: &Demand) -> Vec<SortKey> {
+    let as_key = |key: &SortKey| {
+        aggregate.keys.iter().find(|it| Some(it.0) == key.expr.as_slot())?;
+        let expr = substitute(&key.expr, &aggregate.keys, &Slots::new())?;
+        Some(SortKey { expr, order: key.order })
+    };
+    demand.order.iter().map_while(as_key).collect()
 }
 
 /// `count + offset`, where NULL is no limit and no offset, and without overflow.

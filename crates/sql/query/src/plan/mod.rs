@@ -43,7 +43,7 @@ use self::estimate::Estimator;
 pub use self::estimate::Evidence;
 pub use self::implication::{becomes_null, implies};
 pub use self::increment::IncrementPlan;
-pub use self::refine::{Refinement, reads_only_by_keys};
+pub use self::refine::{Refinement, needs_constants};
 use self::rewrite::Planner;
 pub use self::shortcut::Shortcut;
 pub use self::simplify::{foldable_parts, simplify};

@@ -13,6 +13,7 @@ use tidepool_types::{Result, Value};
 
 use super::Evidence;
 use super::assumptions::{Assumptions, Values};
+use crate::expr::Expr;
 use crate::node::{Kind, Program};
 use crate::{Host, Plan};
 
@@ -139,12 +140,20 @@ impl Refinement {
     }
 }
 
-pub fn reads_only_by_keys(planned: &Program) -> bool {
-    let mut is_by_keys = true;
-    planned.for_each(&mut |node| match &node.kind {
-        Kind::Scan(scan) => is_by_keys &= scan.only_entry().is_some(),
-        Kind::Partitions(_) => is_by_keys = false,
-        _ => {}
+/// Whether a scan has passed over an index that only a constant could have matched, and that might name its one row or
+/// be its queue. Any other index is left to a later plan, which knows the values.
+pub fn needs_constants(planned: &Program) -> bool {
+    let has_constant = |expr: &Expr| expr.any(&mut |part| part.as_constant().is_some());
+    let mut found = false;
+    planned.for_each(&mut |node| {
+        if let Kind::Scan(scan) = &node.kind
+            && scan.only_entry().is_none()
+        {
+            found |= scan.of.table.indexes.iter().zip(scan.indexes.iter()).any(|(index, shape)| {
+                (index.unique || scan.must_read_rows)
+                    && shape.parts.iter().chain(&shape.predicate).any(has_constant)
+            });
+        }
     });
-    is_by_keys
+    found
 }

@@ -251,12 +251,17 @@ impl Planner<'_> {
             None => {
                 let mut calls =
                     aggregate.calls.iter().flat_map(|it| it.arguments.iter().chain(&it.filter));
-                let may_stop = above.is_empty()
-                    && !calls.any(Expr::is_volatile)
+                let may_stop = !calls.any(Expr::is_volatile)
                     && !aggregate.keys.iter().any(|it| it.1.is_volatile());
-                let few = may_stop
-                    .then(|| self.first_groups(&aggregate, &input, &below, demand))
-                    .flatten();
+                let few = match &above[..] {
+                    _ if !may_stop => None,
+                    [] => self.first_groups(&aggregate, &input, &below, demand),
+                    _ if demand.rows.is_none() => None,
+                    having => {
+                        let share = self.estimator.selectivity(having);
+                        self.ordered_groups(&aggregate, &input, &below, demand, share)
+                    }
+                };
                 let all = self.plan(input, below, &Demand::default());
                 few.filter(|it| it.estimate.cost < all.estimate.cost).unwrap_or(all)
             }
@@ -264,8 +269,9 @@ impl Planner<'_> {
         let groups = self.estimator.distinct(aggregate.keys.iter().map(|key| &key.1));
         let rows =
             groups.unwrap_or(input.estimate.rows / 10.0).clamp(1.0, input.estimate.rows.max(1.0));
-        let mut node = unordered(passing(Kind::Aggregate(aggregate), input));
-        node.estimate.rows = rows;
+        let ordered = !above.is_empty() && input.kind.orders_groups();
+        let mut node = passing(Kind::Aggregate(aggregate), input);
+        node.estimate = Estimate { rows, ordered, ..node.estimate };
         self.filtered(node, above)
     }
 

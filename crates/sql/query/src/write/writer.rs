@@ -152,9 +152,7 @@ impl TableWriter {
         if is_by_primary_key && conflict.update.is_some() {
             return Ok(transaction.lock_ahead(&keys, LockMode::NoKeyUpdate).await?);
         }
-        transaction.lock_free(&keys, LockMode::NoKeyUpdate).await?;
-        let free = keys.iter().take_while(|key| transaction.has_found_free(key)).count();
-        Ok(transaction.unlock_all_unused(&keys[free..]).await?)
+        super::collisions::lock_while_free(transaction, keys).await
     }
 
     /// Those that are known before the rows are inserted. `is_wanted` gets the index's position, or `None` for the primary key.
@@ -224,7 +222,13 @@ impl TableWriter {
     pub(crate) async fn store_new(&mut self, host: &mut dyn Host, row: &[Value]) -> Result<Key> {
         let table = &self.layout.table;
         let key = match table.key_of(row)? {
-            Some(key) => self.claim_key(host, key, row).await?,
+            Some(key) => {
+                let at = RowKey { tree: table.tree, key };
+                if self.would_lock_singly(host, &at) {
+                    Box::pin(self.lock_keys_of(host, &at, row)).await?;
+                }
+                self.claim_key(host, at.key, row).await?
+            }
             None => {
                 let at = RowKey { tree: table.tree, key: host.catalog_session().new_row_key()? };
                 host.transaction().put(&at, table.encode_row(row)?)?;

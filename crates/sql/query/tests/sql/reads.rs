@@ -186,6 +186,10 @@ fn a_first_page_reads_a_pages_worth() {
         &["3", "2"],
         3,
     );
+    for key in ["day", "id"] {
+        let page = "GROUP BY 1 HAVING sum(account) > 5 ORDER BY 1 DESC LIMIT 3";
+        ledger.reads_little(&format!("SELECT {key} FROM entries {page}"), &[], 3);
+    }
     ledger.reads_little("SELECT DISTINCT day FROM entries ORDER BY day DESC LIMIT 3", &[], 3);
     ledger.reads_little(
         "SELECT id, sum(account) OVER (ORDER BY id) FROM entries ORDER BY id LIMIT 5",

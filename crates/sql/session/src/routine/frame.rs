@@ -239,6 +239,7 @@ impl<'call> Frame<'call> {
     pub async fn evaluate(&mut self, expr: &Expr) -> Result<Value> {
         self.session.transaction().observe_now(Source::Definitions);
         if let Some(expression) = self.cached(expr)
+            && !expression.reads_clock()
             && let Some(value) = expression.evaluate_now(&self.values, &self.session.context)?
         {
             return Ok(value);
@@ -259,6 +260,9 @@ impl<'call> Frame<'call> {
                 },
             )
             .await?;
+        if expression.reads_clock() {
+            self.session.transaction().observe(Source::Clock).await?;
+        }
         let value = match expression.evaluate_now(&self.values, &self.session.context)? {
             Some(value) => value,
             None if let Some(known) = self.session.calls.constants.get(&expression) => known,

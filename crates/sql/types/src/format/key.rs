@@ -179,6 +179,10 @@ impl Writer<'_> {
 
     fn string(&mut self, bytes: &[u8]) {
         self.byte(STRING);
+        if self.mask == 0 && bytes.iter().copied().min() > Some(ESCAPE) {
+            self.key.extend_from_slice(bytes);
+            return self.byte(END);
+        }
         for &byte in bytes {
             if byte <= ESCAPE {
                 self.byte(ESCAPE);

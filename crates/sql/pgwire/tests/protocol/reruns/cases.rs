@@ -11,6 +11,7 @@ pub const SCHEMA: &str = "
     CREATE TABLE own (id int PRIMARY KEY, n int);
     CREATE TABLE log (id serial PRIMARY KEY, note text);
     CREATE TABLE rates AS SELECT 5 AS percent;
+    CREATE TABLE past (at timestamptz CHECK (at < clock_timestamp()));
     CREATE SEQUENCE ordered;
     INSERT INTO accounts VALUES (1, 'ann', 100), (2, 'bob', 100); INSERT INTO own VALUES (1, 0), (2, 0);
     INSERT INTO big SELECT generate_series(1, 120), 0;
@@ -78,7 +79,7 @@ impl Cause {
             Cause::TakenKey => &["INSERT INTO accounts VALUES (1, 'cy', 7) ON CONFLICT DO NOTHING"],
             Cause::FailedGuard => &["UPDATE accounts SET n = n - 500 WHERE id = 1 AND n >= 500"],
             Cause::MissingParent => &["INSERT INTO cards VALUES (1, 9)"],
-            Cause::Clock => &[CREDIT, "SELECT clock_timestamp() > '2000-01-01'"],
+            Cause::Clock => &[CREDIT, "INSERT INTO past VALUES ('2000-01-01')"],
             Cause::Rehearsal => &["SELECT n FROM accounts WHERE id = 1 FOR NO KEY UPDATE", DOUBLE],
             Cause::Cascade | Cause::Recovery => &[DOUBLE],
             Cause::NewDefinition => &[CREDIT, "INSERT INTO cards VALUES (fee(), 2)"],

@@ -96,7 +96,7 @@ impl<'a> Survey<'a> {
                 WindowFunction::Aggregate(function) => function.can_travel(),
                 _ => true,
             }),
-            _ => true,
+            kind => !kind.orders_groups(),
         };
         node.kind
             .each_expr(&mut |expr| is_portable = is_portable && self.can_travel(expr, findings));

@@ -1,0 +1,1 @@
+CALL pay(:request, :src, :dst, :amount);

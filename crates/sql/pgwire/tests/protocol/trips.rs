@@ -1,0 +1,63 @@
+//! How many requests some common spellings take. `tests/scenarios` compares what they do with PostgreSQL.
+
+use tidepool_txn::MemoryEngine;
+
+use crate::server::TestServer;
+
+const SCHEMA: &str = "
+    CREATE TABLE t (id int PRIMARY KEY, k int UNIQUE, n int, at timestamptz);
+    CREATE TABLE log (id int PRIMARY KEY, a int UNIQUE, b int UNIQUE, at timestamptz);
+    INSERT INTO t VALUES (1, 1, 0);
+    CREATE FUNCTION fee(n int) RETURNS int LANGUAGE sql AS 'SELECT n / 100';
+    CREATE FUNCTION stamped(entry int) RETURNS void LANGUAGE plpgsql AS 'DECLARE at timestamptz; BEGIN
+      UPDATE t SET n = n + 1 WHERE id = 1; at := clock_timestamp(); INSERT INTO log VALUES (entry, entry, entry, at);
+    END'";
+
+/// The most that a run takes once it has formed its habits. `#` stands for the run's number.
+fn requests(queries: &[&str]) -> u64 {
+    let server = TestServer::start();
+    let mut client = server.connect();
+    let mut send = |sql: &str| {
+        let lines = client.query(sql).lines();
+        assert!(lines.iter().all(|line| !line.starts_with("ERROR")), "{sql}: {lines:?}");
+    };
+    send(SCHEMA);
+    let counts = Vec::from_iter((100..140).map(|number| {
+        let before = server.ask(MemoryEngine::requests);
+        queries.iter().for_each(|sql| send(&sql.replace('#', &number.to_string())));
+        server.ask(MemoryEngine::requests) - before
+    }));
+    counts.into_iter().skip(2).max().unwrap()
+}
+
+#[test]
+fn taking_the_time_costs_a_lock_and_no_second_run() {
+    let pipeline =
+        "UPDATE t SET n = n + 1 WHERE id = 1; INSERT INTO log VALUES (#, #, #, clock_timestamp())";
+    assert_eq!([requests(&[pipeline]), requests(&["SELECT stamped(#)"])], [2, 2]);
+}
+
+#[test]
+fn a_new_row_locks_its_keys_together() {
+    let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1";
+    let inserting = |values| requests(&[begin, &format!("INSERT INTO log VALUES {values}"), "END"]);
+    assert_eq!(inserting("(#, #, #)"), inserting("(#)"));
+}
+
+#[test]
+fn an_upsert_by_a_unique_index_only_adds_a_look_at_it() {
+    let upsert_by = |key| {
+        requests(&[&format!("INSERT INTO t VALUES (1, 1) ON CONFLICT ({key}) DO UPDATE SET n = #")])
+    };
+    assert_eq!(upsert_by("k"), upsert_by("id") + 1);
+}
+
+#[test]
+fn an_increment_may_call_a_simple_function() {
+    assert_eq!(requests(&["UPDATE t SET n = n + fee(#) WHERE id = 1"]), 1);
+}
+
+#[test]
+fn reading_a_new_row_back_costs_nothing() {
+    assert_eq!(requests(&["INSERT INTO log VALUES (#); SELECT * FROM log WHERE id = #"]), 1);
+}
