@@ -16,6 +16,9 @@ statements with subqueries did, left out the waits of inserts, and cost a round 
 Two first versions fell short. One took the snapshot and then waited for an assumed insert; others' DDL during that wait made the statement run again, with a later snapshot.
 It now runs again before the wait. The other kept the snapshot up to a crowded row, and halved `parts-hot`. Single runs on a busy machine now give 0.9 of the old rate there, and 1.1 for `parts`.
 
+Of 4,000 random pairs of a statement and a holder, 9 then still ended otherwise than in PostgreSQL. In each, one part had passed over a row, and a later ON CONFLICT assumed its key free,
+waited, and ran again. It now assumes nothing after such a part.
+
 **What stays.** A transaction that has shown nothing, and joins the queue of a crowded row, runs as if it had arrived when its turn came. A rehearsed transaction always did.
 `docs/connections.md` says so.
 

@@ -300,7 +300,9 @@ impl<'p> Writing<'p> {
             return Ok(written);
         }
         if let Some(conflict) = conflict
-            && !(self.expects_no_conflict && self.writer.will_assume_free(host, &self.row).await)
+            && !(self.expects_no_conflict
+                && run.parts_tied_to_snapshot == 0
+                && self.writer.will_assume_free(host, &self.row).await)
         {
             let arbiters = self.writer.arbiters(conflict)?;
             while let Some(found) = self.writer.find_conflict(host, &arbiters, &self.row).await? {
