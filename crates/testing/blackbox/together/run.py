@@ -143,7 +143,7 @@ class Campaign:
         self.add_client(self.clients.look_up, 5)
         self.add_client(self.clients.migrate, 2)
         self.subscribe()
-        # A standby can't follow past these (docs/operations.md), so it comes after them.
+        # A standby can't follow past these (docs/backups.md), so it comes after them.
         for _ in range(3):
             self.inflict("kill-all")
             time.sleep(3)

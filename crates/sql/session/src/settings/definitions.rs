@@ -59,7 +59,7 @@ pub(crate) const REPORTED: [&str; 13] = [
     "TimeZone",
 ];
 
-/// Keeps other roles' code from running with the session's rights. See docs/operations.md.
+/// Keeps other roles' code from running with the session's rights. See docs/moving.md.
 pub(crate) const CONFINE_CODE: &str = "tidepool.confine_code";
 
 /// Only a superuser may choose these: they protect others, or keep watch on the session.
