@@ -16,8 +16,8 @@ pub use tidepool_protocol::*;
 /// The clock for all that SQL times. Unlike the standard library's, the simulator can stop it.
 pub use tokio::time::Instant;
 pub use transaction::{
-    Decision, Delegation, Doubt, DrawingHabit, Gate, GuessHabit, IncrementHabit, Increments,
-    Interrupt, Isolation, Landing, Loan, Locked, Mandate, PieceId, Prepared, Receipt,
+    CheckingHabit, Decision, Delegation, Doubt, DrawingHabit, Gate, GuessHabit, IncrementHabit,
+    Increments, Interrupt, Isolation, Landing, Loan, Locked, Mandate, PieceId, Prepared, Receipt,
     RehearsalHabit, Savepoint, Scanner, Script, Source, Transaction, TreeUse, Verified, View,
     ViewAge, clean_up_after_writers, list_prepared, noted_tree,
 };

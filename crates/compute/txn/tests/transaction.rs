@@ -348,3 +348,71 @@ fn a_guess_is_settled_before_a_lock_an_output_another_view_and_long_work() {
         assert_eq!(now(view.get(&key(2))), Ok(Some(row(100))));
     }
 }
+
+mod late_checks {
+    use tidepool_txn::CheckingHabit;
+
+    use super::*;
+
+    async fn lock(transaction: &Transaction, number: u8) -> Result<(), EngineError> {
+        transaction.view().lock_incumbent(&key(number), LockMode::NoKeyUpdate, None).await.map(drop)
+    }
+
+    /// It has checked rows 1 and `second`, and locked the first.
+    fn halfway(engine: &Rc<MemoryEngine>, habit: &Rc<CheckingHabit>, second: u8) -> Transaction {
+        let transfer = speculating(engine);
+        transfer.share_checking_habit(habit);
+        assert_eq!([1, second].map(|it| now(transfer.require(&key(it)))), [Ok(true); 2]);
+        now(lock(&transfer, 1)).unwrap();
+        transfer
+    }
+
+    fn is_free(engine: &Rc<MemoryEngine>, number: u8) -> bool {
+        now(begin(engine).view().lock(&key(number), LockMode::Delete, WaitPolicy::Fail)).is_ok()
+    }
+
+    /// Runs a whole transfer, and says whether it put off its second check.
+    fn puts_off(engine: &Rc<MemoryEngine>, habit: &Rc<CheckingHabit>) -> bool {
+        let transfer = halfway(engine, habit, 2);
+        let was_free = is_free(engine, 2);
+        now(lock(&transfer, 2)).unwrap();
+        now(transfer.commit()).unwrap();
+        was_free
+    }
+
+    fn with_habit() -> (Rc<MemoryEngine>, Rc<CheckingHabit>) {
+        let (engine, habit) = (bank(), Rc::default());
+        assert_eq!([(); 3].map(|()| puts_off(&engine, &habit)), [false, false, true]);
+        (engine, habit)
+    }
+
+    #[test]
+    fn the_later_lock_finds_that_the_row_is_missing() {
+        let (engine, habit) = with_habit();
+        assert_eq!(now(lock(&halfway(&engine, &habit, 9), 9)), Err(EngineError::Rerun));
+    }
+
+    #[test]
+    fn anything_but_a_lock_runs_again_and_ends_the_habit() {
+        let strays: [fn(&Transaction) -> _; 4] = [
+            |it| now(it.commit()),
+            |it| now(it.make_final()).map(drop),
+            |it| now(it.view().get(&key(7))).map(drop),
+            |it| now(it.increment(&key(7), add(1))).and_then(|_| now(lock(it, 2))),
+        ];
+        for stray in strays {
+            let (engine, habit) = with_habit();
+            assert_eq!(stray(&halfway(&engine, &habit, 2)), Err(EngineError::Rerun));
+            assert_eq!((0..100).position(|_| puts_off(&engine, &habit)), Some(32));
+        }
+    }
+
+    #[test]
+    fn rows_that_are_only_checked_make_no_habit() {
+        let (engine, habit) = (bank(), Rc::default());
+        for _ in 0..10 {
+            now(halfway(&engine, &habit, 2).commit()).unwrap();
+            assert!(!puts_off(&engine, &habit));
+        }
+    }
+}
