@@ -100,12 +100,12 @@ impl PageCache {
         let floor = self.site.floors.note(&operation.action, traces);
         let caller = Caller { moves_page, floor, ..operation.caller() };
         let outbox = &mut self.site.outbox;
-        let mut unblocked = Vec::new();
+        let (mut admitted, mut unblocked) = (None, Vec::new());
         let (mut changed_at, mut has_waiter) = (None, false);
 
         match operation.action {
-            Action::ReadNewest { ref key } if !locks.has_writer(key) => unblocked.push(operation),
-            Action::Glimpse { .. } => unblocked.push(operation),
+            Action::ReadNewest { ref key } if !locks.has_writer(key) => admitted = Some(operation),
+            Action::Glimpse { .. } => admitted = Some(operation),
             // By the time that these are done, there will be others.
             Action::ReadNewest { ref key } if locks.has_several_writers(key) => {
                 outbox.answer(caller, Outcome::NeedsSnapshot);
@@ -115,8 +115,8 @@ impl PageCache {
             | Action::Read { .. }
             | Action::Scan { .. }
             | Action::Validate { .. } => {
-                unblocked.extend(locks.admit_read(operation, outbox));
-                if unblocked.is_empty() {
+                admitted = locks.admit_read(operation, outbox);
+                if admitted.is_none() {
                     let is_awaited = |it: &mut Operation| {
                         (it.action.installs() || asks_after_installs(&it.action))
                             && locks.keeps_a_reader_waiting(it.transaction)
@@ -132,7 +132,7 @@ impl PageCache {
             Action::Lock { ref key, ref want, .. }
                 if reads_beside_writers(key, want, page, locks) =>
             {
-                unblocked.extend(locks.admit_read(operation, outbox));
+                admitted = locks.admit_read(operation, outbox);
             }
             Action::Lock {
                 key,
@@ -155,9 +155,7 @@ impl PageCache {
                     has_waiter = true;
                 }
             }
-            Action::LockFirst { .. } => {
-                unblocked.extend(locks.admit_taker(operation, page, outbox))
-            }
+            Action::LockFirst { .. } => admitted = locks.admit_taker(operation, page, outbox),
             Action::Cancel { key, waiting } => {
                 locks.cancel(&key, (transaction, waiting), leaf(page), outbox);
             }
@@ -303,7 +301,7 @@ impl PageCache {
         traces.written_at = traces.written_at.max(changed_at.flatten().unwrap_or_default());
 
         let mut takers = Vec::new();
-        for operation in unblocked {
+        for operation in admitted.into_iter().chain(unblocked) {
             if !planted!(early_after_read) {
                 self.site.floors.note_look(traces);
             }
