@@ -8,9 +8,16 @@
 //! credit for each read of a *calm* page, one with no write for a second or two, and loses some for each
 //! write to one. Pages that are written all the time are never copied, and count for nothing. That is why
 //! the old pages of a history are copied, however busy its tail.
+//!
+//! Its newest rows are read most, so pages in a mere lull are judged as well, but apart. If new rows are soon updated, only the old are copied.
 
 use rustc_hash::FxHashMap;
 use tidepool_base::TreeId;
+
+use crate::usage::Calm;
+
+/// The pages that are judged together.
+type Kind = (TreeId, Calm);
 
 /// These are in reads for each node. Copies just pay if there are two to a write.
 const COST_OF_WRITE: f32 = 4.0;
@@ -21,7 +28,7 @@ const MAX_CREDIT: f32 = 16.0;
 const MAX_TREES: usize = 4096;
 
 #[derive(Default)]
-pub struct Appetites(FxHashMap<TreeId, Appetite>);
+pub struct Appetites(FxHashMap<Kind, Appetite>);
 
 #[derive(Default)]
 struct Appetite {
@@ -30,13 +37,13 @@ struct Appetite {
 }
 
 impl Appetites {
-    /// Notes a read of a calm page, and says whether its tree is worth copying. `own_share` is the
+    /// Notes a read of a calm page, and says whether its kind is worth copying. `own_share` is the
     /// node's count of shards if the owner itself reads, and otherwise zero.
-    pub fn note_read(&mut self, tree: TreeId, own_share: u32, node_count: usize) -> bool {
+    pub fn note_read(&mut self, kind: Kind, own_share: u32, node_count: usize) -> bool {
         if self.0.len() > MAX_TREES {
             self.0.clear();
         }
-        let appetite = self.0.entry(tree).or_default();
+        let appetite = self.0.entry(kind).or_default();
         // Copies hide the other shards' reads, so the owner's own must then stand for them all.
         let earned = if appetite.is_copied { own_share as f32 } else { 1.0 / node_count as f32 };
         appetite.credit = MAX_CREDIT.min(appetite.credit + earned);
@@ -45,8 +52,8 @@ impl Appetites {
     }
 
     /// Notes a write to a page that was calm.
-    pub fn note_write(&mut self, tree: TreeId) {
-        if let Some(Appetite { credit, is_copied }) = self.0.get_mut(&tree) {
+    pub fn note_write(&mut self, kind: Kind) {
+        if let Some(Appetite { credit, is_copied }) = self.0.get_mut(&kind) {
             let cost = if *is_copied { COST_OF_WRITE_WHILE_COPIED } else { COST_OF_WRITE };
             *credit = (*credit - cost).max(0.0);
             *is_copied &= *credit > 0.0;
@@ -62,9 +69,9 @@ mod tests {
     fn is_copied(appetites: &mut Appetites, reads_per_write: usize) -> bool {
         let read = |number: &usize| {
             if number.is_multiple_of(reads_per_write) {
-                appetites.note_write(TreeId(1));
+                appetites.note_write((TreeId(1), Calm::Lasting));
             }
-            appetites.note_read(TreeId(1), number.is_multiple_of(24).into(), 24)
+            appetites.note_read((TreeId(1), Calm::Lasting), number.is_multiple_of(24).into(), 24)
         };
         (0..100 * reads_per_write).filter(read).count() > 50 * reads_per_write
     }

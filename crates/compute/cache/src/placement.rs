@@ -62,20 +62,22 @@ impl Moves {
         owned.note_use();
         let usage = &mut owned.contents.usage;
         usage.roll(site.now);
-        let (tree, was_calm) = (operation.page.tree, usage.is_calm());
+        let kind = usage.calm(site.now).map(|calm| (operation.page.tree, calm));
         usage.current.operations += 1;
         usage.current.writes += u32::from(writes);
         let mut is_quiet = false;
         if writes {
-            usage.quiet_readers = 0;
-            if was_calm {
-                self.appetites.note_write(tree);
+            (usage.quiet_readers, usage.last_write) = (0, site.now);
+            if let Some(kind) = kind {
+                self.appetites.note_write(kind);
             }
-        } else if was_calm && !usage.was_last_visited_by(operation.transaction) {
+        } else if let Some(kind) = kind
+            && !usage.was_last_visited_by(operation.transaction)
+        {
             usage.quiet_readers = usage.quiet_readers.saturating_add(1);
             let readers = site.homes.siblings(origin);
             let own_share = if origin == site.me { readers.end.0 - readers.start.0 } else { 0 };
-            is_quiet = self.appetites.note_read(tree, own_share, site.homes.node_count())
+            is_quiet = self.appetites.note_read(kind, own_share, site.homes.node_count())
                 && has_room
                 && usage.quiet_readers >= READERS_BEFORE_COPY
                 && !owned.sharers.may_have_copy(readers);

@@ -15,6 +15,16 @@ const MAX_LEAD: u8 = 64;
 pub const SHARED_AFTER: u8 = 4;
 /// A copy costs about as much as this many remote reads.
 const READS_PER_COPY: u32 = 32;
+/// Longer than the commits that fill one leaf of a busy tail take.
+const LULL: Duration = Duration::from_millis(100);
+
+/// For how long a page has had no write.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Calm {
+    Lull,
+    /// A whole window or more.
+    Lasting,
+}
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Counts {
@@ -36,6 +46,8 @@ pub struct Usage {
     pub quiet_readers: u16,
     #[serde(skip)]
     last_visit: Moment,
+    #[serde(skip)]
+    pub last_write: Moment,
     #[serde(skip)]
     window_start: Moment,
     pub current: Counts,
@@ -59,6 +71,7 @@ impl Usage {
     pub fn resume_window(&mut self, age: Duration, now: Moment) {
         let age = age.as_nanos().try_into().unwrap_or(u64::MAX);
         self.window_start = Moment::from_nanos(now.as_nanos().saturating_sub(age));
+        self.last_write = now;
     }
 
     pub fn roll(&mut self, now: Moment) {
@@ -133,7 +146,12 @@ impl Usage {
         transaction.number == self.last_transaction
     }
 
-    pub fn is_calm(&self) -> bool {
+    pub fn calm(&self, now: Moment) -> Option<Calm> {
+        let lull = (now - self.last_write >= LULL).then_some(Calm::Lull);
+        self.is_calm().then_some(Calm::Lasting).or(lull)
+    }
+
+    fn is_calm(&self) -> bool {
         self.current.writes + self.previous.writes == 0
     }
 

@@ -23,6 +23,7 @@ mod intents;
 mod leafwise;
 mod leases;
 mod local_locks;
+mod lulls;
 mod old_snapshots;
 mod one_lease;
 mod queues;
