@@ -277,3 +277,18 @@ fn a_nomination_that_crosses_the_commit_is_answered_without_the_owner() {
     cluster.deaf.clear();
     assert_eq!(cluster.scan(4), [3, 0]);
 }
+
+#[test]
+fn a_row_goes_on_before_the_sync_also_if_its_nominee_rolls_back() {
+    let (mut cluster, [holder, nominee]) = start(reserve());
+    cluster.stalled_logs = vec![holder.node.0];
+    cluster.submit(holder, commit([added()]));
+    assert_eq!(cluster.answer(nominee), Ok(Reply::Reserved));
+    cluster.end(nominee);
+    let third = cluster.begin(4);
+    assert_eq!(cluster.ask(third, reserve()), Ok(Reply::Reserved));
+    assert_eq!(cluster.ask(third, commit([added()])), Ok(Reply::Committed));
+    cluster.stalled_logs.clear();
+    assert_eq!(cluster.answer(holder), Ok(Reply::Committed));
+    assert_eq!(cluster.scan(4), [2, 0]);
+}
