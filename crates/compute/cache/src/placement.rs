@@ -63,8 +63,7 @@ impl Moves {
         let usage = &mut owned.contents.usage;
         usage.roll(site.now);
         let kind = usage.calm(site.now).map(|calm| (operation.page.tree, calm));
-        usage.current.operations += 1;
-        usage.current.writes += u32::from(writes);
+        usage.count_operation(origin, writes);
         let mut is_quiet = false;
         if writes {
             (usage.quiet_readers, usage.last_write) = (0, site.now);

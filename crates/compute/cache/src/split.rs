@@ -256,6 +256,13 @@ impl Splits {
             piece.map_or(&mut *old, |index| &mut made[index]).locks.resume_read(reader, site);
         }
         old.page = remainder(id, &old.page, &pieces);
+        // Each would otherwise find out by a wasted hop. A hint waits for a frame that goes anyway.
+        if let ([link], None) = (&pieces[..], &ahead) {
+            for visitor in old.usage.visitors(site.homes.staying()).filter(|&it| it != site.me) {
+                site.outbox
+                    .send(visitor, Message::Hint { tree: id.tree, level, link: link.clone() });
+            }
+        }
         old.usage = old.usage.inherited(site.now);
         let goes_home = match site.config.placement {
             Placement::Pages => false,

@@ -48,6 +48,9 @@ pub struct Usage {
     last_visit: Moment,
     #[serde(skip)]
     pub last_write: Moment,
+    /// A bit for each shard that has used it since its last split or move.
+    #[serde(skip)]
+    visitors: u64,
     #[serde(skip)]
     window_start: Moment,
     pub current: Counts,
@@ -90,6 +93,7 @@ impl Usage {
             current: Counts::default(),
             previous: Counts::default(),
             scans: 0,
+            visitors: 0,
             splits_to_skip: self.splits_to_skip.saturating_sub(1),
             ..self.clone()
         }
@@ -121,6 +125,18 @@ impl Usage {
             self.turnovers = self.turnovers.saturating_add(1);
             self.current.turnovers = self.current.turnovers.saturating_add(1);
         }
+    }
+
+    pub fn count_operation(&mut self, origin: Incarnation, writes: bool) {
+        self.current.operations += 1;
+        self.current.writes += u32::from(writes);
+        self.visitors |= bit_of(origin);
+    }
+
+    /// Among more shards than there are bits, it can't tell, and names none.
+    pub fn visitors(&self, shards: &[Incarnation]) -> impl Iterator<Item = Incarnation> {
+        let bits = if shards.len() <= u64::BITS as usize { self.visitors } else { 0 };
+        shards.iter().copied().filter(move |&shard| bits & bit_of(shard) != 0)
     }
 
     /// The node whose lead is too long to be luck. Luck goes further among few nodes, and has more
@@ -158,6 +174,10 @@ impl Usage {
     pub fn is_read_mostly(&self) -> bool {
         self.is_calm() && self.current.operations + self.previous.operations >= READS_PER_COPY
     }
+}
+
+fn bit_of(shard: Incarnation) -> u64 {
+    1 << (shard.0 % u64::BITS)
 }
 
 #[cfg(test)]

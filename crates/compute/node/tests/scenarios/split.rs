@@ -23,6 +23,25 @@ fn the_pieces_are_stored_before_the_page_that_links_to_them() {
 }
 
 #[test]
+fn those_who_used_a_page_hear_of_its_new_neighbour() {
+    let mut cluster = Cluster::start(4, |config| {
+        config.cache.page_bytes = 256;
+        config.cache.placement = tidepool_cache::Placement::Operations;
+    });
+    cluster.commit(1, [put(0, 1)]);
+    cluster.read_latest(2, 0);
+    let mut last = 0;
+    while cluster.count(|it| it.cache.splits) == 0 {
+        last += 1;
+        cluster.commit(1, [put(last, 1)]);
+    }
+    cluster.rest();
+    let row = key(last);
+    let (_, location) = cluster.node(2).cache().locate(row.tree, &row.key).unwrap();
+    assert_ne!(location.page, FIRST_LEAF);
+}
+
+#[test]
 fn a_lock_goes_to_the_piece_that_has_its_key() {
     let mut cluster = small_pages(2);
     let holder = cluster.begin(2);
