@@ -51,8 +51,8 @@ impl Appetites {
         appetite.is_copied
     }
 
-    /// Notes a write to a page that was calm.
-    pub fn note_write(&mut self, kind: Kind) {
+    /// For a write to a page that was calm, or a read from the stores.
+    pub fn charge(&mut self, kind: Kind) {
         if let Some(Appetite { credit, is_copied }) = self.0.get_mut(&kind) {
             let cost = if *is_copied { COST_OF_WRITE_WHILE_COPIED } else { COST_OF_WRITE };
             *credit = (*credit - cost).max(0.0);
@@ -69,7 +69,7 @@ mod tests {
     fn is_copied(appetites: &mut Appetites, reads_per_write: usize) -> bool {
         let read = |number: &usize| {
             if number.is_multiple_of(reads_per_write) {
-                appetites.note_write((TreeId(1), Calm::Lasting));
+                appetites.charge((TreeId(1), Calm::Lasting));
             }
             appetites.note_read((TreeId(1), Calm::Lasting), number.is_multiple_of(24).into(), 24)
         };

@@ -64,12 +64,13 @@ impl Moves {
         usage.roll(site.now);
         let kind = usage.calm(site.now).map(|calm| (operation.page.tree, calm));
         usage.count_operation(origin, writes);
+        // A tree whose pages must still be fetched may be far too large for a copy to be read again.
+        if let Some(kind) = kind.filter(|_| writes || operation.waited_for_store) {
+            self.appetites.charge(kind);
+        }
         let mut is_quiet = false;
         if writes {
             (usage.quiet_readers, usage.last_write) = (0, site.now);
-            if let Some(kind) = kind {
-                self.appetites.note_write(kind);
-            }
         } else if let Some(kind) = kind
             && !usage.was_last_visited_by(operation.transaction)
         {
