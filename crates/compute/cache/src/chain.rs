@@ -12,10 +12,11 @@
 //! If A's install is 110, B hears that its row is durable. If A lets go or writes anything else, B and
 //! C lose their locks and run again: a *cascade*.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use tidepool_base::{Change, Row, TransactionId, planted};
+use tidepool_base::{Row, TransactionId, planted};
 
 use crate::message::{Draft, Message, OfferId, Verdict};
 use crate::outbox::Outbox;
@@ -130,18 +131,18 @@ impl Chain {
     }
 
     /// A writer has committed, and so then have all before it, whose installs may yet be on their way.
-    pub fn install(
+    pub fn install<'a>(
         &mut self,
         transaction: TransactionId,
-        change: &Change,
+        written: impl FnOnce() -> Option<Cow<'a, Row>>,
         outbox: &mut Outbox,
     ) -> Vec<TransactionId> {
         self.credit = MAX_CREDIT.min(self.credit + 1);
         let Some(place) = self.place_of(transaction) else { return Vec::new() };
         let Writer { offer, row, .. } = &self.writers[place];
-        let dropped = match (self.writers.get(place + 1), change) {
-            (Some(follower), Change::Put(written))
-                if row.as_ref() == Some(written) || planted!(chain_install_not_compared) =>
+        let dropped = match self.writers.get(place + 1).and_then(|it| Some((it, written()?))) {
+            Some((follower, written))
+                if row.as_ref() == Some(&*written) || planted!(chain_install_not_compared) =>
             {
                 tell(follower, *offer, true, outbox);
                 Vec::new()

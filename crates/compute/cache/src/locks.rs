@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::{
-    Change, Key, KeyMap, KeyRange, PageId, RowBatch, Timestamp, TransactionId, planted,
+    Change, Edit, Key, KeyMap, KeyRange, PageId, RowBatch, Timestamp, TransactionId, planted,
 };
 use tidepool_btree::{Leaf, Page};
 use tidepool_protocol::intent::WriterId;
@@ -380,10 +380,17 @@ impl LockTable {
         key: &Key,
         by: TransactionId,
         change: &Change,
+        leaf: &Leaf,
         outbox: &mut Outbox,
     ) {
+        let written = || match change {
+            Change::Put(row) => Some(Cow::Borrowed(row)),
+            Change::Delete => None,
+            // Only the first of a chain writes edits, so the leaf has the row that it started from.
+            Change::Edit(edits) => Edit::apply_all(edits, &leaf.newest(key).0?).map(Cow::Owned),
+        };
         if let Some(row) = self.locks.rows.get_mut(key) {
-            let dropped = row.chain.install(by, change, outbox);
+            let dropped = row.chain.install(by, written, outbox);
             row.drop_followers(dropped);
         }
     }

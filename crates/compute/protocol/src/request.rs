@@ -397,6 +397,8 @@ pub const LONG_WAIT: std::time::Duration = std::time::Duration::from_millis(20);
 pub struct Commit {
     /// At most one for each key, in the order of the statements that made them.
     pub writes: Vec<Write>,
+    /// For some writes of whole rows, by index: the edits that made them of the rows that their locks returned.
+    pub edits: Vec<(usize, tidepool_base::Edits)>,
     /// Rows that must exist, and are locked `KeyShare` along with the claims: foreign keys.
     pub required: Vec<RowKey>,
     /// For SERIALIZABLE.

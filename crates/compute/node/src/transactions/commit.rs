@@ -161,6 +161,7 @@ impl Transaction {
             && !crate::wal::is_bulk(&commit.writes);
         self.offer_writes(shard, &commit);
         self.hand_over(shard, &commit);
+        self.abridge(&mut commit);
         if !self.in_demand.is_empty() {
             shard.hurry();
         }
@@ -186,6 +187,20 @@ impl Transaction {
             self.want_early(shard);
         }
         self.acquire(shard, Purpose::Commit(commit), items, WaitPolicy::Wait);
+    }
+
+    /// Replaces whole rows by their edits, which are a fraction of their size in logs, frames and deltas.
+    ///
+    /// An edit leaves the same row, since the lock has kept other writers out. But a row that is passed on along a chain
+    /// stays whole: its installs come in any order, and its offer names those very bytes.
+    fn abridge(&self, commit: &mut Commit) {
+        for (index, edits) in std::mem::take(&mut commit.edits) {
+            let write = &mut commit.writes[index];
+            if matches!(write.claim, Premise::Held) && !self.chains.passes_on(&write.row) {
+                mark!(locked_row_is_logged_as_edits);
+                write.change = Change::Edit(edits);
+            }
+        }
     }
 
     /// Whether the commit drops a tree, and changes nothing but the catalog. Only that is worth

@@ -99,6 +99,10 @@ impl Chains {
         self.places.iter().any(|place| place.row == *row)
     }
 
+    pub fn passes_on(&self, row: &RowKey) -> bool {
+        self.places.iter().any(|place| place.is_in_demand && place.row == *row)
+    }
+
     pub fn is_in_demand(&self) -> bool {
         self.places.iter().any(|place| place.is_in_demand)
     }

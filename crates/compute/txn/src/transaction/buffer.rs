@@ -6,7 +6,7 @@ use std::collections::btree_map::Entry;
 use std::ops::Bound;
 
 use smallvec::SmallVec;
-use tidepool_base::{Change, KeyRange, Row, Timestamp, TreeId};
+use tidepool_base::{Change, Edits, KeyRange, Row, Timestamp, TreeId};
 
 pub(super) use crate::intent::Step;
 use crate::intent::{Intent, Undone, WriterId};
@@ -14,6 +14,9 @@ use crate::{EngineError, LockMode, LockedRow, MAX_TRANSACTION_BYTES, Premise, Ro
 
 /// Up to this many slots are searched one by one, so that a short transaction builds no index.
 const UNINDEXED_SLOTS: usize = 12;
+
+/// Any more increments are logged as the rows that they came to.
+const MOST_RESOLVED: usize = 32;
 
 /// Bounds memory also for a transaction that locks many rows and writes none.
 const MAX_FOOTPRINT_BYTES: usize = 6 * MAX_TRANSACTION_BYTES;
@@ -27,6 +30,8 @@ pub(super) struct Buffer {
     last_found: Cell<usize>,
     /// When each mark of each slot was first made. They need no slots, since nothing reads them.
     marks: BTreeMap<(usize, u8), Step>,
+    /// The edits of versions that were increments and are now whole rows, by their steps.
+    resolved: Vec<(Step, Edits)>,
     next_step: Step,
     /// Of keys and rows in all kept versions.
     written_bytes: usize,
@@ -308,10 +313,23 @@ impl Buffer {
 
     /// Replaces the slot's additions with the row that they came to.
     pub fn resolve_increment(&mut self, position: usize, row: Row) {
-        self.edit(position, |slot| {
-            assert!(slot.is_increment());
-            slot.versions[0].1 = Change::Put(row);
-        });
+        let mut change = Change::Put(row);
+        self.edit(position, |slot| std::mem::swap(&mut slot.versions[0].1, &mut change));
+        let Change::Edit(edits) = change else { unreachable!("it was an increment") };
+        if self.resolved.len() < MOST_RESOLVED {
+            self.resolved.push((self.slots[position].versions[0].0, edits));
+        }
+    }
+
+    /// [`crate::Commit::edits`], for the writes of [`Self::into_commit`].
+    pub fn take_edits(&mut self) -> Vec<(usize, Edits)> {
+        // Marks are writes too, which have no slots.
+        if !self.marks.is_empty() {
+            return Vec::new();
+        }
+        let written = || self.slots.iter().filter_map(Slot::newest);
+        let of_write = |(step, edits)| Some((written().position(|it| it.0 == step)?, edits));
+        std::mem::take(&mut self.resolved).into_iter().filter_map(of_write).collect()
     }
 
     pub fn forget_lock(&mut self, position: usize) {

@@ -74,6 +74,8 @@ impl Transaction {
         let holds_locks = state.buffer.slots().iter().any(|slot| slot.mode.is_some());
         let is_tentative =
             state.attempt.midway.is_some() && !state.attempt.premises.slots.is_empty();
+        // A lock of one that has spilled may have returned a row of its own.
+        let edits = if state.has_spilled { Vec::new() } else { state.buffer.take_edits() };
         let (mut writes, required) = match is_tentative {
             true => state.buffer.clone().into_commit(),
             false => std::mem::take(&mut state.buffer).into_commit(),
@@ -95,6 +97,7 @@ impl Transaction {
         let may_pass_on = state.increments != Increments::Locked && !state.has_spilled;
         Ok(Some(Commit {
             writes,
+            edits,
             required,
             reads,
             is_tentative,
