@@ -13,6 +13,7 @@ use std::cell::Cell;
 use std::ptr;
 
 use mimalloc::MiMalloc;
+use tidepool_base::Footprint;
 
 const ALIGNMENT: usize = 16;
 /// Sizes that mimalloc rounds up to anyway.
@@ -114,7 +115,10 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let class = class_of(layout);
         let kept = class.and_then(|class| CACHE.get()?.pop(class));
-        kept.unwrap_or_else(|| unsafe { MiMalloc.alloc(class.map_or(layout, layout_of)) })
+        let block =
+            kept.unwrap_or_else(|| unsafe { MiMalloc.alloc(class.map_or(layout, layout_of)) });
+        Footprint::note_allocation(block.addr(), layout.size().min(MAX_SMALL_BYTES));
+        block
     }
 
     #[inline(never)]
@@ -124,6 +128,7 @@ unsafe impl GlobalAlloc for Allocator {
 
     #[inline(never)]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        Footprint::note_release(block.addr());
         let Some(class) = class_of(layout) else {
             return unsafe { MiMalloc.dealloc(block, layout) };
         };

@@ -160,6 +160,12 @@ impl<V> KeyMap<V> {
             prefetch(&few[..]);
         }
     }
+
+    pub fn keep_warm(&self) {
+        if let Few(few) = &self.0 {
+            crate::keep_warm(&few[..]);
+        }
+    }
 }
 
 impl KeyRange {

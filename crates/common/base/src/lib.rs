@@ -1,7 +1,8 @@
 //! The words that every layer of tidepool shares. Nothing here does I/O, and only the tests'
-//! [`switches`] keep state.
+//! [`switches`] and the hints of a [`Footprint`] keep state.
 
 pub mod control;
+mod footprint;
 mod format;
 mod ids;
 mod increment;
@@ -14,6 +15,7 @@ pub mod switches;
 mod time;
 mod varint;
 
+pub use footprint::{Footprint, keep_room_warm, keep_warm};
 pub use format::Format;
 pub use ids::{ClusterId, Epoch, Incarnation, PageId, StoreId, Timestamp, TransactionId, TreeId};
 pub use increment::{Amount, Change, Edit, Edits, Guard, Increment};

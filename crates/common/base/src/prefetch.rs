@@ -3,7 +3,7 @@
 //! A busy node waits for memory more than it computes: nearly every page, route and connection
 //! that it touches is cold. Misses that are asked for together take the time of one.
 
-const LINE_BYTES: usize = 64;
+pub(crate) const LINE_BYTES: usize = 64;
 /// The processor follows a longer stretch by itself.
 const MOST_BYTES: usize = 4096;
 

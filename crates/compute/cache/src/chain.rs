@@ -76,6 +76,10 @@ impl Chain {
         }
     }
 
+    pub fn prefetch(&self) {
+        self.writers.front().into_iter().for_each(tidepool_base::prefetch);
+    }
+
     pub fn len(&self) -> usize {
         self.writers.len()
     }

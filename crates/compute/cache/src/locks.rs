@@ -112,6 +112,14 @@ impl LockTable {
         self.locks.rows.prefetch();
     }
 
+    /// The step after [`Self::prefetch`].
+    pub fn prefetch_holders(&self, key: &[u8]) {
+        if let Some(row) = self.locks.rows.get(key) {
+            row.holders.first().into_iter().for_each(tidepool_base::prefetch);
+            row.chain.prefetch();
+        }
+    }
+
     pub fn has_had_taker(&self) -> bool {
         self.taken.is_some()
     }

@@ -33,8 +33,10 @@ impl Pool {
             owned.contents.locks.prefetch();
             owned.contents.page.prefetch(key, Step::Changes);
         }
-        for step in [Step::Slots, Step::Entry] {
-            found.iter().for_each(|(owned, key)| owned.contents.page.prefetch(*key, step));
+        found.iter().for_each(|(owned, key)| owned.contents.page.prefetch(*key, Step::Slots));
+        for &(owned, key) in &found {
+            key.inspect(|key| owned.contents.locks.prefetch_holders(key));
+            owned.contents.page.prefetch(key, Step::Entry);
         }
     }
 }

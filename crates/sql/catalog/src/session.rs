@@ -110,6 +110,13 @@ pub(crate) enum Step {
 pub struct Mark(usize, DeferralMark);
 
 impl CatalogSession {
+    pub fn keep_warm(&self) {
+        let (drawn, in_use) = (self.drawn.borrow(), self.in_use.borrow());
+        tidepool_base::keep_warm(self);
+        tidepool_base::keep_room_warm(drawn.as_ptr(), drawn.len());
+        tidepool_base::keep_room_warm(in_use.as_ptr(), in_use.capacity());
+    }
+
     pub fn set_listener(&self, role: ObjectId) {
         self.listener.set(Some(role));
     }

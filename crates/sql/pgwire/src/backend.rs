@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use tidepool_base::prefetch;
+use tidepool_base::keep_warm;
 use tidepool_query::{OutputColumn, Pending};
 use tidepool_session::{
     Client, Formats, Keepalive, NodeSessions, STALE_PLAN, Severity, Status, Tag, Verified,
@@ -70,11 +70,11 @@ impl Output {
         self.statement_start.set(self.unsent_bytes());
     }
 
-    pub fn prefetch(&self) {
-        self.socket.prefetch();
-        let buffer = &mut *self.buffer.borrow_mut();
-        let spare = buffer.spare_capacity_mut();
-        prefetch(&spare[..spare.len().min(256)]);
+    pub fn keep_warm(&self) {
+        keep_warm(self);
+        self.socket.keep_warm();
+        let buffer = self.buffer.borrow();
+        tidepool_base::keep_room_warm(buffer.as_ptr(), buffer.capacity());
     }
 
     /// Takes back a message that a panic cut short. Its length was never filled in.

@@ -8,6 +8,7 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::task::Poll;
 
+use tidepool_base::{Footprint, keep_warm};
 use tidepool_session::{
     Client, Columns, Failure, Formats, Outcome, Prepared, ReplicationCommand, ReplicationOutcome,
     Script, Session, Status,
@@ -82,12 +83,15 @@ impl<'a> Connection<'a> {
         }
     }
 
-    pub async fn serve(mut self) -> Result<Farewell, Panic> {
+    pub async fn serve(mut self: Box<Self>) -> Result<Farewell, Panic> {
         let outcome = {
             let interrupt = self.session.interrupt().clone();
-            let mut running = pin!(self.run());
+            let mut running = Box::pin(self.run());
             let governed = poll_fn(|context| {
-                Interrupt::govern(Some(interrupt.clone()), || running.as_mut().poll(context))
+                let progress =
+                    Interrupt::govern(Some(interrupt.clone()), || running.as_mut().poll(context));
+                keep_warm(&*running);
+                progress
             });
             contain_future(pin!(governed)).await
         };
@@ -285,9 +289,14 @@ impl<'a> Connection<'a> {
         let limit = self.session.idle_limit().filter(|_| is_waiting);
         let limit = limit.into_iter().chain(self.session.time_left()).min();
         let mut expiry = pin!(limit.map(tokio::time::sleep));
+        if is_idle {
+            Footprint::start_afresh();
+        }
+        keep_warm(&*self);
+        self.session.keep_warm();
+        self.input.keep_warm();
+        self.output.keep_warm();
         poll_fn(|context| {
-            self.session.prefetch();
-            self.output.prefetch();
             let is_terminated =
                 self.session.interrupt().watch(context.waker()) == Err(EngineError::Terminated);
             if is_terminated {

@@ -1,9 +1,7 @@
 //! What all connections of a process share, and what those of one thread do.
 
-use std::future::poll_fn;
 use std::net::IpAddr;
 use std::path::PathBuf;
-use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -11,7 +9,6 @@ use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use ring::rand::{SystemRandom, generate};
-use tidepool_base::prefetch;
 use tidepool_catalog::{NodeCatalog, ObjectId, Role, Verifier, VirtualSource};
 use tidepool_session::{NodeSessions, Session, ThreadSessions};
 use tidepool_txn::panics::{Critical, Panic, contain_future};
@@ -288,27 +285,45 @@ impl Worker {
     }
 
     /// The same for a client that [`Server::greet`] has met on any thread.
-    pub async fn serve_arrival(
+    pub fn serve_arrival(
         self: Rc<Self>,
         arrival: Arrival,
         turnstile: Option<&dyn Turnstile>,
-    ) {
+    ) -> impl Future<Output = ()> {
+        // Every step passes through this future, so all that only the login needs is boxed.
+        let arrival = Box::new(arrival);
+        async move {
+            let conversation = Box::pin(self.log_in(*arrival, turnstile)).await;
+            if let Some(conversation) = conversation {
+                conversation.await;
+            }
+        }
+    }
+
+    async fn log_in<'a>(
+        &'a self,
+        arrival: Arrival,
+        turnstile: Option<&'a dyn Turnstile>,
+    ) -> Option<impl Future<Output = ()> + use<'a>> {
         let Arrival { socket, mut input, startup_packet, address, place, deadline } = arrival;
         let output = match socket.attach() {
             Ok(socket) => Rc::new(Output::new(socket, self.server.sessions.clone())),
-            Err(error) => return tracing::warn!(%error, "could not take a client"),
+            Err(error) => {
+                tracing::warn!(%error, "could not take a client");
+                return None;
+            }
         };
-        let login = Login { worker: &self, input: &mut input, output: &output, address };
+        let login = Login { worker: self, input: &mut input, output: &output, address };
         let mut login = Box::pin(place.keep_for(timeout_at(deadline, login.run(&startup_packet))));
         let outcome = match contain_future(login.as_mut()).await {
             Ok(Some(outcome)) => outcome.unwrap_or_else(|_| Err(too_slow())),
-            Ok(None) => return,
+            Ok(None) => return None,
             Err(panic) => Err(self.server.report(panic)),
         };
         drop(login);
         drop(startup_packet);
         place.settle();
-        self.converse(outcome, input, output, turnstile).await;
+        Some(self.converse(outcome, input, output, turnstile))
     }
 
     /// Serves a client in this process, as the first role and without a login. The simulator uses
@@ -326,31 +341,29 @@ impl Worker {
         self.converse(session.map(Some), input, output, turnstile).await;
     }
 
-    async fn converse(
-        &self,
+    fn converse<'a>(
+        &'a self,
         login: Result<Option<Session>, SqlError>,
         input: Input,
         output: Rc<Output>,
-        turnstile: Option<&dyn Turnstile>,
-    ) {
-        let farewell = match login {
-            Ok(Some(session)) => {
-                let _watch = Watch::start(&output, session.interrupt());
-                let mut connection = Connection::new(&self.server, session, input, &output);
-                connection.turnstile = turnstile;
-                let mut running = pin!(connection.serve());
-                let outcome = poll_fn(|context| {
-                    prefetch(&*output);
-                    prefetch(&*running);
-                    running.as_mut().poll(context)
-                });
-                outcome.await.unwrap_or_else(|panic| Some(self.server.report(panic)))
+        turnstile: Option<&'a dyn Turnstile>,
+    ) -> impl Future<Output = ()> + use<'a> {
+        let login = login.map(|session| session.map(Box::new));
+        async move {
+            let farewell = match login {
+                Ok(Some(session)) => {
+                    let _watch = Watch::start(&output, session.interrupt());
+                    let mut connection =
+                        Box::new(Connection::new(&self.server, *{ session }, input, &output));
+                    connection.turnstile = turnstile;
+                    connection.serve().await.unwrap_or_else(|panic| Some(self.server.report(panic)))
+                }
+                Ok(None) => None,
+                Err(refusal) => Some(refusal),
+            };
+            if let Some(error) = farewell {
+                Box::pin(output.close_with(&error)).await;
             }
-            Ok(None) => None,
-            Err(refusal) => Some(refusal),
-        };
-        if let Some(error) = farewell {
-            Box::pin(output.close_with(&error)).await;
         }
     }
 }

@@ -11,7 +11,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use rustls::{ServerConfig, ServerConnection};
-use tidepool_base::prefetch;
+use tidepool_base::keep_warm;
 use tidepool_types::{SqlError, sql_error};
 use tokio::io::{AsyncRead, AsyncWrite, DuplexStream, ReadBuf};
 use tokio::net::TcpStream;
@@ -54,9 +54,9 @@ impl Socket {
         }
     }
 
-    pub fn prefetch(&self) {
+    pub fn keep_warm(&self) {
         if let Some(tls) = self.tls.borrow().as_deref() {
-            prefetch::<ServerConnection>(tls);
+            keep_warm::<ServerConnection>(tls);
         }
     }
 
@@ -282,6 +282,10 @@ impl Input {
     /// Ordinary messages are free, so that those who use up the budget harm only their like.
     fn charge_for(size: usize) -> usize {
         size.saturating_sub(Self::STREAMING_BUFFER_BYTES)
+    }
+
+    pub fn keep_warm(&self) {
+        tidepool_base::keep_room_warm(self.buffer.as_ptr(), self.buffer.len());
     }
 
     pub fn unread(&self) -> &[u8] {

@@ -106,6 +106,10 @@ impl Activity {
         self.transaction_began = Some(context.transaction_time);
     }
 
+    pub(crate) fn keep_warm(&self) {
+        tidepool_base::keep_room_warm(self.query.as_ptr(), self.query.capacity());
+    }
+
     pub(crate) fn show_resting(&mut self, status: Status, worked_until: i64) {
         (self.rests, self.index_progress, self.copy_progress) = (Some(status), None, None);
         self.state_changed = self.state_changed.max(worked_until);

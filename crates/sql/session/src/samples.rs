@@ -38,6 +38,10 @@ impl Samples {
         Samples { table, held: Vec::new(), worked_until: now() }
     }
 
+    pub fn keep_warm(&self) {
+        tidepool_base::keep_room_warm(self.held.as_ptr(), self.held.capacity());
+    }
+
     pub fn worked_until(&self) -> i64 {
         self.worked_until
     }

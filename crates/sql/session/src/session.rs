@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidepool_base::prefetch;
+use tidepool_base::{keep_room_warm, keep_warm};
 use tidepool_catalog::{CatalogSession, Function, ObjectId, Role, VirtualTable};
 use tidepool_query::Acting;
 use tidepool_query::{Environment, Host, HostFunction, Pending, TriggerCall};
@@ -238,12 +238,17 @@ impl Session {
         Ok(())
     }
 
-    /// Starts to load what the next transaction will touch. After a wait all of it is cold.
-    pub fn prefetch(&self) {
-        prefetch(&*self.alarm);
-        prefetch(&*self.activity);
-        prefetch(&*self.catalog);
-        self.statements.named().prefetch();
+    /// Names what every transaction touches.
+    pub fn keep_warm(&self) {
+        keep_warm(&*self.alarm);
+        keep_warm(&*self.alarm.interrupt);
+        keep_warm(&*self.gate);
+        keep_warm(&*self.activity);
+        self.activity.lock().keep_warm();
+        self.catalog.keep_warm();
+        self.statements.named().keep_warm();
+        self.samples.keep_warm();
+        keep_room_warm(self.spare_arguments.as_ptr(), self.spare_arguments.capacity());
     }
 
     /// Call this when input arrives after a wait. A cancel request that came meanwhile found

@@ -1,11 +1,13 @@
 //! A node's threads. Each runs one shard, and the SQL of its own clients.
 
+use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::thread;
 
 use parking_lot::Mutex;
+use tidepool_base::{Footprint, prefetch};
 use tidepool_catalog::NodeCatalog;
 use tidepool_net::{Link, Party};
 use tidepool_pgwire::{Arrival, Courier, Worker};
@@ -135,12 +137,18 @@ async fn run(
     report.send(Ok(links)).ok();
 
     while let Some((arrival, presence)) = clients.recv().await {
+        let arrival = Box::new(arrival);
         let serve = async move |worker: Rc<Worker>, hub: Arc<Hub>, seat: Seat| {
-            let task = pin!(worker.serve_arrival(arrival, Some(&seat)));
+            let task = pin!(worker.serve_arrival(*arrival, Some(&seat)));
             hub.vitals.census.follow(pin!(seat.follow(task))).await;
             drop(presence);
         };
-        spawn_local(serve(worker.clone(), hub.clone(), admission.seat()));
+        let mut task = Box::pin(serve(worker.clone(), hub.clone(), admission.seat()));
+        let mut footprint = Footprint::default();
+        spawn_local(poll_fn(move |context| {
+            prefetch(&*task);
+            footprint.retrace(|| task.as_mut().poll(context))
+        }));
     }
     // The loop has other work, until the process ends.
     std::future::pending().await

@@ -100,6 +100,14 @@ impl Committing {
         }
     }
 
+    pub fn prefetch(&self) {
+        if self.places.len() <= super::MOST_PREFETCHED_ROWS {
+            tidepool_base::prefetch(&self.places[..]);
+            tidepool_base::prefetch(&self.writes[..]);
+            tidepool_base::prefetch(&self.claims[..]);
+        }
+    }
+
     /// Where each write is locked.
     pub fn owners(&self) -> impl Iterator<Item = Incarnation> {
         self.places.iter().flat_map(|place| std::iter::repeat_n(place.location.node, place.rows))

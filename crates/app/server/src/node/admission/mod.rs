@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use tidepool_base::{Moment, TransactionId};
+use tidepool_base::{Moment, TransactionId, keep_warm};
 use tidepool_net::now;
 use tidepool_pgwire::Turnstile;
 
@@ -203,6 +203,8 @@ impl Seat {
             }
             let progress = task.as_mut().poll(context);
             self.end_step(is_background);
+            keep_warm(&*self.client);
+            keep_warm(&*self.turn);
             progress
         })
         .await;
