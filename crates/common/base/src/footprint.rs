@@ -122,7 +122,7 @@ impl Footprint {
         TRAIL.with(|trail| {
             trail.added.set(0);
             for &block in &self.blocks[..self.count] {
-                block.prefetch();
+                if !crate::trial(2) { block.prefetch(); }
                 trail.add(block);
             }
         });

@@ -87,6 +87,8 @@ impl<'a> Connection<'a> {
         let outcome = {
             let interrupt = self.session.interrupt().clone();
             let mut running = Box::pin(self.run());
+            static ONCE: std::sync::Once = std::sync::Once::new();
+            ONCE.call_once(|| tracing::warn!("SIZES {} {}", size_of_val(&*running), size_of::<Self>()));
             let governed = poll_fn(|context| {
                 let progress =
                     Interrupt::govern(Some(interrupt.clone()), || running.as_mut().poll(context));

@@ -169,7 +169,7 @@ impl Transaction {
             && !crate::wal::is_bulk(&commit.writes);
         self.offer_writes(shard, &commit);
         self.hand_over(shard, &commit);
-        self.abridge(&mut commit);
+        if !tidepool_base::trial(1) { self.abridge(&mut commit); }
         if !self.in_demand.is_empty() {
             shard.hurry();
         }

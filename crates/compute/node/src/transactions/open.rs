@@ -71,6 +71,7 @@ impl Transactions {
             }
         }
         meanwhile();
+        if tidepool_base::trial(4) { return; }
         found.iter().for_each(|transaction| transaction.prefetch_work());
         found.iter().for_each(|transaction| transaction.prefetch_rows());
     }
