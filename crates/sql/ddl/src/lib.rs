@@ -38,6 +38,7 @@ mod role;
 mod schema;
 mod sequence;
 mod settle;
+mod entries;
 mod syntax;
 mod table;
 mod template;
@@ -47,11 +48,11 @@ mod tokens;
 mod trigger;
 mod view;
 
-pub use bulk::{Loaded, build_share};
-pub use checksums::sum_share;
+pub use bulk::Loaded;
 use context::Ddl;
-pub use copy::{CopyIn, CopyOut, store_chunks};
-pub use old_answers::{give_up_answers, recompute_answers, tables_with_old_answers};
+pub use copy::{CopyIn, CopyOut};
+pub use entries::*;
+pub use old_answers::tables_with_old_answers;
 use syntax::kind_name;
 use tidepool_catalog::ObjectId;
 use tidepool_catalog::system::FUNCTIONS;
@@ -87,8 +88,7 @@ pub fn catalog_functions() -> impl Iterator<Item = HostFunction> {
     all.map(declare).chain([CHECK_TABLE])
 }
 
-/// Runs one of [`catalog_functions`].
-pub async fn call_catalog_function(
+async fn call_function(
     host: &mut dyn Host,
     name: &str,
     arguments: &[Value],
@@ -155,9 +155,7 @@ fn leftmost(mut select: &ast::SelectStmt) -> &ast::SelectStmt {
     select
 }
 
-/// Runs a statement that is neither a query nor the connection's own, and returns its command tag.
-/// `is_alone` says that the statement is a whole transaction.
-pub async fn execute(
+async fn run_statement(
     host: &mut dyn Host,
     statement: &NodeEnum,
     text: &str,
@@ -178,8 +176,7 @@ pub async fn execute(
     outcome
 }
 
-/// CREATE TABLE AS, for a query that has inputs. The caller has entered the plan's table locks.
-pub async fn create_table_as(
+async fn store_query(
     host: &mut dyn Host,
     statement: &ast::CreateTableAsStmt,
     plan: std::sync::Arc<tidepool_query::Plan>,
@@ -196,8 +193,7 @@ pub fn tables_to_upgrade(catalog: &tidepool_catalog::Catalog) -> Vec<ObjectId> {
     old.map(|table| table.id).collect()
 }
 
-/// Needs no privilege, and does nothing if another connection has come first.
-pub async fn upgrade(host: &mut dyn Host, table: ObjectId) -> Result<()> {
+async fn add_reverse_trees(host: &mut dyn Host, table: ObjectId) -> Result<()> {
     Box::pin(Ddl::begin(host).await?.add_reverse_trees(table)).await
 }
 

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use tidepool_catalog::{DATABASE, ObjectId, Role, Verifier};
-use tidepool_query::OutputColumn;
+use tidepool_query::{OutputColumn, Pending};
 use tidepool_session::{Client, Formats, Identity, Session};
 use tidepool_types::{Context, Result, Value};
 
@@ -29,7 +29,12 @@ impl Worker {
 
     /// Runs one statement as the first role, rolls it back, and returns the texts in its rows that
     /// are not null.
-    pub async fn query(&self, database: ObjectId, sql: &str) -> Result<Vec<String>> {
+    #[inline(never)]
+    pub fn query<'a>(&'a self, database: ObjectId, sql: &'a str) -> Pending<'a, Vec<String>> {
+        Box::pin(self.run_query(database, sql))
+    }
+
+    async fn run_query(&self, database: ObjectId, sql: &str) -> Result<Vec<String>> {
         let texts = Rc::<Texts>::default();
         // With an empty search path, no role's function can stand in for one of the system's.
         let settings = [("statement_timeout", "0"), ("search_path", "")]

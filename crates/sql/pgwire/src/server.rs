@@ -285,19 +285,22 @@ impl Worker {
     }
 
     /// The same for a client that [`Server::greet`] has met on any thread.
+    ///
+    /// The future is boxed so that this crate compiles it, and not each that awaits it.
+    #[inline(never)]
     pub fn serve_arrival(
         self: Rc<Self>,
         arrival: Arrival,
         turnstile: Option<&dyn Turnstile>,
-    ) -> impl Future<Output = ()> {
+    ) -> std::pin::Pin<Box<dyn Future<Output = ()> + '_>> {
         // Every step passes through this future, so all that only the login needs is boxed.
         let arrival = Box::new(arrival);
-        async move {
+        Box::pin(async move {
             let conversation = Box::pin(self.log_in(*arrival, turnstile)).await;
             if let Some(conversation) = conversation {
                 conversation.await;
             }
-        }
+        })
     }
 
     async fn log_in<'a>(

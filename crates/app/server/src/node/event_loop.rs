@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::thread;
 
 use parking_lot::Mutex;
-use tidepool_base::{Footprint, prefetch};
+use tidepool_base::{Footprint, keep_warm, prefetch};
 use tidepool_catalog::NodeCatalog;
 use tidepool_net::{Link, Party};
 use tidepool_pgwire::{Arrival, Courier, Worker};
@@ -137,9 +137,15 @@ async fn run(
     report.send(Ok(links)).ok();
 
     while let Some((arrival, presence)) = clients.recv().await {
+        // Every step passes through the task, so it is kept small.
         let arrival = Box::new(arrival);
         let serve = async move |worker: Rc<Worker>, hub: Arc<Hub>, seat: Seat| {
-            let task = pin!(worker.serve_arrival(*arrival, Some(&seat)));
+            let mut serving = worker.serve_arrival(*arrival, Some(&seat));
+            let task = pin!(poll_fn(|context| {
+                let progress = serving.as_mut().poll(context);
+                keep_warm(&*serving);
+                progress
+            }));
             hub.vitals.census.follow(pin!(seat.follow(task))).await;
             drop(presence);
         };
