@@ -3,7 +3,6 @@
 //! There is no checkpoint as an event. Each page is written when its oldest unsaved change is due,
 //! usually as a delta, so the cost follows the bytes changed and not the pages touched.
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
 use tidepool_base::storage::{PageVersion, PageWrite, StorageCommand};
@@ -44,7 +43,14 @@ impl Pool {
         let lag = (site.config.checkpoint_lag * if tidepool_base::trial(32) { 3 } else { 1 }).min(if is_hot { HOT_LAG } else { Duration::MAX });
         let due = site.now + lag;
         match &mut contents.unsaved {
-            None => checkpoints.track(id, *contents.unsaved.insert(Unsaved { mark, due })),
+            None if is_hot || mark == Timestamp::ZERO => {
+                checkpoints.track(id, *contents.unsaved.insert(Unsaved { mark, due }))
+            }
+            None => {
+                contents.unsaved = Some(Unsaved { mark, due });
+                checkpoints.hold(mark);
+                checkpoints.rota.add_routine(due, id);
+            }
             Some(unsaved) if mark < unsaved.mark || due < unsaved.due => {
                 checkpoints.release(unsaved.mark);
                 *unsaved = Unsaved { mark: mark.min(unsaved.mark), due: due.min(unsaved.due) };
@@ -59,15 +65,11 @@ impl Pool {
     }
 
     pub fn write_due_pages(&mut self, site: &mut Site) {
-        let early = if self.checkpoints.is_hurried {
-            site.config.checkpoint_lag * 7 / 8
-        } else {
-            Duration::ZERO
-        };
+        self.checkpoints.rota.begin_step(site.now, &site.config, self.checkpoints.is_hurried);
         let (mut written, mut postponed) = (0, Vec::new());
         while written < MAX_WRITES_PER_UPKEEP
             && self.checkpoints.writes_in_flight.len() < MAX_WRITES_IN_FLIGHT
-            && let batch = self.checkpoints.take_due(site.now + early)
+            && let batch = self.checkpoints.rota.take_due()
             && !batch.is_empty()
         {
             self.warm_pages(batch.iter().map(|&(_, id)| (id, None)));
@@ -82,11 +84,11 @@ impl Pool {
                         / LOOSE_BYTES_PER_WRITE;
                     self.write(site, index);
                 } else {
-                    postponed.push(Reverse((due, id)));
+                    postponed.push((due, id));
                 }
             }
         }
-        self.checkpoints.due.extend(postponed);
+        postponed.into_iter().for_each(|(due, id)| self.checkpoints.rota.add_punctual(due, id));
     }
 
     pub fn write_if_there_is_room(&mut self, site: &mut Site, index: usize) {

@@ -15,6 +15,8 @@ pub struct Config {
     /// How long a change may wait to be written to its stored page. Longer means fewer writes,
     /// and more log to replay after a failure.
     pub checkpoint_lag: Duration,
+    /// A shard with more dirty pages than this lets them wait up to three times as long (`rota.rs`).
+    pub most_punctual_pages: usize,
     /// About how many deltas a stored page collects before an image replaces them.
     pub deltas_per_image: u32,
     /// Writes a second from which a tail that nodes share is split ahead of its rows.
@@ -31,6 +33,7 @@ impl Default for Config {
             page_bytes: 8192,
             max_page_bytes: 2 * tidepool_protocol::MAX_TRANSACTION_BYTES + (1 << 20),
             checkpoint_lag: Duration::from_secs(4),
+            most_punctual_pages: 8192,
             deltas_per_image: 48,
             busy_tail_writes: 8000,
             rounds_before_waiver: 20,

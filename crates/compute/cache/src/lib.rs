@@ -50,6 +50,7 @@ mod read_queue;
 mod relink;
 mod report;
 mod retire;
+mod rota;
 mod rounds;
 mod router;
 mod routes;

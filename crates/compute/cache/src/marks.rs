@@ -1,14 +1,12 @@
 //! Which changes have yet to reach the stored pages, and so how far logs may be trimmed.
 
-use std::cmp::Reverse;
-use std::collections::binary_heap::PeekMut;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
-use tidepool_base::{Moment, PageId, Timestamp};
+use tidepool_base::{PageId, Timestamp};
 use tidepool_btree::Horizon;
 
-use crate::batch::{BATCH, Batch};
+use crate::rota::Rota;
 use crate::contents::Unsaved;
 
 #[derive(Default)]
@@ -24,8 +22,7 @@ pub struct Checkpoints {
     marks: BTreeMap<Timestamp, usize>,
     /// Marks of pages that have reached their new owners, which one more report must count.
     pub handed_over: Vec<Timestamp>,
-    /// Entries are stale if the page is gone, or due at another time.
-    pub due: BinaryHeap<Reverse<(Moment, PageId)>>,
+    pub rota: Rota,
     /// Each with its size.
     pub writes_in_flight: FxHashMap<PageId, usize>,
     pub tidying_hand: usize,
@@ -61,18 +58,13 @@ impl Checkpoints {
 
     pub fn track(&mut self, page: PageId, unsaved: Unsaved) {
         self.hold(unsaved.mark);
-        self.due.push(Reverse((unsaved.due, page)));
+        self.rota.add_punctual(unsaved.due, page);
     }
 
     /// Whether logs that are trimmed through there keep every change that this node has to save. A
     /// mark of zero is a replay's or a newcomer's, and says nothing of its change's timestamp.
     pub fn allows_trim_through(&self, saved_through: Timestamp) -> bool {
         self.marks.range(..saved_through).all(|(&mark, _)| mark == Timestamp::ZERO)
-    }
-
-    pub fn take_due(&mut self, by: Moment) -> Batch<(Moment, PageId)> {
-        let next = || Some(PeekMut::pop(self.due.peek_mut().filter(|next| next.0.0 <= by)?).0);
-        std::iter::from_fn(next).take(BATCH).collect()
     }
 
     /// For a new era: whatever was in transit is lost, and the caller holds the rest again.
