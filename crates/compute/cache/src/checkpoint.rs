@@ -40,7 +40,7 @@ impl Pool {
         contents.stored.unsaved_links += u32::from(timestamp.is_none());
         let is_hot = contents.stored.unsaved_links > HOT_LINKS
             || contents.page.leaf().is_some_and(|leaf| leaf.loose_bytes() > HOT_LOOSE_BYTES);
-        let lag = (site.config.checkpoint_lag * if tidepool_base::trial(32) { 3 } else { 1 }).min(if is_hot { HOT_LAG } else { Duration::MAX });
+        let lag = site.config.checkpoint_lag.min(if is_hot { HOT_LAG } else { Duration::MAX });
         let due = site.now + lag;
         match &mut contents.unsaved {
             None if is_hot || mark == Timestamp::ZERO => {
