@@ -14,6 +14,11 @@ fn a_merge_meets_a_split() {
 }
 
 #[test]
+fn a_locked_row_is_logged_as_edits() {
+    assert_reached("locked_row_is_logged_as_edits", |seed| Shape::draw(seed, None).with_sql());
+}
+
+#[test]
 fn a_handover_meets_an_eviction() {
     assert_reached("handover_meets_eviction", |seed| Shape::draw(seed, None));
 }

@@ -204,7 +204,8 @@ impl Transaction {
     fn abridge(&self, commit: &mut Commit) {
         for (index, edits) in std::mem::take(&mut commit.edits) {
             let write = &mut commit.writes[index];
-            if matches!(write.claim, Premise::Held) && !self.chains.passes_on(&write.row) {
+            let is_passed_on = self.chains.passes_on(&write.row) && !planted!(sql_chain_is_abridged);
+            if matches!(write.claim, Premise::Held) && !is_passed_on {
                 mark!(locked_row_is_logged_as_edits);
                 write.change = Change::Edit(edits);
             }

@@ -100,6 +100,33 @@ fn a_follower_runs_again_if_its_predecessor_rolls_back() {
 }
 
 #[test]
+fn an_edit_of_a_locked_row_makes_its_forecast_good() {
+    let logged_bytes = [false, true].map(|has_edits| {
+        let mut cluster = hot_accounts();
+        let [mut first, mut second] = [(); 2].map(|()| Payment::begin(&mut cluster));
+        assert_eq!([first.take(&mut cluster, BANK), second.take(&mut cluster, BANK)], [0, 1]);
+        let before = cluster.count(|metrics| metrics.log_appended_bytes);
+
+        // Only the second knows of the chain, and so logs its whole row.
+        for (payment, value) in [(first, 1), (second, 2)] {
+            let writes = vec![Write { claim: Premise::Held, ..put(BANK, value) }];
+            let add = || (0, [Edit::Add { column: 0, amount: 1.into() }].into());
+            let edits = has_edits.then(add).into_iter().collect();
+            let commit = Commit { writes, edits, may_pass_on: true, ..Commit::default() };
+            assert_eq!(cluster.ask(payment.id, Request::Commit(commit)), Ok(Reply::Committed));
+            cluster.end(payment.id);
+        }
+        let logged_bytes = cluster.count(|metrics| metrics.log_appended_bytes) - before;
+        let owner = cluster.owner_of_first_leaf();
+        cluster.replace(&[owner], [4]);
+        assert_eq!(cluster.read_latest(4, BANK), Some(2));
+        logged_bytes
+    });
+    // This row is even shorter than its edit.
+    assert_ne!(logged_bytes[0], logged_bytes[1]);
+}
+
+#[test]
 fn a_follower_stays_behind_its_predecessor_on_a_crowded_row() {
     let mut cluster = hot_accounts();
     let mut crowd: Vec<_> = (0..10).map(|_| Payment::begin(&mut cluster)).collect();
