@@ -1,6 +1,7 @@
 //! The words that every layer of tidepool shares. Nothing here does I/O, and only the tests'
 //! [`switches`] and the hints of a [`Footprint`] keep state.
 
+mod apart;
 pub mod control;
 mod footprint;
 mod format;
@@ -20,6 +21,7 @@ pub fn trial(bit: u32) -> bool {
     TRIAL.load(std::sync::atomic::Ordering::Relaxed) & bit != 0
 }
 
+pub use apart::apart;
 pub use footprint::{Footprint, keep_room_warm, keep_warm};
 pub use format::Format;
 pub use ids::{ClusterId, Epoch, Incarnation, PageId, StoreId, Timestamp, TransactionId, TreeId};

@@ -8,7 +8,7 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::task::Poll;
 
-use tidepool_base::{Footprint, keep_warm};
+use tidepool_base::{Footprint, await_apart, keep_warm};
 use tidepool_session::{
     Client, Columns, Failure, Formats, Outcome, Prepared, ReplicationCommand, ReplicationOutcome,
     Script, Session, Status,
@@ -167,18 +167,18 @@ impl<'a> Connection<'a> {
         let message = &self.input.take(length + sequel.length())[..length];
         let next = match frontend::is_sync(message) {
             true => Ok(Next::Sync),
-            false => handle(&mut self.session, self.output, message, sequel).await,
+            false => await_apart!(handle(&mut self.session, self.output, message, sequel)),
         };
         let outcome = match next {
             Ok(Next::Nothing) => Ok(()),
-            Ok(Next::Script(script)) => self.run_script(&script, start, first_statement).await,
-            Ok(Next::Finish(outcome)) => self.finish(outcome, self.session.must_commit_now()).await,
+            Ok(Next::Script(script)) => await_apart!(self.run_script(&script, start, first_statement)),
+            Ok(Next::Finish(outcome)) => await_apart!(self.finish(outcome, self.session.must_commit_now())),
             Ok(Next::Replicate(command)) => Box::pin(self.replicate(*command)).await,
             Ok(Next::Flush) => {
                 self.owes_output = true;
                 Ok(())
             }
-            Ok(Next::Sync) => self.session.sync().await,
+            Ok(Next::Sync) => await_apart!(self.session.sync()),
             Ok(Next::Terminate) => {
                 return if self.release_output().await? { Err(None) } else { Ok(()) };
             }
@@ -473,7 +473,7 @@ async fn handle(
         Message::Execute { portal, max_rows } => (portal, max_rows),
         other => return Box::pin(handle_rarer(session, output, other)).await,
     };
-    session.execute(portal, max_rows).await.map(Next::Finish)
+    await_apart!(session.execute(portal, max_rows)).map(Next::Finish)
 }
 
 async fn handle_rarer(

@@ -289,7 +289,7 @@ impl Session {
                 Ok(Outcome::done(if is_begin { "BEGIN" } else { "START TRANSACTION" }))
             }
             (Kind::TransStmtCommit, Phase::Explicit) if !statement.chain => {
-                self.commit().await.map(|()| Outcome::done("COMMIT"))
+                tidepool_base::await_apart!(self.commit()).map(|()| Outcome::done("COMMIT"))
             }
             _ => Box::pin(self.control_rarely(statement)).await,
         }
@@ -342,7 +342,7 @@ impl Session {
         }
         let command = if phase == Phase::Failed { "ROLLBACK" } else { command };
         match command {
-            "COMMIT" => self.commit().await?,
+            "COMMIT" => tidepool_base::await_apart!(self.commit())?,
             _ => self.roll_back().await,
         }
         self.block.has_committed_part = false;

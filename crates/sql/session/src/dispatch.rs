@@ -29,9 +29,9 @@ impl Session {
                 self.block.has_writer |= plan.writes();
                 self.check_writes(plan)?;
                 let rows = match (&prepared.columns, plan.calls()) {
-                    (None, _) => plan.run(self, arguments).await?,
+                    (None, _) => tidepool_base::await_apart!(plan.run(self, arguments))?,
                     (Some(_), []) if matches!(sink, Sink::Discard) => {
-                        plan.run(self, arguments).await?
+                        tidepool_base::await_apart!(plan.run(self, arguments))?
                     }
                     (Some(columns), []) => {
                         let mut execution = Execution::new(plan.clone(), arguments.iter().cloned());

@@ -215,7 +215,7 @@ impl Session {
                 self.begin_audit(prepared, prepared.parsed.text(), arguments);
                 if max_rows.is_none() || self.columns_of(prepared).is_none() {
                     let outcome =
-                        self.perform(prepared, arguments, &mut sink, Caller::Client).await?;
+                        tidepool_base::await_apart!(self.perform(prepared, arguments, &mut sink, Caller::Client))?;
                     self.sample(prepared, &outcome);
                     arguments.clear();
                     self.spare_arguments = std::mem::take(arguments);

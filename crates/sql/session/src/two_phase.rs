@@ -26,7 +26,7 @@ impl Session {
             self.notice(Severity::Warning, &warning);
         }
         if !self.block.is_in_block() {
-            return self.commit().await.map(|()| Outcome::done("ROLLBACK"));
+            return tidepool_base::await_apart!(self.commit()).map(|()| Outcome::done("ROLLBACK"));
         }
         if let Err(error) = self.prepare_work(name).await {
             self.roll_back().await;

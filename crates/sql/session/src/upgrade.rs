@@ -94,7 +94,7 @@ impl Session {
                         tidepool_ddl::give_up_answers(self, table, error).await?
                     }
                 }
-                self.commit().await
+                tidepool_base::await_apart!(self.commit())
             };
             let Err::<(), SqlError>(error) = upgrading.await else { break };
             self.roll_back().await;
