@@ -122,7 +122,7 @@ impl Footprint {
         TRAIL.with(|trail| {
             trail.added.set(0);
             for &block in &self.blocks[..self.count] {
-                if !crate::trial(2) { block.prefetch(); }
+                block.prefetch();
                 trail.add(block);
             }
         });

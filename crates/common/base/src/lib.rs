@@ -15,11 +15,6 @@ pub mod storage;
 pub mod switches;
 mod time;
 mod varint;
-pub static TRIAL: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(0);
-#[inline]
-pub fn trial(bit: u32) -> bool {
-    TRIAL.load(std::sync::atomic::Ordering::Relaxed) & bit != 0
-}
 
 pub use apart::apart;
 pub use footprint::{Footprint, keep_room_warm, keep_warm};

@@ -6,8 +6,8 @@ use rustc_hash::FxHashMap;
 use tidepool_base::{PageId, Timestamp};
 use tidepool_btree::Horizon;
 
-use crate::rota::Rota;
 use crate::contents::Unsaved;
+use crate::rota::Rota;
 
 #[derive(Default)]
 pub struct Checkpoints {

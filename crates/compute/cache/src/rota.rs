@@ -45,7 +45,7 @@ impl Rota {
     pub fn begin_step(&mut self, now: Moment, config: &Config, is_hurried: bool) {
         let (lag, queued) = (config.checkpoint_lag, self.routine.len());
         let elapsed = now - std::mem::replace(&mut self.last_step, now);
-        let is_rationed = queued > config.most_punctual_pages && !is_hurried && !tidepool_base::trial(32);
+        let is_rationed = queued > config.most_punctual_pages && !is_hurried;
         let pages_per_lag = (queued as f64 / USUAL_WAIT).max(config.most_punctual_pages as f64);
         let earned = (pages_per_lag * elapsed.div_duration_f64(lag)).min(queued as f64);
         self.ration = self.ration.clamp(0.0, 1.0) + earned;

@@ -19,6 +19,7 @@ mod defined_type;
 mod dependencies;
 mod domain;
 mod drop;
+mod entries;
 mod extension;
 mod extension_names;
 mod follow;
@@ -38,7 +39,6 @@ mod role;
 mod schema;
 mod sequence;
 mod settle;
-mod entries;
 mod syntax;
 mod table;
 mod template;
@@ -88,11 +88,7 @@ pub fn catalog_functions() -> impl Iterator<Item = HostFunction> {
     all.map(declare).chain([CHECK_TABLE])
 }
 
-async fn call_function(
-    host: &mut dyn Host,
-    name: &str,
-    arguments: &[Value],
-) -> Result<Value> {
+async fn call_function(host: &mut dyn Host, name: &str, arguments: &[Value]) -> Result<Value> {
     match FUNCTIONS.iter().find(|function| function.name == name) {
         Some(_) if arguments.first().is_some_and(Value::is_null) => Ok(Value::Null),
         Some(_) if name == "pg_get_viewdef" => Ddl::new(host).view_definition(&arguments[0]),

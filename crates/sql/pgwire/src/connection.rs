@@ -87,8 +87,6 @@ impl<'a> Connection<'a> {
         let outcome = {
             let interrupt = self.session.interrupt().clone();
             let mut running = Box::pin(self.run());
-            static ONCE: std::sync::Once = std::sync::Once::new();
-            ONCE.call_once(|| tracing::warn!("SIZES {} {}", size_of_val(&*running), size_of::<Self>()));
             let governed = poll_fn(|context| {
                 let progress =
                     Interrupt::govern(Some(interrupt.clone()), || running.as_mut().poll(context));
@@ -171,8 +169,12 @@ impl<'a> Connection<'a> {
         };
         let outcome = match next {
             Ok(Next::Nothing) => Ok(()),
-            Ok(Next::Script(script)) => await_apart!(self.run_script(&script, start, first_statement)),
-            Ok(Next::Finish(outcome)) => await_apart!(self.finish(outcome, self.session.must_commit_now())),
+            Ok(Next::Script(script)) => {
+                await_apart!(self.run_script(&script, start, first_statement))
+            }
+            Ok(Next::Finish(outcome)) => {
+                await_apart!(self.finish(outcome, self.session.must_commit_now()))
+            }
             Ok(Next::Replicate(command)) => Box::pin(self.replicate(*command)).await,
             Ok(Next::Flush) => {
                 self.owes_output = true;

@@ -214,8 +214,12 @@ impl Session {
             State::Bound(prepared, arguments) => {
                 self.begin_audit(prepared, prepared.parsed.text(), arguments);
                 if max_rows.is_none() || self.columns_of(prepared).is_none() {
-                    let outcome =
-                        tidepool_base::await_apart!(self.perform(prepared, arguments, &mut sink, Caller::Client))?;
+                    let outcome = tidepool_base::await_apart!(self.perform(
+                        prepared,
+                        arguments,
+                        &mut sink,
+                        Caller::Client
+                    ))?;
                     self.sample(prepared, &outcome);
                     arguments.clear();
                     self.spare_arguments = std::mem::take(arguments);

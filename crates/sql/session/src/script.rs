@@ -139,7 +139,12 @@ impl Session {
         let written = if is_template { &text[step.span.clone()] } else { prepared.parsed.text() };
         self.begin_audit(&prepared, written, &[]);
         let mut sink = Sink::Client { formats: &Formats::Text, describes: true };
-        let outcome = tidepool_base::await_apart!(self.perform(&prepared, &arguments, &mut sink, Caller::Client));
+        let outcome = tidepool_base::await_apart!(self.perform(
+            &prepared,
+            &arguments,
+            &mut sink,
+            Caller::Client
+        ));
         arguments.clear();
         self.spare_arguments = arguments;
         outcome.inspect(|outcome| self.sample(&prepared, outcome)).map_err(locate)

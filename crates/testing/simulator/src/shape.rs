@@ -234,7 +234,11 @@ fn node_config(random: &mut Random, seed: u64) -> Config {
             cache_bytes: random.pick(&[4 << 10, 16 << 10, 64 << 10, 1 << 30]),
             page_bytes: random.pick(&[128, 256, 512, 2048, 8192]),
             checkpoint_lag: random.millis(2..=2000),
-            most_punctual_pages: [2, CacheConfig::default().most_punctual_pages][usize::from(seed % 8 > 0)],
+            most_punctual_pages: if seed.is_multiple_of(8) {
+                2
+            } else {
+                CacheConfig::default().most_punctual_pages
+            },
             deltas_per_image: random.scaled(1..=48) as u32,
             rounds_before_waiver: if seed % 4 == 3 {
                 CacheConfig::default().rounds_before_waiver

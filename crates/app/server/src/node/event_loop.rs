@@ -150,8 +150,6 @@ async fn run(
             drop(presence);
         };
         let mut task = Box::pin(serve(worker.clone(), hub.clone(), admission.seat()));
-        static ONCE: std::sync::Once = std::sync::Once::new();
-        ONCE.call_once(|| tracing::warn!("SIZES task {}", size_of_val(&*task)));
         let mut footprint = Footprint::default();
         spawn_local(poll_fn(move |context| {
             prefetch(&*task);

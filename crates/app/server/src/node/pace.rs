@@ -131,16 +131,6 @@ impl Pace {
             return;
         }
         let usage = self.usage().unwrap_or_default();
-        if let Ok(path) = std::env::var("TP_MODES") && let Ok(text) = std::fs::read_to_string(&path)
-            && let [period, modes @ ..] = &Vec::from_iter(text.split_whitespace().map(|it| it.parse::<u32>().unwrap()))[..] {
-            let ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as usize;
-            let mode = modes[ms / *period as usize % modes.len()];
-            let old = tidepool_base::TRIAL.swap(mode, std::sync::atomic::Ordering::Relaxed);
-            if old != mode && let Some(commits) = hub.core.lock().shard.live().map(|it| it.metrics().commits) {
-                let mut file = File::options().append(true).create(true).open(path + ".out").unwrap();
-                _ = std::io::Write::write_all(&mut file, format!("{} {old} {ms} {commits} {}\n", std::process::id(), usage.ran.as_micros()).as_bytes());
-            }
-        }
         let (then, before) = std::mem::replace(&mut self.last_review, (now, usage));
         let share =
             |after: Duration, before| after.saturating_sub(before).div_duration_f64(now - then);
@@ -170,7 +160,6 @@ impl Pace {
         self.is_crowded = is_crowded;
         let is_short = is_crowded || node.ran > BUSY && node.waited > node.ran * SHORTAGE;
         let longest = if is_crowded { LONGEST_CROWDED_ROUND } else { LONGEST_ROUND };
-        let longest = if tidepool_base::trial(16) { longest / 2 } else { longest };
         let round = match is_short {
             true => (self.node_round + LENGTHEN).min(longest),
             false => self.node_round.saturating_sub(SHORTEN),

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use tidepool_base::control::{ControlCommand, ControlEvent, View};
 use tidepool_base::storage::{LogIndex, StorageCommand, StorageEvent};
-use tidepool_base::{Epoch, Incarnation, Moment, TransactionId, planted};
+use tidepool_base::{Epoch, Incarnation, Moment, TransactionId, planted, prefetch};
 use tidepool_cache::{Event, Message as CacheMessage, REPLAY_NUMBER, WARMING_BATCH};
 use tidepool_protocol::Pushdown;
 
@@ -114,18 +114,14 @@ impl LiveShard {
 
     fn handle_inbox(&mut self) {
         let mut inbox = std::mem::take(&mut self.inbox);
-        let operations = inbox.iter().filter_map(|(_, _, message)| match message {
+        self.services.cache.warm(inbox.iter().filter_map(|(_, _, message)| match message {
             Message::Cache(CacheMessage::Operation(operation)) => Some(operation),
-            _ => None,
-        });
-        let answered = inbox.iter().filter_map(|(_, _, message)| match message {
-            Message::Cache(CacheMessage::Answer(answer)) => Some(answer.transaction),
-            Message::Dispensed { transaction, .. } | Message::Logged { transaction, .. } => {
-                Some(*transaction)
+            Message::Cache(CacheMessage::Answer(answer)) => {
+                self.transactions.get(answer.transaction).inspect(|&it| prefetch(it));
+                None
             }
             _ => None,
-        });
-        self.transactions.warm(answered, || self.services.cache.warm(operations));
+        }));
         for (from, epoch, message) in inbox.drain(..) {
             self.handle_message(from, epoch, message);
             self.settle();
@@ -274,11 +270,11 @@ impl LiveShard {
         let was_hesitant = shard.is_log_hesitant();
         while let Some(records) = shard.log.take_durable(end) {
             // They have lain untouched for a whole sync.
-            let own = records.iter().filter_map(|record| match record {
-                Appended::Own(number) => Some(*number),
-                _ => None,
-            });
-            self.transactions.warm(own, || ());
+            for record in records.iter().take(2 * WARMING_BATCH) {
+                if let Appended::Own(number) = record {
+                    self.transactions.get(*number).inspect(|&it| prefetch(it));
+                }
+            }
             for record in records {
                 match record {
                     Appended::Own(number) => {

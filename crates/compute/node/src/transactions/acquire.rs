@@ -315,17 +315,6 @@ impl Acquisition {
         self.wave_size = self.items.len();
     }
 
-    pub fn writes(&self) -> &[tidepool_protocol::Write] {
-        if let Purpose::Commit(commit) = &self.purpose { &commit.writes } else { &[] }
-    }
-
-    pub fn prefetch(&self) {
-        if self.items.len() <= super::MOST_PREFETCHED_ROWS {
-            tidepool_base::prefetch(&self.items[..]);
-            tidepool_base::prefetch(self.writes());
-        }
-    }
-
     pub fn is_waiting_with(&self, ticket: Ticket) -> bool {
         let item = index_of(self.first, ticket).and_then(|index| self.items.get(index));
         item.is_some_and(|item| matches!(item.state, State::Asked { .. }))

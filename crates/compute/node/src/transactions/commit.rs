@@ -100,14 +100,6 @@ impl Committing {
         }
     }
 
-    pub fn prefetch(&self) {
-        if self.places.len() <= super::MOST_PREFETCHED_ROWS {
-            tidepool_base::prefetch(&self.places[..]);
-            tidepool_base::prefetch(&self.writes[..]);
-            tidepool_base::prefetch(&self.claims[..]);
-        }
-    }
-
     /// Where each write is locked.
     pub fn owners(&self) -> impl Iterator<Item = Incarnation> {
         self.places.iter().flat_map(|place| std::iter::repeat_n(place.location.node, place.rows))
@@ -169,7 +161,7 @@ impl Transaction {
             && !crate::wal::is_bulk(&commit.writes);
         self.offer_writes(shard, &commit);
         self.hand_over(shard, &commit);
-        if !tidepool_base::trial(1) { self.abridge(&mut commit); }
+        self.abridge(&mut commit);
         if !self.in_demand.is_empty() {
             shard.hurry();
         }
@@ -204,7 +196,8 @@ impl Transaction {
     fn abridge(&self, commit: &mut Commit) {
         for (index, edits) in std::mem::take(&mut commit.edits) {
             let write = &mut commit.writes[index];
-            let is_passed_on = self.chains.passes_on(&write.row) && !planted!(sql_chain_is_abridged);
+            let is_passed_on =
+                self.chains.passes_on(&write.row) && !planted!(sql_chain_is_abridged);
             if matches!(write.claim, Premise::Held) && !is_passed_on {
                 mark!(locked_row_is_logged_as_edits);
                 write.change = Change::Edit(edits);

@@ -55,10 +55,6 @@ pub struct Chains {
 }
 
 impl Chains {
-    pub fn prefetch(&self) {
-        tidepool_base::prefetch(&self.places[..]);
-    }
-
     pub fn is_following(&self) -> bool {
         self.places.iter().any(|place| place.predecessor.is_some())
     }

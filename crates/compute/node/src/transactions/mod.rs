@@ -45,7 +45,6 @@ use crate::transactions::table_locks::Closing;
 use crate::transport::message::{Call, Message};
 
 const LEAST_BULK_OPERATIONS: u64 = 2048;
-const MOST_PREFETCHED_ROWS: usize = 16;
 
 /// The request that is running.
 #[derive(Default)]
@@ -177,33 +176,6 @@ impl Transaction {
             lent_operations: 0,
             two_phase: None,
             cost: Cost::default(),
-        }
-    }
-
-    /// Starts to load what its request points to. The transaction itself should have been asked for a while ago.
-    pub fn prefetch_work(&self) {
-        self.chains.prefetch();
-        match &self.work {
-            Work::Acquiring(acquisition) => acquisition.prefetch(),
-            Work::Committing(committing) => committing.prefetch(),
-            _ => {}
-        }
-    }
-
-    /// The step after [`Self::prefetch_work`].
-    pub fn prefetch_rows(&self) {
-        let writes = match &self.work {
-            Work::Acquiring(acquisition) => acquisition.writes(),
-            Work::Committing(committing) => &committing.writes,
-            _ => return,
-        };
-        for write in writes.iter().take(MOST_PREFETCHED_ROWS) {
-            if let tidepool_base::Change::Put(row) = &write.change {
-                tidepool_base::prefetch(&row[..]);
-            }
-        }
-        if !writes.is_empty() {
-            self.held.keys().take(MOST_PREFETCHED_ROWS).for_each(tidepool_base::prefetch);
         }
     }
 

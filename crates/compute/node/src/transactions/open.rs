@@ -6,7 +6,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId, TreeId, mark, planted};
 use tidepool_btree::Horizon;
-use tidepool_cache::{Probe, Ticket, WARMING_BATCH, Wait};
+use tidepool_cache::{Probe, Ticket, Wait};
 use tidepool_protocol::{Dispensed, EngineError, Reply, Request, RowKey, SchemaVersion, TableLock};
 
 use crate::services::{LAST_RESERVED_NUMBER, Services};
@@ -58,22 +58,6 @@ impl Transactions {
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &Transaction> + Clone {
         self.open.values().map(Box::as_ref)
-    }
-
-    /// Loads transactions that are about to go on, a level of pointers at a time, so that their misses overlap.
-    /// `meanwhile` is other work for the first wait.
-    pub fn warm(&self, numbers: impl Iterator<Item = u64>, meanwhile: impl FnOnce()) {
-        let mut found = smallvec::SmallVec::<[&Transaction; 2 * WARMING_BATCH]>::new();
-        for transaction in numbers.take(2 * WARMING_BATCH).filter_map(|number| self.get(number)) {
-            if !found.iter().any(|known| std::ptr::eq(*known, transaction)) {
-                tidepool_base::prefetch(transaction);
-                found.push(transaction);
-            }
-        }
-        meanwhile();
-        if tidepool_base::trial(4) { return; }
-        found.iter().for_each(|transaction| transaction.prefetch_work());
-        found.iter().for_each(|transaction| transaction.prefetch_rows());
     }
 
     /// Runs `action` on a transaction if it still exists, and forgets it if it is then over.
@@ -282,7 +266,6 @@ impl Transactions {
 
     pub fn handle_stamps(&mut self, shard: &mut Services, last: Timestamp) {
         let batch = shard.stamps.take_answered(last);
-        self.warm(batch.commits.iter().map(|&(number, _)| number), || ());
         let first = last.0 + 1 - batch.commits.len() as u64;
         for ((number, ticket), stamp) in batch.commits.into_iter().zip(first..) {
             self.with(number, |it| it.handle_stamp(shard, ticket, Timestamp(stamp)));
