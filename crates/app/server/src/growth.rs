@@ -4,11 +4,12 @@
 use std::time::Duration;
 
 use tidepool_base::StoreId;
+use tidepool_store::planner::Refusal;
 use tidepool_store_client::map::StoreState;
 use tokio::time::{Instant, sleep};
 
 use crate::admin::ForStore;
-use crate::store::Amendment;
+use crate::store::{Amended, Amendment};
 use crate::{ClusterOptions, ClusterStatus, ServerError, cluster_status, operate};
 
 /// A store that has just become ready may take this long to count as well at the leader.
@@ -23,7 +24,7 @@ pub async fn add_stores(options: &ClusterOptions) -> Result<(), ServerError> {
     let mut last_change = (0, Instant::now());
     wait(options, |cluster| {
         if cluster.map.stores.len() == 1 {
-            return Err(ServerError::Refused(tidepool_store::planner::Refusal::Alone.to_string()));
+            return Err(ServerError::Refused(Refusal::Alone.to_string()));
         } else if cluster.map.version != last_change.0 {
             last_change = (cluster.map.version, Instant::now());
         }
@@ -55,8 +56,8 @@ pub async fn remove_store(options: &ClusterOptions, address: &str) -> Result<Sto
     };
     let (request, deadline) =
         (|| ForStore::Amend(Amendment::Remove(store)), Instant::now() + LONGEST_REPORT_LAG);
-    while let Err(why) = Amendment::outcome(operate::ask_leader(options, request).await?) {
-        if Instant::now() >= deadline {
+    while let Err(why) = operate::ask_leader::<Amended>(options, request).await? {
+        if !matches!(why, Refusal::NotHeardOfYet(_)) || Instant::now() >= deadline {
             return Err(ServerError::Refused(format!(
                 "cannot remove store {store} at {address}: {why}"
             )));

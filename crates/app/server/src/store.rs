@@ -17,7 +17,7 @@ use tidepool_store::{Condition, DataDirectory, DataPath, LaneStatus, Marker};
 use tidepool_store_client::map::FEW_STORES;
 
 use self::lobby::Arrival;
-pub(crate) use self::placing::Amendment;
+pub(crate) use self::placing::{Amended, Amendment};
 use crate::admin::{self, ForStore, Question};
 use crate::http::{self, Monitored};
 use crate::metrics::Exposition;

@@ -23,11 +23,11 @@ pub(crate) enum Amendment {
 }
 
 /// The store that it concerned and a map that has it, or why it was refused.
-pub(crate) type Amended = Result<(StoreId, Arc<StoreMap>), String>;
+pub(crate) type Amended = Result<(StoreId, Arc<StoreMap>), planner::Refusal>;
 
 impl Amendment {
     pub fn outcome(answer: Amended) -> Result<(StoreId, Arc<StoreMap>), ServerError> {
-        answer.map_err(ServerError::Refused)
+        answer.map_err(|refusal| ServerError::Refused(refusal.to_string()))
     }
 }
 
@@ -102,7 +102,7 @@ impl Store {
         };
         Some(match next {
             Ok((map, store)) => Ok((store, self.commit(map).await?)),
-            Err(refusal) => Err(refusal.to_string()),
+            Err(refusal) => Err(refusal),
         })
     }
 

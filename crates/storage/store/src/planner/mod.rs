@@ -50,6 +50,14 @@ impl Survey {
         self.report(store).is_some_and(|report| !report.has_doubts)
     }
 
+    /// Whether it is new or starting, so that its next report may say that it is well.
+    fn is_awaited(&self, store: StoreId) -> bool {
+        let has_fallen_silent = |it: &Sighting| it.presence.is_some() && it.report.is_none();
+        !(self.is_well(store)
+            || self.is_dead(store)
+            || self.stores.get(&store).is_some_and(has_fallen_silent))
+    }
+
     /// Whether no store has heard it for the healing delay. One that only the surveyor misses is not dead.
     fn is_dead(&self, store: StoreId) -> bool {
         let is_long = |silence: Duration| silence >= self.healing_delay;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use serde::{Deserialize, Serialize};
 use tidepool_base::StoreId;
 use tidepool_store_client::map::{MAX_STORES, StoreEntry, StoreState};
 use tidepool_store_client::{COPIES, Lane, StoreMap};
@@ -10,7 +11,7 @@ use super::{Survey, draft_after, moves, neighbours};
 
 const MOST_VOTERS: usize = 5;
 
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
     #[error("a cluster of one store can't become a larger one; back it up, and restore that")]
     Alone,
@@ -30,6 +31,9 @@ pub enum Refusal {
     LastOfZone(String),
     #[error("the other stores have no room for its {0}; add space or a store first")]
     NoRoom(Lane),
+    /// The only one that may pass by itself.
+    #[error("store {0} has not reported yet that it is well, and the others can't do without it")]
+    NotHeardOfYet(StoreId),
 }
 
 /// A map that has the store at that address and in that zone, and the store's id. One that has none is new.
@@ -67,8 +71,13 @@ pub fn remove(map: &StoreMap, store: StoreId, surveys: &[Survey; 2]) -> Result<S
     let staying = || next.members().filter(|(_, it)| it.state == StoreState::Member);
     let well = staying().filter(|(other, _)| is_well(*other)).count();
     let zones = BTreeSet::from_iter(staying().map(|(other, it)| it.zone.as_ref().ok_or(other)));
+    let awaited = staying().find(|(other, _)| surveys.iter().any(|it| it.is_awaited(*other)));
+    let or_wait = |refusal| awaited.map_or(refusal, |(other, _)| Refusal::NotHeardOfYet(other));
     if well < COPIES {
-        return Err(Refusal::TooFew(well));
+        return Err(match staying().count() < COPIES {
+            true => Refusal::TooFew(well),
+            false => or_wait(Refusal::TooFew(well)),
+        });
     } else if let Some(zone) = entry.zone.as_ref().filter(|zone| !zones.contains(&Ok(zone)))
         && zones.len() == COPIES - 1
         && is_well(store)
@@ -77,7 +86,7 @@ pub fn remove(map: &StoreMap, store: StoreId, surveys: &[Survey; 2]) -> Result<S
     }
     let mut lanes = Lane::ALL.into_iter().zip(surveys);
     match lanes.find(|(lane, survey)| !moves::has_room_without(&next, *lane, survey, store)) {
-        Some((lane, _)) => Err(Refusal::NoRoom(lane)),
+        Some((lane, _)) => Err(or_wait(Refusal::NoRoom(lane))),
         None => Ok(next),
     }
 }

@@ -194,6 +194,16 @@ fn stores_are_added_one_by_one_and_the_first_three_removed() {
 }
 
 #[test]
+fn a_removal_that_needs_a_new_store_waits_for_its_first_report() {
+    let mut cluster = filled(Cluster::in_zones(&[None; 3], 0));
+    assert_eq!(cluster.remove_store(A), Err(Refusal::TooFew(2)));
+    cluster.add_store(None);
+    assert_eq!(cluster.remove_store(A), Err(Refusal::NotHeardOfYet(StoreId(3))));
+    cluster.await_balance();
+    assert_eq!(cluster.remove_store(A), Ok(()));
+}
+
+#[test]
 fn what_is_unsafe_is_refused() {
     let mut cluster = filled(Cluster::in_zones(&["a", "b", "c", "c"].map(Some), 0));
     assert_eq!(cluster.remove_store(A), Err(Refusal::LastOfZone("a".to_owned())));
