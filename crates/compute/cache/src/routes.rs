@@ -276,7 +276,7 @@ impl Routes {
     /// Whether to do without a copy that is missing. Those that are missed often still get in.
     pub fn forgoes_copy(&self, budget: usize) -> bool {
         self.misses.update(|misses| (misses + 1) % MISSES_PER_FETCH);
-        self.bytes > budget - budget / 8 && self.misses.get() > 0
+        self.bytes > (if crate::knob(6) > 0 { (crate::knob(6) as usize) << 20 } else { budget - budget / 8 }) && self.misses.get() > 0
     }
 
     pub fn memory_bytes(&self) -> usize {

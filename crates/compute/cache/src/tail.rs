@@ -90,7 +90,7 @@ impl Tails {
         };
         let is_overtaken = has_rows(id);
         let was_missed = is_overtaken && batch.as_ref().is_some_and(|it| !has_rows(it.middle));
-        let is_rush = batch.as_ref().is_some_and(|it| site.now - it.made < BATCH_TIME);
+        let is_rush = batch.as_ref().is_some_and(|it| site.now - it.made < batch_time());
         let most_leaves = if is_rush { MOST_LEAVES_IN_A_RUSH } else { MOST_LEAVES };
         let plan = batch.map(|batch| batch.next);
         let contents = &mut pool.owned[index].contents;
@@ -164,7 +164,7 @@ impl Tails {
                     batch.reached = Some(now)
                 }
                 Some(reached) if batch.next.previously_reached != Some(reached) => {
-                    if now - reached >= FILLING_TIME {
+                    if now - reached >= FILLING_TIME.max(Duration::from_millis(crate::knob(7))) {
                         let Some(next) = batch.next.adjusted(reached) else { return false };
                         let stride = scout.stride(site.config.page_bytes).unwrap_or(next.stride);
                         batch.next = Plan { stride, ..next };
@@ -179,12 +179,14 @@ impl Tails {
     }
 }
 
+fn batch_time() -> Duration { BATCH_TIME.max(Duration::from_millis(crate::knob(3))) }
+
 impl Plan {
     /// From one scout to the next, the rows have gone through one batch. `None` if that was so slow
     /// that ordinary splits will do.
     fn adjusted(self, reached: Moment) -> Option<Plan> {
-        let lasted = self.previously_reached.map_or(BATCH_TIME / 2, |previous| reached - previous);
-        let factor = BATCH_TIME.div_duration_f64(lasted).min(2.0);
+        let lasted = self.previously_reached.map_or(batch_time() / 2, |previous| reached - previous);
+        let factor = batch_time().div_duration_f64(lasted).min(2.0);
         let leaves = MOST_LEAVES_IN_A_RUSH.min((self.leaves as f64 * factor) as usize);
         (leaves >= LEAST_LEAVES).then_some(Plan {
             leaves,
