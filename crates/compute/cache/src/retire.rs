@@ -94,7 +94,7 @@ impl Pool {
         let is_deserted = contents.page.deserted_since().is_some();
         let is_stored = holds_no_log && (is_deserted || contents.stored.takes_deltas);
         if !(owned.can_move() && (contents.locks.is_empty() || planted!(retired_with_locks)) && is_stored)
-            || contents.usage.expects_rows
+            || contents.usage.windows_to_await_rows > 0
             // The head of a queue will be empty soon enough, and takers know where it is.
             || !is_deserted && contents.locks.has_had_taker()
         {

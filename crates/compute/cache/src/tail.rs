@@ -9,6 +9,8 @@
 //! middle and the last of a batch stay with the node that made it. When rows reach the first, the *scout*, that
 //! node measures them, and cuts the next batch from the last.
 //!
+//! All those steps are round trips. So on a slow network every time here is stretched, by how long a split takes.
+//!
 //! These are ordinary splits, at keys that no row has yet. So a wrong guess costs only time: a leaf
 //! that overflows splits again, and one that stays empty is retired after a second.
 
@@ -21,6 +23,7 @@ use crate::config::Placement;
 use crate::message::Message;
 use crate::pool::Pool;
 use crate::site::Site;
+use crate::usage::WINDOW;
 
 /// How long a batch should last. Making the next one must fit into this with time to spare.
 const BATCH_TIME: Duration = Duration::from_millis(200);
@@ -28,6 +31,9 @@ const BATCH_TIME: Duration = Duration::from_millis(200);
 const FILLING_TIME: Duration = Duration::from_millis(20);
 /// A scout that has had no rows for this long will not get any.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// Those three suit a split that takes up to this long.
+const SPLIT_TIME: Duration = Duration::from_millis(16);
+const MOST_STRETCH: f64 = 8.0;
 /// A batch starts this small, and at most doubles once it has been used. So a wrong guess wastes
 /// no more leaves than right ones have filled.
 const LEAST_LEAVES: usize = 4;
@@ -63,12 +69,15 @@ pub struct Plan {
     leaves: usize,
     /// When the rows reached the scout of the batch before it.
     previously_reached: Option<Moment>,
+    /// How many times [`SPLIT_TIME`] the last splits took, and at least one.
+    stretch: f64,
 }
 
 /// The part of a split that lies ahead of the rows.
 pub struct Ahead {
     pub keys: Vec<Key>,
     plan: Plan,
+    began: Moment,
 }
 
 impl Tails {
@@ -90,7 +99,7 @@ impl Tails {
         };
         let is_overtaken = has_rows(id);
         let was_missed = is_overtaken && batch.as_ref().is_some_and(|it| !has_rows(it.middle));
-        let is_rush = batch.as_ref().is_some_and(|it| site.now - it.made < batch_time());
+        let is_rush = batch.as_ref().is_some_and(|it| site.now - it.made < it.next.stretched(BATCH_TIME));
         let most_leaves = if is_rush { MOST_LEAVES_IN_A_RUSH } else { MOST_LEAVES };
         let plan = batch.map(|batch| batch.next);
         let contents = &mut pool.owned[index].contents;
@@ -107,7 +116,9 @@ impl Tails {
         }
         let plan = match plan {
             Some(plan) if is_overtaken => {
-                Plan { leaves: most_leaves.clamp(plan.leaves, 2 * plan.leaves), ..plan }
+                let leaves = most_leaves.clamp(plan.leaves, 2 * plan.leaves);
+                // The time of several batches would pass for that of one.
+                Plan { leaves, previously_reached: plan.previously_reached.filter(|_| crate::knob(3) == 0), ..plan }
             }
             Some(plan) => plan,
             None => {
@@ -117,10 +128,10 @@ impl Tails {
                     return None;
                 }
                 let stride = page.stride(site.config.page_bytes)?;
-                Plan { stride, leaves: LEAST_LEAVES, previously_reached: None }
+                Plan { stride, leaves: LEAST_LEAVES, previously_reached: None, stretch: 1.0 }
             }
         };
-        Some(Ahead { keys: page.keys_ahead(plan.stride, plan.leaves)?, plan })
+        Some(Ahead { keys: page.keys_ahead(plan.stride, plan.leaves)?, plan, began: site.now })
     }
 
     /// The page `id` has been split into `pieces`, of which the last lie `ahead`.
@@ -134,12 +145,14 @@ impl Tails {
     ) {
         let empty = &pieces[pieces.len() - ahead.keys.len()..];
         let page_of = |link: &Link| PageId { number: link.page, ..id };
+        let next = ahead.plan.after_split(site.now - ahead.began);
+        let windows = next.stretched(PATIENCE).div_duration_f64(WINDOW) as u8;
         for link in empty {
-            pool.owned[&page_of(link)].contents.usage.expects_rows = true;
+            pool.owned[&page_of(link)].contents.usage.windows_to_await_rows = windows;
         }
         let [scout, middle, last] =
             [0, empty.len() / 2, empty.len() - 1].map(|index| page_of(&empty[index]));
-        self.0.push(Batch { scout, middle, last, next: ahead.plan, made: site.now, reached: None });
+        self.0.push(Batch { scout, middle, last, next, made: site.now, reached: None });
 
         let end = pool.owned[&last].contents.page.range.end.clone();
         for &node in site.homes.staying() {
@@ -164,14 +177,14 @@ impl Tails {
                     batch.reached = Some(now)
                 }
                 Some(reached) if batch.next.previously_reached != Some(reached) => {
-                    if now - reached >= FILLING_TIME.max(Duration::from_millis(crate::knob(7))) {
+                    if now - reached >= batch.next.stretched(FILLING_TIME).max(Duration::from_millis(crate::knob(7))) {
                         let Some(next) = batch.next.adjusted(reached) else { return false };
                         let stride = scout.stride(site.config.page_bytes).unwrap_or(next.stride);
                         batch.next = Plan { stride, ..next };
                         due.push(last);
                     }
                 }
-                _ => return now - batch.made < PATIENCE,
+                _ => return now - batch.made < batch.next.stretched(PATIENCE),
             }
             true
         });
@@ -179,14 +192,22 @@ impl Tails {
     }
 }
 
-fn batch_time() -> Duration { BATCH_TIME.max(Duration::from_millis(crate::knob(3))) }
-
 impl Plan {
+    fn after_split(self, took: Duration) -> Plan {
+        let stretch = took.div_duration_f64(SPLIT_TIME).max(self.stretch * 0.75);
+        Plan { stretch: stretch.clamp(1.0, MOST_STRETCH.min(crate::knob(3).max(1) as f64)), ..self }
+    }
+
+    fn stretched(&self, time: Duration) -> Duration {
+        time.mul_f64(self.stretch)
+    }
+
     /// From one scout to the next, the rows have gone through one batch. `None` if that was so slow
     /// that ordinary splits will do.
     fn adjusted(self, reached: Moment) -> Option<Plan> {
-        let lasted = self.previously_reached.map_or(batch_time() / 2, |previous| reached - previous);
-        let factor = batch_time().div_duration_f64(lasted).min(2.0);
+        let wanted = self.stretched(BATCH_TIME);
+        let lasted = self.previously_reached.map_or(wanted / 2, |previous| reached - previous);
+        let factor = wanted.div_duration_f64(lasted).min(2.0);
         let leaves = MOST_LEAVES_IN_A_RUSH.min((self.leaves as f64 * factor) as usize);
         (leaves >= LEAST_LEAVES).then_some(Plan {
             leaves,

@@ -57,8 +57,8 @@ pub struct Usage {
     pub previous: Counts,
     /// How often it was scanned since its last split.
     pub scans: u16,
-    /// It was split off ahead of its rows within this window, and so is not to be retired yet.
-    pub expects_rows: bool,
+    /// It was split off ahead of its rows, and so is not to be retired until so many windows have ended.
+    pub windows_to_await_rows: u8,
     /// How many more splits must go by before it is split ahead again.
     pub splits_to_skip: u16,
     /// About how many leaves lie before it, as far as the splits since it was loaded tell (`runs.rs`).
@@ -82,7 +82,8 @@ impl Usage {
         if age >= WINDOW {
             self.previous = if age < 2 * WINDOW { self.current } else { Counts::default() };
             (self.current, self.window_start) = (Counts::default(), now);
-            self.expects_rows = false;
+            let ended = age.div_duration_f64(WINDOW) as u8;
+            self.windows_to_await_rows = self.windows_to_await_rows.saturating_sub(ended);
         }
     }
 
