@@ -13,7 +13,27 @@ pub struct Stride {
     key_bytes: usize,
 }
 
+impl Stride {
+    /// `measured`, unless that is so far off that one odd leaf may be to blame.
+    pub fn toward(self, measured: Stride) -> Stride {
+        let width = measured.width.clamp(self.width.div_ceil(4), self.width.saturating_mul(2));
+        Stride { width, ..measured }
+    }
+
+    pub fn ratio_to(self, other: Stride) -> f64 {
+        self.width as f64 / other.width as f64
+    }
+
+    pub fn leaves_between(self, lower: &[u8], higher: &[u8]) -> f64 {
+        number_of(higher).saturating_sub(number_of(lower)) as f64 / self.width as f64
+    }
+}
+
 impl Page {
+    pub fn has_keys(&self) -> bool {
+        self.leaf().is_some_and(|leaf| leaf.sizes().next().is_some())
+    }
+
     /// Measured on this leaf's rows. It leaves an eighth of each page free for a wrong guess.
     pub fn stride(&self, page_bytes: usize) -> Option<Stride> {
         let mut rows = self.leaf()?.sizes();

@@ -11,6 +11,8 @@ use tidepool_btree::{Link, Position};
 
 /// A tail that has had no new batch for this long is found through its parents again.
 const LIFETIME: Duration = Duration::from_secs(1);
+/// Or for so many times as long as the last one took to come.
+const INTERVALS_AWAITED: u32 = 3;
 /// A new batch comes while rows go into the one before, and stragglers into the one before that.
 const BATCHES_KEPT: usize = 3;
 
@@ -23,6 +25,7 @@ struct Tail {
     links: Vec<Link>,
     end: Option<Key>,
     heard: Moment,
+    lifetime: Duration,
 }
 
 impl Tail {
@@ -37,6 +40,8 @@ impl LeavesAhead {
     /// `page` has been split, and `links` are its pieces.
     pub fn learn(&mut self, page: PageId, mut links: Vec<Link>, end: Option<Key>, now: Moment) {
         let known = self.0.iter().position(|tail| tail.covers(page.tree, &links[0].start));
+        let interval = known.map_or(Duration::ZERO, |index| now - self.0[index].heard);
+        let lifetime = LIFETIME.max(interval * INTERVALS_AWAITED);
         if let Some(Tail { links: mut older, .. }) = known.map(|index| self.0.swap_remove(index))
             && older.last().is_some_and(|last| last.page == page.number)
         {
@@ -44,7 +49,7 @@ impl LeavesAhead {
             older.append(&mut links);
             links = older;
         }
-        self.0.push(Tail { tree: page.tree, links, end, heard: now });
+        self.0.push(Tail { tree: page.tree, links, end, heard: now, lifetime });
     }
 
     #[inline]
@@ -61,6 +66,6 @@ impl LeavesAhead {
     }
 
     pub fn expire(&mut self, now: Moment) {
-        self.0.retain(|tail| now - tail.heard < LIFETIME);
+        self.0.retain(|tail| now - tail.heard < tail.lifetime);
     }
 }

@@ -7,7 +7,8 @@
 //! So a last leaf that many nodes fill quickly is cut into a *batch* of empty leaves, enough for a
 //! fifth of a second. They go to their homes, and every node is told of them. The first, the
 //! middle and the last of a batch stay with the node that made it. When rows reach the first, the *scout*, that
-//! node measures them, and cuts the next batch from the last.
+//! node cuts the next batch from the last. It measures the rows at the scout before, the *gauge*: they come out of
+//! order, so a leaf that has just been reached looks sparser than it will be.
 //!
 //! All those steps are round trips. So on a slow network every time here is stretched, by how long a split takes.
 //!
@@ -17,7 +18,7 @@
 use std::time::Duration;
 
 use tidepool_base::{Key, Moment, PageId};
-use tidepool_btree::{Link, ROOT, Stride};
+use tidepool_btree::{Link, Page, ROOT, Stride};
 
 use crate::config::Placement;
 use crate::message::Message;
@@ -27,12 +28,10 @@ use crate::usage::WINDOW;
 
 /// How long a batch should last. Making the next one must fit into this with time to spare.
 const BATCH_TIME: Duration = Duration::from_millis(200);
-/// How long the scout's rows take to arrive, from the first to the last.
-const FILLING_TIME: Duration = Duration::from_millis(20);
 /// A scout that has had no rows for this long will not get any.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// Those three suit a split that takes up to this long.
-const SPLIT_TIME: Duration = Duration::from_millis(16);
+/// Those two suit a split that takes up to this long.
+const SPLIT_TIME: Duration = Duration::from_millis(20);
 const MOST_STRETCH: f64 = 8.0;
 /// A batch starts this small, and at most doubles once it has been used. So a wrong guess wastes
 /// no more leaves than right ones have filled.
@@ -59,7 +58,7 @@ struct Batch {
     last: PageId,
     next: Plan,
     made: Moment,
-    reached: Option<Moment>,
+    is_reached: bool,
 }
 
 /// What the next batch is to be.
@@ -67,8 +66,8 @@ struct Batch {
 pub struct Plan {
     stride: Stride,
     leaves: usize,
-    /// When the rows reached the scout of the batch before it.
-    previously_reached: Option<Moment>,
+    /// The last scout that rows have reached, and when they did.
+    gauge: Option<(PageId, Moment)>,
     /// How many times [`SPLIT_TIME`] the last splits took, and at least one.
     stretch: f64,
 }
@@ -83,7 +82,10 @@ pub struct Ahead {
 impl Tails {
     /// Whether the page should stay on this node.
     pub fn watches(&self, page: PageId) -> bool {
-        self.0.iter().any(|batch| [batch.scout, batch.middle, batch.last].contains(&page))
+        self.0.iter().any(|batch| {
+            [batch.scout, batch.middle, batch.last].contains(&page)
+                || batch.next.gauge.is_some_and(|(gauge, _)| gauge == page)
+        })
     }
 }
 
@@ -91,15 +93,22 @@ impl Tails {
     /// For the page at `index`, which is about to split: where else to cut it, if it is a busy tail.
     pub fn look_ahead(&mut self, site: &Site, pool: &mut Pool, index: usize) -> Option<Ahead> {
         let id = pool.id(index);
-        let watched = self.0.iter().position(|batch| batch.last == id);
-        let batch = watched.map(|position| self.0.swap_remove(position));
-        let has_rows = |id| {
-            let owned = pool.owned.get(&id);
-            owned.is_some_and(|it| it.contents.page.size_bytes() > site.config.page_bytes / 16)
-        };
+        let ahead = self.plan_batch(site, pool, index);
+        // Its scout stays here during the split, to be the next gauge.
+        self.0.retain_mut(|batch| {
+            batch.is_reached |= batch.last == id;
+            batch.last != id || ahead.is_some()
+        });
+        ahead
+    }
+
+    fn plan_batch(&self, site: &Site, pool: &mut Pool, index: usize) -> Option<Ahead> {
+        let id = pool.id(index);
+        let batch = self.0.iter().find(|batch| batch.last == id);
+        let has_rows = |id| pool.owned.get(&id).is_some_and(|it| it.contents.page.has_keys());
         let is_overtaken = has_rows(id);
-        let was_missed = is_overtaken && batch.as_ref().is_some_and(|it| !has_rows(it.middle));
-        let is_rush = batch.as_ref().is_some_and(|it| site.now - it.made < it.next.stretched(BATCH_TIME));
+        let was_missed = is_overtaken && batch.is_some_and(|it| !has_rows(it.middle));
+        let is_rush = batch.is_some_and(|it| site.now - it.made < it.next.stretched(BATCH_TIME));
         let most_leaves = if is_rush { MOST_LEAVES_IN_A_RUSH } else { MOST_LEAVES };
         let plan = batch.map(|batch| batch.next);
         let contents = &mut pool.owned[index].contents;
@@ -116,9 +125,7 @@ impl Tails {
         }
         let plan = match plan {
             Some(plan) if is_overtaken => {
-                let leaves = most_leaves.clamp(plan.leaves, 2 * plan.leaves);
-                // The time of several batches would pass for that of one.
-                Plan { leaves, previously_reached: plan.previously_reached.filter(|_| crate::knob(3) == 0), ..plan }
+                Plan { leaves: most_leaves.clamp(plan.leaves, 2 * plan.leaves), ..plan }
             }
             Some(plan) => plan,
             None => {
@@ -128,7 +135,7 @@ impl Tails {
                     return None;
                 }
                 let stride = page.stride(site.config.page_bytes)?;
-                Plan { stride, leaves: LEAST_LEAVES, previously_reached: None, stretch: 1.0 }
+                Plan { stride, leaves: LEAST_LEAVES, gauge: None, stretch: 1.0 }
             }
         };
         Some(Ahead { keys: page.keys_ahead(plan.stride, plan.leaves)?, plan, began: site.now })
@@ -152,7 +159,8 @@ impl Tails {
         }
         let [scout, middle, last] =
             [0, empty.len() / 2, empty.len() - 1].map(|index| page_of(&empty[index]));
-        self.0.push(Batch { scout, middle, last, next, made: site.now, reached: None });
+        self.0.retain(|batch| batch.last != id);
+        self.0.push(Batch { scout, middle, last, next, made: site.now, is_reached: false });
 
         let end = pool.owned[&last].contents.page.range.end.clone();
         for &node in site.homes.staying() {
@@ -172,20 +180,12 @@ impl Tails {
                 return false;
             };
             let scout = &scout.contents.page;
-            match batch.reached {
-                None if scout.size_bytes() > site.config.page_bytes / 16 => {
-                    batch.reached = Some(now)
-                }
-                Some(reached) if batch.next.previously_reached != Some(reached) => {
-                    if now - reached >= batch.next.stretched(FILLING_TIME).max(Duration::from_millis(crate::knob(7))) {
-                        let Some(next) = batch.next.adjusted(reached) else { return false };
-                        let stride = scout.stride(site.config.page_bytes).unwrap_or(next.stride);
-                        batch.next = Plan { stride, ..next };
-                        due.push(last);
-                    }
-                }
-                _ => return now - batch.made < batch.next.stretched(PATIENCE),
+            if batch.is_reached || !scout.has_keys() {
+                return now - batch.made < batch.next.stretched(PATIENCE);
             }
+            let Some(next) = batch.next.adjusted(site, pool, scout) else { return false };
+            (batch.next, batch.is_reached) = (Plan { gauge: Some((batch.scout, now)), ..next }, true);
+            due.push(last);
             true
         });
         due.into_iter().for_each(|last| pool.want_split(last));
@@ -195,24 +195,28 @@ impl Tails {
 impl Plan {
     fn after_split(self, took: Duration) -> Plan {
         let stretch = took.div_duration_f64(SPLIT_TIME).max(self.stretch * 0.75);
-        Plan { stretch: stretch.clamp(1.0, MOST_STRETCH.min(crate::knob(3).max(1) as f64)), ..self }
+        Plan { stretch: stretch.clamp(1.0, MOST_STRETCH), ..self }
     }
 
     fn stretched(&self, time: Duration) -> Duration {
         time.mul_f64(self.stretch)
     }
 
-    /// From one scout to the next, the rows have gone through one batch. `None` if that was so slow
-    /// that ordinary splits will do.
-    fn adjusted(self, reached: Moment) -> Option<Plan> {
-        let wanted = self.stretched(BATCH_TIME);
-        let lasted = self.previously_reached.map_or(wanted / 2, |previous| reached - previous);
-        let factor = wanted.div_duration_f64(lasted).min(2.0);
-        let leaves = MOST_LEAVES_IN_A_RUSH.min((self.leaves as f64 * factor) as usize);
-        (leaves >= LEAST_LEAVES).then_some(Plan {
-            leaves,
-            previously_reached: Some(reached),
-            ..self
-        })
+    /// For rows that have just reached `scout`. `None` if they have come so slowly that ordinary splits will do.
+    fn adjusted(self, site: &Site, pool: &Pool, scout: &Page) -> Option<Plan> {
+        let gauge = self.gauge.and_then(|(id, at)| Some((&pool.owned.get(&id)?.contents.page, at)));
+        let (wanted, stride) = match gauge {
+            Some((gauge, reached)) => {
+                let passed = self.stride.leaves_between(&gauge.range.start, &scout.range.start);
+                let measured = gauge.stride(site.config.page_bytes).unwrap_or(self.stride);
+                let times = self.stretched(BATCH_TIME).div_duration_f64(site.now - reached);
+                (passed * times, self.stride.toward(measured))
+            }
+            None => (f64::INFINITY, self.stride),
+        };
+        let (before, narrowing) = (self.leaves as f64, self.stride.ratio_to(stride));
+        let leaves = (wanted.clamp(before / 2.0, before * 2.0) * narrowing) as usize;
+        let leaves = leaves.clamp(LEAST_LEAVES, MOST_LEAVES_IN_A_RUSH);
+        (wanted * narrowing >= LEAST_LEAVES as f64).then_some(Plan { stride, leaves, ..self })
     }
 }

@@ -1,6 +1,7 @@
 //! All nodes insert rising keys. The leaves for them are made before the rows come.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use tidepool_base::TransactionId;
 use tidepool_protocol::Reply;
@@ -71,4 +72,56 @@ fn the_leaves_that_were_not_needed_are_retired() {
 
     cluster.commit(2, (4000..6000).map(|number| put(number, number.into())));
     assert_eq!(cluster.scan(3), Vec::from_iter(0..6000));
+}
+
+/// Offers 16,000 rows a second, each up to `disorder` hops late. Returns the splits of the last three seconds
+/// of six, and how many hops a commit then took on average.
+fn rush_from_afar(hop_millis: u32, disorder: u32) -> (u64, f64) {
+    let mut cluster = Cluster::start(1, |config| {
+        (config.cache.page_bytes, config.cache.busy_tail_writes) = (1024, 1000);
+        config.cache.checkpoint_lag = Duration::from_secs(4);
+    });
+    cluster.spreads_homes = true;
+    cluster.replace(&[], 2..=2 * NODES);
+    let mut numbers = 0u32..;
+    cluster.commit(1, numbers.by_ref().take(500).map(|number| put(number, 0)));
+    cluster.rest();
+    cluster.step_time = Duration::from_millis(hop_millis.into());
+
+    let (mut late, mut running) = (Vec::new(), Vec::new());
+    let mut three_seconds = || {
+        let (splits, mut hops) = (cluster.count(|it| it.cache.splits), 0);
+        for _ in 0..3000 / hop_millis {
+            let step = cluster.steps as u32;
+            let due = |number: u32| step + (number.wrapping_mul(0x9e37_79b9) >> 8) % disorder;
+            late.extend(numbers.by_ref().take(16 * hop_millis as usize).map(|it| (due(it), it)));
+            for (_, number) in late.extract_if(.., |(due, _)| *due == step) {
+                let transaction = cluster.begin(1 + number % (2 * NODES));
+                cluster.submit(transaction, commit([put(number, number.into())]));
+                running.push(transaction);
+            }
+            cluster.step();
+            hops += running.len();
+            running.retain(|&transaction| {
+                let now = cluster.now;
+                let Some(answer) = cluster.node(transaction.node.0).take_reply(now, transaction) else {
+                    return true;
+                };
+                assert_eq!(answer, Ok(Reply::Committed));
+                cluster.end(transaction);
+                false
+            });
+        }
+        (cluster.count(|it| it.cache.splits) - splits, hops as f64 / 48_000.0)
+    };
+    three_seconds();
+    three_seconds()
+}
+
+#[test]
+fn batches_stay_ahead_of_rows_that_come_slowly_or_out_of_order() {
+    for (hop_millis, disorder) in [(2, 30), (10, 8), (20, 2), (50, 3)] {
+        let (splits, hops) = rush_from_afar(hop_millis, disorder);
+        assert!(splits < 60 && hops < 3.5, "{splits} splits, and {hops} hops of {hop_millis} ms");
+    }
 }

@@ -35,6 +35,7 @@ pub struct Cluster {
     pub spreads_homes: bool,
     pub now: Moment,
     pub steps: u64,
+    pub step_time: Duration,
     logs: BTreeMap<Incarnation, Vec<Bytes>>,
     pages: BTreeMap<PageId, (PageVersion, Vec<u8>, u32)>,
     dropped: BTreeSet<TreeId>,
@@ -72,6 +73,7 @@ impl Cluster {
             spreads_homes: false,
             now: Moment::ZERO,
             steps: 0,
+            step_time: STEP,
             logs: BTreeMap::new(),
             pages: BTreeMap::new(),
             dropped: BTreeSet::new(),
@@ -176,7 +178,7 @@ impl Cluster {
     }
 
     pub fn step(&mut self) {
-        (self.now, self.steps) = (self.now + STEP, self.steps + 1);
+        (self.now, self.steps) = (self.now + self.step_time, self.steps + 1);
         let mut frames = std::mem::take(&mut self.held_frames);
         frames.extend(self.slow_frames.extract_if(.., |_| self.slow_link.is_none()));
         let mut commands = std::mem::take(&mut self.held_commands);
