@@ -83,7 +83,3 @@ pub use crate::page_cache::PageCache;
 pub use crate::report::{Counters, HeldPage, HotPage, Obstacle, QueuedRow, Wait};
 pub use crate::shared_copies::SharedCopies;
 pub use crate::waivers::WaiverVotes;
-
-pub static KNOBS: [std::sync::atomic::AtomicU64; 10] = [const { std::sync::atomic::AtomicU64::new(0) }; 10];
-pub const KNOB_NAMES: [&str; 10] = ["nojam", "residence", "nothin", "batch", "interval", "nohurry", "forgo", "filling", "longwait", "spacing"];
-pub fn knob(index: usize) -> u64 { KNOBS[index].load(std::sync::atomic::Ordering::Relaxed) }

@@ -22,7 +22,9 @@ const MAX_GROWTH: usize = 3;
 /// After so many steps to the right among copies, and each time that they have doubled, those above are in doubt.
 const STEPS_BEFORE_DOUBT: usize = 2;
 const MIN_BYTES: usize = 1 << 20;
-/// When there is no room for more copies, one is fetched for so many that are missed.
+/// These lead to some 8 GB of leaves. In larger trees most copies would be used only once (`journal/three-terabytes.md`).
+const MOST_BYTES_ON_SIGHT: usize = 32 << 20;
+/// Beyond that, or when there is no room for more copies, one is fetched for so many that are missed.
 const MISSES_PER_FETCH: u32 = 32;
 
 struct Copy {
@@ -276,7 +278,7 @@ impl Routes {
     /// Whether to do without a copy that is missing. Those that are missed often still get in.
     pub fn forgoes_copy(&self, budget: usize) -> bool {
         self.misses.update(|misses| (misses + 1) % MISSES_PER_FETCH);
-        self.bytes > (if crate::knob(6) > 0 { (crate::knob(6) as usize) << 20 } else { budget - budget / 8 }) && self.misses.get() > 0
+        self.bytes > MOST_BYTES_ON_SIGHT.min(budget - budget / 8) && self.misses.get() > 0
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -184,7 +184,8 @@ impl Tails {
                 return now - batch.made < batch.next.stretched(PATIENCE);
             }
             let Some(next) = batch.next.adjusted(site, pool, scout) else { return false };
-            (batch.next, batch.is_reached) = (Plan { gauge: Some((batch.scout, now)), ..next }, true);
+            (batch.next, batch.is_reached) =
+                (Plan { gauge: Some((batch.scout, now)), ..next }, true);
             due.push(last);
             true
         });

@@ -41,4 +41,3 @@ pub use crate::transport::section::Kind;
 pub use crate::transport::switch::Switch;
 pub use crate::wal::{LoggedWrite, LoggedWrites};
 pub use wal::retention::FeedInquiry;
-pub use tidepool_cache::{KNOBS, KNOB_NAMES, knob};

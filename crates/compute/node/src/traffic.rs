@@ -48,7 +48,7 @@ impl Traffic {
         let operations = self.operations.update(metrics.remote_operations);
         let commits = self.commits.update(metrics.commits);
         self.is_busy = operations >= (shards / 2).max(LEAST_BUSY_OPERATIONS) as f32;
-        self.is_thin = tidepool_cache::knob(2) == 0 && shards >= LEAST_SHARDS_TO_SHARE_A_LOG
+        self.is_thin = shards >= LEAST_SHARDS_TO_SHARE_A_LOG
             && commits <= MOST_THIN_COMMITS.min(MOST_SHARED_COMMITS / shards as f32);
     }
 

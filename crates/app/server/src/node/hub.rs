@@ -349,7 +349,7 @@ impl Hub {
             self.shared.outbox.hold_for_pages(
                 for_pages,
                 tidepool_net::now(),
-                match tidepool_node::knob(9) { 0 => core.shard.page_spacing(), ms => Duration::from_millis(ms) },
+                core.shard.page_spacing(),
             );
         }
         if !for_logs.is_empty() {

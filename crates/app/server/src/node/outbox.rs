@@ -193,7 +193,7 @@ impl Outbox {
     /// When what is waiting must be written, if writes are to be `interval` apart.
     pub fn due(&self, interval: Duration) -> Option<Moment> {
         self.has_output().then(|| {
-            match tidepool_node::knob(5) == 0 && (self.switch.is_hurried() || self.is_log_hurried.load(SeqCst)) {
+            match self.switch.is_hurried() || self.is_log_hurried.load(SeqCst) {
                 true => Moment::ZERO,
                 false => self.last_write() + interval,
             }

@@ -103,7 +103,7 @@ impl Pace {
         let due = outbox.due(hub.vitals.write_interval());
         if rest.is_none() && due.is_none() {
             return;
-        } else if tidepool_node::knob(5) == 0 && hub.core.lock().shard.is_hurried() {
+        } else if hub.core.lock().shard.is_hurried() {
             return outbox.write(tidepool_net::now());
         }
         // Some thread must make a round when the output that has gathered is due.
@@ -184,13 +184,6 @@ impl Pace {
             true => interval.max(FULL_WRITE_INTERVAL.min(worthwhile)),
             false => interval,
         };
-        if hub.index == 0 && let Ok(text) = std::env::var("TIDEPOOL_KNOBS").map(|it| std::fs::read_to_string(it).unwrap_or_default()) {
-            for (name, knob) in tidepool_node::KNOB_NAMES.iter().zip(&tidepool_node::KNOBS) {
-                let value = text.split_whitespace().find_map(|it| it.strip_prefix(name)?.strip_prefix('=')?.parse().ok());
-                knob.store(value.unwrap_or(0), std::sync::atomic::Ordering::Relaxed);
-            }
-        }
-        let write_interval = write_interval.max(Duration::from_micros(tidepool_node::knob(4)));
         hub.vitals.set_pace(is_crowded || self.is_choppy, write_interval);
         if hub.index == 0 {
             hub.shared.outbox.note_crowd(is_crowded);

@@ -104,7 +104,8 @@ fn rush_from_afar(hop_millis: u32, disorder: u32) -> (u64, f64) {
             hops += running.len();
             running.retain(|&transaction| {
                 let now = cluster.now;
-                let Some(answer) = cluster.node(transaction.node.0).take_reply(now, transaction) else {
+                let Some(answer) = cluster.node(transaction.node.0).take_reply(now, transaction)
+                else {
                     return true;
                 };
                 assert_eq!(answer, Ok(Reply::Committed));

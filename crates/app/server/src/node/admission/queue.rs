@@ -271,7 +271,7 @@ impl Queue {
         self.begun_a_second += (f64::from(begun) / seconds - self.begun_a_second) * weight;
         self.usually_running += (self.all.running() - self.usually_running) * weight;
         self.follow_strain(now, strain);
-        self.follow_jam(is_jammed && tidepool_node::knob(0) == 0);
+        self.follow_jam(is_jammed);
         self.all.note_review();
         self.suspects.note_review();
         self.modest_suspects.note_review();
@@ -286,7 +286,6 @@ impl Queue {
             false if self.reviews_since_jam < RESIDENCE_AFTER_A_JAM.1 => RESIDENCE_AFTER_A_JAM.0,
             false => RESIDENCE,
         };
-        let residence = residence.max(Duration::from_millis(tidepool_node::knob(1)));
         let enough = (self.begun_a_second * residence.as_secs_f64()).max(LEAST_LIMIT);
         self.all.limit = enough.max(match strain {
             Strain::Saturated => limit.min(running) * 0.95,
