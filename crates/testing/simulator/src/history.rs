@@ -9,7 +9,7 @@ use tidepool_base::storage::{LogIndex, PageWrite, StorageCommand, StorageEvent, 
 use tidepool_base::{Change, Incarnation, Timestamp, TransactionId, TreeId};
 use tidepool_txn::{Commit, EngineError, LockedRow, Premise, Reply, Request, RowKey, WaitPolicy};
 
-use crate::time::{NEVER, Time, seconds};
+use crate::time::{NEVER, Time, millis, seconds};
 
 #[derive(Default)]
 pub struct History {
@@ -22,13 +22,23 @@ pub struct History {
     pub full_disks: Vec<(usize, Range<Time>)>,
     /// The stores that have crashed, from then until they served again.
     pub dead_stores: Vec<(usize, Range<Time>)>,
-    /// When some node was slow throughout.
-    pub slow_spells: Vec<std::ops::Range<Time>>,
+    /// The stores that have been paused or cut off, and when that began and ended.
+    pub silent_stores: Vec<(usize, Range<Time>)>,
+    pub slow_spells: Vec<SlowSpell>,
     /// When each node was told to leave.
     pub leaving: BTreeMap<Incarnation, Time>,
     pub evicted: BTreeMap<Incarnation, Time>,
     /// When each transaction was last seen to wait for a lock.
     pub seen_waiting: BTreeMap<TransactionId, Time>,
+}
+
+/// A time throughout which one node was slow.
+pub struct SlowSpell {
+    pub process: usize,
+    pub shards: Vec<Incarnation>,
+    pub time: Range<Time>,
+    /// What other nodes sent to it meanwhile, and when.
+    pub frames: Vec<(Time, Bytes)>,
 }
 
 /// One transaction, as its client saw it.
@@ -141,14 +151,18 @@ impl History {
             .flat_map(|attempt| attempt.calls.iter().map(move |call| (attempt, call)))
     }
 
-    /// Whether two stores are full, or one is and another is dead, or that was so lately
+    /// Whether two stores are full, or one is and another is away, or that was so lately
     /// that a node may not know better.
     pub fn lacks_space(&self, at: Time) -> bool {
         let is_recent =
             |time: &Range<Time>| time.start < at && at.saturating_sub(seconds(2)) < time.end;
         let full = || self.full_disks.iter().filter(|(_, time)| is_recent(time)).map(|it| it.0);
         let dead = || self.dead_stores.iter().filter(|(_, time)| is_recent(time)).map(|it| it.0);
-        full().any(|one| full().chain(dead()).any(|other| one != other))
+        // Nodes give a store a second, which may have begun just before it fell silent.
+        let is_long = |time: &Range<Time>| time.end.min(at) - time.start > millis(900);
+        let silences = self.silent_stores.iter();
+        let silent = silences.filter(|(_, time)| is_recent(time) && is_long(time)).map(|it| it.0);
+        full().any(|one| full().chain(dead()).chain(silent.clone()).any(|other| one != other))
     }
 
     pub fn log(&mut self, log: Incarnation) -> &mut Log {

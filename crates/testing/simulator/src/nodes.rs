@@ -217,11 +217,13 @@ impl World {
         match output {
             Output::Send(to, packet) => self.send(here, to, packet),
             Output::ToPeer { from, to, frame } => {
-                self.send(
-                    here,
-                    Place::Node(self.membership.process_of(to)),
-                    Packet::Peer { from, to, frame },
-                );
+                let (now, receiver) = (self.now(), self.membership.process_of(to));
+                for spell in &mut self.history.slow_spells {
+                    if spell.process == receiver && spell.time.contains(&now) {
+                        spell.frames.push((now, frame.clone()));
+                    }
+                }
+                self.send(here, Place::Node(receiver), Packet::Peer { from, to, frame });
             }
             Output::Ready(tidepool_txn::POST_BELL) => {
                 let wakers = self.sql.post_wakers.iter().filter(|it| Place::Node(it.0.0) == here);

@@ -7,6 +7,7 @@ use tidepool_base::control::{Duty, Slowness};
 use crate::check::{Verdict, require};
 use crate::director::Director;
 use crate::faults::Saboteur;
+use crate::history::SlowSpell;
 use crate::network::{Place, Route};
 use crate::program::process_of;
 use crate::shape::Stack;
@@ -56,8 +57,11 @@ impl Saboteur {
             return self.demote_at_will(victim).await;
         }
         let end = self.world.now() + self.random.millis(1500..=3000);
-        let spell = self.world.now()..end;
-        self.world.with(|world| world.history.slow_spells.push(spell));
+        self.world.with(|world| {
+            let shards = world.nodes[victim].shards().iter().map(|it| it.incarnation()).collect();
+            let (time, frames) = (world.now()..end, Vec::new());
+            world.history.slow_spells.push(SlowSpell { process: victim, shards, time, frames });
+        });
         if self.random.percent(50) {
             self.world.with(|world| world.set_distance(victim, ONE_WAY));
             self.world.sleep(end - self.world.now()).await;

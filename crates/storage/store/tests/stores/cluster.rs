@@ -275,10 +275,10 @@ impl Cluster {
         self.await_ready();
     }
 
-    /// To how many it sends frames in the next second.
+    /// To how many it sends frames in the next 20 s, which outlast the silences that stores wait out.
     pub fn addressees(&mut self, from: Party) -> usize {
         self.wires.clear();
-        self.run(1000);
+        self.run(20_000);
         self.wires.keys().filter(|wire| wire.0 == from).count()
     }
 

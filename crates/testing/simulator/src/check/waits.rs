@@ -3,18 +3,21 @@
 //! The one exception is by design: a reader waits for a commit that its snapshot includes, and a
 //! SERIALIZABLE commit takes time in proportion to the pages that it read.
 
-use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
+use tidepool_node::LiveShard;
 use tidepool_txn::{Commit, Request, RowKey, WaitPolicy};
 
 use super::{Verdict, require};
-use crate::history::{Attempt, Brief, Call, History};
+use crate::history::{Attempt, Brief, Call, History, SlowSpell};
 use crate::time::{NEVER, Time, millis};
 
 /// Dozens of the slowest messages and syncs, and yet less than a client may idle while it holds a
 /// lock, or than a store may be away.
 const LONGEST_WAIT: Duration = millis(1200);
+/// A round trip to a slow node, and one of that node to the stores.
+const SLOW_TRIP: Duration = millis(150);
 
 pub fn check(history: &History) -> Verdict {
     let is_fair = |answered| answered != NEVER && answered < history.fair_until;
@@ -27,16 +30,9 @@ pub fn check(history: &History) -> Verdict {
             | Request::Commit(_) => call.cancelled.unwrap_or(call.answered),
             _ => call.asked,
         };
-        // A scan may make any number of trips to a node that is slow.
-        let overlap = |spell: &Range<Time>| {
-            call.answered.clamp(spell.start, spell.end) - since.clamp(spell.start, spell.end)
-        };
-        let slowed: Duration = match call.request {
-            Request::Scan(_) => history.slow_spells.iter().map(overlap).sum(),
-            _ => Duration::ZERO,
-        };
         require!(
-            call.answered - since < LONGEST_WAIT + slowed
+            call.answered - since < LONGEST_WAIT
+                || call.answered - since < LONGEST_WAIT + slow_trips(history, attempt, call)
                 || call.answered - validations_end(history, call) < LONGEST_WAIT,
             "wait",
             call.answered,
@@ -46,6 +42,27 @@ pub fn check(history: &History) -> Verdict {
         );
     }
     Ok(())
+}
+
+/// What slow nodes may have cost a scan, which can make any number of trips to one.
+fn slow_trips(history: &History, attempt: &Attempt, call: &Call) -> Duration {
+    let name = format!("transaction: {},", attempt.id);
+    let is_trip = |(sent, frame): &&(Time, Bytes)| {
+        (call.asked..call.answered).contains(sent)
+            && LiveShard::describe_frame(frame).any(|message| message.contains(&name))
+    };
+    let cost = |SlowSpell { shards, time, frames, .. }: &SlowSpell| {
+        let within = |moment: Time| moment.clamp(time.start, time.end);
+        let overlap = within(call.answered) - within(call.asked);
+        match shards.contains(&attempt.id.node) {
+            true => overlap,
+            false => overlap.min(SLOW_TRIP * frames.iter().filter(is_trip).count() as u32),
+        }
+    };
+    match call.request {
+        Request::Scan(_) => history.slow_spells.iter().map(cost).sum(),
+        _ => Duration::ZERO,
+    }
 }
 
 /// When the last SERIALIZABLE commit ended that wrote a row which the read asked for.

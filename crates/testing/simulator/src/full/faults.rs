@@ -82,6 +82,12 @@ impl Saboteur {
             note!(world, "FAULT {fault:?} of store{store}");
             world.stores[store].is_harmed |= is_exclusive;
         });
+        let silence = matches!(fault, StoreFault::Pause | StoreFault::Cut).then(|| {
+            self.world.with(|world| {
+                world.history.silent_stores.push((store, world.now()..NEVER));
+                world.history.silent_stores.len() - 1
+            })
+        });
         match fault {
             StoreFault::Crash => self.crash_stores(&[store]).await,
             StoreFault::CrashTwo => {
@@ -131,6 +137,9 @@ impl Saboteur {
                 self.world.sleep(self.random.millis(1..=2000)).await;
                 self.replace_disks(store, backup).await;
             }
+        }
+        if let Some(spell) = silence {
+            self.world.with(|world| world.history.silent_stores[spell].1.end = world.now());
         }
         if is_exclusive {
             self.await_recovery(store).await;

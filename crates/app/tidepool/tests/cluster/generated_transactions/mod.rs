@@ -33,6 +33,7 @@ enum Who {
 
 struct Play {
     seed: u64,
+    forces_workers: bool,
     statements: Statements,
     /// For each of [`Who`], a connection to tidepool and one to PostgreSQL.
     clients: [[RawClient; 2]; 3],
@@ -59,13 +60,13 @@ fn connect(port: u16, user: &str, seed: u64) -> RawClient {
 }
 
 impl Play {
-    fn new(seed: u64, cluster: &Cluster, postgres: &Postgres) -> Play {
+    fn new(seed: u64, forces_workers: bool, cluster: &Cluster, postgres: &Postgres) -> Play {
         let clients = [0, 1, 2].map(|node| {
             [(cluster.port(node), "tidepool"), (postgres.port(), "postgres")]
                 .map(|(port, user)| connect(port, user, seed))
         });
         let statements = Statements::new(SmallRng::seed_from_u64(seed));
-        let mut play = Play { seed, statements, clients, story: Vec::new() };
+        let mut play = Play { seed, forces_workers, statements, clients, story: Vec::new() };
         play.both(Who::Batch, &format!("CREATE SCHEMA s{seed}; {SCHEMA}"));
         play
     }
@@ -106,7 +107,8 @@ impl Play {
 
     fn set_memory(&mut self, who: Who) {
         let memory = [0, 1, 4, 8, 16, 32, 64].choose(&mut self.statements.random).unwrap();
-        let has_workers = if [1, 8, 64].contains(memory) { "on" } else { "off" };
+        let has_workers =
+            if self.forces_workers && [1, 8, 64].contains(memory) { "on" } else { "off" };
         let sql = format!(
             "SET tidepool.transaction_memory = '{memory}kB'; SET debug_parallel_query = {has_workers}"
         );
@@ -275,8 +277,8 @@ fn beside(mut chore: impl FnMut() + Send, work: impl FnOnce()) {
     });
 }
 
-fn play(seed: u64, cluster: &Cluster, postgres: &Postgres) {
-    let mut play = Play::new(seed, cluster, postgres);
+fn play(seed: u64, forces_workers: bool, cluster: &Cluster, postgres: &Postgres) {
+    let mut play = Play::new(seed, forces_workers, cluster, postgres);
     let mut watcher = connect(cluster.port(1 + seed as u16 % 2), "tidepool", seed);
     let watch = move || {
         let lowest = watcher.query("SELECT lowest_level()").lines();
@@ -285,9 +287,18 @@ fn play(seed: u64, cluster: &Cluster, postgres: &Postgres) {
     beside(watch, || (0..TRANSACTIONS).for_each(|_| play.transaction()));
 }
 
-/// `TIDEPOOL_SEEDS`, such as `100..200`, asks for others.
 #[test]
 fn random_large_transactions_come_out_as_on_postgres() {
+    play_all_seeds(false);
+}
+
+#[test]
+fn so_do_those_in_which_workers_take_turns_with_their_leader() {
+    play_all_seeds(true);
+}
+
+/// `TIDEPOOL_SEEDS`, such as `100..200`, asks for others.
+fn play_all_seeds(forces_workers: bool) {
     const THREADS: usize = 3;
     let seeds = std::env::var("TIDEPOOL_SEEDS").map_or(0..24, |range| {
         let (first, end) = range.split_once("..").expect("a range");
@@ -305,7 +316,7 @@ fn random_large_transactions_come_out_as_on_postgres() {
         std::thread::scope(|threads| {
             for first in 0..THREADS {
                 let share = seeds.clone().skip(first).step_by(THREADS);
-                threads.spawn(move || share.for_each(|seed| play(seed, cluster, postgres)));
+                threads.spawn(move || share.for_each(|seed| play(seed, forces_workers, cluster, postgres)));
             }
         });
     });

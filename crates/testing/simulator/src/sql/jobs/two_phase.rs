@@ -123,9 +123,11 @@ impl Client {
                 return Ok(());
             }
             other.expected = &["55P03"];
-            // As in PostgreSQL, NOWAIT on a row still queues behind DDL, which may be waiting for this very transaction.
-            other.query("set lock_timeout = 100").await?;
             let lock = locks[other.random.between(0..=locks.len() - 1)].clone();
+            // As in PostgreSQL, NOWAIT on a row still queues behind DDL, which may be waiting for this very transaction.
+            // It outwaits DDL that has a timeout, and so misses the row only where no newcomer could reach it.
+            let patience = if lock.to_string().ends_with("nowait") { 400 } else { 100 };
+            other.query(format!("set lock_timeout = {patience}")).await?;
             other.run_all(&["begin".into(), lock, "rollback".into()]).await?;
             other.require(false, "prepared", || format!("{name} has lost a lock"));
             Ok(())
