@@ -126,10 +126,15 @@ impl Sessions {
         let ([left], [right], None, None) =
             (&theirs.results[..], &ours.results[..], &theirs.sqlstate, &ours.sqlstate)
         else {
-            return Ok(matches!(latitude, Latitude::Any));
+            return Ok(match latitude {
+                Latitude::Success => theirs.sqlstate.is_some() && ours.sqlstate.is_none(),
+                _ => matches!(latitude, Latitude::Any),
+            });
         };
         Ok(match latitude {
             Latitude::Any => true,
+            Latitude::Success => false,
+            Latitude::Types => left.rows == right.rows,
             _ if left.columns != right.columns => false,
             Latitude::Rows => !right.rows.is_empty(),
             Latitude::Columns(free) => rules::without(left, free) == rules::without(right, free),

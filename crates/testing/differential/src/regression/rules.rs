@@ -10,10 +10,14 @@ pub struct Rule {
     pattern: Regex,
 }
 
-/// Except with `Any`, both servers must succeed, and give the same columns.
+/// Except with the first three, both servers must succeed, and give the same columns.
 pub enum Latitude {
     /// Only for statements that are named by their lines.
     Any,
+    /// Only tidepool succeeds.
+    Success,
+    /// The same rows, in columns of other types.
+    Types,
     /// Any rows, but some.
     Rows,
     /// The same rows, except in these columns.
@@ -31,6 +35,8 @@ impl Rule {
                 continue;
             };
             let (latitude, pattern) = match line.split_once(" of ") {
+                Some(("the success", pattern)) => (Latitude::Success, pattern),
+                Some(("the types", pattern)) => (Latitude::Types, pattern),
                 Some(("the rows", pattern)) => (Latitude::Rows, pattern),
                 Some(("the wording", pattern)) => (Latitude::Wording, pattern),
                 Some((columns, pattern)) => {

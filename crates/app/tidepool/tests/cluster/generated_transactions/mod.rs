@@ -316,7 +316,9 @@ fn play_all_seeds(forces_workers: bool) {
         std::thread::scope(|threads| {
             for first in 0..THREADS {
                 let share = seeds.clone().skip(first).step_by(THREADS);
-                threads.spawn(move || share.for_each(|seed| play(seed, forces_workers, cluster, postgres)));
+                threads.spawn(move || {
+                    share.for_each(|seed| play(seed, forces_workers, cluster, postgres))
+                });
             }
         });
     });
