@@ -72,7 +72,7 @@ pub struct StoreOptions {
     pub index_mib: NonZeroUsize,
     /// How much a second to copy from other stores while the cluster is at work, to catch up, heal or
     /// rebalance; lower it if commits feel it
-    #[arg(long, env = "TIDEPOOL_CATCH_UP_MIB", default_value = "200")]
+    #[arg(long, env = "TIDEPOOL_CATCH_UP_MIB", default_value = "256")]
     pub catch_up_mib: std::num::NonZeroU32,
     /// Open files of format 3 even where their last records could be a value that a hostile client
     /// stored. It is needed at most once, and the store says when

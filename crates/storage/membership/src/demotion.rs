@@ -41,6 +41,8 @@ struct Case {
 #[derive(PartialEq, Eq)]
 enum Pace {
     Prompt,
+    /// Slower than the others, but not by enough to be demoted for it.
+    Tolerable,
     Unclear,
     Slow(Slowness),
 }
@@ -73,8 +75,8 @@ impl Demotions {
                 }
                 // So that a node which is slow by fits and starts is caught too.
                 (_, false) => case.evidence = case.evidence.saturating_sub(elapsed),
-                (Pace::Prompt, true) => {
-                    case.evidence += elapsed;
+                (pace @ (Pace::Prompt | Pace::Tolerable), true) => {
+                    case.evidence += if pace == Pace::Prompt { elapsed } else { elapsed / 2 };
                     due.extend((case.evidence >= case.term).then_some((None, member.incarnation)));
                 }
                 (Pace::Unclear, true) => case.evidence = case.evidence.saturating_sub(elapsed),
@@ -154,8 +156,10 @@ impl<'a> Field<'a> {
             })
         } else if loss >= most_loss {
             Pace::Slow(Slowness::Loss { per_mille: own.loss_per_mille })
-        } else if time > most_time / 2 || loss > most_loss / 2 {
+        } else if loss > most_loss / 2 {
             Pace::Unclear
+        } else if time > most_time / 2 {
+            Pace::Tolerable
         } else {
             Pace::Prompt
         })
@@ -196,6 +200,7 @@ mod tests {
         demotions: Demotions,
         /// In milliseconds: lag, ran and waited.
         strain: fn(u32) -> [u64; 3],
+        slow_by: Duration,
         /// From one node to another.
         loss_per_mille: fn(u32, u32) -> u16,
     }
@@ -208,16 +213,17 @@ mod tests {
                 state,
                 demotions,
                 strain: |_| [0; 3],
+                slow_by: Duration::from_millis(50),
                 loss_per_mille: |_, _| 0,
             };
             cluster.run(1000, &[]);
             cluster
         }
 
-        /// The `slow` nodes each add 50 ms to their links. Returns who is demoted at the end.
+        /// The `slow` nodes each add `slow_by` to their links. Returns who is demoted at the end.
         fn run(&mut self, millis: u64, slow: &[u32]) -> Vec<u32> {
             let delay =
-                |node: Incarnation| Duration::from_millis(50) * slow.contains(&node.0).into();
+                |node: Incarnation| self.slow_by * slow.contains(&node.0).into();
             for _ in 0..millis / 50 {
                 self.now += Duration::from_millis(50);
                 let (view, mut reports) = (&self.state.view, Reports::default());
@@ -248,6 +254,15 @@ mod tests {
             assert_eq!(cluster.run(term, &[]), [1]);
             assert_eq!(cluster.run(1200, &[]), [0; 0]);
         }
+    }
+
+    #[test]
+    fn a_node_that_would_not_be_demoted_does_not_stay_so() {
+        let mut cluster = Cluster::of(3);
+        assert_eq!(cluster.run(1100, &[1]), [1]);
+        cluster.slow_by = Duration::from_millis(7);
+        assert_eq!(cluster.run(6000, &[1]), [1]);
+        assert_eq!(cluster.run(3000, &[1]), [0; 0]);
     }
 
     #[test]

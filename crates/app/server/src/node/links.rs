@@ -77,6 +77,7 @@ impl Links {
             after_each();
             // The first thread ticks the switch for them all, and a queue of transactions moves by ticks.
             if self.hub.index > 0 && self.hub.vitals.demand.lock().queued == 0 {
+                ticker.follow(*self.hub.vitals.load.lock());
                 self.hub.doze(IDLE_TICK).await;
             }
         }

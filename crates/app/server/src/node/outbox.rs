@@ -98,13 +98,10 @@ impl Outbox {
 
     /// What the switch knows of each peer, and what its link does.
     pub fn peer_reports(&self) -> Vec<PeerReport> {
-        let (mut reports, local) =
-            (self.switch.peer_reports(), self.switch.latest_incarnation().unwrap_or_default());
-        for report in &mut reports {
-            let port =
-                self.state.lock().outlets.existing_port(Route::Peer { local, remote: report.peer });
-            report.loss_per_mille = port.map_or(0, |port| port.loss_per_mille());
-        }
+        let mut reports = self.switch.peer_reports();
+        let ports = self.state.lock().outlets.ports_for_peers_and_logs();
+        let losses = Vec::from_iter(ports.iter().map(|(route, it)| (*route, it.loss_per_mille())));
+        reports.iter_mut().for_each(|it| it.loss_per_mille = relay::loss_towards(it.peer, &losses));
         reports
     }
 

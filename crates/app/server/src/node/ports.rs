@@ -85,6 +85,11 @@ impl Outlets {
         self.known.get(&route).map(|(port, _)| port.clone())
     }
 
+    pub fn ports_for_peers_and_logs(&self) -> Vec<(Route, Arc<Port>)> {
+        let wanted = self.known.iter().filter(|it| !matches!(it.0, Route::SharedPages { .. }));
+        wanted.map(|(route, (port, _))| (*route, port.clone())).collect()
+    }
+
     /// A link is closed when its port has been let go.
     pub fn retain(&mut self, is_wanted: impl Fn(Route) -> bool) {
         self.known.retain(|&route, _| is_wanted(route));

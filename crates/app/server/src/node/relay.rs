@@ -88,6 +88,25 @@ pub(super) fn route(local: Incarnation, view: &View) -> Option<Route> {
     Some(Route::Relay { local, via: view.staying_shards().next()? })
 }
 
+/// How many in a thousand of a node's packets for `peer` are lost, given that of each of its links.
+///
+/// Beside the relay, direct links carry too little to be judged. Losses on the way to the relay concern only
+/// the node that runs it, unless this node's logs have them too.
+pub(super) fn loss_towards(peer: Incarnation, losses: &[(Route, u16)]) -> u16 {
+    let (mut to_peer, mut to_relay, mut to_logs) = (0, 0, 0);
+    for &(route, loss) in losses {
+        match route {
+            Route::Peer { remote, .. } | Route::Relay { via: remote, .. } if remote == peer => {
+                to_peer = loss.max(to_peer)
+            }
+            Route::Relay { .. } => to_relay = loss,
+            Route::Logs { .. } => to_logs = loss.max(to_logs),
+            _ => {}
+        }
+    }
+    to_peer.max(to_relay.min(to_logs))
+}
+
 pub(super) fn start() -> std::io::Result<Callers> {
     let (callers, mut links) = mpsc::channel(128);
     thread::Builder::new().name("relay".to_owned()).spawn(move || {
@@ -147,6 +166,17 @@ impl Relay {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn losses_on_the_way_to_the_relay_are_laid_at_the_right_end() {
+        let (local, via) = (Incarnation(3), Incarnation(1));
+        let reported = |(to_relay, to_logs)| {
+            let logs = Route::Logs { local, store: tidepool_base::StoreId(0) };
+            let losses = [(Route::Relay { local, via }, to_relay), (logs, to_logs)];
+            [1, 2].map(|peer| loss_towards(Incarnation(peer), &losses))
+        };
+        assert_eq!([(50, 48), (50, 0), (0, 50)].map(reported), [[50, 48], [50, 0], [0, 0]]);
+    }
 
     #[test]
     fn the_relay_is_used_while_a_crowded_node_writes_to_many_peers() {

@@ -22,8 +22,9 @@ const RETRY: Duration = Duration::from_millis(400);
 const MAX_SLOWNESS: u32 = 4;
 /// Copying makes way for the nodes for this long after one has sent data.
 const BUSY: Duration = Duration::from_millis(100);
-/// A copy that has fallen behind its pace may make up for this much time at once.
-const MAX_BURST: Duration = Duration::from_millis(20);
+/// A copy that has fallen behind its pace may make up for this much time at once. After each rest it loses
+/// a tick, and the time that its source takes to read.
+const MAX_BURST: Duration = Duration::from_millis(80);
 /// For one sweep. Once all together have twice as many, each has only one.
 const MAX_PENDING: usize = 6;
 
