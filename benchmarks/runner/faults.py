@@ -26,7 +26,7 @@ SIGNALS = {"kill": signal.SIGKILL, "term": signal.SIGTERM, "pause": signal.SIGST
 OF_LINKS = ["delay", "lose", "cut", "flap", "silence"]
 OF_PROCESSES = [*SIGNALS, *OF_LINKS, "stutter", "crashloop", "wipe", "swap", "restart"]
 OF_NEIGHBOURS = ["login", "flood", "hog"]
-ACTIONS = [*OF_PROCESSES, *OF_NEIGHBOURS, "heal", "roll", "churn", "backup", "follow", "add", "forget"]
+ACTIONS = [*OF_PROCESSES, *OF_NEIGHBOURS, "heal", "roll", "churn", "backup", "follow", "add", "forget", "time"]
 COUNT, DUTY_CYCLE = r"[1-9]\d*", r"[1-9]\d*/[1-9]\d*"
 # What must follow these actions, as a pattern and as an example. The others take only a target.
 FORMS = {
@@ -178,6 +178,7 @@ class Faults:
             "backup": ("backup complete", lambda: self.back_up(target == "follow")),
             "follow": ("", lambda: self.notes.append(self.follow(target))),
             "add": ("stores added", self.add_stores),
+            "time": ("", self.time_copies),
         }
         if action in whole:
             self.in_background(*whole[action])
@@ -231,6 +232,20 @@ class Faults:
 
     def flood(self, clients: int, seconds: int) -> None:
         self.notes.append(f"the flood's seconds: {neighbours.flood(self.trial, clients, seconds)}")
+
+    def time_copies(self) -> None:
+        """Notes how fast each store copied the middle eight tenths of what it did."""
+        samples: dict[int, list[tuple[float, float]]] = {}
+        while not self.is_over.wait(0.1):
+            for (_, pid, name), value in self.cluster.metrics().items():
+                if name == 'store_copied_bytes_total{lane="pages"}':
+                    samples.setdefault(pid, []).append((time.monotonic(), value / 2**20))
+        for series in samples.values():
+            before, mib = series[0][1], series[-1][1] - series[0][1]
+            if mib >= 100:
+                first, last = (next(it for it in series if it[1] - before >= mib * share) for share in (0.1, 0.9))
+                pace = (last[1] - first[1]) / max(0.1, last[0] - first[0])
+                self.notes.append(f"a store copied {mib:.0f} MiB at {pace:.0f} MiB/s")
 
     def end(self, process: Process, how: signal.Signals) -> None:
         os.kill(process["pid"], how)
