@@ -5,6 +5,7 @@
 //! and then, it may not. So the patience grows with the delays that *most* members have had lately, which a few
 //! bad nodes can't bring about. It also grows for one member while many of its own renewals are late.
 //! A demoted one has all there is: it is known to be slow, and its silence costs the others less than a recovery would.
+//! So has one that has lately reported a queue of its own threads for cores, since its renewals stand in that queue too.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use std::time::Duration;
 use tidepool_base::control::View;
 use tidepool_base::{Incarnation, Moment};
 
+use crate::reports::Strain;
 use crate::timing::{EXPIRY_SPREAD, LONGEST_PATIENCE, RENEWAL_GAP};
 
 /// A longer gap between two ticks means that this process was not listening.
@@ -25,6 +27,10 @@ const FIRST_DELAY: Duration = Duration::from_millis(40);
 const JITTER: Duration = Duration::from_millis(5);
 /// So a member whose every other renewal is late gets the longest patience, and one stall gets it no more.
 const UNSTEADY_TAIL: u32 = 75;
+/// So many threads that wait for a core at once, on average, and so many times those that run, are a queue.
+const QUEUE_FOR_CORES: (Duration, u32) = (Duration::from_secs(3), 4);
+/// It comes back without warning, whenever an epoch or a large statement wakes them all.
+const QUEUE_MEMORY: Duration = Duration::from_secs(20);
 
 pub(crate) struct Silences {
     /// A shorter one never costs a node its membership.
@@ -46,6 +52,8 @@ struct Attendance {
     /// The mean delay of its last renewals, of which none counts for more than [`FIRST_DELAY`].
     unsteadiness: Duration,
     is_demoted: bool,
+    /// In terms of `listened`.
+    lacks_cores_until: Duration,
 }
 
 impl Silences {
@@ -78,13 +86,14 @@ impl Silences {
                 delay,
                 unsteadiness: Duration::ZERO,
                 is_demoted: false,
+                lacks_cores_until: Duration::ZERO,
             };
             self.members.entry(member.incarnation).or_insert(newcomer).is_demoted =
                 member.is_demoted();
         }
     }
 
-    pub fn handle_renewal(&mut self, now: Moment, incarnation: Incarnation) {
+    pub fn handle_renewal(&mut self, now: Moment, incarnation: Incarnation, strain: Strain) {
         let Some(member) = self.members.get_mut(&incarnation) else { return };
         let gap = now - member.last_renewal.replace(now).unwrap_or(now);
         let delay = gap.saturating_sub(RENEWAL_GAP);
@@ -93,6 +102,9 @@ impl Silences {
         let memory = if counted > member.unsteadiness { 16 } else { 64 };
         member.unsteadiness = (member.unsteadiness * (memory - 1) + counted) / memory;
         member.heard = self.listened;
+        if strain.waited >= QUEUE_FOR_CORES.0 && strain.waited / QUEUE_FOR_CORES.1 > strain.ran {
+            member.lacks_cores_until = self.listened + QUEUE_MEMORY;
+        }
     }
 
     /// Since its last renewal.
@@ -101,7 +113,8 @@ impl Silences {
     }
 
     pub fn patience_with(&self, incarnation: Incarnation) -> Duration {
-        let own = self.members.get(&incarnation).map(|it| match it.is_demoted {
+        let is_slow = |it: &Attendance| it.is_demoted || self.listened < it.lacks_cores_until;
+        let own = self.members.get(&incarnation).map(|it| match is_slow(it) {
             true => LONGEST_PATIENCE,
             false => it.unsteadiness * UNSTEADY_TAIL,
         });
@@ -135,5 +148,29 @@ impl Silences {
     pub fn are_most_missing(&self) -> bool {
         let missing = self.members.keys().filter(|&&it| self.of(it) >= self.tolerated / 2);
         missing.count() > self.members.len() / 2
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::State;
+    use crate::timing::TOLERATED_SILENCE;
+
+    #[test]
+    fn a_queue_for_cores_earns_a_node_patience_for_a_while() {
+        let mut silences = Silences::new(TOLERATED_SILENCE);
+        silences.follow(&State::of_nodes(3).view);
+        for (node, millis) in [(1, [300, 20_000]), (2, [8000, 8000]), (3, [50, 900])] {
+            let [ran, waited] = millis.map(Duration::from_millis);
+            let strain = Strain { lag: Duration::ZERO, ran, waited };
+            silences.handle_renewal(Moment::ZERO, Incarnation(node), strain);
+        }
+        let spared = |it: &Silences| [1, 2, 3].map(|n| it.patience_with(Incarnation(n)) > it.patience());
+        assert_eq!(spared(&silences), [true, false, false]);
+        for tick in 0..=500 {
+            silences.handle_tick(Moment::ZERO + LONGEST_TICK * tick);
+        }
+        assert_eq!(spared(&silences), [false; 3]);
     }
 }
