@@ -75,3 +75,28 @@ With hot rows, 30 ms took the model in `admission/tests.rs` down to 27,200 a sec
 ## Other programs on the cores
 
 Still missed. On four busy cores, three pinned nodes kept 42% of their rate, and five unpinned ones 65%. [Unpinning 24](overload.md#other-programs-on-the-cores) had gained little, so nothing was changed.
+
+Then each remedy took its turn for 3 s within one run: 24 nodes, 2,400 clients, and real-time programs that take each core for 20 ms in 60. Compilers had about five more of the 32 cores,
+so few were ever idle. Single readings, which differ by a fifth from run to run. None was kept. The branch `faults-trials` has the code.
+
+| | Thousands a second | Without the remedy, in that run |
+|---|---|---|
+| No admission limits | 38 | 39, and 103 without the hogs |
+| Nor the relay | 35 | 39 |
+| Nor the relay, and a thread that looks each millisecond moves a stalled shard or log to its own core | 39 | 39 |
+| Three such threads, pinned apart; the shard goes home after 20 ms | 48 | 43, and 128 without the hogs |
+| Unpinned shards | 37 | 43 |
+| The watchdog does *not* stand in | 32 | 39 |
+| Hogs of ordinary priority, and slices of 0.5 ms for the shards | 66 | 63 |
+
+A transfer waited 2 ms for admission, 13 for its log and 29 for its whole commit. Shards waited for a core half of the time. The watchdogs waited three tenths of it, though they are
+not pinned and have short slices: with no idle core, the kernel wakes a thread behind a hog. A mover might do better on a host with idle cores. The one run meant to show that failed by a mistake in its script.
+A fixed number of clients then bounds the rate, since each of a transfer's threads in turn may be away.
+
+## Tests that paused a process
+
+When the shell that launched the tests exits, their process group is orphaned. A small script showed what follows here: the stopped child died of SIGHUP, and its running sibling and its parent did not.
+Under `nohup` alone it was resumed instead. In a process group of its own it stayed stopped. The test bed and the audit now start such programs in a group whose leader ends them with the test.
+
+Of the two tests that had failed when one node alone is starved, one failed again beside 15 busy loops in its scheduling group and 15 outside, on four cores. That node answered in 48 ms and was
+demoted, as it should be, and a demoted node refuses the test's clients. The test was left as it is.

@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 467: 438 fixed, 9 refused, 7 left, 13 no bug.
+Of 470: 441 fixed, 9 refused, 7 left, 13 no bug.
 
 ## backups
 
@@ -157,6 +157,7 @@ Of 467: 438 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [A client that stopped reading kept its locks, and could not be ended](stalled-client-could-not-be-ended.md) | fixed |
 | stop | [A log file on a stalled disk blocked its process](stalled-log-file-blocks-a-process.md) | fixed |
 | stop | [A standard error that no one read hung every login](stalled-log-hung-logins.md) | fixed |
+| stop | [Nodes of many threads never started on a starved host](starved-threads-never-start.md) | fixed |
 | stop | [A store that ran out of descriptors exited](store-exited-without-a-descriptor.md) | fixed |
 | stop | [A cluster whose members never changed ran out of timestamps](timestamps-of-an-epoch-run-out.md) | fixed |
 | stop | [A text of millions of tokens took a gigabyte before it was refused](tokens-were-counted-too-late.md) | fixed |
@@ -167,7 +168,9 @@ Of 467: 438 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [The check of an XML value ran past its timeout](xml-check-ignored-the-timeout.md) | fixed |
 | promise | [A connection that held one advisory lock leaked every other key](advisory-locks-leaked.md) | fixed |
 | promise | [With a CACHE, 192 shards queued for seconds at a sequence's counter](blocks-too-small-for-their-queue.md) | fixed |
+| promise | [A demoted node that had nearly recovered never got its share back](demoted-for-ever.md) | fixed |
 | promise | [Some bad input gave XX000, and the fuzzer passed it](internal-errors-for-bad-input.md) | fixed |
+| promise | [A node that lost packets was not demoted while it used the relay](lossy-node-behind-the-relay.md) | fixed |
 | promise | [The superuser could be crowded out, or lock itself out](no-way-in-for-the-superuser.md) | fixed |
 | promise | [A statement that had queued could take twice its `statement_timeout`](queued-statement-takes-two-timeouts.md) | fixed |
 | promise | [A wait for the definitions ignored timeouts and cancel requests](reading-definitions-ignored-timeouts.md) | fixed |

@@ -222,8 +222,7 @@ mod tests {
 
         /// The `slow` nodes each add `slow_by` to their links. Returns who is demoted at the end.
         fn run(&mut self, millis: u64, slow: &[u32]) -> Vec<u32> {
-            let delay =
-                |node: Incarnation| self.slow_by * slow.contains(&node.0).into();
+            let delay = |node: Incarnation| self.slow_by * slow.contains(&node.0).into();
             for _ in 0..millis / 50 {
                 self.now += Duration::from_millis(50);
                 let (view, mut reports) = (&self.state.view, Reports::default());

@@ -262,7 +262,8 @@ impl Keeper {
             return None;
         }
         request.surrendered.into_iter().for_each(|it| self.grantor.handle_surrender(it));
-        let &Renewal { incarnation, sent_nanos, departure, ref observations, .. } = request.renewal.as_ref()?;
+        let &Renewal { incarnation, sent_nanos, departure, ref observations, .. } =
+            request.renewal.as_ref()?;
         self.silences.handle_renewal(now, incarnation, observations.strain);
         if departure == Departure::Finished {
             self.grantor.handle_surrender(incarnation);

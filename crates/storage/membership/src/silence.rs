@@ -166,7 +166,8 @@ mod tests {
             let strain = Strain { lag: Duration::ZERO, ran, waited };
             silences.handle_renewal(Moment::ZERO, Incarnation(node), strain);
         }
-        let spared = |it: &Silences| [1, 2, 3].map(|n| it.patience_with(Incarnation(n)) > it.patience());
+        let spared =
+            |it: &Silences| [1, 2, 3].map(|n| it.patience_with(Incarnation(n)) > it.patience());
         assert_eq!(spared(&silences), [true, false, false]);
         for tick in 0..=500 {
             silences.handle_tick(Moment::ZERO + LONGEST_TICK * tick);

@@ -27,7 +27,8 @@ impl Background {
     #[track_caller]
     pub fn start(command: &mut Command) -> Background {
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
-        let mut child = spawn_pausable(command).unwrap_or_else(|error| panic!("{command:?}: {error}"));
+        let mut child =
+            spawn_pausable(command).unwrap_or_else(|error| panic!("{command:?}: {error}"));
         let output = BufReader::new(child.stdout.take().expect("a pipe"));
         let errors = BufReader::new(child.stderr.take().expect("a pipe"));
         Background { child, output, errors }
@@ -105,7 +106,10 @@ impl Cleanup {
     pub fn new(script: &str, program: &Path, dir: &Path) -> Cleanup {
         let mut shell = Command::new("sh");
         // `cat` ends when our end of its input closes, for whatever reason.
-        shell.args(["-c", &format!("trap '' HUP; cat; {script}")]).args([program, dir]).process_group(0);
+        shell
+            .args(["-c", &format!("trap '' HUP; cat; {script}")])
+            .args([program, dir])
+            .process_group(0);
         shell.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
         Cleanup(shell.spawn().expect("a shell"))
     }
