@@ -15,7 +15,6 @@ mod distinct;
 mod document;
 mod evaluation;
 mod explain;
-mod foresight;
 mod frame;
 mod groups;
 mod guess;
