@@ -141,6 +141,8 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [A prepared transaction has no keeper](prepared-transactions.md)
 - [Large statements write from every shard](parallel-writes.md)
 - [Loads and index builds stay in the log](parallel-builds.md)
+- [A load rests for what it costs others](resting-loads.md)
+- [Foreseen locks: built, and left out](foreseen-locks.md)
 - [A notification is a row](notifications.md)
 - [Several databases, and nothing below the catalog knows](databases.md)
 - [GIN indexes of hashed terms](inverted-indexes.md)
