@@ -27,3 +27,5 @@ It also hires no workers for fewer rows than must first be spilled. The bank's `
 And that FOR SHARE of many rows was quadratic: 10,000 take 0.05 to 0.07 s, and 600,000 take 4.
 
 **Left.** The simulator has no planted bug for this. One that gives back needed locks was not found in a minute: its batches have no second unique key, and don't race for keys.
+
+Two parts that only widen existing batches were kept: checks look for children together, and an INSERT with AFTER triggers reads ahead.

@@ -170,3 +170,31 @@ fn a_restore_and_a_standby_have_each_big_transaction_whole_or_not_at_all() {
     assert_eq!(rows(&mut third.connect(0), books), rows(&mut first.connect(0), books));
     [first, third].iter().for_each(|cluster| _ = succeed(&mut cluster.tidepool(&["check"])));
 }
+
+#[test]
+fn audited_inserts_and_deletions_of_parents_take_few_round_trips() {
+    let cluster = start("--nodes 2 --threads 1");
+    let mut client = cluster.connect(0);
+    let tables = "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE log (id int);
+        CREATE TABLE news AS SELECT generate_series(1, 1000) AS id;
+        CREATE TABLE bare (parent int REFERENCES t); CREATE TABLE indexed (parent int REFERENCES t); CREATE INDEX ON indexed (parent);
+        CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO log VALUES (new.id); RETURN NULL; END';
+        CREATE TRIGGER note AFTER INSERT ON t FOR EACH ROW EXECUTE FUNCTION note()";
+    client.batch_execute(tables).unwrap();
+    let run_in_few_trips = |statement| {
+        let plan = rows(&mut cluster.connect(0), &format!("EXPLAIN ANALYZE {statement}"));
+        let trips = plan.iter().find_map(|line| line.split_once("Round Trips: ")).expect("a count");
+        assert!(trips.1.parse::<u32>().unwrap() < 125, "{plan:#?}");
+    };
+    run_in_few_trips("INSERT INTO t TABLE news");
+    for child in ["bare", "indexed"] {
+        for commit in ["", "COMMIT;"] {
+            let orphaning =
+                format!("BEGIN; INSERT INTO {child} VALUES (700); {commit} DELETE FROM t");
+            assert_eq!(tidepool_testbed::sqlstate(&mut client, &orphaning), "23503");
+            client.batch_execute(&format!("ROLLBACK; UPDATE {child} SET parent = 1")).unwrap();
+        }
+    }
+    run_in_few_trips("DELETE FROM t WHERE id > 1");
+    assert_eq!(rows(&mut client, "SELECT count(*), (SELECT count(*) FROM log) FROM t"), ["1|1000"]);
+}

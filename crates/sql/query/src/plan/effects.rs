@@ -11,6 +11,8 @@ use crate::node::{Action, Kind, Modify, Node, Program};
 pub(super) fn keep_order_of_effects(program: &mut Program) {
     let mut in_program = 0;
     program.for_each(&mut |node| node.kind.each_expr(&mut |expr| in_program += effects_in(expr)));
+    let mut writes = 0;
+    program.for_each(&mut |node| writes += usize::from(matches!(node.kind, Kind::Modify(_))));
     let in_ctes = program.ctes.iter().any(|cte| has_effects(&cte.node, false));
     let calls_functions = program.calls_functions;
     let may_change_settings = may_change_settings(program);
@@ -29,7 +31,7 @@ pub(super) fn keep_order_of_effects(program: &mut Program) {
         }
         Kind::Modify(modify) => {
             modify.may_read_ahead =
-                !calls_functions && only_draws(modify, &node.inputs[0], in_program);
+                !calls_functions && only_draws(modify, &node.inputs[0], in_program, writes == 1);
         }
         _ => {}
     });
@@ -101,7 +103,7 @@ fn effects_in(expr: &Expr) -> usize {
 
 /// Whether it is an INSERT, and all of the statement's effects are draws that make its rows. Those
 /// keep their order, and nothing that runs once a row is written can see them.
-fn only_draws(modify: &Modify, input: &Node, effects_in_program: usize) -> bool {
+fn only_draws(modify: &Modify, input: &Node, effects_in_program: usize, is_only_write: bool) -> bool {
     let Action::Insert { values, .. } = &modify.action else { return false };
     let mut draws = 0;
     let mut count = |expr: &Expr| {
@@ -112,7 +114,11 @@ fn only_draws(modify: &Modify, input: &Node, effects_in_program: usize) -> bool 
     values.iter().for_each(&mut count);
     input.for_each(&mut |node| node.kind.each_expr(&mut count));
     let mut layouts = modify.layout.leaves.values().chain([&modify.layout]);
+    // AFTER triggers wait for the end, in one queue for all of the statement's writes. Their conditions don't wait.
+    let fires_last = |it: &crate::TableLayout| {
+        is_only_write && !it.table.triggers.iter().any(|it| it.before) && it.trigger_conditions.iter().all(Expr::is_plain)
+    };
     draws == effects_in_program
         && layouts
-            .all(|it| it.table.triggers.is_empty() && !it.constraints().any(Expr::has_effects))
+            .all(|it| (it.table.triggers.is_empty() || fires_last(it)) && !it.constraints().any(Expr::has_effects))
 }
