@@ -139,22 +139,12 @@ impl Link {
     ) -> Children<'a> {
         let (view, (tree, prefix)) = (transaction.latest_view(), self.place_of_children(reference));
         let unread = Some((tree, view.scan(tree, KeyRange::with_prefix(prefix), false)));
-        Children {
-            link: self,
-            reference,
-            view,
-            unread,
-            candidates: VecDeque::new(),
-        }
+        Children { link: self, reference, view, unread, candidates: VecDeque::new() }
     }
 
     /// For each reference: the keys of all rows that may make it, unless they are many. The parents must have been locked for
     /// deletion before the view began, so that no one else can add a child.
-    async fn survey(
-        &self,
-        view: &View,
-        references: &[&[Value]],
-    ) -> Result<Vec<Option<Vec<Key>>>> {
+    async fn survey(&self, view: &View, references: &[&[Value]]) -> Result<Vec<Option<Vec<Key>>>> {
         let mut found = Vec::with_capacity(references.len());
         for some in references.chunks(SCANS_AT_ONCE) {
             let (tree, prefix) = self.place_of_children(some[0]);
@@ -250,7 +240,6 @@ impl Children<'_> {
                 let Some((tree, scanner)) = &mut self.unread else { return Ok(None) };
                 let Some(batch) = scanner.next_batch(ROWS_PER_SCAN).await? else { return Ok(None) };
                 self.candidates = self.link.candidates_in(*tree, &batch, self.reference)?.into();
-                self.is_unforeseen = true;
                 continue;
             };
             let at = RowKey { tree: self.link.child.tree, key };

@@ -103,7 +103,12 @@ fn effects_in(expr: &Expr) -> usize {
 
 /// Whether it is an INSERT, and all of the statement's effects are draws that make its rows. Those
 /// keep their order, and nothing that runs once a row is written can see them.
-fn only_draws(modify: &Modify, input: &Node, effects_in_program: usize, is_only_write: bool) -> bool {
+fn only_draws(
+    modify: &Modify,
+    input: &Node,
+    effects_in_program: usize,
+    is_only_write: bool,
+) -> bool {
     let Action::Insert { values, .. } = &modify.action else { return false };
     let mut draws = 0;
     let mut count = |expr: &Expr| {
@@ -116,9 +121,13 @@ fn only_draws(modify: &Modify, input: &Node, effects_in_program: usize, is_only_
     let mut layouts = modify.layout.leaves.values().chain([&modify.layout]);
     // AFTER triggers wait for the end, in one queue for all of the statement's writes. Their conditions don't wait.
     let fires_last = |it: &crate::TableLayout| {
-        is_only_write && !it.table.triggers.iter().any(|it| it.before) && it.trigger_conditions.iter().all(Expr::is_plain)
+        is_only_write
+            && !it.table.triggers.iter().any(|it| it.before)
+            && it.trigger_conditions.iter().all(Expr::is_plain)
     };
     draws == effects_in_program
-        && layouts
-            .all(|it| (it.table.triggers.is_empty() || fires_last(it)) && !it.constraints().any(Expr::has_effects))
+        && layouts.all(|it| {
+            (it.table.triggers.is_empty() || fires_last(it))
+                && !it.constraints().any(Expr::has_effects)
+        })
 }
