@@ -12,6 +12,8 @@ const LEAST_SHARDS_TO_SHARE_A_LOG: usize = 4;
 const MOST_THIN_COMMITS: f32 = 12.0;
 /// What the sequencer takes in a tick, from all shards: about a fifth of its thread.
 const MOST_SHARED_COMMITS: f32 = 300.0;
+/// With more commits than this in a tick, their claims share frames, and waivers only lengthen the tail (`journal/unread-indexes.md`).
+const MOST_WAIVING_COMMITS: f32 = 18.0;
 const MOST_TRANSACTIONS: usize = 2048;
 
 #[derive(Default)]
@@ -24,7 +26,7 @@ pub struct Traffic {
     /// As the last round found. It may be the sequencer's.
     pub some_log_is_long: bool,
     /// Whether so many commits are unfinished that the next should wait for their pages, by claiming all their keys.
-    pub is_backlogged: bool,
+    is_backlogged: bool,
 }
 
 /// What a counter gains in a tick.
@@ -55,6 +57,10 @@ impl Traffic {
     /// Whether every node can expect a frame within a tick, if all `siblings` are as busy.
     pub fn keeps_channels_busy(&self, siblings: usize, nodes: usize) -> bool {
         self.operations.value * siblings as f32 >= (nodes / 2).max(LEAST_BUSY_OPERATIONS) as f32
+    }
+
+    pub fn favours_waivers(&self) -> bool {
+        !self.is_backlogged && self.commits.value <= MOST_WAIVING_COMMITS
     }
 
     /// Whether its commits would each make an append of their own, which the sequencer's log spares them.

@@ -24,7 +24,7 @@ impl Transaction {
             && self.closed.is_empty()
             && self.writer.is_none()
             && !self.writes_intents;
-        if !is_plain || claims.len() > MOST_WAIVED_CLAIMS || shard.traffic.is_backlogged {
+        if !is_plain || claims.len() > MOST_WAIVED_CLAIMS || !shard.traffic.favours_waivers() {
             return;
         }
         for claim in claims.iter_mut().filter(|claim| claim.is_blind()) {
