@@ -57,6 +57,22 @@ program (45), whose last 30 s are ThinLTO on all cores. Incremental builds short
 `CARGO_PROFILE_RELEASE_INCREMENTAL=true` is there for whoever iterates. We had guessed that duplicate libraries mattered. They don't: only `pg_query` is on the
 path, so they were left alone. Not tried: more units for `server`, and fewer instances of generic code, which is what would shorten ThinLTO.
 
+## Why the package took 15 minutes
+
+**One function.** With a profile, the connection's loop took in nearly all that it awaits, and came to 519 KB. One thread was still at its unit after 281 s, when all others had finished, and a sample had
+82% in `LiveIntervals::extendSegmentsToUses`, below the register coalescer. (That this unit held that function is inferred.) `#[inline(never)]` on an `async fn` does not reach its body, so there is `await_apart!`.
+The largest function now has 190 KB. If the build grows slow again, look at `nm -S --size-sort`.
+
+**Code compiled twice.** An `async fn` is compiled in each crate that awaits it. So `session` and `server` each had a megabyte of `ddl`, and `server` had all of a connection. Boxed entry points end that.
+The executor is still compiled in both `session` and `pgwire`.
+
+| Seconds on 32 quiet cores, one run each | Counting build | Training | Second build | In all |
+|---|---|---|---|---|
+| Before | 197 | 171 | over 350 | about 900 |
+| Both changes, no link-time optimization for counting, and four cases at a time | 148 | 58 | 152 | 358 |
+
+The changes were not timed one by one, and nor was the plain build. The training now also has nodes of one thread, a crowd on a million accounts, and the feed.
+
 ## Fewer futures for a statement
 
 A call graph of the same style gave SQL a third of the time, much of it in allocating and copying futures of 1 to 2 kB.

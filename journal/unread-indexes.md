@@ -38,6 +38,16 @@ The host kept up to 20% of the time, which changed rates by more than any switch
 
 That one pipelined pair was quiet, and did 121,000 a second (p99 25 ms) without waivers and 97,000 (60) with them, at equal CPU. Earlier builds have had such runs too (103,000 at 45 ms), but **a loss is not ruled out.**
 
+**It was a loss,** as a later switch in a packaged build showed. These are quiet runs of 3 s, in turn, of pipelined payday with 1,440 clients:
+
+| | Thousands a second | p99 ms | Longest wait, ms | Nodes' µs | Frames |
+|---|---|---|---|---|---|
+| With waivers | 132.7; 126.0 | 27; 36 | 83; 165 | 119; 115 | 2.8; 2.9 |
+| Without | 138.2; 149.1 | 23; 21 | 44; 42 | 121; 113 | 3.7; 3.6 |
+
+We did not find why the tail grows. Stale routes to a young index are a guess. Interactive payday does gain: with the switch turning every 0.4 s, on a busy machine, a commit took the shards
+469 µs with waivers and 507 without, and the rate was 4% higher. `outbox` took 529 and 535. **So only a shard with under about 3,600 commits a second waives.** That threshold lies between the two cases, and was not tuned.
+
 ## Tried, and not kept
 
 **Running a sibling's part of a request on the thread that asks,** also while that sibling runs SQL ("Run a sibling's part of a request on the thread that asks"). We expected much, since a statement then never waits.

@@ -1,7 +1,7 @@
 //! The memory that a task will touch when it next runs, so that all of it can be asked for at once.
 //!
 //! While a connection waits, others push its memory out of the processor's cache. When it goes on, it would
-//! meet its blocks one by one, each a miss of about 200 ns (`journal/payday-at-full-size.md`). Its *footprint* lists them: those
+//! meet its blocks one by one, each a miss of about 200 ns (`journal/payday-bytes-and-misses.md`). Its *footprint* lists them: those
 //! that it has allocated and not freed, as the allocator reports, and those that it names with [`keep_warm`].
 //!
 //! A footprint holds only addresses, which are never followed. So it may be wrong in any way.

@@ -1,8 +1,8 @@
 //! When each dirty page gets its turn to be written.
 //!
-//! A write costs a node and three stores about a fifth of what a transfer does, however few changes it takes. Where changes are
+//! A write costs a node and three stores about the same, however few changes it takes. Where changes are
 //! spread over very many pages, each would have a write nearly to itself. So a long queue is worked off at a steady *ration*, and its pages
-//! wait past their time and gather more. A recovery then replays more, but it is reading those pages that takes its time.
+//! wait past their time and gather more. A recovery then replays more, but reads hardly more pages (`journal/payday-bytes-and-misses.md`).
 
 use std::cmp::Reverse;
 use std::collections::binary_heap::PeekMut;

@@ -32,7 +32,7 @@ const FULL_BATCH_BYTES: usize = 1 << 20;
 /// commits go on.
 const BULK_RECORD_BYTES: usize = 32 << 10;
 const SLOWEST_BYTES_PER_MILLISECOND: usize = 4 << 10;
-/// Several times as long as a change waits for its page to be written.
+/// Longer than a change waits for its page to be written.
 const LONGEST_WITHOUT_TRIM: Duration = Duration::from_secs(15);
 
 pub fn record_bytes(write: &Write) -> usize {
