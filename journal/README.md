@@ -94,6 +94,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Links between processes](links.md)
 - [Fewer frames for a transfer that is sent a statement at a time](fewer-frames.md)
 - [Five trips that need not be made](trips-not-made.md)
+- [The interactive rows: frames by kind, and what is left](frames-by-kind.md)
 - [No claims on an index that no one reads, and the frames that remain](unread-indexes.md)
 - [The fixes and the transport, measured against the last release](fixes-and-transport-measured.md)
 - [The executor, the lease and intents, measured together](executor-and-lease-measured.md)

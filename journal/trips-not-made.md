@@ -50,4 +50,4 @@ A thread of its own would have to read all the node's links, and was not built. 
 | An index's owner passes reads on to the rows' owners | The entries must come back too, so it saves a hop and no frame. A quiet index is copied anyway. |
 | Index entries with no lock | A reader of the index would have to wait for the watermark. It would help only indexes that no one reads. |
 | The record goes to the sequencer by way of its one claim | A frame in ten of interactive payday, for a commit that is past its line with a lock outstanding |
-| A foreign key's check that waits for the same row's later lock | Two frames of `browse` and `outbox`, but a round trip more where no such lock follows |
+| A foreign key's check that waits for the same row's later lock | Two frames of `browse` and `outbox`, but a round trip more where no such lock follows. [Built later](frames-by-kind.md), with a habit. |
