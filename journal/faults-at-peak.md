@@ -77,7 +77,8 @@ With hot rows, 30 ms took the model in `admission/tests.rs` down to 27,200 a sec
 Still missed. On four busy cores, three pinned nodes kept 42% of their rate, and five unpinned ones 65%. [Unpinning 24](overload.md#other-programs-on-the-cores) had gained little, so nothing was changed.
 
 Then each remedy took its turn for 3 s within one run: 24 nodes, 2,400 clients, and real-time programs that take each core for 20 ms in 60. Compilers had about five more of the 32 cores,
-so few were ever idle. Single readings, which differ by a fifth from run to run. None was kept. The branch `faults-trials` has the code.
+so few were ever idle. Single readings, which differ by a fifth from run to run. None was kept. The commits "Try admission, the relay, rests and the watchdog on a busy host, behind switches"
+and "Try moving threads that have lost their core, with a preloaded library", on the branch `faults-trials`, have the code.
 
 | | Thousands a second | Without the remedy, in that run |
 |---|---|---|
@@ -100,3 +101,54 @@ Under `nohup` alone it was resumed instead. In a process group of its own it sta
 
 Of the two tests that had failed when one node alone is starved, one failed again beside 15 busy loops in its scheduling group and 15 outside, on four cores. That node answered in 48 ms and was
 demoted, as it should be, and a demoted node refuses the test's clients. The test was left as it is.
+
+## What is still missed
+
+- **A zone's return.** Its epochs close the shards for only 18 to 27 ms, so the wait of 1.5 s comes later, and befalls under a thousandth of the requests. It is not traced. The store's catching up, pages going home and logins all fall into those seconds.
+- **Logins.** The p99 was 445 ms in the last run, and 39 in the one below. Each is a single run, and the difference is not traced.
+
+Healing had been bound by its own limit, of which it lost a part after each rest. With 256 MiB/s for 200, and 80 ms of credit for 20, five stores each did 186 to 222. The two changes were not timed apart.
+
+## The figures before those in the manual
+
+**Six nodes on ten of the cores, at 4,000 transfers a second**
+
+| Case | Fault | Longest wait | Seconds with a p99 over 20 ms |
+|---|---|---|---|
+| `killed-node`, `killed-coordinator` | Its process is killed | 0.17 s, 0.20 s | 1, 2 |
+| `silent-node`, `silent-coordinator` | Its machine goes silent | 0.42 s, 0.40 s | 1, and at most 1 when it returns |
+| | The same, with `--tolerated-silence-ms 1200` | 1.37 s | 2 |
+| `isolated-node` | Only its clients reach it | 0.36 s | 1 |
+| `silent-zone` | Two nodes and the leading store go silent | 0.56 s | 1, and 1 when they return |
+| `stuttering-node` | Stopped for 90 ms in every 100 | 0.50 s | the first 2 |
+| `stalling-node` | Stopped for 0.7 s in every 0.8 | 0.42 s | the first 2 |
+| `distant-node`, `distant-coordinator` | Behind a round trip of 55 ms | 0.29 s, 0.97 s | the first 2 |
+| `lossy-node`, `lossy-coordinator` | Loses 5% of its packets | 38 ms, 56 ms | none, the first 2 |
+| `lossy-network` | All links lose 1% | 27 ms | none |
+| `crashing-node` | Dies every 3 s | 0.14 s | 1 at each of the first two deaths |
+| `joining-node` | Two leave and join | 15 ms; 36 ms on 24 nodes of 4 threads | none |
+
+`flapping-node`, whose links drop every 3 s, has been run only on [a busy machine](slow-nodes.md). There too only its first two failures showed.
+
+**24 nodes, at 100,000 transfers a second**
+
+Add `--with 'rate=100000 clients=2400 accounts=10000000 then=payday/cached-ids.sql warmup=6 brief_audit=yes'`, which audits only the transfers.
+Without a fault, each second's p99 is 15 to 50 ms. No run has shown these waits at 150,000 a second.
+
+| Case | p99.9 of the 12 s | Longest wait | The p99 is as before after |
+|---|---|---|---|
+| `killed-coordinator` | 0.16 s | 0.23 s | 1 s |
+| `silent-node` | 0.34 s | 0.49 s | 2 s |
+| `silent-zone` | 0.85 s | 1.30 s, when the zone returns | 4 s; it was still high 4 s after the return |
+| `stuttering-node` | 0.67 s | 0.96 s | 3 s |
+| `distant-coordinator` | 0.94 s | 0.97 s | 3 s |
+| `lossy-node` | 0.06 s | 0.11 s | it stays at 62 ms or less |
+| `crashing-node seconds=12` | 0.32 s | 0.40 s | 1 s and 2 s; later deaths don't show |
+
+**Overload**
+
+| Case | Setting | Result |
+|---|---|---|
+| `flood` | 6 nodes; 3,000 other connections post 42,000 a second | A light client's p99 is 55 ms in the first second, and then 27 to 40 ms |
+| `login-storm` | 24 nodes at 60,000 a second; the 5,000 TLS clients run on the same machine | They take 12 s. The p99 is 39 ms, and 69 ms in the worst second. |
+| `busy-host` | 24 nodes at full speed; others take a third of each core | From 113,000 a second to 29,000, with no eviction. PostgreSQL goes from 24,000 to 22,000. |
