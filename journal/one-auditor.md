@@ -111,4 +111,4 @@ On a release build of `0f2cabe1`, on four busy cores:
 
 **One drill failed once in seven runs.** `status-and-alerts` waited 90 s for 53100 on full disks. The first guess was the port's shorter pause between
 inserts, 20 ms for 100. That was wrong: it passed with 20 ms, with 100 and with none. The pause is 100 ms again. The logs point at the product:
-see [the doubts](doubts.md#seen-once-and-not-reproduced).
+see [its file](bugs/second-run-outlives-its-marks.md).
