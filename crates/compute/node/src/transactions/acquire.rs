@@ -600,14 +600,10 @@ impl Transaction {
         }
         self.raise_floor_of_draw(shard, floor.filter(|_| matches!(outcome, Outcome::Granted(_))));
         let Work::Acquiring(acquisition) = &mut self.work else { unreachable!() };
-        if let Outcome::Chained { .. } | Outcome::GrantedInDemand | Outcome::HandedOver(_) = outcome
-        {
-            self.cost.contended_locks += 1;
-            let is_claim = matches!(acquisition.purpose, Purpose::Commit(_));
-            if !is_claim && !self.awaited_at.contains(&location.node) {
-                self.awaited_at.push(location.node);
-            }
-        }
+        self.cost.contended_locks += u64::from(matches!(
+            outcome,
+            Outcome::Chained { .. } | Outcome::GrantedInDemand | Outcome::HandedOver(_)
+        ));
         if let Outcome::HandedOver(predecessor) = outcome {
             acquisition.predecessor = Some(predecessor);
         }

@@ -377,8 +377,7 @@ impl Transaction {
         // It can now fail only with its node, which escrow allows for. Nothing that it wrote can
         // be read before the install.
         let passes_on = !self.pledges();
-        let frees = |(row, _): &(RowKey, Location)| passes_on && !self.handover.has_given(row);
-        for (RowKey { tree, key }, location) in self.in_demand.drain(..).filter(frees) {
+        for (RowKey { tree, key }, location) in self.in_demand.drain(..).filter(|_| passes_on) {
             let stamped = Action::Stamped { key };
             shard.cache.submit(self.id, Ticket::NONE, tree, Some(location), stamped);
         }
@@ -411,6 +410,7 @@ impl Transaction {
             return self.install_intents(shard);
         }
         let count = self.committing().places.len();
+        let is_awaited = self.cost.contended_locks > 0 || !self.closed.is_empty();
         let (id, first) = (self.id, self.take_tickets(count));
         let Work::Committing(committing) = &mut self.work else { unreachable!() };
         // An install releases all of the transaction's locks on its key. Nothing else may, or the
@@ -456,7 +456,7 @@ impl Transaction {
             let filling = (rows > 1).then(|| filling(&writes.as_slice()[..rows]));
             let Write { row, change, claim } = writes.next().expect("it has a place");
             let ticket = ticket_at(first, index);
-            let may_linger = !(!self.closed.is_empty() && matches!(claim, Premise::Held)
+            let may_linger = !(is_awaited && matches!(claim, Premise::Held)
                 || self.awaited_at.contains(&location.node));
             // Commits in a chain share the keys of index entries.
             let is_sole_writer = || {

@@ -43,7 +43,6 @@ pub struct Handover {
     nominations: Vec<(Incarnation, Nomination)>,
     /// The rows that it has handed over before their nomination came.
     unanswered: SmallVec<[RowKey; 1]>,
-    given: SmallVec<[RowKey; 1]>,
     /// While it takes a row from its patron, which will say unasked that it is stamped.
     patron: Option<TransactionId>,
     pub has_reserved: bool,
@@ -55,11 +54,6 @@ impl Handover {
     /// Whether another transaction may be holding its rows too.
     pub fn is_under_way(&self) -> bool {
         self.successors.is_some()
-    }
-
-    /// Whether a nominee has the row from it. That one keeps all others out, so the owner need not hear of the timestamp.
-    pub fn has_given(&self, row: &RowKey) -> bool {
-        self.given.contains(row)
     }
 }
 
@@ -138,15 +132,14 @@ impl Transaction {
     ) -> bool {
         let &Nomination { patron: (_, grant), nominee: (nominee, ticket), page, ref key } =
             nomination;
-        let Handover {
-            successors: Some(successors), unanswered, given, locked_again_after, ..
-        } = &mut self.handover
+        let Handover { successors: Some(successors), unanswered, locked_again_after, .. } =
+            &mut self.handover
         else {
             return false;
         };
         let place = unanswered.iter().position(|it| it.tree == page.tree && it.key == *key);
         let Some(place) = place.filter(|_| grant > *locked_again_after) else { return false };
-        given.push(unanswered.swap_remove(place));
+        unanswered.swap_remove(place);
         successors.push(nominee);
         let (patron, location) = (self.id.number, Location { page: page.number, node: owner });
         shard.send(
@@ -205,7 +198,6 @@ impl Transaction {
         mark!(handover_meets_eviction, self.handover.predecessor.is_some());
         self.handover.nominations.clear();
         self.handover.unanswered.clear();
-        self.handover.given.clear();
         if planted!(successor_forgets_predecessor) {
             self.handover.predecessor = None;
         }
