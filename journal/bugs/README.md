@@ -7,7 +7,13 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 470: 441 fixed, 9 refused, 7 left, 13 no bug.
+Of 471: 442 fixed, 9 refused, 7 left, 13 no bug.
+
+## SQL
+
+| Kind | Bug | Outcome |
+|---|---|---|
+| wrong | [The session's functions ignored the names of their arguments](names-of-arguments-ignored.md) | fixed |
 
 ## backups
 

@@ -174,6 +174,7 @@ pub fn privileges_in(statement: &ast::GrantStmt, kind: Grantable) -> Result<Priv
                     name.to_uppercase()
                 )
             }
+            None if name == "maintain" => refuse(true, "the privilege MAINTAIN")?,
             None => bail!(SYNTAX_ERROR, "unrecognized privilege type \"{name}\""),
         }
     }

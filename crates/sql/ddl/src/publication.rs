@@ -9,7 +9,7 @@ use tidepool_query::{NodeEnum, Purpose, ast};
 use tidepool_types::{Result, Type, Volatility, bail, sql_error};
 
 use crate::context::{ANY_RELATION, Ddl};
-use crate::syntax::{each, inner, option_boolean, option_text, options, required, strings};
+use crate::syntax::{each, inner, option_boolean, option_text, options, refuse, required, strings};
 
 const ACTIONS: [&str; 4] = ["insert", "update", "delete", "truncate"];
 
@@ -368,6 +368,10 @@ fn set_options(publication: &mut Publication, list: &[ast::Node]) -> Result<()> 
                 }
                 publication.publishes = ACTIONS.map(|action| words.iter().any(|it| it == action));
             }
+            "publish_generated_columns" => refuse(
+                !option_text(option)?.eq_ignore_ascii_case("none"),
+                "publish_generated_columns",
+            )?,
             other => bail!(SYNTAX_ERROR, "unrecognized publication parameter: \"{other}\""),
         }
     }

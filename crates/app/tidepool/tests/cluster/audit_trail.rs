@@ -157,3 +157,17 @@ fn log_statement_chooses_by_what_a_statement_does() {
         assert_eq!(site.records_of(sql), [format!("statement: {sql}")]);
     }
 }
+
+#[test]
+fn the_manual_is_right() {
+    let manual = include_str!("../../../../../docs/audit-trail.md");
+    let blocks =
+        |kind| manual.split("```").filter_map(move |it: &'static str| it.strip_prefix(kind));
+    let mut site =
+        Audited::with(&format!("DROP ROLE auditor; {}", String::from_iter(blocks("sql\n"))));
+    assert_eq!(site.records_of("TABLE notes"), ["SESSION,1,1,READ,SELECT,,,TABLE notes"]);
+    assert_eq!(site.records_of("SELECT uses FROM cards").len(), 1);
+    site.records_of("SELECT pin FROM cards");
+    let (_, shown) = blocks("text\n").find_map(|it| it.split_once(" record=")).unwrap();
+    assert!(site.log().contains(shown), "{}", site.log());
+}

@@ -42,6 +42,7 @@ mod lists_of_stores;
 mod meanings;
 mod monitoring;
 mod moving;
+mod newer_sql;
 mod notifications;
 mod online_ddl;
 mod open_transactions;

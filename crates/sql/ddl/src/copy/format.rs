@@ -104,6 +104,9 @@ impl Format {
         };
         match name {
             "format" => {}
+            "default" | "log_verbosity" | "on_error" | "reject_limit" => {
+                refuse(true, format_args!("the COPY option {name}"))?
+            }
             "freeze" => self.freezes = option_boolean(option)?,
             "delimiter" => self.delimiter = byte()?,
             "quote" => self.quote = byte()?,

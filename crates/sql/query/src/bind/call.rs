@@ -46,7 +46,7 @@ const TAKE_TIDS: [&str; 12] = [
 ];
 
 /// The built-ins whose parameters have names, by how their own names start, with any defaults.
-pub(super) const PARAMETER_NAMES: [(&str, &str); 8] = [
+pub(super) const PARAMETER_NAMES: &[(&str, &str)] = &[
     ("make_interval", "years=0 months=0 weeks=0 days=0 hours=0 mins=0 secs=0"),
     ("make_date", "year month day"),
     ("make_timestamp", "year month mday hour min sec timezone"),
@@ -58,6 +58,14 @@ pub(super) const PARAMETER_NAMES: [(&str, &str); 8] = [
     ),
     ("jsonb_set", "jsonb_in path replacement create_if_missing=true"),
     ("jsonb_insert", "jsonb_in path replacement insert_after=false"),
+    (
+        "pg_create_logical_replication_slot",
+        "slot_name plugin temporary=false twophase=false failover=false",
+    ),
+    ("pg_logical_emit_message", "transactional prefix message flush"),
+    ("pg_logical_slot_", "slot_name upto_lsn upto_nchanges"),
+    ("pg_replication_slot_advance", "slot_name upto_lsn"),
+    ("pg_terminate_backend", "pid timeout"),
 ];
 
 /// Whether a call of this name needs nothing of the catalog.
@@ -301,7 +309,11 @@ impl<'a> Binder<'a> {
         arguments: Arguments<'_>,
     ) -> Result<Call> {
         let (types, location) = (arguments.types(), arguments.location);
-        if Function::exists(name) && !arguments.names.is_empty() {
+        let is_hosted = || self.environment.host_functions.iter().any(|known| known.name == name);
+        let is_of_sequences = || SEQUENCE_FUNCTIONS.iter().any(|known| known.0 == name);
+        if !arguments.names.is_empty()
+            && (Function::exists(name) || is_hosted() || is_of_sequences())
+        {
             return self.call_with_names(name, arguments);
         }
         if Function::exists(name) && arguments.spread {

@@ -119,6 +119,9 @@ impl ExplainOptions {
                         ),
                     }
                 }
+                newer @ ("generic_plan" | "memory" | "serialize") => {
+                    bail!(FEATURE_NOT_SUPPORTED, "the EXPLAIN option {newer} is not supported")
+                }
                 other => bail!(SYNTAX_ERROR, "unrecognized EXPLAIN option \"{other}\""),
             }
         }

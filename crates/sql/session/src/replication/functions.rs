@@ -26,7 +26,7 @@ const BYTES: &str = "name, pg_lsn, int4, text...? -> setof (lsn pg_lsn, xid xid,
 pub(crate) const DECLARED: &[HostFunction] = &[
     function(
         "pg_create_logical_replication_slot",
-        "name, name, bool?, bool? -> (slot_name name, lsn pg_lsn)",
+        "name, name, bool?, bool?, bool? -> (slot_name name, lsn pg_lsn)",
     ),
     function("pg_current_wal_flush_lsn", "-> pg_lsn"),
     function("pg_current_wal_insert_lsn", "-> pg_lsn"),
@@ -34,8 +34,8 @@ pub(crate) const DECLARED: &[HostFunction] = &[
     function("pg_drop_replication_slot", "name -> void"),
     function("pg_last_wal_receive_lsn", "-> pg_lsn"),
     function("pg_last_wal_replay_lsn", "-> pg_lsn"),
-    function("pg_logical_emit_message", "bool, text, bytea -> pg_lsn"),
-    function("pg_logical_emit_message", "bool, text, text -> pg_lsn"),
+    function("pg_logical_emit_message", "bool, text, bytea, bool? -> pg_lsn"),
+    function("pg_logical_emit_message", "bool, text, text, bool? -> pg_lsn"),
     of_changes("pg_logical_slot_get_binary_changes", BYTES),
     of_changes("pg_logical_slot_get_changes", TEXTS),
     of_changes("pg_logical_slot_peek_binary_changes", BYTES),
@@ -76,7 +76,8 @@ impl Session {
         match (function, arguments) {
             ("pg_last_wal_receive_lsn" | "pg_last_wal_replay_lsn", _) => Ok(Value::Null),
             (_, []) => self.position_for_statement().await.map(Value::from),
-            ("pg_logical_emit_message", [is_transactional, prefix, content]) => {
+            // It is durable whether or not `flush` asks for that.
+            ("pg_logical_emit_message", [is_transactional, prefix, content, ..]) => {
                 let content =
                     content.as_str().map(str::as_bytes).or_else(|_| content.as_bytes())?;
                 self.emit_message(is_transactional.is_true(), prefix.as_str()?, content)

@@ -146,3 +146,24 @@ fn a_large_transaction_changes_rows_that_it_has_just_rewritten() {
         assert_eq!(["INSERT", "UPDATE", "DELETE"].map(count), [0, 200, 200]);
     }
 }
+
+#[test]
+fn arguments_go_by_their_names() {
+    let cluster = start("--nodes 1");
+    let client = &mut cluster.connect(0);
+    let create = |flag| {
+        format!(
+            "SELECT pg_create_logical_replication_slot(plugin => 'test_decoding', slot_name => 'one', {flag} => true)"
+        )
+    };
+    assert_eq!(sqlstate(client, &create("twophase")), "0A000");
+    assert_eq!(sqlstate(client, &create("lasting")), "42883");
+    rows(client, &create("failover"));
+    assert_eq!(rows(client, "SELECT slot_name, temporary FROM pg_replication_slots"), ["one|f"]);
+    rows(
+        client,
+        "SELECT pg_logical_emit_message(false, message => 'hello'::text, prefix => 'p', flush => true)",
+    );
+    let read = "SELECT data FROM pg_logical_slot_get_changes(upto_nchanges => 9, upto_lsn => NULL, slot_name => 'one')";
+    assert_eq!(rows(client, read), ["message: transactional: 0 prefix: p, sz: 5 content:hello"]);
+}
