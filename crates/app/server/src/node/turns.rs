@@ -19,18 +19,23 @@ const PATIENCE: Duration = Duration::from_secs(10);
 
 /// Says whether it has committed now.
 pub(super) async fn take(engine: &Rc<dyn Engine>, errand: Errand, turn: Turn) -> Outcome<bool> {
-    let Turn { lane, number, changes, overlap: Overlap { wave, ahead } } = turn;
+    let Turn { lane, number, mut changes, overlap: Overlap { wave, ahead } } = turn;
     let (lane, number, wave) =
         (RowKey { tree: RESTORE_STATE, key: lane }, number as i64, wave as i64);
-    let mut locked = 0;
+    let change = Change::Put(Row::from_iter([number, wave].map(Field::Integer)));
+    let mut writes = Vec::with_capacity(changes.len() + 2);
+    writes.push(Write { row: lane.clone(), change, claim: Premise::Held });
     if let Some(ahead) = ahead {
         let lock = |(row, change): &(RowKey, Change)| {
             let mode =
                 if *change == Change::Delete { LockMode::Update } else { LockMode::NoKeyUpdate };
             Some((row.clone(), mode, premise_of(change)?))
         };
-        if errand.acquire(changes.iter().take(ahead).filter_map(lock).collect()).await? {
-            locked = ahead;
+        let locks = Vec::from_iter(changes.iter().take(ahead).map_while(lock));
+        let count = locks.len();
+        if errand.acquire(locks).await? {
+            let held = |(row, change)| Write { row, change, claim: Premise::Held };
+            writes.extend(changes.drain(..count).map(held));
         }
         let deadline = Instant::now() + PATIENCE;
         while last_turn(errand.read(lane.clone(), None).await?).0 < number - 1
@@ -47,15 +52,12 @@ pub(super) async fn take(engine: &Rc<dyn Engine>, errand: Errand, turn: Turn) ->
     for table_lock in table_locks_of_changes(&errand, &changes).await? {
         errand.close(table_lock, true).await?;
     }
-    let change = Change::Put(Row::from_iter([number, wave].map(Field::Integer)));
-    let mut writes = vec![Write { row: lane, change, claim: Premise::Held }];
     if let Some((row, item)) = news_of(engine, changes.iter().map(|it| &it.0)).await? {
         _ = trim_news(engine).await;
         writes.push(Write { row, change: Change::Put(item), claim: Premise::Any });
     }
-    for (index, (row, change)) in changes.into_iter().enumerate() {
+    for (row, change) in changes {
         writes.push(match (premise_of(&change), change) {
-            (Some(_), change) if index < locked => Write { row, change, claim: Premise::Held },
             (None, Change::Edit(edits)) => {
                 let found = errand.lock(row.clone()).await?;
                 let edited = found.and_then(|found| Edit::apply_all(&edits, &found));

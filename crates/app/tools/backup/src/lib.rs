@@ -9,6 +9,7 @@ mod error;
 mod history;
 mod large;
 mod moments;
+mod overlap;
 mod pace;
 mod pages;
 mod plan;
