@@ -13,6 +13,8 @@ use super::tasks::Outcome;
 use crate::{Overlap, Turn};
 
 const NO_ROW: &str = "a row to add to is missing";
+/// The shard does nothing else while it asks for so many, and the turn that is committing needs every shard.
+const LOCKS_AT_ONCE: usize = 2048;
 const POLL: Duration = Duration::from_millis(1);
 /// Another run's turn may be waiting for a lock that was taken ahead.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -31,12 +33,19 @@ pub(super) async fn take(engine: &Rc<dyn Engine>, errand: Errand, turn: Turn) ->
                 if *change == Change::Delete { LockMode::Update } else { LockMode::NoKeyUpdate };
             Some((row.clone(), mode, premise_of(change)?))
         };
-        let locks = Vec::from_iter(changes.iter().take(ahead).map_while(lock));
-        let count = locks.len();
-        if errand.acquire(locks).await? {
+        let (mut rest, mut unasked) = (changes.into_iter(), ahead);
+        loop {
+            let next = rest.as_slice().iter().take(unasked.min(LOCKS_AT_ONCE));
+            let locks = Vec::from_iter(next.map_while(lock));
+            let count = locks.len();
+            if count == 0 || !errand.acquire(locks).await? {
+                break;
+            }
             let held = |(row, change)| Write { row, change, claim: Premise::Held };
-            writes.extend(changes.drain(..count).map(held));
+            writes.extend(rest.by_ref().take(count).map(held));
+            unasked -= count;
         }
+        changes = rest.collect();
         let deadline = Instant::now() + PATIENCE;
         while last_turn(errand.read(lane.clone(), None).await?).0 < number - 1
             && Instant::now() < deadline

@@ -92,15 +92,15 @@ impl Overlaps {
             self.tails = tails;
         }
 
-        // The late keys of a tree lie below its appended ones. So in this order the commit takes no gap over both.
         let mut parts = [Vec::with_capacity(changes.len()), Vec::new(), Vec::new()];
         for (change, locking) in changes.into_iter().zip(lockings) {
             parts[locking as usize].push(change);
         }
-        let [mut all, mut appended, mut late] = parts;
+        let [mut all, mut appended, late] = parts;
         let ahead = all.len();
         all.append(&mut appended);
-        all.append(&mut late);
+        // A commit would first try to claim keys that ascend as a gap, in vain.
+        all.extend(late.into_iter().rev());
         (all, ahead)
     }
 
@@ -153,9 +153,9 @@ mod tests {
             arrange(overlaps, number, &Vec::from_iter((1..).zip(changes.map(Change::clone))))
         };
         assert_eq!(turn(1, [&add, &add, &Change::Delete, &twice]), [vec![1, 2, 3], vec![4]]);
-        assert_eq!(turn(2, [&add, &set, &add, &twice]), [vec![1], vec![2, 3, 4]]);
+        assert_eq!(turn(2, [&add, &set, &add, &twice]), [vec![1], vec![4, 3, 2]]);
         // A claim that has to wait may become an exclusive lock.
-        assert_eq!(turn(3, [&add, &set, &add, &add]), [vec![1], vec![2, 3, 4]]);
+        assert_eq!(turn(3, [&add, &set, &add, &add]), [vec![1], vec![4, 3, 2]]);
         assert_eq!(turn(3 + TURNS_AT_ONCE as u64, [&set; 4]), [vec![1, 2, 3, 4], vec![]]);
     }
 
