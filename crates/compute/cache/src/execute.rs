@@ -97,19 +97,13 @@ impl PageCache {
         let Owned {
             contents: Contents { page, locks, traces, stored, .. }, writing, deferred, ..
         } = &mut *self.pool.owned[index];
-        let is_past = reads_only_the_past(&operation.action, self.pool.checkpoints.watermark);
-        let floor =
-            if is_past { Timestamp::MAX } else { self.site.floors.note(&operation.action, traces) };
+        let floor = self.site.floors.note(&operation.action, traces);
         let caller = Caller { moves_page, floor, ..operation.caller() };
         let outbox = &mut self.site.outbox;
         let (mut admitted, mut unblocked) = (None, Vec::new());
         let (mut changed_at, mut has_waiter) = (None, false);
 
         match operation.action {
-            Action::Read { .. } if is_past => {
-                mark!(read_of_the_past_passes_writers);
-                outbox.answer(caller, read(page, &operation.action, &mut self.programs));
-            }
             Action::ReadNewest { ref key } if !locks.has_writer(key) => admitted = Some(operation),
             Action::Glimpse { .. } => admitted = Some(operation),
             // By the time that these are done, there will be others.
@@ -377,13 +371,6 @@ impl PageCache {
             None => self.dispatch(operation),
         }
     }
-}
-
-/// Every commit through the watermark is installed, and no more will come. So a read there need ask no writer, and leaves
-/// no trace that would cost one its early timestamp. The change feed reads every row that is written in this way.
-fn reads_only_the_past(action: &Action, watermark: Timestamp) -> bool {
-    matches!(action, Action::Read { snapshot, is_batched: true, is_guess: false, uncommitted: None, .. }
-        if *snapshot <= watermark || planted!(present_is_read_as_past))
 }
 
 /// The read rights that must end before an action runs.

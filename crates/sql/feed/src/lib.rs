@@ -17,9 +17,6 @@ mod views;
 
 use std::sync::OnceLock;
 
-use tidepool_txn::panics::contain;
-use tidepool_types::{Result, SqlError};
-
 pub use capture::{Capture, Cluster, LoggedChange, Parcel};
 pub use decode::{Message, Messages, Options, Presentation};
 pub use reader::Reader;
@@ -30,15 +27,3 @@ pub use views::views;
 
 /// Called on each thread that decodes for a session, which would otherwise keep to the cores of the one that started it.
 pub static ON_DECODING_THREAD: OnceLock<fn()> = OnceLock::new();
-
-/// Starts the work at once, on another thread.
-fn aside<T: Send + 'static>(
-    work: impl FnOnce() -> T + Send + 'static,
-) -> blocking::Task<Result<T>> {
-    blocking::unblock(move || {
-        thread_local!(static PREPARED: () = ON_DECODING_THREAD.get().map_or((), |prepare| prepare()));
-        PREPARED
-            .with(|()| contain(work))
-            .map_err(|_| SqlError::internal("encoding or decoding a change has failed"))
-    })
-}

@@ -4,16 +4,16 @@ use std::rc::Rc;
 
 use tidepool_base::Row;
 use tidepool_catalog::{Errand, FeedKey, FeedRow, FeedState};
-use tidepool_txn::{EngineError, RowKey};
-use tidepool_types::{Result, bail};
+use tidepool_txn::RowKey;
+use tidepool_txn::panics::contain;
+use tidepool_types::{Result, SqlError, bail};
 
 use crate::decode::{Decoder, Need};
 use crate::record::{Chunk, damaged};
 use crate::segments::{Segment, read_all};
-use crate::{HeldSlot, Lsn, Messages, Options, Presentation, Slot, aside};
+use crate::{HeldSlot, Lsn, Messages, ON_DECODING_THREAD, Options, Presentation, Slot};
 
-/// Of payments, about a fifth of a second at the peak. Fewer come if they are large.
-const CHUNKS_AT_ONCE: u32 = 32;
+const CHUNKS_AT_ONCE: u32 = 8;
 
 /// A place among the chunks.
 pub(crate) struct Chunks {
@@ -59,8 +59,7 @@ impl Chunks {
         loop {
             let errand = Errand::begin(&slot.engine)?;
             let keys = vec![FeedState::key(), Slot::key(slot.name()), Segment::key(self.segment)];
-            let snapshot = errand.snapshot().await?;
-            let rows = errand.read_all(keys, snapshot).await?;
+            let rows = errand.read_all(keys, errand.snapshot().await?).await?;
             let Ok([state, Some(own), segment]) = <[_; 3]>::try_from(rows) else {
                 return slot.read().await.and(Err(damaged()));
             };
@@ -74,9 +73,10 @@ impl Chunks {
             };
             if self.next < segment.chunks || segment.end == end {
                 let numbers = self.next..segment.chunks.min(self.next + CHUNKS_AT_ONCE);
-                let keys = numbers.map(|it| segment.chunk_key(it)).collect();
-                let rows = expect_all(slot, errand.read_some(keys, snapshot).await).await?;
-                self.next += rows.len() as u32;
+                let rows =
+                    read_rows(slot, numbers.clone().map(|it| segment.chunk_key(it)).collect())
+                        .await?;
+                self.next = numbers.end;
                 return Ok(rows);
             }
             *self = Chunks { segment: segment.end, next: 0 };
@@ -107,14 +107,7 @@ async fn read_rows(slot: &HeldSlot, keys: Vec<RowKey>) -> Result<Vec<Row>> {
         return Ok(Vec::new());
     }
     let errand = Errand::begin(&slot.engine)?;
-    expect_all(slot, errand.read_all(keys, errand.snapshot().await?).await).await
-}
-
-async fn expect_all(
-    slot: &HeldSlot,
-    found: Result<Vec<Option<Row>>, EngineError>,
-) -> Result<Vec<Row>> {
-    match found {
+    match errand.read_all(keys, errand.snapshot().await?).await {
         Ok(rows) => rows.into_iter().map(|row| row.ok_or_else(damaged)).collect(),
         // The tree goes when the slot is invalidated, which is the better thing to tell.
         Err(error) => slot.read().await.and(Err(error.into())),
@@ -167,7 +160,12 @@ impl Reader {
             Need::Nothing => return Ok(None),
         };
         let mut decoder = self.decoder.take().expect("the last call has finished");
-        let (outcome, decoder) = aside(move || (decoder.run(rows), decoder)).await?;
+        let decoding = blocking::unblock(move || {
+            thread_local!(static PREPARED: () = ON_DECODING_THREAD.get().map_or((), |prepare| prepare()));
+            PREPARED.with(|()| contain(|| decoder.run(rows)).map(|outcome| (decoder, outcome)))
+        });
+        let (decoder, outcome) =
+            decoding.await.map_err(|_| SqlError::internal("decoding a change has failed"))?;
         let (messages, need) = outcome?;
         self.last_commit_time = decoder.last_commit_time;
         (self.position, self.need, self.decoder) = (decoder.finished(), need, Some(decoder));

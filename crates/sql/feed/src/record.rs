@@ -17,6 +17,7 @@ use crate::Lsn;
 
 /// Each record takes up so many positions besides its rows'.
 pub(crate) const LEAST_WIDTH: u64 = 8;
+/// The fastest, since one thread compresses all.
 const COMPRESSION_LEVEL: i32 = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]

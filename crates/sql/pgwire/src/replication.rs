@@ -54,8 +54,8 @@ pub async fn stream(
 impl Exchange<'_> {
     async fn send(&self, changes: &mut Changes) -> Result<()> {
         let (mut announced, mut announced_at) = (0, Instant::now());
-        let mut messages = changes.next().await?;
         loop {
+            let messages = changes.next().await?;
             let is_at_end = messages.is_none();
             let mut frames = messages.map(|it| it.into_frames()).unwrap_or_default();
             self.stream.note_sent(changes, is_at_end);
@@ -73,15 +73,10 @@ impl Exchange<'_> {
                 frames.push((self.heard.get().elapsed() > patience).into());
                 (announced, announced_at) = (position, Instant::now());
             }
-            let next = async {
-                if is_at_end {
-                    sleep(POLL).await;
-                }
-                changes.next().await
-            };
-            // An error in what comes next must not cut short what came before.
-            let (sent, next) = tokio::join!(self.output.send_frames(frames), next);
-            messages = sent.and(next)?;
+            self.output.send_frames(frames).await?;
+            if is_at_end {
+                sleep(POLL).await;
+            }
         }
     }
 

@@ -13,39 +13,25 @@ use super::tasks::Outcome;
 use crate::{Overlap, Turn};
 
 const NO_ROW: &str = "a row to add to is missing";
-/// The shard does nothing else while it asks for so many, and the turn that is committing needs every shard.
-const LOCKS_AT_ONCE: usize = 2048;
 const POLL: Duration = Duration::from_millis(1);
 /// Another run's turn may be waiting for a lock that was taken ahead.
 const PATIENCE: Duration = Duration::from_secs(10);
 
 /// Says whether it has committed now.
 pub(super) async fn take(engine: &Rc<dyn Engine>, errand: Errand, turn: Turn) -> Outcome<bool> {
-    let Turn { lane, number, mut changes, overlap: Overlap { wave, ahead } } = turn;
+    let Turn { lane, number, changes, overlap: Overlap { wave, ahead } } = turn;
     let (lane, number, wave) =
         (RowKey { tree: RESTORE_STATE, key: lane }, number as i64, wave as i64);
-    let change = Change::Put(Row::from_iter([number, wave].map(Field::Integer)));
-    let mut writes = Vec::with_capacity(changes.len() + 2);
-    writes.push(Write { row: lane.clone(), change, claim: Premise::Held });
+    let mut locked = 0;
     if let Some(ahead) = ahead {
         let lock = |(row, change): &(RowKey, Change)| {
             let mode =
                 if *change == Change::Delete { LockMode::Update } else { LockMode::NoKeyUpdate };
             Some((row.clone(), mode, premise_of(change)?))
         };
-        let (mut rest, mut unasked) = (changes.into_iter(), ahead);
-        loop {
-            let next = rest.as_slice().iter().take(unasked.min(LOCKS_AT_ONCE));
-            let locks = Vec::from_iter(next.map_while(lock));
-            let count = locks.len();
-            if count == 0 || !errand.acquire(locks).await? {
-                break;
-            }
-            let held = |(row, change)| Write { row, change, claim: Premise::Held };
-            writes.extend(rest.by_ref().take(count).map(held));
-            unasked -= count;
+        if errand.acquire(changes.iter().take(ahead).filter_map(lock).collect()).await? {
+            locked = ahead;
         }
-        changes = rest.collect();
         let deadline = Instant::now() + PATIENCE;
         while last_turn(errand.read(lane.clone(), None).await?).0 < number - 1
             && Instant::now() < deadline
@@ -61,12 +47,15 @@ pub(super) async fn take(engine: &Rc<dyn Engine>, errand: Errand, turn: Turn) ->
     for table_lock in table_locks_of_changes(&errand, &changes).await? {
         errand.close(table_lock, true).await?;
     }
+    let change = Change::Put(Row::from_iter([number, wave].map(Field::Integer)));
+    let mut writes = vec![Write { row: lane, change, claim: Premise::Held }];
     if let Some((row, item)) = news_of(engine, changes.iter().map(|it| &it.0)).await? {
         _ = trim_news(engine).await;
         writes.push(Write { row, change: Change::Put(item), claim: Premise::Any });
     }
-    for (row, change) in changes {
+    for (index, (row, change)) in changes.into_iter().enumerate() {
         writes.push(match (premise_of(&change), change) {
+            (Some(_), change) if index < locked => Write { row, change, claim: Premise::Held },
             (None, Change::Edit(edits)) => {
                 let found = errand.lock(row.clone()).await?;
                 let edited = found.and_then(|found| Edit::apply_all(&edits, &found));

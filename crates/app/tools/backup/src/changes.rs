@@ -3,28 +3,18 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use rustc_hash::FxHashMap;
-use tidepool_base::{Change, Edit, Edits, is_intent};
+use tidepool_base::{Change, Edit, Edits};
 use tidepool_txn::RowKey;
 
 use crate::Error;
 use crate::archive::{File, Series};
 
-/// For a few, which are looked at meanwhile.
 #[derive(Default)]
 pub(crate) struct Changes {
     pub by_key: BTreeMap<RowKey, Change>,
-}
-
-/// For many. Sorting them at the end takes a fraction of the time of keeping them in order.
-#[derive(Default)]
-pub(crate) struct Draft {
-    writes: Vec<(RowKey, Change)>,
-    pub bytes: usize,
+    /// Of all that was added, though it may have been merged since.
+    pub added_bytes: usize,
     has_intents: bool,
-    /// Whether each key of the first `indexed` writes has an intent. It is filled only once that matters.
-    keys: FxHashMap<RowKey, bool>,
-    indexed: usize,
 }
 
 /// A log adds to a row that is gone, or to a field that is no number.
@@ -37,7 +27,16 @@ impl Senseless {
 }
 
 impl Changes {
+    /// Whether it may be added. An intent and another change of its key must be written one after the other.
+    pub fn has_room_for(&self, row: &RowKey, change: &Change) -> bool {
+        let is_intent = |change| crate::large::intent_of(change).is_some();
+        !self.has_intents && !is_intent(change)
+            || self.by_key.get(row).is_none_or(|earlier| !is_intent(earlier) && !is_intent(change))
+    }
+
     pub fn add(&mut self, row: RowKey, change: Change) -> Result<(), Senseless> {
+        self.added_bytes += size_bytes(&row, &change);
+        self.has_intents |= crate::large::intent_of(&change).is_some();
         match self.by_key.entry(row) {
             Entry::Vacant(entry) => _ = entry.insert(change),
             Entry::Occupied(mut entry) => {
@@ -45,57 +44,6 @@ impl Changes {
             }
         }
         Ok(())
-    }
-}
-
-pub(crate) fn writes_intent(change: &Change) -> bool {
-    matches!(change, Change::Put(row) if is_intent(row))
-}
-
-impl Draft {
-    /// An intent and another change of its key must be written one after the other.
-    pub fn has_room_for(&mut self, row: &RowKey, change: &Change) -> bool {
-        if !self.has_intents && !writes_intent(change) {
-            return true;
-        }
-        let rest = &self.writes[std::mem::replace(&mut self.indexed, self.writes.len())..];
-        self.keys.extend(rest.iter().map(|(row, change)| (row.clone(), writes_intent(change))));
-        self.keys.get(row).is_none_or(|has_intent| !has_intent && !writes_intent(change))
-    }
-
-    pub fn add(&mut self, row: RowKey, change: Change) {
-        self.bytes += size_bytes(&row, &change);
-        self.has_intents |= writes_intent(&change);
-        self.writes.push((row, change));
-    }
-
-    /// One change for each key, in their order. It is empty afterwards.
-    pub fn take_net(&mut self) -> Result<Vec<(RowKey, Change)>, Senseless> {
-        let mut writes = std::mem::take(self).writes;
-        let prefix = |key: &[u8]| {
-            let (mut bytes, length) = ([0; 16], key.len().min(16));
-            bytes[..length].copy_from_slice(&key[..length]);
-            u128::from_be_bytes(bytes)
-        };
-        let places =
-            writes.iter().enumerate().map(|(at, (row, _))| (row.tree, prefix(&row.key), at));
-        let mut order = Vec::from_iter(places);
-        order.sort_unstable_by(|one, other| {
-            let rest = |at: usize| (&writes[at].0.key, at);
-            (one.0, one.1).cmp(&(other.0, other.1)).then_with(|| rest(one.2).cmp(&rest(other.2)))
-        });
-        let mut all = Vec::<(RowKey, Change)>::with_capacity(writes.len());
-        for (tree, _, at) in order {
-            let (row, change) = &mut writes[at];
-            let change = std::mem::replace(change, Change::Delete);
-            match all.last_mut().filter(|last| last.0 == *row) {
-                Some((_, earlier)) => *earlier = combine(earlier, change).ok_or(Senseless)?,
-                None => all.push((RowKey { tree, key: std::mem::take(&mut row.key) }, change)),
-            }
-        }
-        writes.clear();
-        self.writes = writes;
-        Ok(all)
     }
 }
 
@@ -176,25 +124,6 @@ mod tests {
             assert!(changes.add(row(1), Change::Edit([edit].into())).is_ok());
         }
         assert_eq!(changes.by_key[&row(1)], Change::Edit([set(50)].into()));
-    }
-
-    #[test]
-    fn sorting_at_the_end_comes_to_the_same_as_merging_one_by_one() {
-        let write = |number: usize| {
-            let mut key = vec![0; number % 5 * 8];
-            key.extend(std::iter::repeat_n((number % 7) as u8, number % 3));
-            let row = RowKey { tree: TreeId(2000 + number as u64 % 2), key: key[..].into() };
-            match number < 210 || number.is_multiple_of(11) {
-                true => (row, Change::Put(Row::from_iter([Field::Integer(number as i64)]))),
-                false => (row, Change::Edit([Edit::Add { column: 0, amount: 1.into() }].into())),
-            }
-        };
-        let (mut draft, mut changes) = (Draft::default(), Changes::default());
-        for (row, change) in (0..2000).map(write) {
-            draft.add(row.clone(), change.clone());
-            assert!(changes.add(row, change).is_ok());
-        }
-        assert_eq!(draft.take_net().ok(), Some(Vec::from_iter(changes.by_key)));
     }
 
     #[test]

@@ -9,7 +9,6 @@ mod error;
 mod history;
 mod large;
 mod moments;
-mod overlap;
 mod pace;
 mod pages;
 mod plan;

@@ -11,7 +11,7 @@ use tidepool_txn::RowKey;
 use tidepool_txn::prepared::Heading;
 
 use crate::archive::{Archive, KeyOptions};
-use crate::changes::{Changes, Draft, parts};
+use crate::changes::{Changes, parts};
 use crate::plan::{Goal, Plan, Wish};
 use crate::target::{Lane, Position, Stage, State, Target};
 use crate::{Error, cores, jobs_for, pages};
@@ -155,13 +155,12 @@ async fn write_log(
     jobs: usize,
     progress: &ProgressBar,
 ) -> Result<(), Error> {
-    let (mut segments, mut round) = (Box::pin(plan.segments()), Draft::default());
+    let (mut segments, mut round) = (Box::pin(plan.segments()), Changes::default());
     while let Some((number, segment)) = segments.try_next().await? {
         let mut lanes = 0..;
-        let mut write = async |mut round: Draft| {
-            let changes = round.take_net().map_err(|it| it.in_segment(&plan.series, number))?;
+        let mut write = async |round: Changes| {
             let apply = |(part, lane)| target.apply(Lane::Log(lane), number + 1, part);
-            let parts = parts(changes, BYTES_PER_PART).zip(&mut lanes);
+            let parts = parts(round.by_key, BYTES_PER_PART).zip(&mut lanes);
             stream::iter(parts)
                 .map(apply)
                 .buffer_unordered(jobs)
@@ -173,10 +172,10 @@ async fn write_log(
                 if !round.has_room_for(&row, &change) {
                     write(std::mem::take(&mut round)).await?;
                 }
-                round.add(row, change);
+                round.add(row, change).map_err(|it| it.in_segment(&plan.series, number))?;
             }
         }
-        if round.bytes >= BYTES_PER_ROUND || number == plan.goal.last_segment {
+        if round.added_bytes >= BYTES_PER_ROUND || number == plan.goal.last_segment {
             write(std::mem::take(&mut round)).await?;
         }
         progress.inc(1);

@@ -15,19 +15,16 @@ use tidepool_txn::RowKey;
 use tokio::time::{Instant, sleep};
 
 use crate::archive::{Archive, File, KeyOptions, Series, aside};
-use crate::overlap::TURNS_AT_ONCE;
 use crate::plan::Wish;
 use crate::survey::Survey;
 use crate::target::{Position, Stage, State, Target};
 use crate::trees::Trees;
-use crate::turns::{Cursor, Schedule, garbage};
+use crate::turns::{Cursor, Schedule, TURNS_AT_ONCE, garbage};
 use crate::{Error, restore, survey};
 
 const POLL: Duration = Duration::from_millis(100);
 /// After this long without a segment, it looks for a series that has taken the place of its own.
 const SILENCE: Duration = Duration::from_secs(10);
-/// In turns. The wait at its end, when ever fewer are under way, then matters little.
-const LONG_SCHEDULE: usize = 6 * TURNS_AT_ONCE;
 
 #[derive(Clone, clap::Args)]
 pub struct StandbyOptions {
@@ -179,22 +176,21 @@ impl<'a> Follower<'a> {
             target,
             archive,
             series: archive.series(position.series.clone()),
-            at: Cursor::new(turn, position, trees),
+            at: Cursor { turn, position, trees },
             next: None,
         })
     }
 
     /// Applies the next segments, and says whether there were any.
     async fn step(&mut self) -> Result<bool, Error> {
-        let Schedule { groups, end } = match self.next.take() {
+        let Schedule { waves, end, .. } = match self.next.take() {
             Some(schedule) => schedule,
-            None => match self.schedule(self.at.clone(), TURNS_AT_ONCE).await {
+            None => match self.schedule(self.at.clone()).await {
                 Err(Error::Missing(_)) => return Ok(false),
                 schedule => schedule?,
             },
         };
-        let (taken, next) =
-            tokio::join!(self.take_turns(groups, &end), self.schedule(end.clone(), LONG_SCHEDULE));
+        let (taken, next) = tokio::join!(self.take_turns(waves, &end), self.schedule(end.clone()));
         match taken? {
             true => (self.at, self.next) = (end, next.ok()),
             false => *self = Follower::load(self.target, self.archive).await?,
@@ -202,8 +198,7 @@ impl<'a> Follower<'a> {
         Ok(true)
     }
 
-    /// It takes no further segment once it has so many turns.
-    async fn schedule(&self, start: Cursor, enough: usize) -> Result<Schedule, Error> {
+    async fn schedule(&self, start: Cursor) -> Result<Schedule, Error> {
         let mut segment = self.series.segment(start.position.next_segment).await?;
         let mut schedule = Schedule::new(start);
         loop {
@@ -213,20 +208,22 @@ impl<'a> Follower<'a> {
                 self.series.segment(next)
             ) {
                 (Ok(longer), Ok(next))
-                    if longer.turns() < enough && next.after == longer.end.position.through =>
+                    if !longer.is_long() && next.after == longer.end.position.through =>
                 {
                     (schedule, segment) = (longer, next)
                 }
-                (longer, _) => return longer.map(Schedule::finished),
+                (longer, _) => return longer,
             }
         }
     }
 
     /// Returns false if some turn was not ours, or may not have been.
-    async fn take_turns(&self, groups: Vec<Vec<Turn>>, end: &Cursor) -> Result<bool, Error> {
-        for group in groups {
+    async fn take_turns(&self, waves: Vec<Vec<Turn>>, end: &Cursor) -> Result<bool, Error> {
+        // A wave's first turn claims whole gaps, which the locks of the next would get in the way of.
+        let apart = |mut wave: Vec<Turn>| [vec![wave.remove(0)], wave];
+        for wave in waves.into_iter().flat_map(apart) {
             let mut outcomes =
-                stream::iter(group).map(|turn| self.target.take(turn)).buffered(TURNS_AT_ONCE);
+                stream::iter(wave).map(|turn| self.target.take(turn)).buffered(TURNS_AT_ONCE);
             while let Some(is_ours) = outcomes.next().await {
                 if !is_ours? {
                     return Ok(false);

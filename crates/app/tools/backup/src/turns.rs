@@ -1,10 +1,15 @@
 //! Cutting segments into a standby's turns, which many nodes work on at once.
 //!
-//! Most of a turn's work is locking its rows and installing them. So each goes to another node, and locks ahead (`overlap.rs`), while the turns
+//! Most of a turn's work is locking its rows and installing them. So each goes to another node, and locks ahead, while the turns
 //! before it are still under way. It commits only right after the one before, so readers see what they would if the turns went one by one.
+//!
+//! **Invariant:** a turn locks ahead no key that an unfinished earlier turn writes. So none waits for a later one, and each
+//! increment is reserved on the row that it will be added to.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
+use std::hash::BuildHasher;
 
+use rustc_hash::FxBuildHasher;
 use tidepool_base::{Change, Row, TreeId};
 use tidepool_catalog::{TRANSACTION_NUMBERS, garbage_entry};
 use tidepool_server::{Overlap, Turn};
@@ -12,11 +17,12 @@ use tidepool_txn::RowKey;
 
 use crate::Error;
 use crate::archive::{File, Segment, Series};
-use crate::changes::{Draft, Senseless, size_bytes, writes_intent};
-use crate::overlap::Overlaps;
+use crate::changes::{Changes, size_bytes};
+use crate::large::intent_of;
 use crate::target::{Position, Stage, State};
 use crate::trees::Trees;
 
+pub(crate) const TURNS_AT_ONCE: usize = 4;
 const BYTES_PER_TURN: usize = 4 << 20;
 
 /// Where a standby is after some turn.
@@ -24,22 +30,19 @@ const BYTES_PER_TURN: usize = 4 << 20;
 pub(crate) struct Cursor {
     pub turn: u64,
     pub position: Position,
-    trees: Trees,
-    /// Names that turn's wave, unless it takes no more.
-    wave: Option<u64>,
-    overlaps: Overlaps,
-}
-
-impl Cursor {
-    pub fn new(turn: u64, position: Position, trees: Trees) -> Cursor {
-        Cursor { turn, position, trees, wave: None, overlaps: Overlaps::default() }
-    }
+    pub trees: Trees,
 }
 
 pub(crate) struct Schedule {
-    /// The turns of each may overlap. The next begins when all have ended.
-    pub groups: Vec<Vec<Turn>>,
+    /// The turns of each wave may overlap. The next wave begins when all have ended.
+    pub waves: Vec<Vec<Turn>>,
     pub end: Cursor,
+    /// Names the last wave.
+    wave: u64,
+    /// Whether the last wave takes no more.
+    is_closed: bool,
+    /// By a key's hash, the last turn that writes it.
+    writers: HashMap<u64, u64, FxBuildHasher>,
 }
 
 /// Leaves a tree to the cluster's own garbage collector.
@@ -49,11 +52,18 @@ pub(crate) fn garbage(tree: TreeId) -> (RowKey, Change) {
 
 impl Schedule {
     pub fn new(start: Cursor) -> Schedule {
-        Schedule { groups: Vec::new(), end: start }
+        Schedule {
+            waves: Vec::new(),
+            end: start,
+            wave: 0,
+            is_closed: true,
+            writers: HashMap::default(),
+        }
     }
 
-    pub fn turns(&self) -> usize {
-        self.groups.iter().map(Vec::len).sum()
+    /// Whether the wait at its end, when ever fewer turns are under way, would matter little.
+    pub fn is_long(&self) -> bool {
+        self.waves.iter().map(Vec::len).sum::<usize>() >= 5 * TURNS_AT_ONCE
     }
 
     pub fn with(self, segment: Segment, series: &Series) -> Result<Schedule, Error> {
@@ -62,12 +72,12 @@ impl Schedule {
             return Err(series.damaged(File::Log(number), "does not follow the one before"));
         }
         let mut it = self;
-        let damaged = |error: Senseless| error.in_segment(series, number);
+        it.writers.reserve(segment.writes.len());
         let position = &mut it.end.position;
         position.until = segment.until;
         position.newest_incarnation = position.newest_incarnation.max(segment.newest_incarnation);
         let mut writes = segment.writes.into_iter().filter(|write| write.0 > applied).peekable();
-        let (mut draft, mut dead, mut commit) = (Draft::default(), Vec::new(), Vec::new());
+        let (mut changes, mut dead, mut commit) = (Changes::default(), Vec::new(), Vec::new());
         let mut follows_outcome = false;
         while let Some(&(timestamp, ..)) = writes.peek() {
             let of_commit = std::iter::from_fn(|| writes.next_if(|write| write.0 == timestamp));
@@ -78,63 +88,56 @@ impl Schedule {
             let is_outcome = commit.iter().any(|(row, _)| row.tree == TreeId::OUTCOMES);
             let must_wait = std::mem::replace(&mut follows_outcome, is_outcome)
                 || is_outcome
-                || draft.bytes + bytes > BYTES_PER_TURN
-                || !commit.iter().all(|(row, change)| draft.has_room_for(row, change));
-            if draft.bytes > 0 && must_wait {
-                it.add_turn(draft.take_net().map_err(damaged)?, std::mem::take(&mut dead));
+                || changes.added_bytes + bytes > BYTES_PER_TURN
+                || !commit.iter().all(|(row, change)| changes.has_room_for(row, change));
+            if changes.added_bytes > 0 && must_wait {
+                it.add_turn(std::mem::take(&mut changes), std::mem::take(&mut dead));
             }
             dead.extend(it.end.trees.follow(commit.iter().map(|(row, change)| (row, change)))?);
             for (row, change) in
                 commit.drain(..).filter(|write| it.end.trees.keeps(&write.0, &write.1))
             {
-                draft.add(row, change);
+                changes.add(row, change).map_err(|error| error.in_segment(series, number))?;
             }
             it.end.position.through = timestamp;
         }
         (it.end.position.through, it.end.position.time) = (segment.through, segment.time);
         it.end.position.next_segment += 1;
-        it.add_turn(draft.take_net().map_err(damaged)?, dead);
+        it.add_turn(changes, dead);
         Ok(it)
     }
 
-    /// No turn of the next begins before all of its own have ended.
-    pub fn finished(mut self) -> Schedule {
-        self.end.overlaps.forget_locks();
-        self
-    }
-
-    fn add_turn(&mut self, mut changes: Vec<(RowKey, Change)>, dead: Vec<TreeId>) {
-        let Cursor { turn: number, position, trees, wave, overlaps } = &mut self.end;
+    fn add_turn(&mut self, changes: Changes, dead: Vec<TreeId>) {
+        let Cursor { turn: number, position, trees } = &mut self.end;
         position.listed.clone_from(&trees.listed);
         *number += 1;
-        changes.retain(|(row, _)| trees.is_kept(row.tree));
-        changes.extend(BTreeSet::from_iter(dead).into_iter().map(garbage));
+        let kept = changes.by_key.into_iter().filter(|(row, _)| trees.is_kept(row.tree));
+        let mut changes =
+            Vec::from_iter(kept.chain(BTreeSet::from_iter(dead).into_iter().map(garbage)));
 
         // Definitions, intents and outcomes bear on other keys than their own.
         let goes_alone = changes.iter().any(|(row, change)| {
             row.tree < TreeId::FIRST_UNRESERVED && row.tree != TRANSACTION_NUMBERS
-                || writes_intent(change)
+                || intent_of(change).is_some()
         });
-        // So does a wave's first, whose claims the locks of the next would get in the way of.
-        let overlap = match wave.filter(|_| !goes_alone) {
-            Some(wave) => {
-                let ahead;
-                (changes, ahead) = overlaps.arrange(*number, changes, |tree| trees.is_named(tree));
-                Overlap { wave, ahead: Some(ahead) }
-            }
-            None => {
-                overlaps.forget_locks();
-                Overlap { wave: rand::random(), ahead: None }
-            }
-        };
-        *wave = (!goes_alone).then_some(overlap.wave);
-        let state = State { turn: *number, stage: Stage::Following(position.clone()) };
-        let turn = Turn { overlap, ..state.into_turn(changes) };
-        match self.groups.last_mut() {
-            Some(last) if last[0].overlap.ahead.and(turn.overlap.ahead).is_some() => {
-                last.push(turn)
-            }
-            _ => self.groups.push(vec![turn]),
+        let is_first = std::mem::replace(&mut self.is_closed, goes_alone) || goes_alone;
+        if is_first {
+            self.waves.push(Vec::new());
+            self.wave = rand::random();
         }
+        // A load's rows are left to the commit too, which claims whole gaps for them.
+        let is_late = |(row, _): &mut (RowKey, Change)| {
+            let last = self.writers.insert(FxBuildHasher.hash_one(&*row), *number);
+            last.is_some_and(|last| *number - last < TURNS_AT_ONCE as u64)
+                || !trees.is_named(row.tree)
+        };
+        let mut late = Vec::from_iter(changes.extract_if(.., is_late));
+        let overlap = Overlap { wave: self.wave, ahead: (!is_first).then_some(changes.len()) };
+        changes.append(&mut late);
+        let state = State { turn: *number, stage: Stage::Following(position.clone()) };
+        self.waves
+            .last_mut()
+            .expect("one has been begun")
+            .push(Turn { overlap, ..state.into_turn(changes) });
     }
 }

@@ -24,8 +24,6 @@ const EMPTY_PAGE_BYTES: usize = 1024;
 const SHORT_SCANS_TO_DOUBT: u8 = 3;
 /// A scan of more pages at once is a report, and is not to drag them around.
 const MAX_PAGES_PER_LOOKUP: usize = 4;
-/// So is a read of so many rows.
-const LEAST_BULK_KEYS: usize = 1024;
 
 pub struct Reading {
     first: Ticket,
@@ -213,7 +211,7 @@ impl Transaction {
             return self.reply(shard, Ok(Reply::Rows(Vec::new())));
         }
         let mut reading = Reading {
-            is_bulk: self.is_bulk() || count >= LEAST_BULK_KEYS,
+            is_bulk: self.is_bulk(),
             first: self.take_tickets(count),
             rows: vec![None; count],
             outstanding: count,

@@ -6,13 +6,12 @@ mod output;
 mod tables;
 mod window;
 
-use std::convert::Infallible;
+use serde::{Deserialize, Serialize};
 use std::rc::Rc;
 
-use serde::{Deserialize, Serialize};
 use tidepool_base::{Change, Row, Timestamp, TreeId};
 use tidepool_catalog::{Errand, FeedKey, FeedState, ReplayedCatalogs};
-use tidepool_txn::{Engine, EngineError, Premise, RowKey, Write};
+use tidepool_txn::{Engine, Premise, RowKey, Write};
 use tidepool_types::Result;
 
 use self::output::Output;
@@ -20,15 +19,17 @@ use self::tables::Tables;
 use crate::segments::{put, read_all};
 
 /// A step that has this much to store does so before it goes on.
-const MOST_UNSTORED_BYTES: usize = 12 << 20;
+const MOST_UNSTORED_BYTES: usize = 8 << 20;
 
 pub type LoggedChange = (Timestamp, RowKey, Change);
 
 /// What the capture asks of the nodes. An error that carries an [`tidepool_txn::EngineError`] keeps its meaning.
 pub trait Cluster {
-    /// Waits for a timestamp above the last, and returns it with all committed writes in between, in order.
-    /// The first of them follow the capture's stored state.
-    fn next_commits(&self) -> impl Future<Output = Result<(Timestamp, Vec<LoggedChange>)>>;
+    /// A timestamp at or above `after`, and all committed writes in between, in order.
+    fn commits_after(
+        &self,
+        after: Timestamp,
+    ) -> impl Future<Output = Result<(Timestamp, Vec<LoggedChange>)>>;
 
     /// The rows at the first of these keys: at least one, and as many as are not too large.
     fn read(
@@ -74,12 +75,6 @@ impl Parcel {
 
 /// After any error it must be loaded again.
 pub struct Capture {
-    stored: FeedState,
-    intake: Intake,
-}
-
-/// It runs ahead of what is stored.
-struct Intake {
     tables: Tables,
     output: Output,
 }
@@ -104,46 +99,30 @@ impl Capture {
             Tables::new(ReplayedCatalogs::load(&errand, through).await?, state.scopes.clone());
         let segments = read_all(&errand, FeedKey::Segment, snapshot).await?;
         let spills = read_all(&errand, FeedKey::Spill, snapshot).await?;
-        let output = Output::new(state.clone(), segments, spills);
-        Ok(Some(Capture { stored: state, intake: Intake { tables, output } }))
+        Ok(Some(Capture { tables, output: Output::new(state, segments, spills) }))
     }
 
     /// As it was last stored.
     pub fn state(&self) -> &FeedState {
-        &self.stored
+        &self.output.state
     }
 
-    /// Adds commits to the stream. Each step is taken in while the one before is being stored.
-    pub async fn run(&mut self, cluster: &impl Cluster) -> Result<Infallible> {
-        let (Capture { stored, intake }, mut parcels) = (self, Vec::new());
-        let (mut through, mut writes, mut taken) = (Timestamp::ZERO, Vec::new(), 0);
-        loop {
-            let taking = async {
-                if taken == writes.len() {
-                    writes = Vec::new();
-                    ((through, writes), taken) = (cluster.next_commits().await?, 0);
-                }
-                while taken < writes.len() && intake.output.unstored_bytes() <= MOST_UNSTORED_BYTES
-                {
-                    taken += intake.take_window(cluster, &writes[taken..]).await?;
-                }
-                Ok(if taken == writes.len() { through } else { writes[taken - 1].0 })
-            };
-            // The storing is not cut short, so that a failure tells how far the stream has come.
-            let ((), reached): ((), Result<_>) =
-                tokio::try_join!(store(cluster, parcels, stored), async { Ok(taking.await) })?;
-            parcels = intake.output.pack(cluster, reached?).await?;
+    /// Adds the commits since the last step to the stream.
+    pub async fn step(&mut self, cluster: &impl Cluster) -> Result<()> {
+        let after = self.state().through.expect("it has been started");
+        let (through, writes) = cluster.commits_after(after).await?;
+        let mut rest = &writes[..];
+        while !rest.is_empty() {
+            let taken = self.take_window(cluster, rest).await?;
+            let (last, ..) = rest[taken - 1];
+            rest = &rest[taken..];
+            if !rest.is_empty() && self.output.unstored_bytes() > MOST_UNSTORED_BYTES {
+                self.output.store(cluster, last).await?;
+            }
         }
-    }
-}
-
-async fn store(cluster: &impl Cluster, parcels: Vec<Parcel>, stored: &mut FeedState) -> Result<()> {
-    for parcel in parcels {
-        let state = parcel.state.clone();
-        if !cluster.commit(parcel).await? {
-            return Err(EngineError::ConcurrentUpdate.into());
+        if through > after {
+            self.output.store(cluster, through).await?;
         }
-        *stored = state;
+        Ok(())
     }
-    Ok(())
 }

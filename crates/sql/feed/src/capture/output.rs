@@ -9,42 +9,35 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use tidepool_base::{Change, Field, Row, Timestamp, TreeId};
 use tidepool_catalog::{FeedRow, FeedState};
-use tidepool_txn::RowKey;
 use tidepool_txn::intent::{Intent, WriterId};
+use tidepool_txn::{EngineError, RowKey};
 use tidepool_types::Result;
 
 use super::tables::Followed;
 use super::{Cluster, Parcel};
+use crate::Lsn;
 use crate::record::{Begin, Bytes, Chunk, Entry, LEAST_WIDTH, Record, append, compress};
 use crate::segments::{Segment, Spill};
-use crate::{Lsn, aside};
 
 const CHUNK_BYTES: usize = 256 << 10;
 /// A reader has a chunk of every run in memory.
 const SPILLED_CHUNK_BYTES: usize = 64 << 10;
 /// Of positions. The stores remember every tree that was dropped, so segments are not to be small.
 const SEGMENT_WIDTH: u64 = 256 << 20;
-/// They commit one by one, so a step at the peak must fit into one.
-const PARCEL_BYTES: usize = 3 << 20;
+const PARCEL_BYTES: usize = 1 << 20;
 
 pub(super) struct Output {
-    /// As of the last parcel.
-    state: FeedState,
+    pub state: FeedState,
     position: Lsn,
     /// The last, as it is stored.
     segment: Option<Segment>,
     spills: BTreeMap<WriterId, Spill>,
     chunk: OpenChunk,
     /// These four are not stored yet.
-    chunks: Vec<ClosedChunk>,
+    chunks: Vec<Row>,
     announcements: Vec<(RowKey, Change)>,
     spilled_chunks: Vec<(RowKey, Change)>,
     conclusions: BTreeMap<RowKey, Change>,
-}
-
-struct ClosedChunk {
-    plain_bytes: usize,
-    compressing: blocking::Task<Result<Row>>,
 }
 
 #[derive(Default)]
@@ -80,7 +73,7 @@ impl Output {
 
     pub fn unstored_bytes(&self) -> usize {
         let spilled = self.spilled_chunks.iter().map(|it| size_bytes(&it.1));
-        self.chunks.iter().map(|it| it.plain_bytes).chain(spilled).sum()
+        self.chunks.iter().map(|row| row.len()).chain(spilled).sum()
     }
 
     pub fn add_transaction(
@@ -121,10 +114,7 @@ impl Output {
             let mut contents = Vec::with_capacity(records.len() + 1024);
             append(&Vec::from_iter(tables.iter().map(|it| Bytes(it.description()))), &mut contents);
             contents.append(records);
-            let plain_bytes = contents.len();
-            let compressing =
-                aside(move || Chunk { start, restart, compressed: &compress(&contents) }.to_row());
-            self.chunks.push(ClosedChunk { plain_bytes, compressing });
+            self.chunks.push(Chunk { start, restart, compressed: &compress(&contents) }.to_row());
             tables.clear();
             numbers.clear();
         }
@@ -190,18 +180,13 @@ impl Output {
         self.conclusions.insert(row, Change::Delete);
     }
 
-    /// The commits that store all that has been added, which is every commit through this one.
-    pub async fn pack(
-        &mut self,
-        cluster: &impl Cluster,
-        through: Timestamp,
-    ) -> Result<Vec<Parcel>> {
+    /// Stores all that has been added, which is every commit through this one.
+    pub async fn store(&mut self, cluster: &impl Cluster, through: Timestamp) -> Result<()> {
         self.close_chunk();
         let mut chunks = std::mem::take(&mut self.spilled_chunks);
         if !self.chunks.is_empty() {
             let mut segment = self.growing_segment(cluster)?;
-            for chunk in self.chunks.drain(..) {
-                let row = chunk.compressing.await?;
+            for row in self.chunks.drain(..) {
                 segment.stored_bytes += row.len() as u64;
                 chunks.push((segment.chunk_key(segment.chunks), Change::Put(row)));
                 segment.chunks += 1;
@@ -211,19 +196,21 @@ impl Output {
             self.segment = Some(segment);
         }
         let (mut changes, mut bytes) = (BTreeMap::from_iter(self.announcements.drain(..)), 0);
-        let mut parcels = Vec::new();
         for (row, chunk) in chunks {
             if bytes >= PARCEL_BYTES {
-                parcels.push(self.next_parcel(std::mem::take(&mut changes)));
+                self.commit(cluster, self.state.clone(), std::mem::take(&mut changes)).await?;
                 bytes = 0;
             }
             bytes += size_bytes(&chunk);
             changes.insert(row, chunk);
         }
         changes.append(&mut self.conclusions);
-        (self.state.through, self.state.length) = (Some(through), self.position.length());
-        parcels.push(self.next_parcel(changes));
-        Ok(parcels)
+        let state = FeedState {
+            through: Some(through),
+            length: self.position.length(),
+            ..self.state.clone()
+        };
+        self.commit(cluster, state, changes).await
     }
 
     fn growing_segment(&mut self, cluster: &impl Cluster) -> Result<Segment> {
@@ -237,8 +224,20 @@ impl Output {
         Ok(blank)
     }
 
-    fn next_parcel(&mut self, changes: BTreeMap<RowKey, Change>) -> Parcel {
-        self.state.revision += 1;
-        Parcel { state: self.state.clone(), changes: changes.into_iter().collect() }
+    async fn commit(
+        &mut self,
+        cluster: &impl Cluster,
+        mut state: FeedState,
+        changes: BTreeMap<RowKey, Change>,
+    ) -> Result<()> {
+        state.revision += 1;
+        if !cluster
+            .commit(Parcel { state: state.clone(), changes: changes.into_iter().collect() })
+            .await?
+        {
+            return Err(EngineError::ConcurrentUpdate.into());
+        }
+        self.state = state;
+        Ok(())
     }
 }

@@ -17,7 +17,7 @@ use super::images::{Image, Images, intent_of, mark_of};
 use super::order::{Part, arrange};
 use super::output::Output;
 use super::tables::{Followed, Role, Roles, unexplained};
-use super::{Cluster, Intake, LoggedChange};
+use super::{Capture, Cluster, LoggedChange};
 use crate::record::{Bytes, Entry, Record, Spilled};
 use crate::segments::Spill;
 
@@ -52,7 +52,7 @@ struct Window<'a> {
     intents: Vec<(usize, Option<Vec<u8>>)>,
 }
 
-impl Intake {
+impl Capture {
     /// Takes in the first of these commits, and returns how many writes they have.
     pub(super) async fn take_window(
         &mut self,

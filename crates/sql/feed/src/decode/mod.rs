@@ -23,7 +23,7 @@ use self::shown::Shown;
 use crate::record::{Bytes, Chunk, LEAST_WIDTH, Record, Unpacked, damaged};
 use crate::{Lsn, Plugin};
 
-const MOST_MESSAGE_BYTES: usize = 3 << 20;
+const MOST_MESSAGE_BYTES: usize = 1 << 20;
 const MOST_KNOWN_TABLES: usize = 4096;
 /// PostgreSQL reserves the ids below this.
 const FIRST_TRANSACTION_ID: u32 = 3;

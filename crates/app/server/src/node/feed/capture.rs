@@ -1,7 +1,6 @@
-//! The capture's threads. One merges the logs, a step ahead. The other deals its reads and commits out to all shards, so that none is slower than the others for it.
+//! The capture's thread. It deals its reads and commits out to all shards, so that none is slower than the others for it.
 
 use std::cell::{Cell, RefCell};
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -15,8 +14,7 @@ use tidepool_feed::{Capture, Cluster, LoggedChange, Parcel};
 use tidepool_txn::panics::contain;
 use tidepool_txn::{EngineError, RowKey};
 use tidepool_types::{Result, SqlError, timestamp_from_unix_micros};
-use tokio::runtime::Runtime;
-use tokio::sync::{Mutex, mpsc, oneshot};
+use tokio::sync::oneshot;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use crate::node::Process;
@@ -27,7 +25,7 @@ const STEP_INTERVAL: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_secs(5);
 const KEYS_PER_TASK: usize = 4096;
 /// A shard does nothing else while it sends so many off.
-const KEYS_PER_REQUEST: usize = 1024;
+const KEYS_PER_REQUEST: usize = 512;
 const BYTES_PER_TASK: usize = 4 << 20;
 const PASSING: EngineError = EngineError::NO_ANSWER;
 
@@ -82,56 +80,25 @@ pub(super) async fn run_aside(
     mut capture: Capture,
 ) -> (FeedState, SqlError) {
     let ((mut report, failure), first) = (oneshot::channel(), capture.state().clone());
-    let (after, (merged, steps)) = (first.through.expect("it has been started"), mpsc::channel(1));
-    let [merger, nodes] = [process.clone(), process].map(Nodes::new);
-    spawn("merge", move |runtime| {
-        let merging = async {
-            tokio::select! {
-                outcome = merger.keep_merging(after, &merged) => outcome,
-                () = merged.closed() => Err(PASSING.into()),
-            }
-        };
-        _ = merged.blocking_send(Err(run_until_failure(runtime, merging)));
-    });
-    spawn("capture", move |runtime| {
-        let source = Source { nodes, steps: steps.into() };
+    let work = move || {
+        crate::node::cores::leave_share();
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().ok()?;
+        let operator =
+            Operator::with_secret(process.options.cluster.clone(), process.secret.clone());
+        let nodes = Nodes { process, operator, view: RefCell::default(), turn: Cell::new(0) };
         let running = async {
             tokio::select! {
-                outcome = capture.run(&source) => outcome,
-                () = report.closed() => Err(PASSING.into()),
+                error = nodes.keep_stepping(&mut capture) => error,
+                () = report.closed() => PASSING.into(),
             }
         };
-        let error = run_until_failure(runtime, running);
-        _ = report.send((capture.state().clone(), error));
-    });
+        // A commit that makes it panic would otherwise end every node in turn.
+        let error =
+            contain(|| runtime.block_on(running)).unwrap_or_else(|_| SqlError::internal("a panic"));
+        report.send((capture.state().clone(), error)).ok()
+    };
+    _ = std::thread::Builder::new().name("capture".into()).spawn(work);
     failure.await.unwrap_or_else(|_| (first, PASSING.into()))
-}
-
-/// If the thread can't be started, its work is dropped, and with that its channels.
-fn spawn(name: &str, work: impl FnOnce(&Runtime) + Send + 'static) {
-    _ = std::thread::Builder::new().name(name.into()).spawn(move || {
-        crate::node::cores::leave_share();
-        tokio::runtime::Builder::new_current_thread().enable_all().build().map(|it| work(&it))
-    });
-}
-
-/// A commit that causes a panic would otherwise end every node in turn.
-fn run_until_failure(
-    runtime: &Runtime,
-    work: impl Future<Output = Result<Infallible>>,
-) -> SqlError {
-    match contain(|| runtime.block_on(work)) {
-        Ok(Err(error)) => error,
-        Err(_) => SqlError::internal("a panic"),
-    }
-}
-
-/// A watermark, and the writes between the last one and that.
-type Step = Result<(Timestamp, Vec<LoggedChange>)>;
-
-struct Source {
-    nodes: Nodes,
-    steps: Mutex<mpsc::Receiver<Step>>,
 }
 
 struct Nodes {
@@ -147,37 +114,13 @@ fn passing(error: crate::ServerError) -> SqlError {
 }
 
 impl Nodes {
-    fn new(process: Arc<Process>) -> Nodes {
-        let operator =
-            Operator::with_secret(process.options.cluster.clone(), process.secret.clone());
-        Nodes { process, operator, view: RefCell::default(), turn: Cell::new(0) }
-    }
-
-    /// Returns the watermark that goes with the new view.
-    fn renew_view(&self) -> Result<Timestamp> {
-        let (watermark, view) = self
-            .process
-            .with_first_shard(|shard| (shard.watermark(), shard.view().by_shard()))
-            .ok_or(PASSING)?;
-        self.view.replace(view);
-        Ok(watermark)
-    }
-
-    async fn keep_merging(
-        &self,
-        mut after: Timestamp,
-        steps: &mpsc::Sender<Step>,
-    ) -> Result<Infallible> {
-        let mut ticks = interval(STEP_INTERVAL);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    async fn keep_stepping(&self, capture: &mut Capture) -> SqlError {
+        let mut steps = interval(STEP_INTERVAL);
+        steps.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            let place = steps.reserve().await.map_err(|_| PASSING)?;
-            ticks.tick().await;
-            let (through, view) = (self.renew_view()?, self.view.borrow().clone());
-            if through > after {
-                let logs = self.in_this_era(Logs::read(&self.operator, &view, after)).await?;
-                place.send(Ok((through, logs.merge(through).map_err(SqlError::internal)?)));
-                after = through;
+            steps.tick().await;
+            if let Err(error) = capture.step(self).await {
+                return error;
             }
         }
     }
@@ -214,31 +157,36 @@ impl Nodes {
     }
 }
 
-impl Cluster for Source {
-    async fn next_commits(&self) -> Step {
-        let step = self.steps.lock().await.recv().await.ok_or(PASSING)?;
-        self.nodes.renew_view().and(step)
+impl Cluster for Nodes {
+    async fn commits_after(&self, after: Timestamp) -> Result<(Timestamp, Vec<LoggedChange>)> {
+        let (through, view) = self
+            .process
+            .with_first_shard(|shard| (shard.watermark(), shard.view().by_shard()))
+            .ok_or(PASSING)?;
+        self.view.replace(view.clone());
+        if through <= after {
+            return Ok((after, Vec::new()));
+        }
+        let logs = self.in_this_era(Logs::read(&self.operator, &view, after)).await?;
+        Ok((through, logs.merge(through).map_err(SqlError::internal)?))
     }
 
     async fn read(&self, keys: &[&RowKey], snapshot: Timestamp) -> Result<Vec<Option<Row>>> {
-        let shards = self.nodes.view.borrow().members.len().max(1);
-        let each =
-            keys.len().div_ceil(shards).next_multiple_of(KEYS_PER_REQUEST).min(KEYS_PER_TASK);
-        let ask = |share: &[&RowKey]| {
-            self.nodes.ask_next(Task::ReadRows(share.iter().copied().cloned().collect(), snapshot))
-        };
+        let shares = keys.chunks(KEYS_PER_TASK).take(self.view.borrow().members.len());
+        let task =
+            |share: &[&RowKey]| Task::ReadRows(share.iter().copied().cloned().collect(), snapshot);
         let answers: Vec<Vec<Option<Row>>> =
-            try_join_all(keys.chunks(each).take(shards).map(ask)).await?;
-        let whole = answers.iter().take_while(|rows| rows.len() == each).count();
+            try_join_all(shares.map(|share| self.ask_next(task(share)))).await?;
+        let whole = answers.iter().take_while(|rows| rows.len() == KEYS_PER_TASK).count();
         Ok(answers.into_iter().take(whole + 1).flatten().collect())
     }
 
     async fn commit(&self, parcel: Parcel) -> Result<bool> {
-        self.nodes.ask_next(Task::StoreFeed(parcel)).await
+        self.ask_next(Task::StoreFeed(parcel)).await
     }
 
     fn new_tree(&self) -> Result<TreeId> {
-        Ok(self.nodes.process.hubs[0].core.lock().shard.new_tree()?)
+        Ok(self.process.hubs[0].core.lock().shard.new_tree()?)
     }
 
     fn now(&self) -> i64 {
