@@ -167,6 +167,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Bulk work goes at the archive's pace](archive-under-bulk-loads.md)
 - [An import that follows applies whole rows by key](following-imports.md)
 - [The change feed is captured once, and stored as rows](change-feed.md)
+- [The feed, the standby and the import at the peak](following-at-the-peak.md)
 - [The cluster has one format, and an operator raises it](two-releases.md)
 - [Stores encrypt below the journal](encrypted-stores.md)
 - [Timing statements that speculate](timing-statements.md)
