@@ -6,7 +6,6 @@
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 
-use socket2::{SockRef, TcpKeepalive};
 use tidepool_pgclient::{Client, DataRowBody, Login, Message, Methods, ServerError, values};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -16,8 +15,6 @@ use crate::{Error, Target};
 
 /// A paused server accepts connections and says nothing.
 const LOGIN_LIMIT: Duration = Duration::from_secs(5);
-/// A load or an audit has no time limit, so only probes tell it that its server's machine is gone.
-const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(crate) struct Connection {
     socket: TcpStream,
@@ -38,9 +35,6 @@ impl Connection {
         let open = async {
             let socket = TcpStream::connect(endpoint).await?;
             socket.set_nodelay(true)?;
-            let probes =
-                TcpKeepalive::new().with_time(PROBE_INTERVAL).with_interval(PROBE_INTERVAL);
-            SockRef::from(&socket).set_tcp_keepalive(&probes)?;
             let password = target.password();
             let login =
                 Login::new(&target.user, password.as_deref().map(str::as_bytes), Methods::Scram);

@@ -17,8 +17,7 @@ use tidepool_base::{Epoch, Moment, TreeId};
 
 /// As many as PostgreSQL logs ahead, and so may skip in a crash.
 const LEAST_STOCK: u64 = 32;
-/// Half of it must last for the six round trips that the next one takes.
-const MOST_STOCK: u64 = 1 << 19;
+const MOST_STOCK: u64 = 1 << 17;
 /// A stock that is used up sooner is followed by a larger one, and otherwise by a smaller one.
 const STOCK_LIFE: Duration = Duration::from_secs(1);
 const STOCK_GROWTH: u64 = 4;
