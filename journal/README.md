@@ -77,6 +77,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Stores that heal, and disks that may be old: the models](healing-stores.md)
 - [Slices, and a map that moves them](slices.md)
 - [180 stores, and a history that is generated](many-stores.md)
+- [Three terabytes, and tails on a slow network](three-terabytes.md)
 - [A restart that costs what it missed, and a shorter silence](store-restarts.md)
 - [Other groups as witnesses of an old disk](witnesses.md)
 - [A store whose disk is full](store-full-disk.md)

@@ -7,7 +7,7 @@
 - A segment that is stored while its note is only owed keeps the cluster's own next series out of its place, if the cluster or the backup dies before the note
   commits. The backup then refuses, and nothing is lost. Eight full stops, most of them just after pausing a node or two stores, did not show it.
 - An INSERT of two or three rows with ON CONFLICT, which has assumed its keys free, holds an earlier row that conflicts while it waits for a later key. PostgreSQL would not. A larger one was seen to, and no longer does.
-- On 46 machines payday with ordered ids did 96,000 a second, where `0e0e9ad1` did 160,000 on 48 others. The suspects are the larger batches of tails, the coordinator's thread without clients, and the wait for an empty sequence.
+- Four things that [many machines showed](three-terabytes.md#what-is-left): stalls on 96 nodes, half the rate after a lost store, restless leaders, and a generator that hangs.
 - `simulator --seed 3040079 --stack full --chains` failed on `a81c1669`: a commit got 53100 while one store was full and another cut off. The manual allows that, but `lacks_space` counts only a dead store as away.
 - An import's rehearsal refuses a function whose `record` has one field with different types on two branches. That one was seen, and is left.
 - A commit waits a second at most for its installs. A split that takes longer could still let SKIP LOCKED

@@ -6,7 +6,7 @@ second beside 300 GB of history, and get through a node's death, a store's loss 
 **A second.** One machine is full at about 130,000 a second. Does each doubling of the nodes, from 6 to 48, give 1.8 times as much, and where do they pass PostgreSQL?
 
 **The answers.** They start and get through the faults, now. They carry 89,000 a second, not 150,000. A doubling gives 1.5 to 1.95 times, and three nodes, the fewest that were tried, pass PostgreSQL
-in every style. The figures are in [sizing](../docs/sizing.md) and [scaling](../docs/scaling.md). It took 277 core-hours.
+in every style. The figures are beside [those of the next run](three-terabytes.md#earlier-figures). It took 277 core-hours.
 
 ## The generator
 

@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486` and `0f2cabe1`.
 
-Of 471: 442 fixed, 9 refused, 7 left, 13 no bug.
+Of 472: 443 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -180,6 +180,7 @@ Of 471: 442 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [The superuser could be crowded out, or lock itself out](no-way-in-for-the-superuser.md) | fixed |
 | promise | [A statement that had queued could take twice its `statement_timeout`](queued-statement-takes-two-timeouts.md) | fixed |
 | promise | [A wait for the definitions ignored timeouts and cancel requests](reading-definitions-ignored-timeouts.md) | fixed |
+| promise | [On a slow network, rows overtook the leaves that were made for them](rows-overtake-their-tail.md) | fixed |
 | promise | [While most nodes were slow, one lost its lease or was evicted](slow-majority-costs-a-node-its-place.md) | no bug |
 | promise | [A node behind a slow link fetched its routes again and again](slow-node-fetched-its-routes-again-and-again.md) | fixed |
 | promise | [A stale route walked along a whole level of inner pages](stale-route-walks-a-whole-level.md) | fixed |
