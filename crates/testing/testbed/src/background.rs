@@ -4,6 +4,17 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, ChildStderr, ChildStdout, Command, Stdio};
+use std::sync::LazyLock;
+
+/// Starts a program that a test may pause. It ends with the test's process at the latest.
+///
+/// When the shell that launched the tests exits, their process group is orphaned, and its stopped
+/// members get SIGHUP and SIGCONT. So these programs have another group, whose parent is the test.
+pub fn spawn_pausable(command: &mut Command) -> std::io::Result<Child> {
+    static LEADER: LazyLock<Cleanup> =
+        LazyLock::new(|| Cleanup::new("kill -KILL 0", Path::new("sh"), Path::new("")));
+    command.process_group(LEADER.0.id().cast_signed()).spawn()
+}
 
 /// A program that the test talks to while it runs. It is killed when dropped.
 pub struct Background {
@@ -16,7 +27,7 @@ impl Background {
     #[track_caller]
     pub fn start(command: &mut Command) -> Background {
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
-        let mut child = command.spawn().unwrap_or_else(|error| panic!("{command:?}: {error}"));
+        let mut child = spawn_pausable(command).unwrap_or_else(|error| panic!("{command:?}: {error}"));
         let output = BufReader::new(child.stdout.take().expect("a pipe"));
         let errors = BufReader::new(child.stderr.take().expect("a pipe"));
         Background { child, output, errors }
@@ -94,7 +105,7 @@ impl Cleanup {
     pub fn new(script: &str, program: &Path, dir: &Path) -> Cleanup {
         let mut shell = Command::new("sh");
         // `cat` ends when our end of its input closes, for whatever reason.
-        shell.args(["-c", &format!("cat; {script}")]).args([program, dir]).process_group(0);
+        shell.args(["-c", &format!("trap '' HUP; cat; {script}")]).args([program, dir]).process_group(0);
         shell.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
         Cleanup(shell.spawn().expect("a shell"))
     }

@@ -24,7 +24,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-pub use background::Background;
+pub use background::{Background, spawn_pausable};
 pub use cluster::{Cluster, PASSWORD};
 pub use peer::Postgres;
 pub use ports::Ports;

@@ -363,7 +363,7 @@ impl Cluster {
         }
         self.point_at_stores(command.args(self.arguments.get(&member).into_iter().flatten()));
         let log = File::options().create(true).append(true).open(self.log(member))?;
-        let child = command.stdout(log.try_clone()?).stderr(log).spawn()?;
+        let child = tidepool_testbed::spawn_pausable(command.stdout(log.try_clone()?).stderr(log))?;
         self.network.register(member, child.id());
         self.running.insert(member, child);
         Ok(())
