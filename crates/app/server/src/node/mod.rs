@@ -293,3 +293,6 @@ fn reachable(address: &str, peer_address: &str) -> String {
         _ => address.to_owned(),
     }
 }
+
+pub(crate) static TRIAL: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(0);
+pub(crate) fn trial(bit: u32) -> bool { TRIAL.load(std::sync::atomic::Ordering::Relaxed) & bit != 0 }

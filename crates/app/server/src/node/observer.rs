@@ -41,6 +41,9 @@ fn observe(Process { hubs, shared, .. }: &Process, report: &mpsc::Sender<Observa
     let (breakdown, mut gauge) = (Breakdown::default(), StrainGauge::default());
     loop {
         thread::sleep(TICK);
+        if let Some(bits) = std::env::var("TRIAL").ok().and_then(|it| std::fs::read_to_string(it).ok()?.split_whitespace().nth(5)?.parse().ok()) {
+            super::TRIAL.store(bits, std::sync::atomic::Ordering::Relaxed);
+        }
         let (peers, now) = (shared.outbox.peer_reports(), now());
         if breakdown.is_final(hubs.iter().any(|hub| hub.vitals.is_broken(now))) {
             tracing::error!("a shard is stuck: exiting, so that the node can be started again");

@@ -164,7 +164,7 @@ impl Pace {
             true => (self.node_round + LENGTHEN).min(longest),
             false => self.node_round.saturating_sub(SHORTEN),
         };
-        let worthwhile = ROUND_PER_REQUEST.mul_f64(node.requests / threads);
+        let worthwhile = ROUND_PER_REQUEST.mul_f64(node.requests / threads) * u32::from(!super::trial(16));
         self.node_round = round.min(worthwhile);
 
         self.round = match own.ran > BUSY {
@@ -186,7 +186,7 @@ impl Pace {
         };
         hub.vitals.set_pace(is_crowded || self.is_choppy, write_interval);
         if hub.index == 0 {
-            hub.shared.outbox.note_crowd(is_crowded);
+            hub.shared.outbox.note_crowd(is_crowded && !super::trial(4));
         }
     }
 

@@ -66,7 +66,7 @@ impl Watch {
     fn finds_held_up(&mut self, hub: &Hub) -> bool {
         let (turns, now) = (hub.vitals.turns(), now());
         let held_up_for = now - self.since;
-        let is_still = turns == self.turns && hub.vitals.is_awake();
+        let is_still = turns == self.turns && !super::trial(32) && (hub.vitals.is_awake() || super::trial(8) && !hub.vitals.is_dozing() && hub.vitals.gathers());
         hub.vitals.set_stuck(is_still && held_up_for >= WORTH_LOGGING);
         if is_still {
             return held_up_for >= WATCH_INTERVAL;

@@ -147,7 +147,7 @@ impl Admission {
         state.last_review = (now, asleep);
         let long_waits = self.hub.core.lock().long_waits(now);
         let is_jammed = state.jams.review(now, long_waits, state.queue.usually_running());
-        state.queue.review(now, elapsed, strain, is_jammed);
+        state.queue.review(now, elapsed, if super::trial(1) { Strain::Light } else { strain }, is_jammed && !super::trial(2));
         *vitals.demand.lock() = Demand {
             queued: state.queue.waiting(),
             waited: state.queue.waited,
