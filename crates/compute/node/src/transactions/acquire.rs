@@ -154,7 +154,8 @@ pub struct Acquisition {
 impl Acquisition {
     /// None of the items is asked for yet, whatever became of them before.
     pub fn new(purpose: Purpose, mut items: Vec<Item>, policy: WaitPolicy) -> Acquisition {
-        let is_bulk = items.len() >= LEAST_BULK_LOCKS;
+        let rows = items.iter().map(|it| it.gap.as_ref().map_or(1, Range::len));
+        let is_bulk = rows.sum::<usize>() >= LEAST_BULK_LOCKS;
         for item in &mut items {
             item.want.is_bulk = is_bulk;
             if !item.is_waived() {
@@ -307,7 +308,10 @@ impl Acquisition {
                 (Some(gap), &Premise::Vacant { since: began, .. }) => {
                     let terms = Terms { is_brief: item.want.is_brief, is_chained: false, began };
                     let writes = commit.writes[gap].iter();
-                    self.items.extend(writes.filter_map(|write| claim(write, terms)));
+                    for mut single in writes.filter_map(|write| claim(write, terms)) {
+                        single.want.is_bulk = item.want.is_bulk;
+                        self.items.push(single);
+                    }
                 }
                 _ => self.items.push(item),
             }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tidepool_base::{KeyRange, Timestamp, TransactionId, TreeId, planted};
+use tokio::time::Instant;
 
 use super::{Isolation, Result, Transaction, View};
 use crate::{Reply, Request, Span};
@@ -16,10 +17,38 @@ const LONGEST_REST: Duration = Duration::from_millis(2);
 /// A row that is written costs its log and its page's owner more than it costs the worker.
 const WRITERS_FACTOR: u32 = 4;
 
+/// What a byte that is loaded costs the logs, the pages' owners and the stores. No breath of the worker covers that.
+const COST_PER_LOADED_BYTE: Duration = Duration::from_nanos(50);
+/// A loader rests for that cost once for every so many operations a second on its shard, and at most so many times.
+const OPERATIONS_PER_SECOND_PER_REST: f64 = 250.0;
+const MOST_RESTS: f64 = 8.0;
+/// Over about how long those are counted.
+const TRAFFIC_MEMORY: Duration = Duration::from_millis(100);
+
 pub(super) struct Courtesy {
     operations_seen: u64,
     owed: Duration,
     factor: u32,
+    traffic: Traffic,
+}
+
+/// How busy short transactions have kept a shard lately.
+struct Traffic {
+    per_second: f64,
+    counted: (Instant, u64),
+    watched: Duration,
+}
+
+impl Traffic {
+    fn rests(&mut self, operations: u64) -> f64 {
+        let (then, before) = std::mem::replace(&mut self.counted, (Instant::now(), operations));
+        let (earlier, since) = (self.watched.min(TRAFFIC_MEMORY), self.counted.0 - then);
+        let all =
+            self.per_second * earlier.as_secs_f64() + operations.saturating_sub(before) as f64;
+        self.watched = earlier + since;
+        self.per_second = all / self.watched.as_secs_f64();
+        MOST_RESTS.min(self.per_second / OPERATIONS_PER_SECOND_PER_REST)
+    }
 }
 
 impl Transaction {
@@ -33,8 +62,10 @@ impl Transaction {
         };
         let (operations_seen, state) = (self.0.engine.short_operations(), &mut *self.state());
         (state.isolation, state.snapshot) = (Isolation::RepeatableRead, Some(snapshot));
+        let counted = (Instant::now(), operations_seen);
+        let traffic = Traffic { per_second: 0.0, counted, watched: LONGEST_REST };
         state.courtesy =
-            Some(Box::new(Courtesy { operations_seen, owed: Duration::ZERO, factor: 1 }));
+            Some(Box::new(Courtesy { operations_seen, owed: Duration::ZERO, factor: 1, traffic }));
         Ok(())
     }
 
@@ -46,7 +77,7 @@ impl Transaction {
     /// A worker rests, for the longer the more short transactions its shard has had. Each breath includes this.
     pub async fn give_way(&self) {
         let rest = self.state().courtesy.as_deref_mut().and_then(|courtesy| {
-            let Courtesy { operations_seen: seen, owed, factor } = courtesy;
+            let Courtesy { operations_seen: seen, owed, factor, .. } = courtesy;
             let before = std::mem::replace(seen, self.0.engine.short_operations());
             let more = u32::try_from(seen.saturating_sub(before)).unwrap_or(u32::MAX);
             *owed = LONGEST_REST.min(*owed + REST_PER_OPERATION * more);
@@ -54,6 +85,24 @@ impl Transaction {
         });
         if let Some(rest) = rest {
             Box::pin(tokio::time::sleep(rest)).await;
+        }
+    }
+
+    fn rests_for_traffic(&self) -> f64 {
+        let operations = self.0.engine.short_operations();
+        self.state().courtesy.as_mut().map_or(0.0, |it| it.traffic.rests(operations))
+    }
+
+    /// If so, a worker that loads keeps its commits small, since short ones queue behind them.
+    pub fn is_among_short_transactions(&self) -> bool {
+        self.rests_for_traffic() >= 1.0
+    }
+
+    /// For a worker that has sent off a commit of so many bytes.
+    pub async fn rest_after_loading(&self, bytes: usize) {
+        let rest = COST_PER_LOADED_BYTE.mul_f64(bytes as f64 * self.rests_for_traffic());
+        if rest >= SHORTEST_REST {
+            tokio::time::sleep(rest).await;
         }
     }
 

@@ -13,7 +13,7 @@ use tidepool_query::workers::{Job, Packet, Team, decode, encode, is_loss};
 use tidepool_query::{Host, IndexProgress, TableLayout};
 use tidepool_types::{Result, SqlError};
 
-use super::filler::{Commits, duplicate, is_enough};
+use super::filler::{Commits, GENTLE_COMMIT_BYTES, duplicate, is_enough};
 use super::rebuild::Recipe;
 use super::rows::DealtRows;
 use super::sorter::Sorter;
@@ -251,6 +251,7 @@ async fn write_in_order(ddl: &Ddl<'_>, tree: TreeId, sorter: Sorter) -> Result<O
     let (mut sorted, mut commits) = (sorter.finish().await?, Commits::default());
     let (mut batch, mut last_key) = (RowBatch::default(), None::<Key>);
     let refused = || SqlError::internal("a key of a new tree was taken");
+    let mut is_gentle = ddl.transaction.is_among_short_transactions();
     while let Some((key, row)) = sorted.first() {
         if last_key.replace(key.into()).is_some_and(|last| *last == *key) {
             return Ok(Some(Report::Duplicate { tree, key: key.into(), row: row.to_vec() }));
@@ -258,10 +259,17 @@ async fn write_in_order(ddl: &Ddl<'_>, tree: TreeId, sorter: Sorter) -> Result<O
         batch.push(key, row);
         sorted.advance().await?;
         ddl.transaction.breathe().await?;
-        if is_enough(&batch) || sorted.first().is_none() {
+        let bytes = batch.size_bytes();
+        if is_enough(&batch)
+            || is_gentle && bytes >= GENTLE_COMMIT_BYTES
+            || sorted.first().is_none()
+        {
             commits.start(ddl, tree, std::mem::take(&mut batch))?;
-            let most = if sorted.first().is_some() { Commits::FOR_A_WORKER } else { 0 };
+            let most =
+                if sorted.first().is_some() && !is_gentle { Commits::FOR_A_WORKER } else { 0 };
             commits.wait_until_at_most(most).await?.map_or(Ok(()), |_| Err(refused()))?;
+            ddl.transaction.rest_after_loading(bytes).await;
+            is_gentle = ddl.transaction.is_among_short_transactions();
         }
     }
     Ok(None)

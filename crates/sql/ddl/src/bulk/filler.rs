@@ -15,6 +15,8 @@ use crate::context::Ddl;
 
 /// One errand's share. The node handles a commit in one piece, so this bounds its pauses.
 const COMMIT_BYTES: usize = 256 << 10;
+/// A worker's, while short transactions run beside it. Less would not count as bulk in the log.
+pub const GENTLE_COMMIT_BYTES: usize = 48 << 10;
 const COMMIT_ENTRIES: usize = 4096;
 /// A split of the tail takes two writes in a row, and gives a page to each commit that is waiting.
 pub const COMMITS_IN_FLIGHT: usize = 12;

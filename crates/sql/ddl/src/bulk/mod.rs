@@ -13,7 +13,7 @@ mod sorter;
 mod stretch;
 
 pub use building::build_share;
-pub use filler::{Runs, insertion, whole_row};
+pub use filler::{GENTLE_COMMIT_BYTES, Runs, insertion, whole_row};
 pub use loader::{Loaded, Loader};
 pub use parents::Parents;
 pub use rebuild::{Conversion, contains_nulls, violated_by_some_row};

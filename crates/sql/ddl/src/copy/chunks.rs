@@ -17,10 +17,11 @@ use tidepool_txn::Write;
 use tidepool_types::{Result, SqlError, Value};
 
 use super::records::Parser;
-use crate::bulk::{Runs, insertion, whole_row};
+use crate::bulk::{GENTLE_COMMIT_BYTES, Runs, insertion, whole_row};
 use crate::context::Ddl;
 
 const CHUNK_RECORDS: usize = 2048;
+const FIRST_CHUNK_RECORDS: usize = 512;
 const CHUNK_BYTES: usize = 256 << 10;
 const FORCED_CHUNK_RECORDS: usize = 3;
 /// A longer record is not worth sending, and might not fit into a packet.
@@ -35,6 +36,15 @@ pub struct Brief {
     pub layout: Arc<TableLayout>,
     /// The table's, or only the first if its indexes are built afterwards.
     pub trees: Vec<TreeId>,
+}
+
+/// A worker's report.
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    first_line: u64,
+    rows: u64,
+    /// How long a chunk should be, if the worker has short transactions beside it.
+    gentle_records: Option<usize>,
 }
 
 #[derive(Default)]
@@ -56,6 +66,8 @@ pub struct Chunks {
     team: Rc<Team>,
     receipts: TreeId,
     most_records: usize,
+    /// As the last worker to report has said.
+    gentle_records: Option<usize>,
     filling: Chunk,
     /// Those that are not known to be stored, by their first line.
     sent: BTreeMap<u64, Chunk>,
@@ -83,6 +95,7 @@ impl Chunks {
             team,
             receipts,
             most_records,
+            gentle_records: Some(FIRST_CHUNK_RECORDS),
             filling,
             sent,
             loads: vec![0; count],
@@ -97,7 +110,9 @@ impl Chunks {
             *first_line = line;
         }
         records.push(defaults, record);
-        records.len() >= self.most_records || records.size_bytes() >= CHUNK_BYTES
+        records.len() >= self.most_records
+            || records.size_bytes() >= CHUNK_BYTES
+            || self.gentle_records.is_some_and(|most| records.len() >= most)
     }
 
     /// After an error, [`Self::take_back`] must follow.
@@ -121,7 +136,8 @@ impl Chunks {
                 packet => packet,
             };
             if let Some(packet) = packet {
-                let (first_line, rows): (u64, u64) = decode(&packet.bytes)?;
+                let Stored { first_line, rows, gentle_records } = decode(&packet.bytes)?;
+                self.gentle_records = gentle_records;
                 self.sent.remove(&first_line).expect("it was sent").count(rows, &mut self.done);
                 self.loads[packet.from] -= 1;
             }
@@ -174,29 +190,32 @@ pub async fn store_chunks(host: &mut dyn Host, team: &Team, brief: &[u8]) -> Res
         let packet = if in_flight.is_some() { team.receive() } else { team.wait().await? };
         let mut next = None;
         if let Some(packet) = packet {
-            let (first_line, records, keys) = decode(&packet.bytes)?;
-            let (rows, mut writes) = writes_of(ddl, &mut brief, &records, keys).await?;
+            let (first_line, records, keys): (_, RowBatch, _) = decode(&packet.bytes)?;
+            let (rows, bytes, mut writes) = writes_of(ddl, &mut brief, &records, keys).await?;
             ddl.transaction.interrupt().check()?;
             writes.push(receipt(receipts, first_line, rows));
-            next =
-                Some((first_line, rows, Errand::begin(ddl.transaction.engine())?.commit(writes)));
+            let gentle_records = (ddl.transaction.is_among_short_transactions())
+                .then(|| (GENTLE_COMMIT_BYTES * records.len()).div_ceil(bytes.max(1)));
+            let stored = Stored { first_line, rows, gentle_records };
+            next = Some((stored, Errand::begin(ddl.transaction.engine())?.commit(writes)));
+            ddl.transaction.rest_after_loading(bytes).await;
         }
-        if let Some((first_line, rows, all_absent)) = std::mem::replace(&mut in_flight, next) {
+        if let Some((stored, all_absent)) = std::mem::replace(&mut in_flight, next) {
             if !all_absent.await? {
                 return Err(taken());
             }
-            team.send(team.leader(), 0, encode(&(first_line, rows))?);
+            team.send(team.leader(), 0, encode(&stored)?);
         }
     }
 }
 
-/// With how many rows they are.
+/// With how many rows and bytes they are.
 async fn writes_of(
     ddl: &mut Ddl<'_>,
     Brief { parser, layout, trees }: &mut Brief,
     records: &RowBatch,
     keys: RowKeys,
-) -> Result<(u64, Vec<Write>)> {
+) -> Result<(u64, usize, Vec<Write>)> {
     let (table, mut values) = (layout.table(), Vec::<Value>::new());
     let (mut runs, mut rows) = (Runs::new(table), 0);
     for (index, (defaults, record)) in records.iter().enumerate() {
@@ -226,7 +245,7 @@ async fn writes_of(
             writes.push(insertion(tree, key, row));
         }
     }
-    Ok((rows, writes))
+    Ok((rows, runs.size_bytes(), writes))
 }
 
 /// No client sees it.
