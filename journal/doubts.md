@@ -33,4 +33,3 @@
 - A duplicate INSERT does not wait for a holder of FOR UPDATE that has changed only other columns.
 - Under REPEATABLE READ, a foreign key's check passes after another unique column of the parent has changed. PostgreSQL gives 40001.
 - A failed INSERT of several rows leaves a larger gap in its sequence than in PostgreSQL.
-- FOR SHARE of 1.3 million rows had not ended after 150 s on a very busy machine. 150,000 rows took 14 s there.

@@ -416,3 +416,27 @@ mod late_checks {
         }
     }
 }
+
+#[test]
+fn a_wait_gives_back_the_foreseen_locks_that_have_not_been_needed() {
+    let engine = bank();
+    let (batch, other) = (begin(&engine), begin(&engine));
+    let is_free = |number, mode| {
+        now(begin(&engine).view().lock(&key(number), mode, WaitPolicy::Skip)).unwrap().is_some()
+    };
+    now(other.lock_newest(&key(9), LockMode::Update)).unwrap();
+    now(batch.lock_ahead(&[key(1), key(2)], LockMode::NoKeyUpdate)).unwrap();
+    now(batch.lock_foreseen(&[1, 2, 3, 4, 9].map(key), LockMode::Delete)).unwrap();
+    for number in [1, 3, 5] {
+        now(batch.lock_newest(&key(number), LockMode::Delete)).unwrap();
+    }
+    assert_eq!([1, 2, 3, 4].map(|it| is_free(it, LockMode::KeyShare)), [false; 4]);
+
+    let busy = key(9);
+    let mut waiting = pin!(batch.lock_newest(&busy, LockMode::Delete));
+    assert!(attempt(waiting.as_mut()).is_none());
+    assert_eq!([1, 2, 3, 4].map(|it| is_free(it, LockMode::KeyShare)), [false, true, false, true]);
+    assert!(!is_free(2, LockMode::Share));
+    other.rollback();
+    assert!(attempt(waiting).is_some_and(|it| it.is_ok()));
+}

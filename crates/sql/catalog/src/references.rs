@@ -5,14 +5,21 @@
 //! and then look for children among the newest rows, whatever their own snapshot. A child that has waited
 //! for its parent does not accept another row under the same key.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidepool_base::{Key, KeyRange, RowBatch};
+use tidepool_base::{Key, KeyRange, RowBatch, TreeId};
 use tidepool_txn::{EngineError, LockMode, RowKey, Scanner, Transaction, View, WaitPolicy};
 use tidepool_types::{Context, Result, Value, sql_error};
 
 use crate::{Catalog, CatalogSession, Departure, ForeignKey, Index, ObjectId, Table};
+
+const ROWS_PER_SCAN: usize = 1024;
+const SCANS_AT_ONCE: usize = 256;
+const MOST_SURVEYED_ROWS: usize = 64;
+/// Fewer parents are looked at one by one.
+const LEAST_SURVEYED: usize = 4;
 
 /// A reference that a write has put in doubt. It holds if its parent exists or no child makes it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,12 +108,8 @@ impl Link {
         index.predicate.as_ref().is_none_or(|predicate| predicate.split(" AND ").all(is_implied))
     }
 
-    /// The rows that make this reference. Writes made from now on don't count.
-    pub fn children<'a>(
-        &'a self,
-        transaction: &Transaction,
-        reference: &'a [Value],
-    ) -> Children<'a> {
+    /// The best tree in which to look for the rows that make a reference, and what their keys begin with.
+    fn place_of_children(&self, reference: &[Value]) -> (TreeId, Key) {
         let (child, key) = (&self.child, self.key());
         let value_for = |column: u16| {
             key.columns.iter().position(|&each| each == column).map(|at| &reference[at])
@@ -125,17 +128,119 @@ impl Link {
                 best = (prefix.len(), index.tree, index.key_from(prefix));
             }
         }
-        let (view, (_, tree, prefix)) = (transaction.latest_view(), best);
-        let scanner = view.scan(tree, KeyRange::with_prefix(prefix), false);
+        (best.1, best.2)
+    }
+
+    /// The rows that make this reference. Writes made from now on don't count.
+    pub fn children<'a>(
+        &'a self,
+        transaction: &Transaction,
+        reference: &'a [Value],
+    ) -> Children<'a> {
+        let (view, (tree, prefix)) = (transaction.latest_view(), self.place_of_children(reference));
+        let unread = Some((tree, view.scan(tree, KeyRange::with_prefix(prefix), false)));
         Children {
             link: self,
             reference,
             view,
-            scanner,
-            is_index: tree != child.tree,
-            batch: RowBatch::default(),
-            offset: 0,
+            unread,
+            candidates: VecDeque::new(),
+            is_unforeseen: true,
         }
+    }
+
+    /// The same, from what [`Self::survey`] has found in that view. The transaction must have made no such reference since.
+    pub fn children_among<'a>(
+        &'a self,
+        view: &View,
+        reference: &'a [Value],
+        candidates: Vec<Key>,
+    ) -> Children<'a> {
+        let (view, candidates) = (view.with_later_writes(), candidates.into());
+        Children { link: self, reference, view, unread: None, candidates, is_unforeseen: true }
+    }
+
+    /// For each reference: the keys of all rows that may make it, unless they are many. The parents must have been locked for
+    /// deletion before the view began, so that no one else can add a child.
+    pub async fn survey(
+        &self,
+        view: &View,
+        references: &[&[Value]],
+    ) -> Result<Vec<Option<Vec<Key>>>> {
+        let mut found = Vec::with_capacity(references.len());
+        for some in references.chunks(SCANS_AT_ONCE) {
+            let (tree, prefix) = self.place_of_children(some[0]);
+            if prefix.is_empty() {
+                return self.survey_whole_table(view, references).await;
+            }
+            let range_for = |it| KeyRange::with_prefix(self.place_of_children(it).1);
+            let mut scanners =
+                Vec::from_iter(some.iter().map(|it| view.scan(tree, range_for(it), false)));
+            Scanner::read_ahead(&mut Vec::from_iter(&mut scanners), MOST_SURVEYED_ROWS).await?;
+            for (mut scanner, reference) in scanners.into_iter().zip(some) {
+                let (mut keys, mut rows) = (Vec::new(), 0);
+                while rows < MOST_SURVEYED_ROWS
+                    && let Some(batch) = scanner.next_batch(MOST_SURVEYED_ROWS).await?
+                {
+                    rows += batch.len();
+                    keys.extend(self.candidates_in(tree, &batch, reference)?);
+                }
+                found.push(scanner.is_finished().then_some(keys));
+            }
+        }
+        Ok(found)
+    }
+
+    async fn survey_whole_table(
+        &self,
+        view: &View,
+        references: &[&[Value]],
+    ) -> Result<Vec<Option<Vec<Key>>>> {
+        let names = Vec::from_iter(references.iter().map(|it| Table::key_from(*it)));
+        let mut found = BTreeMap::from_iter(names.iter().map(|it| (it.clone(), Vec::new())));
+        let (mut rows, mut values) =
+            (view.scan(self.child.tree, KeyRange::default(), false), Vec::new());
+        while let Some(batch) = rows.next_batch(ROWS_PER_SCAN).await? {
+            for (key, row) in batch.iter() {
+                view.transaction().breathe().await?;
+                values.clear();
+                self.child.decode_row(row, &mut values)?;
+                let made =
+                    Table::key_from(self.key().columns.iter().map(|&at| &values[usize::from(at)]));
+                if let Some(keys) = found.get_mut(&made).filter(|it| it.len() <= MOST_SURVEYED_ROWS)
+                {
+                    keys.push(Key::from(key));
+                }
+            }
+        }
+        Ok(names
+            .iter()
+            .map(|it| Some(found[it].clone()).filter(|it| it.len() <= MOST_SURVEYED_ROWS))
+            .collect())
+    }
+
+    fn candidates_in(
+        &self,
+        tree: TreeId,
+        batch: &RowBatch,
+        reference: &[Value],
+    ) -> Result<Vec<Key>> {
+        let mut keys = Vec::new();
+        for (key, row) in batch.iter() {
+            if tree != self.child.tree {
+                keys.push(Index::table_key_of(key, row)?.into());
+            } else if self.matching(row, reference)?.is_some() {
+                keys.push(key.into());
+            }
+        }
+        Ok(keys)
+    }
+
+    fn matching(&self, row: &[u8], reference: &[Value]) -> Result<Option<Vec<Value>>> {
+        let mut values = Vec::with_capacity(self.child.columns.len());
+        self.child.decode_row(row, &mut values)?;
+        let made = self.key().columns.iter().map(|&position| &values[usize::from(position)]);
+        Ok(made.eq(reference).then_some(values))
     }
 }
 
@@ -143,10 +248,10 @@ pub struct Children<'a> {
     link: &'a Link,
     reference: &'a [Value],
     view: View,
-    scanner: Scanner,
-    is_index: bool,
-    batch: RowBatch,
-    offset: usize,
+    unread: Option<(TreeId, Scanner)>,
+    candidates: VecDeque<Key>,
+    /// It has not tried to lock those together yet.
+    is_unforeseen: bool,
 }
 
 impl Children<'_> {
@@ -155,17 +260,22 @@ impl Children<'_> {
         let transaction = self.view.transaction().clone();
         loop {
             transaction.breathe().await?;
-            let Some((key, row)) = self.batch.next_from(&mut self.offset) else {
-                let Some(batch) = self.scanner.next_batch(1024).await? else { return Ok(None) };
-                (self.batch, self.offset) = (batch, 0);
+            let Some(key) = self.candidates.pop_front() else {
+                let Some((tree, scanner)) = &mut self.unread else { return Ok(None) };
+                let Some(batch) = scanner.next_batch(ROWS_PER_SCAN).await? else { return Ok(None) };
+                self.candidates = self.link.candidates_in(*tree, &batch, self.reference)?.into();
+                self.is_unforeseen = true;
                 continue;
             };
-            let key = match self.is_index {
-                true => Index::table_key_of(key, row)?,
-                false if self.matching(row)?.is_some() => key,
-                false => continue,
-            };
-            let at = RowKey { tree: self.link.child.tree, key: key.into() };
+            let at = RowKey { tree: self.link.child.tree, key };
+            if mode.writes()
+                && !self.candidates.is_empty()
+                && std::mem::take(&mut self.is_unforeseen)
+            {
+                let next =
+                    self.candidates.iter().map(|key| RowKey { tree: at.tree, key: key.clone() });
+                transaction.lock_foreseen(&Vec::from_iter(next.chain([at.clone()])), mode).await?;
+            }
             let locked = self.view.lock(&at, mode, WaitPolicy::Wait).await?;
             if locked.as_ref().is_some_and(|locked| locked.changed) {
                 // A child that has moved must not be missed. One that has taken its key is a child
@@ -173,7 +283,8 @@ impl Children<'_> {
                 Departure::check(&self.view, &self.link.child, &at).await?;
             }
             let newest = locked.and_then(|locked| locked.row);
-            match newest.map(|row| self.matching(&row)).transpose()?.flatten() {
+            match newest.map(|row| self.link.matching(&row, self.reference)).transpose()?.flatten()
+            {
                 // An action must not change a row that the transaction's own snapshot lacks.
                 Some(_) if mode.writes() && transaction.lock_newest(&at, mode).await?.changed => {
                     return Err(EngineError::ConcurrentUpdate.into());
@@ -182,13 +293,6 @@ impl Children<'_> {
                 None => transaction.unlock_unused(&at).await?,
             }
         }
-    }
-
-    fn matching(&self, row: &[u8]) -> Result<Option<Vec<Value>>> {
-        let mut values = Vec::with_capacity(self.link.child.columns.len());
-        self.link.child.decode_row(row, &mut values)?;
-        let made = self.link.key().columns.iter().map(|&position| &values[usize::from(position)]);
-        Ok(made.eq(self.reference).then_some(values))
     }
 }
 
@@ -245,6 +349,13 @@ impl CatalogSession {
                     .filter(|(.., obligation)| obligation.cause == Cause::ChildWritten);
                 let parents: Vec<RowKey> = wanted.map(|(parent, ..)| parent.clone()).collect();
                 Box::pin(view.require_ahead(&parents)).await?;
+            }
+            if linked.iter().filter(|it| it.2.cause != Cause::ChildWritten).count()
+                >= LEAST_SURVEYED
+            {
+                let mut is_childless =
+                    Box::pin(find_childless(transaction, &linked)).await?.into_iter();
+                linked.retain(|_| is_childless.next() == Some(false));
             }
             for (parent, link, obligation) in &linked {
                 if obligation.cause != Cause::ChildWritten
@@ -323,6 +434,29 @@ impl CatalogSession {
             ),
         })
     }
+}
+
+/// For each obligation: whether its parent has gone, and is sure to have left no child.
+async fn find_childless(
+    transaction: &Transaction,
+    linked: &[(RowKey, Link, &Obligation)],
+) -> Result<Vec<bool>> {
+    let mut by_key = BTreeMap::<_, Vec<usize>>::new();
+    for (place, (.., it)) in
+        linked.iter().enumerate().filter(|it| it.1.2.cause != Cause::ChildWritten)
+    {
+        by_key.entry((it.child, it.key)).or_default().push(place);
+    }
+    let (view, mut is_childless) = (transaction.latest_view(), vec![false; linked.len()]);
+    for places in by_key.into_values() {
+        let references = Vec::from_iter(places.iter().map(|&it| &linked[it].2.reference[..]));
+        for (&place, keys) in
+            places.iter().zip(linked[places[0]].1.survey(&view, &references).await?)
+        {
+            is_childless[place] = keys.is_some_and(|it| it.is_empty());
+        }
+    }
+    Ok(is_childless)
 }
 
 /// For parents that are referred to by a unique index. Locking the entries keeps the references

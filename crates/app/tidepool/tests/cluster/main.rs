@@ -24,6 +24,7 @@ mod differential;
 mod dumps;
 mod encryption;
 mod feed;
+mod foreseen_locks;
 mod full_disks;
 mod generated_transactions;
 mod greedy_clients;

@@ -117,7 +117,7 @@ impl Slot {
             && self.newest().is_none()
     }
 
-    fn stays_in_memory(&self) -> bool {
+    pub fn stays_in_memory(&self) -> bool {
         self.row.tree < TreeId::FIRST_UNRESERVED || self.is_increment() || self.only_shares_key()
     }
 

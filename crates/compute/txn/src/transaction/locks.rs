@@ -98,22 +98,31 @@ impl Transaction {
         if self.state().attempt.staging.is_staged() {
             return Ok(());
         } else if self.state().assumes_free_since().is_some() {
-            return if self.is_spill_due() { Box::pin(self.relieve()).await } else { Ok(()) };
+            return self.make_room().await;
         }
         self.lock_while_narrow(rows, LockMode::NoKeyUpdate, WaitPolicy::UnlessTaken).await
     }
 
+    async fn lock_while_narrow(
+        &self,
+        rows: &[RowKey],
+        mode: LockMode,
+        wait: WaitPolicy,
+    ) -> Result<()> {
+        match self.prepare_to_lock(rows, mode).await? {
+            true => self.lock_in_runs(rows, mode, wait).await,
+            false => Ok(()),
+        }
+    }
+
     /// Locks the rows a run at a time, each as long as the width of the last allows, until they are as
     /// much as it may keep.
-    async fn lock_while_narrow(
+    pub(super) async fn lock_in_runs(
         &self,
         mut rows: &[RowKey],
         mode: LockMode,
         wait: WaitPolicy,
     ) -> Result<()> {
-        if !self.prepare_to_lock(rows, mode).await? {
-            return Ok(());
-        }
         let (tree, mut fresh, mut bytes) = (rows[0].tree, Vec::new(), 0);
         while !rows.is_empty() && bytes < MAX_BYTES_LOCKED_AHEAD {
             let (pace, seen) = (self.state().locking_pace(tree), fresh.len());
@@ -137,15 +146,13 @@ impl Transaction {
 
     /// Returns whether any of the keys is still to be locked.
     async fn prepare_to_lock(&self, rows: &[RowKey], mode: LockMode) -> Result<bool> {
+        self.state().foresight.keep(rows, mode);
         let is_held = |row| self.state().holds(row, mode);
         if rows.iter().all(is_held) {
             return self.usable_state().map(|_| false);
         }
         self.observe(Source::Rows).await?;
-        if self.is_spill_due() {
-            Box::pin(self.relieve()).await?;
-        }
-        Ok(true)
+        self.make_room().await.map(|()| true)
     }
 
     /// Adds the positions of the slots that were blank before to `fresh`. Returns whether none was skipped.
@@ -245,9 +252,10 @@ impl Transaction {
         for row in rows {
             let mut state = self.usable_state()?;
             let Some(position) = state.buffer.position(row) else { continue };
+            let is_foreseen = state.foresight.has_taken(row);
             let slot = state.buffer.slot(position);
             slot.users = slot.users.saturating_sub(1);
-            if slot.users == 0 && slot.newest().is_none() && slot.mode.is_some() {
+            if slot.users == 0 && slot.newest().is_none() && slot.mode.is_some() && !is_foreseen {
                 state.buffer.forget_lock(position);
                 unused.push(row.clone());
             } else if slot.newest().is_none()
@@ -445,6 +453,7 @@ impl Transaction {
         let (position, needed) = {
             let mut state = self.usable_state()?;
             let position = state.buffer.touch(row)?;
+            state.foresight.note_use(row, mode);
             let slot = state.buffer.slot(position);
             let mode = if slot.is_increment() { mode.max(LockMode::NoKeyUpdate) } else { mode };
             let is_known = slot.newest().is_some() || slot.stable().is_some();
@@ -468,7 +477,12 @@ impl Transaction {
         mode: LockMode,
         wait: WaitPolicy,
     ) -> Result<bool> {
-        if positions.is_empty() {
+        let may_wait = matches!(wait, WaitPolicy::Wait | WaitPolicy::UnlessTaken);
+        if positions.is_empty()
+            || may_wait
+                && self.has_foreseen_locks()
+                && Box::pin(self.lock_beside_foreseen(positions, mode)).await?
+        {
             return Ok(true);
         }
         let rows: Vec<_> = {
@@ -834,7 +848,7 @@ impl State {
 }
 
 impl Slot {
-    fn is_blank(&self) -> bool {
+    pub(super) fn is_blank(&self) -> bool {
         self.newest().is_none() && self.mode.is_none() && self.premise.is_none()
     }
 

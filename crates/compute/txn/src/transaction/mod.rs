@@ -12,6 +12,7 @@ mod doubt;
 mod draws;
 mod ending;
 mod following;
+mod foresight;
 mod gate;
 mod guess;
 mod habit;
@@ -125,6 +126,7 @@ struct State {
     checks: checks::Checks,
     /// See [`State::locking_pace`].
     locking_paces: BTreeMap<TreeId, usize>,
+    foresight: foresight::Foresight,
     table_locks: TableLocks,
     allowance: Allowance,
     spill: Option<Box<Spill>>,

@@ -43,6 +43,11 @@ impl Transaction {
     pub(super) fn request(&self, mut request: Request) -> Asking<'_> {
         if self.state().attempt.puts_off(&mut request) {
             return Asking::Delayed(Box::pin(async { Ok(Reply::Unlocked) }));
+        } else if self.outruns_foresight(&request) {
+            return Asking::Delayed(Box::pin(async move {
+                self.give_back_all_foreseen().await?;
+                self.request(request).await
+            }));
         }
         match self.closed_to_deletion(&request) {
             Ok(None) => self.request_raw(request),

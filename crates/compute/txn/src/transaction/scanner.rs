@@ -22,6 +22,8 @@ pub struct Scanner {
     program: Option<Arc<[u8]>>,
     /// The reply to the next request, if [`Self::read_ahead`] has made it already.
     ahead: Option<Reply>,
+    /// How many batches the transaction had spilled by then.
+    batches_before: usize,
 }
 
 /// A transaction that only carries one request, so that several can be under way at once.
@@ -36,7 +38,7 @@ impl Drop for Carrier {
 impl Scanner {
     pub(super) fn new(view: View, tree: TreeId, range: KeyRange, reverse: bool) -> Scanner {
         let rest = Some(range).filter(|range| !range.is_empty());
-        Scanner { view, tree, rest, reverse, program: None, ahead: None }
+        Scanner { view, tree, rest, reverse, program: None, ahead: None, batches_before: 0 }
     }
 
     /// Has the pages' owners run a [`crate::Pushdown`] program, whose output is then what the scan
@@ -61,17 +63,19 @@ impl Scanner {
         let [first, _, ..] = scanners else { return Ok(()) };
         let (snapshot, transaction) =
             (first.view.read_time().await?, first.view.transaction().clone());
+        let mut own = None;
+        if let Some(scanner) = scanners.iter().find(|it| it.may_see_spilled()) {
+            own = Some(Box::pin(scanner.view.spilled_writes()).await?);
+        }
         let (engine, mut pending) = (&transaction.0.engine, Vec::new());
         for scanner in scanners {
-            let Some(range) =
-                scanner.rest.clone().filter(|it| !scanner.view.may_see_spilled(scanner.tree, it))
-            else {
-                continue;
-            };
+            let Some(range) = scanner.rest.clone() else { continue };
+            let uncommitted = own.clone().filter(|_| scanner.may_see_spilled());
+            scanner.batches_before = transaction.spilled_batches();
             let carrier = Carrier(engine.clone(), engine.begin()?);
             let scan = scanner.scan(range, snapshot, wanted_rows);
             let lender = Some(transaction.id());
-            engine.submit(carrier.1, Request::Scan(Scan { lender, ..scan }));
+            engine.submit(carrier.1, Request::Scan(Scan { lender, uncommitted, ..scan }));
             pending.push((scanner, carrier));
         }
         let mut together = Cost::default();
@@ -98,6 +102,10 @@ impl Scanner {
     /// Of the rows that it has read ahead.
     pub fn held_bytes(&self) -> usize {
         if let Some(Reply::Scanned { rows, .. }) = &self.ahead { rows.size_bytes() } else { 0 }
+    }
+
+    fn may_see_spilled(&self) -> bool {
+        self.rest.as_ref().is_some_and(|range| self.view.may_see_spilled(self.tree, range))
     }
 
     pub fn is_finished(&self) -> bool {
@@ -143,8 +151,9 @@ impl Scanner {
                 transaction.yield_thread().await;
             }
             // Writes that were in memory when it read ahead may have been spilled since.
-            let sees_spilled = self.view.may_see_spilled(self.tree, &range);
-            let reply = match self.ahead.take().filter(|_| !sees_spilled) {
+            let sees_spilled = self.may_see_spilled();
+            let is_current = !sees_spilled || self.batches_before == transaction.spilled_batches();
+            let reply = match self.ahead.take().filter(|_| is_current) {
                 Some(reply) => reply,
                 None => {
                     let own = if sees_spilled {

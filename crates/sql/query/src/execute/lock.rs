@@ -6,13 +6,13 @@
 //! [`Departure`].
 
 use tidepool_base::Key;
-use tidepool_catalog::{Departure, Index, Table, Upkeep};
+use tidepool_catalog::{Departure, Index, Table};
 use tidepool_txn::{EngineError, Isolation, LockMode, Locked, RowKey, View, WaitPolicy};
 use tidepool_types::{Result, SqlError, Value, sql_error};
 
 use super::delegating::Fed;
 use super::lock_listed::{MAX_LISTED_KEYS, lock_listed, take_joined};
-use super::operator::{Cursor, Operator};
+use super::operator::{Cursor, Operator, Visitor};
 use super::rows::{Rows, recycle, weigh};
 use super::run::Run;
 use super::scan::decode;
@@ -25,6 +25,7 @@ use crate::redo::Redo;
 const MAX_BATCH_ROWS: usize = MAX_LISTED_KEYS;
 /// A statement that has filled a batch may have many rows to go, and would spend most of its time waiting.
 const MAX_LATER_BATCH_ROWS: usize = 1024;
+const ROWS_BEFORE_FORESIGHT: usize = 8;
 const MISSES_BEFORE_PEEKING: usize = 2;
 
 pub struct LockRows<'p> {
@@ -54,6 +55,9 @@ pub struct LockRows<'p> {
     free: Vec<bool>,
     misses: usize,
     may_peek: bool,
+    rows_given: usize,
+    /// How many more are sure to be asked for, though it is not batched.
+    rows_to_come: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -98,6 +102,8 @@ impl<'p> LockRows<'p> {
             free: Vec::new(),
             misses: 0,
             may_peek: false,
+            rows_given: 0,
+            rows_to_come: 0,
         }
     }
 
@@ -110,8 +116,17 @@ impl<'p> LockRows<'p> {
         self.may_peek && self.misses >= MISSES_BEFORE_PEEKING
     }
 
+    fn foresees(&self) -> bool {
+        !self.is_batched
+            && self.rows_given >= ROWS_BEFORE_FORESIGHT
+            && self.rows_to_come > 0
+            && !self.peeks()
+    }
+
     fn begin_batch(&mut self, run: &mut Run<'p>) {
-        if self.may_peek {
+        if self.foresees() {
+            self.batch_rows = self.rows_to_come.min(4 * self.rows_given).min(MAX_LATER_BATCH_ROWS);
+        } else if self.may_peek {
             self.batch_rows =
                 if self.peeks() { (self.batch_rows * 4).min(MAX_BATCH_ROWS) } else { 1 };
         }
@@ -158,6 +173,9 @@ impl<'p> LockRows<'p> {
             if self.peeks() && self.free.is_empty() {
                 Box::pin(self.peek(run)).await?;
             }
+            if self.is_batched && host.transaction().has_spilled() && self.has_lost_next(host) {
+                Box::pin(self.lock_rest_again(host)).await?;
+            }
             run.write(self.carried, self.saved.row(self.position));
             self.position += 1;
             if self.free.get(self.position - 1) == Some(&false) {
@@ -166,6 +184,8 @@ impl<'p> LockRows<'p> {
             self.free.clear();
             if self.lock_current(run, host).await? {
                 (self.misses, self.stage) = (0, Stage::Found);
+                (self.rows_given, self.rows_to_come) =
+                    (self.rows_given + 1, self.rows_to_come.saturating_sub(1));
                 break;
             }
             self.misses += 1;
@@ -193,12 +213,25 @@ impl<'p> LockRows<'p> {
                 let fit = if kept < keys.len() { kept } else { 4 * kept };
                 self.batch_rows = self.batch_rows.min(fit.max(2));
                 self.ruled_out.push(Departure::rule_out(run.view(), keys).await?);
-                if self.lock.is_for_writing && target.mode == LockMode::Delete {
-                    lock_unique_entries(&target.of, &keys[..kept], run.view()).await?;
-                }
             }
+        } else if self.foresees() {
+            let sure = &keys[0][..keys[0].len().min(self.rows_to_come)];
+            host.transaction().make_room().await?;
+            host.transaction().lock_foreseen(sure, self.lock.targets[0].mode).await?;
         }
         Ok(())
+    }
+
+    /// As when a spill has come in the middle of a batch.
+    fn has_lost_next(&self, host: &dyn Host) -> bool {
+        self.keys.len() == 1
+            && self.position > 0
+            && host.transaction().lock_held(&self.keys[0][self.position]).is_none()
+    }
+
+    async fn lock_rest_again(&self, host: &dyn Host) -> Result<()> {
+        let rest = &self.keys[0][self.position..];
+        Ok(host.transaction().lock_ahead(rest, self.lock.targets[0].mode).await?)
     }
 
     /// A worker that tries one row in each round trip may never catch up with the head of a busy
@@ -234,6 +267,8 @@ impl<'p> LockRows<'p> {
                 {
                     locked.row = None;
                     Box::pin(host.transaction().unlock_unused(&at)).await?;
+                    Box::pin(host.transaction().give_back_foreseen(std::slice::from_ref(&at)))
+                        .await?;
                 }
             }
             if target.mode == LockMode::KeyShare {
@@ -274,6 +309,10 @@ impl<'p> Operator<'p> for LockRows<'p> {
             && run.view().transaction().isolation() == Isolation::ReadCommitted
             && !run.program.calls_functions
             && !self.lock.input_has_effects;
+        let may_foresee = self.lock.may_foresee
+            && !run.is_read_in_part
+            && matches!(&self.lock.targets[..], [only] if only.mode > LockMode::KeyShare);
+        (self.rows_given, self.rows_to_come) = (0, if may_foresee { usize::MAX } else { 0 });
         (self.position, self.stage, self.is_unstarted) = (0, Stage::Locking, true);
         self.input.open(run);
     }
@@ -324,42 +363,23 @@ impl<'p> Operator<'p> for LockRows<'p> {
         })
     }
 
-    fn expect_rows(&mut self, count: usize) {
-        self.input.expect_rows(count);
+    fn rows_in_hand(&self) -> usize {
+        self.saved.len() - self.position
     }
-}
 
-/// For locked rows that are about to be deleted, so that their entries don't cost a round trip each.
-async fn lock_unique_entries(of: &TableSlots, rows: &[RowKey], view: &View) -> Result<()> {
-    let (mut entries, mut values) = (Vec::new(), Vec::new());
-    for rows in rows.chunk_by(|one, next| one.tree == next.tree) {
-        let leaves = of.partitions.iter().flat_map(|all| all.leaves.values().map(|it| &it.table));
-        let mut tables = leaves.chain([&of.table]);
-        let Some(table) = tables.find(|it| it.tree == rows[0].tree) else { continue };
-        let is_plain = |index: &&Index| {
-            index.unique && index.predicate.is_none() && index.upkeep == Upkeep::Full
-        };
-        let indexes = table.indexes.iter().filter(is_plain);
-        let indexes = Vec::from_iter(indexes.filter_map(|it| Some((it, it.plain_columns()?))));
-        // A trigger may spare its row, and so may the conditions if the row has changed.
-        if indexes.is_empty() || table.triggers.iter().any(|it| it.before && it.on_delete) {
-            continue;
-        }
-        for at in rows.iter().filter(|at| view.newer_version(at).is_none()) {
-            let Some(row) = view.get(at).await? else { continue };
-            values.clear();
-            table.decode_row(&row, &mut values)?;
-            for (index, columns) in &indexes {
-                let parts =
-                    Vec::from_iter(columns.iter().map(|&it| values[usize::from(it)].clone()));
-                let entry = index.entry(table, &parts, &at.key)?;
-                entries.extend(
-                    entry.may_collide.then_some(RowKey { tree: index.tree, key: entry.key }),
-                );
+    fn show_rows_in_hand(&self, run: &mut Run<'p>, visit: &mut Visitor<'_, 'p>) {
+        for position in self.position..self.saved.len() {
+            run.write(self.carried, self.saved.row(position));
+            if !visit(run) {
+                break;
             }
         }
     }
-    Ok(view.transaction().lock_ahead(&entries, LockMode::Delete).await?)
+
+    fn expect_rows(&mut self, count: usize) {
+        self.rows_to_come = self.rows_to_come.min(count);
+        self.input.expect_rows(count);
+    }
 }
 
 /// [`Departure::check`]. If the conditions name the row by one of its keys, a second run must not take another row for it.

@@ -15,6 +15,7 @@ mod distinct;
 mod document;
 mod evaluation;
 mod explain;
+mod foresight;
 mod frame;
 mod groups;
 mod guess;

@@ -5,7 +5,8 @@ use tidepool_txn::{EngineError, Isolation, LockMode, Locked, RowKey, WaitPolicy}
 use tidepool_types::{Result, Value, sql_error};
 
 use super::budget::Reservation;
-use super::delegating::{Delegating, Fed, Piece, is_fed_whole_rows, may_be_large, source_of};
+use super::delegating::{Delegating, Fed, is_fed_whole_rows, may_be_large, source_of};
+use super::foresight::{self, Foresight};
 use super::lock::{LockRows, current_key, has_left, load, recheck};
 use super::operator::{Cursor, Operator};
 use super::rows::{blank, recycle};
@@ -48,8 +49,8 @@ pub struct Writing<'p> {
     /// How many more rows it writes before it next thinks of workers.
     rows_until_review: usize,
     delegating: Option<Box<Delegating<'p>>>,
-    /// A copy of the rows that a MERGE is about to be fed.
-    to_merge: Option<Box<Piece>>,
+    may_foresee: bool,
+    foresight: Option<Box<Foresight>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -115,7 +116,8 @@ impl<'p> Writing<'p> {
             scale: if may_be_large(node) { Scale::Unknown } else { Scale::Small },
             rows_until_review: 0,
             delegating: None,
-            to_merge: None,
+            may_foresee: foresight::is_worthwhile(modify),
+            foresight: None,
         }
     }
 
@@ -138,7 +140,10 @@ impl<'p> Writing<'p> {
         if std::mem::replace(&mut self.scale, Scale::Large) == Scale::Unknown
             && !host.parallelism().is_forced
         {
-            self.rows_until_review = MAX_BATCH_ROWS;
+            // A MERGE has no other way to read ahead.
+            let is_merge = matches!(self.modify.action, Action::Merge(_));
+            self.rows_until_review =
+                if is_merge { MOST_ROWS_LOCKED_SINGLY } else { MAX_BATCH_ROWS };
             return;
         }
         self.rows_until_review = usize::MAX;
@@ -149,7 +154,7 @@ impl<'p> Writing<'p> {
             };
             match source {
                 Some(source) => {
-                    self.delegating = Some(Box::new(Delegating::new(self.node, source, run)))
+                    self.delegating = Some(Box::new(Delegating::new(self.node, source, run, host)))
                 }
                 None => self.rows_until_review = 1,
             }
@@ -161,14 +166,19 @@ impl<'p> Writing<'p> {
         if let Some(delegating) = &mut self.delegating {
             return Box::pin(delegating.advance(run, host)).await;
         }
+        if self.stage == Stage::Gathered {
+            self.lock_ahead(run, host).await?;
+        }
+        if self.may_foresee
+            && let Some(count) = self.rows_to_foresee(host)
+        {
+            Box::pin(self.foresee(count, run, host)).await?;
+        }
         let is_written = match &self.modify.action {
             _ if self.stage == Stage::Beginning => {
                 Box::pin(self.begin(host)).await.map(|()| false)?
             }
             Action::Insert { conflict, .. } => {
-                if self.stage == Stage::Gathered {
-                    self.lock_ahead(run, host).await?;
-                }
                 let made = &mut self.ahead[self.pending.start * self.row.len()..][..self.row.len()];
                 self.row.swap_with_slice(made);
                 self.pending.start += 1;
@@ -180,6 +190,35 @@ impl<'p> Writing<'p> {
         };
         self.stage = if is_written { Stage::Written } else { self.stage_after_row() };
         Ok(())
+    }
+
+    fn rows_to_foresee(&mut self, host: &dyn Host) -> Option<usize> {
+        let in_hand = match self.modify.action {
+            _ if self.stage == Stage::Beginning => 0,
+            Action::Insert { .. } => self.pending.len().saturating_sub(MOST_ROWS_LOCKED_SINGLY),
+            _ => self.input.rows_in_hand(),
+        };
+        (in_hand > 0).then(|| self.foresight.get_or_insert_default().rows_due(in_hand, host))?
+    }
+
+    async fn foresee(
+        &mut self,
+        count: usize,
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Result<()> {
+        let foresight = self.foresight.get_or_insert_default();
+        run.prepare_to_wait().await?;
+        let write = (self.modify, &mut self.writer);
+        match &self.modify.action {
+            Action::Insert { conflict: Some(conflict), .. } => {
+                let width = self.row.len();
+                let rows =
+                    self.pending.clone().take(count).map(|it| &self.ahead[it * width..][..width]);
+                foresight.look_at_proposals(write, (conflict, rows), run, host).await
+            }
+            _ => foresight.look_at_input(write, (&self.input, count), run, host).await,
+        }
     }
 
     fn stage_after_row(&mut self) -> Stage {
@@ -272,7 +311,14 @@ impl<'p> Writing<'p> {
         {
             // Among many keys one may well be taken. Checking the guess would then hold that row while it waits for a later key.
             (self.expects_no_conflict, self.expects_conflict) = (false, false);
-            Box::pin(self.writer.lock_arbiters_ahead(host, rows, conflict)).await?;
+            host.transaction().make_room().await?;
+            // Each row is sure to lock that key, so it may as well wait for it now.
+            if conflict.update.is_some() && *self.writer.arbiters(conflict)? == [None] {
+                let mut keys =
+                    Box::pin(self.writer.unique_keys(host, rows, |it| it.is_none())).await?;
+                keys.retain(|key| !host.transaction().has_touched_key(key));
+                Box::pin(host.transaction().lock_ahead(&keys, LockMode::NoKeyUpdate)).await?;
+            }
         }
         Ok(())
     }
@@ -475,51 +521,6 @@ impl<'p> Writing<'p> {
         Ok(true)
     }
 
-    /// Locks together the rows that a MERGE will write, as far as it can tell without a subquery. An error is left for its row's turn.
-    async fn lock_for_merge(
-        &mut self,
-        merge: &'p Merge,
-        mut piece: Piece,
-        run: &mut Run<'p>,
-        host: &mut dyn Host,
-    ) -> Result<()> {
-        let (of, mut new_rows) = (&self.modify.of, Vec::new());
-        let mut old_rows = [(LockMode::NoKeyUpdate, Vec::new()), (LockMode::Delete, Vec::new())];
-        'rows: while piece.pop_into(&source_of(self.node).carried, run)? {
-            run.rest().await?;
-            let value = |expr: &Expr| {
-                expr.is_plain().then(|| run.inputs(host).evaluate(expr).ok()).flatten()
-            };
-            for clause in
-                merge.clauses.iter().filter(|it| it.matched != run.slots[of.key().0].is_null())
-            {
-                let Some(tests) = clause.conditions.iter().map(value).collect::<Option<Vec<_>>>()
-                else {
-                    break 'rows;
-                };
-                if !tests.iter().all(Value::is_true) {
-                    continue;
-                }
-                match &clause.action {
-                    Some(Action::Insert { values, .. }) => {
-                        new_rows.extend(values.iter().map(value).collect::<Option<Vec<_>>>())
-                    }
-                    Some(Action::Update(_)) => old_rows[0].1.push(current_key(of, run)?),
-                    // All rows are first locked in the source's order.
-                    Some(_) => old_rows
-                        .iter_mut()
-                        .try_for_each(|it| current_key(of, run).map(|at| it.1.push(at)))?,
-                    None => {}
-                }
-                break;
-            }
-        }
-        for (mode, keys) in old_rows {
-            host.transaction().lock_ahead(&keys, mode).await?;
-        }
-        self.writer.lock_ahead(host, new_rows.iter().map(Vec::as_slice)).await
-    }
-
     /// Takes the first clause that applies. If the lock finds the row changed, it chooses again.
     async fn merge(
         &mut self,
@@ -528,11 +529,6 @@ impl<'p> Writing<'p> {
         host: &mut dyn Host,
     ) -> Result<bool> {
         run.prepare_to_wait().await?;
-        if let Some(piece) = self.to_merge.take() {
-            let slots = run.slots.clone();
-            Box::pin(self.lock_for_merge(merge, *piece, run, host)).await?;
-            run.slots[..slots.len()].clone_from_slice(&slots);
-        }
         let of = &self.modify.of;
         let (mut matched, mut is_newest) = (!run.slots[of.key().0].is_null(), false);
         loop {
@@ -609,9 +605,6 @@ impl<'p> Operator<'p> for Writing<'p> {
             Stage::Beginning
         };
         self.rows_until_review = if self.scale == Scale::Unknown { 0 } else { usize::MAX };
-        if let (Scale::Piece { .. }, Action::Merge(_)) = (self.scale, &self.modify.action) {
-            self.to_merge.clone_from(&run.piece);
-        }
         self.input.open(run);
     }
 
@@ -651,7 +644,7 @@ impl<'p> Operator<'p> for Writing<'p> {
         self.input.close();
         blank(&mut self.row);
         recycle(&mut self.ahead);
-        self.pending = 0..0;
+        (self.pending, self.foresight) = (0..0, None);
         if self.scale == Scale::Large {
             self.scale = Scale::Unknown;
         }

@@ -45,12 +45,21 @@ pub trait Operator<'p> {
     /// Before the first row: it may stand in for several rows with their groups, in [`Run::summary`].
     fn allow_summaries(&mut self, _aggregate: &'p Aggregate) {}
 
+    /// How many rows it has read ahead, and can show.
+    fn rows_in_hand(&self) -> usize {
+        0
+    }
+
+    /// Puts each of those in the slots, until `visit` returns false. The caller must put the slots back.
+    fn show_rows_in_hand(&self, _run: &mut Run<'p>, _visit: &mut Visitor<'_, 'p>) {}
+
     /// Gives up its input, with the slots as that left them, unless it has rows of it in hand. It can then only be dropped.
     fn give_up_input(&mut self, _run: &mut Run<'p>) -> Option<Cursor<'p>> {
         None
     }
 }
 
+pub type Visitor<'v, 'p> = dyn FnMut(&mut Run<'p>) -> bool + 'v;
 pub type AnyOperator<'p> = Box<dyn Operator<'p> + 'p>;
 type Maker<'p> = fn(&'p Node, &Run<'p>) -> AnyOperator<'p>;
 
@@ -188,6 +197,14 @@ impl<'p> Cursor<'p> {
     pub fn consume(&mut self) {
         debug_assert!(self.state == State::Peeked);
         self.state = State::Open;
+    }
+
+    pub fn show_rows_in_hand(&self, run: &mut Run<'p>, visit: &mut Visitor<'_, 'p>) {
+        self.operator.iter().for_each(|operator| operator.show_rows_in_hand(run, visit));
+    }
+
+    pub fn rows_in_hand(&self) -> usize {
+        self.operator.as_ref().map_or(0, |operator| operator.rows_in_hand())
     }
 
     pub fn give_up_input(&mut self, run: &mut Run<'p>) -> Option<Cursor<'p>> {

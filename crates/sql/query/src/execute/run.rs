@@ -291,6 +291,9 @@ impl<'p> Run<'p> {
         for (id, _) in self.program.ctes.iter().enumerate().rev().filter(|(_, cte)| cte.writes) {
             Box::pin(self.exhaust_cte(host, id)).await?;
         }
+        if host.transaction().has_foreseen_locks() {
+            Box::pin(host.transaction().give_back_all_foreseen()).await?;
+        }
         if let Some(agenda) = self.agenda.as_ref().filter(|it| !it.is_empty()) {
             Box::pin(agenda.work_off(host)).await?;
         }

@@ -6,11 +6,13 @@
 use tidepool_types::Volatility;
 
 use crate::expr::{Deferred, Expr, Operation};
-use crate::node::{Action, Kind, Modify, Node, Program};
+use crate::node::{Action, Kind, Modify, Node, Program, SubqueryForm};
 
 pub(super) fn keep_order_of_effects(program: &mut Program) {
     let mut in_program = 0;
     program.for_each(&mut |node| node.kind.each_expr(&mut |expr| in_program += effects_in(expr)));
+    let mut writes = 0;
+    program.for_each(&mut |node| writes += usize::from(matches!(node.kind, Kind::Modify(_))));
     let in_ctes = program.ctes.iter().any(|cte| has_effects(&cte.node, false));
     let calls_functions = program.calls_functions;
     let may_change_settings = may_change_settings(program);
@@ -20,16 +22,26 @@ pub(super) fn keep_order_of_effects(program: &mut Program) {
     if in_program == 0 && !calls_functions && !super::queue::may_abandon_locking(program) {
         program.for_each_mut(&mut batch_locks_that_are_all_read);
     }
+    let mut may_foresee = !calls_functions
+        && !super::queue::may_abandon_locking(program)
+        && !program.subqueries.iter().any(|it| matches!(it.form, SubqueryForm::Quantified { .. }));
+    program
+        .for_each(&mut |node| node.kind.each_expr(&mut |it| may_foresee &= !it.observes_effects()));
     program.for_each_mut(&mut |node| match &mut node.kind {
         Kind::Lock(lock) => {
             lock.input_has_effects = has_effects(&node.inputs[0], in_ctes);
             let may_go_stale =
                 may_change_settings && (others_read_settings || reads_settings(&node.inputs[0]));
             lock.batched &= !lock.input_has_effects && !may_go_stale;
+            lock.may_foresee = may_foresee && !lock.input_has_effects && !may_go_stale;
         }
         Kind::Modify(modify) => {
-            modify.may_read_ahead =
-                !calls_functions && only_draws(modify, &node.inputs[0], in_program);
+            // The AFTER triggers of all its writes share one queue.
+            let mut layouts = modify.layout.leaves.values().chain([&modify.layout]);
+            let keeps_queue_order = writes == 1 || layouts.all(|it| it.table.triggers.is_empty());
+            modify.may_read_ahead = !calls_functions
+                && only_draws(modify, &node.inputs[0], in_program)
+                && keeps_queue_order;
         }
         _ => {}
     });
@@ -114,5 +126,5 @@ fn only_draws(modify: &Modify, input: &Node, effects_in_program: usize) -> bool 
     let mut layouts = modify.layout.leaves.values().chain([&modify.layout]);
     draws == effects_in_program
         && layouts
-            .all(|it| it.table.triggers.is_empty() && !it.constraints().any(Expr::has_effects))
+            .all(|it| !it.runs_triggers_between_rows() && !it.constraints().any(Expr::has_effects))
 }

@@ -14,6 +14,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use tidepool_catalog::{Cause, Obligation};
+use tidepool_txn::LockMode;
 use tidepool_types::{Result, Value};
 
 use super::TableLayout;
@@ -24,6 +25,8 @@ use crate::{Event, Host};
 
 /// A statement tries its checks whenever it has this many, so that they don't fill its memory.
 const CHECKS_AT_ONCE: usize = 4096;
+const ACTIONS_AT_ONCE: usize = 512;
+const LEAST_ACTIONS_AT_ONCE: usize = 8;
 
 /// Clones share it. It is never borrowed while anything waits.
 #[derive(Clone, Default)]
@@ -226,6 +229,11 @@ impl Agenda {
             match step {
                 Step::Action(action) => {
                     Box::pin(self.check_due(host, checks_due)).await?;
+                    if !cascades.has_looked_ahead()
+                        && let Some(run) = self.run_of_actions(&action)
+                    {
+                        Box::pin(cascades.look_ahead(host, run)).await?;
+                    }
                     Box::pin(cascades.act(host, self, action)).await?;
                 }
                 Step::RowTrigger(layout, call) => {
@@ -239,7 +247,23 @@ impl Agenda {
                 }
             }
         }
+        if host.transaction().has_foreseen_locks() {
+            Box::pin(host.transaction().give_back_all_foreseen()).await?;
+        }
         self.check_through(host, usize::MAX).await
+    }
+
+    /// This one and those right behind it, if several in a row only remove references.
+    fn run_of_actions(&self, first: &Action) -> Option<Vec<(Obligation, LockMode)>> {
+        let state = self.0.borrow();
+        let later = state.steps.iter().map_while(|(step, _)| match step {
+            Step::Action(action) => Some(action),
+            _ => None,
+        });
+        let run = [first].into_iter().chain(later).take(ACTIONS_AT_ONCE);
+        let run =
+            Vec::from_iter(run.map_while(|it| Some((it.only_removing()?.clone(), it.lock_mode()))));
+        Some(run).filter(|it| it.len() >= LEAST_ACTIONS_AT_ONCE)
     }
 
     async fn fire_batch(

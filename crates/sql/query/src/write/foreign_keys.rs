@@ -2,17 +2,21 @@
 //!
 //! Both wait in the [`Agenda`] for the end of the statement, as in PostgreSQL.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use tidepool_base::Key;
 use tidepool_catalog::{
     Cause, ForeignKey, Link, ObjectId, Obligation, Privileges, ReferentialAction, Table,
 };
-use tidepool_txn::LockMode;
+use tidepool_txn::{LockMode, RowKey, View};
 use tidepool_types::{Cast, CastContext, Result, SqlError, Value};
 
 use super::{Agenda, TableLayout, TableWriter};
 use crate::Acting;
 use crate::{Event, Host, RelationUse};
+
+const MOST_CHILDREN_AHEAD: usize = 4096;
 
 /// A parent was deleted or changed its key, and its children must follow.
 pub(super) struct Action {
@@ -21,9 +25,34 @@ pub(super) struct Action {
     new_key: Option<Vec<Value>>,
 }
 
-/// The writers of a statement's actions: one for each key and each of deleting and updating.
+impl Action {
+    /// Its obligation, if it can't make any row refer to a parent.
+    pub fn only_removing(&self) -> Option<&Obligation> {
+        let deletes = self.action == ReferentialAction::Cascade && self.new_key.is_none();
+        (deletes || self.action == ReferentialAction::SetNull).then_some(&self.orphaned)
+    }
+
+    pub fn lock_mode(&self) -> LockMode {
+        match (self.action, &self.new_key) {
+            (ReferentialAction::Cascade, None) => LockMode::Delete,
+            _ => LockMode::NoKeyUpdate,
+        }
+    }
+}
+
 #[derive(Default)]
-pub(super) struct Cascades(Vec<((ObjectId, bool), TableWriter)>);
+pub(super) struct Cascades {
+    /// One for each key and each of deleting and updating.
+    writers: Vec<((ObjectId, bool), TableWriter)>,
+    survey: Option<Survey>,
+}
+
+/// The children of the actions that come next. Nothing else may run between those, or it could add a child.
+struct Survey {
+    view: View,
+    candidates: VecDeque<Option<Vec<Key>>>,
+    setbacks: u32,
+}
 
 impl TableWriter {
     /// Notes one write, given the row before and after it.
@@ -142,6 +171,51 @@ fn pick(row: &[Value], columns: &[u16]) -> Vec<Value> {
 }
 
 impl Cascades {
+    pub fn has_looked_ahead(&self) -> bool {
+        self.survey.as_ref().is_some_and(|it| !it.candidates.is_empty())
+    }
+
+    /// Finds and locks the children of the next actions together.
+    pub async fn look_ahead(
+        &mut self,
+        host: &dyn Host,
+        actions: Vec<(Obligation, LockMode)>,
+    ) -> Result<()> {
+        let (transaction, mut by_key) = (host.transaction(), BTreeMap::<_, Vec<usize>>::new());
+        transaction.give_back_all_foreseen().await?;
+        transaction.make_room().await?;
+        for (place, (it, mode)) in actions.iter().enumerate() {
+            by_key.entry((it.child, it.key, *mode)).or_default().push(place);
+        }
+        let (mut links, mut is_quiet) = (Vec::new(), true);
+        for ((child, key, mode), places) in by_key {
+            let declaration = enter_declaring_table(host, &actions[places[0]].0).await?;
+            let link = Link::enter(host.catalog_session(), transaction, child, key).await?;
+            let Some(((declaring, _), link)) = declaration.zip(link) else { continue };
+            let all = Vec::from_iter(link.child.live_columns().map(|column| column.0));
+            let layout = TableLayout::new(&host.environment(), &link.child, &all)?;
+            // With NULL for its key, a row may move to a partition that has other triggers.
+            is_quiet &= !declaring.triggers.iter().any(|it| it.before)
+                && (mode == LockMode::Delete || link.child.partition.is_none())
+                && layout.stores_rows_by_itself()
+                && !layout.runs_triggers_between_rows();
+            links.push((link, mode, places));
+        }
+        let (view, mut candidates) =
+            (transaction.latest_view(), VecDeque::from(vec![None; actions.len()]));
+        for (link, mode, places) in links.into_iter().filter(|_| is_quiet) {
+            let references = Vec::from_iter(places.iter().map(|&it| &actions[it].0.reference[..]));
+            let found = link.survey(&view, &references).await?;
+            let rows = found.iter().flatten().flatten().take(MOST_CHILDREN_AHEAD);
+            let rows =
+                Vec::from_iter(rows.map(|key| RowKey { tree: link.child.tree, key: key.clone() }));
+            transaction.lock_foreseen(&rows, mode).await?;
+            places.into_iter().zip(found).for_each(|(place, keys)| candidates[place] = keys);
+        }
+        self.survey = Some(Survey { view, candidates, setbacks: transaction.foresight_setbacks() });
+        Ok(())
+    }
+
     /// As in PostgreSQL, an action is a statement on the table that declares the key, and not on
     /// the partition that has a copy of it.
     pub async fn act(
@@ -150,12 +224,17 @@ impl Cascades {
         agenda: &Agenda,
         action: Action,
     ) -> Result<()> {
+        // After a wait, children may have moved.
+        let surveyed = self.survey.as_mut().and_then(|it| {
+            let is_recent = it.setbacks == host.transaction().foresight_setbacks();
+            Some((it.view.clone(), it.candidates.pop_front()?.filter(|_| is_recent)?))
+        });
         let Some(declaration) = enter_declaring_table(host, &action.orphaned).await? else {
             return Ok(());
         };
         // The child's checks, defaults and BEFORE triggers are its owner's, and so are their rights.
         host.act_as(declaration.0.access.owner, Acting::Freely);
-        let outcome = self.write_children(host, agenda, action, declaration).await;
+        let outcome = self.write_children(host, agenda, action, declaration, surveyed).await;
         host.resume_own_role();
         outcome
     }
@@ -166,6 +245,7 @@ impl Cascades {
         agenda: &Agenda,
         Action { orphaned, action, new_key }: Action,
         (declaring, declared): (Arc<Table>, ObjectId),
+        surveyed: Option<(View, Vec<Key>)>,
     ) -> Result<()> {
         let transaction = host.transaction().clone();
         let Some(link) =
@@ -178,17 +258,17 @@ impl Cascades {
         // The writer's layout must stay true, whatever its triggers do.
         let tables = [&declaring, &link.child].map(|table| table.id.table_lock());
         let _in_use = host.catalog_session().start_using(&tables.into());
-        let known = self.0.iter().position(|(purpose, writer)| {
+        let known = self.writers.iter().position(|(purpose, writer)| {
             *purpose == (declared, deletes) && writer.named.has_current(&link.child)
         });
         if known.is_none() {
             let privilege = if deletes { Privileges::DELETE } else { Privileges::UPDATE };
             let columns = Some(key.columns.to_vec());
             host.audit_cascade(RelationUse { relation: declaring.id, privilege, columns });
-            self.0.push(((declared, deletes), writer_for(host, &declaring, key, agenda)?));
+            self.writers.push(((declared, deletes), writer_for(host, &declaring, key, agenda)?));
         }
-        let position = known.unwrap_or(self.0.len() - 1);
-        let writer = &mut self.0[position].1;
+        let position = known.unwrap_or(self.writers.len() - 1);
+        let writer = &mut self.writers[position].1;
         // It is a statement of its own, so its STABLE functions see what has become of the parent.
         let view = transaction.view();
         let _current = view.make_current();
@@ -197,7 +277,10 @@ impl Cascades {
         }
         writer.begin(host, if deletes { Event::Delete } else { Event::Update }).await?;
         let mut has_stayed = false;
-        let mut children = link.children(&transaction, &orphaned.reference);
+        let mut children = match surveyed {
+            Some((view, keys)) => link.children_among(&view, &orphaned.reference, keys),
+            None => link.children(&transaction, &orphaned.reference),
+        };
         while let Some((at, old)) = children
             .lock_next(if deletes { LockMode::Delete } else { LockMode::NoKeyUpdate })
             .await?

@@ -11,6 +11,7 @@ mod recomputer;
 mod reverse;
 mod routing;
 mod triggers;
+mod unique_keys;
 mod writer;
 
 pub(crate) use agenda::Agenda;

@@ -131,16 +131,24 @@ impl TableWriter {
 
     /// ON CONFLICT's indexes, as the present partition has them.
     pub(crate) fn arbiters<'c>(&self, conflict: &'c Conflict) -> Result<Cow<'c, [Option<usize>]>> {
+        self.arbiters_in(&self.layout, conflict)
+    }
+
+    pub(crate) fn arbiters_in<'c>(
+        &self,
+        layout: &TableLayout,
+        conflict: &'c Conflict,
+    ) -> Result<Cow<'c, [Option<usize>]>> {
         let (top, named) = (&self.named.table, &conflict.arbiters);
         if !self.is_routing() {
             return Ok(named.into());
         } else if !conflict.is_inferred {
-            return Ok(crate::bind::unique_indexes(&self.layout.table).collect());
+            return Ok(crate::bind::unique_indexes(&layout.table).collect());
         }
         let local = |arbiter: &Option<usize>| {
             let id =
                 arbiter.map(|at| top.indexes[at].id).or(top.primary_key.as_ref().map(|it| it.id));
-            self.layout.heir_of(top.id, id?)
+            layout.heir_of(top.id, id?)
         };
         named.iter().map(local).collect::<Option<_>>().ok_or_else(|| {
             SqlError::new(

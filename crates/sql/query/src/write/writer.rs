@@ -14,7 +14,6 @@ use tidepool_types::{Result, SqlError, Value, sql_error};
 use super::triggers::Occasion;
 use super::{Agenda, TableLayout};
 use super::{NoPolicy, RowPolicy};
-use crate::node::Conflict;
 use crate::{Event, Host};
 
 /// Call [`Self::begin`] before the first row and [`Self::finish`] after the last, even if there
@@ -122,82 +121,6 @@ impl TableWriter {
             self.store_new(host, row).await?;
         }
         Ok(goes_on)
-    }
-
-    /// Locks, in one round trip, the keys that inserting these rows is about to need.
-    pub async fn lock_ahead<'r>(
-        &mut self,
-        host: &mut dyn Host,
-        rows: impl IntoIterator<Item = &'r [Value]>,
-    ) -> Result<()> {
-        let keys = self.unique_keys(host, rows, |_| true).await?;
-        Ok(host.transaction().lock_all_to_insert(&keys).await?)
-    }
-
-    /// The same for an INSERT with ON CONFLICT. It keeps only locks that the rows would take, in the same order.
-    pub(crate) async fn lock_arbiters_ahead<'r>(
-        &mut self,
-        host: &mut dyn Host,
-        rows: impl IntoIterator<Item = &'r [Value]>,
-        conflict: &Conflict,
-    ) -> Result<()> {
-        let arbiters = self.arbiters(conflict)?.to_vec();
-        let is_by_primary_key = arbiters == [None];
-        if self.is_routing() && !is_by_primary_key {
-            return Ok(());
-        }
-        let mut keys = self.unique_keys(host, rows, |key| arbiters.contains(&key)).await?;
-        let transaction = host.transaction();
-        keys.retain(|key| !transaction.has_touched_key(key));
-        if is_by_primary_key && conflict.update.is_some() {
-            return Ok(transaction.lock_ahead(&keys, LockMode::NoKeyUpdate).await?);
-        }
-        super::collisions::lock_while_free(transaction, keys).await
-    }
-
-    /// Those that are known before the rows are inserted. `is_wanted` gets the index's position, or `None` for the primary key.
-    async fn unique_keys<'r>(
-        &mut self,
-        host: &mut dyn Host,
-        rows: impl IntoIterator<Item = &'r [Value]>,
-        is_wanted: impl Fn(Option<usize>) -> bool,
-    ) -> Result<Vec<RowKey>> {
-        // An error is left for the insert itself, so that it comes in its turn.
-        let mut keys = Vec::new();
-        for row in rows {
-            let layout = match self.is_routing() {
-                true => Box::pin(self.routing.route(host, row)).await.ok().cloned(),
-                false => Some(self.named.clone()),
-            };
-            let Some(layout) = layout else { continue };
-            if self.is_routing() && !Box::pin(self.enter_partition(host, layout.table.id)).await? {
-                return Ok(Vec::new());
-            }
-            let TableLayout { table, generated, indexes, .. } = &*layout;
-            if !generated.is_empty() || table.triggers.iter().any(|trigger| trigger.before) {
-                return Ok(Vec::new());
-            }
-            keys.extend(
-                table
-                    .key_of(row)
-                    .ok()
-                    .flatten()
-                    .filter(|_| is_wanted(None))
-                    .map(|key| RowKey { tree: table.tree, key }),
-            );
-            for (position, index) in table.indexes.iter().enumerate().filter(|it| it.1.unique) {
-                let shape = &indexes[position];
-                if index.upkeep == Upkeep::Full
-                    && is_wanted(Some(position))
-                    && shape.parts.iter().chain(&shape.predicate).all(|expr| expr.is_plain())
-                    && let Ok(Some(entry)) = layout.index_entry(host, position, row, &[]).await
-                    && entry.may_collide
-                {
-                    keys.push(RowKey { tree: index.tree, key: entry.key });
-                }
-            }
-        }
-        Ok(keys)
     }
 
     pub(crate) async fn prepare_insert(

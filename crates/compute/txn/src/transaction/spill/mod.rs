@@ -97,6 +97,14 @@ impl Transaction {
         self.state().has_spilled
     }
 
+    pub fn spillable_keys(&self) -> usize {
+        self.state().buffer.slots().iter().filter(|slot| !slot.stays_in_memory()).count()
+    }
+
+    pub(super) fn spilled_batches(&self) -> usize {
+        self.state().spill.as_ref().map_or(0, |it| it.batches.made)
+    }
+
     #[inline]
     pub(super) fn is_spill_due(&self) -> bool {
         let state = self.state();
@@ -107,6 +115,12 @@ impl Transaction {
     pub(super) fn is_spill_urgent(&self) -> bool {
         let state = self.state();
         state.buffer.footprint() >= state.allowance.urgent_at
+    }
+
+    /// Spills if that is due. A statement calls it when it has nothing locked ahead.
+    #[inline]
+    pub async fn make_room(&self) -> Result<()> {
+        if self.is_spill_due() { Box::pin(self.relieve()).await } else { Ok(()) }
     }
 
     /// Makes room. This moves slots, so no caller may be holding a position.
@@ -120,6 +134,7 @@ impl Transaction {
         } else if self.may_put_batch_off()? {
             return Ok(());
         } else {
+            self.give_back_all_foreseen().await?;
             self.wait_for_batches(BATCHES_IN_FLIGHT - 1).await?;
             self.send_batches()?;
             self.limit_key_shares().await?;
@@ -236,6 +251,7 @@ impl Transaction {
 
     /// Comes before the commit, which must write no key that has an intent: both would have one timestamp.
     pub(super) async fn finish_spilling(&self) -> Result<()> {
+        self.give_back_all_foreseen().await?;
         self.send_batches()?;
         self.wait_for_batches(0).await
     }

@@ -70,11 +70,14 @@ pub struct Delegating<'p> {
 
 impl<'p> Delegating<'p> {
     pub fn suits(node: &Node, run: &Run<'_>, host: &dyn Host) -> bool {
-        host.parallelism().workers > 1 && suitability::suits(node, run, host)
+        let is_merge =
+            matches!(&node.kind, Kind::Modify(it) if matches!(it.action, Action::Merge(_)));
+        suitability::may_read_ahead(node, run, host)
+            && (is_merge || suitability::suits_workers(node, host))
     }
 
     /// Takes over from a [`Writing`] that has dealt with all the rows that its source has given.
-    pub fn new(node: &'p Node, source: Cursor<'p>, run: &Run<'p>) -> Self {
+    pub fn new(node: &'p Node, source: Cursor<'p>, run: &Run<'p>, host: &dyn Host) -> Self {
         let Kind::Modify(modify) = &node.kind else { unreachable!("it writes") };
         let mut slots =
             Vec::from_iter(modify.of.all().chain(source_of(node).carried.iter().copied()));
@@ -92,7 +95,7 @@ impl<'p> Delegating<'p> {
             read_rows: 0,
             waiting: VecDeque::new(),
             crew: None,
-            own_turns: 0,
+            own_turns: if suitability::suits_workers(node, host) { 0 } else { usize::MAX },
             next_own_turns: 1,
             own: Writing::of_pieces(node),
             returned: Piece::default(),
@@ -163,7 +166,11 @@ impl<'p> Delegating<'p> {
 
     /// Reads far enough ahead to tell whether workers are worth having. Returns whether it has some.
     async fn hire(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
-        let least = if self.own_turns > 0 || host.parallelism().is_forced { 1 } else { LEAST_ROWS };
+        let least = match self.own_turns > 0 || host.parallelism().is_forced {
+            true => 1,
+            // All that the transaction has in memory would have to be spilled first.
+            false => LEAST_ROWS.max(host.transaction().spillable_keys()),
+        };
         let is_enough = |it: &Self| {
             it.waiting.iter().map(Piece::len).sum::<usize>() >= least
                 || it.piece_bytes() >= MOST_HELD_BYTES / 4
@@ -196,7 +203,7 @@ impl<'p> Delegating<'p> {
         let allowed = host.parallelism();
         let most_rows = match allowed.is_forced {
             true => FORCED_PIECE_ROWS + self.read_rows / 16,
-            false => (self.read_rows / allowed.workers).max(*PIECE_ROWS.start()),
+            false => (self.read_rows / allowed.workers.max(1)).max(*PIECE_ROWS.start()),
         };
         let most_rows = most_rows.min(*PIECE_ROWS.end());
         let made = match &self.modify.action {

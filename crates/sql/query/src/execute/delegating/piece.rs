@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidepool_types::{Result, SqlError, Value};
 
-use super::super::operator::{Cursor, Operator};
+use super::super::operator::{Cursor, Operator, Visitor};
 use super::super::run::Run;
 use super::super::wait::Step;
 use super::suitability::fed_slots;
@@ -42,14 +42,20 @@ impl Piece {
     #[inline]
     pub fn pop_into(&mut self, slots: &[Slot], run: &mut Run<'_>) -> Result<bool> {
         let Some(left) = self.rows.checked_sub(1) else { return Ok(false) };
-        let mut rest = &self.bytes[self.offset..];
-        for slot in slots {
-            (run.slots[slot.0], rest) =
-                postcard::take_from_bytes(rest).map_err(SqlError::internal)?;
-        }
+        let rest = unpack(&self.bytes[self.offset..], slots, run)?;
         (self.rows, self.offset) = (left, self.bytes.len() - rest.len());
         Ok(true)
     }
+}
+
+/// Puts the first row in the slots, and returns the others.
+#[inline]
+fn unpack<'b>(mut bytes: &'b [u8], slots: &[Slot], run: &mut Run<'_>) -> Result<&'b [u8]> {
+    for slot in slots {
+        (run.slots[slot.0], bytes) =
+            postcard::take_from_bytes(bytes).map_err(SqlError::internal)?;
+    }
+    Ok(bytes)
 }
 
 /// Stands in for a write's source, with the rows of [`Run::piece`].
@@ -73,6 +79,20 @@ impl<'p> Operator<'p> for Fed {
 
     fn next(&mut self, run: &mut Run<'p>, _: &dyn Host) -> Step {
         Ok(self.piece.pop_into(&self.slots, run)?)
+    }
+
+    fn rows_in_hand(&self) -> usize {
+        self.piece.rows
+    }
+
+    fn show_rows_in_hand(&self, run: &mut Run<'p>, visit: &mut Visitor<'_, 'p>) {
+        let mut bytes = &self.piece.bytes[self.piece.offset..];
+        for _ in 0..self.piece.rows {
+            match unpack(bytes, &self.slots, run) {
+                Ok(rest) if visit(run) => bytes = rest,
+                _ => return,
+            }
+        }
     }
 
     fn held_bytes(&self) -> usize {

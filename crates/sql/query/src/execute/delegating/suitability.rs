@@ -44,7 +44,7 @@ pub fn fed_slots(write: &Node) -> Vec<Slot> {
 }
 
 /// The part of the test that is cheap. Reading ahead must not show, and the leader must lock and write nothing meanwhile.
-pub fn suits(write: &Node, run: &Run<'_>, host: &dyn Host) -> bool {
+pub fn may_read_ahead(write: &Node, run: &Run<'_>, host: &dyn Host) -> bool {
     let Kind::Modify(modify) = &write.kind else { return false };
     let (mut is_alone, mut has_effects) = (true, false);
     run.program.for_each(&mut |node| {
@@ -64,7 +64,17 @@ pub fn suits(write: &Node, run: &Run<'_>, host: &dyn Host) -> bool {
         && (modify.may_read_ahead || !has_effects)
         && !(run.program.calls_functions || run.is_read_in_part || run.shares_view)
         && (modify.layout.leaves.is_empty() || !host.catalog_session().has_changes())
-        && suits_tables(modify, host)
+        && layouts(modify)
+            .all(|it| it.stores_rows_by_itself() && !may_fire_between_rows(modify, it))
+}
+
+fn may_fire_between_rows(modify: &Modify, layout: &TableLayout) -> bool {
+    layout.runs_triggers_between_rows() && may_fire(modify, layout)
+}
+
+pub fn suits_workers(write: &Node, host: &dyn Host) -> bool {
+    host.parallelism().workers > 1
+        && matches!(&write.kind, Kind::Modify(it) if suits_tables(it, host))
 }
 
 pub fn suits_tables(modify: &Modify, host: &dyn Host) -> bool {
@@ -88,7 +98,7 @@ fn takes_rows_away(modify: &Modify, layout: &TableLayout) -> bool {
         || table.key_columns().iter().chain(unique).any(|&it| layout.is_set(it, &assigned))
 }
 
-fn suits_table(modify: &Modify, layout: &TableLayout, host: &dyn Host) -> bool {
+fn may_fire(modify: &Modify, layout: &TableLayout) -> bool {
     let (table, assigned) = (&layout.table, assigned(modify));
     let does = |event| match event {
         Event::Insert => modify.action.parts().any(|it| matches!(it, Action::Insert { .. })),
@@ -97,9 +107,13 @@ fn suits_table(modify: &Modify, layout: &TableLayout, host: &dyn Host) -> bool {
     };
     // A row that moves to another partition is deleted and inserted.
     let may_move = table.partition.is_some() && does(Event::Update);
-    let events = [Event::Insert, Event::Update, Event::Delete]
+    [Event::Insert, Event::Update, Event::Delete]
         .into_iter()
-        .filter(|&it| does(it) || may_move);
+        .any(|it| (does(it) || may_move) && layout.may_fire_for(it, &assigned))
+}
+
+fn suits_table(modify: &Modify, layout: &TableLayout, host: &dyn Host) -> bool {
+    let table = &layout.table;
     // The leader's check of a parent that has gone locks its key, which no open piece may then write.
     let only_checks =
         |action| matches!(action, ReferentialAction::NoAction | ReferentialAction::Restrict);
@@ -118,7 +132,7 @@ fn suits_table(modify: &Modify, layout: &TableLayout, host: &dyn Host) -> bool {
     suits_children
         && layout.stores_rows_by_itself()
         && !(table.is_temporary() || has_condition)
-        && !events.into_iter().any(|event| layout.may_fire_for(event, &assigned))
+        && !may_fire(modify, layout)
         && table.exclusions.is_empty()
         && table.indexes.iter().all(|it| it.deferrable.is_none())
         && !table.foreign_keys.iter().any(|key| is_written(key.parent))

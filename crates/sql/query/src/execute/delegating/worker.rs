@@ -97,6 +97,7 @@ async fn write_piece<'p>(
     }
     let checks = run.agenda.as_ref().map(Agenda::take_checks).unwrap_or_default();
     let checks = checks.iter().map(|it| Ok(Key::from(&encode(it)?[..]))).collect::<Result<_>>()?;
+    host.transaction().give_back_all_foreseen().await?;
     host.transaction().interrupt().check()?;
     Ok((host.transaction().end_piece()?, Done { returned, checks }))
 }
