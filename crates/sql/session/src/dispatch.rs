@@ -97,6 +97,9 @@ impl Session {
         self.start_rows(sink, columns);
         while let Some(row) = execution.next(self).await? {
             self.emit(sink, columns, row).await?;
+            while let Some(row) = execution.next_at_hand() {
+                self.emit(sink, columns, row).await?;
+            }
         }
         Ok(execution.row_count())
     }

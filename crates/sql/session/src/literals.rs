@@ -15,7 +15,9 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
+/// A long list is better planned with its values, unless it is of rows to insert.
 const MAX_LITERALS: usize = 100;
+const MAX_INSERTED_LITERALS: usize = 1000;
 
 /// Literals that must stay as they are written.
 #[derive(Clone, Copy, PartialEq)]
@@ -70,6 +72,7 @@ struct Clauses<'text> {
     keeps_next: bool,
     /// Whether any literal so far has stayed.
     has_kept: bool,
+    is_insert: bool,
     is_after_comparison: bool,
     /// How many SELECTs have begun. Each has one bit of these two sets, and the last bit stands for all later ones too.
     selects: u32,
@@ -99,6 +102,7 @@ impl<'text> Clauses<'text> {
             *depth == self.depth && ends.iter().any(|it| is(it)) && !is_after_distinct && !is_name
         });
         self.is_after_comparison = false;
+        self.is_insert |= is("insert");
         self.keeps_until.take_if(|it| it.0 == self.depth && is("having") && !self.has_kept);
         let mut kept = KEEPING_WORDS.iter().find(|it| is(it.0)).map(|it| it.1);
         if is("select") {
@@ -142,6 +146,10 @@ impl<'text> Clauses<'text> {
             self.last_word = "";
             self.is_after_comparison = sign == b'=';
         }
+    }
+
+    fn most_literals(&self) -> usize {
+        if self.is_insert && self.selects == 0 { MAX_INSERTED_LITERALS } else { MAX_LITERALS }
     }
 
     /// `rest` is the text after it.
@@ -255,9 +263,9 @@ fn lift_by<'text>(
             }
         };
         let is_literal = byte == b'\'' || byte.is_ascii_digit();
-        if let Some(literal) =
-            literal.filter(|_| clauses.lifts_literal(&text[end..]) && literals.len() < MAX_LITERALS)
-        {
+        if let Some(literal) = literal.filter(|_| {
+            clauses.lifts_literal(&text[end..]) && literals.len() < clauses.most_literals()
+        }) {
             let next = bytes.get(skip(end, u8::is_ascii_whitespace));
             if !matches!(next, Some(b'[' | b'.')) && !bytes.get(end).is_some_and(is_in_word) {
                 literals.push(literal);
@@ -386,6 +394,12 @@ mod tests {
         ] {
             assert_eq!(template_of(text).as_deref(), Some(text));
         }
+    }
+
+    #[test]
+    fn batches_of_rows_share_a_template() {
+        let batch = |value| format!("INSERT INTO t VALUES {}", vec![value; 150].join(", "));
+        assert_eq!(template_of(&batch("(1, 'a')")), template_of(&batch("(2, 'b')")));
     }
 
     #[test]

@@ -182,6 +182,17 @@ impl Execution {
         })
     }
 
+    /// The next row, if it was made ahead and is in memory. That is far cheaper than [`Self::next`].
+    pub fn next_at_hand(&mut self) -> Option<&[Value]> {
+        let Stage::Running { instance, given, is_counted, .. } = &mut self.stage else {
+            return None;
+        };
+        let row = instance.operators().held.row_in_memory(*given)?;
+        *given += 1;
+        self.row_count += u64::from(!*is_counted);
+        Some(row)
+    }
+
     /// Gives up the remaining rows. Dropping it does too, but leaves nothing for the plan's next execution.
     pub fn close(&mut self, host: &dyn Host) {
         if let Stage::Running { instance, failure: None, .. } =

@@ -116,6 +116,12 @@ impl Shelf {
         }
     }
 
+    /// `None` from the first row on that had no room.
+    #[inline]
+    pub fn row_in_memory(&self, number: usize) -> Option<&[Value]> {
+        (number < self.first.len()).then(|| self.first.row(number))
+    }
+
     fn later_row<'s>(&self, overflow: &'s Overflow, number: usize) -> Step<ShelfRow<'s>> {
         let Overflow { blocks, last, kept, is_pinned, memory, .. } = overflow;
         if let Some(index) = number.checked_sub(self.start_of(overflow, blocks.len())) {

@@ -236,12 +236,17 @@ impl<'call> Frame<'call> {
         .await
     }
 
-    pub async fn evaluate(&mut self, expr: &Expr) -> Result<Value> {
+    /// `None`, and nothing has been computed, if it may have to wait.
+    pub fn evaluate_now(&self, expr: &Expr) -> Result<Option<Value>> {
         self.session.transaction().observe_now(Source::Definitions);
-        if let Some(expression) = self.cached(expr)
-            && !expression.reads_clock()
-            && let Some(value) = expression.evaluate_now(&self.values, &self.session.context)?
-        {
+        match self.cached(expr).filter(|it| !it.reads_clock()) {
+            Some(expression) => expression.evaluate_now(&self.values, &self.session.context),
+            None => Ok(None),
+        }
+    }
+
+    pub async fn evaluate(&mut self, expr: &Expr) -> Result<Value> {
+        if let Some(value) = self.evaluate_now(expr)? {
             return Ok(value);
         }
         Ok(Box::pin(self.evaluate_typed(expr)).await?.0)

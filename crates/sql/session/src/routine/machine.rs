@@ -149,7 +149,11 @@ impl<'call> Machine<'call> {
         loop {
             let instruction = &routine.instructions[self.next];
             self.next += 1;
-            match self.step(&instruction.operation).await {
+            let outcome = match self.step_at_once(&instruction.operation) {
+                Ok(false) => self.step(&instruction.operation).await,
+                other => other.map(|_| None),
+            };
+            match outcome {
                 Ok(None) => {}
                 Ok(Some(result)) => {
                     self.leave(0);
@@ -181,6 +185,27 @@ impl<'call> Machine<'call> {
             }
             _ => format!("PL/pgSQL function {title} line {line} at {kind}"),
         }
+    }
+
+    /// [`Self::step`] for an instruction that only computes, since making its future would take as long. Says whether it was one.
+    fn step_at_once(&mut self, operation: &Operation) -> Result<bool> {
+        match operation {
+            Operation::JumpUnless { condition, to } => {
+                let Some(truth) = self.frame.evaluate_now(condition)? else { return Ok(false) };
+                if !truth.is_true() {
+                    self.next = *to;
+                }
+            }
+            Operation::Assign {
+                target: Target { slot, field: None, subscript: None },
+                value: Some(value),
+            } if value.syntax.1.is_some() => {
+                let Some(value) = self.frame.evaluate_now(value)? else { return Ok(false) };
+                self.frame.set(*slot, value)?;
+            }
+            _ => return Ok(false),
+        }
+        Ok(true)
     }
 
     /// Runs one instruction, and gives the routine's result if it was the last. The instructions
