@@ -5,7 +5,7 @@ We did not repeat that run, so its cause is not shown. Two costs fit it: the byt
 
 ## Where it ends
 
-Single runs of a packaged build on a quiet machine of 32 cores, 24x1. **Five minutes were not run there, and the p99 is missed.**
+Single runs of a packaged build on a quiet machine of 32 cores, 24x1. **The p99 is missed,** also in [a later run of five minutes](the-package-measured.md).
 
 | | A second | p50, p99, p99.9 in ms | Nodes' µs | Stores' | Clients' | Idle |
 |---|---|---|---|---|---|---|
