@@ -125,7 +125,7 @@ fn the_definitions_of_18_are_refused_and_not_altered() {
     };
     let said = fail(&mut it.import(FOLLOW_DRY));
     let refused = Vec::from_iter(said.lines().filter(|it| it.starts_with("cannot create")));
-    let all = "unchecked unlinked own_only from_now_on temporal \"maintain\" pg_maintain \
+    let all = "unchecked unlinked own_only from_now_on temporal MAINTAIN pg_maintain \
         log_statement array_nulls";
     assert_names(&refused.join("\n"), &Vec::from_iter(all.split(' ')));
     assert_names(&said, &["janitor loses MAINTAIN"]);
