@@ -98,7 +98,7 @@ macro_rules! for_each_release {
     )*};
 }
 
-for_each_release!(formats_4_and_5: "written", formats_6_and_7: "26ad91b", formats_8_and_9: "0f2cabe1");
+for_each_release!(formats_4_and_5: "written", formats_6_and_7: "26ad91b", formats_8_and_9: "0f2cabe1", formats_10_and_11: "69d893fa");
 
 fn go_on_with_its_stores(fixture: &str) {
     let written = Written::named(fixture);
@@ -110,12 +110,12 @@ fn go_on_with_its_stores(fixture: &str) {
         "the last release would open it"
     );
 
-    // It would call with formats 4 to 5, or a later build with up to 9, and tells of the mismatch when it has read these.
+    // It would call with formats 4 to 5, or a later build with up to 11, and tells of the mismatch when it has read these.
     for address in cluster.manifest().shape.store_addresses().split(',') {
         let (mut call, mut opening) = (TcpStream::connect(address).unwrap(), [0; 10]);
         call.write_all(b"tidepool\x04\x05").unwrap();
         call.read_exact(&mut opening).unwrap();
-        assert!(opening[8] > 9, "{opening:?}");
+        assert!(opening[8] > 11, "{opening:?}");
     }
 
     let restored = start("--nodes 2");
