@@ -28,7 +28,6 @@ use crate::transactions::held::Held;
 use crate::transactions::leafwise::{ascends, last_leaf};
 use crate::transactions::overdue::Watch;
 use crate::transactions::read::error_of;
-use crate::transactions::waiving::MOST_WAIVED_CLAIMS;
 use crate::transactions::{Transaction, Work, index_of, ticket_at};
 
 /// See [`Want::is_bulk`].
@@ -288,7 +287,7 @@ impl Acquisition {
         if !matches!(self.purpose, Purpose::Commit(_)) {
             return;
         }
-        for (index, item) in self.items.iter_mut().enumerate().take(MOST_WAIVED_CLAIMS) {
+        for (index, item) in self.items.iter_mut().enumerate() {
             if item.is_waived() && !shard.cache.may_waive(item.row.tree) {
                 mark!(waived_claim_is_made_after_all);
                 (item.state, self.done) = (State::Unasked, self.done.min(index));

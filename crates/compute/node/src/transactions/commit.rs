@@ -24,6 +24,7 @@ use crate::transactions::held::Held;
 use crate::transactions::leafwise::{least_per_leaf, neighbours};
 use crate::transactions::parting::Parting;
 use crate::transactions::read::error_of;
+use crate::transactions::waiving::rely_on_waivers;
 use crate::transactions::{Transaction, Work, index_of, ticket_at};
 use crate::transport::message::Message;
 use crate::wal::record_bytes;
@@ -249,7 +250,7 @@ impl Transaction {
             places,
             writes,
             required: items.len(),
-            waived_trees: claims.iter().filter(|it| it.is_waived()).map(|it| it.row.tree).collect(),
+            waived_trees: rely_on_waivers(shard, &claims),
             claims,
             reads,
             is_tentative,

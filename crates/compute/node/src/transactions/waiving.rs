@@ -3,6 +3,7 @@
 //! A commit relies on a waiver only from the moment when it has all its other locks. So a recall waits for nothing that
 //! may be waiting for the reader's own locks. If it comes earlier, the commit makes its claims after all.
 
+use smallvec::SmallVec;
 use tidepool_base::TreeId;
 use tidepool_protocol::Commit;
 
@@ -12,7 +13,7 @@ use crate::transactions::open::Transactions;
 use crate::transactions::{Transaction, Work};
 
 /// A commit with more claims than this gains little by a round trip less.
-pub const MOST_WAIVED_CLAIMS: usize = 128;
+const MOST_WAIVED_CLAIMS: usize = 128;
 
 impl Transaction {
     /// For a commit that is about to make its claims.
@@ -36,6 +37,12 @@ impl Transaction {
             }
         }
     }
+}
+
+/// For a commit that has just got its last lock: the trees whose recall waits for it from now on.
+pub fn rely_on_waivers(shard: &Services, claims: &[Item]) -> SmallVec<[TreeId; 2]> {
+    let trees = claims.iter().filter(|it| it.is_waived()).map(|it| it.row.tree);
+    trees.inspect(|&tree| assert!(shard.cache.may_waive(tree), "it was recalled")).collect()
 }
 
 impl Transactions {

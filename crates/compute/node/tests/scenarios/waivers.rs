@@ -167,3 +167,24 @@ fn a_write_that_is_overtaken_by_a_later_one_keeps_its_place_in_the_past() {
         assert_eq!(value_read(&mut cluster, reader), Some(7));
     }
 }
+
+#[test]
+fn a_recall_reaches_a_claim_behind_a_run_of_inserts_that_is_broken_up() {
+    for steps in 0..12 {
+        let mut cluster = start();
+        cluster.commit(1, [put(501, 0)]);
+        assert!(write_for_a_while(&mut cluster));
+        let run = (0..500).map(|number| Write { claim: Premise::Absent, ..put(2 * number, 1) });
+        let (recaller, writer) = (cluster.begin(WRITER), cluster.begin(WRITER));
+        cluster.stalled_logs = vec![WRITER];
+        cluster.submit(writer, commit(run.chain([entry(1, 7)])));
+        (0..steps).for_each(|_| cluster.step());
+        cluster.submit(recaller, Request::ReadLatest(entry_key(2)));
+        (0..20).for_each(|_| cluster.step());
+
+        let reader = start_reading(&mut cluster, READER, 1);
+        (0..20).for_each(|_| cluster.step());
+        cluster.stalled_logs.clear();
+        assert_eq!(value_read(&mut cluster, reader), Some(7), "after {steps} steps");
+    }
+}
