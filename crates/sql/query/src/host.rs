@@ -267,8 +267,10 @@ pub trait Host {
         self.environment().viewer.role
     }
 
-    /// Comes before each run of a plan.
-    fn audit(&mut self, _plan: &crate::Plan, _parameters: &[Value]) {}
+    /// Comes before each run of a plan, whoever starts it. Fails if it may not run in this transaction.
+    fn admit(&mut self, _plan: &crate::Plan, _parameters: &[Value]) -> Result<()> {
+        Ok(())
+    }
 
     /// Comes before a foreign key carries a statement on to another table.
     fn audit_cascade(&mut self, _reached: crate::RelationUse) {}

@@ -146,6 +146,13 @@ impl Session {
                 break;
             }
         }
+        // Whichever way a write got in, it would part a standby from its first site for good.
+        if self.settings.is_standby
+            && (self.catalog.has_changes()
+                || self.transaction.as_ref().is_some_and(|it| it.written_bytes() > 0))
+        {
+            bail!(READ_ONLY_SQL_TRANSACTION, "cannot commit writes during recovery");
+        }
         let joining = match self.notifications.mark() {
             0 => None,
             _ => {

@@ -181,8 +181,6 @@ impl Session {
         let mut kept = StoredRows::default();
         let (columns, running, outcome) = match prepared.runs_as_read() {
             Some(plan) => {
-                self.block.has_writer |= plan.writes();
-                self.check_writes(plan)?;
                 let execution = Execution::new(plan.clone(), arguments.to_vec()).read_in_part();
                 (prepared.columns.clone(), Some(Box::new(execution)), None)
             }

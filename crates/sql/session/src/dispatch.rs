@@ -26,8 +26,6 @@ impl Session {
         }
         match (&prepared.action, &prepared.parsed.node) {
             (Action::Query(plan), _) => {
-                self.block.has_writer |= plan.writes();
-                self.check_writes(plan)?;
                 let rows = match (&prepared.columns, plan.calls()) {
                     (None, _) => tidepool_base::await_apart!(plan.run(self, arguments))?,
                     (Some(_), []) if matches!(sink, Sink::Discard) => {
@@ -38,7 +36,7 @@ impl Session {
                         self.stream(&mut execution, columns, sink).await?
                     }
                     (Some(columns), calls) => {
-                        self.audit_plan(plan, arguments);
+                        self.admit(plan, arguments)?;
                         self.start_rows(sink, columns);
                         let mut row = SmallVec::<[Value; 2]>::new();
                         for (function, inputs) in calls {
@@ -73,19 +71,9 @@ impl Session {
         let (Action::Query(plan), Some(columns)) = (&prepared.action, &prepared.columns) else {
             unreachable!("it is a query")
         };
-        self.block.has_writer |= plan.writes();
-        self.check_writes(plan)?;
         let execution =
             &mut Execution::new(plan.clone(), arguments.iter().cloned()).with_view(view);
         Ok(outcome_of(plan, self.stream(execution, columns, sink).await?))
-    }
-
-    pub(crate) fn check_writes(&self, plan: &Plan) -> Result<()> {
-        if plan.writes_lasting() {
-            self.block.refuse_if_read_only(writing_command(plan))
-        } else {
-            Ok(())
-        }
     }
 
     async fn stream(

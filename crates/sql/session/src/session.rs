@@ -469,8 +469,13 @@ impl Host for Session {
         Box::pin(self.next_of_set(call))
     }
 
-    fn audit(&mut self, plan: &tidepool_query::Plan, parameters: &[Value]) {
+    fn admit(&mut self, plan: &tidepool_query::Plan, parameters: &[Value]) -> Result<()> {
+        self.block.has_writer |= plan.writes();
+        if plan.writes_lasting() {
+            self.block.refuse_if_read_only(crate::dispatch::writing_command(plan))?;
+        }
         self.audit_plan(plan, parameters);
+        Ok(())
     }
 
     fn audit_cascade(&mut self, reached: tidepool_query::RelationUse) {

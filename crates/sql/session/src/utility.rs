@@ -441,13 +441,6 @@ impl Session {
     }
 
     async fn copy_out(&mut self, statement: &ast::CopyStmt) -> Result<Outcome> {
-        if statement
-            .query
-            .as_ref()
-            .is_some_and(|it| !matches!(it.node, Some(NodeEnum::SelectStmt(_))))
-        {
-            self.block.refuse_if_read_only("COPY of a statement that writes")?;
-        }
         let mut copy = CopyOut::start(self, statement).await?;
         self.client.start_copy_out(copy.is_binary(), copy.column_count());
         while let Some(data) = copy.next(self).await? {

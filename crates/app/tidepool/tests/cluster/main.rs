@@ -54,6 +54,7 @@ mod payday;
 mod plans;
 mod privileges;
 mod queues;
+mod read_only;
 mod replaced_rows;
 mod reruns;
 mod schema;

@@ -49,6 +49,7 @@ impl Binder<'_> {
         self.require(view.id, privilege)?;
         self.note_use(view.id, privilege, None);
         self.needs.writes = true;
+        self.needs.writes_lasting |= view.schema != tidepool_catalog::ObjectId::TEMPORARY_SCHEMA;
         self.with(with.as_ref(), |binder| {
             let of = binder.add_table(&Arc::new(view.as_table()), name.alias.as_ref(), false)?;
 

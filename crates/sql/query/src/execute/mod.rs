@@ -226,7 +226,7 @@ impl Execution {
             return Ok(());
         };
         self.in_use = Some(host.catalog_session().start_using(&plan.shared_table_locks));
-        host.audit(&plan, &self.parameters);
+        host.admit(&plan, &self.parameters)?;
         if let Some(refinement) = &plan.refinement {
             plan = refinement.plan(&plan, &self.parameters, host).await?;
         }

@@ -267,6 +267,9 @@ impl<'call> Frame<'call> {
             Some(value) => value,
             None if let Some(known) = self.session.calls.constants.get(&expression) => known,
             None => {
+                if let Some(plan) = expression.plan().filter(|plan| plan.writes()) {
+                    self.routine.require_volatile(crate::dispatch::writing_command(plan))?;
+                }
                 let value = Box::pin(expression.evaluate(self.session, &self.values)).await?;
                 self.session.calls.constants.offer(&expression, &value);
                 value

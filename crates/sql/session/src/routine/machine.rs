@@ -455,7 +455,7 @@ impl<'call> Machine<'call> {
             Action::Other if self.frame.session.columns_of(prepared).is_none() => "this statement",
             _ => return Ok(()),
         };
-        bail!(FEATURE_NOT_SUPPORTED, "{command} is not allowed in a non-volatile function")
+        self.frame.routine.require_volatile(command)
     }
 
     /// Runs a statement to its end. Its `arguments` are the frame's values unless others are given.
@@ -547,7 +547,6 @@ impl<'call> Machine<'call> {
         let (arguments, mut row) = (arguments.unwrap_or(values), Vec::new());
         let (count, shape, is_write) = match (&prepared.action, &prepared.columns) {
             (Action::Query(plan), Some(columns)) => {
-                session.check_writes(plan)?;
                 // EXECUTE runs its query to the end, and so calls its functions for every row.
                 let most_rows = if is_static { 1 + u64::from(is_strict) } else { u64::MAX };
                 let count =

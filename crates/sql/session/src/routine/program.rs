@@ -11,7 +11,7 @@ use std::sync::Arc;
 use tidepool_catalog::ObjectId;
 use tidepool_query::ast::FetchDirection;
 use tidepool_query::{Expression, NodeEnum};
-use tidepool_types::{SqlState, Type};
+use tidepool_types::{Result, SqlState, Type, bail};
 
 use crate::rows::Scroll;
 use crate::statement::{Basis, Parsed};
@@ -55,6 +55,16 @@ pub(crate) struct Routine {
     pub(super) only_reads: bool,
     /// For the calls that are no part of a query.
     pub(super) guess_habit: Arc<tidepool_txn::GuessHabit>,
+}
+
+impl Routine {
+    /// For a command that writes, or locks rows.
+    pub(super) fn require_volatile(&self, command: &str) -> Result<()> {
+        if self.only_reads {
+            bail!(FEATURE_NOT_SUPPORTED, "{command} is not allowed in a non-volatile function");
+        }
+        Ok(())
+    }
 }
 
 pub(super) struct Variable {
