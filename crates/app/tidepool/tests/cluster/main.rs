@@ -20,6 +20,7 @@ mod copies;
 mod crashes;
 mod databases;
 mod declared_increments;
+mod delegated_shapes;
 mod differential;
 mod dumps;
 mod encryption;

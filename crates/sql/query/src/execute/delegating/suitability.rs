@@ -5,8 +5,9 @@ use tidepool_catalog::{Event, ReferentialAction};
 use tidepool_txn::{TreeUse, WaitPolicy};
 
 use super::super::run::Run;
-use crate::expr::{Deferred, Expr, Operation, Slot};
+use crate::expr::{Deferred, Expr, Operation, Slot, Slots};
 use crate::node::{Action, Kind, Modify, Node, Program, Subquery, SubqueryForm};
+use crate::redo::Redo;
 use crate::{Host, TableLayout};
 
 /// All below a write and the lock of its rows.
@@ -43,6 +44,30 @@ pub fn fed_slots(write: &Node) -> Vec<Slot> {
     }
 }
 
+/// Whether the write and its lock can be cut from their source, and need no more of a row than a piece has.
+fn has_known_shape(write: &Node, modify: &Modify) -> bool {
+    let (input, source) = (&write.inputs[0], source_of(write));
+    let mut read = Slots::from_iter(write.carried.iter().copied());
+    let mut given = Slots::from_iter(source.carried.iter().copied());
+    let has_address = modify.of.address().all(|slot| given.contains(&slot));
+    write.kind.add_read_to(&mut read);
+    write.kind.add_filled_to(&mut given);
+    let finds_its_rows = match (&modify.action, &input.kind) {
+        (Action::Update(_) | Action::Delete, Kind::Lock(lock)) => {
+            input.kind.add_read_to(&mut read);
+            given.extend(lock.redo.iter().flat_map(Redo::filled));
+            has_address
+                && lock.is_for_writing
+                && lock.batched
+                && matches!(&lock.targets[..], [it] if it.wait == WaitPolicy::Wait)
+        }
+        (Action::Update(_) | Action::Delete, _) | (_, Kind::Lock(_)) => false,
+        (Action::Merge(_), _) => has_address,
+        (Action::Insert { .. }, _) => true,
+    };
+    finds_its_rows && read.is_subset(&given)
+}
+
 /// The part of the test that is cheap. Reading ahead must not show, and the leader must lock and write nothing meanwhile.
 pub fn suits(write: &Node, run: &Run<'_>, host: &dyn Host) -> bool {
     let Kind::Modify(modify) = &write.kind else { return false };
@@ -50,17 +75,14 @@ pub fn suits(write: &Node, run: &Run<'_>, host: &dyn Host) -> bool {
     run.program.for_each(&mut |node| {
         is_alone &= match &node.kind {
             Kind::Modify(_) => std::ptr::eq(node, write),
-            Kind::Lock(lock) => {
-                lock.is_for_writing
-                    && lock.batched
-                    && matches!(&lock.targets[..], [it] if it.wait == WaitPolicy::Wait)
-            }
+            Kind::Lock(_) => std::ptr::eq(node, &write.inputs[0]),
             Kind::Scan(scan) => scan.takes.is_none(),
             _ => true,
         };
         node.kind.each_expr(&mut |expr| has_effects |= expr.has_effects());
     });
     is_alone
+        && has_known_shape(write, modify)
         && (modify.may_read_ahead || !has_effects)
         && !(run.program.calls_functions || run.is_read_in_part || run.shares_view)
         && (modify.layout.leaves.is_empty() || !host.catalog_session().has_changes())
