@@ -19,6 +19,7 @@ mod control;
 mod copies;
 mod crashes;
 mod databases;
+mod ddl_in_mid_write;
 mod declared_increments;
 mod delegated_shapes;
 mod differential;

@@ -142,7 +142,7 @@ impl CopyIn {
             true => {
                 let _in_use = ddl.session.start_using(&[id.table_lock()].into());
                 let is_unseen = filter.iter().all(Expression::is_self_contained);
-                let inserter = Inserter::new(&layout, ddl.host)
+                let inserter = Inserter::new(&layout)
                     .filter(|_| is_unseen)
                     .map(|it| (it, Vec::new()));
                 let mut writer = TableWriter::new(layout);
@@ -378,14 +378,14 @@ impl CopyIn {
     }
 
     async fn flush_inserter(&mut self, ddl: &mut Ddl<'_>) -> Result<()> {
-        let Destination::Writer { inserter: Some((inserter, lines)), rows, .. } =
+        let Destination::Writer { inserter: Some((inserter, lines)), writer, rows, .. } =
             &mut self.destination
         else {
             return Ok(());
         };
         let (lines, mut inserted) = (std::mem::take(lines), 0);
         if !lines.is_empty()
-            && let Err(error) = inserter.flush(ddl.host, &mut inserted).await
+            && let Err(error) = inserter.flush(ddl.host, writer, &mut inserted).await
         {
             let Some(line) = lines.get(inserted) else { return Err(error) };
             return Err(

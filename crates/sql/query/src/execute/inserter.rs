@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use tidepool_types::{Result, Value};
 
-use super::delegating::suits_tables;
+use super::delegating::{suits_tables, with_present_partitions};
 use super::operator::Cursor;
 use super::rows::weigh;
 use super::run::Run;
 use crate::expr::{Expr, Slot};
 use crate::node::{Action, Kind, Modify, Node, Program, TableSlots};
-use crate::{Host, TableLayout};
+use crate::{Host, TableLayout, TableWriter};
 
 /// Each part has a team of workers of its own.
 const PART_BYTES: usize = 12 << 20;
@@ -23,7 +23,7 @@ pub struct Inserter {
 
 impl Inserter {
     /// `None` if anything could tell that a row is inserted only after later ones have been made.
-    pub fn new(layout: &Arc<TableLayout>, host: &dyn Host) -> Option<Inserter> {
+    pub fn new(layout: &Arc<TableLayout>) -> Option<Inserter> {
         let width = layout.table.columns.len();
         let modify = Box::new(Modify {
             of: TableSlots { table: layout.table.clone(), first: Slot(width), partitions: None },
@@ -38,7 +38,7 @@ impl Inserter {
         });
         let is_unseen = !layout.calls_functions()
             && !layout.minds_earlier_rows()
-            && suits_tables(&modify, host);
+            && suits_tables(&modify);
         is_unseen.then_some(Inserter { modify, rows: Vec::new(), bytes: 0 })
     }
 
@@ -50,7 +50,9 @@ impl Inserter {
     }
 
     /// Inserts the rows, and checks their foreign keys. Counts them in `inserted`, which so tells which has failed.
-    pub async fn flush(&mut self, host: &mut dyn Host, inserted: &mut usize) -> Result<()> {
+    ///
+    /// Once DDL has given a partition something that waits for the statement's end, all that is left to its `writer`.
+    pub async fn flush(&mut self, host: &mut dyn Host, writer: &TableWriter, inserted: &mut usize) -> Result<()> {
         let (rows, outputs) =
             (std::mem::take(&mut self.rows), Vec::from_iter((0..self.modify.of.first.0).map(Slot)));
         self.bytes = 0;
@@ -62,10 +64,15 @@ impl Inserter {
         let program = Program { root, labels, ..Program::default() };
         let (mut run, mut write) = (Run::new(&program, host), Cursor::new(&program.root));
         run.begin(host.transaction().view(), host);
+        run.agenda = Some(writer.agenda.clone());
         write.open(&mut run);
         while run.complete(host, |run, host| write.next(run, host)).await? {
             *inserted += 1;
         }
-        run.finish_writes(host).await
+        if let Some(present) = with_present_partitions(&self.modify, host).await? {
+            *self.modify = present;
+            writer.agenda.check_all(host).await?;
+        }
+        Ok(())
     }
 }

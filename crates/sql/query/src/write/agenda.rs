@@ -14,7 +14,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use tidepool_catalog::{Cause, Obligation};
-use tidepool_types::{Result, Value};
+use tidepool_types::{Result, SqlError, Value};
 
 use super::TableLayout;
 use super::foreign_keys::{Action, Cascades};
@@ -88,8 +88,21 @@ impl Agenda {
         self.0.borrow().is_for_leader
     }
 
-    pub fn take_checks(&self) -> Vec<Obligation> {
-        self.0.replace(State { is_for_leader: true, ..State::default() }).checks
+    /// Fails if the worker has queued more than its leader could take on.
+    pub fn take_checks(&self) -> Result<Vec<Obligation>> {
+        let state = self.0.replace(State { is_for_leader: true, ..State::default() });
+        let would_be_lost = |(step, _): &(Step, usize)| match step {
+            Step::Action(_) | Step::RowTrigger(..) => true,
+            // Any table with a trigger queues this, also if none is for the statement.
+            Step::StatementTriggers { batch, assigned, .. } => {
+                let Batch { layout, event, .. } = &state.batches[*batch];
+                layout.may_fire_for(*event, assigned)
+            }
+        };
+        if state.steps.iter().any(would_be_lost) {
+            return Err(SqlError::internal("a worker has queued a trigger or a cascade"));
+        }
+        Ok(state.checks)
     }
 
     /// Takes on a worker's checks of foreign keys.
@@ -171,11 +184,15 @@ impl Agenda {
     }
 
     pub(super) async fn check_early(&self, host: &mut dyn Host) -> Result<()> {
-        match self.check_through(host, usize::MAX).await {
+        match self.check_all(host).await {
             Err(error) if error.constraint.is_some() => self.0.borrow_mut().has_failed_early = true,
             outcome => outcome?,
         }
         Ok(())
+    }
+
+    pub async fn check_all(&self, host: &mut dyn Host) -> Result<()> {
+        self.check_through(host, usize::MAX).await
     }
 
     /// Makes the checks up to the statement's `last`, and keeps them if one fails.
@@ -239,7 +256,7 @@ impl Agenda {
                 }
             }
         }
-        self.check_through(host, usize::MAX).await
+        self.check_all(host).await
     }
 
     async fn fire_batch(

@@ -20,7 +20,9 @@ use crate::{Environment, Host};
 #[derive(Debug, Serialize, Deserialize)]
 pub struct TableLayout {
     pub(crate) table: Arc<Table>,
-    /// Of the catalog that it was bound against.
+    /// Of the catalog that it was bound against. It means nothing in another process, so a worker's copy has zero,
+    /// which no catalog has.
+    #[serde(skip)]
     pub(crate) stamp: u64,
     pub(crate) schema: Text,
     pub(crate) row_type: Arc<RecordType>,

@@ -36,6 +36,16 @@ impl TableLayout {
         Err(error.with_table(self.schema.as_str(), &table.name))
     }
 
+    /// This partitioned table's layout by the catalog that was last seen, if that may be another.
+    pub(crate) fn renewed(&self, host: &dyn Host) -> Result<Option<Arc<TableLayout>>> {
+        let catalog = host.catalog_session().last_seen();
+        let bind = |table: &Arc<Table>| {
+            let all = Vec::from_iter(table.live_columns().map(|column| column.0));
+            TableLayout::new(&host.environment(), table, &all)
+        };
+        catalog.table(self.table.id).filter(|_| catalog.stamp() != self.stamp).map(bind).transpose()
+    }
+
     /// Whether it was made from this very definition of itself, or of one of its partitions.
     pub(super) fn has_current(&self, table: &Arc<Table>) -> bool {
         let own = self.leaves.get(&table.id).map_or(self, |leaf| leaf);
@@ -108,6 +118,9 @@ impl TableWriter {
 
     /// Comes before any write to a partition. DDL may have changed that until now, and then this binds
     /// all partitions again, and returns false.
+    ///
+    /// A worker never binds. Its leader has sent the definitions of one schema version, and accepts the piece
+    /// only if it can itself enter the partition at that version.
     pub(super) async fn enter_partition(
         &mut self,
         host: &mut dyn Host,
@@ -118,15 +131,15 @@ impl TableWriter {
         if [top, id].iter().all(|&it| session.has_to_itself(host.transaction(), it)) {
             return Ok(true);
         }
-        let catalog =
-            session.enter(host.transaction(), &[id.writers_lock(), id.table_lock()]).await?;
+        session.enter(host.transaction(), &[id.writers_lock(), id.table_lock()]).await?;
         self.entered.insert(place, id);
-        let is_current = catalog.stamp() == self.routing.stamp;
-        if let Some(table) = catalog.table(top).filter(|_| !is_current) {
-            let all = Vec::from_iter(table.live_columns().map(|column| column.0));
-            self.routing = TableLayout::new(&host.environment(), table, &all)?;
+        if !self.agenda.is_for_leader()
+            && let Some(renewed) = self.routing.renewed(host)?
+        {
+            self.routing = renewed;
+            return Ok(false);
         }
-        Ok(is_current)
+        Ok(true)
     }
 
     /// ON CONFLICT's indexes, as the present partition has them.

@@ -36,7 +36,7 @@ pub struct TableWriter {
     pub(super) is_moving: bool,
     /// ON CONFLICT may not move a row.
     pub(crate) stays_in_partition: bool,
-    pub(super) agenda: Agenda,
+    pub(crate) agenda: Agenda,
 }
 
 impl TableWriter {

@@ -8,10 +8,10 @@ use tidepool_types::Result;
 
 use super::super::run::Run;
 use super::piece::Piece;
-use super::suitability::{program_for_workers, trees_in_use};
+use super::suitability::{program_for_workers, trees_in_use, with_present_partitions};
 use super::worker::{Done, Outcome, PIECES, WITHDRAWAL};
 use crate::Host;
-use crate::node::Node;
+use crate::node::{Modify, Node};
 use crate::workers::{Job, Team, decode, encode};
 
 /// One that is landing, one to work on, and the next.
@@ -51,12 +51,20 @@ pub enum News {
 }
 
 impl Crew {
-    pub async fn hire(write: &Node, run: &mut Run<'_>, host: &dyn Host) -> Result<Option<Crew>> {
-        let Some(program) = program_for_workers(write, run.program) else { return Ok(None) };
+    pub async fn hire(write: &Node, planned: &Modify, run: &mut Run<'_>, host: &dyn Host) -> Result<Option<Crew>> {
+        let Some(present) = with_present_partitions(planned, host).await? else { return Ok(None) };
+        let layout = present.layout.clone();
+        let Some(program) = program_for_workers(write, present, run.program) else { return Ok(None) };
         let Some((delegation, mandate)) = run.view().delegate(&trees_in_use(&program)).await?
         else {
             return Ok(None);
         };
+        // From here on, the delegation looks out for DDL.
+        if layout.table.partitioning.is_some()
+            && host.catalog_session().current().await?.stamp() != layout.stamp
+        {
+            return Ok(None);
+        }
         let (brief, count) = (
             encode(&(program, &run.parameters, mandate)),
             host.parallelism().workers.min(MOST_WORKERS),

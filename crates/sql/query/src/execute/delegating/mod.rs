@@ -19,7 +19,7 @@ use tidepool_types::{Result, SqlError, Value};
 
 use self::crew::{Crew, News};
 pub use self::piece::{Fed, Piece};
-pub use self::suitability::{is_fed_whole_rows, may_be_large, source_of, suits_tables};
+pub use self::suitability::{is_fed_whole_rows, may_be_large, source_of, suits_tables, with_present_partitions};
 pub use self::worker::write_pieces;
 use super::modify::Writing;
 use super::operator::Cursor;
@@ -176,7 +176,7 @@ impl<'p> Delegating<'p> {
             && self.waiting[0].size_bytes() <= LARGEST_SENT_BYTES
         {
             if host.parallelism().is_forced || host.post_office().is_some_and(|it| !it.is_busy()) {
-                self.crew = Crew::hire(self.node, run, host).await?;
+                self.crew = Crew::hire(self.node, self.modify, run, host).await?;
             }
             self.own_turns = if self.crew.is_some() { 0 } else { usize::MAX };
         }

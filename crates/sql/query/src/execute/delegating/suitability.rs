@@ -3,6 +3,7 @@
 use tidepool_base::TreeId;
 use tidepool_catalog::{Event, ReferentialAction};
 use tidepool_txn::{TreeUse, WaitPolicy};
+use tidepool_types::Result;
 
 use super::super::run::Run;
 use crate::expr::{Deferred, Expr, Operation, Slot, Slots};
@@ -86,11 +87,24 @@ pub fn suits(write: &Node, run: &Run<'_>, host: &dyn Host) -> bool {
         && (modify.may_read_ahead || !has_effects)
         && !(run.program.calls_functions || run.is_read_in_part || run.shares_view)
         && (modify.layout.leaves.is_empty() || !host.catalog_session().has_changes())
-        && suits_tables(modify, host)
+        && suits_tables(modify)
 }
 
-pub fn suits_tables(modify: &Modify, host: &dyn Host) -> bool {
-    layouts(modify).all(|layout| suits_table(modify, layout, host))
+pub fn suits_tables(modify: &Modify) -> bool {
+    layouts(modify).all(|layout| suits_table(modify, layout))
+}
+
+/// The write with its partitions as they are now, since DDL may change those that it has not reached.
+/// `None` if they no longer suit.
+pub async fn with_present_partitions(planned: &Modify, host: &dyn Host) -> Result<Option<Modify>> {
+    let mut present = planned.clone();
+    if planned.layout.table.partitioning.is_some() {
+        host.catalog_session().current().await?;
+        present.layout = planned.layout.renewed(host)?.unwrap_or(present.layout);
+    }
+    // ON CONFLICT names its indexes by their positions.
+    let [before, now] = [planned, &present].map(|it| it.layout.table.indexes.iter().map(|it| it.id));
+    Ok((before.eq(now) && suits_tables(&present)).then_some(present))
 }
 
 fn layouts(modify: &Modify) -> impl Iterator<Item = &TableLayout> {
@@ -110,7 +124,7 @@ fn takes_rows_away(modify: &Modify, layout: &TableLayout) -> bool {
         || table.key_columns().iter().chain(unique).any(|&it| layout.is_set(it, &assigned))
 }
 
-fn suits_table(modify: &Modify, layout: &TableLayout, host: &dyn Host) -> bool {
+fn suits_table(modify: &Modify, layout: &TableLayout) -> bool {
     let (table, assigned) = (&layout.table, assigned(modify));
     let does = |event| match event {
         Event::Insert => modify.action.parts().any(|it| matches!(it, Action::Insert { .. })),
@@ -132,10 +146,9 @@ fn suits_table(modify: &Modify, layout: &TableLayout, host: &dyn Host) -> bool {
     // A row that is only locked leaves no step, by which an earlier piece could tell that it has come late.
     let has_condition = matches!(&modify.action, Action::Insert { conflict: Some(it), .. }
         if it.update.as_ref().is_some_and(|it| !it.condition.is_empty()));
-    let catalog = host.catalog_session().last_seen();
     let is_written = |id| {
         layouts(modify).any(|it| it.table.id == id)
-            || catalog.ancestors_of(table.id).any(|it| it.id == id)
+            || modify.layout.partitions.as_ref().is_some_and(|all| all.routers.contains_key(&id))
     };
     suits_children
         && layout.stores_rows_by_itself()
@@ -147,7 +160,8 @@ fn suits_table(modify: &Modify, layout: &TableLayout, host: &dyn Host) -> bool {
 }
 
 /// The write with its lock and their subqueries, over a source that has only its slots. `None` if they need the leader's session.
-pub fn program_for_workers(write: &Node, whole: &Program) -> Option<Program> {
+/// `present` takes the place of the write's own [`Modify`].
+pub fn program_for_workers(write: &Node, present: Modify, whole: &Program) -> Option<Program> {
     let over = |node: &Node, input| Node {
         carried: node.carried.clone(),
         ..node.kind.clone().over([input])
@@ -156,6 +170,7 @@ pub fn program_for_workers(write: &Node, whole: &Program) -> Option<Program> {
     let (source, input) = (source_of(write), &write.inputs[0]);
     let fed = Node { carried: source.carried.clone(), ..blank() };
     let root = over(write, if std::ptr::eq(source, input) { fed } else { over(input, fed) });
+    let root = Node { kind: Kind::Modify(Box::new(present)), ..root };
 
     let (mut is_used, mut unseen, mut is_portable) =
         (vec![false; whole.subqueries.len()], vec![&root], true);

@@ -95,7 +95,7 @@ async fn write_piece<'p>(
             Some(true) => returned.push(carried.iter().map(|slot| &run.slots[slot.0]))?,
         }
     }
-    let checks = run.agenda.as_ref().map(Agenda::take_checks).unwrap_or_default();
+    let checks = run.agenda.as_ref().map(Agenda::take_checks).transpose()?.unwrap_or_default();
     let checks = checks.iter().map(|it| Ok(Key::from(&encode(it)?[..]))).collect::<Result<_>>()?;
     host.transaction().interrupt().check()?;
     Ok((host.transaction().end_piece()?, Done { returned, checks }))
