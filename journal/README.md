@@ -181,6 +181,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 ## The code
 
 - [Three big types, and the parts that they became](parts-that-own-their-state.md)
+- [Whole definitions, and a stored form that stays](whole-definitions.md)
 
 ## Testing
 

@@ -83,11 +83,5 @@ pub async fn renumbered(
             *place = new_ids[&old].0.into();
         }
     }
-    let copies: Vec<(Object, Option<_>)> =
-        serde_json::from_value(tree).map_err(SqlError::internal)?;
-    let joined = copies.into_iter().map(|(mut object, triggers)| {
-        object.query_mut().zip(triggers).into_iter().for_each(|(view, it)| view.triggers = it);
-        object
-    });
-    Ok((joined.collect(), new_ids))
+    Ok((serde_json::from_value(tree).map_err(SqlError::internal)?, new_ids))
 }

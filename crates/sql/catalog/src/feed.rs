@@ -132,6 +132,7 @@ pub enum FeedNote {
     /// These tables, given as they were until then, have got new trees.
     Renewal {
         database: ObjectId,
+        #[serde(with = "tidepool_types::stored_form")]
         tables: Vec<Table>,
         truncation: Option<Truncation>,
     },

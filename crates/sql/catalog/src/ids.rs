@@ -96,11 +96,8 @@ impl CatalogCache {
     }
 }
 
-/// The generic form reaches every id, also in kinds of object that are added later. Each object is
-/// paired with its triggers, if it is a view, since those are stored beside the rest.
+/// The generic form reaches every id, also in kinds of object that are added later.
 pub(crate) fn to_tree(objects: &[Object]) -> Result<Json> {
-    let triggers = |object: &Object| object.query().map(|view| view.triggers.clone());
-    let objects = Vec::from_iter(objects.iter().map(|object| (object, triggers(object))));
     serde_json::to_value(objects).map_err(SqlError::internal)
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidepool_base::{TreeId, planted};
 use tidepool_txn::TableLock;
-use tidepool_types::{Family, Type, Volatility};
+use tidepool_types::{Family, Type, Volatility, stored_form};
 
 use crate::{
     Access, Catalog, Column, ColumnDefault, Composite, Database, DefinedCollation, Domain, Enum,
@@ -371,7 +371,7 @@ pub struct View {
     pub access: Access,
     pub comment: Option<String>,
     /// All are INSTEAD OF, and they are in order of name. They are stored beside the rest.
-    #[serde(skip)]
+    #[serde(with = "stored_form::omitted")]
     pub triggers: Vec<crate::Trigger>,
 }
 
@@ -392,7 +392,7 @@ pub struct ViewOptions {
     /// The query runs with its reader's privileges.
     pub security_invoker: bool,
     /// No condition of a reader's sees a row that the view hides. It is stored beside the rest.
-    #[serde(skip)]
+    #[serde(with = "stored_form::omitted")]
     pub security_barrier: bool,
 }
 
@@ -473,10 +473,10 @@ pub struct Function {
     /// If it is an aggregate, which has no body.
     pub aggregation: Option<Aggregation>,
     /// For one call of a polymorphic function: the types that stand for the polymorphic ones.
-    #[serde(skip)]
+    #[serde(with = "stored_form::omitted")]
     pub instance: Vec<Type>,
     /// For one call: the collation of its arguments, which its variables take.
-    #[serde(skip)]
+    #[serde(with = "stored_form::omitted")]
     pub collation: Option<crate::Collation>,
     /// In the order declared. The columns of RETURNS TABLE come last.
     pub parameters: Vec<Parameter>,

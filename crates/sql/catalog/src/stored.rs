@@ -15,6 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidepool_base::{Change, Field, Fields, Key, KeyRange, Row, Timestamp, TreeId, planted};
 use tidepool_txn::RowKey;
+use tidepool_types::stored_form::Stored;
 use tidepool_types::{Result, SqlError, SqlState};
 
 use crate::definitions::Changes;
@@ -75,7 +76,7 @@ pub(crate) fn change(id: ObjectId, object: Option<&Object>) -> Change {
     } else {
         object.map(crate::type_links::unlinked)
     };
-    let definition = encode(&object);
+    let definition = encode(&Stored(&object));
     // A view or an index is a part of another definition, so nothing can be added at its end.
     let annex = match &object {
         Some(Object::Table(table)) => {
@@ -83,7 +84,7 @@ pub(crate) fn change(id: ObjectId, object: Option<&Object>) -> Change {
             all.iter().any(|it| *it != Default::default()).then(|| encode(&all))
         }
         Some(Object::View(view)) if !view.triggers.is_empty() || view.options.security_barrier => {
-            Some(encode(&(&view.triggers, view.options.security_barrier)))
+            Some(encode(&Stored((&view.triggers, view.options.security_barrier))))
         }
         _ => None,
     };
@@ -158,12 +159,12 @@ pub(crate) fn decode(row: &[u8]) -> Result<Option<Object>> {
     let mut fields = Fields::of(row);
     match (fields.next(), fields.next()) {
         (Some(Field::Integer(FORMAT)), Some(Field::Bytes(definition))) => {
-            let mut object = postcard::from_bytes(&[definition, &[0; LATER_FIELDS]].concat())
+            let Stored(mut object) = postcard::from_bytes(&[definition, &[0; LATER_FIELDS]].concat())
                 .map_err(|_| unreadable())?;
             match (&mut object, fields.next()) {
                 (Some(Object::View(view)), Some(Field::Bytes(annex))) => {
                     let view = std::sync::Arc::make_mut(view);
-                    (view.triggers, view.options.security_barrier) =
+                    Stored((view.triggers, view.options.security_barrier)) =
                         postcard::from_bytes(&[annex, &[0; LATER_FIELDS]].concat())
                             .map_err(|_| unreadable())?;
                 }
@@ -335,12 +336,12 @@ mod tests {
 
     #[test]
     fn fuzz_definitions() {
-        tidepool_fuzz::decoder(|object: Object| _ = (object.id(), object.name(), object.access()));
+        tidepool_fuzz::decoder(|Stored(object): Stored<Object>| _ = (object.id(), object.name(), object.access()));
         tidepool_fuzz::decoder(|row: Row| drop(decode(&row)));
     }
 
     #[test]
     fn the_last_release_is_understood() {
-        tidepool_fuzz::recorded_and_padded::<Object>("catalog", &[0; LATER_FIELDS]);
+        tidepool_fuzz::recorded_and_padded::<Stored<Object>>("catalog", &[0; LATER_FIELDS]);
     }
 }

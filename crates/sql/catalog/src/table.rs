@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Row, TreeId};
-use tidepool_types::Type;
+use tidepool_types::{Type, stored_form};
 
 use crate::{
     Access, Collation, ObjectId, Partition, Partitioning, StoredSql, TableAnnotations, View,
@@ -383,11 +383,11 @@ pub struct Index {
     pub options: Vec<String>,
     pub comment: Option<String>,
     /// It is stored beside the rest.
-    #[serde(skip)]
+    #[serde(with = "stored_form::omitted")]
     pub upkeep: Upkeep,
     /// If a row's entries can't be found by computing them again, as when a user's function says
     /// IMMUTABLE but isn't: holds an [`crate::EntryList`] for each row. It is stored there too.
-    #[serde(skip)]
+    #[serde(with = "stored_form::omitted")]
     pub reverse_tree: Option<TreeId>,
 }
 

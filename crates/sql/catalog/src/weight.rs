@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use tidepool_base::KeyRange;
 use tidepool_txn::{TableLockMode, Transaction, list_prepared};
+use tidepool_types::stored_form::Stored;
 use tidepool_types::{Result, bail, sql_error};
 
 use crate::{Catalog, Errand, Object, ObjectId, stored, table_locks, type_links};
@@ -28,7 +29,7 @@ impl Object {
         let mut stored = type_links::unlinked(self);
         let labels = if let Object::Enum(it) = self { it.definition.labels.len() } else { 0 };
         let parts = labels + stored.types_mut().len();
-        let size = postcard::serialize_with_flavor(&stored, postcard::ser_flavors::Size::default());
+        let size = postcard::serialize_with_flavor(&Stored(&stored), postcard::ser_flavors::Size::default());
         OBJECT_BYTES + parts * PART_BYTES + size.unwrap_or(0)
     }
 }

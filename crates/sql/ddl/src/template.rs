@@ -40,7 +40,6 @@ impl Ddl<'_> {
 
         let keys_change = original.primary_key.iter().flat_map(|it| &it.columns).any(changes);
         for (index, copy) in original.indexes.iter().zip(&mut copy.indexes) {
-            copy.upkeep = index.upkeep;
             if !keys_change && !index.reads.iter().any(changes) {
                 copy.tree = self.copy_of_tree(index.tree, unchanged).await?;
                 if let Some(tree) = index.reverse_tree {
@@ -103,6 +102,7 @@ fn unchanged(key: &[u8], row: &[u8]) -> Result<(Key, Row)> {
 fn is_plain(index: &Index) -> bool {
     index.method == IndexMethod::Btree
         && index.predicate.is_none()
+        && index.reverse_tree.is_none()
         && index.parts.iter().all(|part| part.column().is_some() && part.collation.is_none())
 }
 

@@ -29,6 +29,7 @@ pub(crate) struct Name {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Attribute {
+    #[serde(with = "tidepool_types::stored_form")]
     pub column: Column,
     pub is_generated: bool,
     pub type_id: u32,

@@ -31,6 +31,7 @@ mod recast;
 mod regression;
 mod resolve;
 mod search;
+pub mod stored_form;
 mod template;
 mod types;
 mod value;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{RangeType, Result, ShapeKind, SqlError, Text, TypeName, bail, quote_identifier};
+use crate::{RangeType, Result, ShapeKind, SqlError, Text, TypeName, bail, quote_identifier, stored_form};
 
 pub type Oid = u32;
 
@@ -123,7 +123,7 @@ pub struct EnumLabel {
     pub order: i64,
     pub name: Text,
     /// Only the transaction that added it sees this set, because it is not stored.
-    #[serde(skip)]
+    #[serde(with = "stored_form::omitted")]
     pub is_uncommitted: bool,
 }
 
@@ -150,10 +150,10 @@ pub struct RecordType {
     pub name: Text,
     pub fields: Vec<(Text, Type)>,
     /// Of a query's row in a routine: for each field, the table's column that it is a copy of.
-    #[serde(skip)]
+    #[serde(with = "stored_form::omitted")]
     pub origins: Vec<Option<(Oid, u16)>>,
     /// Of an anonymous row's fields, if any has one that is not the default. Only binders read it.
-    #[serde(skip)]
+    #[serde(with = "stored_form::omitted")]
     pub collations: Vec<Option<Oid>>,
 }
 

@@ -76,6 +76,7 @@ mod two_phase;
 mod upgrades;
 mod views;
 mod watchers;
+mod whole_definitions;
 mod wide_rows;
 
 use serde_json::Value;
