@@ -159,8 +159,9 @@ pub(crate) fn decode(row: &[u8]) -> Result<Option<Object>> {
     let mut fields = Fields::of(row);
     match (fields.next(), fields.next()) {
         (Some(Field::Integer(FORMAT)), Some(Field::Bytes(definition))) => {
-            let Stored(mut object) = postcard::from_bytes(&[definition, &[0; LATER_FIELDS]].concat())
-                .map_err(|_| unreadable())?;
+            let Stored(mut object) =
+                postcard::from_bytes(&[definition, &[0; LATER_FIELDS]].concat())
+                    .map_err(|_| unreadable())?;
             match (&mut object, fields.next()) {
                 (Some(Object::View(view)), Some(Field::Bytes(annex))) => {
                     let view = std::sync::Arc::make_mut(view);
@@ -336,7 +337,9 @@ mod tests {
 
     #[test]
     fn fuzz_definitions() {
-        tidepool_fuzz::decoder(|Stored(object): Stored<Object>| _ = (object.id(), object.name(), object.access()));
+        tidepool_fuzz::decoder(|Stored(object): Stored<Object>| {
+            _ = (object.id(), object.name(), object.access())
+        });
         tidepool_fuzz::decoder(|row: Row| drop(decode(&row)));
     }
 

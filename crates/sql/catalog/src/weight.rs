@@ -29,7 +29,10 @@ impl Object {
         let mut stored = type_links::unlinked(self);
         let labels = if let Object::Enum(it) = self { it.definition.labels.len() } else { 0 };
         let parts = labels + stored.types_mut().len();
-        let size = postcard::serialize_with_flavor(&Stored(&stored), postcard::ser_flavors::Size::default());
+        let size = postcard::serialize_with_flavor(
+            &Stored(&stored),
+            postcard::ser_flavors::Size::default(),
+        );
         OBJECT_BYTES + parts * PART_BYTES + size.unwrap_or(0)
     }
 }

@@ -55,6 +55,10 @@ pub mod omitted {
     pub fn deserialize<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(
         from: D,
     ) -> Result<T, D::Error> {
-        if IS_STORED.get() { <()>::deserialize(from).map(|()| T::default()) } else { T::deserialize(from) }
+        if IS_STORED.get() {
+            <()>::deserialize(from).map(|()| T::default())
+        } else {
+            T::deserialize(from)
+        }
     }
 }

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{RangeType, Result, ShapeKind, SqlError, Text, TypeName, bail, quote_identifier, stored_form};
+use crate::{
+    RangeType, Result, ShapeKind, SqlError, Text, TypeName, bail, quote_identifier, stored_form,
+};
 
 pub type Oid = u32;
 

@@ -34,7 +34,11 @@ fn a_write_of_any_shape_is_the_same_with_workers() {
         ("accounts", format!("UPDATE shown t SET {TOTALS} WHERE id + 0 > 0"), false),
         ("keyless", format!("UPDATE keyless t SET {TOTALS}"), false),
         ("parted", format!("UPDATE parted t SET {TOTALS} RETURNING old.*"), false),
-        ("accounts", format!("{merge} WHEN MATCHED THEN UPDATE SET {TOTALS} RETURNING s, t.*"), true),
+        (
+            "accounts",
+            format!("{merge} WHEN MATCHED THEN UPDATE SET {TOTALS} RETURNING s, t.*"),
+            true,
+        ),
         ("accounts", format!("{upsert} DO UPDATE SET {TOTALS} RETURNING old.balance, *"), true),
         ("accounts", format!("UPDATE shown t SET (balance, postings) = (s, 1) FROM {join}"), true),
         ("parted", format!("UPDATE parted t SET id = -s FROM {join} RETURNING s"), true),

@@ -70,7 +70,10 @@ fn workers_add_nothing_to_an_index_that_takes_only_deletions() {
         assert_eq!(rows(&mut batch, phase).len(), 1, "the build is still under way");
         rows(&mut second, "COMMIT");
     });
-    assert_eq!(rows(&mut batch, "SELECT coalesce(tidepool_check_table('accounts'), 'sound')"), ["sound"]);
+    assert_eq!(
+        rows(&mut batch, "SELECT coalesce(tidepool_check_table('accounts'), 'sound')"),
+        ["sound"]
+    );
 }
 
 #[test]
@@ -94,7 +97,15 @@ fn a_copy_of_a_template_keeps_what_is_stored_beside_its_definitions() {
     assert_eq!(ask("tidepool", "CREATE DATABASE copy TEMPLATE original"), ["CREATE DATABASE"]);
     let uses = "SELECT holder FROM own WHERE pin::int > 0; SELECT reloptions FROM pg_class WHERE relname = 'own';
                 INSERT INTO own VALUES ('me'); DELETE FROM cards; SELECT WHERE tidepool_check_table('cards') IS NULL";
-    let answers =
-        ["(me)", "SELECT 1", "({security_barrier=true})", "SELECT 1", "INSERT 0 0", "DELETE 2", "()", "SELECT 1"];
+    let answers = [
+        "(me)",
+        "SELECT 1",
+        "({security_barrier=true})",
+        "SELECT 1",
+        "INSERT 0 0",
+        "DELETE 2",
+        "()",
+        "SELECT 1",
+    ];
     assert_eq!([ask("copy", uses), ask("original", uses)], [answers; 2]);
 }

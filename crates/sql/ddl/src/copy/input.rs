@@ -142,9 +142,8 @@ impl CopyIn {
             true => {
                 let _in_use = ddl.session.start_using(&[id.table_lock()].into());
                 let is_unseen = filter.iter().all(Expression::is_self_contained);
-                let inserter = Inserter::new(&layout)
-                    .filter(|_| is_unseen)
-                    .map(|it| (it, Vec::new()));
+                let inserter =
+                    Inserter::new(&layout).filter(|_| is_unseen).map(|it| (it, Vec::new()));
                 let mut writer = TableWriter::new(layout);
                 writer.begin(ddl.host, Event::Insert).await?;
                 Destination::Writer { writer: Box::new(writer), rows: 0, inserter, _in_use }

@@ -36,9 +36,8 @@ impl Inserter {
             policies: Default::default(),
             aftermath: None,
         });
-        let is_unseen = !layout.calls_functions()
-            && !layout.minds_earlier_rows()
-            && suits_tables(&modify);
+        let is_unseen =
+            !layout.calls_functions() && !layout.minds_earlier_rows() && suits_tables(&modify);
         is_unseen.then_some(Inserter { modify, rows: Vec::new(), bytes: 0 })
     }
 
@@ -52,7 +51,12 @@ impl Inserter {
     /// Inserts the rows, and checks their foreign keys. Counts them in `inserted`, which so tells which has failed.
     ///
     /// Once DDL has given a partition something that waits for the statement's end, all that is left to its `writer`.
-    pub async fn flush(&mut self, host: &mut dyn Host, writer: &TableWriter, inserted: &mut usize) -> Result<()> {
+    pub async fn flush(
+        &mut self,
+        host: &mut dyn Host,
+        writer: &TableWriter,
+        inserted: &mut usize,
+    ) -> Result<()> {
         let (rows, outputs) =
             (std::mem::take(&mut self.rows), Vec::from_iter((0..self.modify.of.first.0).map(Slot)));
         self.bytes = 0;

@@ -150,7 +150,7 @@ impl<'p> Operators<'p> {
     /// Does all that must come before the first row. The run has its parameters.
     pub async fn begin(&mut self, view: View, host: &dyn Host) -> Result<()> {
         self.run.begin(view, host);
-        self.run.program.fix_moment(self.run.view(), host).await?;
+        self.run.program.fix_moment(self.run.view(), &self.run.parameters, host).await?;
         host.transaction().breathe().await?;
         with_room(|| self.root.open(&mut self.run));
         Ok(())

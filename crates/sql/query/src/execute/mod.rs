@@ -145,7 +145,7 @@ impl Execution {
         if let Stage::Ready { view, plan } = &mut self.stage {
             self.in_use = Some(host.catalog_session().start_using(&plan.shared_table_locks));
             let view = view.get_or_insert_with(|| host.transaction().view());
-            plan.program.fix_moment(view, host).await?;
+            plan.program.fix_moment(view, &self.parameters, host).await?;
             view.snapshot().await?;
         }
         Ok(())

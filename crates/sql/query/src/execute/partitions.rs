@@ -17,7 +17,9 @@ use super::run::Run;
 use super::scan::{MAX_RANGES_AT_ONCE, TableScan, ask_for_share};
 use super::wait::{Errand, Halt, Step};
 use crate::Host;
+use crate::evaluate::Inputs;
 use crate::node::{Aggregate, Kind, Node, PartitionScan};
+use crate::partitions::KeyTest;
 
 /// How many rows of each partition are read at first, if no limit says so.
 const FIRST_ROWS: usize = 128;
@@ -49,6 +51,43 @@ struct Arm {
     head: Vec<Value>,
 }
 
+impl PartitionScan {
+    /// The partitions that these of its tests leave.
+    fn prune<'t>(
+        &self,
+        tests: impl Iterator<Item = &'t KeyTest>,
+        inputs: &Inputs<'_>,
+    ) -> Vec<ObjectId> {
+        let Some(all) = &self.of.partitions else { return Vec::new() };
+        // A value that can't be computed prunes nothing. Its error is for a row to raise.
+        let known = tests.filter_map(|it| Some((it, inputs.value(&it.value).ok()?)));
+        let mut chosen = all.prune(self.of.table.id, &Vec::from_iter(known));
+        chosen.retain(|partition| self.leaves.binary_search(partition).is_ok());
+        chosen
+    }
+
+    async fn enter(&self, chosen: &[ObjectId], host: &dyn Host) -> Result<()> {
+        let Some(all) = &self.of.partitions else { return Ok(()) };
+        for planned in chosen.iter().map(|partition| &all.leaves[partition].table) {
+            host.catalog_session()
+                .enter_partition(host.transaction(), planned, self.is_target)
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Enters each partition that it may read with these parameters, for any outer row.
+    pub(super) async fn enter_reachable(
+        &self,
+        parameters: &[Value],
+        host: &dyn Host,
+    ) -> Result<()> {
+        let fixed = self.tests.iter().filter(|test| !test.value.reads(|_| true));
+        let chosen = self.prune(fixed, &Inputs::new(&[], parameters, host.context()));
+        self.enter(&chosen, host).await
+    }
+}
+
 impl<'p> PartitionReader<'p> {
     pub fn new(node: &'p Node, scan: &'p PartitionScan) -> Self {
         let inputs = node.inputs.iter().map(Cursor::new).collect();
@@ -69,18 +108,11 @@ impl<'p> PartitionReader<'p> {
     }
 
     async fn choose(&mut self, run: &mut Run<'p>, host: &dyn Host) -> Result<()> {
-        let PartitionScan { of, leaves, is_target, tests, .. } = self.scan;
-        // A value that can't be computed prunes nothing. Its error is for a row to raise.
-        let known =
-            tests.iter().filter_map(|it| Some((it, run.inputs(host).value(&it.value).ok()?)));
-        let known: Vec<_> = known.collect();
-        let Some(all) = &of.partitions else { return Ok(()) };
-        let mut chosen = all.prune(of.table.id, &known);
-        chosen.retain(|partition| leaves.binary_search(partition).is_ok());
-        // A worker's leader has entered them.
-        for partition in chosen.iter().filter(|_| run.station.is_none()) {
-            let planned = &all.leaves[partition].table;
-            host.catalog_session().enter_partition(host.transaction(), planned, *is_target).await?;
+        let PartitionScan { leaves, tests, .. } = self.scan;
+        let chosen = self.scan.prune(tests.iter(), &run.inputs(host));
+        // The statement has entered them, unless a setting has changed since. A worker's leader has in any case.
+        if run.station.is_none() {
+            self.scan.enter(&chosen, host).await?;
         }
         let arm = |partition| {
             Some(Arm { partition, input: leaves.binary_search(&partition).ok()?, head: Vec::new() })

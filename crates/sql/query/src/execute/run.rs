@@ -89,7 +89,16 @@ impl Program {
     }
 
     /// Takes the snapshot, unless that may be put off, and makes sure that the plan fits it.
-    pub(super) async fn fix_moment(&self, view: &View, host: &dyn Host) -> Result<()> {
+    pub(super) async fn fix_moment(
+        &self,
+        view: &View,
+        parameters: &[Value],
+        host: &dyn Host,
+    ) -> Result<()> {
+        // The snapshot must show what a partition's holder has committed.
+        for scan in &self.parameterized_scans {
+            Box::pin(scan.enter_reachable(parameters, host)).await?;
+        }
         view.lock_deferred_increments(&self.scanned_trees).await?;
         if self.takes_snapshot_first {
             Box::pin(view.fix_moment()).await?;

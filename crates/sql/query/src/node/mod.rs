@@ -47,6 +47,8 @@ pub struct Program {
     pub scanned_trees: Vec<tidepool_base::TreeId>,
     /// The partitioned tables that it reads, at every level, as they were when it was bound.
     pub partitioned: Vec<Arc<Table>>,
+    /// The scans whose partitions are chosen by its parameters, and so are not among the plan's table locks.
+    pub parameterized_scans: Vec<PartitionScan>,
     /// A name for each slot.
     pub labels: Vec<Text>,
 }

@@ -68,6 +68,7 @@ pub(super) fn choose(program: &mut Program, has_subqueries: bool, has_ctes: bool
     let locks_first = needs_snapshot_to_wait && locks_rows(program);
     trees.retain(|_| program.takes_snapshot_first || locks_first || !is_lookup);
     program.scanned_trees = trees;
+    program.parameterized_scans = super::partitions::parameterized_scans(program);
 }
 
 fn contains(tree: &Node, test: impl Fn(&Kind) -> bool) -> bool {

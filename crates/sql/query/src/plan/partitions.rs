@@ -91,13 +91,12 @@ impl Planner<'_> {
 }
 
 /// Adds the partitions that a statement enters as it starts, when DDL can still make it bind again. Those that its
-/// parameters choose are entered as they are reached, so that DDL on the others does not hold it up.
+/// parameters choose are entered by each run, so that DDL on the others does not hold it up.
 pub fn enter_partitions(program: &Program, table_locks: &mut Vec<TableLock>) {
     let mut all = BTreeMap::new();
-    let is_late = |test: &KeyTest| test.constant().is_none() && !test.value.reads(|_| true);
     program.for_each(&mut |node| {
         if let Kind::Partitions(scan) = &node.kind
-            && !scan.tests.iter().any(is_late)
+            && !is_parameterized(scan)
         {
             scan.leaves
                 .iter()
@@ -108,6 +107,19 @@ pub fn enter_partitions(program: &Program, table_locks: &mut Vec<TableLock>) {
         table_locks
             .extend(is_written.then(|| leaf.writers_lock()).into_iter().chain([leaf.table_lock()]));
     }
+}
+
+pub(super) fn parameterized_scans(program: &Program) -> Vec<PartitionScan> {
+    let mut scans = Vec::new();
+    program.for_each(&mut |node| match &node.kind {
+        Kind::Partitions(scan) if is_parameterized(scan) => scans.push(PartitionScan::clone(scan)),
+        _ => {}
+    });
+    scans
+}
+
+fn is_parameterized(scan: &PartitionScan) -> bool {
+    scan.tests.iter().any(|test| test.constant().is_none() && !test.value.reads(|_| true))
 }
 
 /// If the table is partitioned by ranges of just this key: the order in which those come.

@@ -51,10 +51,17 @@ pub enum News {
 }
 
 impl Crew {
-    pub async fn hire(write: &Node, planned: &Modify, run: &mut Run<'_>, host: &dyn Host) -> Result<Option<Crew>> {
+    pub async fn hire(
+        write: &Node,
+        planned: &Modify,
+        run: &mut Run<'_>,
+        host: &dyn Host,
+    ) -> Result<Option<Crew>> {
         let Some(present) = with_present_partitions(planned, host).await? else { return Ok(None) };
         let layout = present.layout.clone();
-        let Some(program) = program_for_workers(write, present, run.program) else { return Ok(None) };
+        let Some(program) = program_for_workers(write, present, run.program) else {
+            return Ok(None);
+        };
         let Some((delegation, mandate)) = run.view().delegate(&trees_in_use(&program)).await?
         else {
             return Ok(None);

@@ -19,7 +19,9 @@ use tidepool_types::{Result, SqlError, Value};
 
 use self::crew::{Crew, News};
 pub use self::piece::{Fed, Piece};
-pub use self::suitability::{is_fed_whole_rows, may_be_large, source_of, suits_tables, with_present_partitions};
+pub use self::suitability::{
+    is_fed_whole_rows, may_be_large, source_of, suits_tables, with_present_partitions,
+};
 pub use self::worker::write_pieces;
 use super::modify::Writing;
 use super::operator::Cursor;

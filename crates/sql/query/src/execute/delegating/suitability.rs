@@ -103,7 +103,8 @@ pub async fn with_present_partitions(planned: &Modify, host: &dyn Host) -> Resul
         present.layout = planned.layout.renewed(host)?.unwrap_or(present.layout);
     }
     // ON CONFLICT names its indexes by their positions.
-    let [before, now] = [planned, &present].map(|it| it.layout.table.indexes.iter().map(|it| it.id));
+    let [before, now] =
+        [planned, &present].map(|it| it.layout.table.indexes.iter().map(|it| it.id));
     Ok((before.eq(now) && suits_tables(&present)).then_some(present))
 }
 

@@ -16,7 +16,7 @@ use crate::execute::explain::Counts;
 use crate::execute::operator::{Cursor, Operator};
 use crate::execute::run::Run;
 use crate::execute::wait::{Errand, Halt, Step};
-use crate::node::{Aggregate, Gather, Kind, Node, PartitionScan};
+use crate::node::{Aggregate, Gather, Kind, Node};
 use crate::parse::with_deep_stack;
 use crate::workers::{Job, Team, is_loss};
 
@@ -93,18 +93,8 @@ impl<'p> Gathering<'p> {
                 scans.push(&**scan);
             }
         });
-        for PartitionScan { of, leaves, tests, .. } in scans {
-            let Some(all) = &of.partitions else { continue };
-            let fixed = tests.iter().filter(|test| !test.value.reads(|_| true));
-            let known = fixed.filter_map(|it| Some((it, run.inputs(host).value(&it.value).ok()?)));
-            for partition in all.prune(of.table.id, &Vec::from_iter(known)) {
-                if leaves.binary_search(&partition).is_ok() {
-                    let planned = &all.leaves[&partition].table;
-                    host.catalog_session()
-                        .enter_partition(host.transaction(), planned, false)
-                        .await?;
-                }
-            }
+        for scan in scans {
+            scan.enter_reachable(&run.parameters, host).await?;
         }
         Ok(())
     }
