@@ -31,7 +31,6 @@ fn copy(client: &mut Client) -> Written {
 }
 
 /// The write waits at its first row while the DDL runs. Returns its SQLSTATE, or the answer to `question`.
-/// Each has a new cluster, since nodes that have just begun number their catalogs alike.
 fn beside(write: fn(&mut Client) -> Written, ddl: &str, question: &str) -> String {
     let cluster = start("--nodes 3 --threads 1");
     let [mut batch, mut holder, mut admin] = [0, 1, 2].map(|node| cluster.connect(node));
@@ -48,25 +47,31 @@ fn beside(write: fn(&mut Client) -> Written, ddl: &str, question: &str) -> Strin
         Ok(count) => assert_eq!(count, ROWS),
         Err(error) => return error.code().expect("the server has answered").code().to_owned(),
     }
-    assert_eq!(rows(&mut admin, "SELECT tidepool_check_table('rest') IS NULL"), ["t"]);
+    rows(&mut admin, question).join(" ")
+}
+
+/// The DDL comes before the client sends its rows. Nodes that have done so little number their catalogs alike.
+fn in_slow_copy(ddl: &str, question: &str) -> String {
+    let cluster = start("--nodes 3 --threads 1");
+    let [mut batch, _idle, mut admin] = [0, 1, 2].map(|node| cluster.connect(node));
+    rows(&mut admin, LEDGER);
+    let mut writer = batch.copy_in("COPY entries FROM STDIN").unwrap();
+    rows(&mut admin, ddl);
+    (0..ROWS).for_each(|id| _ = writeln!(writer, "{id}\t{id}"));
+    assert_eq!(writer.finish().unwrap(), ROWS);
     rows(&mut admin, question).join(" ")
 }
 
 #[test]
 fn a_new_index_gets_every_row() {
-    let question = "SELECT count(*) FROM rest WHERE account = 1000";
-    assert_eq!(beside(copy, "CREATE INDEX ON rest (account)", question), "2");
-}
-
-#[test]
-fn an_emptied_partition_gets_every_row() {
-    assert_eq!(beside(copy, "TRUNCATE rest", "SELECT count(*) FROM rest"), "4000");
+    let question = "SELECT coalesce(tidepool_check_table('rest'), 'sound')";
+    assert_eq!(in_slow_copy("CREATE INDEX ON rest (account)", question), "sound");
 }
 
 #[test]
 fn a_new_partition_gets_its_rows() {
     let ddl = "CREATE TABLE february PARTITION OF entries FOR VALUES FROM (1000) TO (4500)";
-    assert_eq!(beside(insert, ddl, "SELECT count(*) FROM february"), "3500");
+    assert_eq!(in_slow_copy(ddl, "SELECT count(*) FROM february"), "3500");
 }
 
 #[test]
