@@ -25,7 +25,7 @@ fn a_write_of_any_shape_is_the_same_with_workers() {
     rows(client, SCHEMA);
     let merge = "MERGE INTO accounts t USING generate_series(1, 700) s ON s = t.id";
     let upsert = "INSERT INTO accounts AS t SELECT generate_series(1, 700) ON CONFLICT (id)";
-    let join = "generate_series(1, 500) s WHERE s = t.id";
+    let join = "generate_series(1, 500) s WHERE s + 0 = t.id + 0";
     // Each with its table, and whether workers take it.
     let cases = [
         ("accounts", format!("UPDATE accounts t SET {TOTALS} RETURNING id"), false),
