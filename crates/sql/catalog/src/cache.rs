@@ -52,7 +52,7 @@ pub struct CatalogCache {
     /// For each table, its count of rebuilds and the oldest snapshot known to show that count.
     settled: RefCell<FxHashMap<ObjectId, (u32, Timestamp)>>,
     loading: tokio::sync::Mutex<()>,
-    loader: Arc<Loader>,
+    pub(crate) loader: Arc<Loader>,
     pub(crate) has_much_news: Cell<bool>,
     sources: Rc<[VirtualSource]>,
     pub(crate) samples: crate::statistics::Samples,
@@ -176,7 +176,7 @@ impl CatalogCache {
         let version = self.engine.schema_version();
         let loaded = self.loader.load(&errand).await?;
         self.adopt(&loaded);
-        self.has_much_news.set(crate::news::needs_trimming(loaded.news.len()));
+        self.has_much_news.set(crate::news::needs_trimming(loaded.news.keys.len()));
         self.version.set(Some(version));
         Ok(self.last_seen())
     }

@@ -32,7 +32,12 @@ impl CatalogSession {
         let (errand, key) = (Errand::begin(transaction.engine())?, self.export_key(snapshot));
         let is_held =
             errand.lock_all(vec![key], LockMode::Update, WaitPolicy::Peek).await?[0].is_none();
-        Ok(is_held && transaction.import_snapshot(snapshot).await?)
+        let is_imported = is_held && transaction.import_snapshot(snapshot).await?;
+        if is_imported {
+            // A dump's worker goes by the names that its leader was shown.
+            self.shown_at(snapshot, None).await?;
+        }
+        Ok(is_imported)
     }
 
     fn export_key(&self, snapshot: Timestamp) -> RowKey {

@@ -44,6 +44,7 @@ mod replayed;
 mod resolver;
 mod sequence;
 mod session;
+mod shown;
 mod snapshot;
 mod stamp;
 mod statistics;

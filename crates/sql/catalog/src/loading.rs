@@ -38,7 +38,7 @@ pub(crate) struct Loader {
 pub(crate) struct Loaded {
     pub snapshot: Timestamp,
     pub definitions: Arc<Definitions>,
-    pub news: Vec<tidepool_base::Key>,
+    pub news: News,
     /// See [`stored::curtain`].
     is_hidden: bool,
 }
@@ -50,7 +50,9 @@ impl Loader {
         let news = News::read(errand, snapshot).await?;
         let mut newest = unless_interrupted(self.newest.lock()).await?;
         let loaded = match &*newest {
-            Some(known) if known.snapshot >= snapshot || known.news == news.keys => known.clone(),
+            Some(known) if known.snapshot >= snapshot || known.news.keys == news.keys => {
+                known.clone()
+            }
             known => Arc::new(self.read(errand, snapshot, news, known.as_deref()).await?),
         };
         *newest = Some(loaded.clone());
@@ -58,6 +60,20 @@ impl Loader {
             Some(_) => Ok(loaded),
             // It was dropped just as this connection logged in.
             None => Err(EngineError::Terminated.into()),
+        }
+    }
+
+    /// The definitions at just this snapshot, which the caller holds.
+    pub async fn definitions_at(
+        &self,
+        errand: &Errand,
+        snapshot: Timestamp,
+    ) -> Result<Arc<Definitions>> {
+        let news = News::read(errand, snapshot).await?;
+        let known = unless_interrupted(self.newest.lock()).await?.clone();
+        match known {
+            Some(known) if known.news.keys == news.keys => Ok(known.definitions.clone()),
+            known => Ok(self.read(errand, snapshot, news, known.as_deref()).await?.definitions),
         }
     }
 
@@ -69,14 +85,18 @@ impl Loader {
         known: Option<&Loaded>,
     ) -> Result<Loaded> {
         let old = known.map(|it| it.definitions.clone()).unwrap_or_default();
-        let named = known.filter(|it| !it.is_hidden).and_then(|it| news.since(&it.news));
+        let named =
+            known.filter(|it| !it.is_hidden).and_then(|known| match known.snapshot <= snapshot {
+                true => news.since(&known.news.keys),
+                false => known.news.since(&news.keys),
+            });
         let (mut changes, is_hidden) = match named.filter(|it| !it.contains(&(SHARED, CURTAIN))) {
             Some(named) => (self.read_named(errand, snapshot, named).await?, false),
             None => self.read_all(errand, snapshot, &old).await?,
         };
         type_links::link_stored(&old, &mut changes);
         let definitions = if changes.is_empty() { old } else { Arc::new(old.with(changes)) };
-        Ok(Loaded { snapshot, definitions, news: news.keys, is_hidden })
+        Ok(Loaded { snapshot, definitions, news, is_hidden })
     }
 
     async fn read_named(

@@ -44,6 +44,11 @@ impl CatalogSession {
                     .with_hint("Commit first, or use READ COMMITTED."),
                 });
             }
+            if self.draft.borrow().shown.is_some()
+                && let Some(table) = committed.table(id)
+            {
+                self.check_names_shown(snapshot, table)?;
+            }
             // A partition's rows count only once it is entered, but its indexes are chosen now.
             for table in committed.table(id).into_iter().chain(committed.descendants_of(id)) {
                 match self.cache.rebuilt_since(table, snapshot).await? {

@@ -78,6 +78,10 @@ pub(crate) struct Draft {
     pub steps: Vec<Step>,
     /// The indexes that were filled after a snapshot of the transaction's, which it therefore must not read.
     pub too_new: BTreeSet<ObjectId>,
+    /// What the catalog's tables have last shown it.
+    pub shown: Option<crate::shown::Shown>,
+    /// For a [`Step::Unseen`], if the present statement takes any step.
+    pub unseen_by: Option<ViewAge>,
     new_ids: BTreeSet<ObjectId>,
     first_draw: Option<crate::ids::Drawn>,
     /// Every tree made, even if a savepoint has undone the step that named it.
@@ -103,6 +107,8 @@ pub(crate) enum Step {
     },
     /// The table's trees were filled after the transaction's views up to this age had begun.
     Outrun(ObjectId, ViewAge),
+    /// The catalog's tables show no later step to the views up to this age.
+    Unseen(ViewAge),
 }
 
 /// A point in a transaction's DDL.
@@ -518,6 +524,7 @@ impl CatalogSession {
     #[inline]
     fn forget_snapshots(&self) {
         let draft = &mut *self.draft.borrow_mut();
+        (draft.shown, draft.unseen_by) = (None, None);
         if !draft.too_new.is_empty() {
             (draft.too_new, draft.overlaid) = Default::default();
         }
@@ -637,6 +644,7 @@ impl CatalogSession {
 
     fn push(&self, step: Step) {
         let draft = &mut *self.draft.borrow_mut();
+        draft.steps.extend(draft.unseen_by.take().map(Step::Unseen));
         draft.steps.push(step);
         draft.overlaid = None;
     }
@@ -708,7 +716,7 @@ impl Draft {
 fn net_changes(steps: &[Step]) -> BTreeMap<ObjectId, Option<&Object>> {
     let sets = steps.iter().filter_map(|step| match step {
         Step::Set(id, object) => Some((*id, object.as_ref())),
-        Step::Outrun(..) | Step::Elsewhere { .. } => None,
+        Step::Outrun(..) | Step::Unseen(_) | Step::Elsewhere { .. } => None,
     });
     let mut changes = BTreeMap::new();
     changes.extend(sets);

@@ -80,6 +80,8 @@ pub struct Catalog {
     pub(crate) stale: BTreeSet<ObjectId>,
     /// See [`Self::is_too_new`].
     pub(crate) too_new: BTreeSet<ObjectId>,
+    /// See [`Self::present`].
+    pub(crate) present: Option<Arc<Catalog>>,
     /// Made when a foreign key first needs one.
     pub(crate) partition_maps: parking_lot::Mutex<FxHashMap<ObjectId, Arc<crate::PartitionMap>>>,
     /// Gathered when first asked for, since ORMs ask for each table's in turn.
@@ -117,6 +119,7 @@ impl Catalog {
             virtual_tables,
             stale: Default::default(),
             too_new: Default::default(),
+            present: None,
             partition_maps: Default::default(),
             comments: Default::default(),
         }
@@ -132,6 +135,17 @@ impl Catalog {
         let stamp = self.stamp.hand_on(gone.iter().chain(&come).flat_map(|it| topics(it)));
         let catalog = Catalog::new(self.database, stamp, new.clone(), self.virtual_tables.clone());
         Some(Succession { catalog, gone, come })
+    }
+
+    /// The catalog that decides rights: itself, unless it is that of an older snapshot (`shown.rs`).
+    pub(crate) fn present(&self) -> &Catalog {
+        self.present.as_deref().unwrap_or(self)
+    }
+
+    /// The objects that only one of the two has, or that they have in different forms.
+    pub(crate) fn ids_unlike(&self, other: &Definitions) -> impl Iterator<Item = ObjectId> {
+        let differing = self.definitions.unlike(other).chain(other.unlike(&self.definitions));
+        BTreeSet::from_iter(differing.map(Object::id)).into_iter()
     }
 
     /// With a connection's own changes.

@@ -16,12 +16,32 @@ use crate::{Catalog, Column, Object, ObjectId};
 
 /// The type of the rows of a table or view: a record of its live columns.
 pub fn row_type(relation: ObjectId, name: &str, columns: &[Column]) -> Arc<RecordType> {
-    let live = columns.iter().filter(|column| !column.dropped);
-    let fields = live.map(|it| (it.name.as_str().into(), it.data_type.clone())).collect();
-    Arc::new(RecordType::named(relation.0, Type::RECORD.array_oid(), name, fields))
+    let live = || (0..).zip(columns).filter(|(_, column)| !column.dropped);
+    let fields = live().map(|(_, it)| (it.name.as_str().into(), it.data_type.clone())).collect();
+    Arc::new(RecordType {
+        origins: live().map(|(position, _)| Some((relation.0, position))).collect(),
+        ..RecordType::named(relation.0, Type::RECORD.array_oid(), name, fields)
+    })
 }
 
 impl Catalog {
+    /// The type as it is now. An enum holds its labels and a row type its fields, which DDL can change.
+    pub fn renewed(&self, old: &Type) -> Type {
+        let defined = || self.object(ObjectId(old.oid())).and_then(Object::data_type);
+        let new = match old {
+            Type::Array(element) => Some(self.renewed(element).array()),
+            Type::Record(Some(row)) if row.is_anonymous() => {
+                let fields = row.fields.iter().map(|(name, of)| (name.clone(), self.renewed(of)));
+                let row = RecordType { fields: fields.collect(), ..RecordType::clone(row) };
+                Some(Type::Record(Some(Arc::new(row))))
+            }
+            Type::Record(Some(row)) => defined().or_else(|| self.row_type_of(ObjectId(row.oid))),
+            Type::Enum(_) => defined(),
+            _ => None,
+        };
+        new.unwrap_or_else(|| old.clone())
+    }
+
     pub fn row_type_of(&self, relation: ObjectId) -> Option<Type> {
         let relation = self.relation(relation)?;
         Some(Type::Record(Some(row_type(relation.id(), relation.name(), relation.columns()?))))

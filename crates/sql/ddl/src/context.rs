@@ -31,6 +31,8 @@ pub struct Ddl<'a> {
     pub is_rearranging: bool,
     /// The columns that the statement has added and no row has a field for, each with its table's tree.
     pub unfilled: Vec<(tidepool_base::TreeId, u16)>,
+    /// If it only prints definitions, those that it goes by in place of the newest.
+    pub shown: Option<Arc<Catalog>>,
 }
 
 /// What a name in a statement stands for.
@@ -54,6 +56,7 @@ impl<'a> Ddl<'a> {
             excluded: Excluded::Everyone,
             is_rearranging: false,
             unfilled: Vec::new(),
+            shown: None,
             host,
         }
     }
@@ -61,6 +64,7 @@ impl<'a> Ddl<'a> {
     /// For the start of a statement.
     pub async fn begin(host: &'a mut dyn Host) -> Result<Ddl<'a>> {
         let ddl = Ddl::new(host);
+        ddl.session.hide_from_open_queries(&ddl.transaction);
         ddl.session.check_temporary(&ddl.transaction)?;
         ddl.transaction.make_final().await?;
         Ok(ddl)
@@ -68,7 +72,7 @@ impl<'a> Ddl<'a> {
 
     /// True of every object whose table lock the transaction holds.
     pub fn catalog(&self) -> Arc<Catalog> {
-        self.session.last_seen()
+        self.shown.clone().unwrap_or_else(|| self.session.last_seen())
     }
 
     pub fn environment(&self) -> Environment {

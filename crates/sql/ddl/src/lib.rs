@@ -55,7 +55,7 @@ pub use entries::*;
 pub use old_answers::tables_with_old_answers;
 use syntax::kind_name;
 use tidepool_catalog::ObjectId;
-use tidepool_catalog::system::FUNCTIONS;
+use tidepool_catalog::system::{CatalogFunction, FUNCTIONS, UNKNOWN_TYPE};
 use tidepool_query::{Host, HostFunction, NodeEnum, ast};
 use tidepool_types::{Boxed, Result, SqlError, Value, Volatility, bail};
 
@@ -88,16 +88,31 @@ pub fn catalog_functions() -> impl Iterator<Item = HostFunction> {
     all.map(declare).chain([CHECK_TABLE])
 }
 
+fn consult(ddl: Ddl<'_>, function: &CatalogFunction, arguments: &[Value]) -> Result<Value> {
+    if function.name == "pg_get_viewdef" {
+        return ddl.view_definition(&arguments[0]);
+    }
+    match ddl.prepare_printing(function.name, arguments)? {
+        (viewer, Some(first)) => (function.call)(&viewer, &[&[first], &arguments[1..]].concat()),
+        (viewer, None) => (function.call)(&viewer, arguments),
+    }
+}
+
 async fn call_function(host: &mut dyn Host, name: &str, arguments: &[Value]) -> Result<Value> {
     match FUNCTIONS.iter().find(|function| function.name == name) {
         Some(_) if arguments.first().is_some_and(Value::is_null) => Ok(Value::Null),
-        Some(_) if name == "pg_get_viewdef" => Ddl::new(host).view_definition(&arguments[0]),
-        Some(function) => match Ddl::new(host).prepare_printing(name, arguments)? {
-            (viewer, Some(first)) => {
-                (function.call)(&viewer, &[&[first], &arguments[1..]].concat())
+        Some(function) => {
+            // What the catalog's tables have shown is described as it was then, so that a dump is of one moment.
+            if function.describes()
+                && let shown @ Some(_) = host.catalog_session().shown_to(host.transaction())?
+                && let Ok(value) = consult(Ddl { shown, ..Ddl::new(host) }, function, arguments)
+                && !value.is_null()
+                && value.as_str().ok() != Some(UNKNOWN_TYPE)
+            {
+                return Ok(value);
             }
-            (viewer, None) => (function.call)(&viewer, arguments),
-        },
+            consult(Ddl::new(host), function, arguments)
+        }
         None if ABOUT_TRANSACTIONS.iter().any(|it| it.0 == name) => {
             let (session, transaction) = (host.catalog_session(), host.transaction());
             let id = match name {

@@ -325,6 +325,11 @@ impl<'a> Inputs<'a> {
             (Operation::Field(index), [row]) => {
                 row.as_record()?.values.get(*index).cloned().unwrap_or_default()
             }
+            (Operation::Reshape(to), [value]) => {
+                let mut value = value.clone();
+                value.reshape(to, self.context)?;
+                value
+            }
             (Operation::Subscript, [array, subscript]) => {
                 array.as_array()?.get(subscript.as_int()?)
             }

@@ -69,6 +69,8 @@ pub enum Operation {
     /// A bound in a narrower type: see `plan/widening.rs`.
     Narrow(Box<tidepool_types::Type>, Comparison),
     Deferred(Deferred),
+    /// See [`Value::reshape`].
+    Reshape(Box<tidepool_types::Type>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -229,13 +229,11 @@ impl Binder {
     /// Binds a statement again after DDL, keeping the types that its client has been told, and the
     /// values of its literals.
     pub async fn prepare_again(&self, stale: &Prepared, context: &Context) -> Result<Rc<Prepared>> {
-        self.catalog.current().await?;
-        let types: Vec<_> =
-            stale.parameters.iter().map(|old| self.renewed(old).unwrap_or(old.clone())).collect();
+        let catalog = self.catalog.current().await?;
+        let types: Vec<_> = stale.parameters.iter().map(|old| catalog.renewed(old)).collect();
         let cached = self.thread.statements.borrow_mut().get(&stale.parsed.source).flatten();
         let cached = cached.filter(|cached| Rc::ptr_eq(&cached.parsed, &stale.parsed));
         let statement = cached.unwrap_or_else(|| Statement::new(stale.parsed.clone()));
-        let catalog = self.catalog.last_seen();
         let is_altered = stale.definitions.as_ref().is_some_and(|it| !it.are_unchanged(&catalog));
         let reading = match &stale.reading {
             Some(first) if is_altered => first.renewed(context),
@@ -251,19 +249,6 @@ impl Binder {
             bail!(FEATURE_NOT_SUPPORTED, "{STALE_PLAN}");
         }
         Ok(fresh)
-    }
-
-    /// An enum holds its labels and a row type its fields, which DDL can change.
-    fn renewed(&self, old: &Type) -> Option<Type> {
-        match old {
-            Type::Array(element) => self.renewed(element).map(Type::array),
-            Type::Enum(_) => self.type_with_oid(old.oid()),
-            Type::Record(Some(row)) if !row.is_anonymous() => (self.type_with_oid(row.oid))
-                .or_else(|| {
-                    tidepool_query::row_type_of(&self.catalog.last_seen(), ObjectId(row.oid))
-                }),
-            _ => None,
-        }
     }
 
     pub fn type_with_oid(&self, oid: u32) -> Option<Type> {

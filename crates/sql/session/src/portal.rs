@@ -30,11 +30,20 @@ impl Session {
                 None => Box::pin(self.binder.defined_type(oid)).await?,
             });
         }
+        // As in PostgreSQL, a query takes its table locks now, before the client hears of any type.
+        if statement.parsed.needs_binding() || statement.parsed.query_with_parameters().is_some() {
+            if self.block.phase == Phase::Idle {
+                self.start_statement();
+            }
+            self.show_working(text);
+        }
         let reading = match name.is_empty() {
             true => Reading::for_now(&self.context),
             false => Reading::for_later(self.look_at_clock()),
         };
-        let prepared = self.binder.prepare(&statement, &types, &reading).await;
+        let alarm = self.alarm.clone();
+        let prepared =
+            alarm.watch(pin!(self.enter_with_reading(&statement, &types, &reading))).await;
         let prepared = prepared.inspect_err(|_| self.show_working(text));
         let prepared = prepared.map_err(|error| in_characters(error, text, 0))?;
         if name.is_empty() {

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::rc::Rc;
 
 use smallvec::SmallVec;
-use tidepool_query::{Expression, Host};
+use tidepool_query::{Expression, Host, Reading};
 use tidepool_types::{Result, Type, Value};
 
 use crate::literals::{self, Literal, Literals};
@@ -169,13 +169,25 @@ impl Session {
         statement: &Statement,
         types: &[Type],
     ) -> Result<Rc<Prepared>> {
-        let reading = tidepool_query::Reading::for_now(&self.context);
+        self.enter_with_reading(statement, types, &Reading::for_now(&self.context)).await
+    }
+
+    /// The only way to bind a client's statement anew. The types that it finds hold until the transaction ends.
+    pub(crate) async fn enter_with_reading(
+        &mut self,
+        statement: &Statement,
+        types: &[Type],
+        reading: &Reading,
+    ) -> Result<Rc<Prepared>> {
         if !statement.parsed.needs_binding() {
-            return self.binder.prepare(statement, types, &reading).await;
+            if let Some(query) = statement.parsed.query_with_parameters() {
+                Box::pin(self.enter_with_reading(&Statement::new(query), types, reading)).await?;
+            }
+            return self.binder.prepare(statement, types, reading).await;
         }
         self.begin_query(&statement.parsed).await?;
         loop {
-            let prepared = self.binder.prepare(statement, types, &reading).await?;
+            let prepared = self.binder.prepare(statement, types, reading).await?;
             prepared.await_earlier_statements(self.transaction()).await?;
             if self.binder.enter(self.transaction(), prepared.basis, prepared.table_locks()).await?
             {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tidepool_catalog::Function;
-use tidepool_query::ast::{DiscardMode, TransactionStmtKind};
+use tidepool_query::ast::{DiscardMode, ObjectType, TransactionStmtKind};
 use tidepool_query::{Expression, NodeEnum, OutputColumn, Plan, Reading};
 use tidepool_txn::panics::contain;
 use tidepool_txn::{Interrupt, TableLock, Transaction};
@@ -93,6 +93,19 @@ impl Parsed {
     pub fn part(&self, node: Option<&tidepool_query::ast::Node>) -> Rc<Parsed> {
         let node = tidepool_query::with_deep_stack(|| node.and_then(|node| node.node.clone()));
         Parsed::new(self.source.clone(), self.span.clone(), node)
+    }
+
+    /// The query of a DECLARE or a CREATE TABLE AS, if the types of parameters may come from it.
+    pub fn query_with_parameters(&self) -> Option<Rc<Parsed>> {
+        let query = match self.node.as_ref()? {
+            NodeEnum::DeclareCursorStmt(it) => it.query.as_deref()?,
+            NodeEnum::CreateTableAsStmt(it) if it.objtype() == ObjectType::ObjectTable => {
+                it.query.as_deref()?
+            }
+            _ => return None,
+        };
+        let is_select = matches!(query.node, Some(NodeEnum::SelectStmt(_)));
+        (is_select && self.text().contains('$')).then(|| self.part(Some(query)))
     }
 
     pub fn text(&self) -> &str {

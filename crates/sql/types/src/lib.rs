@@ -29,6 +29,7 @@ mod numeric;
 mod pattern;
 mod recast;
 mod regression;
+mod reshape;
 mod resolve;
 mod search;
 pub mod stored_form;

@@ -14,14 +14,15 @@ use crate::start;
 
 const FIRST_TRANSACTION_ID: u64 = 16384;
 
-struct Written(TempDir);
+/// A fixture, and whether its release kept the outcomes of transactions.
+struct Written(TempDir, bool);
 
 impl Written {
     fn named(name: &str) -> Written {
         let (directory, packed) =
             (TempDir::new().unwrap(), repository(&format!("tests/last-release/{name}.tar.gz")));
         succeed(Command::new("tar").arg("-xzf").arg(packed).arg("-C").arg(directory.path()));
-        Written(directory)
+        Written(directory, name == "69d893fa")
     }
 
     /// On the stores of a site.
@@ -68,11 +69,12 @@ impl Written {
             SELECT sum(total) FROM bank.totals";
         assert_eq!(rows(&mut cluster.connect(1), writes), ["122117.00"]);
 
-        // Those releases kept no outcomes, so none is made up for the id that `after.sql` took.
+        // No outcome is made up for the id that `after.sql` took, and none is lost.
+        let outcome = if self.1 { "committed" } else { "forgotten" };
         let client = &mut cluster.connect(0);
-        assert_eq!(status(client, FIRST_TRANSACTION_ID), "forgotten");
+        assert_eq!(status(client, FIRST_TRANSACTION_ID), outcome);
         assert_new_outcomes_are_told(client);
-        assert_eq!(status(client, FIRST_TRANSACTION_ID), "forgotten");
+        assert_eq!(status(client, FIRST_TRANSACTION_ID), outcome);
         succeed(&mut cluster.tidepool(&["check"]));
     }
 }

@@ -42,6 +42,7 @@ mod leftovers;
 mod links;
 mod lists_of_stores;
 mod meanings;
+mod migrations;
 mod monitoring;
 mod moving;
 mod newer_sql;

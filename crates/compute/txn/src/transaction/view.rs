@@ -222,6 +222,10 @@ impl Transaction {
 }
 
 impl View {
+    pub fn age(&self) -> ViewAge {
+        ViewAge(self.transaction.state().views[self.position].step)
+    }
+
     pub fn transaction(&self) -> &Transaction {
         &self.transaction
     }

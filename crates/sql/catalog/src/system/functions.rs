@@ -17,6 +17,19 @@ pub struct CatalogFunction {
     pub call: fn(&Viewer, &[Value]) -> Result<Value>,
 }
 
+/// What `format_type` gives for an oid that names none.
+pub const UNKNOWN_TYPE: &str = "???";
+
+impl CatalogFunction {
+    /// Whether it prints a definition. The others look names up, or judge rights.
+    pub fn describes(&self) -> bool {
+        let name = self.name;
+        name.starts_with("pg_get_") && name != "pg_get_serial_sequence"
+            || name.ends_with("_description")
+            || name == "format_type"
+    }
+}
+
 macro_rules! functions {
     ($($name:ident $signature:literal $call:expr;)*) => {
         &[$(CatalogFunction { name: stringify!($name), signature: $signature, call: $call }),*]
@@ -127,7 +140,7 @@ fn format_type(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
         _ if viewer.catalog.domain(ObjectId(oid)).is_some() => {
             viewer.name_of(&Type::RegType, oid).into()
         }
-        (None, _) => if oid == 0 { "-" } else { "???" }.into(),
+        (None, _) => if oid == 0 { "-" } else { UNKNOWN_TYPE }.into(),
         (Some(of), Ok(typmod)) => {
             viewer.describer().data_type(&of.with_typmod(Typmod(typmod as i32))).into()
         }

@@ -18,7 +18,7 @@ use std::cell::RefCell;
 use std::future::ready;
 use std::rc::Rc;
 
-pub use functions::{CatalogFunction, FUNCTIONS};
+pub use functions::{CatalogFunction, FUNCTIONS, UNKNOWN_TYPE};
 use tidepool_txn::Engine;
 use tidepool_types::{Type, Typmod, Value, quote_identifier};
 
@@ -172,7 +172,7 @@ pub(crate) fn tables(engine: Rc<dyn Engine>) -> impl Iterator<Item = VirtualSour
                 Box::new(|_| Box::pin(ready(Ok(tidepool_types::time_zones_now()))))
             }
             "pg_authid" => Box::new(move |viewer| {
-                let may_see = viewer.catalog.is_superuser(viewer.role);
+                let may_see = viewer.catalog.present().is_superuser(viewer.role);
                 let rows = may_see.then(|| make(&viewer));
                 Box::pin(ready(rows.ok_or_else(|| viewer.catalog.permission_denied(id))))
             }),

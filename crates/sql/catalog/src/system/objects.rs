@@ -314,9 +314,10 @@ pub(super) async fn add_last_values(
     viewer: Viewer,
     engine: Rc<dyn Engine>,
 ) -> Result<Vec<Vec<Value>>> {
-    for (row, sequence) in rows.iter_mut().zip(viewer.catalog.sequences()) {
-        let may_see = viewer
-            .catalog
+    let present = viewer.catalog.present();
+    for (row, shown) in rows.iter_mut().zip(viewer.catalog.sequences()) {
+        let Some(sequence) = present.sequence(shown.id) else { continue };
+        let may_see = present
             .privileges(viewer.role, sequence.id)
             .intersects(Privileges::SELECT | Privileges::USAGE);
         if let Some(last_value) = row.last_mut().filter(|_| may_see) {

@@ -632,7 +632,12 @@ impl<'a> Binder<'a> {
         }
         let values: Vec<_> = values.into_iter().map(|value| value.expr).collect();
         let call = (self.inline_value(function, &values)).unwrap_or_else(|| {
-            Operation::Deferred(Deferred::Function(function.clone())).of(values)
+            let mut called = function.clone();
+            // The call must give the columns that this plan reads, even if the table has others by then.
+            if let Returns::RowOf(_) = function.returns {
+                Arc::make_mut(&mut called).returns = Returns::Value(result.clone());
+            }
+            Operation::Deferred(Deferred::Function(called)).of(values)
         });
         Ok(Call {
             value: self.admitted(call.typed(result), function.result_domain)?,

@@ -104,7 +104,7 @@ impl Binder<'_> {
         }
         let named = self.variables.and_then(|known| known.resolve(&[&format!("${number}")]));
         if let Some((index, data_type)) = named {
-            return Ok(self.variable(index, data_type));
+            return Ok(self.with_present_columns(self.variable(index, data_type)));
         }
         let is_fixed = self.variables.is_some() || self.has_fixed_parameters;
         let limit = if is_fixed { self.parameters.len() } else { MAX_PARAMETERS };
@@ -119,7 +119,7 @@ impl Binder<'_> {
         }
         self.needs.reuses_inferred_type |= self.inferred.contains(&index);
         self.note(-1, super::meaning::Referent::Parameter(index, 1));
-        Ok(self.variable(index, self.parameters[index].clone()))
+        Ok(self.with_present_columns(self.variable(index, self.parameters[index].clone())))
     }
 
     fn type_cast(&mut self, cast: &ast::TypeCast) -> Result<Typed> {

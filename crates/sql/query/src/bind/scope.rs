@@ -391,9 +391,20 @@ impl Binder<'_> {
             return names[length..]
                 .iter()
                 .try_fold(variable, |row, name| field(self.catalog, row, name))
-                .map(Some);
+                .map(|input| Some(self.with_present_columns(input)));
         }
         Ok(None)
+    }
+
+    /// An input may hold rows from before their table was altered. As in PostgreSQL, only `variable.field` reads those as they were.
+    pub(super) fn with_present_columns(&self, input: Typed) -> Typed {
+        if !input.data_type.has_rows_of_relation() {
+            return input;
+        }
+        match self.catalog.renewed(&input.data_type) {
+            present if present == input.data_type => input,
+            present => Operation::Reshape(present.clone().into()).of([input.expr]).typed(present),
+        }
     }
 
     pub(super) fn column(&mut self, reference: &ast::ColumnRef) -> Result<Column> {

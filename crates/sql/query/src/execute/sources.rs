@@ -66,15 +66,15 @@ impl<'p> Virtual<'p> {
     }
 
     pub async fn compute(&mut self, run: &Run<'p>, host: &mut dyn Host) -> Result<()> {
-        // A recovery that is under way may yet change the catalog, and a snapshot waits for it.
-        if matches!(self.source, Computed::Virtual(table) if table.shows_catalog) {
-            run.view().snapshot().await?;
-        }
-        self.rows = Some(self.all_rows(host).await?.into_iter());
+        self.rows = Some(self.all_rows(run, host).await?.into_iter());
         Ok(())
     }
 
-    async fn all_rows(&self, host: &mut dyn Host) -> Result<Vec<Vec<Value>>> {
+    async fn all_rows(&self, run: &Run<'p>, host: &mut dyn Host) -> Result<Vec<Vec<Value>>> {
+        let snapshot = match self.source {
+            Computed::Virtual(table) if table.shows_catalog => Some(run.view().snapshot().await?),
+            _ => None,
+        };
         host.transaction().observe(tidepool_txn::Source::Outside).await?;
         match self.source {
             Computed::Virtual(table) if table.name == "pg_stats" => {
@@ -83,7 +83,13 @@ impl<'p> Virtual<'p> {
             Computed::Virtual(table) => match host.own_rows(table) {
                 Some(rows) => Ok(rows),
                 None => {
-                    let viewer = host.environment().viewer;
+                    let mut viewer = host.environment().viewer;
+                    if let Some(snapshot) = snapshot {
+                        viewer.catalog = host
+                            .catalog_session()
+                            .shown_at(snapshot, Some(run.view().age()))
+                            .await?;
+                    }
                     let mut rows = host.catalog_session().cache().rows_of(table, viewer).await?;
                     super::updatable::mark_views(table, &mut rows, host).await.map(|()| rows)
                 }

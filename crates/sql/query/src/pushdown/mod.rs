@@ -298,6 +298,7 @@ fn is_quick(operation: &Operation) -> bool {
         Operation::Greatest | Operation::Least | Operation::Subscript => true,
         Operation::Array | Operation::Row(_) => true,
         Operation::Statistic(_) | Operation::Narrow(..) | Operation::Deferred(_) => false,
+        Operation::Reshape(_) => false,
     }
 }
 

@@ -44,6 +44,7 @@ struct Enclosing {
 
 impl<'a> Compiler<'a> {
     pub fn new(body: &'a str, environment: &'a Environment, routine: Routine) -> Result<Self> {
+        let routine = Routine { stamp: environment.viewer.catalog.stamp(), ..routine };
         let (tokens, enclosing) = (Tokens::new(body)?, Vec::new());
         let (namespace, depth, nesting, line, kind) = (None, 0, 0, 1, "");
         Ok(Compiler {
@@ -130,6 +131,7 @@ impl<'a> Compiler<'a> {
         let variable = Variable {
             name: name.to_owned(),
             data_type,
+            relation: None,
             is_constant,
             is_not_null,
             cursor,
@@ -366,6 +368,10 @@ impl<'a> Compiler<'a> {
             let variable = &mut self.routine.variables[slot];
             (variable.is_constant, variable.is_not_null) = (is_constant, is_not_null);
             variable.collation = collation;
+            if let Type::Record(Some(row)) = &variable.data_type {
+                let relation = self.environment.viewer.catalog.relation(ObjectId(row.oid));
+                variable.relation = relation.map(|it| (it.schema(), it.name().to_owned()));
+            }
             // The frame starts out null, so only a block that is entered again need say so.
             if value.is_some()
                 || domain.is_some()

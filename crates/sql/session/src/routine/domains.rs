@@ -11,12 +11,15 @@ use super::frame::{Frame, convert};
 
 impl Frame<'_> {
     fn domains_of(&self, of: &Type) -> Vec<Option<ObjectId>> {
-        match of {
-            Type::Record(Some(row)) => {
-                self.session.catalog.last_seen().domains_of_row(ObjectId(row.oid))
-            }
-            _ => Vec::new(),
+        let Type::Record(Some(row)) = of else { return Vec::new() };
+        let catalog = self.session.catalog.last_seen();
+        let present = catalog.domains_of_row(ObjectId(row.oid));
+        if present.is_empty() || row.origins.is_empty() {
+            return present;
         }
+        // The type may be from before the table was altered.
+        let of = |(table, at): (u32, u16)| catalog.domain_of_column((ObjectId(table), at));
+        row.origins.iter().map(|origin| origin.and_then(of)).collect()
     }
 
     pub fn has_domains(&self, of: &Type) -> bool {

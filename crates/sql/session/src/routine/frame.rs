@@ -12,7 +12,7 @@ use tidepool_types::{
     Array, Cast, CastContext, Context, RecordType, Result, SqlError, Type, Value, bail, sql_error,
 };
 
-use super::program::{Bound, Expr, Fragment, Namespace, Routine, Slot, Sql, Target};
+use super::program::{Bound, Expr, Fragment, Namespace, Routine, Slot, Sql, Target, Variable};
 use super::readings::Dependent;
 use crate::definitions::Definitions;
 use crate::{Prepared, Session};
@@ -28,6 +28,10 @@ pub(super) struct Frame<'call> {
     pub values: Vec<Value>,
     /// How much has been put into arrays since the variables were last measured.
     grown_bytes: usize,
+    /// Of the catalog that its types are from.
+    stamp: u64,
+    /// The variables' types and then the result's, once DDL has changed any of the routine's.
+    renewed: Vec<Type>,
 }
 
 /// Tells the binder of a frame's variables, and notes which records it asked about.
@@ -101,13 +105,63 @@ impl Variables for TransitionTables<'_> {
 
 impl<'call> Frame<'call> {
     pub fn new(routine: &'call Routine, session: &'call mut Session, values: Vec<Value>) -> Self {
-        Frame { routine, session, values, grown_bytes: 0 }
+        Frame {
+            routine,
+            session,
+            values,
+            grown_bytes: 0,
+            stamp: routine.stamp,
+            renewed: Vec::new(),
+        }
+    }
+
+    pub fn declared(&self, slot: Slot) -> &Type {
+        self.renewed.get(slot).unwrap_or(&self.routine.variables[slot].data_type)
+    }
+
+    /// Of one row, if it returns a set.
+    pub fn result(&self) -> &Type {
+        self.renewed.last().unwrap_or(&self.routine.result)
+    }
+
+    /// Gives the variables their types as of the catalog last seen. It comes with every binding, so a query and the
+    /// variable that takes its row always have the columns of one moment. As in PostgreSQL, a row that a variable
+    /// holds keeps its fields until another is assigned.
+    pub fn follow_ddl(&mut self) -> Result<()> {
+        let catalog = self.session.catalog.last_seen();
+        if self.stamp == catalog.stamp() {
+            return Ok(());
+        }
+        let renew = |variable: &Variable| {
+            let named = variable.relation.as_ref().and_then(|it| catalog.relation_in(it.0, &it.1));
+            let row = named.and_then(|relation| catalog.row_type_of(relation.id()));
+            row.unwrap_or_else(|| catalog.renewed(&variable.data_type))
+        };
+        let mut renewed = Vec::from_iter(self.routine.variables.iter().map(renew));
+        renewed.push(catalog.renewed(&self.routine.result));
+        let known = (0..self.values.len()).map(|slot| self.declared(slot)).chain([self.result()]);
+        if !known.eq(&renewed) {
+            // A handler may catch an error, and must find the values of their types.
+            let mut values = self.values.clone();
+            for (value, of) in values.iter_mut().zip(&renewed) {
+                if let Type::Array(_) = of {
+                    value.reshape(of, &self.session.context)?;
+                }
+            }
+            (self.values, self.renewed) = (values, renewed);
+        }
+        self.stamp = catalog.stamp();
+        Ok(())
     }
 
     /// The variable's type, with the fields that it has now if it is a record.
     fn type_of(&self, slot: Slot) -> Type {
-        match (&self.routine.variables[slot].data_type, &self.values[slot]) {
-            (Type::Record(None), Value::Record(record)) => Type::Record(Some(record.of.clone())),
+        match (self.declared(slot), &self.values[slot]) {
+            (Type::Record(row), Value::Record(record))
+                if row.is_none() || !self.renewed.is_empty() && record.of.is_of_relation() =>
+            {
+                Type::Record(Some(record.of.clone()))
+            }
             (declared, _) => declared.clone(),
         }
     }
@@ -118,7 +172,9 @@ impl<'call> Frame<'call> {
         let bound = fragment.bound.borrow();
         let bound =
             bound.as_ref().filter(|bound| bound.basis == self.session.binder.last_basis())?;
-        let fits = bound.shapes.iter().all(|(slot, shape)| self.type_of(*slot) == *shape)
+        let fits = bound.basis.catalog == self.stamp
+            && (bound.has_all_shapes || self.renewed.is_empty())
+            && bound.shapes.iter().all(|(slot, shape)| self.type_of(*slot) == *shape)
             && bound.reading.as_ref().is_none_or(|own| own.agrees_with(&self.reading_of(fragment)));
         if fits && bound.reading.is_some() {
             self.keep_reading(fragment, &bound.value);
@@ -164,7 +220,7 @@ impl<'call> Frame<'call> {
         let environment =
             self.session.binder.environment_with(Some(self.reading_of(fragment).into()));
         let value = bind(self.session, &environment, &types, &resolver);
-        let shapes = resolver.shapes.take();
+        let mut shapes = resolver.shapes.into_inner();
         if let (Err(_), Some((slot, _))) = (&value, shapes.last().filter(|it| it.1 == Type::RECORD))
         {
             return Err(self.unassigned(*slot));
@@ -175,13 +231,20 @@ impl<'call> Frame<'call> {
         if reading.is_some() {
             self.keep_reading(fragment, &value);
         }
-        fragment.bound.replace(Some(Bound { value: value.clone(), basis, shapes, reading }));
+        let has_all_shapes = !self.renewed.is_empty();
+        if has_all_shapes {
+            let may_change = |of: &Type| matches!(of, Type::Record(Some(_)) | Type::Array(_));
+            shapes
+                .extend(types.into_iter().enumerate().filter(|it| may_change(self.declared(it.0))));
+        }
+        let bound = Bound { value: value.clone(), basis, shapes, has_all_shapes, reading };
+        fragment.bound.replace(Some(bound));
         Ok(value)
     }
 
     /// Binds a fragment if need be, and enters its table locks.
     async fn enter<Syntax, T: Dependent>(
-        &self,
+        &mut self,
         fragment: &Fragment<Syntax, T>,
         table_locks_of: impl Fn(&T) -> &[TableLock],
         plan_of: impl Fn(&T) -> Option<&Plan>,
@@ -192,6 +255,7 @@ impl<'call> Frame<'call> {
                 Some(value) => value,
                 None => {
                     self.session.catalog.current().await?;
+                    self.follow_ddl()?;
                     self.bind(fragment, &bind)?
                 }
             };
@@ -206,7 +270,7 @@ impl<'call> Frame<'call> {
         }
     }
 
-    pub async fn prepare(&self, sql: &Sql) -> Result<Rc<Prepared>> {
+    pub async fn prepare(&mut self, sql: &Sql) -> Result<Rc<Prepared>> {
         self.enter(
             sql,
             Prepared::table_locks,
@@ -220,7 +284,7 @@ impl<'call> Frame<'call> {
 
     /// For EXECUTE in a trigger with transition tables.
     pub async fn prepare_dynamic(
-        &self,
+        &mut self,
         parsed: Rc<crate::statement::Parsed>,
         types: &[Type],
     ) -> Result<Rc<Prepared>> {
@@ -249,13 +313,14 @@ impl<'call> Frame<'call> {
 
     pub async fn evaluate_typed(&mut self, expr: &Expr) -> Result<(Value, Type)> {
         let (node, target) = &expr.syntax;
-        let target = target.as_ref().map(|target| (target, CastContext::Procedural));
         let expression = self
             .enter(
                 expr,
                 Expression::table_locks,
                 Expression::plan,
                 |_, environment, types, variables| {
+                    let target = target.as_ref().map(|it| environment.viewer.catalog.renewed(it));
+                    let target = target.as_ref().map(|target| (target, CastContext::Procedural));
                     Expression::new(node, environment, types, Some(variables), target).map(Rc::new)
                 },
             )
@@ -278,13 +343,13 @@ impl<'call> Frame<'call> {
         Ok((value, expression.data_type().clone()))
     }
 
-    /// Evaluates an expression as a value of type `to`.
-    pub async fn evaluate_as(&mut self, expr: &Expr, to: &Type) -> Result<Value> {
+    /// Evaluates an expression as a value of a variable's type.
+    pub async fn evaluate_for(&mut self, expr: &Expr, slot: Slot) -> Result<Value> {
         if expr.syntax.1.is_some() {
             return self.evaluate(expr).await;
         }
         let (value, from) = Box::pin(self.evaluate_typed(expr)).await?;
-        self.convert(value, &from, to).await
+        self.convert(value, &from, &self.declared(slot).clone()).await
     }
 
     /// Stores a value that already has the variable's type.
@@ -305,9 +370,8 @@ impl<'call> Frame<'call> {
     }
 
     pub async fn assign(&mut self, target: &Target, value: Value, from: &Type) -> Result<()> {
-        let declared = &self.routine.variables[target.slot].data_type;
         if target.field.is_none() && target.subscript.is_none() {
-            let value = self.convert(value, from, declared).await?;
+            let value = self.convert(value, from, &self.declared(target.slot).clone()).await?;
             return self.set(target.slot, value);
         }
         let subscript = match &target.subscript {
@@ -392,14 +456,28 @@ impl<'call> Frame<'call> {
         shape: &Arc<RecordType>,
         row: Option<Vec<Value>>,
     ) -> Result<()> {
+        self.assign_row_as(targets, self.row_type_of(targets), shape, row).await
+    }
+
+    /// The type of the targets, if they are one record.
+    pub fn row_type_of(&self, targets: &[Target]) -> Option<Type> {
+        let [Target { slot, field: None, subscript: None }] = targets else { return None };
+        Some(self.declared(*slot)).filter(|it| matches!(it, Type::Record(_))).cloned()
+    }
+
+    /// The same, given [`Self::row_type_of`] from when the row's query was bound.
+    pub async fn assign_row_as(
+        &mut self,
+        targets: &[Target],
+        row_type: Option<Type>,
+        shape: &Arc<RecordType>,
+        row: Option<Vec<Value>>,
+    ) -> Result<()> {
         let has_row = row.is_some();
         let row = row.unwrap_or_else(|| vec![Value::Null; shape.fields.len()]);
-        if let [target @ Target { slot, field: None, subscript: None }] = targets
-            && let Type::Record(_) = self.routine.variables[*slot].data_type
-        {
+        if let Some(declared) = &row_type {
             let nests =
                 shape.fields.iter().any(|(_, of)| matches!(of, Type::Record(_) | Type::Array(_)));
-            let declared = &self.routine.variables[*slot].data_type;
             let is_checked = has_row && self.has_domains(declared);
             // A row of the very types needs no conversion, whatever its fields are called.
             let shape = match declared {
@@ -420,11 +498,11 @@ impl<'call> Frame<'call> {
                 check_nesting(shape, MAX_RECORD_DEPTH)?;
                 record = record.within_limits()?;
             }
-            return match has_row {
-                true => self.assign(target, record, &Type::RECORD).await,
-                false => self
-                    .set(*slot, convert(record, &Type::RECORD, declared, &self.session.context)?),
+            let record = match has_row {
+                true => self.convert(record, &Type::RECORD, declared).await?,
+                false => convert(record, &Type::RECORD, declared, &self.session.context)?,
             };
+            return self.set(targets[0].slot, record);
         }
         let mut values = row.into_iter().zip(&shape.fields).map(|(value, field)| (value, &field.1));
         for target in targets {
@@ -463,7 +541,18 @@ pub(super) fn shape_of(columns: &[OutputColumn]) -> Arc<RecordType> {
 }
 
 /// PL/pgSQL's assignment. Rows convert field by field, and missing fields are null.
-pub(super) fn convert(value: Value, from: &Type, to: &Type, context: &Context) -> Result<Value> {
+pub(super) fn convert(
+    mut value: Value,
+    from: &Type,
+    to: &Type,
+    context: &Context,
+) -> Result<Value> {
+    if matches!(to.element().unwrap_or(to), Type::Record(Some(row)) if row.is_of_relation()) {
+        value.reshape(to, context)?;
+        if to.element().is_some() && from.same_as(to) {
+            return Ok(value);
+        }
+    }
     match (value, to) {
         (value @ Value::Null, _) | (value @ Value::Record(_), Type::Record(None)) => Ok(value),
         (Value::Record(record), Type::Record(Some(shape))) if record.of == *shape => {

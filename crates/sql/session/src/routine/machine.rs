@@ -38,12 +38,16 @@ pub(super) struct ResultRows {
     shape: Arc<RecordType>,
     /// The type of its only column, if that is the result itself.
     lone: Option<Type>,
+    /// The routine's, when the query was bound.
+    result: Type,
 }
 
 pub(super) enum Control<'routine> {
     Loop {
         source: Source,
         has_run: bool,
+        /// Of its variable as it began. A loop that commits may outlast the columns that its query was bound to.
+        row_type: Option<Type>,
     },
     /// A block with handlers, running in a subtransaction of this depth.
     Guard {
@@ -201,9 +205,7 @@ impl<'call> Machine<'call> {
             }
             Operation::Assign { target: Target { slot, field: None, subscript: None }, value } => {
                 let value = match value {
-                    Some(value) => {
-                        self.frame.evaluate_as(value, &routine.variables[*slot].data_type).await?
-                    }
+                    Some(value) => self.frame.evaluate_for(value, *slot).await?,
                     None => Value::Null,
                 };
                 self.frame.set(*slot, value)?;
@@ -327,7 +329,7 @@ impl<'call> Machine<'call> {
             Operation::ReturnNext(value) => {
                 let row = if let Some(value) = value {
                     let value = self.frame.evaluate(value).await?;
-                    self.result_from(value, &self.frame.routine.result).await?
+                    self.result_from(value, &self.frame.result().clone()).await?
                 } else {
                     self.outputs()
                 };
@@ -398,7 +400,7 @@ impl<'call> Machine<'call> {
     fn leave(&mut self, depth: usize) {
         while self.controls.len() > depth {
             match self.controls.pop() {
-                Some(Control::Loop { has_run, source }) => {
+                Some(Control::Loop { has_run, source, .. }) => {
                     if let Source::Portal(name) = source {
                         _ = self.frame.session.portals.take(&name);
                     }
@@ -510,6 +512,7 @@ impl<'call> Machine<'call> {
                     Box::pin(self.frame.prepare_dynamic(statement.parsed.clone(), &types)).await?
                 }
             };
+            self.frame.follow_ddl()?;
             if prepared.parameters().len() > types.len() {
                 bail!(
                     UNDEFINED_PARAMETER,
@@ -623,14 +626,17 @@ impl<'call> Machine<'call> {
     }
 
     fn start_loop(&mut self, source: Source) {
-        self.controls.push(Control::Loop { source, has_run: false });
+        self.controls.push(Control::Loop { source, has_run: false, row_type: None });
     }
 
     /// Assigns the innermost loop's next value, if it has one.
     async fn next_round(&mut self, targets: &[Target]) -> Result<bool> {
-        let Some(Control::Loop { source, has_run }) = self.controls.last_mut() else {
+        let Some(Control::Loop { source, has_run, row_type }) = self.controls.last_mut() else {
             unreachable!("a loop's body leaves its own controls");
         };
+        if !*has_run {
+            *row_type = self.frame.row_type_of(targets);
+        }
         match source {
             Source::Range { next, last, step } if (*last - *next) * step.signum() >= 0 => {
                 self.frame.values[targets[0].slot] = (*next).into();
@@ -646,13 +652,15 @@ impl<'call> Machine<'call> {
                 let (Some(columns), Some(row)) = (&stored.columns, stored.rows.pop()) else {
                     return Ok(false);
                 };
-                self.frame.assign_row(targets, &shape_of(columns), Some(row)).await?;
+                self.frame
+                    .assign_row_as(targets, row_type.clone(), &shape_of(columns), Some(row))
+                    .await?;
             }
             Source::Rows(rows) => {
                 let row = rows.next(self.frame.session).await?;
                 let is_over = row.is_none();
                 if !(is_over && *has_run) {
-                    self.frame.assign_row(targets, &rows.shape, row).await?;
+                    self.frame.assign_row_as(targets, row_type.clone(), &rows.shape, row).await?;
                 }
                 if is_over {
                     return Ok(false);
@@ -687,15 +695,15 @@ impl<'call> Machine<'call> {
     }
 
     async fn result_from(&mut self, value: Value, from: &Type) -> Result<Value> {
-        let result = &self.frame.routine.result;
+        let result = &self.frame.result().clone();
         if !matches!(result, Type::Record(_)) {
             return self.frame.convert(value, from, result).await;
         }
-        match (&value, result.fields()) {
-            (Value::Record(record), Some(wanted)) if !fit(&record.of.fields, wanted) => {
+        match &value {
+            Value::Record(record) if !is_fit_result(&record.of, result) => {
                 bail!(DATATYPE_MISMATCH, "returned record type does not match expected record type")
             }
-            (Value::Null | Value::Record(_), _) => {
+            Value::Null | Value::Record(_) => {
                 self.frame.convert(value, &Type::RECORD, result).await
             }
             _ => bail!(
@@ -717,8 +725,9 @@ impl<'call> Machine<'call> {
     async fn return_query(&mut self, query: &Query) -> Result<Option<Value>> {
         let (routine, before) = (self.frame.routine, self.gathered.len());
         let (cursor, shape) = self.open_rows(query).await?;
+        let result = self.frame.result().clone();
         // A lone column is the result itself, unless that is a row and the column is not.
-        let lone = match (&shape.fields[..], &routine.result) {
+        let lone = match (&shape.fields[..], &result) {
             // A procedure's result wraps even a lone output.
             ([(_, column)], result) if matches!(result.fields(), Some([(_, only)]) if only.same_as(column)) => {
                 None
@@ -729,7 +738,7 @@ impl<'call> Machine<'call> {
                 columns.first().map(|(_, column)| column).filter(|_| columns.len() == 1)
             }
         };
-        let fits = match (lone, &routine.result) {
+        let fits = match (lone, &result) {
             (Some(column), result) => routine.is_sql || column.same_as(result),
             (None, Type::Record(Some(wanted))) if routine.is_sql => {
                 shape.fields.len() == wanted.fields.len()
@@ -742,7 +751,7 @@ impl<'call> Machine<'call> {
         if !fits {
             bail!(DATATYPE_MISMATCH, "structure of query does not match function result type");
         }
-        let mut rows = ResultRows { lone: lone.cloned(), cursor, shape };
+        let mut rows = ResultRows { lone: lone.cloned(), cursor, shape, result };
         if self.may_suspend
             && rows.cursor.prepared.runs_as_read().is_some_and(|it| it.has_effects())
         {
@@ -771,22 +780,21 @@ impl<'call> Machine<'call> {
     }
 
     async fn next_result(&mut self, rows: &mut ResultRows) -> Result<Option<Value>> {
-        let (routine, ResultRows { cursor, shape, lone }) = (self.frame.routine, rows);
+        let (routine, ResultRows { cursor, shape, lone, result }) = (self.frame.routine, rows);
         let Some(row) = cursor.next(self.frame.session).await? else { return Ok(None) };
         let (value, from) = match &*lone {
             Some(column) => (row[0].clone(), column),
             None => (Value::record(shape.clone(), row.to_vec()), &Type::RECORD),
         };
-        if let (Some(_), Value::Record(record), Some(wanted)) =
-            (&*lone, &value, routine.result.fields())
-            && !fit(&record.of.fields, wanted)
+        if let (Some(_), Value::Record(record)) = (&*lone, &value)
+            && !is_fit_result(&record.of, result)
         {
             bail!(
                 DATATYPE_MISMATCH,
                 "function return row and query-specified return row do not match"
             );
         }
-        let value = self.frame.convert(value, from, &routine.result).await?;
+        let value = self.frame.convert(value, from, result).await?;
         self.frame.check_fields(&value, &routine.output_domains, Some(shape)).await?;
         Ok(Some(value))
     }
@@ -887,6 +895,8 @@ impl<'call> Machine<'call> {
         self.set_found(self.row_count > 0);
         match &stored.columns {
             Some(columns) => {
+                // Another routine may have opened the cursor.
+                self.frame.follow_ddl()?;
                 self.frame.assign_row(into, &shape_of(columns), stored.rows.pop()).await
             }
             None => Ok(()),
@@ -896,6 +906,12 @@ impl<'call> Machine<'call> {
 
 fn returns_no_data() -> SqlError {
     SqlError::new(SqlState::SYNTAX_ERROR, "cannot take rows from a command that cannot return data")
+}
+
+/// A row of the result's own table fits, whatever columns that had when it was read.
+fn is_fit_result(row: &RecordType, result: &Type) -> bool {
+    row.is_of_relation() && row.oid == result.oid()
+        || result.fields().is_none_or(|wanted| fit(&row.fields, wanted))
 }
 
 /// Whether rows with these fields can be returned as rows with those.

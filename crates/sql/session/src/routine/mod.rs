@@ -21,6 +21,7 @@ mod tokens;
 
 use std::hash::BuildHasher;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use cache::RoutineCache;
 use compiler::Compiler;
@@ -87,8 +88,41 @@ impl Session {
         if function.security_definer || !function.settings.is_empty() {
             return Box::pin(self.call_in_own_scope(function, arguments, table)).await;
         }
+        self.run_function(function, arguments, table, may_commit).await
+    }
+
+    async fn run_function(
+        &mut self,
+        function: &Function,
+        arguments: Vec<Value>,
+        table: Option<Firing>,
+        may_commit: bool,
+    ) -> Result<Value> {
         let routine = self.routine(function, table)?;
-        self.run_routine(&routine, arguments, may_commit).await
+        let result = self.run_routine(&routine, arguments, may_commit).await?;
+        self.as_bound(function, &routine, result, function.returns_set)
+    }
+
+    /// Gives the rows in a result, or in a set of them, the columns that the caller was bound to.
+    fn as_bound(
+        &self,
+        function: &Function,
+        routine: &Routine,
+        mut result: Value,
+        is_set: bool,
+    ) -> Result<Value> {
+        if routine.passes_rows {
+            let bound = result_type(function, None, &self.catalog.last_seen())?;
+            match &mut result {
+                Value::Array(set) if is_set => {
+                    for each in &mut Arc::make_mut(set).elements {
+                        each.reshape(&bound, &self.context)?;
+                    }
+                }
+                only => only.reshape(&bound, &self.context)?,
+            }
+        }
+        Ok(result)
     }
 
     /// Whether the current role is a superuser, and `owner` is not.
@@ -104,8 +138,7 @@ impl Session {
         table: Option<Firing>,
     ) -> Result<Value> {
         self.in_scope_of(function, async |session| {
-            let routine = session.routine(function, table)?;
-            session.run_routine(&routine, arguments, false).await
+            session.run_function(function, arguments, table, false).await
         })
         .await
     }
@@ -168,6 +201,11 @@ impl Session {
         // An input lies later than its argument if an output parameter comes before it.
         routine.inputs.iter().enumerate().rev().for_each(|(given, &slot)| values.swap(given, slot));
         values[routine.found] = false.into();
+        if routine.passes_rows {
+            for &slot in &routine.inputs {
+                values[slot].reshape(&routine.variables[slot].data_type, &self.context)?;
+            }
+        }
         if !routine.only_reads {
             self.transaction().fix_lent_snapshot().await?;
         }
@@ -390,30 +428,16 @@ fn compile(
     } else {
         format!("{}({})", function.name, types.join(","))
     };
-    let outputs =
-        function.outputs().enumerate().map(|(position, output)| match output.name.as_str() {
-            "" => (format!("column{}", position + 1).into(), output.data_type.clone()),
-            name => (name.into(), output.data_type.clone()),
-        });
-    let outputs: Vec<_> = outputs.collect();
-    let result = match &function.returns {
-        returns
-            if !outputs.is_empty() && (function.is_procedure || *returns == Returns::Record) =>
-        {
-            Type::Record(Some(RecordType::anonymous(outputs)))
-        }
-        Returns::Void => Type::Void,
-        Returns::Value(data_type) => data_type.clone(),
-        Returns::RowOf(relation) => row_type(catalog, *relation)?,
-        Returns::Record | Returns::Trigger => {
-            table.map_or(Ok(Type::RECORD), |firing| row_type(catalog, firing.table))?
-        }
-    };
+    // The caller's definition of the function has the types of the moment when it was bound.
+    let result = catalog.renewed(&result_type(function, table, catalog)?);
+    let mut passed = function.parameters.iter().map(|it| &it.data_type).chain([&result]);
     let mut routine = Routine {
         identity: (!is_sql).then(|| {
             FxBuildHasher.hash_one((function.id, table, &function.body, &function.settings))
         }),
         is_sql,
+        // A trigger's table is locked by the statement that fires it.
+        passes_rows: table.is_none() && passed.any(Type::has_rows_of_relation),
         precedence: if is_sql { Precedence::Column } else { Precedence::Neither },
         result: result.clone(),
         stored_uses: function.body_uses.clone(),
@@ -433,7 +457,7 @@ fn compile(
     let mut compiler = Compiler::new(&function.body, environment, routine)?;
     let label = Some(function.name.as_str());
     for parameter in function.parameters.iter().filter(|it| !is_sql || it.mode.is_input()) {
-        let slot = compiler.declare(&parameter.name, label, parameter.data_type.clone());
+        let slot = compiler.declare(&parameter.name, label, catalog.renewed(&parameter.data_type));
         compiler.restrict(slot, parameter.domain.filter(|_| !is_sql))?;
         compiler.routine.inputs.extend(parameter.mode.is_input().then_some(slot));
         compiler.routine.outputs.extend((parameter.mode.is_output() && !is_sql).then_some(slot));
@@ -459,6 +483,29 @@ fn compile(
     if is_sql { compile_sql(&mut compiler, &function.body) } else { compiler.body() }
         .map_err(without_position)?;
     Ok(compiler.routine)
+}
+
+/// Of one row, if it returns a set.
+fn result_type(function: &Function, table: Option<Firing>, catalog: &Catalog) -> Result<Type> {
+    let outputs =
+        function.outputs().enumerate().map(|(position, output)| match output.name.as_str() {
+            "" => (format!("column{}", position + 1).into(), output.data_type.clone()),
+            name => (name.into(), output.data_type.clone()),
+        });
+    let outputs: Vec<_> = outputs.collect();
+    Ok(match &function.returns {
+        returns
+            if !outputs.is_empty() && (function.is_procedure || *returns == Returns::Record) =>
+        {
+            Type::Record(Some(RecordType::anonymous(outputs)))
+        }
+        Returns::Void => Type::Void,
+        Returns::Value(data_type) => data_type.clone(),
+        Returns::RowOf(relation) => row_type(catalog, *relation)?,
+        Returns::Record | Returns::Trigger => {
+            table.map_or(Ok(Type::RECORD), |firing| row_type(catalog, firing.table))?
+        }
+    })
 }
 
 /// An SQL function runs its statements in turn, and returns the rows of the last.
@@ -490,6 +537,8 @@ impl Routine {
             identity: None,
             title,
             is_sql: false,
+            stamp: 0,
+            passes_rows: false,
             stored_uses: None,
             collation: None,
             instructions: Vec::new(),

@@ -33,6 +33,10 @@ pub(crate) struct Routine {
     /// What the context of an error calls it.
     pub(super) title: String,
     pub(super) is_sql: bool,
+    /// Of the catalog that its types are from. See `Frame::follow_ddl`.
+    pub(super) stamp: u64,
+    /// Whether its caller may have been bound to other columns than it has, for a row that it takes or returns.
+    pub(super) passes_rows: bool,
     /// See [`tidepool_catalog::Function::body_uses`].
     pub(super) stored_uses: Option<Vec<ObjectId>>,
     /// That of its arguments, if any is text. It goes before that of a variable's domain.
@@ -71,6 +75,8 @@ pub(super) struct Variable {
     pub name: String,
     /// A variable of [`Type::RECORD`] takes on the fields of whatever is assigned to it.
     pub data_type: Type,
+    /// The schema and the name by which it was declared as a table's row. Another table may take that name.
+    pub relation: Option<(ObjectId, String)>,
     pub is_constant: bool,
     pub is_not_null: bool,
     /// Checks a value against the domain that it was declared with.
@@ -103,6 +109,8 @@ pub(super) struct Bound<Value> {
     pub basis: Basis,
     /// The record variables that it reads, and the fields that they had.
     pub shapes: Vec<(Slot, Type)>,
+    /// Whether the variables of tables' row types are among those, as for a frame that has followed DDL.
+    pub has_all_shapes: bool,
     /// If it has a date or time that another session might read otherwise.
     pub reading: Option<Rc<tidepool_query::Reading>>,
 }

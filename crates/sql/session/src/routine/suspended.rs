@@ -48,7 +48,7 @@ impl Session {
                     routine,
                     rows: *rows,
                 })),
-                None => SetRows::Made(made),
+                None => SetRows::Made(session.as_bound(function, &routine, made, true)?),
             })
         })
         .await
@@ -57,11 +57,12 @@ impl Session {
     pub(crate) async fn next_of_set(&mut self, call: &mut Suspended) -> Result<Option<Value>> {
         let Suspended { function, routine, rows } = call;
         self.in_scope_of(function, async |session| {
-            session
+            let next = session
                 .with_machine(routine, Vec::new(), false, async |machine| {
                     machine.resume(rows).await
                 })
-                .await
+                .await?;
+            next.map(|row| session.as_bound(function, routine, row, false)).transpose()
         })
         .await
     }
