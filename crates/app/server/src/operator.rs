@@ -1,6 +1,6 @@
 //! What backups, restores and checks ask of a running cluster, below SQL.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -13,7 +13,7 @@ use tidepool_base::storage::LogIndex;
 use tidepool_base::{
     Change, ClusterId, Incarnation, Key, KeyRange, RowBatch, StoreId, Timestamp, TreeId,
 };
-use tidepool_catalog::{ObjectId, Verifier};
+use tidepool_catalog::{Inventory, ObjectId, Verifier};
 use tidepool_membership::{Command, State};
 use tidepool_net::{Dialer, Greeting, Party, Secret, Service};
 use tidepool_node::{HotPage, QueuedRow};
@@ -35,7 +35,7 @@ const LONG_PATIENCE: Duration = Duration::from_secs(60);
 /// Each names the type of its answer, which comes as a `Result<_, String>`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Task {
-    /// `(Timestamp, BTreeMap<TreeId, String>)`
+    /// [`Inventory`]
     Inventory,
     /// `Option<Piece>`
     Scan(TreeId, KeyRange),
@@ -215,7 +215,7 @@ impl Operator {
     }
 
     /// Every tree that matters as of a new snapshot, with its name.
-    pub async fn inventory(&self) -> Result<(Timestamp, BTreeMap<TreeId, String>), ServerError> {
+    pub async fn inventory(&self) -> Result<Inventory, ServerError> {
         self.ask_any(Task::Inventory).await
     }
 

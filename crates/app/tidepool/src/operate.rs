@@ -207,7 +207,8 @@ impl Check {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let findings =
             block_on(tidepool_check::check(self.cluster.find()?)).context("cannot check")?;
-        let tidepool_check::Findings { tables, trees, pages, lagging_copies, problems } = findings;
+        let tidepool_check::Findings { tables, trees, pages, lagging_copies, problems, .. } =
+            findings;
         println!(
             "Read every copy of {pages} pages in {trees} trees; {lagging_copies} copies were behind."
         );

@@ -15,7 +15,7 @@ use std::rc::Rc;
 use tidepool_base::{Change, Field, Fields, Incarnation, Key, KeyRange, Row, Timestamp, TreeId};
 use tidepool_txn::{Engine, EngineError, LockMode, Premise, RowKey, WaitPolicy, Write};
 
-use crate::{Errand, feed, standby_mark, stored, table_locks};
+use crate::{Errand, LiveTrees, feed, standby_mark, stored, table_locks};
 
 pub fn entry(tree: TreeId) -> RowKey {
     RowKey { tree: stored::GARBAGE, key: Key::from(&tree.0.to_be_bytes()[..]) }
@@ -81,7 +81,7 @@ async fn free_abandoned_trees(engine: &Rc<dyn Engine>) -> Result<usize, EngineEr
     let reader = Errand::begin(engine)?;
     let snapshot = reader.snapshot().await?;
     let mut rest = Some(KeyRange::default());
-    let mut freed = 0;
+    let (mut freed, mut live) = (0, None);
     while let Some(rows) = reader.scan(stored::GARBAGE, &mut rest, snapshot, 256).await? {
         let keys = rows
             .iter()
@@ -98,13 +98,27 @@ async fn free_abandoned_trees(engine: &Rc<dyn Engine>) -> Result<usize, EngineEr
                 && listing.row.is_some_and(|row| !is_kept(engine, &row))
                 && !feed::needs_tree(&errand, listing.changed).await?
             {
-                engine.drop_tree(tree);
+                let live = match &mut live {
+                    Some(live) => live,
+                    unread => match LiveTrees::read(&reader, snapshot, |_, _| {}).await {
+                        Ok(live) => unread.insert(live),
+                        // Nothing is freed by a catalog that can't be read.
+                        Err(error) => return error.engine.map_or(Ok(freed), Err),
+                    },
+                };
+                // Freeing can't be undone, so the list alone is not believed.
+                let is_garbage = !live.is_named(tree);
+                if is_garbage {
+                    engine.drop_tree(tree);
+                } else if listing.changed > snapshot {
+                    continue;
+                }
                 let unlist =
                     Write { row: entry(tree), change: Change::Delete, claim: Premise::Held };
                 match errand.commit(vec![unlist]).await {
                     // It stays listed. Freeing the others may be what makes room.
                     Err(EngineError::DiskFull) => {}
-                    outcome => freed += outcome.map(|_| 1)?,
+                    outcome => freed += outcome.map(|_| usize::from(is_garbage))?,
                 }
             }
         }

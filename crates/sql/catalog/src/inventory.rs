@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidepool_base::{Change, KeyRange, Row, Timestamp, TreeId};
+use tidepool_base::{Change, Row, TreeId};
 pub use tidepool_txn::standby_mark;
 use tidepool_txn::{RowKey, TableLock};
 use tidepool_types::Result;
 
 use crate::stored::{self, GARBAGE, OBJECT_IDS, OBJECTS, TRANSACTION_NUMBERS};
-use crate::{Errand, Index, Object, ObjectId, Table};
+use crate::{Errand, Index, LiveTrees, Object, ObjectId, Table};
 
 /// The reserved trees whose rows must last. All are empty until the first DDL.
 pub const CATALOG_TREES: [TreeId; 6] =
@@ -85,35 +85,29 @@ fn admits_readers(old: &Object, new: &Object) -> bool {
     old == new
 }
 
-/// Every tree that has rows at `snapshot` and may still be needed, with a name for people. Any
-/// other tree that is needed later gets all its rows later.
-pub async fn inventory(errand: &Errand, snapshot: Timestamp) -> Result<BTreeMap<TreeId, String>> {
-    let mut trees = BTreeMap::from(CATALOG_TREES.map(|tree| (tree, "the catalog".to_owned())));
-    trees.insert(GARBAGE, "the catalog".to_owned());
-    let mut rest = Some(KeyRange::default());
-    while let Some(rows) = errand.scan(GARBAGE, &mut rest, snapshot, 256).await? {
-        // A tree with a keeper is a temporary table's, which nothing lasting can come to name.
-        let unkept = rows.iter().filter(|(_, keeper)| keeper.is_empty());
-        let listed = unkept.filter_map(|(key, _)| crate::listed_tree(key));
-        trees.extend(listed.map(|tree| (tree, "(unpublished)".into())));
-    }
-    // A big transaction may be spilling to a table that it has yet to commit.
-    let mut rest = Some(KeyRange::default());
-    while let Some(rows) = errand.scan(TreeId::SPILLS, &mut rest, snapshot, 256).await? {
-        let spilled = rows.iter().filter_map(|(key, _)| tidepool_txn::noted_tree(key));
-        trees.extend(spilled.map(|tree| (tree, "(unpublished)".into())));
-    }
-    for object in stored::load_all(errand, snapshot).await?.into_iter().map(|(_, object)| object) {
-        trees.extend(object.trees().into_iter().map(|tree| (tree, object.name().to_owned())));
-        if let Object::Table(table) = object {
-            trees.extend(table.indexes.iter().map(|index| (index.tree, index.name.clone())));
-        }
-    }
-    Ok(trees)
+/// Every tree that has rows at some snapshot and may still be needed. Any other tree that is needed later gets all its rows later.
+#[derive(Debug, serde::Serialize, serde::Deserialize)]
+pub struct Inventory {
+    /// For people.
+    pub names: BTreeMap<TreeId, String>,
+    /// Those that may be freed at any time.
+    unpublished: BTreeSet<TreeId>,
 }
 
-/// The trees that a row of one of the [`CATALOG_TREES`] refers to.
-pub fn trees_named_by(tree: TreeId, row: &[u8]) -> Result<Vec<TreeId>> {
-    let object = if tree == OBJECTS { stored::decode(row)? } else { None };
-    Ok(object.map(|object| object.trees()).unwrap_or_default())
+impl Inventory {
+    pub async fn take(errand: &Errand) -> Result<Inventory> {
+        let reserved = CATALOG_TREES.into_iter().chain([GARBAGE]);
+        let mut names = BTreeMap::from_iter(reserved.map(|tree| (tree, "the catalog".to_owned())));
+        let on_named = |tree, name| _ = names.insert(tree, name);
+        let trees = LiveTrees::read(errand, errand.snapshot().await?, on_named).await?;
+        let mut unpublished = trees.unnamed();
+        unpublished.retain(|&tree| trees.is_kept(tree));
+        names.extend(unpublished.iter().map(|&tree| (tree, "(unpublished)".into())));
+        Ok(Inventory { names, unpublished })
+    }
+
+    /// A tree loses its name before it is freed. So one that was found freed before this was taken, and has a name here, is lost.
+    pub fn published_name(&self, tree: TreeId) -> Option<&str> {
+        self.names.get(&tree).filter(|_| !self.unpublished.contains(&tree)).map(String::as_str)
+    }
 }

@@ -27,6 +27,7 @@ mod garbage;
 mod ids;
 mod inventory;
 mod layout;
+mod live_trees;
 mod loading;
 mod locking;
 mod names;
@@ -77,9 +78,10 @@ pub use feed::{
 };
 pub use garbage::{collect_garbage, entry as garbage_entry, listed_tree};
 pub use inventory::{
-    CATALOG_TREES, RESTORE_STATE, inventory, standby_mark, table_locks_of_changes, trees_named_by,
+    CATALOG_TREES, Inventory, RESTORE_STATE, standby_mark, table_locks_of_changes,
 };
 pub use layout::{EntryList, IndexEntry};
+pub use live_trees::{Listed, LiveTrees, trees_named_by};
 pub use loading::SharedCatalogs;
 pub use locking::Excluded;
 pub use names::{MAX_NAME_BYTES, split_identifiers};

@@ -4,7 +4,8 @@ use std::rc::Rc;
 
 use tidepool_base::{Change, Key, Row, TreeId};
 use tidepool_catalog::{
-    CatalogCache, CatalogSession, Errand, Grantable, ObjectId, Table, collect_garbage, standby_mark,
+    CatalogCache, CatalogSession, Errand, Grantable, ObjectId, Table, collect_garbage,
+    garbage_entry, standby_mark,
 };
 use tidepool_txn::{
     Engine, EngineError, Isolation, MemoryEngine, Premise, RowKey, Transaction, Write,
@@ -106,4 +107,16 @@ async fn a_standby_sweeps_no_intents_until_it_is_promoted() {
         collect_garbage(&engine).await.unwrap();
         assert_eq!(errand().read(note.clone(), None).await.unwrap().is_some(), stays);
     }
+}
+
+#[tokio::test]
+async fn a_tables_tree_is_not_freed_though_it_is_listed() {
+    let Load { engine, session, transaction, table } = Load::start(MemoryEngine::new()).await;
+    session.commit(&transaction).await.unwrap();
+    let (errand, row) = (|| Errand::begin(&engine).unwrap(), garbage_entry(table.tree));
+    let listing = Write { row: row.clone(), change: Change::Put(Row::new()), claim: Premise::Any };
+    errand().commit(vec![listing]).await.unwrap();
+    assert_eq!(collect_garbage(&engine).await, Ok(0));
+    assert!(!is_freed(&engine, table.tree).await);
+    assert_eq!(errand().read(row, None).await, Ok(None));
 }

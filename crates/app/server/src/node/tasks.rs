@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use tidepool_base::{Incarnation, Key, KeyRange, Moment, RowBatch, TreeId};
-use tidepool_catalog::{Errand, inventory};
+use tidepool_catalog::{Errand, Inventory};
 use tidepool_net::Link;
 use tidepool_node::LiveShard;
 use tidepool_pgwire::Worker;
@@ -48,12 +48,7 @@ pub(super) async fn perform(
     let tasks = Tasks { process, engine, me };
     match task {
         Task::Inventory => {
-            let listing = async {
-                let errand = tasks.begin()?;
-                let snapshot = errand.snapshot().await?;
-                Ok((snapshot, inventory(&errand, snapshot).await?))
-            };
-            reply_in_time(link, listing).await;
+            reply_in_time(link, async { Ok(Inventory::take(&tasks.begin()?).await?) }).await
         }
         Task::Scan(tree, range) => reply_in_time(link, tasks.scan(tree, range)).await,
         Task::LastKey(tree, range) => reply(link, tasks.last_key(tree, range).await).await,

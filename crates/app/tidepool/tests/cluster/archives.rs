@@ -26,7 +26,7 @@ pub fn stop(tool: Background) {
     tool.finish();
 }
 
-fn operator_of(cluster: &Cluster) -> Operator {
+pub fn operator_of(cluster: &Cluster) -> Operator {
     let stores = cluster.manifest().shape.store_addresses().split(',').map(String::from).collect();
     let secret_file = cluster.dir().join("secret");
     Operator::new(ClusterOptions::new(stores, secret_file)).unwrap()
@@ -377,7 +377,7 @@ fn a_piece_ends_among_leaves_that_show_nothing() {
 
     let operator = operator_of(&cluster);
     let piece = tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let (_, trees) = operator.inventory().await.unwrap();
+        let trees = operator.inventory().await.unwrap().names;
         let (tree, _) = trees.into_iter().find(|(_, name)| name == "events").unwrap();
         operator.scan(tree, KeyRange::default()).await.unwrap().unwrap()
     });

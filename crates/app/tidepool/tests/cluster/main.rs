@@ -41,6 +41,7 @@ mod last_release;
 mod leftovers;
 mod links;
 mod lists_of_stores;
+mod live_trees;
 mod meanings;
 mod migrations;
 mod monitoring;

@@ -1,5 +1,6 @@
 use std::io::ErrorKind;
 
+use tidepool_base::TreeId;
 use tidepool_server::ServerError;
 
 #[derive(Debug, thiserror::Error)]
@@ -49,6 +50,13 @@ pub enum Error {
     NoBackup(String),
     #[error("the backup is incomplete: {0} is missing")]
     Missing(String),
+    #[error("the backup is incomplete: {series} lacks rows of {name}")]
+    LacksTree { series: String, name: String },
+    #[error(
+        "the cluster has lost the pages of {name}, so no backup would be complete. Drop that, and \
+         get its rows from an earlier backup"
+    )]
+    LostTree { tree: TreeId, name: String },
     #[error("{file} cannot be read: {source}")]
     Unreadable { file: String, source: object_store::Error },
     #[error("the backup is damaged: {file} {problem}")]
@@ -112,6 +120,10 @@ pub enum Error {
 }
 
 impl Error {
+    pub(crate) fn of_catalog(cause: impl ToString) -> Error {
+        Error::Catalog(cause.to_string())
+    }
+
     /// Whether the archive answered, and its other files may well be readable.
     pub(crate) fn is_of_one_file(&self) -> bool {
         self.is_loss()

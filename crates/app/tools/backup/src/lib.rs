@@ -4,6 +4,7 @@ mod archive;
 mod audit;
 mod changes;
 mod commits;
+mod coverage;
 mod envelope;
 mod error;
 mod history;
@@ -20,7 +21,6 @@ mod take;
 mod target;
 #[cfg(test)]
 mod tests;
-mod trees;
 mod turns;
 mod uplink;
 

@@ -8,17 +8,17 @@ use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Change, Incarnation, Timestamp, TreeId};
 use tidepool_btree::{Blueprint, Outline};
-use tidepool_catalog::{CATALOG_TREES, GARBAGE, RESTORE_STATE};
+use tidepool_catalog::{CATALOG_TREES, GARBAGE, LiveTrees, RESTORE_STATE, trees_named_by};
 use tidepool_server::{Piece, progress_bar};
 use tidepool_txn::RowKey;
 
 use crate::archive::{Archive, File, Manifest, Moment, Segment, Series};
 use crate::changes::Changes;
+use crate::coverage::Coverage;
 use crate::history::{self, History};
 use crate::large::Outcomes;
 use crate::pages::Blueprints;
 use crate::survey::Survey;
-use crate::trees::Trees;
 use crate::{Error, cores, jobs_for, moments, survey};
 
 const SEGMENTS_READ_AHEAD: usize = 4;
@@ -83,13 +83,12 @@ pub(crate) struct Plan {
     pub newest_incarnation: Incarnation,
     /// As they are at the goal.
     pub catalog: Changes,
-    pub trees: Trees,
+    pub trees: LiveTrees,
     /// Of the trees that are written early, and that have rows in the base.
     pub blueprints: Arc<Blueprints>,
     /// Of the large transactions that have ended by the goal.
     pub outcomes: Arc<Outcomes>,
-    /// The snapshot of each piece, by its first key.
-    snapshots: BTreeMap<RowKey, Timestamp>,
+    coverage: Coverage,
     history: History,
 }
 
@@ -101,7 +100,7 @@ impl Plan {
         let plan = Plan::check(archive, Goal::choose(archive, surveys, wish).await?).await?;
         let (Goal { series, through, .. }, history) = (&plan.goal, &plan.history);
         // A base that an earlier release took has no notes to go by.
-        let has_notes = plan.snapshots.keys().any(|piece| piece.tree == RESTORE_STATE);
+        let has_notes = plan.coverage.has_piece_of(RESTORE_STATE);
         let mut earlier = notes.into_iter().filter(|it| it.note.committed <= *through && has_notes);
         match earlier.find(|note| !history.has(note)) {
             Some(note) => Err(Error::Forked(note.series, series.clone())),
@@ -110,7 +109,7 @@ impl Plan {
     }
 
     pub async fn check(archive: &Archive, goal: Goal) -> Result<Plan, Error> {
-        let (series, (newest_incarnation, catalog, trees, blueprints, snapshots, history)) =
+        let (series, (newest_incarnation, catalog, trees, blueprints, coverage, history)) =
             (archive.series(goal.series.clone()), Default::default());
         let mut plan = Plan {
             series,
@@ -119,20 +118,21 @@ impl Plan {
             catalog,
             trees,
             blueprints,
-            snapshots,
+            coverage,
             history,
             outcomes: Arc::default(),
         };
         let (progress, mut catalog) = (plan.progress("Checking"), Changes::default());
 
-        let (mut snapshots, mut outlines) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+        let (mut coverage, mut outlines) = (Coverage::default(), BTreeMap::<_, Vec<_>>::new());
         let Manifest { base, row_files, .. } = plan.goal.manifest;
         let read = |number| plan.series.read_with(File::Rows { base, number }, outline);
         let files = stream::iter(0..row_files).map(read);
         let mut files = files.buffer_unordered(jobs_for(cores(), None));
         while let Some(pieces) = files.try_next().await? {
-            for (Piece { tree, start, snapshot, rows, .. }, outline) in pieces {
-                snapshots.insert(RowKey { tree, key: start }, snapshot);
+            for (piece, outline) in pieces {
+                coverage.add(&piece)?;
+                let Piece { tree, rows, .. } = piece;
                 outlines.entry(tree).or_default().extend(outline);
                 let put = |(key, row): (&[u8], &[u8])| {
                     (RowKey { tree, key: key.into() }, Change::Put(row.into()))
@@ -142,7 +142,7 @@ impl Plan {
             progress.inc(1);
         }
         drop(files);
-        plan.snapshots = snapshots;
+        plan.coverage = coverage;
         let mut outcomes = Outcomes::default();
         // Any that is not older than all pieces is in the log too.
         catalog
@@ -163,6 +163,7 @@ impl Plan {
                 segment.writes.iter().filter(|it| it.0 <= plan.goal.through)
             {
                 outcomes.follow(*timestamp, row, change);
+                plan.coverage.follow(*timestamp, row);
             }
             for (row, change) in plan.writes(number, segment).filter(|it| is_catalog(it.0.tree)) {
                 match change {
@@ -178,7 +179,11 @@ impl Plan {
         drop(segments);
         progress.abandon();
 
-        plan.trees.follow(catalog.by_key.iter())?;
+        plan.trees.follow(catalog.by_key.iter()).map_err(Error::of_catalog)?;
+        if let Some(tree) = plan.coverage.unfinished().find(|&tree| plan.trees.is_named(tree)) {
+            let name = name_in(&catalog, tree).unwrap_or("the catalog".into());
+            return Err(Error::LacksTree { series: plan.series.name, name });
+        }
         for (row, change) in catalog.by_key.iter().filter(|it| history::is_note(it.0)) {
             if let Change::Put(note) = change {
                 plan.history.add(&row.key, note);
@@ -214,8 +219,12 @@ impl Plan {
     }
 
     /// In order, with their numbers.
-    pub fn segments(&self) -> impl Stream<Item = Result<(u64, Segment), Error>> {
-        let read = async |number| Ok((number, self.series.segment(number).await?));
+    pub fn segments(&self) -> impl Stream<Item = Result<(u64, Segment), Error>> + use<> {
+        let series = self.series.clone();
+        let read = move |number| {
+            let series = series.clone();
+            async move { Ok((number, series.segment(number).await?)) }
+        };
         stream::iter(self.goal.manifest.base..=self.goal.last_segment)
             .map(read)
             .buffered(SEGMENTS_READ_AHEAD)
@@ -227,14 +236,19 @@ impl Plan {
         segment.writes.into_iter().filter(|it| it.0 <= self.goal.through).filter_map(
             move |(logged, row, change)| {
                 let (timestamp, change) = self.outcomes.decode(logged, change)?;
-                let is_seen = || {
-                    let piece = self.snapshots.range(..=&row).next_back();
-                    piece.is_some_and(|(start, &at)| start.tree == row.tree && timestamp <= at)
-                };
-                (!(may_be_seen && is_seen())).then_some((row, change))
+                let is_seen = may_be_seen && self.coverage.has_seen(timestamp, &row);
+                (!is_seen).then_some((row, change))
             },
         )
     }
+}
+
+fn name_in(catalog: &Changes, tree: TreeId) -> Option<String> {
+    let named = catalog.by_key.iter().filter_map(|(at, change)| match change {
+        Change::Put(row) => trees_named_by(at.tree, &at.key, row).ok(),
+        Change::Delete | Change::Edit(_) => None,
+    });
+    named.flatten().find(|it| it.0 == tree).map(|(_, name)| name)
 }
 
 fn is_catalog(tree: TreeId) -> bool {

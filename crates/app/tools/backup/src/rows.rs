@@ -37,6 +37,8 @@ struct Copying<'a> {
     window: Window,
     names: BTreeMap<TreeId, String>,
     untaken: RefCell<VecDeque<(TreeId, KeyRange)>>,
+    /// The trees that were found freed.
+    dropped: RefCell<Vec<TreeId>>,
     jobs: usize,
     busy_jobs: Cell<usize>,
     files: Cell<u64>,
@@ -52,7 +54,7 @@ pub(crate) async fn copy(
 ) -> Result<CopiedRows, Error> {
     // A read does not wait for intents that are on their way to its page. By now, those from before the log have arrived.
     persist(async || Ok(operator.mark().await?)).await?;
-    let (_, mut names) = persist(async || Ok(operator.inventory().await?)).await?;
+    let mut names = persist(async || Ok(operator.inventory().await?)).await?.names;
     let whole = names.keys().map(|&tree| (tree, KeyRange::default()));
     let untaken = RefCell::new(whole.chain([(RESTORE_STATE, history::range())]).collect());
     names.insert(RESTORE_STATE, "the notes of backups".into());
@@ -64,6 +66,7 @@ pub(crate) async fn copy(
         window: Window::new(),
         untaken,
         names,
+        dropped: RefCell::default(),
         jobs,
         busy_jobs: Cell::new(0),
         files: Cell::new(0),
@@ -71,9 +74,20 @@ pub(crate) async fn copy(
     };
     try_join_all((0..jobs).map(|_| copying.work())).await?;
     copying.progress.abandon_with_message("done");
+    expect_unnamed(operator, &copying.dropped.take()).await?;
     // A tree that was dropped meanwhile may have been read in part. By now no catalog names it.
     let newest_snapshot = persist(async || Ok(operator.snapshot().await?)).await?;
     Ok(CopiedRows { files: copying.files.get(), newest_snapshot })
+}
+
+/// Fails if the cluster still needs one of some trees that it has freed.
+pub(crate) async fn expect_unnamed(operator: &Operator, freed: &[TreeId]) -> Result<(), Error> {
+    if freed.is_empty() {
+        return Ok(());
+    }
+    let present = persist(async || Ok(operator.inventory().await?)).await?;
+    let loss = |&tree| Some(Error::LostTree { tree, name: present.published_name(tree)?.into() });
+    freed.iter().find_map(loss).map_or(Ok(()), Err)
 }
 
 impl Copying<'_> {
@@ -109,7 +123,10 @@ impl Copying<'_> {
                 let scanning = tokio::spawn(async move { operator.scan(tree, range).await });
                 Ok(scanning.await.expect("it does not panic")?)
             });
-            let Some(piece) = scanned.await? else { return Ok(()) };
+            let Some(piece) = scanned.await? else {
+                self.dropped.borrow_mut().push(tree);
+                return Ok(());
+            };
             let (bytes, next) = (piece.rows.size_bytes(), piece.next.clone());
             self.progress.inc(bytes as u64);
             pieces.push(piece);

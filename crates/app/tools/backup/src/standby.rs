@@ -8,17 +8,15 @@ use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use tidepool_base::{Change, KeyRange, TreeId};
-use tidepool_catalog::{OBJECTS, standby_mark};
+use tidepool_base::{Change, KeyRange};
+use tidepool_catalog::{LiveTrees, standby_mark};
 use tidepool_server::{ClusterOptions, Milestone, Turn};
-use tidepool_txn::RowKey;
 use tokio::time::{Instant, sleep};
 
 use crate::archive::{Archive, File, KeyOptions, Series, aside};
 use crate::plan::Wish;
 use crate::survey::Survey;
 use crate::target::{Position, Stage, State, Target};
-use crate::trees::Trees;
 use crate::turns::{Cursor, Schedule, TURNS_AT_ONCE, garbage};
 use crate::{Error, restore, survey};
 
@@ -137,15 +135,12 @@ async fn take_over(target: &Target, archive: Option<&Archive>) -> Result<Promote
     }
 }
 
-async fn trees_at(target: &Target, position: &Position) -> Result<Trees, Error> {
-    let (mut rows, mut trees) = (Vec::new(), Trees::default());
-    for tree in [OBJECTS, TreeId::SPILLS] {
-        let put = |(key, row): (&[u8], &[u8])| {
-            (RowKey { tree, key: key.into() }, Change::Put(row.into()))
-        };
-        rows.extend(target.read(tree, KeyRange::default()).await?.iter().map(put));
+async fn trees_at(target: &Target, position: &Position) -> Result<LiveTrees, Error> {
+    let mut trees = LiveTrees::default();
+    for source in LiveTrees::SOURCES {
+        let rows = target.read(source, KeyRange::default()).await?;
+        trees.add(source, &rows).map_err(Error::of_catalog)?;
     }
-    trees.follow(rows.iter().map(|(row, change)| (row, change)))?;
     trees.listed.clone_from(&position.listed);
     Ok(trees)
 }

@@ -10,7 +10,7 @@ use tidepool_base::{ClusterId, Timestamp};
 use tidepool_catalog::RESTORE_STATE;
 use tidepool_server::{ClusterOptions, Milestone, Operator};
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::archive::{Archive, File, KeyOptions, Manifest, Moment, Origin, Series};
 use crate::audit::Audit;
@@ -30,6 +30,7 @@ const BUSY_SEGMENT_BYTES: usize = 8 << 20;
 const ARCHIVE_PATIENCE: Duration = Duration::from_secs(5);
 /// A large bucket takes long to list, and the next run must come before the holds lapse.
 const LAST_AUDIT_PATIENCE: Duration = Duration::from_secs(2);
+const LOST_TREE_PAUSE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, clap::Args)]
 pub struct BackupOptions {
@@ -364,6 +365,7 @@ impl Run<'_> {
     /// With `--follow`, it never returns but for an error.
     async fn take_bases(&self) -> Result<(), Error> {
         let (mut archived, mut newest) = (self.archived.subscribe(), self.newest.subscribe());
+        let mut last_tried = None;
         loop {
             let last = *newest.borrow();
             if let Some(Manifest { began, .. }) = last {
@@ -375,11 +377,22 @@ impl Run<'_> {
                     .ok();
             }
             // An earlier run may have left the rows of a base at the segment where it stopped.
-            let is_fresh = |it: &Archived| it.segments == 0 || it.time.is_some();
+            let is_fresh = |it: &Archived| {
+                (it.segments == 0 || it.time.is_some()) && Some(it.segments) > last_tried
+            };
             let start = *archived.wait_for(is_fresh).await.expect("the sender is here");
+            last_tried = Some(start.segments);
             let time = match self.take_base(start).await {
                 Err(error) if error.is_loss() && self.options.follow => {
                     tracing::error!(%error, "the place has lost a part of the new rows, so they are read again");
+                    continue;
+                }
+                // The log is archived meanwhile, so an earlier base stays of use.
+                Err(Error::LostTree { tree, .. }) if self.options.follow => {
+                    while let Err(error) = rows::expect_unnamed(self.operator, &[tree]).await {
+                        tracing::error!(%error, "the rows cannot be read");
+                        sleep(LOST_TREE_PAUSE).await;
+                    }
                     continue;
                 }
                 time => time?,

@@ -7,13 +7,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Change, Incarnation, Key, KeyRange, Row, RowBatch, Timestamp, TreeId};
-use tidepool_catalog::{CATALOG_TREES, RESTORE_STATE};
+use tidepool_catalog::{CATALOG_TREES, Listed, RESTORE_STATE};
 use tidepool_server::{ClusterOptions, Operator, Piece, StoreLinks, Turn};
 use tidepool_txn::RowKey;
 use tokio::time::{sleep, timeout};
 
 use crate::plan::Goal;
-use crate::trees::Listed;
 use crate::{Error, persist};
 
 const STATE_KEY: &[u8] = b"state";

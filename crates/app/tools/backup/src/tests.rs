@@ -2,11 +2,13 @@
 
 use jiff::SignedDuration;
 use tempfile::TempDir;
-use tidepool_base::{ClusterId, Incarnation, Timestamp};
+use tidepool_base::{ClusterId, Incarnation, Key, RowBatch, Timestamp, TransactionId, TreeId};
+use tidepool_server::Piece;
+use tidepool_txn::prepared::{Body, Label, Pledge};
 
 use crate::Error;
 use crate::archive::{Archive, File, KeyOptions, Manifest, Moment, Origin, Segment, Series};
-use crate::plan::{Goal, Wish};
+use crate::plan::{Goal, Plan, Wish};
 
 const HOUR: i64 = 3_600_000;
 
@@ -141,4 +143,35 @@ async fn damage_is_in_the_way_only_of_what_needs_the_file() {
     place.damage(&new, "log/0000000003");
     assert!(matches!(place.through(Wish::Latest).await, Err(Error::Damaged { .. })));
     assert_eq!(place.through(Wish::At(time(7010))).await.unwrap(), 7000);
+}
+
+#[tokio::test]
+async fn a_base_that_lacks_any_part_of_a_named_tree_is_refused() {
+    const LOADED: TreeId = TreeId(1 << 30);
+    let piece = |tree, start: &str, next: Option<&str>| {
+        let (start, next) = (start.as_bytes().into(), next.map(|it| Key::from(it.as_bytes())));
+        Piece { tree, start, next, snapshot: Timestamp(500), rows: RowBatch::default() }
+    };
+    let halves = [("", Some("m")), ("m", None)];
+    for (stored, is_whole) in [(0..0, false), (0..1, false), (1..2, false), (0..2, true)] {
+        let prepared = TransactionId { node: Incarnation(1), number: 1 };
+        let pledge = Pledge { prepared, holdings: Default::default() };
+        let label = Label { new_trees: vec![LOADED], ..Label::default() };
+        let mut pieces = vec![piece(TreeId::PREPARED, "", None)];
+        for (at, row) in (Body { pledge, writes: Vec::new() }).record(b"load", label, Vec::new()) {
+            pieces[0].rows.push(&at.key, &row);
+        }
+        pieces.extend(halves[stored].iter().map(|&(start, next)| piece(LOADED, start, next)));
+
+        let place = Place::new();
+        let series = place.series(1, 0);
+        write(&series, 0..1, off_by(0)).await;
+        series.write(&series.seal(File::Rows { base: 0, number: 0 }, pieces).await).await.unwrap();
+        let mut goal = Plan::choose(&place.0, Wish::Latest).await.unwrap().goal;
+        goal.manifest.row_files = 1;
+        match Plan::check(&place.0, goal).await {
+            Ok(_) => assert!(is_whole),
+            Err(error) => assert!(!is_whole && error.to_string().contains("\"load\""), "{error}"),
+        }
+    }
 }

@@ -11,7 +11,7 @@ use std::hash::BuildHasher;
 
 use rustc_hash::FxBuildHasher;
 use tidepool_base::{Change, Row, TreeId};
-use tidepool_catalog::{TRANSACTION_NUMBERS, garbage_entry};
+use tidepool_catalog::{LiveTrees, TRANSACTION_NUMBERS, garbage_entry};
 use tidepool_server::{Overlap, Turn};
 use tidepool_txn::RowKey;
 
@@ -20,7 +20,6 @@ use crate::archive::{File, Segment, Series};
 use crate::changes::{Changes, size_bytes};
 use crate::large::intent_of;
 use crate::target::{Position, Stage, State};
-use crate::trees::Trees;
 
 pub(crate) const TURNS_AT_ONCE: usize = 4;
 const BYTES_PER_TURN: usize = 4 << 20;
@@ -30,7 +29,7 @@ const BYTES_PER_TURN: usize = 4 << 20;
 pub(crate) struct Cursor {
     pub turn: u64,
     pub position: Position,
-    pub trees: Trees,
+    pub trees: LiveTrees,
 }
 
 pub(crate) struct Schedule {
@@ -93,7 +92,8 @@ impl Schedule {
             if changes.added_bytes > 0 && must_wait {
                 it.add_turn(std::mem::take(&mut changes), std::mem::take(&mut dead));
             }
-            dead.extend(it.end.trees.follow(commit.iter().map(|(row, change)| (row, change)))?);
+            let freed = it.end.trees.follow(commit.iter().map(|(row, change)| (row, change)));
+            dead.extend(freed.map_err(Error::of_catalog)?);
             for (row, change) in
                 commit.drain(..).filter(|write| it.end.trees.keeps(&write.0, &write.1))
             {

@@ -11,6 +11,7 @@ use crate::copies::Copies;
 pub(crate) struct Examined {
     /// The newest copy, without its rows. There is none if the tree was dropped, or a fault hides the page.
     pub page: Option<Page>,
+    pub is_dropped: bool,
     pub faults: Vec<String>,
     pub lagging_copies: u64,
 }
@@ -45,7 +46,7 @@ fn examine(number: u64, copies: &[(StoreId, PageCopy)], quorum: usize) -> Examin
         match copy {
             PageCopy::Sent(piece) => sent.push(piece),
             PageCopy::Lost(_) => examined.faults.push(format!("is damaged on store {store}")),
-            PageCopy::Dropped => return examined,
+            PageCopy::Dropped => return Examined { is_dropped: true, ..examined },
             PageCopy::Absent | PageCopy::Held(_) => {}
         }
     }

@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use futures_util::future::{join, join_all};
 use indicatif::ProgressBar;
+use tidepool_base::TreeId;
 use tidepool_catalog::ObjectId;
 use tidepool_server::{ClusterOptions, Operator, ServerError, progress_bar};
 
@@ -35,12 +36,14 @@ pub struct Findings {
     /// Copies that were older than another, as they may be for a moment after any write.
     pub lagging_copies: u64,
     pub problems: Vec<String>,
+    /// The trees that some store has freed.
+    dropped: Vec<TreeId>,
 }
 
 pub async fn check(cluster: ClusterOptions) -> Result<Findings, ServerError> {
     let operator = Operator::new(cluster)?;
     let map = operator.map().await?;
-    let (_, trees) = operator.inventory().await?;
+    let trees = operator.inventory().await?.names;
     let progress = progress_bar("{spinner} {human_pos} pages: {wide_msg}", "pages");
     let (mut findings, mut of_tables) = (Findings::default(), Findings::default());
     let pages = async {
@@ -68,6 +71,13 @@ pub async fn check(cluster: ClusterOptions) -> Result<Findings, ServerError> {
     progress.enable_steady_tick(Duration::from_millis(100));
     join(pages, tables).await.1?;
     progress.finish_and_clear();
+    if !findings.dropped.is_empty() {
+        let present = operator.inventory().await?;
+        let lost = findings.dropped.iter().filter_map(|&tree| present.published_name(tree));
+        let describe =
+            |name| format!("{name}: the stores have freed its pages, though it is in use");
+        findings.problems.extend(lost.map(describe));
+    }
     // Each reader reports a store that fails.
     let mut seen = std::collections::BTreeSet::new();
     findings.problems.retain(|problem| seen.insert(problem.clone()));

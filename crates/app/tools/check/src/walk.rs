@@ -129,11 +129,12 @@ impl<Stores: Copies> Walk<'_, Stores> {
                 .unzip();
         self.findings.problems.extend(problems.into_iter().flatten());
         let mut pages = Vec::new();
-        for (&number, Examined { page, faults, lagging_copies }) in
+        for (&number, Examined { page, is_dropped, faults, lagging_copies }) in
             numbers.iter().zip(all.into_iter().flatten())
         {
             faults.iter().for_each(|fault| _ = self.report(number, fault));
             self.findings.lagging_copies += lagging_copies;
+            self.findings.dropped.extend(is_dropped.then_some(self.tree));
             pages.push(page.ok_or(Stop)?);
         }
         self.findings.pages += pages.len() as u64;

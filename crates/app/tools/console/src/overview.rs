@@ -185,7 +185,7 @@ impl Overview {
         let (operator, (least, share)) = (Operator::new(options.clone()).ok()?, LONG_QUEUE);
         let least = least.max((share * self.waiting.values().sum::<f64>()) as u32);
         let row = operator.longest_queue().await.ok()?.filter(|row| row.waiters >= least)?;
-        let (_, names) = operator.inventory().await.ok()?;
+        let names = operator.inventory().await.ok()?.names;
         let (name, why) = (names.get(&row.tree)?.escape_debug(), row.obstacle.describe());
         Some(format!("a hot row of {name}, for which {} transactions wait: {why}", row.waiters))
     }

@@ -200,10 +200,10 @@ async fn sessions(State(console): State<Arc<Console>>) -> Response {
 }
 
 async fn hot_pages(operator: &Operator) -> Result<Vec<HotPage>, ServerError> {
-    let ((_, names), mut pages) = tokio::try_join!(operator.inventory(), operator.hot_pages())?;
+    let (inventory, mut pages) = tokio::try_join!(operator.inventory(), operator.hot_pages())?;
     pages.sort_by_key(|(_, page)| std::cmp::Reverse(page.operations));
     let shown = pages.into_iter().take(HOT_PAGES_SHOWN).map(|(owner, hot)| HotPage {
-        relation: names.get(&hot.page.tree).cloned().unwrap_or_default(),
+        relation: inventory.names.get(&hot.page.tree).cloned().unwrap_or_default(),
         owner,
         operations: hot.operations,
         writes: hot.writes,
