@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use serde::de::DeserializeOwned;
 use tidepool_base::StoreId;
+use tidepool_membership::State;
 use tidepool_net::{Addresses, Secret};
 use tidepool_store_client::map::FEW_STORES;
 use tidepool_store_client::{COPIES, StoreMap};
@@ -83,7 +84,36 @@ impl StoreBook {
         secret: &Secret,
         most: usize,
     ) -> Result<StoreStatuses, ServerError> {
-        let mut answers = self.ask_until(secret, most, |_| false).await;
+        self.by_store(self.ask_until(secret, most, |_| false).await)
+    }
+
+    /// The newest state of the control plane that any store knows.
+    pub(crate) async fn state(&self, secret: &Secret) -> Result<State, ServerError> {
+        self.newest_state(self.ask_all(secret).await?)
+    }
+
+    /// The same without waiting for a minority of silent stores, so it may be a moment old.
+    pub(crate) async fn recent_state(&self, secret: &Secret) -> Result<State, ServerError> {
+        let is_enough = |answers: &Answers| {
+            let cluster = self.map().cluster;
+            let telling = answers.values().flatten().filter(|status| {
+                cluster.is_some()
+                    && status.control.as_ref().is_some_and(|it| it.state.cluster == cluster)
+            });
+            2 * telling.count() > self.addresses.all().len().min(FEW_STORES)
+        };
+        self.newest_state(self.by_store(self.ask_around(secret, is_enough).await)?)
+    }
+
+    fn newest_state(&self, stores: StoreStatuses) -> Result<State, ServerError> {
+        let states = stores.into_values().filter_map(|it| Some(it.status.ok()?.control?.state));
+        // A tool may wait for so long that another cluster has come to these addresses.
+        let own = self.map().cluster;
+        let states = states.filter(|it| own.zip(it.cluster).is_none_or(|(own, its)| own == its));
+        states.max_by_key(|it| it.revision).ok_or(ServerError::Refused("no store answers".into()))
+    }
+
+    fn by_store(&self, mut answers: Answers) -> Result<StoreStatuses, ServerError> {
         let is_our_fault =
             |it: &Result<_, _>| it.as_ref().is_err_and(ServerError::is_misconfiguration);
         if !answers.values().any(Result::is_ok)

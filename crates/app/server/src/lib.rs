@@ -20,6 +20,7 @@ mod operator;
 mod options;
 mod process;
 mod progress;
+mod roster;
 mod status;
 mod store;
 mod store_links;

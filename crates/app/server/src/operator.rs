@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidepool_base::control::{Member, View};
@@ -22,13 +21,12 @@ use tidepool_txn::RowKey;
 use tokio::time::{Instant, sleep};
 
 use crate::admin::{self, ForNode, ForStore, ask_store};
+use crate::roster::Roster;
 use crate::status::ask_nodes;
 use crate::{ClusterOptions, Milestone, ServerError, cluster_status};
 
 const READ_PATIENCE: Duration = Duration::from_secs(5);
 const TURN_PATIENCE: Duration = Duration::from_secs(20);
-/// How long a list of members is used, so that one which has come back gets its share again.
-const LIST_LIFE: Duration = Duration::from_secs(10);
 /// For what can't simply be tried again.
 const LONG_PATIENCE: Duration = Duration::from_secs(60);
 
@@ -117,19 +115,13 @@ pub struct Witness {
 pub struct Operator {
     options: ClusterOptions,
     secret: Secret,
-    /// The members to ask in turn. One that fails is dropped, and the list is refilled when empty.
-    turns: Mutex<VecDeque<Member>>,
-    listed: Mutex<Instant>,
+    roster: Roster,
 }
 
 impl Operator {
     pub fn new(options: ClusterOptions) -> Result<Operator, ServerError> {
-        Ok(Operator {
-            secret: options.admission()?,
-            options,
-            turns: Mutex::default(),
-            listed: Instant::now().into(),
-        })
+        let secret = options.admission()?;
+        Ok(Operator::with_secret(options, secret))
     }
 
     /// Another of the same cluster.
@@ -138,7 +130,7 @@ impl Operator {
     }
 
     pub(crate) fn with_secret(options: ClusterOptions, secret: Secret) -> Operator {
-        Operator { options, secret, turns: Mutex::default(), listed: Instant::now().into() }
+        Operator { options, secret, roster: Roster::default() }
     }
 
     pub fn options(&self) -> &ClusterOptions {
@@ -208,10 +200,7 @@ impl Operator {
     }
 
     async fn state(&self) -> Result<State, ServerError> {
-        let stores = self.options.book().ask_all(&self.secret).await?;
-        let states = stores.into_values().filter_map(|it| Some(it.status.ok()?.control?.state));
-        let newest = states.max_by_key(|state| state.revision);
-        newest.ok_or(ServerError::Refused("no store answers".into()))
+        self.options.book().state(&self.secret).await
     }
 
     /// Every tree that matters as of a new snapshot, with its name.
@@ -330,7 +319,7 @@ impl Operator {
             // One that has died meanwhile is waited for only a little.
             let awaited = if began.elapsed() < READ_PATIENCE { members_before.max(1) } else { 1 };
             if old.is_empty() && serving >= awaited {
-                *self.turns.lock() = status.view.by_shard().members.into();
+                self.roster.adopt(self.state().await?);
                 return Ok(());
             }
             for member in old {
@@ -341,53 +330,69 @@ impl Operator {
         Err(ServerError::Refused("the nodes did not all join again".into()))
     }
 
-    async fn next_member(&self) -> Result<Member, ServerError> {
-        if self.turns.lock().is_empty() || self.listed.lock().elapsed() > LIST_LIFE {
-            *self.listed.lock() = Instant::now();
-            let members = self.view().await?.members;
-            *self.turns.lock() = members.into();
-        }
-        let mut turns = self.turns.lock();
-        let member = turns.pop_front().ok_or(ServerError::Refused("no node has joined".into()))?;
-        turns.push_back(member.clone());
-        Ok(member)
+    async fn members_in_turn(&self) -> Result<VecDeque<Member>, ServerError> {
+        self.roster.in_turn(self.options.book(), &self.secret).await
     }
 
-    /// A member that fails is not asked again until the list is refilled.
     async fn ask_next<Answer: DeserializeOwned>(
         &self,
         task: Task,
         patience: Duration,
     ) -> Result<Answer, ServerError> {
-        let member = self.next_member().await?;
-        let answer = self.ask(&member, task, patience).await;
-        if answer.is_err() {
-            self.turns.lock().retain(|other| other.incarnation != member.incarnation);
-        }
-        answer
+        self.ask_first(&mut self.members_in_turn().await?, task, patience).await
+    }
+
+    /// A member that fails is taken off both that list and the roster. So are its node's other shards, if it can't be reached.
+    async fn ask_first<Answer: DeserializeOwned>(
+        &self,
+        members: &mut VecDeque<Member>,
+        task: Task,
+        patience: Duration,
+    ) -> Result<Answer, ServerError> {
+        let member = members.pop_front().expect("there is someone to ask");
+        self.ask(&member, task, patience).await.inspect_err(|error| {
+            let has_failed = |other: &Member| match error {
+                ServerError::Unreachable { .. } => other.peer_address == member.peer_address,
+                _ => other.incarnation == member.incarnation,
+            };
+            members.retain(|other| !has_failed(other));
+            self.roster.pass_over(has_failed);
+        })
     }
 
     /// Fails only when every member has.
     async fn ask_any<Answer: DeserializeOwned>(&self, task: Task) -> Result<Answer, ServerError> {
-        let mut rounds = 0;
+        if let Ok(answer) = self.ask_each(&task).await {
+            return Ok(answer);
+        }
+        // The first list may have been stale.
+        self.ask_each(&task).await
+    }
+
+    async fn ask_each<Answer: DeserializeOwned>(&self, task: &Task) -> Result<Answer, ServerError> {
+        let mut members = self.members_in_turn().await?;
         loop {
-            let answer = self.ask_next(task.clone(), READ_PATIENCE).await;
-            rounds += usize::from(answer.is_err() && self.turns.lock().is_empty());
-            // The first list may have been stale.
-            if answer.is_ok() || rounds == 2 {
+            let answer = self.ask_first(&mut members, task.clone(), READ_PATIENCE).await;
+            if answer.is_ok() || members.is_empty() {
                 return answer;
             }
         }
     }
 
+    /// The cluster gives up on a silent node long before `patience` would, and so does this.
     pub(crate) async fn ask<Answer: DeserializeOwned>(
         &self,
         member: &Member,
         task: Task,
         patience: Duration,
     ) -> Result<Answer, ServerError> {
-        let answer: Result<Answer, String> =
-            admin::ask_member(member, &self.secret, task, patience).await?;
+        let answer: Result<Answer, String> = tokio::select! {
+            biased;
+            answer = admin::ask_member(member, &self.secret, task, patience) => answer?,
+            () = self.roster.departure_of(member, self.options.book(), &self.secret) => {
+                Err("it has left the cluster".into())
+            }
+        };
         answer.map_err(|why| ServerError::Refused(format!("{}: {why}", member.name)))
     }
 }

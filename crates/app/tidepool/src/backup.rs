@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::process::ExitCode;
+use std::rc::Rc;
 
 use clap::Args;
 use tidepool_backup::{BackupOptions, PromoteOptions, Promoted, RestoreOptions, StandbyOptions};
@@ -27,7 +28,7 @@ pub struct Backup {
 
 impl Backup {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let (cluster, stop) = (self.cluster.find()?, Cell::new(false));
+        let (cluster, stop) = (self.cluster.find()?, Rc::new(Cell::new(false)));
         let announce = |name: &str, time| println!("Backup {name} is complete, as of {time:.3}.");
         until_stopped(&stop, tidepool_backup::backup(cluster, &self.options, &stop, &announce))
     }
@@ -84,7 +85,7 @@ pub struct Standby {
 
 impl Standby {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let (cluster, stop) = (self.cluster.find()?, Cell::new(false));
+        let (cluster, stop) = (self.cluster.find()?, Rc::new(Cell::new(false)));
         let announce = |time| println!("The standby serves reads, as of {time:.3}.");
         until_stopped(&stop, async {
             match tidepool_backup::standby(cluster, &self.options, &stop, announce).await {

@@ -26,6 +26,7 @@ mod differential;
 mod dumps;
 mod encryption;
 mod feed;
+mod followers;
 mod full_disks;
 mod generated_transactions;
 mod greedy_clients;

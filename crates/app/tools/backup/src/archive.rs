@@ -3,6 +3,8 @@
 use std::collections::HashSet;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::TryStreamExt;
@@ -104,6 +106,7 @@ pub(crate) struct Archive {
     directory: Option<PathBuf>,
     /// Whether a write is tried again for as long as the place is out of reach or out of order.
     pub outlasts_outages: bool,
+    has_taken_a_file: Arc<AtomicBool>,
 }
 
 impl Archive {
@@ -131,6 +134,7 @@ impl Archive {
                 key,
                 directory: Some(place.into()),
                 outlasts_outages: false,
+                has_taken_a_file: Arc::default(),
             });
         };
         for (name, value) in std::env::vars_os() {
@@ -155,6 +159,7 @@ impl Archive {
             key,
             directory: None,
             outlasts_outages: false,
+            has_taken_a_file: Arc::default(),
         })
     }
 
@@ -252,16 +257,21 @@ impl Series {
         let patience = PUT_PATIENCE + Duration::from_secs(seconds as u64);
         loop {
             let outcome = tokio::time::timeout(patience, self.put(file)).await;
-            match outcome.unwrap_or(Err(Error::Silent(patience))) {
-                Err(
-                    error
-                    @ (Error::Silent(_) | Error::Storage(object_store::Error::Generic { .. })),
-                ) if self.archive.outlasts_outages => {
-                    tracing::warn!(%error, "cannot write to the archive; trying again");
-                    tokio::time::sleep(RETRY_PAUSE).await;
-                }
-                outcome => return outcome,
+            let Err(error) = outcome.unwrap_or(Err(Error::Silent(patience))) else {
+                self.archive.has_taken_a_file.store(true, Relaxed);
+                return Ok(());
+            };
+            let may_pass = match error {
+                Error::Silent(_) | Error::Storage(object_store::Error::Generic { .. }) => true,
+                // At the start, a refusal is more likely of a wrong bucket or credential.
+                Error::Storage(_) => self.archive.has_taken_a_file.load(Relaxed),
+                _ => false,
+            };
+            if !(may_pass && self.archive.outlasts_outages) {
+                return Err(error);
             }
+            tracing::warn!(%error, "cannot write to the archive; trying again");
+            tokio::time::sleep(RETRY_PAUSE).await;
         }
     }
 

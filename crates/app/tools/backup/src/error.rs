@@ -134,9 +134,13 @@ impl Error {
         matches!(self, Error::Damaged { .. } | Error::Missing(_))
     }
 
-    /// Whether the same read may succeed later, as when the network or a credential is back.
+    /// Whether the same step may succeed later, as when the network or a credential is back.
     pub(crate) fn may_pass(&self) -> bool {
-        matches!(self, Error::Storage(_) | Error::Unreadable { .. })
+        match self {
+            Error::Cluster(_) | Error::Storage(_) | Error::Unreadable { .. } => true,
+            Error::Interrupted(cause) => cause.may_pass(),
+            _ => false,
+        }
     }
 
     /// Tells a refusal of this file, such as cold storage gives, from a failure of the whole place.

@@ -73,7 +73,7 @@ impl<'a> Notes<'a> {
 
     /// Says whether it is known to have committed. A backup must go on when the cluster takes none.
     pub async fn write(&self) -> bool {
-        let writing = async {
+        let write = async || {
             let number = self.operator.snapshot().await?.0;
             let turn = Turn {
                 overlap: Default::default(),
@@ -86,6 +86,8 @@ impl<'a> Notes<'a> {
             self.last.update(|last| last.max(Some(Note { number: number as i64, committed })));
             Ok::<_, Error>(())
         };
+        // The first try may have met a recovery, and a note that is only owed puts the place at risk.
+        let writing = async { if write().await.is_ok() { Ok(()) } else { write().await } };
         let outcome = tokio::time::timeout(PATIENCE, writing).await;
         if let Ok(Err(error)) = &outcome {
             tracing::debug!(%error, "the cluster took no note of the backup");

@@ -21,6 +21,8 @@ use crate::survey::Survey;
 const INTERVAL: Duration = Duration::from_millis(20);
 /// After this long without an answer, the next node is asked too.
 const PATIENCE: Duration = Duration::from_millis(50);
+/// Each takes a connection, for as long as the cluster is silent.
+const MOST_UNANSWERED: usize = 64;
 /// The longest that the last snapshot before a time may be before it.
 const TOLERANCE: SignedDuration = SignedDuration::from_millis(500);
 /// A clock that shows a time this soon after another has passed that one, and not leapt over it.
@@ -39,6 +41,9 @@ pub(crate) async fn note(operator: &Operator, moments: &RefCell<Vec<Moment>>) {
             }
         });
         _ = tokio::join!(timeout(PATIENCE, asking.by_ref().count()), sleep(INTERVAL));
+        if asking.len() == MOST_UNANSWERED {
+            asking.next().await;
+        }
     }
 }
 

@@ -14,11 +14,12 @@ use tidepool_btree::{Blueprint, FIRST_LEAF, Page, ROOT};
 use tidepool_catalog::{GARBAGE, listed_tree};
 use tidepool_server::{Piece, StoreLinks};
 
+use crate::Error;
 use crate::archive::{File, aside};
 use crate::large::Outcomes;
+use crate::patience::USUAL_PATIENCE;
 use crate::plan::Plan;
 use crate::target::{Lane, Target};
-use crate::{Error, PATIENCE};
 
 pub(crate) type Blueprints = BTreeMap<TreeId, Blueprint>;
 type Images = Vec<(PageId, bytes::Bytes)>;
@@ -102,7 +103,8 @@ async fn expect_no_other_writer(
         }
     }
     for _ in 0..2 * blueprints.len() {
-        let StorageEvent::PageRead { page, stored } = stores.next_event(PATIENCE).await? else {
+        let StorageEvent::PageRead { page, stored } = stores.next_event(USUAL_PATIENCE).await?
+        else {
             unreachable!("only reads were asked for")
         };
         let is_ours = match stored {

@@ -12,6 +12,7 @@ use tidepool_txn::prepared::Heading;
 
 use crate::archive::{Archive, KeyOptions};
 use crate::changes::{Changes, parts};
+use crate::patience::Patience;
 use crate::plan::{Goal, Plan, Wish};
 use crate::target::{Lane, Position, Stage, State, Target};
 use crate::{Error, cores, jobs_for, pages};
@@ -54,7 +55,7 @@ pub async fn restore(
         on_restored(&goal.series, goal.time);
         return Ok(());
     };
-    let target = Target::open(cluster).await?;
+    let target = Target::open(cluster, Patience::default()).await?;
     match fill(&target, &archive, wish, options.jobs).await? {
         Stage::Restored { goal, is_reported: false } if goal.wish() == wish => {
             on_restored(&goal.series, goal.time);

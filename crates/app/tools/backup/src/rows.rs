@@ -18,8 +18,10 @@ use tokio::time::{Instant, sleep};
 
 use crate::archive::{File, Series};
 use crate::pace::Pace;
+use crate::patience::Patience;
+use crate::target::Target;
 use crate::uplink::Window;
-use crate::{Error, history, persist};
+use crate::{Error, history};
 
 const ROW_FILE_BYTES: usize = 8 << 20;
 const IDLE_POLL: Duration = Duration::from_millis(5);
@@ -31,6 +33,7 @@ pub(crate) struct CopiedRows {
 
 struct Copying<'a> {
     operator: &'a Arc<Operator>,
+    patience: &'a Patience,
     series: &'a Series,
     base: u64,
     pace: &'a Pace,
@@ -46,20 +49,22 @@ struct Copying<'a> {
 }
 
 pub(crate) async fn copy(
-    operator: &Arc<Operator>,
+    source: &Target,
     series: &Series,
     base: u64,
     jobs: usize,
     pace: &Pace,
 ) -> Result<CopiedRows, Error> {
+    let Target { operator, patience } = source;
     // A read does not wait for intents that are on their way to its page. By now, those from before the log have arrived.
-    persist(async || Ok(operator.mark().await?)).await?;
-    let mut names = persist(async || Ok(operator.inventory().await?)).await?.names;
+    patience.persist(async || Ok(operator.mark().await?)).await?;
+    let mut names = patience.persist(async || Ok(operator.inventory().await?)).await?.names;
     let whole = names.keys().map(|&tree| (tree, KeyRange::default()));
     let untaken = RefCell::new(whole.chain([(RESTORE_STATE, history::range())]).collect());
     names.insert(RESTORE_STATE, "the notes of backups".into());
     let copying = Copying {
         operator,
+        patience,
         series,
         base,
         pace,
@@ -74,18 +79,19 @@ pub(crate) async fn copy(
     };
     try_join_all((0..jobs).map(|_| copying.work())).await?;
     copying.progress.abandon_with_message("done");
-    expect_unnamed(operator, &copying.dropped.take()).await?;
+    expect_unnamed(source, &copying.dropped.take()).await?;
     // A tree that was dropped meanwhile may have been read in part. By now no catalog names it.
-    let newest_snapshot = persist(async || Ok(operator.snapshot().await?)).await?;
+    let newest_snapshot = patience.persist(async || Ok(operator.snapshot().await?)).await?;
     Ok(CopiedRows { files: copying.files.get(), newest_snapshot })
 }
 
 /// Fails if the cluster still needs one of some trees that it has freed.
-pub(crate) async fn expect_unnamed(operator: &Operator, freed: &[TreeId]) -> Result<(), Error> {
+pub(crate) async fn expect_unnamed(source: &Target, freed: &[TreeId]) -> Result<(), Error> {
     if freed.is_empty() {
         return Ok(());
     }
-    let present = persist(async || Ok(operator.inventory().await?)).await?;
+    let Target { operator, patience } = source;
+    let present = patience.persist(async || Ok(operator.inventory().await?)).await?;
     let loss = |&tree| Some(Error::LostTree { tree, name: present.published_name(tree)?.into() });
     freed.iter().find_map(loss).map_or(Ok(()), Err)
 }
@@ -118,7 +124,7 @@ impl Copying<'_> {
         loop {
             let began = Instant::now();
             // Receiving and decrypting the pieces of all jobs is too much for one thread.
-            let scanned = persist(async || {
+            let scanned = self.patience.persist(async || {
                 let (operator, range) = (Arc::clone(self.operator), range.clone());
                 let scanning = tokio::spawn(async move { operator.scan(tree, range).await });
                 Ok(scanning.await.expect("it does not panic")?)
@@ -146,8 +152,10 @@ impl Copying<'_> {
 
     async fn share(&self, tree: TreeId, range: &mut KeyRange) -> Result<(), Error> {
         if self.busy_jobs.get() + self.untaken.borrow().len() < self.jobs {
-            let last =
-                persist(async || Ok(self.operator.last_key(tree, range.clone()).await?)).await?;
+            let last = self
+                .patience
+                .persist(async || Ok(self.operator.last_key(tree, range.clone()).await?))
+                .await?;
             if let Some(start) = last.and_then(|last| midway(&range.start, &last)) {
                 let end = range.end.replace(start.clone());
                 self.untaken.borrow_mut().push_back((tree, KeyRange { start, end }));

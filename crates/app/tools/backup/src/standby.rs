@@ -5,6 +5,7 @@
 
 use std::cell::Cell;
 use std::num::NonZeroUsize;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
@@ -13,7 +14,8 @@ use tidepool_catalog::{LiveTrees, standby_mark};
 use tidepool_server::{ClusterOptions, Milestone, Turn};
 use tokio::time::{Instant, sleep};
 
-use crate::archive::{Archive, File, KeyOptions, Series, aside};
+use crate::archive::{Archive, File, KeyOptions, RETRY_PAUSE, Series, aside};
+use crate::patience::Patience;
 use crate::plan::Wish;
 use crate::survey::Survey;
 use crate::target::{Position, Stage, State, Target};
@@ -60,12 +62,20 @@ pub struct Promoted {
 pub async fn standby(
     cluster: ClusterOptions,
     options: &StandbyOptions,
-    stop: &Cell<bool>,
+    stop: &Rc<Cell<bool>>,
     on_serving: impl FnOnce(jiff::Timestamp),
 ) -> Result<(), Error> {
-    let (target, archive) =
-        (Target::open(cluster).await?, Archive::open(&options.from, &options.key, false)?);
-    restore::fill(&target, &archive, Wish::Standby, options.jobs).await?;
+    let target = Target::open(cluster, Patience::until(stop)).await?;
+    let archive = Archive::open(&options.from, &options.key, false)?;
+    while let Err(error) = restore::fill(&target, &archive, Wish::Standby, options.jobs).await {
+        // Until the copy has begun, the options are more likely wrong than anything briefly down.
+        if !error.may_pass() || stop.get() || target.state().await?.is_none() {
+            return Err(error);
+        }
+        let cause = std::error::Error::source(&error).map(ToString::to_string);
+        tracing::error!(%error, cause, "the first copy is held up; trying again");
+        sleep(RETRY_PAUSE).await;
+    }
     let mut follower = match Follower::load(&target, &archive).await {
         Err(Error::NoStandby) => return Err(Error::NotEmpty),
         follower => follower?,
@@ -86,8 +96,9 @@ pub async fn standby(
                 heard = Instant::now();
             }
             Err(error) if error.may_pass() => {
-                tracing::warn!(%error, "cannot read the archive");
-                sleep(10 * POLL).await;
+                let stands_at = follower.at.position.time;
+                tracing::warn!(%error, %stands_at, "cannot follow the archive");
+                sleep(RETRY_PAUSE).await;
             }
             Err(error) => return Err(error),
         }
@@ -97,7 +108,7 @@ pub async fn standby(
 
 /// Can be run again if it is interrupted, and then says the same.
 pub async fn promote(cluster: ClusterOptions, options: &PromoteOptions) -> Result<Promoted, Error> {
-    let target = Target::open(cluster).await?;
+    let target = Target::open(cluster, Patience::default()).await?;
     let archive =
         options.from.as_ref().map(|from| Archive::open(from, &options.key, false)).transpose()?;
     target.overriding_readers(POLL, take_over(&target, archive.as_ref())).await

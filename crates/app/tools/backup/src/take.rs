@@ -3,7 +3,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::rc::Rc;
 use std::time::Duration;
 
 use tidepool_base::{ClusterId, Timestamp};
@@ -12,15 +12,16 @@ use tidepool_server::{ClusterOptions, Milestone, Operator};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::archive::{Archive, File, KeyOptions, Manifest, Moment, Origin, Series};
+use crate::archive::{Archive, File, KeyOptions, Manifest, Moment, Origin, RETRY_PAUSE, Series};
 use crate::audit::Audit;
 use crate::commits::Commits;
 use crate::history::{self, History, Note, Notes};
 use crate::pace::Pace;
+use crate::patience::Patience;
 use crate::survey::Survey;
 use crate::target::{Stage, Target};
 use crate::uplink::{Backlog, Unstored};
-use crate::{Error, jobs_for, moments, persist, rows, survey};
+use crate::{Error, jobs_for, moments, rows, survey};
 
 const SEGMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// After a segment this big, the next follows at once.
@@ -76,6 +77,7 @@ struct Archived {
 /// Where a run takes up a series.
 struct Start<'a> {
     series: Series,
+    manifests: Vec<Manifest>,
     segments: u64,
     commits: Commits<'a>,
     note: Option<Note>,
@@ -83,7 +85,7 @@ struct Start<'a> {
 
 /// The work on one series.
 struct Run<'a> {
-    operator: &'a Arc<Operator>,
+    source: &'a Target,
     options: &'a BackupOptions,
     series: Series,
     /// Of its complete bases, but for those that have been found broken.
@@ -104,35 +106,24 @@ struct Run<'a> {
 pub async fn backup(
     cluster: ClusterOptions,
     options: &BackupOptions,
-    stop: &Cell<bool>,
+    stop: &Rc<Cell<bool>>,
     on_restorable: &dyn Fn(&str, jiff::Timestamp),
 ) -> Result<(), Error> {
     let mut archive = Archive::open(&options.to, &options.key, true)?;
     archive.outlasts_outages = options.follow;
-    let source = Target::open(cluster.clone()).await?;
-    let operator = &Arc::new(Operator::new(cluster)?);
-    let cluster = check_source(&source, &archive).await?;
-    let mut earlier =
-        if options.follow { find_earlier_run(operator, &archive).await? } else { None };
+    let patience = if options.follow { Patience::until(stop) } else { Patience::default() };
+    let source = &Target::open(cluster, patience).await?;
+    let operator = &*source.operator;
+    check_source(source, &archive).await?;
+    let earlier = if options.follow { find_earlier_run(operator, &archive).await? } else { None };
+    let mut start = match earlier {
+        Some(earlier) => earlier,
+        None => start_series(source, &archive).await?,
+    };
     loop {
-        let Start { series, segments, mut commits, note } = match earlier.take() {
-            Some(earlier) => earlier,
-            None => {
-                check_history(&source, &archive).await?;
-                let mut commits = persist(async || Ok(Commits::hold(operator).await?)).await?;
-                commits.archived = persist(async || Ok(operator.snapshot().await?)).await?;
-                // A restore that begins after this shows in the log.
-                if let Err(error) = check_source(&source, &archive).await {
-                    commits.release().await;
-                    return Err(error);
-                }
-                let series = archive.new_series(Origin { cluster, start: commits.archived });
-                Start { series, segments: 0, commits, note: None }
-            }
-        };
-        let manifests = series.manifests().await?.0;
+        let Start { series, manifests, segments, mut commits, note } = start;
         let run = Run {
-            operator,
+            source,
             options,
             newest: watch::Sender::new(manifests.last().copied()),
             manifests: RefCell::new(manifests),
@@ -169,7 +160,30 @@ pub async fn backup(
             }
             outcome => return outcome,
         }
+        start = loop {
+            match start_series(source, &archive).await {
+                Err(error) if error.may_pass() && !stop.get() => {
+                    tracing::error!(%error, "cannot start a new series; trying again");
+                    sleep(RETRY_PAUSE).await;
+                }
+                start => break start?,
+            }
+        };
     }
+}
+
+async fn start_series<'a>(source: &'a Target, archive: &Archive) -> Result<Start<'a>, Error> {
+    let Target { operator, patience } = source;
+    check_history(source, archive).await?;
+    let mut commits = patience.persist(async || Ok(Commits::hold(operator).await?)).await?;
+    commits.archived = patience.persist(async || Ok(operator.snapshot().await?)).await?;
+    // A restore that begins after this shows in the log.
+    let cluster = check_source(source, archive).await;
+    if cluster.is_err() {
+        commits.release().await;
+    }
+    let series = archive.new_series(Origin { cluster: cluster?, start: commits.archived });
+    Ok(Start { series, manifests: Vec::new(), segments: 0, commits, note: None })
 }
 
 /// Fails unless the cluster's logs have all that is written to it, and the place is its own.
@@ -180,7 +194,7 @@ async fn check_source(source: &Target, archive: &Archive) -> Result<ClusterId, E
         Some(Stage::Promoted(position)) => Some(position.series),
         Some(_) => return Err(Error::IsCopying),
     };
-    let cluster = persist(async || Ok(source.operator.cluster().await?)).await?;
+    let cluster = source.patience.persist(async || Ok(source.operator.cluster().await?)).await?;
     // A series of the last release does not say whose it is, but none is of its own copy.
     let is_foreign = |series: &Series| match series.origin() {
         Some(origin) => origin.cluster != cluster,
@@ -200,7 +214,7 @@ async fn check_history(source: &Target, archive: &Archive) -> Result<(), Error> 
     let recent = history::recent(archive).await?;
     let (rows, mut own) = (source.read(RESTORE_STATE, history::range()).await?, History::default());
     rows.iter().for_each(|(key, row)| own.add(key, row));
-    let present = persist(async || Ok(source.operator.snapshot().await?)).await?;
+    let present = source.patience.persist(async || Ok(source.operator.snapshot().await?)).await?;
     for (survey, note) in recent.into_iter().filter(|it| it.0.is_complete()) {
         // A series of an earlier release has no notes, but may well end in this cluster's future.
         if survey.reach().1 > present || note.is_some_and(|note| !own.has(&note)) {
@@ -217,7 +231,8 @@ async fn find_earlier_run<'a>(
     archive: &Archive,
 ) -> Result<Option<Start<'a>>, Error> {
     let followed = survey::all(archive).await?.into_iter().filter(Survey::is_followed);
-    let Some(Survey { series, end: Some((last, end)), .. }) = followed.max_by_key(Survey::reach)
+    let Some(Survey { series, manifests, end: Some((last, end)), .. }) =
+        followed.max_by_key(Survey::reach)
     else {
         return Ok(None);
     };
@@ -227,7 +242,13 @@ async fn find_earlier_run<'a>(
         return Ok(None);
     }
     let commits = end.holds.map(|holds| Commits::resume(operator, holds, end.through));
-    Ok(commits.map(|commits| Start { series, segments: last + 1, commits, note: end.note }))
+    Ok(commits.map(|commits| Start {
+        series,
+        manifests,
+        segments: last + 1,
+        commits,
+        note: end.note,
+    }))
 }
 
 impl Run<'_> {
@@ -260,8 +281,11 @@ impl Run<'_> {
             if is_last && number > first {
                 self.notes.write().await;
             }
-            let (mut segment, bytes) =
-                persist(async || commits.next_segment(&self.notes).await).await?;
+            let (mut segment, bytes) = self
+                .source
+                .patience
+                .persist(async || commits.next_segment(&self.notes).await)
+                .await?;
             let is_covered = |moment: &mut Moment| moment.snapshot <= segment.through;
             segment.moments = self.moments.borrow_mut().extract_if(.., is_covered).collect();
             segment.moments.retain(|moment| moment.snapshot >= segment.after);
@@ -279,7 +303,7 @@ impl Run<'_> {
                 backlog.shrunk_to(self.options.backlog_mib.saturating_mul(1 << 20)).await;
             }
             if backlog.size_bytes() > 0 {
-                persist(async || commits.change_holder().await).await?;
+                self.source.patience.persist(async || commits.change_holder().await).await?;
             }
             // The logs are held for this segment until the next begins, and a load waits for that.
             if bytes < BUSY_SEGMENT_BYTES {
@@ -311,7 +335,7 @@ impl Run<'_> {
     }
 
     async fn note_restorable(&self, time: jiff::Timestamp) {
-        self.operator.note(Milestone::Restorable, crate::system_time(time)).await;
+        self.source.operator.note(Milestone::Restorable, crate::system_time(time)).await;
     }
 
     /// Runs for ever. Tells the status how far the newest base can be restored, or has it replaced.
@@ -331,7 +355,7 @@ impl Run<'_> {
                 tracing::error!(%error, "the archive cannot be restored, so all rows are read again");
                 self.manifests.borrow_mut().pop();
                 self.newest.send_replace(None);
-                self.operator.forget(Milestone::Restorable).await;
+                self.source.operator.forget(Milestone::Restorable).await;
             }
         }
     }
@@ -389,7 +413,7 @@ impl Run<'_> {
                 }
                 // The log is archived meanwhile, so an earlier base stays of use.
                 Err(Error::LostTree { tree, .. }) if self.options.follow => {
-                    while let Err(error) = rows::expect_unnamed(self.operator, &[tree]).await {
+                    while let Err(error) = rows::expect_unnamed(self.source, &[tree]).await {
                         tracing::error!(%error, "the rows cannot be read");
                         sleep(LOST_TREE_PAUSE).await;
                     }
@@ -419,13 +443,19 @@ impl Run<'_> {
     async fn take_base(&self, start: Archived) -> Result<jiff::Timestamp, Error> {
         let (began, BackupOptions { percent, mib_per_second, jobs, .. }) =
             (jiff::Timestamp::now(), self.options);
-        let shards = persist(async || Ok(self.operator.view().await?)).await?.members.len();
+        let shards = self
+            .source
+            .patience
+            .persist(async || Ok(self.source.operator.view().await?))
+            .await?
+            .members
+            .len();
         let jobs = jobs_for(shards, *jobs);
         let (base, pace) = (start.segments, Pace::new(jobs, shards, *percent, *mib_per_second));
         self.notes.write().await;
         let rows = tokio::select! {
-            rows = rows::copy(self.operator, &self.series, base, jobs, &pace) => rows?,
-            () = pace.adapt(self.operator.options()) => unreachable!(),
+            rows = rows::copy(self.source, &self.series, base, jobs, &pace) => rows?,
+            () = pace.adapt(self.source.operator.options()) => unreachable!(),
         };
         self.awaited.send_replace(rows.newest_snapshot);
         let mut archived = self.archived.subscribe();

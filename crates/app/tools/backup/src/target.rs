@@ -3,6 +3,7 @@
 //! Every write is a [`Turn`] in some lane, and so happens once however often it is sent.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -12,8 +13,9 @@ use tidepool_server::{ClusterOptions, Operator, Piece, StoreLinks, Turn};
 use tidepool_txn::RowKey;
 use tokio::time::{sleep, timeout};
 
+use crate::Error;
+use crate::patience::Patience;
 use crate::plan::Goal;
-use crate::{Error, persist};
 
 const STATE_KEY: &[u8] = b"state";
 const OVERRIDE_INTERVAL: Duration = Duration::from_millis(500);
@@ -96,15 +98,16 @@ pub(crate) struct Position {
 }
 
 pub(crate) struct Target {
-    pub operator: Operator,
+    pub operator: Arc<Operator>,
+    pub patience: Patience,
 }
 
 impl Target {
-    pub async fn open(cluster: ClusterOptions) -> Result<Target, Error> {
-        let operator = Operator::new(cluster)?;
+    pub async fn open(cluster: ClusterOptions, patience: Patience) -> Result<Target, Error> {
+        let operator = Arc::new(Operator::new(cluster)?);
         // If nothing answers now, the addresses are more likely wrong than the cluster briefly down.
         operator.view().await?;
-        Ok(Target { operator })
+        Ok(Target { operator, patience })
     }
 
     pub fn connect_to_stores(&self) -> StoreLinks {
@@ -112,13 +115,15 @@ impl Target {
     }
 
     pub async fn shards(&self) -> Result<usize, Error> {
-        Ok(persist(async || Ok(self.operator.view().await?)).await?.members.len())
+        Ok(self.patience.persist(async || Ok(self.operator.view().await?)).await?.members.len())
     }
 
     pub async fn read(&self, tree: TreeId, mut range: KeyRange) -> Result<RowBatch, Error> {
         let mut all = RowBatch::default();
-        while let Some(Piece { rows, next, .. }) =
-            persist(async || Ok(self.operator.scan(tree, range.clone()).await?)).await?
+        while let Some(Piece { rows, next, .. }) = self
+            .patience
+            .persist(async || Ok(self.operator.scan(tree, range.clone()).await?))
+            .await?
         {
             all.append(rows);
             let Some(next) = next else { break };
@@ -138,7 +143,9 @@ impl Target {
         // Another run may begin meanwhile, and writes its state before any of these.
         let mut is_used = false;
         for tree in CATALOG_TREES {
-            let first = persist(async || Ok(self.operator.scan(tree, KeyRange::default()).await?));
+            let first = self
+                .patience
+                .persist(async || Ok(self.operator.scan(tree, KeyRange::default()).await?));
             is_used |= first.await?.is_some_and(|it| !it.rows.is_empty() || it.next.is_some());
         }
         match self.state().await? {
@@ -165,8 +172,8 @@ impl Target {
     }
 
     pub async fn take(&self, turn: Turn) -> Result<bool, Error> {
-        let turn = std::sync::Arc::new(turn);
-        persist(async || Ok(self.operator.take_turn(turn.clone()).await?)).await
+        let turn = Arc::new(turn);
+        self.patience.persist(async || Ok(self.operator.take_turn(turn.clone()).await?)).await
     }
 
     /// StoreLinks a state along with `changes`, as [`Self::apply`] does.
@@ -206,7 +213,10 @@ impl Target {
     /// A session learns whether its cluster is a standby when it starts.
     pub async fn end_all_sessions(&self) -> Result<(), Error> {
         let sql = "SELECT pg_terminate_backend(pid)::text FROM pg_stat_activity WHERE client_addr IS NOT NULL";
-        persist(async || Ok(self.operator.query(sql.to_owned()).await?)).await.map(drop)
+        self.patience
+            .persist(async || Ok(self.operator.query(sql.to_owned()).await?))
+            .await
+            .map(drop)
     }
 }
 
