@@ -167,6 +167,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [A restore writes pages, not rows](restoring-pages.md)
 - [Commits wait in the backup while the archive is out of reach](outages-of-the-link.md)
 - [Bulk work goes at the archive's pace](archive-under-bulk-loads.md)
+- [What a place knows of a series that it can't read, and of a copied cluster](unreadable-series.md)
 - [An import that follows applies whole rows by key](following-imports.md)
 - [The change feed is captured once, and stored as rows](change-feed.md)
 - [The feed, the standby and the import at the peak](following-at-the-peak.md)

@@ -46,6 +46,8 @@ pub(crate) enum ForStore {
     AcceptLoss { without: Vec<StoreId>, leap: Option<u64> },
     /// `String`. An older release hangs up.
     History,
+    /// `Option<Fingerprint>`
+    Fingerprint,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -46,5 +46,5 @@ pub use status::{
 };
 pub use store::{Recorder, run_store};
 pub use store_links::StoreLinks;
-pub use tidepool_store::Lane;
+pub use tidepool_store::{Fingerprint, Lane};
 pub use watcher::run_watcher;

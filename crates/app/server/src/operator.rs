@@ -16,6 +16,8 @@ use tidepool_catalog::{Inventory, ObjectId, Verifier};
 use tidepool_membership::{Command, State};
 use tidepool_net::{Dialer, Greeting, Party, Secret, Service};
 use tidepool_node::{HotPage, QueuedRow};
+use tidepool_store::Fingerprint;
+use tidepool_store_client::map::FEW_STORES;
 use tidepool_store_client::{Lane, StoreMap};
 use tidepool_txn::RowKey;
 use tokio::time::{Instant, sleep};
@@ -61,6 +63,8 @@ pub(crate) enum Task {
     ReadRows(Vec<RowKey>, Timestamp),
     /// `Result<bool, Refusal>`
     StoreFeed(tidepool_feed::Parcel),
+    /// `Vec<u64>`
+    LogHolders,
 }
 
 /// The rows of a tree from `start` up to `next`, as of one snapshot.
@@ -167,6 +171,15 @@ impl Operator {
         futures_util::future::join_all(asking).await.into_iter().flatten().collect()
     }
 
+    /// Of those among the first few stores that answer.
+    pub async fn fingerprints(&self) -> Vec<Fingerprint> {
+        let addresses = self.options.book().addresses().all();
+        let asking = Vec::from_iter(addresses.values().take(FEW_STORES).map(|address| {
+            ask_store::<Option<Fingerprint>>(address, &self.secret, ForStore::Fingerprint)
+        }));
+        futures_util::future::join_all(asking).await.into_iter().flatten().flatten().collect()
+    }
+
     /// A name under which a tool can read from the stores, far above any node's.
     pub fn visitor() -> Incarnation {
         Incarnation(rand::random_range(1 << 31..u32::MAX))
@@ -252,6 +265,10 @@ impl Operator {
         after: Timestamp,
     ) -> Result<(), ServerError> {
         self.ask(member, Task::ReleaseLogs { holder, after }, READ_PATIENCE).await
+    }
+
+    pub async fn log_holders(&self, member: &Member) -> Result<Vec<u64>, ServerError> {
+        self.ask(member, Task::LogHolders, READ_PATIENCE).await
     }
 
     pub async fn logged_after(

@@ -195,6 +195,12 @@ impl Store {
         match question {
             ForStore::Status => admin::answer(link, &self.status()).await,
             ForStore::History => admin::answer(link, &self.recorder.history()).await,
+            ForStore::Fingerprint => {
+                let directory = self.arrival.options.dir.clone();
+                let taking = move || tidepool_store::Fingerprint::of(&directory).ok();
+                admin::answer(link, &tokio::task::spawn_blocking(taking).await.ok().flatten())
+                    .await;
+            }
             ForStore::Note(milestone, time) => {
                 // One in the future came from a wrong clock, and must not hide later news.
                 let known = self.milestones.lock().remove(&milestone);

@@ -68,6 +68,7 @@ pub(super) async fn perform(
         Task::ReleaseLogs { holder, after } => {
             reply(link, tasks.with_live(|node, _| node.release_logs(holder, after))).await;
         }
+        Task::LogHolders => reply(link, tasks.with_live(|node, _| node.log_holders())).await,
         Task::LoggedAfter(after, from) => {
             reply(link, tasks.with_live(|node, _| node.logged_after(after, from))).await;
         }

@@ -119,7 +119,7 @@ fn a_place_takes_backups_of_one_cluster_only() {
 }
 
 /// A new cluster on copies of the disks of one that goes on running.
-fn clone_of(original: &Cluster) -> Cluster {
+pub fn clone_of(original: &Cluster) -> Cluster {
     let (clone, stores) = (start("--nodes 1"), ["store0", "store1", "store2"]);
     clone.down();
     stores.iter().for_each(|store| original.pause(store));
@@ -154,6 +154,18 @@ fn a_clone_is_refused_a_place_that_has_commits_which_it_lacks() {
         succeed(production.tidepool(&["backup", "--to"]).arg(place));
         assert_eq!(rows(&mut restore(place, &[]).connect(0), "TABLE payments"), ["real money"]);
     }
+}
+
+#[test]
+fn a_clone_that_lacks_nothing_does_not_take_the_originals_place() {
+    let (production, archive) = (start("--nodes 1"), tempfile::tempdir().unwrap());
+    succeed(production.tidepool(&["backup", "--to"]).arg(archive.path()));
+    let clone = clone_of(&production);
+    let refusal = fail(clone.tidepool(&["backup", "--to"]).arg(archive.path()));
+    assert!(refusal.contains("runs on copies"), "{refusal}");
+    production.down();
+    production.up();
+    succeed(production.tidepool(&["backup", "--to"]).arg(archive.path()));
 }
 
 /// Leaves the place as if its backup had died just after it stored one payment.

@@ -2,6 +2,7 @@
 //! linking.
 
 mod applications;
+mod archive_keys;
 mod archive_losses;
 mod archives;
 mod audit;

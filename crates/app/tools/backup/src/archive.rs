@@ -17,9 +17,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Change, ClusterId, Incarnation, Timestamp};
 use tidepool_net::Secret;
+use tidepool_server::Fingerprint;
 use tidepool_txn::RowKey;
 
-use crate::commits::Holds;
+use crate::commits::{Census, Holds, SeriesTag};
 use crate::history::Note;
 use crate::{Error, envelope};
 
@@ -77,9 +78,33 @@ pub(crate) struct Segment {
     pub writes: Vec<(Timestamp, RowKey, Change)>,
     /// The cluster that has all of the series so far has this note. Earlier releases named none.
     pub note: Option<Note>,
+    /// The last that was taken before its end.
+    pub census: Option<Census>,
+    /// Of the cluster's stores, as they were a moment before.
+    pub fingerprints: Vec<Fingerprint>,
+}
+
+/// What the other series of a place need to know of a [`Segment`]. It can be read without the key.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Summary {
+    pub through: Timestamp,
+    pub is_followed: bool,
+    pub note: Option<Note>,
+    pub census: Option<Census>,
+    pub fingerprints: Vec<Fingerprint>,
 }
 
 impl Segment {
+    pub fn summary(&self) -> Summary {
+        Summary {
+            through: self.through,
+            is_followed: self.holds.is_some(),
+            note: self.note,
+            census: self.census.clone(),
+            fingerprints: self.fingerprints.clone(),
+        }
+    }
+
     pub fn end(&self) -> Moment {
         Moment { asked: self.time, answered: self.until, snapshot: self.through }
     }
@@ -163,9 +188,10 @@ impl Archive {
         })
     }
 
-    pub fn new_series(&self, Origin { cluster, start }: Origin) -> Series {
+    pub fn new_series(&self, Origin { cluster, start, tag }: Origin) -> Series {
         let time = jiff::Timestamp::now().strftime("%Y-%m-%dT%H-%M-%S%.3fZ");
-        self.series(format!("{time}_{cluster}_{start}"))
+        let tag = tag.map(|SeriesTag(tag)| format!("_{tag}")).unwrap_or_default();
+        self.series(format!("{time}_{cluster}_{start}{tag}"))
     }
 
     pub fn series(&self, name: String) -> Series {
@@ -219,13 +245,17 @@ pub(crate) struct Series {
 pub(crate) struct Origin {
     pub cluster: ClusterId,
     pub start: Timestamp,
+    /// Earlier releases gave none. Their backups can't run beside this one's.
+    pub tag: Option<SeriesTag>,
 }
 
 impl Series {
     /// `None` for a series of the last release.
     pub fn origin(&self) -> Option<Origin> {
         let mut numbers = self.name.split('_').skip(1).map(|it| it.parse().ok());
-        Some(Origin { cluster: ClusterId(numbers.next()??), start: Timestamp(numbers.next()??) })
+        let (cluster, start) = (ClusterId(numbers.next()??), Timestamp(numbers.next()??));
+        let tag = numbers.next().and_then(|tag| tag?.try_into().ok()).map(SeriesTag);
+        Some(Origin { cluster, start, tag })
     }
 
     pub fn outlasts_outages(&self) -> bool {
@@ -245,9 +275,23 @@ impl Series {
     }
 
     pub async fn seal(&self, file: File, contents: impl Serialize + Send + 'static) -> Sealed {
+        self.seal_with_label(file, Vec::new(), contents).await
+    }
+
+    pub async fn seal_segment(&self, number: u64, segment: Segment) -> Sealed {
+        let label = postcard::to_stdvec(&segment.summary()).expect("it is plain data");
+        self.seal_with_label(File::Log(number), label, segment).await
+    }
+
+    async fn seal_with_label(
+        &self,
+        file: File,
+        label: Vec<u8>,
+        contents: impl Serialize + Send + 'static,
+    ) -> Sealed {
         let (name, key) = (self.path(file), self.archive.key.clone());
         let path = Path::from(name.as_str());
-        let bytes = aside(move || envelope::seal(&name, key.as_ref(), &contents)).await;
+        let bytes = aside(move || envelope::seal(&name, key.as_ref(), &label, &contents)).await;
         Sealed { path, bytes: bytes.into() }
     }
 
@@ -342,6 +386,13 @@ impl Series {
 
     pub async fn segment_without_writes(&self, number: u64) -> Result<Segment, Error> {
         self.read_with(File::Log(number), |it| Segment { writes: Vec::new(), ..it }).await
+    }
+
+    /// Of a segment that has another key. Earlier releases wrote none.
+    pub async fn summary(&self, number: u64) -> Result<Option<Summary>, Error> {
+        let name = self.path(File::Log(number));
+        let bytes = self.get(&name).await?;
+        aside(move || Ok(postcard::from_bytes(envelope::verify(&name, &bytes)?.label).ok())).await
     }
 
     /// Of its complete bases, oldest first, and what is wrong with the newest that can't be read.

@@ -1,17 +1,53 @@
 //! Collecting the cluster's commit records, segment after segment, with none missed.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use tidepool_base::Timestamp;
 use tidepool_base::control::Member;
 use tidepool_catalog::RESTORE_STATE;
 use tidepool_server::{Logs, Mark, Operator, ServerError, Witness};
+use tokio::time::Instant;
 
-use crate::archive::{Segment, aside};
+use crate::archive::{Origin, Segment, aside};
 use crate::history::Notes;
 use crate::{Error, history};
+
+const CENSUS_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The part of a holder's number that stays the same throughout its series.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct SeriesTag(pub u32);
+
+impl SeriesTag {
+    fn of(holder: u64) -> SeriesTag {
+        SeriesTag((holder >> u32::BITS) as u32)
+    }
+}
+
+/// The series that held the logs at some time after a snapshot. One that has lost its holds gets no later commit.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Census {
+    pub after: Timestamp,
+    pub holding: BTreeSet<SeriesTag>,
+}
+
+impl Census {
+    async fn take(operator: &Operator) -> Result<Census, ServerError> {
+        let Mark { through, view, .. } = operator.mark().await?;
+        let holders = try_join_all(view.members.iter().map(|it| operator.log_holders(it))).await?;
+        Ok(Census {
+            after: through,
+            holding: holders.into_iter().flatten().map(SeriesTag::of).collect(),
+        })
+    }
+
+    pub fn is_after_the_end_of(&self, series: Origin) -> bool {
+        series.start <= self.after && series.tag.is_none_or(|tag| !self.holding.contains(&tag))
+    }
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Holds {
@@ -28,15 +64,17 @@ pub(crate) struct Commits<'a> {
     pub archived: Timestamp,
     /// Where the holds stand: at `archived`, or at the start of the last segment.
     held_after: Timestamp,
+    census: Option<(Instant, Census)>,
 }
 
 impl<'a> Commits<'a> {
     /// Holds the logs. The caller then sets `archived` to a snapshot that it takes afterwards.
     pub async fn hold(operator: &'a Operator) -> Result<Commits<'a>, ServerError> {
         let witnesses = BTreeSet::new();
-        let (holder, archived) = (rand::random(), Timestamp::ZERO);
+        let (holder, archived) = (u64::from(rand::random::<u32>()) << u32::BITS, Timestamp::ZERO);
         let held_after = archived;
-        let mut commits = Commits { operator, holder, witnesses, archived, held_after };
+        let mut commits =
+            Commits { operator, holder, witnesses, archived, held_after, census: None };
         commits.witnesses = commits.renew(&operator.view().await?.members).await?;
         Ok(commits)
     }
@@ -45,7 +83,11 @@ impl<'a> Commits<'a> {
     /// whether its holds have lasted, and have not moved past that.
     pub fn resume(operator: &'a Operator, holds: Holds, archived: Timestamp) -> Commits<'a> {
         let Holds { holder, witnesses } = holds;
-        Commits { operator, holder, witnesses, archived, held_after: archived }
+        Commits { operator, holder, witnesses, archived, held_after: archived, census: None }
+    }
+
+    pub fn tag(&self) -> SeriesTag {
+        SeriesTag::of(self.holder)
     }
 
     async fn renew(&self, members: &[Member]) -> Result<BTreeSet<Witness>, ServerError> {
@@ -101,6 +143,9 @@ impl<'a> Commits<'a> {
     /// Also says how many bytes of log it read.
     pub async fn next_segment(&mut self, notes: &Notes<'_>) -> Result<(Segment, usize), Error> {
         let (operator, after) = (self.operator, self.archived);
+        if self.census.as_ref().is_none_or(|(taken, _)| taken.elapsed() >= CENSUS_INTERVAL) {
+            self.census = Some((Instant::now(), Census::take(operator).await?));
+        }
         let time = jiff::Timestamp::now();
         let Mark { through, view, newest_incarnation } = operator.mark().await?;
         let until = jiff::Timestamp::now();
@@ -139,6 +184,8 @@ impl<'a> Commits<'a> {
             moments,
             writes,
             note,
+            census: self.census.as_ref().map(|(_, census)| census.clone()),
+            fingerprints: Vec::new(),
         };
         Ok((segment, bytes))
     }

@@ -1,7 +1,8 @@
 //! What a backup's file looks like from outside.
 //!
 //! ```text
-//! file   = "tidepool backup" format:u8 (0 body | 1 salt:32 sealed) crc32c(name, all before):u32
+//! file   = "tidepool backup" format:u8 label (0 body | 1 salt:32 sealed) crc32c(name, all before):u32
+//! label  = length:u16 bytes, which can be read without the key
 //! body   = zstd(postcard)
 //! sealed = AES-256-GCM(body), under a key made of the key file, the salt and the file's name
 //! ```
@@ -17,8 +18,9 @@ use tidepool_net::Secret;
 use crate::Error;
 
 const MAGIC: &[u8] = b"tidepool backup";
-/// The files of formats 3 to 5 are read too. Their segments lack the last field.
-const FORMAT: u8 = 6;
+/// The files of formats 3 to 6 are read too. They have no label, and their segments lack up to [`LATER_FIELDS`].
+const FORMAT: u8 = 7;
+const LATER_FIELDS: usize = 3;
 const OLDEST_FORMAT: u8 = 3;
 const PLAIN: u8 = 0;
 const ENCRYPTED: u8 = 1;
@@ -27,15 +29,25 @@ const COMPRESSION_LEVEL: i32 = 1;
 
 type Salt = [u8; 32];
 
-pub(crate) fn seal(name: &str, key: Option<&Secret>, contents: &impl Serialize) -> Vec<u8> {
+pub(crate) fn seal(
+    name: &str,
+    key: Option<&Secret>,
+    label: &[u8],
+    contents: &impl Serialize,
+) -> Vec<u8> {
     let size = postcard::experimental::serialized_size(contents).expect("backups are plain data");
     let encoded = postcard::to_io(contents, Vec::with_capacity(size)).expect("it has the memory");
     let mut body = zstd::bulk::compress(&encoded, COMPRESSION_LEVEL).expect("it has the memory");
-    let mut file = [MAGIC, &[FORMAT, if key.is_some() { ENCRYPTED } else { PLAIN }]].concat();
+    let length = u16::try_from(label.len()).expect("a label is short").to_le_bytes();
+    let kind = if key.is_some() { ENCRYPTED } else { PLAIN };
+    let mut file = [MAGIC, &[FORMAT], &length, label, &[kind]].concat();
     if let Some(key) = key {
         let salt: Salt = rand::random();
-        let sealing =
-            file_key(key, &salt, name).seal_in_place_append_tag(nonce(), Aad::empty(), &mut body);
+        let sealing = file_key(key, &salt, name).seal_in_place_append_tag(
+            nonce(),
+            Aad::from(label),
+            &mut body,
+        );
         sealing.expect("a file is far below the cipher's limit");
         file.extend(salt);
     }
@@ -52,7 +64,7 @@ pub(crate) fn open<Contents: DeserializeOwned>(
 ) -> Result<Contents, Error> {
     let damaged = |problem| Error::Damaged { file: name.to_owned(), problem };
     let locked = |problem| Error::Key { file: name.to_owned(), problem };
-    let (format, rest) = verify(name, file)?;
+    let Verified { format, label, rest } = verify(name, file)?;
     let decrypted;
     let body = match (rest, key) {
         ([PLAIN, body @ ..], None) => body,
@@ -62,7 +74,7 @@ pub(crate) fn open<Contents: DeserializeOwned>(
             let (salt, sealed) = rest.split_first_chunk().ok_or(damaged("is cut short"))?;
             let mut sealed = sealed.to_vec();
             let opened =
-                file_key(key, salt, name).open_in_place(nonce(), Aad::empty(), &mut sealed);
+                file_key(key, salt, name).open_in_place(nonce(), Aad::from(label), &mut sealed);
             let length = opened.map_err(|_| locked("has another key, or was tampered with"))?.len();
             decrypted = sealed;
             &decrypted[..length]
@@ -71,17 +83,32 @@ pub(crate) fn open<Contents: DeserializeOwned>(
     };
     let mut encoded = decompress(body).ok_or(damaged("cannot be decompressed"))?;
     if format < FORMAT {
-        // Reads as `None`.
-        encoded.push(0);
+        // Each reads as `None`, or as empty.
+        encoded.extend([0; LATER_FIELDS]);
     }
     postcard::from_bytes(&encoded).map_err(|_| damaged("cannot be decoded"))
 }
 
-/// The format of a file whose checksum is right, and what follows that.
-pub(crate) fn verify<'a>(name: &str, file: &'a [u8]) -> Result<(u8, &'a [u8]), Error> {
+/// A file whose checksum is right.
+pub(crate) struct Verified<'a> {
+    format: u8,
+    pub label: &'a [u8],
+    rest: &'a [u8],
+}
+
+pub(crate) fn verify<'a>(name: &str, file: &'a [u8]) -> Result<Verified<'a>, Error> {
     let intact = file.split_last_chunk().filter(|(rest, sum)| **sum == checksum(name, rest));
     match intact.and_then(|(rest, _)| rest.strip_prefix(MAGIC)) {
-        Some([format @ OLDEST_FORMAT..=FORMAT, rest @ ..]) => Ok((*format, rest)),
+        Some([FORMAT, rest @ ..]) => {
+            let parts = rest.split_first_chunk().and_then(|(length, rest)| {
+                rest.split_at_checked(u16::from_le_bytes(*length).into())
+            });
+            let short = || Error::Damaged { file: name.to_owned(), problem: "is cut short" };
+            parts.map(|(label, rest)| Verified { format: FORMAT, label, rest }).ok_or_else(short)
+        }
+        Some([format @ OLDEST_FORMAT..FORMAT, rest @ ..]) => {
+            Ok(Verified { format: *format, label: &[], rest })
+        }
         Some(&[found, ..]) => Err(Error::Format { file: name.to_owned(), found, expected: FORMAT }),
         _ => Err(Error::Damaged { file: name.to_owned(), problem: "fails its checksum" }),
     }
@@ -90,7 +117,7 @@ pub(crate) fn verify<'a>(name: &str, file: &'a [u8]) -> Result<(u8, &'a [u8]), E
 /// In one step, into a buffer of the size that it names.
 fn decompress(body: &[u8]) -> Option<Vec<u8>> {
     let (size, mut plain) = (zstd::zstd_safe::get_frame_content_size(body).ok()??, Vec::new());
-    plain.try_reserve_exact(size.checked_add(1)?.try_into().ok()?).ok()?;
+    plain.try_reserve_exact(size.checked_add(LATER_FIELDS as u64)?.try_into().ok()?).ok()?;
     zstd::bulk::Decompressor::new().ok()?.decompress_to_buffer(body, &mut plain).ok()?;
     Some(plain)
 }
@@ -116,13 +143,13 @@ mod tests {
     #[test]
     fn only_the_key_opens_a_file_and_only_under_its_name() {
         let [ours, theirs] = [b'a', b'b'].map(|letter| Secret::new(&[letter; 32]).unwrap());
-        let file = seal("one", Some(&ours), &"a balance");
+        let file = seal("one", Some(&ours), b"label", &"a balance");
         assert!(!file.windows(7).any(|it| it == b"balance"));
         assert_eq!(open::<String>("one", Some(&ours), &file).unwrap(), "a balance");
 
         let mut moved = file[..file.len() - 4].to_vec();
         moved.extend(checksum("two", &moved));
-        let forged = seal("one", None, &"a balance");
+        let forged = seal("one", None, b"label", &"a balance");
         for (name, key, file) in [
             ("one", None, &file),
             ("one", Some(&theirs), &file),

@@ -31,6 +31,11 @@ pub enum Error {
     )]
     ForkedPlace { place: String, series: String },
     #[error(
+        "{place} has {series}, and this cluster runs on copies of the stores that it was taken \
+         from. Give it a place of its own"
+    )]
+    OriginalsPlace { place: String, series: String },
+    #[error(
         "{0} has commits that the later {1} lacks, so one is of a cluster that was started on copies \
          of the other's disks. Move the unwanted one's folders away"
     )]
@@ -81,6 +86,11 @@ pub enum Error {
         "{0} and {1} may be backups of different clusters. Move the unwanted one's folders away"
     )]
     Mixed(String, String),
+    #[error(
+        "{series} may have later commits, but {cause}. Make that folder readable, or move it away to \
+         do without it"
+    )]
+    MayGoFurther { series: String, cause: Box<Error> },
     #[error("no `tidepool backup --follow` has completed a backup in {0}, so none can be followed")]
     NotFollowed(String),
     #[error("this cluster has been used; restore into a new one")]

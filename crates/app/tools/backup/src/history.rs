@@ -9,18 +9,22 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidepool_base::{Change, Field, Fields, Key, KeyRange, Timestamp};
+use tidepool_base::{Change, Field, Fields, Key, KeyRange, Timestamp, TreeId};
 use tidepool_catalog::RESTORE_STATE;
 use tidepool_server::{Operator, Turn};
 use tidepool_txn::RowKey;
 
 use crate::Error;
 use crate::archive::{Archive, File, Segment, Series};
+use crate::large::intent_of;
 use crate::survey::Survey;
+use crate::target::Target;
 
 const PREFIX: &str = "backup ";
 /// The segments of earlier releases name no note, but one of so many has one among its writes.
 const SEGMENTS_PER_OLD_NOTE: usize = 64;
+/// How many rows are looked for in a cluster, where no note tells.
+const SAMPLED_ROWS: usize = 256;
 /// How long anything waits for a note.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// How many series a backup looks into before it adds one. A restore looks into all.
@@ -123,11 +127,11 @@ pub(crate) struct LastNote {
 /// Of those of the series that were completed. One of the earliest releases has none.
 pub(crate) async fn last_notes(surveys: &[Survey]) -> Result<Vec<LastNote>, Error> {
     let mut notes = Vec::new();
-    for Survey { series, end, .. } in surveys.iter().filter(|it| it.is_complete()) {
+    for Survey { series, end, summary, .. } in surveys.iter().filter(|it| it.is_complete()) {
         let note = match end {
             Some((_, Segment { note: Some(note), .. })) => Some(*note),
             Some((last, _)) if series.origin().is_some() => old_note(series, *last).await?,
-            _ => None,
+            _ => summary.as_ref().and_then(|it| it.note),
         };
         notes.extend(note.map(|note| LastNote { series: series.name.clone(), note }));
     }
@@ -187,5 +191,41 @@ impl History {
 
     pub fn has(&self, LastNote { series, note }: &LastNote) -> bool {
         self.0.get(&key_of(series)).is_some_and(|&number| number >= note.number)
+    }
+
+    /// The earliest notes came only after their segment was stored, so such a series may end in commits that none covers.
+    /// Says whether it does, and the cluster has none of the last rows that they wrote.
+    pub async fn misses_unnoted_rows(
+        &self,
+        source: &Target,
+        survey: &Survey,
+        note: Note,
+    ) -> Result<bool, Error> {
+        let Some((last, Segment { note: None, .. })) = survey.end else { return Ok(false) };
+        let own = self.0.get(&key_of(&survey.series.name)).map_or(0, |&number| number as u64);
+        let (noted, mut last_changes) = (note.committed.max(Timestamp(own)), BTreeMap::new());
+        for number in (0..=last).rev().take(SEGMENTS_PER_OLD_NOTE) {
+            let segment = survey.series.segment(number).await?;
+            for (_, row, change) in segment.writes.into_iter().rev().take_while(|it| it.0 > noted) {
+                if row.tree >= TreeId::FIRST_UNRESERVED && last_changes.len() < SAMPLED_ROWS {
+                    last_changes.entry(row).or_insert(change);
+                }
+            }
+            if segment.after <= noted {
+                break;
+            }
+        }
+        let mut misses_some = false;
+        for (RowKey { tree, key }, change) in last_changes {
+            let (Change::Put(row), None) = (&change, intent_of(&change)) else { continue };
+            let scan = async || Ok(source.operator.scan(tree, KeyRange::only(key.clone())).await?);
+            match source.patience.persist(scan).await? {
+                Some(piece) if piece.rows.iter().any(|(_, found)| *found == row[..]) => {
+                    return Ok(false);
+                }
+                piece => misses_some |= piece.is_some(),
+            }
+        }
+        Ok(misses_some)
     }
 }

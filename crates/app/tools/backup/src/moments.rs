@@ -50,7 +50,7 @@ pub(crate) async fn note(operator: &Operator, moments: &RefCell<Vec<Moment>>) {
 /// The state just before `wanted`, by way of the newest base that leads there.
 pub(crate) async fn aim(surveys: Vec<Survey>, wanted: jiff::Timestamp) -> Result<Goal, Error> {
     let (mut search, mut covered, mut flaw) = (Search::new(wanted), Vec::new(), None);
-    for Survey { series, manifests, end, flaw: own } in surveys {
+    for Survey { series, manifests, end, flaw: own, .. } in surveys {
         flaw = own.or(flaw);
         let Some((mut last, end)) = end else { continue };
         let (mut until, mut earliest) = (end.until, None);

@@ -249,14 +249,21 @@ impl<'a> Follower<'a> {
         })
     }
 
-    /// The other series that go further than the standby has come.
+    /// The other series that go further than the standby has come. Fails if it is in doubt whether any does.
     async fn later_series(&self) -> Result<Vec<Survey>, Error> {
-        let (mut all, reach) = (
-            survey::all(self.archive).await?,
-            survey::reach(&self.series, self.at.position.through),
-        );
-        all.retain(|other| other.series.name != self.series.name && other.reach() > reach);
-        Ok(all)
+        let Position { through, next_segment, .. } = self.at.position;
+        let mut others = survey::all(self.archive).await?;
+        others.retain(|other| other.series.name != self.series.name);
+        let (later, mut rest): (Vec<_>, Vec<_>) =
+            others.into_iter().partition(|it| it.reach() > survey::reach(&self.series, through));
+        let own = self.series.segment_without_writes(next_segment - 1).await.map(|it| it.summary());
+        let known = || rest.iter().filter_map(|it| it.summary.as_ref()).chain(&own);
+        match rest.iter().position(|it| it.may_outlast(known())) {
+            Some(position) if !later.iter().any(Survey::is_complete) => {
+                Err(rest.swap_remove(position).into_doubt())
+            }
+            _ => Ok(later),
+        }
     }
 
     /// Returns once the standby has every commit that the archive could restore.
@@ -288,7 +295,10 @@ impl<'a> Follower<'a> {
             }
         };
         match looking.await {
-            Err(error) if error.may_pass() || matches!(error, Error::WrongPlace { .. }) => {
+            Err(error)
+                if error.may_pass()
+                    || matches!(error, Error::WrongPlace { .. } | Error::MayGoFurther { .. }) =>
+            {
                 tracing::warn!(%error, "cannot read the archive");
                 Ok(())
             }

@@ -5,7 +5,7 @@
 use tidepool_base::Timestamp;
 
 use crate::Error;
-use crate::archive::{Archive, Manifest, Segment, Series};
+use crate::archive::{Archive, Manifest, Segment, Series, Summary};
 
 /// How many of a series' last segments are tried, to find one that can be read.
 const TAIL_SEGMENTS: usize = 64;
@@ -17,6 +17,8 @@ pub(crate) struct Survey {
     pub manifests: Vec<Manifest>,
     /// The last segment that can be read, without its writes.
     pub end: Option<(u64, Segment)>,
+    /// Of its very last segment. Without that, it is not known how far the series goes.
+    pub summary: Option<Summary>,
     /// Why it can't be restored to its end, though it was completed.
     pub flaw: Option<Error>,
 }
@@ -33,9 +35,13 @@ impl Survey {
         let mut flaw = flaw.filter(|_| manifests.is_empty());
         let needed = manifests.last().map(|manifest| manifest.first_restorable);
         let (last, mut end) = (series.last_segment(needed.unwrap_or(0)).await?.or(needed), None);
+        let mut summary = None;
         for number in last.into_iter().flat_map(|last| (0..=last).rev()).take(TAIL_SEGMENTS) {
             match series.segment_without_writes(number).await {
                 Err(error) if error.is_of_one_file() => {
+                    if matches!(error, Error::Key { .. }) && Some(number) == last {
+                        summary = series.summary(number).await?;
+                    }
                     let is_locked = matches!(error, Error::Key { .. } | Error::Format { .. })
                         || matches!(error, Error::Unreadable { .. }) && manifests.is_empty();
                     flaw = flaw.or(needed.and(Some(error)));
@@ -44,12 +50,13 @@ impl Survey {
                     }
                 }
                 segment => {
-                    end = Some((number, segment?));
+                    let (_, segment) = end.insert((number, segment?));
+                    summary = (Some(number) == last).then(|| segment.summary());
                     break;
                 }
             }
         }
-        Ok(Survey { series, manifests, end, flaw })
+        Ok(Survey { series, manifests, end, summary, flaw })
     }
 
     pub fn is_complete(&self) -> bool {
@@ -58,10 +65,29 @@ impl Survey {
 
     pub fn is_followed(&self) -> bool {
         self.end.as_ref().is_some_and(|(_, end)| end.holds.is_some())
+            || self.summary.as_ref().is_some_and(|it| it.is_followed)
     }
 
     pub fn reach(&self) -> (bool, Timestamp) {
-        reach(&self.series, self.end.as_ref().map_or(Timestamp::ZERO, |(_, end)| end.through))
+        let read = self.end.as_ref().map_or(Timestamp::ZERO, |(_, end)| end.through);
+        reach(&self.series, self.summary.as_ref().map_or(read, |it| it.through))
+    }
+
+    /// Whether its end is unknown, and may lie beyond those of all these segments.
+    pub fn may_outlast<'a>(&self, segments: impl IntoIterator<Item = &'a Summary>) -> bool {
+        let mut censuses = segments.into_iter().filter_map(|it| it.census.as_ref());
+        self.summary.is_none()
+            && self.flaw.is_some()
+            && self
+                .series
+                .origin()
+                .is_some_and(|own| !censuses.any(|it| it.is_after_the_end_of(own)))
+    }
+
+    /// For one of which [`Self::may_outlast`] holds.
+    pub fn into_doubt(self) -> Error {
+        let cause = Box::new(self.flaw.expect("something hides its end"));
+        Error::MayGoFurther { series: self.series.name, cause }
     }
 
     fn is_later_by_the_clock(&self, other: &Survey) -> bool {
@@ -79,7 +105,13 @@ pub(crate) async fn all(archive: &Archive) -> Result<Vec<Survey>, Error> {
             // Such as the lost+found of a volume. A series' name starts with a year.
             Err(Error::Unreadable { .. }) if !series.name.starts_with(char::is_numeric) => {}
             Err(flaw @ Error::Unreadable { .. }) => {
-                surveys.push(Survey { series, manifests: Vec::new(), end: None, flaw: Some(flaw) });
+                surveys.push(Survey {
+                    series,
+                    manifests: Vec::new(),
+                    end: None,
+                    summary: None,
+                    flaw: Some(flaw),
+                });
             }
             survey => surveys.push(survey?),
         }
@@ -103,12 +135,16 @@ pub(crate) async fn complete(archive: &Archive) -> Result<Vec<Survey>, Error> {
     if surveys.is_empty() { Err(Error::NoBackup(archive.place.to_string())) } else { Ok(surveys) }
 }
 
-/// The one that goes furthest. If that has a flaw, an older one must not pass for the latest.
+/// The one that goes furthest. If that has a flaw, or is in doubt, an older one must not pass for the latest.
 pub(crate) fn latest(mut surveys: Vec<Survey>) -> Result<Option<Survey>, Error> {
     surveys.sort_by_key(Survey::reach);
     let Some(mut latest) = surveys.pop() else { return Ok(None) };
     if let Some(flaw) = latest.flaw.take() {
         return Err(flaw);
+    }
+    let known = || surveys.iter().chain([&latest]).filter_map(|it| it.summary.as_ref());
+    if let Some(position) = surveys.iter().position(|it| it.may_outlast(known())) {
+        return Err(surveys.swap_remove(position).into_doubt());
     }
     for other in surveys {
         // The last release let clusters share a place, and their timestamps can't be compared.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidepool_base::{ClusterId, Timestamp};
 use tidepool_catalog::RESTORE_STATE;
-use tidepool_server::{ClusterOptions, Milestone, Operator};
+use tidepool_server::{ClusterOptions, Fingerprint, Milestone, Operator};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -31,6 +31,7 @@ const BUSY_SEGMENT_BYTES: usize = 8 << 20;
 const ARCHIVE_PATIENCE: Duration = Duration::from_secs(5);
 /// A large bucket takes long to list, and the next run must come before the holds lapse.
 const LAST_AUDIT_PATIENCE: Duration = Duration::from_secs(2);
+const FINGERPRINT_INTERVAL: Duration = Duration::from_secs(2);
 const LOST_TREE_PAUSE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, clap::Args)]
@@ -81,6 +82,7 @@ struct Start<'a> {
     segments: u64,
     commits: Commits<'a>,
     note: Option<Note>,
+    fingerprints: Vec<Fingerprint>,
 }
 
 /// The work on one series.
@@ -97,6 +99,7 @@ struct Run<'a> {
     /// How far the log must reach for the newest base to be complete.
     awaited: watch::Sender<Timestamp>,
     notes: Notes<'a>,
+    fingerprints: RefCell<Vec<Fingerprint>>,
     stop: &'a Cell<bool>,
     on_restorable: &'a dyn Fn(&str, jiff::Timestamp),
 }
@@ -121,7 +124,7 @@ pub async fn backup(
         None => start_series(source, &archive).await?,
     };
     loop {
-        let Start { series, manifests, segments, mut commits, note } = start;
+        let Start { series, manifests, segments, mut commits, note, fingerprints } = start;
         let run = Run {
             source,
             options,
@@ -135,6 +138,7 @@ pub async fn backup(
                 time: None,
             }),
             moments: RefCell::default(),
+            fingerprints: RefCell::new(fingerprints),
             awaited: watch::Sender::default(),
             stop,
             on_restorable,
@@ -143,6 +147,7 @@ pub async fn backup(
             outcome = run.archive_log(&mut commits) => outcome,
             outcome = run.take_bases() => outcome,
             () = moments::note(operator, &run.moments), if options.follow => unreachable!(),
+            () = run.keep_fingerprints() => unreachable!(),
             () = run.report(), if options.follow => unreachable!(),
         };
         // Otherwise the holds are left for the next run to take over, until they lapse.
@@ -174,7 +179,8 @@ pub async fn backup(
 
 async fn start_series<'a>(source: &'a Target, archive: &Archive) -> Result<Start<'a>, Error> {
     let Target { operator, patience } = source;
-    check_history(source, archive).await?;
+    let fingerprints = operator.fingerprints().await;
+    check_history(source, archive, &fingerprints).await?;
     let mut commits = patience.persist(async || Ok(Commits::hold(operator).await?)).await?;
     commits.archived = patience.persist(async || Ok(operator.snapshot().await?)).await?;
     // A restore that begins after this shows in the log.
@@ -182,8 +188,12 @@ async fn start_series<'a>(source: &'a Target, archive: &Archive) -> Result<Start
     if cluster.is_err() {
         commits.release().await;
     }
-    let series = archive.new_series(Origin { cluster: cluster?, start: commits.archived });
-    Ok(Start { series, manifests: Vec::new(), segments: 0, commits, note: None })
+    let series = archive.new_series(Origin {
+        cluster: cluster?,
+        start: commits.archived,
+        tag: Some(commits.tag()),
+    });
+    Ok(Start { series, manifests: Vec::new(), segments: 0, commits, note: None, fingerprints })
 }
 
 /// Fails unless the cluster's logs have all that is written to it, and the place is its own.
@@ -209,20 +219,40 @@ async fn check_source(source: &Target, archive: &Archive) -> Result<ClusterId, E
 }
 
 /// Fails if the place has commits that the cluster lacks, since a new series would hide them.
-async fn check_history(source: &Target, archive: &Archive) -> Result<(), Error> {
+async fn check_history(
+    source: &Target,
+    archive: &Archive,
+    fingerprints: &[Fingerprint],
+) -> Result<(), Error> {
     // In this order, because another backup may be adding to the place.
-    let recent = history::recent(archive).await?;
+    let mut recent = history::recent(archive).await?;
     let (rows, mut own) = (source.read(RESTORE_STATE, history::range()).await?, History::default());
     rows.iter().for_each(|(key, row)| own.add(key, row));
     let present = source.patience.persist(async || Ok(source.operator.snapshot().await?)).await?;
-    for (survey, note) in recent.into_iter().filter(|it| it.0.is_complete()) {
+    recent.retain(|(survey, _)| survey.is_complete());
+    let place = archive.place.to_string();
+    for (survey, last) in &recent {
+        let has_parted = match last {
+            Some(last) => {
+                !own.has(last) || own.misses_unnoted_rows(source, survey, last.note).await?
+            }
+            None => false,
+        };
         // A series of an earlier release has no notes, but may well end in this cluster's future.
-        if survey.reach().1 > present || note.is_some_and(|note| !own.has(&note)) {
-            let (place, series) = (archive.place.to_string(), survey.series.name);
-            return Err(Error::ForkedPlace { place, series });
+        if has_parted || survey.reach().1 > present {
+            return Err(Error::ForkedPlace { place, series: survey.series.name.clone() });
         }
     }
-    Ok(())
+    // A copy that lacks nothing so far would still hide all that the original commits from now on.
+    let latest = recent.into_iter().map(|(survey, _)| survey).max_by_key(Survey::reach);
+    match latest {
+        Some(Survey { series, summary: Some(end), .. })
+            if Fingerprint::are_copies(fingerprints, &end.fingerprints) =>
+        {
+            Err(Error::OriginalsPlace { place, series: series.name })
+        }
+        _ => Ok(()),
+    }
 }
 
 /// The end of the latest series that was followed.
@@ -230,25 +260,23 @@ async fn find_earlier_run<'a>(
     operator: &'a Operator,
     archive: &Archive,
 ) -> Result<Option<Start<'a>>, Error> {
-    let followed = survey::all(archive).await?.into_iter().filter(Survey::is_followed);
+    let followed =
+        survey::all(archive).await?.into_iter().filter(|it| it.is_followed() && it.end.is_some());
     let Some(Survey { series, manifests, end: Some((last, end)), .. }) =
         followed.max_by_key(Survey::reach)
     else {
         return Ok(None);
     };
     let is_damaged = |error| matches!(error, Error::Damaged { .. } | Error::Unreadable { .. });
+    let Some(holds) = end.holds.filter(|_| series.origin().is_some()) else { return Ok(None) };
+    let commits = Commits::resume(operator, holds, end.through);
     // After a damaged segment, nothing more of the series could be restored.
-    if series.origin().is_none() || series.segment(last + 1).await.is_err_and(is_damaged) {
+    if series.segment(last + 1).await.is_err_and(is_damaged) {
+        commits.release().await;
         return Ok(None);
     }
-    let commits = end.holds.map(|holds| Commits::resume(operator, holds, end.through));
-    Ok(commits.map(|commits| Start {
-        series,
-        manifests,
-        segments: last + 1,
-        commits,
-        note: end.note,
-    }))
+    let (note, fingerprints) = (end.note, end.fingerprints);
+    Ok(Some(Start { series, manifests, segments: last + 1, commits, note, fingerprints }))
 }
 
 impl Run<'_> {
@@ -291,8 +319,9 @@ impl Run<'_> {
             segment.moments.retain(|moment| moment.snapshot >= segment.after);
             segment.moments.sort_by_key(|moment| moment.snapshot);
             segment.holds.take_if(|_| !self.options.follow);
+            segment.fingerprints.clone_from(&self.fingerprints.borrow());
             let (through, time) = (segment.through, segment.time);
-            let file = self.series.seal(File::Log(number), segment).await;
+            let file = self.series.seal_segment(number, segment).await;
             backlog.push(Unstored { file, through, time });
             if is_last {
                 break;
@@ -332,6 +361,17 @@ impl Run<'_> {
             });
         }
         Ok(())
+    }
+
+    /// Runs for ever, so that stores can be moved to other disks one by one.
+    async fn keep_fingerprints(&self) {
+        loop {
+            sleep(FINGERPRINT_INTERVAL).await;
+            let present = self.source.operator.fingerprints().await;
+            if !present.is_empty() {
+                self.fingerprints.replace(present);
+            }
+        }
     }
 
     async fn note_restorable(&self, time: jiff::Timestamp) {

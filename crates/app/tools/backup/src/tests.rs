@@ -8,9 +8,12 @@ use tidepool_txn::prepared::{Body, Label, Pledge};
 
 use crate::Error;
 use crate::archive::{Archive, File, KeyOptions, Manifest, Moment, Origin, Segment, Series};
+use crate::commits::{Census, SeriesTag};
 use crate::plan::{Goal, Plan, Wish};
 
 const HOUR: i64 = 3_600_000;
+/// The series that starts here holds the logs throughout. Any other has ended when the next starts.
+const STILL_RUNNING: u64 = 1000;
 
 /// The cluster's timestamps here are the true time, in milliseconds.
 struct Place(Archive, TempDir);
@@ -27,7 +30,11 @@ impl Place {
     }
 
     fn series(&self, cluster: u64, start: u64) -> Series {
-        self.0.new_series(Origin { cluster: ClusterId(cluster), start: Timestamp(start) })
+        self.0.new_series(Origin {
+            cluster: ClusterId(cluster),
+            start: Timestamp(start),
+            tag: Some(SeriesTag(start as u32)),
+        })
     }
 
     async fn through(&self, wish: Wish) -> Result<u64, Error> {
@@ -62,8 +69,13 @@ async fn write(
             moments: (after..end.snapshot.0).step_by(20).skip(1).filter_map(moment).collect(),
             writes: Vec::new(),
             note: None,
+            census: Some(Census {
+                after: start,
+                holding: [SeriesTag(STILL_RUNNING as u32)].into(),
+            }),
+            fingerprints: Vec::new(),
         };
-        series.write(&series.seal(File::Log(number), segment).await).await.unwrap();
+        series.write(&series.seal_segment(number, segment).await).await.unwrap();
         after = end.snapshot.0;
     }
     let manifest = Manifest { base: 0, start, began: time(0), row_files: 0, first_restorable: 0 };
@@ -174,4 +186,14 @@ async fn a_base_that_lacks_any_part_of_a_named_tree_is_refused() {
             Err(error) => assert!(!is_whole && error.to_string().contains("\"load\""), "{error}"),
         }
     }
+}
+
+#[tokio::test]
+async fn a_series_whose_end_cannot_be_read_is_not_taken_for_older() {
+    let place = Place::new();
+    let followed = place.series(1, STILL_RUNNING);
+    write(&followed, 1..6, off_by(0)).await;
+    write(&place.series(1, 3000), 3..4, off_by(0)).await;
+    (2..5).for_each(|number| place.damage(&followed, &format!("log/{number:010}")));
+    assert!(matches!(place.through(Wish::Latest).await, Err(Error::MayGoFurther { .. })));
 }

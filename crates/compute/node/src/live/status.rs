@@ -120,6 +120,10 @@ impl LiveShard {
         self.reporter.holds.release(holder, after);
     }
 
+    pub fn log_holders(&self) -> Vec<u64> {
+        self.reporter.holds.holders()
+    }
+
     pub fn is_feed_scribe(&self) -> bool {
         crate::wal::retention::scribe(&self.services.standing.view) == Some(self.services.me)
     }

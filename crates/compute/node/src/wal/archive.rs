@@ -54,6 +54,10 @@ impl Holds {
         hold.since
     }
 
+    pub fn holders(&self) -> Vec<u64> {
+        self.0.keys().copied().collect()
+    }
+
     /// Leaves alone a hold that another run has moved past `after`.
     pub fn release(&mut self, holder: u64, after: Timestamp) {
         self.0.retain(|name, hold| *name != holder || hold.after > after);

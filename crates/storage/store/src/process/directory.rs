@@ -4,6 +4,7 @@
 //! tidepool-store-6    empty; its name gives the format, so no flipped bit can; holds the lock
 //! encrypted-1a2b...   empty; its name tells which key, if there is one
 //! id-7                empty; its name gives the store's id, which the journals confirm
+//! fingerprint-3c4d... empty; tells this directory from a copy of it
 //! logs/  pages/       the segments of each lane
 //! control/            the control plane's
 //! ```

@@ -3,6 +3,7 @@
 mod directory;
 mod encrypted;
 mod files;
+mod fingerprint;
 mod lane;
 mod read_errors;
 pub(crate) mod scheduling;
@@ -21,6 +22,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 pub use self::directory::{DataDirectory, DirectoryError, Marker};
 use self::encrypted::Encrypted;
 pub use self::files::Files;
+pub use self::fingerprint::Fingerprint;
 use self::lane::{Command, LaneThread, Published};
 use self::workers::Workers;
 use crate::planner::Survey;
