@@ -89,7 +89,7 @@ fn open_bank() -> Cluster {
     let answer = cluster.ask(stocker, Request::Sequence(SEQUENCE, SequenceCall::Draw(1)));
     let Ok(Reply::Dispensed(empty)) = answer else { panic!("{answer:?} to a draw") };
     let values = Values { next: ACCOUNTS.into(), step: 1, count: 1 << 30 };
-    let stock = Request::Sequence(SEQUENCE, SequenceCall::Stock(empty.generation, values));
+    let stock = Request::Sequence(SEQUENCE, SequenceCall::Stock(empty.generation, 0, values));
     cluster.ask(stocker, stock).expect("it takes the values");
     cluster.end(stocker);
     cluster.rest();

@@ -7,7 +7,8 @@
 //!
 //! Values that were taken out for one dispenser must never reach its successor, which may have
 //! handed out higher ones by then. Nor may they survive a `setval`. So a stock names the
-//! [`Generation`] that asked for it, and any other refuses it.
+//! [`Generation`] that asked for it, and any other refuses it. Its sender may also have been interrupted, so
+//! that a later stock overtakes it. So it says how many had come before it was taken out, and is refused if more have since.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -62,8 +63,8 @@ pub enum SequenceCall {
     DrawLast(u64),
     /// Values that no one has seen. They are handed out again if no later ones have been.
     GiveBack(Generation, Values),
-    /// Values that were taken out of the row after this generation asked for them.
-    Stock(Generation, Values),
+    /// Values that were taken out of the row after this generation asked for them, and after it had got so many stocks.
+    Stock(Generation, u64, Values),
     /// Ends the generation. The caller holds the lock of the sequence's row.
     Void,
     /// The stock, which is left as it is.
@@ -76,6 +77,8 @@ pub struct Dispensed {
     pub values: Values,
     /// If not zero, the caller is to stock this many.
     pub wanted: u64,
+    /// In the answer to a [`SequenceCall::Peek`]: how many stocks have come.
+    pub stocks: u64,
 }
 
 pub struct Dispenser {
@@ -86,6 +89,7 @@ pub struct Dispenser {
 struct Supply {
     generation: Generation,
     stock: Values,
+    stocks: u64,
     /// The size of the last stock, and when it came.
     last_stock: Option<(u64, Moment)>,
     /// The value whose taker was asked to stock ahead.
@@ -101,7 +105,7 @@ impl Dispenser {
 
     pub fn serve(&mut self, sequence: TreeId, call: SequenceCall, now: Moment) -> Dispensed {
         let mut answer =
-            Dispensed { generation: self.newest, values: Values::default(), wanted: 0 };
+            Dispensed { generation: self.newest, values: Values::default(), wanted: 0, stocks: 0 };
         match (call, self.supplies.get_mut(&sequence)) {
             (SequenceCall::Draw(most) | SequenceCall::DrawLast(most), Some(supply)) => {
                 return supply.draw(most, now);
@@ -119,13 +123,15 @@ impl Dispenser {
                     supply.stock = Values { count: values.count + supply.stock.count, ..values };
                 }
             }
-            (SequenceCall::Stock(generation, values), Some(supply))
-                if generation == supply.generation =>
+            (SequenceCall::Stock(generation, earlier, values), Some(supply))
+                if (generation, earlier) == (supply.generation, supply.stocks) =>
             {
                 supply.add(values, now);
             }
             (SequenceCall::Void, _) => _ = self.supplies.remove(&sequence),
-            (SequenceCall::Peek, Some(supply)) => answer.values = supply.stock,
+            (SequenceCall::Peek, Some(supply)) => {
+                (answer.values, answer.stocks) = (supply.stock, supply.stocks)
+            }
             _ => {}
         }
         answer
@@ -137,6 +143,7 @@ impl Supply {
         Supply {
             generation,
             stock: Values::default(),
+            stocks: 0,
             last_stock: None,
             asked_with: None,
             turned_away: [0; 2],
@@ -158,7 +165,7 @@ impl Supply {
             true => next_size.max(most).max(self.turned_away[0]).clamp(LEAST_STOCK, MOST_STOCK),
             false => 0,
         };
-        Dispensed { generation: self.generation, values, wanted }
+        Dispensed { generation: self.generation, values, wanted, stocks: 0 }
     }
 
     fn add(&mut self, values: Values, now: Moment) {
@@ -167,6 +174,7 @@ impl Supply {
         } else {
             self.stock = values;
         }
+        self.stocks += 1;
         self.turned_away = [self.turned_away[1], 0];
         (self.last_stock, self.asked_with) = (Some((values.count, now)), None);
     }
@@ -184,7 +192,7 @@ mod tests {
     fn stocked() -> Dispenser {
         let mut dispenser = Dispenser::new(Epoch(1));
         let Dispensed { generation, wanted, .. } = call(&mut dispenser, Draw(1));
-        call(&mut dispenser, Stock(generation, Values { next: 1, step: 1, count: wanted }));
+        call(&mut dispenser, Stock(generation, 0, Values { next: 1, step: 1, count: wanted }));
         dispenser
     }
 
@@ -199,11 +207,23 @@ mod tests {
             );
             waiting = answers.len();
             if let Some(&Dispensed { generation, wanted, .. }) = answers.first() {
-                serve(Stock(generation, Values { next, step: 1, count: wanted }));
+                serve(Stock(generation, round.into(), Values { next, step: 1, count: wanted }));
                 next += wanted as i64;
             }
         }
         assert_eq!(waiting, 0);
+    }
+
+    #[test]
+    fn a_stock_that_another_has_overtaken_is_refused() {
+        let mut dispenser = Dispenser::new(Epoch(1));
+        let generation = call(&mut dispenser, Draw(1)).generation;
+        let earlier = call(&mut dispenser, Peek).stocks;
+        let stock = |next| Stock(generation, earlier, Values { next, step: 1, count: 32 });
+        call(&mut dispenser, stock(33));
+        assert_eq!(call(&mut dispenser, Draw(1)).values.next, 33);
+        call(&mut dispenser, stock(1));
+        assert_eq!(call(&mut dispenser, Draw(1)).values.next, 34);
     }
 
     #[test]
@@ -223,7 +243,7 @@ mod tests {
         call(&mut voided, Void);
         for mut dispenser in [voided, Dispenser::new(Epoch(2))] {
             call(&mut dispenser, Draw(1));
-            call(&mut dispenser, Stock(asker, Values { next: 33, step: 1, count: 32 }));
+            call(&mut dispenser, Stock(asker, 0, Values { next: 33, step: 1, count: 32 }));
             assert_eq!(call(&mut dispenser, Draw(1)).values.count, 0);
         }
     }

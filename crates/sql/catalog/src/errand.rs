@@ -10,8 +10,8 @@ use std::time::Duration;
 use tidepool_base::{Change, Key, KeyRange, Row, RowBatch, Timestamp, TransactionId, TreeId};
 use tidepool_txn::prepared::{Pledge, TwoPhase};
 use tidepool_txn::{
-    Commit, Engine, EngineError, Interrupt, LockMode, Reply, Request, RowKey, Scan, SchemaVersion,
-    SequenceCall, TableLock, TableLockMode, Values, WaitPolicy, Write, standby_mark,
+    Commit, Dispensed, Engine, EngineError, Interrupt, LockMode, Reply, Request, RowKey, Scan,
+    SchemaVersion, SequenceCall, TableLock, TableLockMode, WaitPolicy, Write, standby_mark,
 };
 
 type Result<T> = std::result::Result<T, EngineError>;
@@ -184,9 +184,9 @@ impl Errand {
             || matches!(self.request(Request::Acquire(locks)).await?, Reply::Locked(_)))
     }
 
-    pub async fn call_dispenser(&self, sequence: TreeId, call: SequenceCall) -> Result<Values> {
+    pub async fn call_dispenser(&self, sequence: TreeId, call: SequenceCall) -> Result<Dispensed> {
         match self.request(Request::Sequence(sequence, call)).await? {
-            Reply::Dispensed(dispensed) => Ok(dispensed.values),
+            Reply::Dispensed(dispensed) => Ok(dispensed),
             other => unreachable!("the dispenser answered {other:?}"),
         }
     }

@@ -186,7 +186,7 @@ fn a_writer_whose_last_draw_is_lost_does_not_commit_ahead_of_its_follower() {
     let Ok(Reply::Dispensed(empty)) = cluster.ask(stocker, draw(SequenceCall::Draw(1))) else {
         panic!("no answer to a draw")
     };
-    let stock = SequenceCall::Stock(empty.generation, Values { next: 1, step: 1, count: 32 });
+    let stock = SequenceCall::Stock(empty.generation, 0, Values { next: 1, step: 1, count: 32 });
     cluster.ask(stocker, draw(stock)).expect("it is taken");
     let [mut first, mut second] = [2, 3].map(|node| Payment::begin_on(&mut cluster, node));
     first.take(&mut cluster, BANK);

@@ -37,7 +37,7 @@ fn drawn(cluster: &mut Cluster, transaction: TransactionId, next: i64) -> i64 {
     if values.count > 0 {
         return values.next;
     }
-    let stock = SequenceCall::Stock(generation, Values { next, step: 1, count: 32 });
+    let stock = SequenceCall::Stock(generation, 0, Values { next, step: 1, count: 32 });
     cluster.ask(transaction, Request::Sequence(SEQUENCE, stock)).unwrap();
     cluster.submit(transaction, DRAW);
     drawn(cluster, transaction, next)

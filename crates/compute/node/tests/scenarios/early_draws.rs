@@ -15,7 +15,7 @@ fn at_rest() -> Cluster {
     let [stocker, ..] = [3; 3].map(|node| cluster.begin(node));
     let generation = call(&mut cluster, stocker, SequenceCall::Draw(1)).generation;
     let stock = Values { next: 1, step: 1, count: 32 };
-    call(&mut cluster, stocker, SequenceCall::Stock(generation, stock));
+    call(&mut cluster, stocker, SequenceCall::Stock(generation, 0, stock));
     cluster.rest();
     cluster
 }

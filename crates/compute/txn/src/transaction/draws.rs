@@ -223,7 +223,7 @@ impl Transaction {
             let (generation, spare) = (Generation::NONE, &mut self.state().attempt.draws.spare);
             spare.retain(|(run, _)| run.sequence != sequence);
             spare.push((Run { sequence, generation, values }, 0));
-            return Ok(Dispensed { generation, values, wanted: 0 });
+            return Ok(Dispensed { generation, values, wanted: 0, stocks: 0 });
         }
         if std::mem::take(&mut self.state().attempt.draws.is_early_value_stale) {
             self.request_raw(Request::DiscardDraw).await?;

@@ -1,7 +1,7 @@
 //! Keeping the cluster's [`Dispenser`](tidepool_txn::Dispenser) stocked.
 //!
 //! Whoever finds it empty, or is told that it runs low, takes values out of the sequence's row and
-//! sends them there. One lock lets only one do so at a time, or stocks could arrive out of order.
+//! sends them there. One lock lets only one do so at a time, or stocks could arrive out of order and be refused.
 //!
 //! When a rush begins, hundreds find it empty at once. If all queued for that lock, it would take
 //! seconds to pass among them. So the first becomes the *stocker*, and the others only wait for it
@@ -26,7 +26,7 @@ const BEING_THE_STOCKER: u8 = 2;
 pub(crate) async fn stock(
     engine: &Rc<dyn Engine>,
     sequence: &Sequence,
-    Dispensed { generation, wanted, values }: Dispensed,
+    Dispensed { generation, wanted, values, .. }: Dispensed,
 ) -> Result<()> {
     let stocker = Errand::begin(engine)?;
     let lock = async |key: u8, mode, wait| {
@@ -41,7 +41,8 @@ pub(crate) async fn stock(
         return Ok(lock(STOCKING, LockMode::Share, WaitPolicy::Wait).await.map(drop)?);
     }
     lock(STOCKING, LockMode::Update, WaitPolicy::Wait).await?;
-    if !is_ahead && stocker.call_dispenser(sequence.tree, SequenceCall::Peek).await?.count > 0 {
+    let before = stocker.call_dispenser(sequence.tree, SequenceCall::Peek).await?;
+    if !is_ahead && before.values.count > 0 {
         return Ok(());
     }
     let (errand, wanted) =
@@ -53,7 +54,9 @@ pub(crate) async fn stock(
         return Ok(());
     }
     let values = counter.draw(errand, sequence, wanted).await?;
-    stocker.call_dispenser(sequence.tree, SequenceCall::Stock(generation, values)).await?;
+    stocker
+        .call_dispenser(sequence.tree, SequenceCall::Stock(generation, before.stocks, values))
+        .await?;
     Ok(())
 }
 
@@ -63,7 +66,7 @@ pub(super) async fn position(
     sequence: &Sequence,
 ) -> Result<Option<SequencePosition>> {
     let Values { next, step, count } =
-        errand.call_dispenser(sequence.tree, SequenceCall::Peek).await?;
+        errand.call_dispenser(sequence.tree, SequenceCall::Peek).await?.values;
     let last =
         next.checked_sub(step).filter(|it| (sequence.minimum..=sequence.maximum).contains(it));
     let position = SequencePosition { last_value: last.unwrap_or(next), is_called: last.is_some() };
