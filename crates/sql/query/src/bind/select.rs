@@ -428,11 +428,7 @@ pub fn lock_over(input: &Node, targets: Vec<LockTarget>, batched: bool) -> Resul
 }
 
 fn under_window(window: Kind, input: Node) -> Node {
-    let mut keys = Vec::new();
-    if let Kind::Window(window) = &window {
-        let ascending = |expr: &Expr| SortKey { expr: expr.clone(), order: KeyOrder::ASCENDING };
-        keys.extend(window.partition.iter().map(ascending).chain(window.order.iter().cloned()));
-    }
+    let keys = if let Kind::Window(window) = &window { window.sort_keys() } else { Vec::new() };
     window.over([input.sorted(keys)])
 }
 

@@ -164,9 +164,10 @@ impl Binder<'_> {
                 }
             }
             let ids = definitions.iter().map(|definition| binder.cte(definition, clause.recursive));
-            let ids = ids.collect::<Result<_>>()?;
+            let ids = ids.collect::<Result<Vec<_>>>()?;
+            let is_volatile = ids.iter().any(|&id| binder.ctes[id].node.is_volatile());
             let Query { node, columns } = body(binder)?;
-            Ok(Query { node: Kind::With(ids).over([node]), columns })
+            Ok(Query { node: Kind::With { ids, is_volatile }.over([node]), columns })
         })
     }
 
@@ -210,7 +211,8 @@ impl Binder<'_> {
         };
         let outputs = self.finish_columns(&mut query)?;
         let Query { node, columns } = query;
-        let (id, outer) = (self.ctes.len(), node.outer_slots().into_iter().collect());
+        let (id, outer) = (self.ctes.len(), Vec::from_iter(node.outer_slots()));
+        let correlated = !outer.is_empty();
         let state = if writes && columns.is_empty() {
             Err(sql_error!(
                 FEATURE_NOT_SUPPORTED,
@@ -227,12 +229,20 @@ impl Binder<'_> {
             && may_inline
             && !recursive
             && !self.is_shallow()
-            && node.outer_slots().is_empty()
+            && !correlated
             && let Some(named) = self.level().ctes.last_mut()
         {
             named.repeated = Some(definition.clone().into());
         }
-        self.ctes.push(Cte { name: name.into(), node, outputs, readers: 0, may_inline, writes });
+        self.ctes.push(Cte {
+            name: name.into(),
+            node,
+            outputs,
+            readers: 0,
+            may_inline,
+            correlated,
+            writes,
+        });
         Ok(id)
     }
 

@@ -64,7 +64,7 @@ impl<'p> Run<'p> {
     }
 }
 
-/// Starts some CTEs afresh.
+/// Starts afresh the CTEs that read an outer row.
 pub struct With<'p> {
     pub ids: &'p [usize],
     pub input: Cursor<'p>,
@@ -72,7 +72,9 @@ pub struct With<'p> {
 
 impl<'p> Operator<'p> for With<'p> {
     fn open(&mut self, run: &mut Run<'p>) {
-        self.ids.iter().for_each(|&id| run.ctes[id].iter_mut().for_each(|cte| cte.forget()));
+        for &id in self.ids.iter().filter(|&&id| run.program.ctes[id].correlated) {
+            run.ctes[id].iter_mut().for_each(|cte| cte.forget());
+        }
         self.input.open(run);
     }
 

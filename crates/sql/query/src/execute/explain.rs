@@ -315,7 +315,7 @@ impl Printer<'_> {
             node = &node.inputs[0];
         }
         let (program, mut below) = (self.program, Vec::new());
-        for id in if let Kind::With(ids) = &node.kind { &ids[..] } else { &[] } {
+        for id in if let Kind::With { ids, .. } = &node.kind { &ids[..] } else { &[] } {
             let cte = &program.ctes[*id];
             below.push((Some(format!("CTE {}", cte.name)), with_room(|| self.step(&cte.node))));
         }
@@ -452,7 +452,7 @@ impl Printer<'_> {
             Kind::SetOperation { intersect: true, .. } => ("Intersect", None),
             Kind::SetOperation { .. } => ("Except", None),
             Kind::Recursive { .. } => ("Recursive Union", None),
-            Kind::With(_) => ("With", None),
+            Kind::With { .. } => ("With", None),
             Kind::Barrier | Kind::Presorted(_) => ("Barrier", None),
             Kind::Solo => ("First Worker Only", None),
             Kind::Gather(gather) => {

@@ -234,7 +234,7 @@ fn operator_for<'p>(node: &'p Node, run: &Run<'p>) -> AnyOperator<'p> {
         Kind::Exchange(exchange) => Box::new(parallel::Receiving::new(node, exchange)),
         Kind::Solo if run.station().team.me() == 0 => Box::new(simple::Append::new(node)),
         Kind::Solo => Box::new(sources::Values::new(&[], &[])),
-        Kind::With(ids) => Box::new(cte::With { ids, input: Cursor::below(node) }),
+        Kind::With { ids, .. } => Box::new(cte::With { ids, input: Cursor::below(node) }),
         Kind::Recursive { working, all, columns, .. } => {
             Box::new(cte::Recursive::new(node, *working, *all, columns, run))
         }

@@ -119,3 +119,12 @@ pub enum FrameEdge {
         boundary: Expr,
     },
 }
+
+impl Window {
+    /// The order that its input must have.
+    pub fn sort_keys(&self) -> Vec<SortKey> {
+        let order = tidepool_types::KeyOrder::ASCENDING;
+        let partition = self.partition.iter().map(|expr| SortKey { expr: expr.clone(), order });
+        partition.chain(self.order.iter().cloned()).collect()
+    }
+}

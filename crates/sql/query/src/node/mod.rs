@@ -86,6 +86,8 @@ pub struct Cte {
     pub outputs: Vec<Slot>,
     pub readers: usize,
     pub may_inline: bool,
+    /// If not, it runs at most once.
+    pub correlated: bool,
     pub writes: bool,
 }
 
@@ -181,8 +183,11 @@ pub enum Kind {
         all: bool,
         columns: Vec<Slot>,
     },
-    /// Starts these CTEs afresh.
-    With(Vec<usize>),
+    /// Starts afresh those of these CTEs that read an outer row.
+    With {
+        ids: Vec<usize>,
+        is_volatile: bool,
+    },
     Exchange(Box<Exchange>),
     /// Its input's rows in the first worker, and none in the others.
     Solo,
@@ -380,7 +385,10 @@ impl Node {
     pub fn is_volatile(&self) -> bool {
         let mut volatile = false;
         self.for_each(&mut |node| {
-            volatile |= matches!(node.kind, Kind::Lock(_) | Kind::Modify(_));
+            volatile |= matches!(
+                node.kind,
+                Kind::Lock(_) | Kind::Modify(_) | Kind::With { is_volatile: true, .. }
+            );
             node.kind.each_expr(&mut |expr| volatile |= expr.is_volatile());
         });
         volatile

@@ -208,7 +208,7 @@ macro_rules! each_expr {
                         inserted.$iter().chain(updated).for_each(visit);
                     }
                     Kind::Unit | Kind::Computed { .. } | Kind::ReadCte { .. } | Kind::Append => {}
-                    Kind::SetOperation { .. } | Kind::Recursive { .. } | Kind::With(_) => {}
+                    Kind::SetOperation { .. } | Kind::Recursive { .. } | Kind::With { .. } => {}
                     Kind::Barrier | Kind::Solo | Kind::Gather(_) => {}
                     Kind::Presorted(keys) => keys.$iter().for_each(|SortKey { expr, .. }| visit(expr)),
                     Kind::Exchange(exchange) => {

@@ -176,12 +176,14 @@ impl Planner<'_> {
             !is_volatile && !rest.reads_any(&filled)
         };
         let (below, above): (Vec<_>, Vec<_>) = conditions.into_iter().partition(is_of_partition);
-        let Kind::Sort { keys, .. } = &input.kind else {
+        // A window with no keys has no Sort of its own. All its rows are peers, however its input is sorted.
+        let keys = window.sort_keys();
+        if !matches!(&input.kind, Kind::Sort { keys: sorted, .. } if *sorted == keys) {
             return self.filtered(
                 unordered(passing(kind, self.plan(input, below, &Demand::default()))),
                 above,
             );
-        };
+        }
         let (ordered, ties) = (
             keys.starts_with(&demand.order),
             Vec::from_iter(keys.iter().map(|it| it.expr.clone())),

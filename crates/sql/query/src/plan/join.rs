@@ -13,6 +13,7 @@ use super::Demand;
 use super::access::ROUND_TRIP_COST;
 use super::ahead::can_read_ahead;
 use super::equalities::{equalities, spread_constants};
+use super::guards::guarded;
 use super::join_filters::{LEAST_ROWS_TO_FILTER, rows_scanned};
 use super::join_graph::{JoinGraph, Source, is_required, is_select_list, may_flatten};
 use super::rewrite::Planner;
@@ -110,7 +111,9 @@ impl Planner<'_> {
         self.flatten(node, &mut conditions, &mut graph);
         let volatile = graph.conditions.extract_if(.., |it| it.is_volatile()).collect();
         graph.conditions.extend(conditions);
-        self.filtered(self.plan_graph(graph, demand), volatile)
+        let guards =
+            self.take_guards(&mut graph.conditions, graph.sources.iter().map(|it| &it.node));
+        self.filtered(guarded(self.plan_graph(graph, demand), guards), volatile)
     }
 
     /// For a join that keeps its sides as they are.
@@ -174,6 +177,11 @@ impl Planner<'_> {
         let all: Slots = filled.iter().flatten().copied().collect();
         spread_constants(&mut conditions, &all);
         // A subquery that is run for each row waits for the place with the fewest, unless it may give some table a key.
+        // But it may be what keeps a row from a function that has effects, or that would fail on it.
+        let may_be_guarded =
+            |it: &Source| it.node.is_volatile() || !it.node.outer_slots().is_disjoint(&all);
+        let may_put_off =
+            conditions.iter().any(Expr::has_subquery) && !sources.iter().any(may_be_guarded);
         let is_put_off = |it: &mut Expr| {
             let may_join = filled.iter().filter(|own| it.reads_any(own)).count() > 1
                 && it.comparisons().any(|it| it.1 == Comparison::Equal);
@@ -183,8 +191,9 @@ impl Planner<'_> {
                         && part.reads_any(&all)
                 })
         };
-        let put_off =
-            Vec::from_iter(conditions.extract_if(.., |it| it.has_subquery() && is_put_off(it)));
+        let put_off = Vec::from_iter(
+            conditions.extract_if(.., |it| may_put_off && it.has_subquery() && is_put_off(it)),
+        );
         let demands =
             Vec::from_iter(filled.iter().map(|own| demand_on(own, &all, &conditions, demand)));
         let mut leaves = Vec::new();
@@ -321,6 +330,13 @@ impl Planner<'_> {
             };
             if candidates.iter().any(may_drop) {
                 candidates.retain(may_drop);
+                // A function with effects is not called for rows that EXISTS or IN will drop.
+                let only_drops = |it: &(usize, _)| !leaves[it.0].kind.wants_every_match();
+                if candidates.iter().any(only_drops)
+                    && candidates.iter().any(|it| leaves[it.0].planned.is_volatile())
+                {
+                    candidates.retain(only_drops);
+                }
             } else if let Some(outer) =
                 candidates.iter().position(|it| leaves[it.0].kind == JoinKind::Left)
             {

@@ -11,6 +11,7 @@ mod effects;
 mod equalities;
 mod estimate;
 mod first_rows;
+mod guards;
 mod implication;
 mod increment;
 mod inverted;
@@ -106,7 +107,13 @@ pub fn improve(program: &mut Program, evidence: Evidence<'_>) -> Result<Assumpti
 
     // Only what is still reachable is planned, since folding constants can raise errors.
     let bound = subqueries.clone();
-    let mut planner = Planner { subqueries: &bound, estimator, locks_rows, cte_rows: Vec::new() };
+    let mut planner = Planner {
+        subqueries: &bound,
+        estimator,
+        locks_rows,
+        cte_rows: Vec::new(),
+        guarded_ctes: guards::guarded_ctes(ctes),
+    };
     if !evidence.statistics.is_empty() {
         ctes.iter().for_each(|cte| planner.estimate_cte(cte));
     }
@@ -164,6 +171,7 @@ fn improve_tree(
     prune::prune(node, &needed);
     simplify::simplify_tree(node)?;
     planner.estimator.oracle.decide_tree(node);
+    guards::sink_below_lateral_calls(node);
     *node = planner.plan(std::mem::take(node), Vec::new(), &Demand { rows, ..Demand::default() });
     tidepool_types::check_interrupt()?;
     repeated::hash_repeated_scans(node);
@@ -171,7 +179,7 @@ fn improve_tree(
 
     let mut found = Vec::new();
     node.for_each(&mut |node| {
-        if let Kind::With(ids) = &node.kind {
+        if let Kind::With { ids, .. } = &node.kind {
             found.extend(ids.iter().copied().map(Tree::Cte));
         }
         node.kind.each_expr(&mut |expr| {
@@ -199,7 +207,7 @@ fn inline_ctes(node: &mut Node, ctes: &mut [Cte]) {
                 outputs.iter().zip(&cte.outputs).map(|(to, from)| (*to, Expr::Slot(*from)));
             *node = std::mem::take(&mut cte.node).projected(copies.collect());
         }
-        Kind::With(ids) => {
+        Kind::With { ids, .. } => {
             ids.retain(|&id| ctes[id].writes || (ctes[id].readers > 0 && !is_inlined(&ctes[id])));
             let is_empty = ids.is_empty();
             with_room(|| inline_ctes(&mut node.inputs[0], ctes));

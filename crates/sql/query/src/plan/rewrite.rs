@@ -5,6 +5,7 @@ use tidepool_types::{KeyOrder, Value};
 use super::assumptions::Question;
 use super::estimate::Estimator;
 use super::first_rows::{limited, reads_all_first, rows_read};
+use super::guards::guarded;
 use super::keys::list_length;
 use super::{Demand, prune, simplify};
 use crate::expr::{Expr, Operation, Slot, Slots};
@@ -29,13 +30,26 @@ pub struct Planner<'a> {
     pub locks_rows: bool,
     /// For as many of the CTEs as have been estimated.
     pub cte_rows: Vec<f64>,
+    /// See [`super::guards::guarded_ctes`].
+    pub guarded_ctes: Vec<bool>,
 }
 
 impl Planner<'_> {
     /// A plan for the rows of `node` that meet `conditions`, none of which is volatile. A slot
     /// that `node` doesn't fill is constant for as long as it runs.
-    pub(super) fn plan(&self, node: Node, conditions: Vec<Expr>, demand: &Demand) -> Node {
-        with_room(|| self.plan_node(node, conditions, demand))
+    pub(super) fn plan(&self, node: Node, mut conditions: Vec<Expr>, demand: &Demand) -> Node {
+        let guards = match node.kind {
+            // These run nothing by themselves, or hand such conditions on.
+            Kind::Unit
+            | Kind::Scan(_)
+            | Kind::Filter(_)
+            | Kind::Project(_)
+            | Kind::Lock(_)
+            | Kind::Sort { .. }
+            | Kind::With { .. } => Vec::new(),
+            _ => self.take_guards(&mut conditions, [&node].into_iter()),
+        };
+        guarded(with_room(|| self.plan_node(node, conditions, demand)), guards)
     }
 
     /// Each in its turn, since one may read those before it.
@@ -170,8 +184,8 @@ impl Planner<'_> {
                     conditions.into_iter().partition(|it| is_leakproof(it, &guarded));
                 self.filtered(self.plan(node.inputs.remove(0), below, demand), above)
             }
-            Kind::With(ids) => {
-                passing(Kind::With(ids), self.plan(node.inputs.remove(0), conditions, exact))
+            with @ Kind::With { .. } => {
+                passing(with, self.plan(node.inputs.remove(0), conditions, exact))
             }
             Kind::Append => self.plan_append(node.inputs, conditions, exact),
             kind => {

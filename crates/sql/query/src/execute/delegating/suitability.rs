@@ -179,7 +179,7 @@ pub fn program_for_workers(write: &Node, present: Modify, whole: &Program) -> Op
         tree.for_each(&mut |node| {
             is_portable &= match &node.kind {
                 Kind::ReadCte { .. }
-                | Kind::With(_)
+                | Kind::With { .. }
                 | Kind::Gather(_)
                 | Kind::Computed { .. }
                 | Kind::Partitions(_)

@@ -88,7 +88,7 @@ impl Spreader<'_, '_> {
         is_limited: bool,
         outer: &mut Option<&mut Outer>,
     ) {
-        while let Kind::With(_) | Kind::Presorted(_) = node.kind {
+        while let Kind::With { .. } | Kind::Presorted(_) = node.kind {
             *node = node.inputs.remove(0);
         }
         if let Some((picking, all_rows)) = self.share_pass(node, is_limited, outer) {

@@ -174,7 +174,7 @@ impl<'a, 'e> Spreader<'a, 'e> {
             }
             Kind::ReadCte { .. } => self.spread_cte_reader(node, appetite),
             // It would start the CTEs afresh, after earlier stages have read them.
-            Kind::With(_) => self.spread_input(&mut node, appetite),
+            Kind::With { .. } => self.spread_input(&mut node, appetite),
             Kind::Filter(_) | Kind::Project(_) => {
                 let input = self.spread_input(&mut node, appetite);
                 let mut input = self.ready_for_each_row(input, &mut node, appetite, work);

@@ -52,7 +52,9 @@ impl<'a> Survey<'a> {
             .extend(node.kind.subqueries().into_iter().map(|id| &self.program.subqueries[id].node));
         node.kind.each_expr(&mut |expr| self.is_steady &= !expr.calls_volatile());
         match &node.kind {
-            Kind::With(ids) => trees.extend(ids.iter().map(|id| &self.program.ctes[*id].node)),
+            Kind::With { ids, .. } => {
+                trees.extend(ids.iter().map(|id| &self.program.ctes[*id].node))
+            }
             Kind::ReadCte { id, .. } => *self.cte_readers.entry(*id).or_default() += 1,
             Kind::Lock(lock) => self.locked.extend(lock.targets.iter().map(|it| it.of.first)),
             Kind::Modify(modify) => self.is_steady &= modify.may_read_ahead,
