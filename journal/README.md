@@ -58,6 +58,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Raft on disks that may be wiped or rolled back](raft-on-forgetful-disks.md)
 - [A node that has a lease but no log](losing-the-stores.md)
 - [Who gives way when nodes can't reach each other](who-gives-way.md)
+- [Whom DDL makes run again, and how](ddl-beside-queues.md)
 - [Checkpoints as deltas, and replaying before opening](deltas-and-eager-replay.md)
 - [Replaying only what may be lost](replaying-less.md)
 - [Open transactions outlive another node](outliving-a-node.md)

@@ -13,6 +13,7 @@ mod live;
 mod metrics;
 mod patience;
 mod recovery;
+mod redefinitions;
 mod reporter;
 mod services;
 mod shard;

@@ -10,7 +10,9 @@
 
 use tidepool_base::{Incarnation, TransactionId, planted};
 use tidepool_cache::{Ticket, Wait};
-use tidepool_protocol::{SchemaVersion, TableLock};
+use tidepool_protocol::{Redefinition, SchemaPremise, SchemaVersion, TableLock};
+
+use crate::redefinitions::Redefinitions;
 
 struct Closure {
     table_lock: TableLock,
@@ -29,6 +31,7 @@ pub struct TableLocks {
     closures: Vec<Closure>,
     /// Rises whenever the schema may have changed.
     pub schema_version: SchemaVersion,
+    redefinitions: Redefinitions,
     /// Whether it has heard of every closure of a prepared transaction, as it has once it has been open in this era.
     is_caught_up: bool,
     /// Until then, those that have ended. Another shard may tell of one before it hears so too.
@@ -77,10 +80,20 @@ impl TableLocks {
         self.schema_version += 1;
     }
 
+    pub fn redefine(&mut self, redefinition: Redefinition) {
+        self.schema_version += 1;
+        self.redefinitions.note(self.schema_version, redefinition);
+    }
+
+    pub fn schema_holds(&self, premise: &SchemaPremise) -> bool {
+        // A version from an earlier incarnation has wrapped around.
+        premise.version <= self.schema_version && !self.redefinitions.refute(premise)
+    }
+
     /// For a new era.
     pub fn open_all(&mut self) {
         self.closures.clear();
-        self.schema_version += 1;
+        self.redefine(Redefinition::Anything);
         self.is_caught_up = false;
     }
 

@@ -64,6 +64,11 @@ pub trait Engine {
 
     fn schema_version(&self) -> SchemaVersion;
 
+    /// It may say no in vain. Costs no message.
+    fn schema_holds(&self, premise: &crate::SchemaPremise) -> bool {
+        premise.version == self.schema_version()
+    }
+
     /// Whether a node is known to have been a member, and to be one no longer.
     fn has_left(&self, node: Incarnation) -> bool;
 

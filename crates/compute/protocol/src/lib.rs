@@ -12,6 +12,7 @@ mod post;
 mod premise;
 pub mod prepared;
 mod request;
+mod schema;
 
 pub use dispenser::{Dispensed, Dispenser, Generation, SequenceCall, Values};
 pub use engine::{Engine, MAX_TRANSACTION_BYTES, Pushdown, SchemaVersion};
@@ -22,3 +23,4 @@ pub use request::{
     Awaited, Commit, Cost, KeyLock, LONG_WAIT, LockMode, LockedRow, ReadSet, Reply, Request,
     RowKey, SampledLeaf, Scan, Span, TableLock, TableLockMode, WaitPolicy, Write, standby_mark,
 };
+pub use schema::{ChangedTopic, Redefinition, Reliance, SchemaPremise, TopicHash, TopicSet};

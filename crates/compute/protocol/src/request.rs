@@ -408,9 +408,11 @@ pub struct Commit {
     pub is_tentative: bool,
     /// Whether the rows that it holds may go to [`Premise::Successor`]s before it is durable.
     pub may_pass_on: bool,
-    /// It is refused unless this is still the version when all its claims are granted. After a [`LONG_WAIT`] in a queue it fails
+    /// It is refused unless this still holds when all its claims are granted. After a [`LONG_WAIT`] in a queue it fails
     /// with [`crate::EngineError::DefinitionsChanged`] instead, and the transaction stays open with locks on their keys.
-    pub schema: Option<crate::SchemaVersion>,
+    pub schema: Option<crate::SchemaPremise>,
+    /// It counts only if the transaction has closed a table lock.
+    pub redefinition: crate::Redefinition,
     /// It repeats a commit of another cluster, with a little added. That one kept to the limit on a
     /// record's size, so this one is not refused for it.
     pub is_history: bool,

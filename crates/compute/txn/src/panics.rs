@@ -131,6 +131,10 @@ impl Engine for Critical {
         critical(|| self.0.cost(transaction))
     }
 
+    fn schema_holds(&self, premise: &crate::SchemaPremise) -> bool {
+        critical(|| self.0.schema_holds(premise))
+    }
+
     fn schema_version(&self) -> SchemaVersion {
         critical(|| self.0.schema_version())
     }

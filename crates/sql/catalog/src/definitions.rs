@@ -5,6 +5,7 @@ use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
 
 use rustc_hash::{FxBuildHasher, FxHashMap};
+use tidepool_txn::TopicHash;
 
 use crate::{Object, ObjectId};
 
@@ -49,7 +50,24 @@ pub(crate) enum Kind {
 impl Topic {
     /// Schemas, roles and databases have their names in the schema `ObjectId(0)`.
     pub fn name(schema: ObjectId, name: &str) -> Topic {
-        Topic::Name(schema, FxBuildHasher.hash_one(name))
+        Topic::Name(schema, crate::table_locks::hash_of_name(name.as_bytes()))
+    }
+
+    /// Nodes tell each other of these.
+    #[inline]
+    pub fn hashed(self) -> TopicHash {
+        let (variant, subject, name): (u64, u32, u64) = match self {
+            Topic::Object(id) => (0, id.0, 0),
+            Topic::All => (1, 0, 0),
+            Topic::Kind(kind) => (2, kind as u32, 0),
+            Topic::Temporary => (3, 0, 0),
+            Topic::Name(schema, name) => (4, schema.0, name),
+            Topic::TableOfIndex(id) => (5, id.0, 0),
+            Topic::PartitionsOf(id) => (6, id.0, 0),
+            Topic::ReferencesTo(id) => (7, id.0, 0),
+            Topic::SequencesOf(id) => (8, id.0, 0),
+        };
+        TopicHash::of((variant << 32 | u64::from(subject)) ^ name)
     }
 }
 

@@ -6,7 +6,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use tidepool_base::{Change, Key, Row, TreeId, planted};
-use tidepool_txn::{EngineError, Isolation, TableLock, TableLockMode, Transaction, ViewAge};
+use tidepool_txn::{
+    EngineError, Isolation, Redefinition, Reliance, TableLock, TableLockMode, Transaction, ViewAge,
+};
 use tidepool_types::{Context, Result, SqlError, sql_error};
 
 use crate::RowKeys;
@@ -201,9 +203,18 @@ impl CatalogSession {
                 && transaction.isolation() == Isolation::ReadCommitted)
             && Box::pin(self.check_snapshot(transaction, inherited, table_locks)).await?
         {
+            transaction.observe_now(tidepool_txn::Source::Definitions);
             catalog = self.last_seen();
         }
         Ok(catalog)
+    }
+
+    /// The definitions that a statement which starts now may go by.
+    pub fn reliance(&self) -> Reliance {
+        match self.temporary.borrow().objects.is_empty() && !self.draft.borrow().needs_overlay() {
+            true => self.cache.last_seen().reliance(),
+            false => Reliance::Database(self.cache.database.0),
+        }
     }
 
     #[cold]
@@ -227,7 +238,7 @@ impl CatalogSession {
     fn overlay(&self, committed: Arc<Catalog>) -> Arc<Catalog> {
         let committed = self.with_temporary(committed);
         let draft = &mut *self.draft.borrow_mut();
-        if draft.steps.is_empty() && draft.too_new.is_empty() {
+        if !draft.needs_overlay() {
             return committed;
         }
         if let Some((base, overlaid)) = &draft.overlaid
@@ -354,6 +365,8 @@ impl CatalogSession {
     /// Commits the transaction along with its DDL, and ends it as [`Transaction::commit`] does.
     pub async fn commit(&self, transaction: &Transaction) -> Result<()> {
         self.finish_statements(transaction).await?;
+        // Only a draft changes definitions, and to stage it declares which.
+        transaction.declare(Redefinition::NOTHING);
         if self.draft.borrow().is_empty() && self.temporary.borrow().is_idle() {
             return Ok(transaction.commit().await?);
         }
@@ -481,6 +494,13 @@ impl CatalogSession {
                 rows.push((row.clone(), change.clone()));
             }
         }
+        let is_elsewhere = draft.steps.iter().any(|it| matches!(it, Step::Elsewhere { .. }));
+        let owned = changes.iter().map(|(&id, object)| (id, object.cloned()));
+        transaction.declare(match is_elsewhere {
+            true => Redefinition::Anything,
+            false if rows.is_empty() => Redefinition::NOTHING,
+            false => committed.redefinition_by(owned.collect()),
+        });
         let news = crate::news_of(&self.cache.engine, rows.iter().map(|it| &it.0)).await?;
         for (row, change) in
             rows.into_iter().chain(news.map(|(row, item)| (row, Change::Put(item))))
@@ -706,6 +726,10 @@ impl Drop for CatalogSession {
 impl Draft {
     pub fn is_empty(&self) -> bool {
         self.steps.is_empty() && self.new_ids.is_empty() && self.new_trees.is_empty()
+    }
+
+    fn needs_overlay(&self) -> bool {
+        !self.steps.is_empty() || !self.too_new.is_empty()
     }
 
     pub fn net_changes(&self) -> BTreeMap<ObjectId, Option<&Object>> {

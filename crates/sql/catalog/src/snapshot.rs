@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use tidepool_txn::{ChangedTopic, Redefinition, Reliance};
 use tidepool_types::{Result, SqlError, SqlState, Type};
 
 use crate::definitions::{Changes, Definitions, Kind, Topic, topics};
@@ -146,6 +147,22 @@ impl Catalog {
     pub(crate) fn ids_unlike(&self, other: &Definitions) -> impl Iterator<Item = ObjectId> {
         let differing = self.definitions.unlike(other).chain(other.unlike(&self.definitions));
         BTreeSet::from_iter(differing.map(Object::id)).into_iter()
+    }
+
+    /// What a commit of these changes does to the answers of every thread's catalog.
+    pub(crate) fn redefinition_by(&self, changes: Changes) -> Redefinition {
+        let (old, new) = (&self.definitions, &self.overlaid(changes).definitions);
+        let changed = old.unlike(new).chain(new.unlike(old)).filter(|it| !it.is_temporary());
+        let topics_of = |object: &Object| {
+            let database = (!object.is_shared()).then_some(self.database.0);
+            topics(object).into_iter().map(move |it| ChangedTopic { database, topic: it.hashed() })
+        };
+        changed.flat_map(topics_of).collect()
+    }
+
+    /// All that it has been asked, and will be.
+    pub(crate) fn reliance(&self) -> Reliance {
+        Reliance::Topics(self.database.0, self.stamp.asked.clone())
     }
 
     /// With a connection's own changes.

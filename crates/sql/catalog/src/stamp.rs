@@ -6,23 +6,20 @@
 //! **Invariant:** a catalog would give every answer that any catalog has given while it had this stamp. So whatever was worked
 //! out from those answers still holds, if it was labelled with the stamp without a wait in between.
 
-use std::hash::BuildHasher;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use rustc_hash::FxBuildHasher;
 use tidepool_base::{mark, planted};
+use tidepool_txn::TopicSet;
 
 use crate::definitions::Topic;
-
-/// Topics that share a bit only cost each other their plans.
-const WORDS: usize = 512;
 
 /// Only the thread that made a catalog binds by it, or hands its stamp on.
 #[derive(Debug)]
 pub(crate) struct Stamp {
     number: AtomicU64,
-    asked: Box<[AtomicU64; WORDS]>,
+    pub asked: Arc<TopicSet>,
 }
 
 /// Unique in the process, so that a plan which meets another thread's catalog sees the difference.
@@ -33,10 +30,7 @@ pub(crate) fn unused_number() -> u64 {
 
 impl Stamp {
     pub fn new() -> Stamp {
-        Stamp {
-            number: unused_number().into(),
-            asked: Box::new([const { AtomicU64::new(0) }; WORDS]),
-        }
+        Stamp { number: unused_number().into(), asked: Arc::default() }
     }
 
     #[inline]
@@ -46,17 +40,7 @@ impl Stamp {
 
     #[inline]
     pub fn note(&self, topic: Topic) {
-        if let (word, bit, false) = self.find(topic) {
-            word.fetch_or(bit, Relaxed);
-        }
-    }
-
-    /// Its word and its bit there, and whether that is set.
-    #[inline]
-    fn find(&self, topic: Topic) -> (&AtomicU64, u64, bool) {
-        let hash = FxBuildHasher.hash_one(topic);
-        let (word, bit) = (&self.asked[(hash / 64) as usize % WORDS], 1 << (hash % 64));
-        (word, bit, word.load(Relaxed) & bit != 0)
+        self.asked.insert(topic.hashed());
     }
 
     /// The stamp for a catalog that replaces this one's, and differs from it in `changed`.
@@ -65,13 +49,15 @@ impl Stamp {
             planted!(sql_plan_outlives_its_definitions)
                 && matches!(topic, Topic::Object(_) | Topic::Name(..))
         };
-        if changed.any(|topic| self.find(topic).2 && !is_overlooked(topic)) {
+        if changed.any(|topic| self.asked.contains(topic.hashed()) && !is_overlooked(topic)) {
+            // A statement that is under way may go on by the new catalog, while its premise has these notes.
+            self.asked.insert_all();
             return Stamp::new();
         }
         mark!(plans_outlive_ddl);
         Stamp {
             number: self.number.swap(unused_number(), Relaxed).into(),
-            asked: Box::new(self.asked.each_ref().map(|word| word.load(Relaxed).into())),
+            asked: self.asked.clone(),
         }
     }
 }

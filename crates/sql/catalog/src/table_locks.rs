@@ -32,11 +32,14 @@ pub(crate) fn is_for_defining(lock: &TableLock) -> bool {
 
 /// The table lock that stands for a name.
 pub fn hashed_lock(space: u8, name: &[u8]) -> TableLock {
-    // FNV-1a, because every node and release must agree.
-    let id = name.iter().fold(0xcbf2_9ce4_8422_2325, |hash: u64, &byte| {
+    TableLock { space, id: hash_of_name(name) }
+}
+
+/// FNV-1a, because every node and release must agree.
+pub(crate) fn hash_of_name(name: &[u8]) -> u64 {
+    name.iter().fold(0xcbf2_9ce4_8422_2325, |hash: u64, &byte| {
         (hash ^ u64::from(byte)).wrapping_mul(0x0100_0000_01b3)
-    });
-    TableLock { space, id }
+    })
 }
 
 /// No one ever enters this table lock. Closing it only raises the schema version everywhere.

@@ -174,6 +174,8 @@ impl Attempt {
                 rerun_after_new_definitions,
                 cause.engine == Some(EngineError::DefinitionsChanged)
             );
+            // It may stay in its transaction, and must be no dearer to others than the first run.
+            self.is_resuming |= cause.engine == Some(EngineError::DefinitionsChanged);
             match cause.engine {
                 Some(cause) if may_guess_again(cause) => self.cascades += 1,
                 _ => self.hidden_aborts += 1,

@@ -7,6 +7,7 @@ use std::pin::pin;
 use std::rc::Rc;
 
 use tidepool_base::{mark, planted};
+use tidepool_catalog::CatalogSession;
 use tidepool_txn::{EngineError, Gate, Source, Transaction, Verified};
 use tidepool_types::{Result, SqlError};
 
@@ -24,6 +25,11 @@ pub enum Failure {
     Error(SqlError),
     /// Report it and hang up.
     Fatal(SqlError),
+}
+
+pub(crate) fn gate_for(catalog: &Rc<CatalogSession>) -> Rc<Gate> {
+    let catalog = Rc::downgrade(catalog);
+    Rc::new(Gate::new(move || catalog.upgrade().map(|it| it.reliance()).unwrap_or_default()))
 }
 
 /// For [`tidepool_types::Context::on_clock`].

@@ -143,10 +143,10 @@ impl Session {
         activity: Arc<Mutex<Activity>>,
         seed: [u8; 32],
     ) -> Session {
-        let gate = Rc::<Gate>::default();
+        let catalog = CatalogSession::new(thread.catalog_of(login.database));
+        let gate = crate::gate::gate_for(&catalog);
         let (clock, on_clock) = (Some(now as fn() -> i64), Some(crate::gate::clock_hook(&gate)));
         let context = Context { random_seed: seed, clock, on_clock, ..Context::default() };
-        let catalog = CatalogSession::new(thread.catalog_of(login.database));
         Session {
             thread: thread.clone(),
             client,

@@ -62,6 +62,8 @@ pub trait Program {
         now: Moment,
         id: Option<TransactionId>,
     ) -> Result<(), EngineError>;
+    fn schema_holds(&mut self, thread: usize, premise: &tidepool_txn::SchemaPremise) -> bool;
+
     fn schema_version(&mut self, thread: usize) -> SchemaVersion;
     fn is_crowded(&mut self, thread: usize, row: &tidepool_txn::RowKey) -> bool;
     fn has_lost(&mut self, thread: usize, other: Incarnation) -> bool;

@@ -71,6 +71,10 @@ impl Engine for LocalEngine {
         self.hub.core.lock().shard.cost(transaction)
     }
 
+    fn schema_holds(&self, premise: &tidepool_txn::SchemaPremise) -> bool {
+        self.hub.core.lock().shard.schema_holds(premise)
+    }
+
     fn schema_version(&self) -> SchemaVersion {
         self.hub.core.lock().shard.schema_version()
     }

@@ -20,6 +20,7 @@ mod control;
 mod copies;
 mod crashes;
 mod databases;
+mod ddl_beside_queues;
 mod ddl_in_mid_write;
 mod declared_increments;
 mod delegated_shapes;

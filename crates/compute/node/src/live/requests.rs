@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use tidepool_base::storage::StorageCommand;
 use tidepool_base::{Moment, Timestamp, TransactionId, TreeId};
-use tidepool_protocol::{Cost, EngineError, Reply, Request, SchemaVersion, TableLock};
+use tidepool_protocol::{
+    Cost, EngineError, Reply, Request, SchemaPremise, SchemaVersion, TableLock,
+};
 
 use super::LiveShard;
 
@@ -75,6 +77,10 @@ impl LiveShard {
 
     pub fn cost(&self, id: TransactionId) -> Cost {
         self.transactions.get(id.number).map_or(Cost::default(), |transaction| transaction.cost)
+    }
+
+    pub fn schema_holds(&self, premise: &SchemaPremise) -> bool {
+        self.services.table_locks.schema_holds(premise)
     }
 
     pub fn schema_version(&self) -> SchemaVersion {

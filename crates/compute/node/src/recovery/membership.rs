@@ -157,7 +157,7 @@ impl Recovery {
     fn open(&mut self, shard: &mut Services, transactions: &mut Transactions) {
         if !std::mem::replace(&mut self.has_recovered, true) {
             shard.metrics.recoveries += u64::from(!self.progress.is_recovered);
-            shard.table_locks.schema_version += 1;
+            shard.table_locks.redefine(tidepool_protocol::Redefinition::Anything);
             shard.table_locks.note_caught_up();
             transactions.finish_recovery(shard);
         }

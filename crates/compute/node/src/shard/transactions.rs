@@ -7,7 +7,9 @@
 use std::time::Duration;
 
 use tidepool_base::{Moment, Timestamp, TransactionId, TreeId};
-use tidepool_protocol::{Commit, Cost, EngineError, Reply, Request, SchemaVersion, TableLock};
+use tidepool_protocol::{
+    Commit, Cost, EngineError, Reply, Request, SchemaPremise, SchemaVersion, TableLock,
+};
 
 use super::{Life, Shard};
 
@@ -28,8 +30,8 @@ impl Shard {
     }
 
     pub fn submit(&mut self, now: Moment, transaction: TransactionId, mut request: Request) {
-        if let Request::Commit(Commit { schema: Some(version), .. }) = &mut request {
-            *version = version.wrapping_sub(self.earlier_schema_versions);
+        if let Request::Commit(Commit { schema: Some(premise), .. }) = &mut request {
+            premise.version = premise.version.wrapping_sub(self.earlier_schema_versions);
         }
         match self.life_of(transaction) {
             Some(life) => {
@@ -107,6 +109,12 @@ impl Shard {
     pub fn cost(&self, transaction: TransactionId) -> Cost {
         let live = self.live().filter(|live| live.incarnation() == transaction.node);
         live.map_or(Cost::default(), |live| live.cost(transaction))
+    }
+
+    pub fn schema_holds(&self, premise: &SchemaPremise) -> bool {
+        let version = premise.version.wrapping_sub(self.earlier_schema_versions);
+        let own = SchemaPremise { version, ..premise.clone() };
+        self.live().is_some_and(|live| live.schema_holds(&own))
     }
 
     pub fn schema_version(&self) -> SchemaVersion {

@@ -701,9 +701,9 @@ impl Transaction {
         if done < count && acquisition.is_behind_absent_row() {
             acquisition.refuse();
         }
-        if let Purpose::Commit(Commit { schema: Some(version), .. }) = acquisition.purpose
+        if let Purpose::Commit(Commit { schema: Some(premise), .. }) = &acquisition.purpose
             && done == count
-            && version != shard.table_locks.schema_version
+            && !shard.table_locks.schema_holds(premise)
         {
             let is_insert = |it: &Item| {
                 it.is_insert_after(Timestamp::ZERO) || matches!(it.want.premise, Premise::Any)
@@ -713,7 +713,8 @@ impl Transaction {
                 self.handover.is_under_way() || self.held.values().any(Held::is_deferred);
             if acquisition.stop.is_none()
                 && !(self.held.is_empty() && acquisition.items.iter().all(is_insert))
-                && acquisition.queued_since.is_some_and(|it| shard.now - it >= LONG_WAIT)
+                && (premise.has_place
+                    || acquisition.queued_since.is_some_and(|it| shard.now - it >= LONG_WAIT))
                 && !shares_rows
             {
                 return self.keep_place(shard, acquisition);

@@ -13,7 +13,8 @@ use tidepool_base::{
 };
 use tidepool_cache::{Action, Location, Locks, Outcome, Probe, Sight, Ticket};
 use tidepool_protocol::{
-    Commit, EngineError, MAX_TRANSACTION_BYTES, Premise, ReadSet, Reply, RowKey, WaitPolicy, Write,
+    Commit, EngineError, MAX_TRANSACTION_BYTES, Premise, ReadSet, Redefinition, Reply, RowKey,
+    WaitPolicy, Write,
 };
 
 use crate::fresh_rows::FreshRow;
@@ -77,6 +78,7 @@ pub struct Committing {
     pub waived_trees: SmallVec<[TreeId; 2]>,
     reads: Option<ReadSet>,
     is_tentative: bool,
+    pub redefinition: Redefinition,
     /// Questions from readers, which the timestamp will settle.
     pub probes: Vec<Probe>,
     pub(super) first: Ticket,
@@ -228,7 +230,7 @@ impl Transaction {
     }
 
     pub fn handle_claimed(&mut self, shard: &mut Services, commit: Commit, claims: Vec<Item>) {
-        let Commit { writes, reads, may_pass_on, is_tentative, .. } = commit;
+        let Commit { writes, reads, may_pass_on, is_tentative, redefinition, .. } = commit;
         let mut items = claims.iter();
         let (mut places, mut rest) = (Vec::with_capacity(items.len()), &writes[..]);
         while let Some(write) = rest.first() {
@@ -254,6 +256,7 @@ impl Transaction {
             claims,
             reads,
             is_tentative,
+            redefinition,
             probes: Vec::new(),
             landing: Vec::new(),
             first: Ticket::NONE,

@@ -360,6 +360,10 @@ impl Transactions {
                     |it| it.retry_entering(shard),
                 );
             }
+            TableLockMessage::Announce { closer, redefinition } => {
+                shard.table_locks.redefine(redefinition);
+                shard.send(from, Message::TableLock(TableLockMessage::Opened { closer }));
+            }
             TableLockMessage::Pledge(closures) => shard.table_locks.pledge(closures),
             TableLockMessage::Pledged(closures) => shard.table_locks.catch_up(closures),
             TableLockMessage::Redeem { prepared, closer } => {

@@ -250,14 +250,12 @@ impl Transaction {
 
     /// See [`Stage::Announcing`].
     pub fn announce_definitions(&mut self, shard: &mut Services) {
-        /// No one closes this one, so to open it only raises the version.
-        const NEVER_CLOSED: TableLock = TableLock { space: u8::MAX, id: u64::MAX };
-        let (closer, table_lock) = (self.id.number, Some(NEVER_CLOSED));
+        let closer = self.id.number;
         let committing = self.committing();
         committing.stage = Stage::Announcing;
         committing.awaited = shard.standing.view.shards().collect();
-        let open = TableLockMessage::Open { closer, table_lock, wants_answer: true };
-        shard.broadcast(Message::TableLock(open));
+        let redefinition = std::mem::take(&mut committing.redefinition);
+        shard.broadcast(Message::TableLock(TableLockMessage::Announce { closer, redefinition }));
     }
 
     pub fn reopen_table_locks(&mut self, shard: &mut Services, wants_answer: bool) {

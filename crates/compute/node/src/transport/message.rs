@@ -8,7 +8,7 @@ use tidepool_btree::Horizon;
 use tidepool_cache::{
     Action, Custody, Location, Message as CacheMessage, OfferId, Ticket, Urgency, Wait, WaiverVotes,
 };
-use tidepool_protocol::{Request, SequenceCall, TableLock};
+use tidepool_protocol::{Redefinition, Request, SequenceCall, TableLock};
 
 use crate::transactions::drawn_keys::KeyCall;
 use crate::wal::EncodedWrites;
@@ -253,6 +253,11 @@ pub enum TableLockMessage {
     Redeem {
         prepared: TransactionId,
         closer: u64,
+    },
+    /// The closer's commit is durable, and no one can read it yet. `Opened` is the answer.
+    Announce {
+        closer: u64,
+        redefinition: Redefinition,
     },
 }
 

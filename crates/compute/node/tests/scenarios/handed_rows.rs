@@ -219,7 +219,8 @@ fn a_commit_that_shares_a_row_keeps_nothing_for_its_next_run() {
         assert_eq!(is_kept_waiting(&mut cluster, other), is_exclusive);
 
         cluster.deaf = vec![OWNER];
-        let (writes, schema) = (vec![added(), put(7, 7)], Some(u64::MAX));
+        let refuted = tidepool_protocol::SchemaPremise { version: u64::MAX, ..Default::default() };
+        let (writes, schema) = (vec![added(), put(7, 7)], Some(refuted));
         cluster.submit(holder, Request::Commit(Commit { writes, schema, ..Commit::default() }));
         assert!(is_kept_waiting(&mut cluster, holder));
         cluster.deaf.clear();

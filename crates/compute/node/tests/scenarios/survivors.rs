@@ -147,7 +147,9 @@ fn a_commit_that_has_waited_only_for_a_recovery_keeps_no_locks_for_its_next_run(
     else {
         unreachable!()
     };
-    (guessed.is_tentative, guessed.schema) = (true, Some(cluster.node(writer).schema_version()));
+    let version = cluster.node(writer).schema_version();
+    guessed.schema = Some(tidepool_protocol::SchemaPremise { version, ..Default::default() });
+    guessed.is_tentative = true;
     cluster.kill_unnoticed(owner);
     cluster.submit(transaction, Request::Commit(guessed));
     cluster.rest();

@@ -137,7 +137,7 @@ impl Database {
             }
             self.lock(id, row, LockMode::KeyShare)?.row.ok_or(Stop::Refused)?;
         }
-        if commit.schema.is_some_and(|version| version != self.schema_version) {
+        if commit.schema.as_ref().is_some_and(|it| it.version != self.schema_version) {
             _ = commit
                 .writes
                 .iter()

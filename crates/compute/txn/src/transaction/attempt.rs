@@ -19,7 +19,7 @@ use super::habit::IncrementHabits;
 use super::late_checks::LateChecks;
 use super::rehearsal::Staging;
 use super::{Gate, Isolation, Result, Savepoint, State, Transaction};
-use crate::{EngineError, Request, RowKey, SchemaVersion};
+use crate::{EngineError, Request, RowKey, SchemaPremise};
 
 /// How long it may go on working before its premises are verified. A wrong one may lead it into a loop that never ends.
 const PATIENCE: Duration = Duration::from_millis(250);
@@ -41,6 +41,8 @@ pub(super) struct Attempt {
     pub increment_habits: IncrementHabits,
     /// If an earlier run has left it locks, of which its slots know nothing: their keys. See `inheritance.rs`.
     pub inherited: Option<BTreeSet<RowKey>>,
+    /// The rows on which an earlier run may have left a reservation.
+    pub reserved_before: BTreeSet<RowKey>,
     steps: u32,
 }
 
@@ -57,8 +59,8 @@ pub(super) struct Premises {
     pub has_forecast: bool,
     /// It has told its followers that it will draw no more before its commit.
     pub has_promised: bool,
-    /// It has used definitions of this version ahead of a lock, from then on. They must be the same when it has that lock.
-    pub schema: Option<(SchemaVersion, Instant)>,
+    /// It has used definitions ahead of a lock, from then on. They must be the same when it has that lock.
+    pub schema: Option<(SchemaPremise, Instant)>,
     /// They were not, after a long wait, so the next run inherits its locks.
     pub keeps_locks: bool,
     /// The running statement has started ahead of the locks of earlier ones.

@@ -7,9 +7,14 @@ use tidepool_base::{Change, planted};
 use super::buffer::Slot;
 use super::rehearsal::Staging;
 use super::{Increments, Result, Shared, State, Transaction};
-use crate::{Commit, EngineError, LockMode, ReadSet, Reply, Request, RowKey, Write};
+use crate::{Commit, EngineError, LockMode, ReadSet, Redefinition, Reply, Request, RowKey, Write};
 
 impl Transaction {
+    /// Says what its commit does to the definitions. Without this, one that has closed a table lock may have changed any.
+    pub fn declare(&self, redefinition: Redefinition) {
+        self.state().redefinition = redefinition;
+    }
+
     /// Commits, and ends the transaction whatever the outcome, unless it fails and
     /// [`Self::may_resume`]. After an error, [`Self::is_unverified`] still tells whether there
     /// were premises.
@@ -74,6 +79,10 @@ impl Transaction {
         let holds_locks = state.buffer.slots().iter().any(|slot| slot.mode.is_some());
         let is_tentative =
             state.attempt.midway.is_some() && !state.attempt.premises.slots.is_empty();
+        if state.has_reserved && state.attempt.premises.schema.is_some() {
+            let State { attempt, buffer, .. } = &mut *state;
+            attempt.note_reservations(buffer.slots());
+        }
         // A lock of one that has spilled may have returned a row of its own.
         let edits = if state.has_spilled { Vec::new() } else { state.buffer.take_edits() };
         let (mut writes, required) = match is_tentative {
@@ -91,9 +100,8 @@ impl Transaction {
         let ranges = std::mem::take(&mut state.reads).into_ranges();
         let snapshot = state.snapshot.filter(|_| !ranges.is_empty() && !writes.is_empty());
         let reads = snapshot.map(|snapshot| ReadSet { snapshot, ranges });
-        let schema =
-            state.attempt.premises.schema.filter(|_| !planted!(sql_definitions_not_checked));
-        let schema = schema.map(|(version, _)| version);
+        let schema = state.attempt.premises.schema.as_ref().map(|(premise, _)| premise.clone());
+        let schema = schema.filter(|_| !planted!(sql_definitions_not_checked));
         let may_pass_on = state.increments != Increments::Locked && !state.has_spilled;
         Ok(Some(Commit {
             writes,
@@ -103,6 +111,7 @@ impl Transaction {
             is_tentative,
             may_pass_on,
             schema,
+            redefinition: std::mem::take(&mut state.redefinition),
             is_history: false,
             two_phase: None,
         }))

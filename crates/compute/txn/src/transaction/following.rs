@@ -42,7 +42,10 @@ impl State {
     }
 
     pub(super) fn may_follow(&self) -> bool {
-        self.attempt.is_speculating && self.may_escrow() && self.buffer.slots().len() <= MAX_SLOTS
+        self.attempt.is_speculating
+            && self.may_escrow()
+            && self.attempt.inherited.is_none()
+            && self.buffer.slots().len() <= MAX_SLOTS
     }
 
     /// One that is open to its client would most likely have to withdraw it.

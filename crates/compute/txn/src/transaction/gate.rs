@@ -17,10 +17,11 @@ use std::rc::{Rc, Weak};
 use tidepool_base::{mark, planted};
 use tokio::time::Instant;
 
+use super::attempt::Attempt;
 use super::buffer::Slot;
 use super::locks::Sequel;
 use super::{Result, Shared, Transaction};
-use crate::{EngineError, LONG_WAIT, Reply, Request};
+use crate::{EngineError, LONG_WAIT, Reliance, Reply, Request, SchemaPremise};
 
 /// What SQL is about to learn from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,9 +63,15 @@ pub struct Gate {
     can_rerun: Cell<bool>,
     /// The last that it has admitted.
     transaction: RefCell<Weak<Shared>>,
+    reliance: Option<Box<dyn Fn() -> Reliance>>,
 }
 
 impl Gate {
+    /// `reliance` says what the connection's present catalog has been asked, and will be.
+    pub fn new(reliance: impl Fn() -> Reliance + 'static) -> Gate {
+        Gate { reliance: Some(Box::new(reliance)), ..Gate::default() }
+    }
+
     pub fn admit(self: &Rc<Gate>, transaction: &Transaction) {
         transaction.state().attempt.gate = Some(self.clone());
         self.transaction.replace(Rc::downgrade(&transaction.0));
@@ -180,9 +187,8 @@ impl Transaction {
         match source {
             Source::Client => Prerequisite::None,
             Source::Definitions => {
-                if attempt.premises.schema.is_none() && attempt.is_unverified() {
-                    state.attempt.premises.schema =
-                        Some((self.0.engine.schema_version(), Instant::now()));
+                if attempt.is_unverified() {
+                    self.rely_on_definitions(&mut state.attempt);
                 }
                 Prerequisite::None
             }
@@ -202,6 +208,18 @@ impl Transaction {
             }
             Source::Rows | Source::StatementTime | Source::Anything => Prerequisite::None,
         }
+    }
+
+    fn rely_on_definitions<'a>(&self, attempt: &'a mut Attempt) -> &'a mut Reliance {
+        let ask = attempt.gate.as_ref().and_then(|gate| gate.reliance.as_ref());
+        let reliance = ask.map(|ask| ask()).unwrap_or_default();
+        let (premise, _) = attempt.premises.schema.get_or_insert_with(|| {
+            let (version, has_place) =
+                (self.0.engine.schema_version(), attempt.inherited.is_some());
+            (SchemaPremise { version, reliance: reliance.clone(), has_place }, Instant::now())
+        });
+        premise.reliance.cover(&reliance);
+        &mut premise.reliance
     }
 
     /// Turns all premises into locks, and waits for all predecessors.
@@ -240,9 +258,13 @@ impl Transaction {
 
     /// Comes after each wait for what was taken for granted. PostgreSQL would have read the definitions only now.
     pub(super) fn check_schema(&self) -> Result<()> {
-        let (state, version) = (&mut *self.state(), || self.0.engine.schema_version());
-        let known = state.attempt.premises.schema;
-        if let Some((_, since)) = known.filter(|it| it.0 != version())
+        let state = &mut *self.state();
+        // Its followers go ahead of its own later waits, and fail with it. They may have used any definition.
+        if state.attempt.premises.has_forecast {
+            self.rely_on_definitions(&mut state.attempt).widen_to_database();
+        }
+        if let Some((premise, since)) = &state.attempt.premises.schema
+            && !self.0.engine.schema_holds(premise)
             && !planted!(sql_definitions_not_checked)
         {
             mark!(definitions_change_before_a_lock);
@@ -266,11 +288,9 @@ impl Transaction {
                 && state.attempt.premises.slots.is_empty();
             return Err(*state.failure.get_or_insert(EngineError::DefinitionsChanged));
         }
-        // Its followers go ahead of its own later waits, and fail with it.
-        state.attempt.premises.schema = match state.attempt.premises.has_forecast {
-            true => known.or_else(|| Some((version(), Instant::now()))),
-            false => known.filter(|_| state.attempt.is_unverified()),
-        };
+        if !state.attempt.premises.has_forecast && !state.attempt.is_unverified() {
+            state.attempt.premises.schema = None;
+        }
         Ok(())
     }
 

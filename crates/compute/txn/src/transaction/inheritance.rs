@@ -1,18 +1,21 @@
 //! A second run that keeps the locks of the first.
 //!
-//! Any DDL makes those run again who have used the catalog ahead of a lock. If they let go of that lock, each would
+//! DDL makes those run again who have used what it changes ahead of a lock. If they let go of that lock, each would
 //! land at the back of its queue, which clients can tell. So after a long wait the second run is in the same
 //! transaction of the node. It starts with blank slots and asks for its locks as usual, and is granted them at once.
 //!
 //! **Invariant.** It gives up none of those locks until it is made final, and then all that it does not need. To keep a later
 //! lock and wait again for an earlier one would be a deadlock that the program could not have made.
+//!
+//! Its increments stay increments. If they became locks, a hot row would pass one run at a time, all behind would wait
+//! until the next DDL, and the queue would renew itself.
 
 use tidepool_base::mark;
 
 use super::attempt::Attempt;
 use super::buffer::Slot;
 use super::{Result, State, Transaction};
-use crate::Request;
+use crate::{Request, RowKey};
 
 impl Attempt {
     /// Whether its locks would be good for another run. A provisional row is not, nor can a promise be taken back.
@@ -22,9 +25,21 @@ impl Attempt {
 
     /// A commit may have locked the keys of the premises too.
     pub fn inherit(&mut self, slots: &[Slot]) {
+        self.note_reservations(slots);
         let slots = slots.iter().filter(|slot| slot.may_be_held() || slot.premise.is_some());
         mark!(second_run_keeps_locks);
         self.inherited.get_or_insert_default().extend(slots.map(|slot| slot.row.clone()));
+    }
+
+    pub fn note_reservations(&mut self, slots: &[Slot]) {
+        let reserved = slots.iter().filter(|slot| slot.is_increment() && slot.premise.is_none());
+        self.reserved_before.extend(reserved.map(|slot| slot.row.clone()));
+    }
+
+    /// Whether the row's owner would count an earlier run's increment along with this one's. It may then refuse one
+    /// that fits, so nothing is assumed of it.
+    pub fn would_count_twice(&self, row: &RowKey) -> bool {
+        self.inherited.is_some() && self.reserved_before.contains(row)
     }
 
     /// Takes the inherited keys out of a request that gives up locks, and says whether that was all.
@@ -58,6 +73,7 @@ impl Transaction {
             } = std::mem::take(state);
             *state = State { isolation, increments, allowance, awaited, ..State::default() };
             (state.attempt.gate, state.attempt.inherited) = (attempt.gate, attempt.inherited);
+            state.attempt.reserved_before = attempt.reserved_before;
             // A commit has taken its slots along, but then the second run has its commit in hand too.
             state.attempt.inherit(buffer.slots());
             snapshot.into_iter().for_each(|it| self.0.engine.release_snapshot(self.0.id, it));
@@ -71,6 +87,7 @@ impl Transaction {
         let (mut unlocked, mut weakened) = (Vec::new(), Vec::new());
         {
             let State { attempt, buffer, failure, .. } = &mut *self.state();
+            attempt.reserved_before.clear();
             let rows = attempt.inherited.take().filter(|_| failure.is_none()).unwrap_or_default();
             for row in rows {
                 match buffer.find(&row) {

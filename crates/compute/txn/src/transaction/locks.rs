@@ -372,7 +372,7 @@ impl Transaction {
             if slot.newest().is_some() || slot.mode > Some(LockMode::KeyShare) {
                 return Ok(false);
             }
-            if state.attempt.is_speculating {
+            if state.attempt.is_speculating && !state.attempt.would_count_twice(row) {
                 let change = Change::Edit(increment.edits.clone());
                 state.assume(position, Premise::escrow(increment));
                 return state.write(position, change).map(|()| true);
@@ -661,8 +661,6 @@ impl State {
     pub(super) fn may_escrow(&self) -> bool {
         self.increments != Increments::Locked
             && !self.has_spilled
-            // A reservation that an earlier run has left would count twice.
-            && self.attempt.inherited.is_none()
             && self.isolation == Isolation::ReadCommitted
     }
 

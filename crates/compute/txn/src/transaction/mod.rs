@@ -111,6 +111,7 @@ struct State {
     savepoints: Savepoints,
     /// Whether any slot may hold a reservation.
     has_reserved: bool,
+    redefinition: crate::Redefinition,
     /// Whether it has taken rows from the head of a queue.
     has_taken: bool,
     /// Of the requests that other transactions have carried for it.

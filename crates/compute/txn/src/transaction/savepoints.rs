@@ -153,6 +153,7 @@ impl Transaction {
                 courtesy: _,
                 carried_cost: _,
                 failure: _,
+                redefinition: _,
                 ended: _,
             } = state;
             // A spilled write may have come back into any slot: see `spill/README.md`.

@@ -275,6 +275,10 @@ impl Program for FullNode {
         self.shard_on(thread).vouch(now, id)
     }
 
+    fn schema_holds(&mut self, thread: usize, premise: &tidepool_txn::SchemaPremise) -> bool {
+        self.shard_on(thread).schema_holds(premise)
+    }
+
     fn schema_version(&mut self, thread: usize) -> SchemaVersion {
         self.shard_on(thread).schema_version()
     }

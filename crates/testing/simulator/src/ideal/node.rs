@@ -181,6 +181,13 @@ impl Program for IdealNode {
         }
     }
 
+    fn schema_holds(&mut self, _: usize, premise: &tidepool_txn::SchemaPremise) -> bool {
+        let earlier = self.schema_versions_before(Incarnation(u32::MAX));
+        let mut own = premise.clone();
+        own.version = own.version.wrapping_sub(earlier);
+        self.node.as_ref().is_some_and(|node| node.schema_holds(&own))
+    }
+
     fn schema_version(&mut self, _: usize) -> SchemaVersion {
         self.schema_versions_before(Incarnation(u32::MAX))
             + self.node.as_ref().map_or(0, LiveShard::schema_version)
@@ -199,9 +206,10 @@ impl Program for IdealNode {
     }
 
     fn submit(&mut self, now: Moment, id: TransactionId, mut request: Request) {
-        if let Request::Commit(commit) = &mut request {
-            commit.schema =
-                commit.schema.map(|it| it.wrapping_sub(self.schema_versions_before(id.node)));
+        if let Request::Commit(commit) = &mut request
+            && let Some(premise) = &mut commit.schema
+        {
+            premise.version = premise.version.wrapping_sub(self.schema_versions_before(id.node));
         }
         self.node_of(id.node).submit(now, id, request);
     }

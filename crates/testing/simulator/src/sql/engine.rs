@@ -88,6 +88,10 @@ impl Engine for SimulatedEngine {
         Cost::default()
     }
 
+    fn schema_holds(&self, premise: &tidepool_txn::SchemaPremise) -> bool {
+        self.call(|node, _| node.schema_holds(self.thread, premise)).unwrap_or_default()
+    }
+
     fn schema_version(&self) -> SchemaVersion {
         self.call(|node, _| node.schema_version(self.thread)).unwrap_or_default()
     }
