@@ -170,6 +170,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Bulk work goes at the archive's pace](archive-under-bulk-loads.md)
 - [What a place knows of a series that it can't read, and of a copied cluster](unreadable-series.md)
 - [An import that follows applies whole rows by key](following-imports.md)
+- [A cutover or a return succeeds only with proof](proving-a-move.md)
 - [The change feed is captured once, and stored as rows](change-feed.md)
 - [The feed, the standby and the import at the peak](following-at-the-peak.md)
 - [The cluster has one format, and an operator raises it](two-releases.md)

@@ -2,15 +2,18 @@
 
 use std::process::ExitCode;
 
-use tidepool_import::{CutOver, GoBackOptions, Imported, News, Options, Unsupported};
+use tidepool_import::{Comparison, CutOver, Followed, GoBackOptions, News, Options, Unsupported};
 
 pub fn run(options: &Options) -> anyhow::Result<ExitCode> {
     let rehearsed = "The rehearsal succeeded. Nothing was changed.";
     if options.follow {
         match tidepool_import::follow(options, &tell)? {
-            None if options.dry_run => println!("{rehearsed}"),
-            None => println!("The cutover is another run's."),
-            Some(done) => {
+            Followed::Rehearsed => println!("{rehearsed}"),
+            Followed::Relieved => println!("The cutover is another run's."),
+            Followed::CutOverBefore => println!(
+                "The cutover was done before, so nothing was copied or compared now. The clients belong on tidepool."
+            ),
+            Followed::CutOver(done) => {
                 let seconds = report(&done);
                 println!(
                     "Cut over in {seconds:.1} s. The source is read-only, and admits only superusers. Send the clients to tidepool."
@@ -21,12 +24,15 @@ pub fn run(options: &Options) -> anyhow::Result<ExitCode> {
     }
     match tidepool_import::import(options, &tell)? {
         None => println!("{rehearsed}"),
-        Some(Imported { tables }) => {
-            list(&tables);
+        Some(Comparison { equal, not_compared }) => {
+            list(&equal);
             println!(
                 "Imported {} tables. Their counts and checksums match the source's.",
-                tables.len()
+                equal.len()
             );
+            if !not_compared.is_empty() {
+                println!("These were left out: {}.", not_compared.join(", "));
+            }
             println!("Roles, owners and privileges are not imported.");
         }
     }
@@ -34,20 +40,24 @@ pub fn run(options: &Options) -> anyhow::Result<ExitCode> {
 }
 
 pub fn go_back(options: &GoBackOptions) -> anyhow::Result<ExitCode> {
-    let seconds = report(&tidepool_import::go_back(options, &tell)?);
-    println!("Went back in {seconds:.1} s. Send the clients to PostgreSQL.");
+    match tidepool_import::go_back(options, &tell)?.as_ref().map(report) {
+        Some(seconds) => println!("Went back in {seconds:.1} s. Send the clients to PostgreSQL."),
+        None => println!(
+            "An earlier run has gone back, so nothing was compared now. The clients belong on PostgreSQL."
+        ),
+    }
     Ok(ExitCode::SUCCESS)
 }
 
 /// Returns the pause in seconds.
-fn report(CutOver { pause, verified, unverified }: &CutOver) -> f64 {
-    list(verified);
-    let (count, tables) = (verified.len(), verified.len() + unverified.len());
+fn report(CutOver { pause, comparison: Comparison { equal, not_compared } }: &CutOver) -> f64 {
+    list(equal);
+    let (count, tables) = (equal.len(), equal.len() + not_compared.len());
     if tables > 0 {
-        println!("These {count} of the {tables} tables were compared again at the cutover.");
+        println!("These {count} of the {tables} tables were compared in full, and are equal.");
     }
-    if !unverified.is_empty() {
-        println!("These were not: {}.", unverified.join(", "));
+    if !not_compared.is_empty() {
+        println!("These were not compared: {}.", not_compared.join(", "));
     }
     pause.as_secs_f64()
 }

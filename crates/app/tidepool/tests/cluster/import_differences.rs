@@ -7,27 +7,27 @@ use tidepool_testbed::{Background, Postgres, eventually, fail, rows, sqlstate, s
 
 use crate::importing::Move;
 
-const CUT_OVER: &[&str] = &["--follow", "--cut-over"];
+pub const CUT_OVER: &[&str] = &["--follow", "--cut-over"];
 const FOLLOW_DRY: &[&str] = &["--follow", "--dry-run"];
 
-fn from_18(setup: &str) -> Option<Move> {
+pub fn from_18(setup: &str) -> Option<Move> {
     Some(Move::from(Postgres::start_18()?, setup))
 }
 
 /// Runs the test on the system's PostgreSQL, and on 18.
-fn on_both(setup: &str, test: impl Fn(Move)) {
+pub fn on_both(setup: &str, test: impl Fn(Move)) {
     test(Move::new(setup));
     from_18(setup).into_iter().for_each(test);
 }
 
 #[track_caller]
-fn assert_names(said: &str, all: &[&str]) {
+pub fn assert_names(said: &str, all: &[&str]) {
     for words in all {
         assert!(said.contains(words), "it did not say \"{words}\":\n{said}");
     }
 }
 
-fn alter_system(it: &Move, settings: &[&str]) {
+pub fn alter_system(it: &Move, settings: &[&str]) {
     for setting in settings {
         // PostgreSQL 15 takes an application's own only once it has met it.
         let session = &mut it.postgres.connect("postgres");

@@ -11,8 +11,8 @@ use tidepool_testbed::{
 
 use crate::{moving, start};
 
-/// Makes a table too large to be compared at the cutover, with few rows.
-const SPARSE: &str = "filler char(1000) DEFAULT '') WITH (fillfactor = 10";
+/// Makes a table too large to be compared in the pause of a cutover, with few rows.
+pub const SPARSE: &str = "filler char(1000) DEFAULT '') WITH (fillfactor = 10";
 
 pub struct Move {
     pub postgres: Postgres,
@@ -80,7 +80,11 @@ impl Move {
 
     /// Returns once everything has been copied. It stops when dropped.
     pub fn follow(&self) -> Background {
-        let mut run = Background::start(&mut self.import(&["--follow"]));
+        self.follow_with(&[])
+    }
+
+    pub fn follow_with(&self, flags: &[&str]) -> Background {
+        let mut run = Background::start(self.import(flags).arg("--follow"));
         while !run.error_line().starts_with("Following") {}
         run
     }
@@ -135,7 +139,7 @@ fn long_values_are_right_while_the_source_waits_for_a_standby() {
     });
     let report = it.cut_over();
     it.assert_same("SELECT id, state, md5(message) FROM payments WHERE id <= 4 ORDER BY id");
-    assert!(report.contains("These were not: public.payments."), "{report}");
+    assert!(report.contains("9001 rows  public.payments"), "{report}");
 }
 
 #[test]
@@ -552,7 +556,7 @@ fn no_role_writes_the_imports_own_records() {
     assert_eq!(it.source("SELECT rolname FROM pg_roles WHERE rolsuper"), ["postgres"]);
 
     rows(clerk, "DROP SCHEMA IF EXISTS tidepool_import CASCADE");
-    drop(it.follow());
+    drop(it.follow_with(&["--existing-roles=replace"]));
     rows(clerk, "UPDATE tidepool_import.progress SET undo = '{CREATE USER intruder SUPERUSER}'");
     it.cut_over();
     assert_eq!(it.target("SELECT count(*) FROM pg_roles WHERE rolname = 'intruder'"), ["0"]);

@@ -37,6 +37,7 @@ mod growth;
 mod healing;
 mod history;
 mod import_differences;
+mod import_proofs;
 mod importing;
 mod interleavings;
 mod isolation;
@@ -81,6 +82,7 @@ mod two_phase;
 mod upgrades;
 mod views;
 mod watchers;
+mod way_back;
 mod whole_definitions;
 mod wide_rows;
 

@@ -4,7 +4,7 @@
 //! that the first run carried and carries it again, so what the source has withdrawn meanwhile is gone.
 
 use postgres::error::SqlState;
-use postgres::{Client, Row, Transaction};
+use postgres::{Client, GenericClient, Row, Transaction};
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 
 use crate::Error;
@@ -64,6 +64,9 @@ const CLOSED_TO_PUBLIC: &str = "
     SELECT 'SCHEMA', 'public', false FROM pg_namespace
     WHERE nspname = 'public' AND NOT has_schema_privilege('public', oid, 'USAGE')";
 
+pub(crate) const FLAGS: [&str; 7] =
+    ["SUPERUSER", "INHERIT", "CREATEROLE", "CREATEDB", "LOGIN", "BYPASSRLS", "REPLICATION"];
+
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Occasion {
     Rehearsal,
@@ -86,7 +89,7 @@ pub(crate) struct Access {
     differences: Differences,
     /// The target's, quoted.
     database: String,
-    /// The target's first role and the one that imports. They stay as they are.
+    /// The target's first role, the one that imports, and those of other databases' ways back. They stay as they are.
     own_roles: Vec<String>,
 }
 
@@ -106,6 +109,11 @@ impl Access {
     ) -> Result<Access, Error> {
         let mut access = Access::new(target)?;
         access.refuse_namesakes(source)?;
+        let of_ways_back = format!(
+            "SELECT rolname::text FROM pg_roles WHERE rolsuper AND rolname ~ '^{}_'",
+            crate::way_back::NAME
+        );
+        access.own_roles.extend(objects(source, &of_ways_back)?);
         access.roles(source, target)?;
         access.memberships(source)?;
         access.newer_privileges(source)?;
@@ -191,24 +199,19 @@ impl Access {
                  OR r.oid IN (SELECT refobjid FROM pg_shdepend WHERE deptype = 'o'))";
         match source.query(sql, &[&self.own_roles])?.first().map(|row| row.get::<_, &str>(0)) {
             None => Ok(()),
-            Some(name) => Err(Error::Unfit(format!(
-                "the source's ordinary role {name} has the name of a superuser of the target; rename it"
-            ))),
+            Some(name) => Err(Error::SuperusersNamesake(name.into())),
         }
     }
 
     fn roles(&mut self, source: &mut Client, target: &mut Transaction<'_>) -> Result<(), Error> {
         let existing = target.query("SELECT rolname::text FROM pg_roles ORDER BY 1", &[])?;
         let mut strangers: Vec<&str> = existing.iter().map(|row| row.get(0)).collect();
-        // Only a superuser can read `pg_authid`, and `pg_roles` has stars for passwords.
-        let may_read =
-            source.query_one("SELECT has_table_privilege('pg_authid', 'SELECT')", &[])?.get(0);
         let sql = format!(
             "SELECT rolname::text, rolconnlimit, rolvaliduntil::text, rolpassword, rolsuper, rolinherit,
                     rolcreaterole, rolcreatedb, rolcanlogin, rolbypassrls, rolreplication, shobj_description(oid, 'pg_authid'),
                     current_setting('server_version_num')::int >= 160000 AS has_narrow_createrole
              FROM {} WHERE rolname !~ '^pg_' AND rolname <> ALL ($1::text[]) ORDER BY 1",
-            if may_read { "pg_authid" } else { "pg_roles" }
+            catalog_of_roles(source)?
         );
         let has_rules = "SELECT has_table_privilege('pg_hba_file_rules', 'SELECT')";
         let barred = match source.query_one(has_rules, &[])?.get(0) {
@@ -242,14 +245,12 @@ impl Access {
                 "here it would reach every ordinary role, as in PostgreSQL 15, and not only those that it administers",
             );
         }
-        let flags =
-            ["SUPERUSER", "INHERIT", "CREATEROLE", "CREATEDB", "LOGIN", "BYPASSRLS", "REPLICATION"];
         let flag =
             |(position, flag)| match role.get(position) && !(flag == "CREATEROLE" && would_widen) {
                 true => [" ", flag],
                 false => [" NO", flag],
             };
-        let flags: String = (4usize..).zip(flags).flat_map(flag).collect();
+        let flags: String = (4usize..).zip(FLAGS).flat_map(flag).collect();
         let mut statement = format!("{alter}{flags} CONNECTION LIMIT {}", role.get::<_, i32>(1));
         let mut undo = format!("{alter} NOLOGIN");
         if let Some(expiry) = role.get(2) {
@@ -440,6 +441,13 @@ impl Access {
         }
         Ok(())
     }
+}
+
+/// Only a superuser can read `pg_authid`, and `pg_roles` has stars for passwords.
+pub(crate) fn catalog_of_roles(client: &mut impl GenericClient) -> Result<&'static str, Error> {
+    let may_read =
+        client.query_one("SELECT has_table_privilege('pg_authid', 'SELECT')", &[])?.get(0);
+    Ok(if may_read { "pg_authid" } else { "pg_roles" })
 }
 
 pub(crate) fn take_back(undo: &[String], target: &mut Transaction<'_>) -> Result<(), Error> {

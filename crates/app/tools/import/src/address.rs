@@ -137,6 +137,11 @@ impl Address {
     }
 }
 
+/// For a session that works while clients are kept out.
+pub(crate) fn limit_lock_waits(client: &mut Client) -> Result<(), Error> {
+    Ok(client.batch_execute("SET lock_timeout = '1min'")?)
+}
+
 fn trusted_roots(file: Option<&str>) -> Result<RootCertStore, String> {
     let certificates = match file {
         None | Some("system") => rustls_native_certs::load_native_certs().certs,

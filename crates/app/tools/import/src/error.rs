@@ -16,6 +16,28 @@ pub enum Error {
         "the locale would change, so the import went no further; --change-locale consents to that"
     )]
     Locale,
+    #[error(
+        "the target already has {}. An import adds to nothing that exists: drop that, or import into a new database",
+        .0.join(", ")
+    )]
+    AlreadyExists(Vec<String>),
+    #[error(
+        "the target already has roles that differ from the source's: {}. Other databases may depend on them; \
+        rename them on one side, or say --existing-roles=keep or --existing-roles=replace",
+        .0.join(", ")
+    )]
+    ExistingRoles(Vec<String>),
+    #[error("the source's ordinary role {0} has the name of a superuser of the target; rename it")]
+    SuperusersNamesake(String),
+    #[error("--from is not the database that PostgreSQL follows: {0}")]
+    NotThePublisher(String),
+    #[error(
+        "PostgreSQL has other rows than tidepool in {}. Have it copy each again, as \"The way back\" in the manual says",
+        .0.join(", ")
+    )]
+    Diverged(Vec<String>),
+    #[error("interrupted")]
+    Interrupted,
     #[error("the source has new partitions")]
     NewPartitions,
     #[error("cannot create {object}; drop what was imported before trying again")]

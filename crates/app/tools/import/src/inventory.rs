@@ -93,6 +93,13 @@ const REFUSALS: &[(&str, &str)] = &[
          WHERE tgisinternal AND tgconstraint <> 0 AND tgenabled <> 'O'",
     ),
     (
+        "if a SECURITY DEFINER function queues it, it would run as whoever commits, as before PostgreSQL 18, and not as \
+        that function's owner; make its own function SECURITY DEFINER",
+        "SELECT 'the role of ' || pg_describe_object(t.tableoid, t.oid, 0) FROM pg_trigger t JOIN pg_proc p ON p.oid = tgfoid
+         WHERE tgdeferrable AND NOT tgisinternal AND NOT prosecdef AND current_setting('server_version_num')::int >= 180000
+           AND EXISTS (SELECT FROM pg_proc WHERE prosecdef)",
+    ),
+    (
         "it is half detached; run ALTER TABLE ... DETACH PARTITION ... FINALIZE",
         "SELECT 'partition ' || inhrelid::regclass FROM pg_inherits i WHERE to_jsonb(i)->>'inhdetachpending' = 'true'",
     ),

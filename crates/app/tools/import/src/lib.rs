@@ -12,12 +12,16 @@
 
 mod access;
 mod address;
+mod comparison;
 mod differences;
 mod dump;
 mod error;
+mod existing_roles;
 mod follow;
+mod interruption;
 mod inventory;
 mod locale;
+mod notes;
 mod owners;
 mod printable;
 mod rows;
@@ -31,10 +35,13 @@ use postgres::{Client, Transaction};
 
 use access::Access;
 use address::Address;
+pub use comparison::Comparison;
+use comparison::Exemptions;
 use differences::Differences;
 pub use differences::Unsupported;
 pub use error::Error;
-pub use follow::{CutOver, follow};
+use existing_roles::ExistingRoles;
+pub use follow::{CutOver, Followed, follow};
 use owners::StandIns;
 use schema::{Schema, Stage};
 pub use way_back::{GoBackOptions, go_back};
@@ -58,7 +65,7 @@ pub struct Options {
     jobs: u16,
     /// Only list what is not supported, and change nothing
     #[arg(long, env = "TIDEPOOL_DRY_RUN")]
-    pub dry_run: bool,
+    dry_run: bool,
     /// Go on without what is not supported
     #[arg(long, env = "TIDEPOOL_SKIP_UNSUPPORTED")]
     skip_unsupported: bool,
@@ -82,6 +89,11 @@ pub struct Options {
     #[arg(long, env = "TIDEPOOL_WAY_BACK", requires = "cut_over", value_name = "KEYWORDS")]
     #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "")]
     way_back: Option<String>,
+    /// With --follow: what to do about roles that the target has already, and that differ from the source's
+    #[arg(long, env = "TIDEPOOL_EXISTING_ROLES", requires = "follow")]
+    existing_roles: Option<ExistingRoles>,
+    #[command(flatten)]
+    exemptions: Exemptions,
 }
 
 /// What an import says while it works.
@@ -94,13 +106,8 @@ pub enum News<'a> {
     Progress(&'a str),
 }
 
-pub struct Imported {
-    /// Each table's name and its number of rows, all verified.
-    pub tables: Vec<(String, u64)>,
-}
-
 /// Returns `None` after a dry run.
-pub fn import(options: &Options, tell: &dyn Fn(News<'_>)) -> Result<Option<Imported>, Error> {
+pub fn import(options: &Options, tell: &dyn Fn(News<'_>)) -> Result<Option<Comparison>, Error> {
     let source = Address::of_source(&options.source)?;
     let target = Address::of_target(&options.to)?;
 
@@ -112,6 +119,7 @@ pub fn import(options: &Options, tell: &dyn Fn(News<'_>)) -> Result<Option<Impor
 
     let mut builder = target.connect()?;
     builder.batch_execute(&schema.preamble)?;
+    schema.refuse_namesakes(&mut anchor, &mut builder)?;
     let stand_ins = match options.trust_owners {
         true => StandIns::default(),
         false => StandIns::plan(&mut anchor, &mut builder)?,
@@ -135,8 +143,9 @@ pub fn import(options: &Options, tell: &dyn Fn(News<'_>)) -> Result<Option<Impor
         return Ok(None);
     }
 
-    let mut tables = rows::list_tables(&mut anchor)?;
-    tables.retain(|table| schema.creates(table.relation));
+    let (mut tables, omitted): (Vec<_>, Vec<_>) = rows::list_tables(&mut anchor)?
+        .into_iter()
+        .partition(|table| schema.creates(table.relation));
     // It ends a transaction, so that nothing is open to everyone or the importer's even for a moment.
     let secure = |mut creation: Transaction<'_>, anchor: &mut Client| -> Result<(), Error> {
         Access::without_roles(&source, anchor, &mut creation)?.carry(&mut creation)?;
@@ -177,8 +186,9 @@ pub fn import(options: &Options, tell: &dyn Fn(News<'_>)) -> Result<Option<Impor
     schema.finish(&mut finishing)?;
     finishing.commit()?;
 
-    let tables = tables.into_iter().zip(sent).map(|(table, sent)| (table.quoted_name, sent.rows));
-    Ok(Some(Imported { tables: tables.collect() }))
+    let equal = tables.iter().zip(sent).map(|(table, sent)| (table.relation, sent.rows)).collect();
+    tables.extend(omitted);
+    Ok(Some(Comparison::of(tables, &equal)))
 }
 
 /// Returns the target's answer if it refuses `sql`. The transaction goes on either way.
@@ -187,8 +197,14 @@ fn attempt(target: &mut Transaction<'_>, sql: &str) -> Result<Option<DbError>, E
     let Err(error) = savepoint.batch_execute(sql) else {
         return Ok(savepoint.commit().map(|()| None)?);
     };
+    // A target that is read-only, short of resources or damaged says nothing about the statement.
+    let is_of_target = |answer: &DbError| {
+        ["25006", "53", "58", "XX001", "XX002"]
+            .iter()
+            .any(|it| answer.code().code().starts_with(it))
+    };
     match (error.as_db_error().cloned(), Error::from(error)) {
-        (Some(answer), error) if !error.is_transient() => {
+        (Some(answer), error) if !error.is_transient() && !is_of_target(&answer) => {
             Ok(savepoint.rollback().map(|()| Some(answer))?)
         }
         (_, error) => Err(error),

@@ -138,7 +138,7 @@ impl Checksum {
         table: &Table,
         start: Option<i64>,
     ) -> Result<Checksum, Error> {
-        Ok(Checksum::of(client.copy_out(&table.copy_out_all(start))?, &mut io::sink())?)
+        Checksum::of(client.copy_out(&table.copy_out_all(start))?, &mut io::sink())
     }
 
     /// From that of what was sent, that of what the target must have. A stored value may differ from
@@ -148,9 +148,10 @@ impl Checksum {
     }
 
     /// Of rows in COPY's text format, which are passed on to `sink`.
-    fn of(mut rows: impl BufRead, sink: &mut impl Write) -> io::Result<Checksum> {
+    fn of(mut rows: impl BufRead, sink: &mut impl Write) -> Result<Checksum, Error> {
         let (mut checksum, mut line) = (Checksum::default(), Vec::new());
         while rows.read_until(b'\n', &mut line)? > 0 {
+            crate::interruption::check()?;
             let hash = digest::digest(&digest::SHA256, &line);
             let sum = u128::from_le_bytes(*hash.as_ref().first_chunk().expect("32 bytes"));
             checksum.add(Checksum { rows: 1, sum });
@@ -257,30 +258,4 @@ pub(crate) fn compare(table: &Table, sent: Checksum, stored: Checksum) -> Result
         sent: sent.rows,
         stored: stored.rows,
     })
-}
-
-/// The tables that were compared, with their numbers of rows, and the others.
-pub(crate) type Compared = (Vec<(String, u64)>, Vec<String>);
-
-/// For while both sides stand still. It begins no table after `time`.
-pub(crate) fn compare_smallest(
-    mut tables: Vec<Table>,
-    source: &mut Client,
-    target: &mut Client,
-    time: std::time::Duration,
-) -> Result<Compared, Error> {
-    /// Neither side takes longer than a few seconds over a table of this size.
-    const MOST_BLOCKS: i64 = 8192;
-    tables.sort_by_key(|table| table.blocks);
-    let (began, mut verified, mut unverified) = (std::time::Instant::now(), Vec::new(), Vec::new());
-    for table in tables {
-        if table.blocks > MOST_BLOCKS || began.elapsed() > time {
-            unverified.push(table.quoted_name);
-            continue;
-        }
-        let sent = Checksum::read(source, &table, None)?;
-        let rows = compare(&table, sent, Checksum::read(target, &table, None)?)?;
-        verified.push((table.quoted_name, rows));
-    }
-    Ok((verified, unverified))
 }

@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 
 use pg_query::protobuf::Token;
+use postgres::error::SqlState;
 use postgres::{Client, GenericClient, Transaction};
 use postgres_protocol::escape::escape_identifier;
 use ring::digest;
@@ -15,7 +16,15 @@ use crate::{Error, Unsupported};
 const PG_PROC: u32 = 1255;
 const PG_CLASS: u32 = 1259;
 const PG_CONSTRAINT: u32 = 2606;
+const PG_NAMESPACE: u32 = 2615;
 const PG_TRIGGER: u32 = 2620;
+
+const ALREADY_EXISTS: [SqlState; 4] = [
+    SqlState::DUPLICATE_TABLE,
+    SqlState::DUPLICATE_SCHEMA,
+    SqlState::DUPLICATE_FUNCTION,
+    SqlState::DUPLICATE_OBJECT,
+];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Stage {
@@ -33,6 +42,7 @@ pub(crate) struct Object {
     label: String,
     /// The source's oid, if it is a table, a sequence or the like.
     relation: Option<u32>,
+    is_schema: bool,
     /// Whether it is a function, a view or the like, and not a part of a table.
     pub has_owner: bool,
     /// Whether it makes a table or an index a partition of another.
@@ -130,16 +140,41 @@ impl Schema {
         self.objects.iter().filter(move |object| object.stage == stage && !object.is_omitted)
     }
 
+    /// A table that the target has already would pass for the source's, even one that is not supported.
+    pub fn refuse_namesakes(&self, source: &mut Client, target: &mut Client) -> Result<(), Error> {
+        let names = "SELECT format('%I.%I', nspname, relname) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+            WHERE nspname <> 'information_schema'";
+        let taken = HashSet::<String>::from_iter(crate::inventory::objects(target, names)?);
+        let tables =
+            source.query(&format!("{names} AND c.oid = ANY ($1) ORDER BY 1"), &[&self.tables])?;
+        let existing = Vec::from_iter(
+            tables.iter().map(|row| row.get::<_, String>(0)).filter(|it| taken.contains(it)),
+        );
+        if existing.is_empty() { Ok(()) } else { Err(Error::AlreadyExists(existing)) }
+    }
+
     /// Tries everything on the target, in a transaction that the caller takes back. Omits, and
-    /// returns, what failed.
+    /// returns, what is not supported.
     pub fn rehearse(&mut self, rehearsal: &mut Transaction<'_>) -> Result<Vec<Unsupported>, Error> {
-        let mut unsupported = Vec::new();
+        let (mut unsupported, mut existing) = (Vec::new(), Vec::new());
         for object in &mut self.objects {
-            if let Some(answer) = crate::attempt(rehearsal, &object.sql)? {
-                let reason = answer.message().to_owned();
-                unsupported.push(Unsupported { object: object.label.clone(), reason });
+            let Some(answer) = crate::attempt(rehearsal, &object.sql)? else { continue };
+            let (label, reason) = (object.label.clone(), answer.message().to_owned());
+            if ALREADY_EXISTS.contains(answer.code()) {
+                existing.push(label);
+            } else if *answer.code() == SqlState::INSUFFICIENT_PRIVILEGE
+                && (object.is_schema || object.relation.is_some())
+            {
+                return Err(Error::Unfit(format!(
+                    "the importing role may not create {label}: {reason}"
+                )));
+            } else {
+                unsupported.push(Unsupported { object: label, reason });
                 object.is_omitted = true;
             }
+        }
+        if !existing.is_empty() {
+            return Err(Error::AlreadyExists(existing));
         }
         unsupported.extend(check_bodies(rehearsal)?);
         Ok(unsupported)
@@ -156,11 +191,12 @@ impl Schema {
 
     /// Applies [`Stage::Last`], once the database has its settings.
     pub fn finish(&self, target: &mut Transaction<'_>) -> Result<(), Error> {
-        // The dates in a materialized view are those of the applications' time zone.
+        // A materialized view gets the values that an application would: by the database's styles, and its own settings.
         target.batch_execute(
-            "SELECT set_config('TimeZone', substr(it, length('TimeZone=') + 1), true)
-             FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase, unnest(setconfig) it
-             WHERE datname = current_database() AND setrole = 0 AND it LIKE 'TimeZone=%'",
+            "SELECT set_config(name, substr(it, length(name) + 2), true)
+             FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase, unnest(setconfig) it, split_part(it, '=', 1) name
+             WHERE datname = current_database() AND setrole = 0 AND name !~* '^(tidepool|pgaudit)[.]'
+               AND name ~* '[.]|^(TimeZone|DateStyle|IntervalStyle|extra_float_digits)$'",
         )?;
         self.apply(target, Stage::Last)
     }
@@ -224,6 +260,7 @@ impl Object {
             is_attachment,
             label: entry.label.clone(),
             relation: (entry.class == PG_CLASS).then_some(entry.oid),
+            is_schema: entry.class == PG_NAMESPACE,
             sql: join(statements),
             stage,
             is_omitted: false,

@@ -176,6 +176,7 @@ impl Setting {
                     .push(format!("the database's {name} = {value} is not carried"));
                 false
             }
+            _ if name.starts_with(crate::notes::PREFIX) => false,
             _ => return true,
         };
         if differs {

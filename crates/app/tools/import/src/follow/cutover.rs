@@ -1,77 +1,158 @@
 //! The last step: stop the source's writers, apply the rest, and carry across what is not in the log.
 
-use std::collections::BTreeSet;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use postgres::types::PgLsn;
 use postgres::{Client, Transaction};
 
-use super::progress::Stage;
+use super::progress::{Progress, Stage};
+use super::rows::Point;
 use super::stream::Stream;
-use super::walsender::Lsn;
-use super::{CutOver, Import, current_schema};
+use super::watch::Watch;
+use super::{CutOver, Import, closing, current_schema};
 use crate::access::{Access, Occasion, take_back};
-use crate::address::{APPLICATION, Address};
+use crate::address::{Address, limit_lock_waits};
+use crate::comparison::{self, Comparison, EqualTables};
 use crate::differences::Differences;
-use crate::rows::{compare_smallest, list_tables};
-use crate::{Error, News, copy_sequences};
+use crate::existing_roles::Roles;
+use crate::interruption::{self, Deferral};
+use crate::notes::Note;
+use crate::rows::{Table, compare, list_tables};
+use crate::way_back::setup as way_back;
+use crate::{Error, News, Options, copy_sequences};
 
-/// While the source stands still, its smallest tables are compared once more, for about this long.
-const VERIFYING_TIME: Duration = Duration::from_secs(3);
+/// The smallest tables are compared while the source is closed, up to 64 MiB in all.
+const BLOCKS_IN_THE_PAUSE: i64 = 8192;
 
 impl Import<'_> {
-    pub(super) fn cut_over(&mut self, stream: Stream<'_>) -> Result<CutOver, Error> {
-        // All is asked first so as not to stop the source in vain, and again once nothing can change.
+    /// All is asked first so as not to stop the source in vain, and again once nothing can change.
+    pub(super) fn rehearse_cutover(&mut self) -> Result<Differences, Error> {
         self.check_source()?;
         let mut rehearsal = self.keeper.transaction()?;
-        let differences =
-            carry(self.source, &mut self.reader, &self.progress.undo, &mut rehearsal)?;
+        let mut differences =
+            carry(self.source, &mut self.reader, &self.progress, self.options, &mut rehearsal)?;
         rehearsal.rollback()?;
-        differences.check(self.options, self.tell)?;
-        let began = Instant::now();
-        let end = freeze(&mut self.reader, self.tell)?;
-        self.finish(stream, end, began).inspect_err(|error| {
-            if !error.is_transient() {
-                (self.tell)(News::Warning(
-                    "the source is still closed. To open it, SET default_transaction_read_only = off there, and \
-                    ALTER DATABASE ... RESET default_transaction_read_only and CONNECTION LIMIT -1",
-                ));
-            }
-        })
+        let mut of_flags =
+            check_flags(&mut self.reader, &mut self.keeper, self.target, self.options)?;
+        // The cutover says the other warnings when it finds them again.
+        of_flags.warnings.drain(..).for_each(|it| (self.tell)(News::Warning(&it)));
+        differences.extend(of_flags);
+        Ok(differences)
     }
 
-    /// `end` is after the source's last commit.
+    /// Does what needs no pause. Returns the tables that it has compared.
+    pub(super) fn prepare_cutover(
+        &mut self,
+        stream: &mut Stream<'_>,
+        watch: &mut Watch,
+    ) -> Result<EqualTables, Error> {
+        stream
+            .keep_alive(self.progress.applied, || self.rehearse_cutover())?
+            .check(self.options, self.tell)?;
+        let all = list_tables(&mut self.reader)?;
+        let (mut large, mut blocks) = (self.tables_to_compare(&all), 0);
+        large.sort_by_key(|table| table.blocks);
+        large.retain(|table| {
+            blocks += table.blocks;
+            blocks > BLOCKS_IN_THE_PAUSE
+        });
+        if large.is_empty() {
+            return Ok(EqualTables::new());
+        }
+        (self.tell)(News::Progress(&format!(
+            "Comparing {} while the source stays open, once its present transactions have ended.",
+            comparison::describe_size(&large)
+        )));
+        let mut point = stream.keep_alive(self.progress.applied, || Point::take(self.source))?;
+        stream.apply_until(point.position, None, &mut self.keeper, &mut self.progress)?;
+        let relations = large.iter().map(|table| table.relation).collect();
+        let equal = stream.keep_alive(self.progress.applied, || {
+            super::rows::verify(self.source, self.target, &mut point, &relations, self.jobs())
+        })?;
+        drop(point);
+        large.retain(|table| !equal.contains_key(&table.relation));
+        if !large.is_empty() {
+            (self.tell)(News::Progress(&format!(
+                "{} were rewritten meanwhile, and are compared once the source is closed.",
+                comparison::describe_size(&large)
+            )));
+        }
+        self.keep_up(stream, watch)?;
+        Ok(equal)
+    }
+
+    /// `equal` has the tables that need not be compared in the pause.
+    pub(super) fn cut_over(
+        &mut self,
+        stream: Stream<'_>,
+        equal: EqualTables,
+    ) -> Result<CutOver, Error> {
+        closing::take_charge(&mut self.reader, &mut self.keeper)?;
+        limit_lock_waits(&mut self.reader)?;
+        limit_lock_waits(&mut self.keeper)?;
+        let (_deferral, began) = (Deferral::begin()?, Instant::now());
+        let outcome = self.finish(stream, equal);
+        // From that stage on, only the target knows whether the cutover has committed.
+        if outcome.is_err()
+            && (self.progress.stage == Stage::CutOver
+                || closing::reopen(&mut self.reader, &self.progress.name, self.tell).is_err())
+        {
+            (self.tell)(News::Warning(
+                "the source may still be closed. The same command opens it again, or finds that the cutover is done",
+            ));
+        }
+        Ok(CutOver { comparison: outcome?, pause: began.elapsed() })
+    }
+
     fn finish(
         &mut self,
         mut stream: Stream<'_>,
-        end: Lsn,
-        began: Instant,
-    ) -> Result<CutOver, Error> {
-        self.check_source()?;
+        mut equal: EqualTables,
+    ) -> Result<Comparison, Error> {
+        let end = stream.keep_alive(self.progress.applied, || {
+            let end = closing::close(&mut self.reader, &self.progress.name, self.tell)?;
+            self.check_source().map(|()| end)
+        })?;
         stream.apply_until(end, None, &mut self.keeper, &mut self.progress)?;
-        copy_sequences(&mut self.reader, &mut self.keeper, |it| self.schema.creates(it))?;
-
-        let mut tables = list_tables(&mut self.reader)?;
-        tables.retain(|table| self.replicas.contains_key(&table.relation));
-        let (verified, unverified) =
-            compare_smallest(tables, &mut self.reader, &mut self.keeper, VERIFYING_TIME)?;
-        let last = flush(&mut self.reader)?;
+        let all = stream.keep_alive(self.progress.applied, || {
+            copy_sequences(&mut self.reader, &mut self.keeper, |it| self.schema.creates(it))?;
+            let all = list_tables(&mut self.reader)?;
+            self.compare_the_rest(&all, &mut equal).map(|()| all)
+        })?;
+        let last = closing::flush(&mut self.reader)?;
         if stream.has_changes_before(last, &self.progress)? {
             return Err(Error::Unfit("a superuser or a background worker has written to the source though it is closed; stop it, and cut over again".into()));
         }
 
-        crate::way_back::make_slot(
-            &mut self.reader,
-            &mut self.keeper,
-            self.options.way_back.is_some(),
-        )?;
+        if self.options.way_back.is_some() {
+            Progress::unpublish(&mut self.keeper)?;
+            way_back::make_slot(&mut self.keeper)?;
+        }
         let mut transaction = self.keeper.transaction()?;
-        carry(self.source, &mut self.reader, &self.progress.undo, &mut transaction)?
+        carry(self.source, &mut self.reader, &self.progress, self.options, &mut transaction)?
             .report(self.options, self.tell)?;
+        Note::Cutover.write(&mut transaction, &self.progress.name)?;
         self.schema.finish(&mut transaction)?;
+        interruption::check()?;
         self.progress.reach(Stage::CutOver, &mut transaction)?;
         transaction.commit()?;
-        Ok(CutOver { pause: began.elapsed(), verified, unverified })
+        Ok(Comparison::of(all, &equal))
+    }
+
+    fn tables_to_compare<'t>(&self, all: &'t [Table]) -> Vec<&'t Table> {
+        let copied = all.iter().filter(|table| self.replicas.contains_key(&table.relation));
+        copied.filter(|table| !self.options.exemptions.has(&table.quoted_name)).collect()
+    }
+
+    /// For while both sides stand still.
+    fn compare_the_rest(&self, all: &[Table], equal: &mut EqualTables) -> Result<(), Error> {
+        let (mut rest, source) = (self.tables_to_compare(all), self.source);
+        rest.retain(|table| !equal.contains_key(&table.relation));
+        for (table, [sent, stored]) in
+            comparison::checksums(&rest, || source.connect(), self.target, self.jobs())?
+        {
+            equal.insert(table.relation, compare(table, sent, stored)?);
+        }
+        Ok(())
     }
 
     /// The schema must be the same, and nothing may be left that can commit without a client.
@@ -91,60 +172,35 @@ impl Import<'_> {
     }
 }
 
+/// Whether the flags for the cutover can be obeyed.
+pub(super) fn check_flags(
+    source: &mut Client,
+    target: &mut Client,
+    address: &Address,
+    options: &Options,
+) -> Result<Differences, Error> {
+    let tables = list_tables(source)?;
+    options.exemptions.check(|name| tables.iter().any(|table| table.quoted_name == name))?;
+    match &options.way_back {
+        Some(route) => way_back::rehearse(source, target, address, route),
+        None => Ok(Differences::default()),
+    }
+}
+
 /// Replaces the roles' rights and the settings with those of now, and looks for what else the source
 /// has gained that is not in its log.
 fn carry(
     address: &Address,
     source: &mut Client,
-    undo: &[String],
+    progress: &Progress,
+    options: &Options,
     target: &mut Transaction<'_>,
 ) -> Result<Differences, Error> {
-    take_back(undo, target)?;
+    let (roles, created) = (Roles::read(target)?, Progress::load_roles(target)?);
+    take_back(&progress.undo, target)?;
     let mut differences = crate::survey(source, target)?;
     let access = Access::with_roles(address, source, target, Occasion::Cutover)?;
     differences.extend(access.carry(target)?.differences);
+    differences.warnings.extend(roles.protect(&created, options.existing_roles, source, target)?);
     Ok(differences)
-}
-
-/// Returns a position after the source's last commit.
-fn freeze(source: &mut Client, tell: &dyn Fn(News<'_>)) -> Result<Lsn, Error> {
-    let database: String = source.query_one("SELECT quote_ident(current_database())", &[])?.get(0);
-    // Read-only is only a default, which drivers override unasked. The limit keeps all but superusers out.
-    source.batch_execute(&format!(
-        "ALTER DATABASE {database} CONNECTION LIMIT 0;
-         ALTER DATABASE {database} SET default_transaction_read_only = on"
-    ))?;
-    let now: std::time::SystemTime = source.query_one("SELECT clock_timestamp()", &[])?.get(0);
-    // One that has passed the limit is not yet listed as a session, but holds this lock until it is.
-    source.batch_execute(
-        "SELECT pg_terminate_backend(pid) FROM pg_locks JOIN pg_database d ON d.oid = objid
-         WHERE locktype = 'object' AND classid = 'pg_database'::regclass AND datname = current_database()",
-    )?;
-    let end_sessions = "SELECT usename::text, usesuper, pg_terminate_backend(pid)
-        FROM pg_stat_activity LEFT JOIN pg_user USING (usename)
-        WHERE datname = current_database() AND backend_type = 'client backend'
-          AND (application_name, usename) IS DISTINCT FROM ($1, session_user) AND backend_start <= $2";
-    let mut superusers = BTreeSet::<String>::new();
-    loop {
-        let ended = source.query(end_sessions, &[&APPLICATION, &now])?;
-        if ended.is_empty() {
-            break;
-        }
-        let is_superuser = |row: &&postgres::Row| row.get::<_, Option<bool>>(1) == Some(true);
-        superusers.extend(ended.iter().filter(is_superuser).map(|row| row.get(0)));
-        std::thread::sleep(Duration::from_millis(10));
-    }
-    for name in superusers {
-        tell(News::Warning(&format!(
-            "{name} was connected to the source, and is a superuser, whom nothing keeps out. If that was \
-            an application, stop it: what it writes there from now on is not copied"
-        )));
-    }
-    flush(source)
-}
-
-/// Returns a position after every commit so far. One that waits for the disk takes all earlier ones with it.
-fn flush(source: &mut Client) -> Result<Lsn, Error> {
-    source.batch_execute("SET synchronous_commit = local; SELECT pg_logical_emit_message(true, 'tidepool', 'cutover')")?;
-    Ok(source.query_one("SELECT pg_current_wal_flush_lsn()", &[])?.get::<_, PgLsn>(0).into())
 }

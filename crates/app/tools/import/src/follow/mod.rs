@@ -1,6 +1,7 @@
 //! `tidepool import --follow`: moving a database that stays in use. README.md says why it is right.
 
 mod batch;
+pub(crate) mod closing;
 mod cutover;
 mod lanes;
 mod partitions;
@@ -26,6 +27,10 @@ use self::walsender::{Lsn, WalSender};
 use self::watch::Watch;
 use crate::access::{Access, Occasion};
 use crate::address::Address;
+use crate::comparison::Comparison;
+use crate::differences::Differences;
+use crate::existing_roles::{CreatedRoles, Roles};
+use crate::notes::Note;
 use crate::schema::{self, Schema};
 use crate::{Error, News, Options};
 
@@ -33,14 +38,34 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 /// The source is stopped only when the target is at most this far behind.
 const CUTOVER_LAG: Duration = Duration::from_secs(1);
+/// Passing troubles are tried again without end, but not if each try closes the source, or the clients wait for word.
+const MOST_CLOSINGS: u32 = 3;
+const MOST_CLEANINGS: u32 = 10;
 
 pub struct CutOver {
     /// For how long the source had stood still when the target was ready.
     pub pause: Duration,
-    /// Those that were compared again meanwhile, with their rows.
-    pub verified: Vec<(String, u64)>,
-    /// The others.
-    pub unverified: Vec<String>,
+    pub comparison: Comparison,
+}
+
+/// How a run has ended.
+pub enum Followed {
+    Rehearsed,
+    /// Another run has taken over for the cutover.
+    Relieved,
+    CutOver(CutOver),
+    /// By an earlier run, or by an attempt that did not hear of its commit.
+    CutOverBefore,
+}
+
+/// What a run remembers from one attempt to the next.
+#[derive(Default)]
+struct Run {
+    /// Set once the import has begun.
+    slot: Option<String>,
+    closings: u32,
+    cleanings: u32,
+    done: Option<CutOver>,
 }
 
 /// One attempt, which lasts as long as all its connections do.
@@ -57,23 +82,31 @@ struct Import<'a> {
     replicas: &'a Replicas,
 }
 
-/// Returns `None` after a dry run, or when another run has taken over for the cutover.
-pub fn follow(options: &Options, tell: &dyn Fn(News<'_>)) -> Result<Option<CutOver>, Error> {
+pub fn follow(options: &Options, tell: &dyn Fn(News<'_>)) -> Result<Followed, Error> {
     let source = Address::of_source(&options.source)?;
     let target = Address::of_target(&options.to)?;
     // If one does not answer now, its URL is more likely wrong than it is briefly down.
     target.connect().and_then(|_| source.connect())?;
-    let (mut slot, mut done) = (None, None);
+    let mut run = Run::default();
     loop {
-        match attempt(&source, &target, options, tell, &mut slot, &mut done) {
+        let outcome = attempt(&source, &target, options, tell, &mut run);
+        let may_go_on = crate::interruption::check().is_ok()
+            && run.closings < MOST_CLOSINGS
+            && run.cleanings < MOST_CLEANINGS;
+        match outcome {
             // The next attempt has them in its schema, or takes them in.
-            Err(Error::NewPartitions) => {}
-            Err(error) if error.is_transient() => {
+            Err(Error::NewPartitions) if may_go_on => {}
+            Err(error) if error.is_transient() && may_go_on => {
                 tell(News::Warning(&format!("{}; trying again", with_cause(&error))));
                 std::thread::sleep(RETRY_PAUSE);
             }
             Err(error) => {
-                if let Some(name) = slot {
+                if run.cleanings > 0 {
+                    tell(News::Warning(
+                        "the cutover is done. Send the clients to tidepool. Then run this command again, \
+                        to tidy up and to make the way back if there is to be one",
+                    ));
+                } else if let Some(name) = run.slot {
                     tell(News::Warning(&format!(
                         "the source keeps its log for this import, and its disk fills, until the import goes on \
                         or you run SELECT pg_drop_replication_slot('{name}'); DROP PUBLICATION {name}"
@@ -81,7 +114,7 @@ pub fn follow(options: &Options, tell: &dyn Fn(News<'_>)) -> Result<Option<CutOv
                 }
                 return Err(error);
             }
-            Ok(()) => return Ok(done),
+            Ok(followed) => return Ok(followed),
         }
     }
 }
@@ -96,52 +129,70 @@ fn with_cause(error: &Error) -> String {
     }
 }
 
-/// `slot` is set once the import has begun.
 fn attempt(
     source: &Address,
     target: &Address,
     options: &Options,
     tell: &dyn Fn(News<'_>),
-    slot: &mut Option<String>,
-    done: &mut Option<CutOver>,
-) -> Result<(), Error> {
+    run: &mut Run,
+) -> Result<Followed, Error> {
     let (mut reader, mut keeper) = (source.connect()?, target.connect()?);
-    if options.cut_over {
-        keeper.batch_execute(&format!("SELECT pg_advisory_lock({SUCCESSOR})"))?;
+    if !options.dry_run {
+        take_over(&mut keeper, options, tell)?;
     }
-    if !keeper.query_one("SELECT pg_try_advisory_lock($1)", &[&RUNNER])?.get::<_, bool>(0) {
-        tell(News::Progress("Waiting for another run of this import to stop."));
-        keeper.batch_execute(&format!("SELECT pg_advisory_lock({RUNNER})"))?;
-    }
-    keeper.batch_execute(&format!("SELECT pg_advisory_xact_lock({COPIERS})"))?;
-    let stored = Progress::load(&mut keeper)?;
+    let (stored, closed_by) = (Progress::load(&mut keeper)?, closing::closed_by(&mut reader)?);
     match &stored {
-        // This run or another has finished meanwhile.
-        None if slot.is_some() => return Ok(()),
-        Some(_) if options.dry_run => return Ok(()),
+        None if closed_by.is_some() && closed_by == Note::Cutover.read(&mut keeper)? => {
+            return Ok(run.after_cutover(options));
+        }
+        None if run.slot.is_some() => {
+            return Err(Error::Unfit("the target no longer has this import's records".into()));
+        }
         Some(Progress { stage: Stage::CutOver, name, .. }) => {
-            return clean_up(name, &mut reader, &mut keeper, target, options);
+            if closed_by != Note::Cutover.read(&mut keeper)? {
+                return Err(Error::Unfit(
+                    "the target has been cut over to from another source, or this one has been opened since".into(),
+                ));
+            } else if !options.dry_run {
+                run.cleanings += 1;
+                clean_up(name, &mut reader, &mut keeper, target, options, tell)?;
+            }
+            return Ok(run.after_cutover(options));
         }
-        Some(progress) => {
-            *slot = Some(progress.name.clone());
+        Some(progress) if !options.dry_run => {
+            run.slot = Some(progress.name.clone());
+            if closed_by == run.slot {
+                closing::take_charge(&mut reader, &mut keeper)?;
+                closing::reopen(&mut reader, &progress.name, tell)?;
+            }
             lanes::recover(progress, &mut keeper)?;
+            crate::way_back::setup::remove(&mut keeper)?;
         }
-        None => {}
+        _ => {}
     }
+    // A dry run has not opened what its own import left closed.
+    if !options.dry_run || closed_by.as_ref() != stored.as_ref().map(|it| &it.name) {
+        closing::refuse_if_closed(&mut reader)?;
+    }
+    refuse_to_be_a_standby(&mut reader)?;
     let mut watch = Watch::begin(&mut reader)?;
     let mut schema = current_schema(source, stored.as_ref())?;
     keeper.batch_execute(&schema.preamble)?;
     match &stored {
         Some(progress) => schema.omit(&progress.omitted),
-        None => rehearse(&mut schema, source, &mut reader, &mut keeper, options, tell)?,
+        None => {
+            let mut differences = rehearse(&mut schema, source, &mut reader, &mut keeper, options)?;
+            differences.extend(cutover::check_flags(&mut reader, &mut keeper, target, options)?);
+            differences.report(options, tell)?;
+        }
     }
     let replicas = &describe_tables(&schema, &mut reader, &mut keeper, stored.is_some())?;
     let progress = match stored {
         Some(progress) => progress,
-        None if options.dry_run => return Ok(()),
-        None => create_tables(&schema, source, &mut reader, &mut keeper)?,
+        None if options.dry_run => return Ok(Followed::Rehearsed),
+        None => create_tables(&schema, source, &mut reader, &mut keeper, options)?,
     };
-    *slot = Some(progress.name.clone());
+    run.slot = Some(progress.name.clone());
     let mut import = Import {
         source,
         target,
@@ -153,21 +204,62 @@ fn attempt(
         schema: &schema,
         replicas,
     };
-    if import.progress.stage <= Stage::Copying {
+    if options.dry_run {
+        return import.rehearse_cutover()?.report(options, tell).map(|()| Followed::Rehearsed);
+    } else if import.progress.stage <= Stage::Copying {
         import.copy()?;
         // The tables without keys now have their places in the log.
         drop(import);
-        return attempt(source, target, options, tell, slot, done);
+        return attempt(source, target, options, tell, run);
     }
     import.verify_and_index()?;
     if !schema.new_partitions.is_empty() {
         watch.forget();
     }
-    if let Some(stream) = import.keep_up(watch)? {
-        *done = Some(import.cut_over(stream)?);
-        clean_up(&import.progress.name, &mut import.reader, &mut import.keeper, target, options)?;
+    let mut stream = import.stream()?;
+    import.keep_up(&mut stream, &mut watch)?;
+    if !options.cut_over {
+        return Ok(Followed::Relieved);
     }
-    Ok(())
+    let equal = import.prepare_cutover(&mut stream, &mut watch)?;
+    run.closings += 1;
+    run.done = Some(import.cut_over(stream, equal)?);
+    run.cleanings += 1;
+    clean_up(&import.progress.name, &mut import.reader, &mut import.keeper, target, options, tell)?;
+    Ok(run.after_cutover(options))
+}
+
+impl Run {
+    fn after_cutover(&mut self, options: &Options) -> Followed {
+        match self.done.take() {
+            Some(done) => Followed::CutOver(done),
+            None if self.slot.is_some() && !options.cut_over => Followed::Relieved,
+            None => Followed::CutOverBefore,
+        }
+    }
+}
+
+/// Takes the import's lock, and waits until nothing of an earlier run writes.
+fn take_over(keeper: &mut Client, options: &Options, tell: &dyn Fn(News<'_>)) -> Result<(), Error> {
+    if options.cut_over {
+        keeper.batch_execute(&format!("SELECT pg_advisory_lock({SUCCESSOR})"))?;
+    }
+    if !keeper.query_one("SELECT pg_try_advisory_lock($1)", &[&RUNNER])?.get::<_, bool>(0) {
+        tell(News::Progress("Waiting for another run of this import to stop."));
+        keeper.batch_execute(&format!("SELECT pg_advisory_lock({RUNNER})"))?;
+    }
+    Ok(keeper.batch_execute(&format!("SELECT pg_advisory_xact_lock({COPIERS})"))?)
+}
+
+/// The source would confirm commits that only the import has, and that a failover would lose.
+fn refuse_to_be_a_standby(source: &mut Client) -> Result<(), Error> {
+    let names: String = source.query_one("SHOW synchronous_standby_names", &[])?.get(0);
+    match names.split([',', '(', ')']).any(|name| name.trim().trim_matches('"') == "*") {
+        false => Ok(()),
+        true => Err(Error::Unfit(
+            "the * in the source's synchronous_standby_names would count the import as a standby; name the standbys there".into(),
+        )),
+    }
 }
 
 /// It must be the one that the import began with.
@@ -205,20 +297,24 @@ fn rehearse(
     source: &mut Client,
     target: &mut Client,
     options: &Options,
-    tell: &dyn Fn(News<'_>),
-) -> Result<(), Error> {
+) -> Result<Differences, Error> {
     if source.query_one("SHOW wal_level", &[])?.get::<_, &str>(0) != "logical" {
         return Err(Error::Unfit(
             "the source needs wal_level = logical, which takes a restart".into(),
         ));
     }
+    schema.refuse_namesakes(source, target)?;
+    crate::way_back::setup::refuse_another(target)?;
     let mut rehearsal = target.transaction()?;
+    let roles = Roles::read(&mut rehearsal)?;
     let mut differences = crate::survey(source, &mut rehearsal)?;
     let access = Access::with_roles(address, source, &mut rehearsal, Occasion::Rehearsal)?;
     differences.extend(access.carry(&mut rehearsal)?.differences);
+    let (created, consent) = (CreatedRoles::new(), options.existing_roles);
+    differences.warnings.extend(roles.protect(&created, consent, source, &mut rehearsal)?);
     differences.unsupported.extend(schema.rehearse(&mut rehearsal)?);
     rehearsal.rollback()?;
-    differences.report(options, tell)
+    Ok(differences)
 }
 
 fn describe_tables(
@@ -248,10 +344,13 @@ fn create_tables(
     address: &Address,
     source: &mut Client,
     target: &mut Client,
+    options: &Options,
 ) -> Result<Progress, Error> {
     let mut transaction = target.transaction()?;
+    let roles = Roles::read(&mut transaction)?;
     let access = Access::with_roles(address, source, &mut transaction, Occasion::Start)?;
     let carried = access.carry(&mut transaction)?;
+    roles.protect(&CreatedRoles::new(), options.existing_roles, source, &mut transaction)?;
     schema.apply(&mut transaction, schema::Stage::BeforeRows)?;
     let progress = Progress {
         name: new_name(),
@@ -264,6 +363,7 @@ fn create_tables(
         unverified: Vec::new(),
     };
     progress.create(&mut transaction)?;
+    Progress::store_roles(&roles.created_since(&mut transaction)?, &mut transaction)?;
     transaction.commit()?;
     Ok(progress)
 }
@@ -274,14 +374,11 @@ fn clean_up(
     target: &mut Client,
     address: &Address,
     options: &Options,
+    tell: &dyn Fn(News<'_>),
 ) -> Result<(), Error> {
     drop_slot(name, source)?;
-    crate::way_back::subscribe(
-        source,
-        target,
-        address,
-        options.way_back.as_deref().unwrap_or_default(),
-    )?;
+    let route = options.way_back.as_deref().unwrap_or_default();
+    crate::way_back::setup::subscribe(source, target, address, route, tell)?;
     Progress::remove(target)
 }
 
@@ -348,13 +445,13 @@ impl<'a> Import<'a> {
             let mut point = Point::take(self.source)?;
             let (end, anchor) = (point.position, Some(&mut point.anchor));
             self.stream()?.apply_until(end, anchor, &mut self.keeper, &mut self.progress)?;
-            let rows =
-                rows::verify(self.source, self.target, &mut point, self.replicas, self.jobs())?;
+            let all = self.replicas.keys().copied().collect();
+            let rows = rows::verify(self.source, self.target, &mut point, &all, self.jobs())?;
             for (relation, replica) in self.replicas.iter().filter(|it| !rows.contains_key(it.0)) {
                 self.progress.unverified.push(*relation);
                 let name = &replica.table.quoted_name;
                 (self.tell)(News::Warning(&format!(
-                    "{name} was rewritten meanwhile, so it could not be compared"
+                    "{name} was rewritten meanwhile, so it is compared only at the cutover"
                 )));
             }
             let (tables, rows) = (rows.len(), rows.values().sum::<u64>());
@@ -377,9 +474,9 @@ impl<'a> Import<'a> {
         Ok(())
     }
 
-    /// Returns the stream once it is time to cut over, or `None` if another run wants to.
-    fn keep_up(&mut self, mut watch: Watch) -> Result<Option<Stream<'a>>, Error> {
-        let (mut stream, mut reported) = (self.stream()?, None::<Instant>);
+    /// Returns once it is time to cut over. A run that is not to do that returns when another wants to.
+    fn keep_up(&mut self, stream: &mut Stream<'_>, watch: &mut Watch) -> Result<(), Error> {
+        let mut reported = None::<Instant>;
         let mut goal = (self.source_position()?, Instant::now());
         // The changes are still applied meanwhile, since the source's disk would fill if they were not.
         let mut trouble = None;
@@ -387,13 +484,14 @@ impl<'a> Import<'a> {
             stream.step(Lsn::MAX, None, &mut self.keeper, &mut self.progress)?;
             let position = self.source_position()?;
             if reported.is_none_or(|then| then.elapsed() >= REPORT_INTERVAL) {
+                refuse_to_be_a_standby(&mut self.reader)?;
                 let (lag, bytes) =
                     (stream.lag.as_secs_f64(), position.saturating_sub(self.progress.applied));
                 let compare = || current_schema(self.source, Some(&self.progress));
                 if let Some(schema) = watch.look(&mut self.reader, compare)? {
                     trouble = match schema.map(|it| it.new_partitions) {
                         Ok(new) if new.is_empty() => None,
-                        Ok(new) => match self.adopt(&mut stream, &new) {
+                        Ok(new) => match self.adopt(stream, &new) {
                             Ok(()) => return Err(Error::NewPartitions),
                             Err(error) => Some(error),
                         },
@@ -419,7 +517,7 @@ impl<'a> Import<'a> {
             }
             if self.options.cut_over && self.progress.applied >= goal.0 {
                 if goal.1.elapsed() <= CUTOVER_LAG {
-                    return Ok(Some(stream));
+                    return Ok(());
                 }
                 goal = (position, Instant::now());
             }
@@ -427,7 +525,7 @@ impl<'a> Import<'a> {
             if !self.options.cut_over
                 && !self.keeper.query_one(is_free, &[&SUCCESSOR])?.get::<_, bool>(0)
             {
-                return Ok(None);
+                return Ok(());
             }
         }
     }

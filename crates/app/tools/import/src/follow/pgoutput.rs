@@ -30,7 +30,8 @@ pub(super) enum Message {
     },
     Relation {
         relation: Relation,
-        columns: Vec<String>,
+        /// Each one's name, and whether it is a part of the replica identity.
+        columns: Vec<(String, bool)>,
     },
     /// An insert has only `new`, and a delete only `old`. An update has `old` if the key changed or
     /// the table has none. The fields of `old` outside the key may be null.
@@ -56,8 +57,8 @@ pub(super) fn decode(mut data: Bytes) -> Option<Message> {
             let relation = data.try_get_u32().ok()?;
             let (_schema, _name, _identity) = (string(data)?, string(data)?, take(data, 1)?);
             let columns = (0..data.try_get_u16().ok()?).map(|_| {
-                let (_flags, name, _type) = (take(data, 1)?, string(data)?, take(data, 8)?);
-                Some(name)
+                let (flags, name, _type) = (take(data, 1)?, string(data)?, take(data, 8)?);
+                Some((name, flags[0] & 1 == 1))
             });
             Message::Relation { relation, columns: columns.collect::<Option<_>>()? }
         }

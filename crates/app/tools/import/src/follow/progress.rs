@@ -8,6 +8,7 @@ use postgres::{Client, GenericClient};
 use super::pgoutput::Relation;
 use super::walsender::Lsn;
 use crate::Error;
+use crate::existing_roles::CreatedRoles;
 use crate::schema::Schema;
 
 /// The advisory locks of whoever runs the import, and of a run that waits to take over for the cutover.
@@ -74,6 +75,8 @@ impl Progress {
                  tables oid[]);
              CREATE TABLE tidepool_import.pieces (relation oid, file oid, start bigint, copied_at bigint);
              CREATE TABLE tidepool_import.built (rank int PRIMARY KEY);
+             CREATE TABLE tidepool_import.roles (name text, aspect text, digest bytea);
+             ALTER TABLE tidepool_import.roles ENABLE ROW LEVEL SECURITY;
              ALTER TABLE tidepool_import.built ENABLE ROW LEVEL SECURITY;
              ALTER TABLE tidepool_import.progress ENABLE ROW LEVEL SECURITY;
              ALTER TABLE tidepool_import.pieces ENABLE ROW LEVEL SECURITY",
@@ -89,6 +92,30 @@ impl Progress {
         Ok(target
             .execute(sql, &[&schema.fingerprint, &schema.omitted(), &schema.tables])
             .map(drop)?)
+    }
+
+    pub fn store_roles(roles: &CreatedRoles, target: &mut impl GenericClient) -> Result<(), Error> {
+        let (names, aspects): (Vec<_>, Vec<_>) = roles.keys().cloned().unzip();
+        let sql = "INSERT INTO tidepool_import.roles SELECT * FROM unnest($1::text[], $2::text[], $3::bytea[])";
+        Ok(target.execute(sql, &[&names, &aspects, &Vec::from_iter(roles.values())]).map(drop)?)
+    }
+
+    /// An import that an earlier release began has no such record, and so takes no role for its own.
+    pub fn load_roles(target: &mut impl GenericClient) -> Result<CreatedRoles, Error> {
+        if target.query_one("SELECT to_regclass('tidepool_import.roles') IS NULL", &[])?.get(0) {
+            return Ok(CreatedRoles::new());
+        }
+        let rows = target.query("SELECT name, aspect, digest FROM tidepool_import.roles", &[])?;
+        Ok(rows.iter().map(|row| ((row.get(0), row.get(1)), row.get(2))).collect())
+    }
+
+    /// Keeps these records out of the way back. An unlogged table is in no publication, and tidepool
+    /// keeps it as safely as any other.
+    pub fn unpublish(target: &mut Client) -> Result<(), Error> {
+        let tables = "SELECT format('ALTER TABLE %s SET UNLOGGED;', oid::regclass) FROM pg_class
+            WHERE relkind = 'r' AND relnamespace = 'tidepool_import'::regnamespace";
+        let statements = crate::inventory::objects(target, tables)?.concat();
+        Ok(target.batch_execute(&statements)?)
     }
 
     pub fn load(target: &mut Client) -> Result<Option<Progress>, Error> {

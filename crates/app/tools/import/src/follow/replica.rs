@@ -122,6 +122,14 @@ impl Replica {
         logged
     }
 
+    /// Whether a row can be found by the columns for which `identity` is true.
+    pub fn is_identified_by(&self, identity: &[bool]) -> bool {
+        match self.key.is_empty() {
+            true => !identity.contains(&false),
+            false => self.key.iter().all(|&position| identity[position]),
+        }
+    }
+
     pub fn key_of(&self, row: &Tuple) -> Tuple {
         self.key.iter().map(|&position| row[position].clone()).collect()
     }

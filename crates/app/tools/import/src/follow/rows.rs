@@ -1,6 +1,6 @@
 //! The first copy of the rows, which can be resumed, and comparing the two sides at one point.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 
 use postgres::Client;
@@ -11,7 +11,8 @@ use super::progress::Piece;
 use super::replica::Replica;
 use super::walsender::{Lsn, WalSender};
 use crate::address::Address;
-use crate::rows::{self, Checksum, compare, copy_piece, in_parallel, list_tables};
+use crate::comparison::{EqualTables, checksums};
+use crate::rows::{self, compare, copy_piece, in_parallel, list_tables};
 use crate::{Error, progress};
 
 /// A snapshot of the source that sees exactly what committed before `position`.
@@ -97,39 +98,19 @@ pub(super) fn copy(
     unfinished.into_iter().try_for_each(|piece| piece.store(keeper))
 }
 
-/// The target must be at the point. Returns the number of rows of each table that could be compared.
+/// The target must be at the point. A table that the source rewrites meanwhile can't be compared.
 pub(super) fn verify(
     source: &Address,
     target: &Address,
     point: &mut Point,
-    replicas: &Replicas,
+    relations: &BTreeSet<u32>,
     jobs: usize,
-) -> Result<BTreeMap<u32, u64>, Error> {
-    // A task without a piece reads all of the target's table. Those are the longest, so they go first.
-    let mut tasks: Vec<_> = replicas.values().map(|replica| (replica, None)).collect();
-    for (replica, starts) in point.pieces(replicas)? {
-        tasks.extend(starts.into_iter().map(|start| (replica, Some(start))));
-    }
-    let connect = || Ok((rows::reader(source, &point.snapshot)?, target.connect()?));
-    let sums = in_parallel(
-        &tasks,
-        jobs,
-        &progress("Verifying"),
-        connect,
-        |(from, to), &(replica, start)| {
-            let table = &replica.table;
-            let sum = Checksum::read(if start.is_some() { from } else { to }, table, start)?;
-            Ok((table.relation, usize::from(start.is_none()), sum))
-        },
-    )?;
-    let mut sides = BTreeMap::<_, [Checksum; 2]>::new();
-    sums.into_iter()
-        .for_each(|(relation, side, sum)| sides.entry(relation).or_default()[side].add(sum));
-    for relation in rows::rewritten_tables(&mut point.anchor)? {
-        sides.remove(&relation);
-    }
-    let compare = |(relation, [sent, stored]): (u32, [Checksum; 2])| {
-        Ok((relation, compare(&replicas[&relation].table, sent, stored)?))
-    };
-    sides.into_iter().map(compare).collect()
+) -> Result<EqualTables, Error> {
+    let all = list_tables(&mut point.anchor)?;
+    let tables = Vec::from_iter(all.iter().filter(|table| relations.contains(&table.relation)));
+    let sums = checksums(&tables, || rows::reader(source, &point.snapshot), target, jobs)?;
+    let rewritten = rows::rewritten_tables(&mut point.anchor)?;
+    let sums = sums.into_iter().filter(|(table, _)| !rewritten.contains(&table.relation));
+    sums.map(|(table, [sent, stored])| Ok((table.relation, compare(table, sent, stored)?)))
+        .collect()
 }

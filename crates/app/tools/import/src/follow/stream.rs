@@ -1,6 +1,8 @@
 //! Reading the source's changes, and applying them a batch at a time. The next is read while one is applied.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use postgres::Client;
@@ -8,7 +10,7 @@ use postgres::types::PgLsn;
 
 use super::batch::{Batch, Replicas};
 use super::lanes::{self, Lanes};
-use super::pgoutput::{Message, decode};
+use super::pgoutput::{Message, Relation, decode};
 use super::progress::Progress;
 use super::walsender::{Event, Lsn, WalSender};
 use crate::Error;
@@ -35,6 +37,8 @@ struct Collector<'a> {
     reached: Lsn,
     /// The commit of a transaction that has begun to arrive, and was beyond the end of the last batch.
     put_off: Option<Lsn>,
+    /// The tables of which the log does not say, at this place, which rows change.
+    unidentified: BTreeSet<Relation>,
 }
 
 struct Collected {
@@ -66,8 +70,29 @@ impl<'a> Stream<'a> {
                 between {kept} and {end}. A side was restored, or the slot was moved; start again"
             )));
         }
-        let collector = Collector { sender, replicas, reached: progress.applied, put_off: None };
+        let collector = Collector {
+            sender,
+            replicas,
+            reached: progress.applied,
+            put_off: None,
+            unidentified: BTreeSet::new(),
+        };
         Ok(Stream { collector, lanes, ahead: None, has_gap: false, lag: Duration::ZERO })
+    }
+
+    /// Answers the source during other work, since it ends a stream whose reader is silent.
+    pub fn keep_alive<T>(&mut self, applied: Lsn, work: impl FnOnce() -> T) -> T {
+        let (sender, (working, ended)) = (&mut self.collector.sender, mpsc::channel::<()>());
+        std::thread::scope(|scope| {
+            // The stream's next use meets any error again.
+            scope.spawn(move || {
+                while ended.recv_timeout(BATCH_TIME) == Err(RecvTimeoutError::Timeout)
+                    && sender.confirm(applied, false).is_ok()
+                {}
+            });
+            let _working = working;
+            work()
+        })
     }
 
     /// Applies exactly what committed before `end`.
@@ -165,6 +190,7 @@ impl Collector<'_> {
             (Batch::default(), self.reached, self.put_off.take());
         let (began, mut confirmed, mut age) = (Instant::now(), None::<Instant>, None);
         loop {
+            crate::interruption::check()?;
             let now = Instant::now();
             let is_due = now - began >= BATCH_TIME && is_wanted.load(Relaxed);
             if open.is_none() && (reached >= end || is_due || batch.bytes >= BATCH_BYTES) {
@@ -172,7 +198,7 @@ impl Collector<'_> {
                 return Ok(Collected { batch, reached: self.reached, last: age.zip(Some(now)) });
             }
             if confirmed.is_none_or(|then| now - then >= BATCH_TIME) {
-                self.sender.confirm(applied)?;
+                self.sender.confirm(applied, true)?;
                 confirmed = Some(now);
             }
             let (data, sent) = match self.sender.next()? {
@@ -196,18 +222,25 @@ impl Collector<'_> {
                     age = Some(Duration::from_micros((sent - time).max(0) as u64));
                 }
                 Message::Relation { relation, columns } => {
-                    if let Some(replica) = self.replicas.get(&relation)
-                        && !replica
-                            .columns
-                            .iter()
-                            .map(|column| &column.name)
-                            .eq(&replica.without_generated(columns))
-                    {
+                    let Some(replica) = self.replicas.get(&relation) else { continue };
+                    let (names, identity): (Vec<_>, Vec<_>) =
+                        replica.without_generated(columns).into_iter().unzip();
+                    if !replica.columns.iter().map(|column| &column.name).eq(&names) {
                         return Err(super::schema_changed());
+                    } else if replica.is_identified_by(&identity) {
+                        self.unidentified.remove(&relation);
+                    } else {
+                        self.unidentified.insert(relation);
                     }
                 }
                 Message::Change { relation, old, new, is_insert } => {
                     if let Some(replica) = is_news(relation) {
+                        if !is_insert && self.unidentified.contains(&relation) {
+                            return Err(Error::Unfit(format!(
+                                "rows of {} changed under another REPLICA IDENTITY, so the source's log does not say which; start again",
+                                replica.table.quoted_name
+                            )));
+                        }
                         let rows = [old, new].map(|it| it.map(|it| replica.without_generated(it)));
                         batch.change(replica, rows, is_insert);
                     }

@@ -104,11 +104,11 @@ impl WalSender {
         }
     }
 
-    /// Lets the source forget what lies before `applied`, and asks how far it has got.
-    pub fn confirm(&mut self, applied: Lsn) -> Result<(), Error> {
+    /// Lets the source forget what lies before `applied`, and may ask how far it has got.
+    pub fn confirm(&mut self, applied: Lsn, wants_answer: bool) -> Result<(), Error> {
         let mut status = vec![b'r'];
         [applied, applied, applied, 0].into_iter().for_each(|number| status.put_u64(number));
-        status.push(1);
+        status.push(wants_answer.into());
         self.client.copy_data(&status)?;
         Ok(self.client.write_to(&mut self.stream)?)
     }

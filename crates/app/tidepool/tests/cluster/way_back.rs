@@ -1,0 +1,310 @@
+//! `tidepool go-back` returns with every row or refuses, and the manual's steps keep the way back whole.
+
+use std::process::Command;
+
+use tidepool_testbed::postgres::NoTls;
+use tidepool_testbed::{Background, Cluster, eventually, fail, rows, succeed};
+
+use crate::import_differences::{CUT_OVER, assert_names, on_both};
+use crate::importing::{Move, SPARSE};
+
+const PAYMENTS: &str = "CREATE USER app PASSWORD 'secret'; CREATE TABLE drafts (id serial PRIMARY KEY);
+    CREATE TABLE payments (id serial PRIMARY KEY, amount int DEFAULT 25, fax text NOT NULL DEFAULT '')";
+const PAY: &str = "SET search_path = public, lending; INSERT INTO payments DEFAULT VALUES";
+
+fn with_a_way_back(it: Move) -> Move {
+    it.source("ALTER SYSTEM SET wal_retrieve_retry_interval = '300ms'");
+    it.source("SELECT pg_reload_conf()");
+    succeed(it.import(CUT_OVER).arg("--way-back"));
+    it
+}
+
+fn url_of(cluster: &Cluster) -> String {
+    format!("postgres://tidepool@127.0.0.1:{}/tidepool", cluster.port(0))
+}
+
+/// The manual on schema changes.
+fn manual() -> &'static str {
+    let page = include_str!("../../../../../docs/change-feed.md");
+    page.split_once("### Changing the schema").unwrap().1.split("\n## ").next().unwrap()
+}
+
+impl Move {
+    fn go_back(&self) -> Command {
+        self.go_back_from(&self.cluster)
+    }
+
+    fn go_back_from(&self, cluster: &Cluster) -> Command {
+        cluster.tidepool(&["go-back", &self.postgres.url("postgres"), "--from", &url_of(cluster)])
+    }
+
+    fn change_source(&self, sql: &str) {
+        let session = &mut self.postgres.connect("postgres");
+        rows(session, "SET default_transaction_read_only = off");
+        rows(session, sql);
+    }
+
+    /// Runs the manual's script that has these words.
+    fn run_documented(&self, words: &str) {
+        let mut scripts = manual().split("```sh\n").skip(1).filter_map(|it| it.split("```").next());
+        let mut shell = self.cluster.command("timeout");
+        shell.args(["120", "bash", "-ec", scripts.find(|it| it.contains(words)).unwrap()]);
+        succeed(shell.env("OLD", self.postgres.url("postgres")).env("NEW", url_of(&self.cluster)));
+    }
+
+    #[track_caller]
+    fn assert_only_tidepool_is_open(&self) {
+        assert_eq!(
+            rows(&mut self.target_as("app").unwrap(), "SHOW transaction_read_only"),
+            ["off"]
+        );
+        assert!(self.source_as("app").is_none());
+    }
+}
+
+#[test]
+fn the_manuals_schema_changes_work_between_payments() {
+    on_both(PAYMENTS, |it| {
+        let it = with_a_way_back(it);
+        let refresh =
+            manual().split_once("**refresh:** run `").unwrap().1.split('`').next().unwrap();
+        let changes = Vec::from_iter(manual().lines().filter_map(|line| line.split_once(" | `")));
+        assert_eq!(changes.len(), 8);
+        for (_, cells) in changes {
+            let (change, steps) = cells.trim_end_matches(" |").split_once("` | ").unwrap();
+            for step in steps.split(", ") {
+                match step {
+                    "PostgreSQL" => it.change_source(change),
+                    "tidepool" => drop(it.target(change)),
+                    "refresh" => {
+                        it.target("INSERT INTO lending.loans VALUES (1)");
+                        it.change_source(refresh);
+                    }
+                    "wait" => it.run_documented("until"),
+                    _ => assert_eq!(step, "pause"),
+                }
+                if !steps.starts_with("pause") {
+                    it.target(PAY);
+                }
+            }
+            it.target(PAY);
+        }
+        assert_names(&succeed(&mut it.go_back()), &["2 of the 2 tables"]);
+        it.assert_same("TABLE lending.loans; SELECT * FROM lending.payments ORDER BY id");
+    });
+}
+
+#[test]
+fn a_large_table_that_differs_stops_the_return_until_it_is_copied_again() {
+    let setup = format!(
+        "CREATE USER app PASSWORD 'secret'; CREATE TABLE payments (id serial PRIMARY KEY, amount int DEFAULT 25, {SPARSE});
+         INSERT INTO payments (amount) SELECT generate_series(1, 9000)"
+    );
+    on_both(&setup, |it| {
+        let it = with_a_way_back(it);
+        let to_cents = "ALTER TABLE payments ALTER amount TYPE bigint USING amount * 100";
+        it.change_source(to_cents);
+        assert_names(&fail(&mut it.go_back()), &["column amount bigint only on PostgreSQL"]);
+        let unlogged =
+            ["ALTER TABLE payments SET UNLOGGED", PAY, "ALTER TABLE payments SET LOGGED"];
+        for mistake in [&[PAY, to_cents][..], &unlogged] {
+            mistake.iter().for_each(|sql| drop(it.target(sql)));
+            assert_names(
+                &fail(&mut it.go_back()),
+                &["other rows than tidepool in public.payments"],
+            );
+            it.assert_only_tidepool_is_open();
+            it.run_documented("pg_subscription_rel");
+            eventually("it is copied", || {
+                it.source("SELECT srsubstate FROM pg_subscription_rel") == ["r"]
+            });
+        }
+        assert_names(&succeed(&mut it.go_back()), &["9002 rows  public.payments"]);
+        it.assert_same("SELECT sum(amount) FROM payments");
+    });
+}
+
+#[test]
+fn columns_that_postgresql_got_or_lost_too_early_do_not_end_the_way_back() {
+    let it = with_a_way_back(Move::new(PAYMENTS));
+    let change_too_early = |change| {
+        it.change_source(change);
+        it.target(PAY);
+        it.target(change);
+        it.target(PAY);
+    };
+    change_too_early("ALTER TABLE payments ADD number serial");
+    it.run_documented("until");
+    change_too_early("ALTER TABLE payments DROP fax");
+    assert_names(&fail(&mut it.go_back()), &["makes no progress"]);
+    it.assert_only_tidepool_is_open();
+    it.change_source("ALTER TABLE payments ADD fax text");
+    it.run_documented("until");
+    it.change_source("ALTER TABLE payments DROP fax");
+    assert_names(&succeed(&mut it.go_back()), &["4 rows  public.payments"]);
+    it.assert_same("SELECT * FROM payments ORDER BY id");
+}
+
+#[test]
+fn a_table_that_is_no_longer_published_is_named_before_anything_is_closed() {
+    let it = with_a_way_back(Move::new(PAYMENTS));
+    let publish = |what| {
+        it.target(&format!(
+            "DROP PUBLICATION tidepool_way_back; CREATE PUBLICATION tidepool_way_back FOR {what}"
+        ))
+    };
+    publish("TABLES IN SCHEMA public");
+    let change = "CREATE SCHEMA lending; ALTER TABLE payments SET SCHEMA lending";
+    it.change_source(change);
+    it.target(change);
+    assert_names(&fail(&mut it.go_back()), &["does not publish lending.payments"]);
+    it.assert_only_tidepool_is_open();
+    publish("ALL TABLES");
+    it.target(PAY);
+    assert_names(&succeed(&mut it.go_back()), &["1 rows  lending.payments"]);
+}
+
+#[test]
+fn unlogged_rows_are_left_behind_only_with_consent() {
+    let it = with_a_way_back(Move::new(PAYMENTS));
+    it.target("CREATE UNLOGGED TABLE scratch (n int); ALTER TABLE drafts SET UNLOGGED");
+    it.target("INSERT INTO drafts DEFAULT VALUES");
+    assert_names(&fail(&mut it.go_back()), &["unlogged table public.scratch"]);
+    assert_names(&fail(it.go_back().arg("--skip-comparison=public.scratch")), &["public.drafts"]);
+    let report = succeed(it.go_back().arg("--skip-comparison=public.scratch,public.drafts"));
+    assert_names(&report, &["1 of the 3 tables", "not compared: public.drafts, public.scratch."]);
+}
+
+#[test]
+fn no_one_goes_back_from_another_cluster() {
+    let [live, drill] = [(); 2].map(|()| with_a_way_back(Move::new(PAYMENTS)));
+    live.target(PAY);
+    let said = fail(&mut live.go_back_from(&drill.cluster));
+    assert_names(&said, &["not the database that PostgreSQL follows"]);
+    live.assert_only_tidepool_is_open();
+    drill.assert_only_tidepool_is_open();
+}
+
+#[test]
+fn a_return_that_is_stopped_opens_tidepool_as_it_was() {
+    let it = with_a_way_back(Move::new(PAYMENTS));
+    it.target(
+        r#"CREATE USER "a ""b""=c" PASSWORD 'secret'; CREATE USER outsider PASSWORD 'secret';
+           REVOKE CONNECT ON DATABASE tidepool FROM PUBLIC; GRANT CONNECT ON DATABASE tidepool TO app, "a ""b""=c""#,
+    );
+    for fault in ["signal", "write", "kill"] {
+        // One holds up the closing, until the other can hold up the comparison.
+        let mut holder = it.postgres.connect("postgres");
+        let mut closer = it.cluster.connect(0);
+        rows(&mut closer, "BEGIN; GRANT TEMPORARY ON DATABASE tidepool TO app");
+        let mut run = Background::start(&mut it.go_back());
+        let closing = "SELECT count(*) FROM pg_stat_activity WHERE query LIKE 'REVOKE%' AND wait_event IS NOT NULL";
+        eventually("it waits to close", || it.target(closing) == ["1"]);
+        rows(&mut holder, "BEGIN READ WRITE; LOCK drafts");
+        drop(closer);
+        let waiters = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+        eventually("it waits to compare", || it.source(waiters) == ["1"]);
+        assert!(it.target_as("app").is_none());
+        if fault == "kill" {
+            drop((run, holder));
+            fail(it.go_back().arg("--skip-comparison=nothing"));
+        } else {
+            if fault == "signal" {
+                run.terminate();
+                while !run.error_line().starts_with("Stopping") {}
+            } else {
+                it.target(&format!("BEGIN READ WRITE; {PAY}; COMMIT"));
+            }
+            drop(holder);
+            while !run.error_line().starts_with("error") {}
+        }
+        it.assert_only_tidepool_is_open();
+        assert!(it.target_as(r#"a "b"=c"#).is_some() && it.target_as("outsider").is_none());
+    }
+    assert_names(&succeed(&mut it.go_back()), &["Went back"]);
+    assert_names(&succeed(&mut it.go_back()), &["An earlier run has gone back"]);
+    assert!(it.source_as("app").is_some() && it.target_as(r#"a "b"=c"#).is_none());
+    let roles = "SELECT count(*) FROM pg_roles WHERE rolname ~ 'way_back'";
+    assert_eq!([it.source(roles), it.target(roles)], [["0"]; 2]);
+}
+
+#[test]
+fn another_databases_commits_do_not_stop_a_return() {
+    let it = with_a_way_back(Move::new(PAYMENTS));
+    it.target("CREATE DATABASE cards");
+    let cards = &mut it.cluster.config(0).dbname("cards").connect(NoTls).unwrap();
+    rows(cards, "CREATE TABLE swipes (id serial PRIMARY KEY)");
+    rows(cards, "SELECT pg_create_logical_replication_slot('fraud', 'test_decoding')");
+    let mut go_back = it.go_back();
+    let going_back = std::thread::spawn(move || succeed(&mut go_back));
+    while !going_back.is_finished() {
+        rows(cards, "INSERT INTO swipes DEFAULT VALUES; SELECT pg_sleep(0.005)");
+    }
+    assert_names(&going_back.join().unwrap(), &["Went back"]);
+}
+
+#[test]
+fn triggers_and_policies_do_not_act_twice_and_are_as_before_after_the_return() {
+    let setup = format!(
+        r#"{PAYMENTS}; CREATE FUNCTION fee() RETURNS trigger LANGUAGE plpgsql
+           AS 'BEGIN NEW.amount = NEW.amount - 1; INSERT INTO public.drafts DEFAULT VALUES; RETURN NEW; END';
+           CREATE TRIGGER "1% fee" BEFORE INSERT ON payments FOR EACH ROW EXECUTE FUNCTION fee();
+           CREATE TRIGGER replica BEFORE INSERT ON payments FOR EACH ROW EXECUTE FUNCTION fee();
+           ALTER TABLE payments ENABLE ALWAYS TRIGGER "1% fee", ENABLE REPLICA TRIGGER replica, OWNER TO app,
+               ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+           REVOKE UPDATE, DELETE ON payments FROM app; GRANT UPDATE (fax) ON payments TO app"#
+    );
+    on_both(&setup, |it| {
+        let guards = "SELECT tgname, tgenabled, relforcerowsecurity, relacl, attacl
+            FROM pg_trigger JOIN pg_class c ON c.oid = tgrelid JOIN pg_attribute ON attrelid = c.oid AND attname = 'fax' ORDER BY 1";
+        // tidepool lacks this privilege of 17.
+        _ = it.postgres.connect("postgres").batch_execute("REVOKE MAINTAIN ON payments FROM app");
+        let before = it.source(guards);
+        let it = with_a_way_back(it);
+        it.target(PAY);
+        it.target("UPDATE payments SET fax = 'sent'");
+        it.run_documented("until");
+        it.change_source("ALTER TABLE payments RENAME TO paid");
+        it.target("ALTER TABLE payments RENAME TO paid");
+        succeed(&mut it.go_back());
+        assert_eq!(it.source("TABLE paid; TABLE drafts"), ["1|24|sent", "1"]);
+        assert_eq!(it.source(guards), before);
+    });
+}
+
+#[test]
+fn a_way_back_that_would_not_work_is_refused_before_the_source_is_closed() {
+    let it = Move::new(&format!(
+        "{PAYMENTS}; CREATE TABLE events (name varchar, tags text[], body json); ALTER TABLE events REPLICA IDENTITY FULL"
+    ));
+    drop(it.follow());
+    assert_names(
+        &fail(it.import(CUT_OVER).arg("--way-back")),
+        &["public.events.body", "1 objects"],
+    );
+    assert_names(&fail(it.import(CUT_OVER).arg("--way-back=dbname=nowhere")), &["can't subscribe"]);
+    assert!(it.source_as("app").is_some());
+    let roles = "SELECT count(*) FROM pg_roles WHERE rolname ~ 'way_back'";
+    assert_eq!([it.source(roles), it.target(roles)], [["0"]; 2]);
+}
+
+#[test]
+fn without_tidepool_no_sequence_is_guessed() {
+    let it = with_a_way_back(Move::new(
+        "CREATE SEQUENCE numbers; CREATE SEQUENCE codes MAXVALUE 99;
+         CREATE TABLE accounts (id serial PRIMARY KEY, number bigint DEFAULT 4000000000 + nextval('numbers'),
+                                code int DEFAULT nextval('codes'))",
+    ));
+    it.target("INSERT INTO accounts (code) VALUES (DEFAULT), (1000)");
+    it.run_documented("until");
+    it.change_source("CREATE TABLE forgotten ()");
+    it.cluster.kill_all();
+    let output = it.go_back().arg("--accept-loss").output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && !said.contains("accounts_id_seq"), "{said}");
+    assert_names(
+        &said,
+        &["how far public.numbers", "how far public.codes", "forgotten was not followed"],
+    );
+    assert_eq!(it.source("SELECT nextval('accounts_id_seq'), nextval('numbers')"), ["3|1"]);
+}

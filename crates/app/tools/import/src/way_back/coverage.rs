@@ -1,0 +1,85 @@
+//! Whether all that tidepool holds has a way to PostgreSQL, as far as the catalogs show.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use postgres::Client;
+
+use super::{NAME, subscription};
+use crate::Error;
+use crate::comparison::Exemptions;
+use crate::inventory::objects;
+
+/// What decides how a table's rows are read.
+struct Shape {
+    is_logged: bool,
+    /// Its columns with their types, and its parents.
+    parts: BTreeSet<String>,
+}
+
+fn shapes(client: &mut Client) -> Result<BTreeMap<String, Shape>, Error> {
+    let sql = "
+        SELECT format('%I.%I', nspname, relname), relpersistence = 'p', part
+        FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace LEFT JOIN (
+            SELECT attrelid, format('column %I %s', attname, format_type(atttypid, atttypmod))
+            FROM pg_attribute WHERE attnum > 0 AND NOT attisdropped
+            UNION ALL SELECT inhrelid, format('parent %s', inhparent::regclass) FROM pg_inherits
+        ) parts(relation, part) ON relation = c.oid
+        WHERE relkind = 'r' AND nspname !~ '^pg_' AND nspname <> 'information_schema'";
+    let mut shapes = BTreeMap::new();
+    for row in client.query(sql, &[])? {
+        let empty = Shape { is_logged: row.get(1), parts: BTreeSet::new() };
+        shapes.entry(row.get(0)).or_insert(empty).parts.extend(row.get::<_, Option<String>>(2));
+    }
+    Ok(shapes)
+}
+
+pub(super) fn table_names(client: &mut Client) -> Result<BTreeSet<String>, Error> {
+    Ok(shapes(client)?.into_keys().collect())
+}
+
+/// Fails with every table that is in the way. Returns those that the operator agrees to leave behind.
+pub(super) fn check(
+    postgres: &mut Client,
+    tidepool: &mut Client,
+    exemptions: &Exemptions,
+) -> Result<Vec<String>, Error> {
+    let (theirs, ours) = (shapes(postgres)?, shapes(tidepool)?);
+    exemptions.check(|name| ours.contains_key(name) || theirs.contains_key(name))?;
+    let followed = subscription::tables(postgres)?;
+    let published = format!(
+        "SELECT format('%I.%I', schemaname, tablename) FROM pg_publication_tables WHERE pubname = '{NAME}'"
+    );
+    let published = BTreeSet::from_iter(objects(tidepool, &published)?);
+    let refresh = format!("ALTER SUBSCRIPTION {NAME} REFRESH PUBLICATION");
+    let (mut obstacles, mut left_behind) = (Vec::new(), Vec::new());
+    for (name, shape) in &ours {
+        match theirs.get(name) {
+            None if !shape.is_logged && exemptions.has(name) => left_behind.push(name.clone()),
+            None if !shape.is_logged => obstacles.push(format!(
+                "PostgreSQL lacks the unlogged table {name}; drop it, or leave it behind with --skip-comparison"
+            )),
+            _ if shape.is_logged && !published.contains(name) => obstacles.push(format!(
+                "tidepool does not publish {name}; there, run DROP PUBLICATION {NAME}; CREATE PUBLICATION {NAME} \
+                FOR ALL TABLES in one transaction"
+            )),
+            Some(other) if followed.contains_key(name) || !shape.is_logged => {
+                for (side, one, other) in [("tidepool", shape, other), ("PostgreSQL", other, shape)] {
+                    obstacles.extend(one.parts.difference(&other.parts).map(|part| {
+                        format!("{name} has the {part} only on {side}; make the two alike")
+                    }));
+                }
+            }
+            Some(_) => obstacles.push(format!("PostgreSQL does not follow {name}; run {refresh} there")),
+            None => obstacles
+                .push(format!("PostgreSQL does not follow {name}; create that there, and run {refresh}")),
+        }
+    }
+    for name in followed.keys().filter(|&name| !ours.contains_key(name)) {
+        obstacles
+            .push(format!("tidepool no longer has {name}; drop or rename it on PostgreSQL too"));
+    }
+    let in_doubt = "SELECT format('tidepool has the prepared transaction %L; finish it first', gid)
+        FROM pg_prepared_xacts WHERE database = current_database()";
+    obstacles.extend(objects(tidepool, in_doubt)?);
+    if obstacles.is_empty() { Ok(left_behind) } else { Err(Error::Unfit(obstacles.join("\n"))) }
+}

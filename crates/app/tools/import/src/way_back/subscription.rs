@@ -1,0 +1,162 @@
+//! PostgreSQL's subscription: whom it follows, and how far it has come.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use postgres::types::PgLsn;
+use postgres::{Client, Transaction};
+use postgres_protocol::escape::escape_identifier;
+
+use super::{MOST_SILENCE, NAME, POLL};
+use crate::{Error, interruption};
+
+/// A worker that fails this often without getting further has met a change that it can't apply.
+const MOST_FAILURES: i64 = 4;
+
+pub(super) struct Subscription {
+    id: u32,
+    pub slot: String,
+    is_enabled: bool,
+}
+
+impl Subscription {
+    pub fn find(postgres: &mut Client) -> Result<Option<Subscription>, Error> {
+        let sql = "SELECT s.oid, coalesce(subslotname, subname)::text, subenabled
+            FROM pg_subscription s JOIN pg_database d ON d.oid = subdbid
+            WHERE subname = $1 AND datname = current_database()";
+        let row = postgres.query_opt(sql, &[&NAME])?;
+        Ok(row.map(|row| Subscription { id: row.get(0), slot: row.get(1), is_enabled: row.get(2) }))
+    }
+
+    /// The slot's name is random, and no backup or standby has slots.
+    pub fn check_publisher(&self, tidepool: &mut Client) -> Result<(), Error> {
+        let sql = "SELECT FROM pg_replication_slots WHERE slot_name = $1 AND database = current_database()";
+        match tidepool.query_opt(sql, &[&self.slot])? {
+            Some(_) => Ok(()),
+            None => Err(Error::NotThePublisher(format!("it has no slot {}", self.slot))),
+        }
+    }
+
+    pub fn check_health(&self, tidepool: &mut Client) -> Result<(), Error> {
+        let sql = "SELECT FROM pg_replication_slots WHERE slot_name = $1 AND wal_status = 'lost'";
+        if tidepool.query_opt(sql, &[&self.slot])?.is_some() {
+            Err(Error::Unfit(format!(
+                "the slot {} is lost, so PostgreSQL can't catch up; move out with a dump instead",
+                self.slot
+            )))
+        } else if !self.is_enabled {
+            Err(Error::Unfit(format!(
+                "PostgreSQL has stopped following; run ALTER SUBSCRIPTION {NAME} ENABLE there"
+            )))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Waits for the tables that a REFRESH PUBLICATION has begun to copy.
+    pub fn await_copies(&self, postgres: &mut Client) -> Result<(), Error> {
+        let began = Instant::now();
+        while let Some((name, _)) = tables(postgres)?.into_iter().find(|(_, is_copied)| !is_copied)
+        {
+            if began.elapsed() > MOST_SILENCE {
+                return Err(Error::Unfit(format!(
+                    "PostgreSQL has not finished copying {name}; go back once it has, or see in its log why it can't"
+                )));
+            }
+            std::thread::sleep(10 * POLL);
+        }
+        Ok(())
+    }
+
+    /// Waits until PostgreSQL has applied every commit so far. Returns how long that took.
+    pub fn catch_up(
+        &self,
+        postgres: &mut Client,
+        tidepool: &mut Client,
+    ) -> Result<Duration, Error> {
+        // A keepalive sets the latter, once all before it is applied.
+        let sql = "SELECT max(received_lsn), max(latest_end_lsn) FROM pg_stat_subscription
+                   WHERE subid = $1 AND relid IS NULL";
+        let (end, began) = (position_of(tidepool)?, Instant::now());
+        let (mut furthest, mut moved, mut failures) = (None, began, self.failures(postgres)?);
+        loop {
+            interruption::check()?;
+            let row = postgres.query_one(sql, &[&self.id])?;
+            let [received, applied] = [0, 1].map(|column| row.get::<_, Option<PgLsn>>(column));
+            if applied >= Some(end) {
+                let time = began.elapsed();
+                return self.check_stream(tidepool, applied).map(|()| time);
+            } else if received > furthest {
+                (furthest, moved, failures) = (received, Instant::now(), self.failures(postgres)?);
+            } else if moved.elapsed() > MOST_SILENCE
+                || self.failures(postgres)? >= failures + MOST_FAILURES
+            {
+                return Err(Error::Unfit(format!(
+                    "the subscription {NAME} makes no progress; PostgreSQL's log says why"
+                )));
+            }
+            std::thread::sleep(POLL);
+        }
+    }
+
+    /// Positions mean something only in their own stream. A copy of the cluster's disks has the slot too.
+    fn check_stream(&self, tidepool: &mut Client, applied: Option<PgLsn>) -> Result<(), Error> {
+        let sql = "SELECT FROM pg_replication_slots WHERE slot_name = $1 AND active";
+        if tidepool.query_opt(sql, &[&self.slot])?.is_none() {
+            Err(Error::NotThePublisher(format!("no one reads its slot {}", self.slot)))
+        } else if applied > Some(position_of(tidepool)?) {
+            Err(Error::NotThePublisher("PostgreSQL is ahead of it".into()))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// PostgreSQL counts them from 15 on.
+    fn failures(&self, postgres: &mut Client) -> Result<i64, Error> {
+        if postgres
+            .query_one("SELECT to_regclass('pg_stat_subscription_stats') IS NULL", &[])?
+            .get(0)
+        {
+            return Ok(0);
+        }
+        let sql = "SELECT apply_error_count FROM pg_stat_subscription_stats WHERE subid = $1";
+        Ok(postgres.query_one(sql, &[&self.id])?.get(0))
+    }
+
+    /// Where the last transaction ends that it has applied. Unlike tidepool's position, it does not move
+    /// with other databases.
+    pub fn last_commit(&self, postgres: &mut Client) -> Result<Option<PgLsn>, Error> {
+        let sql = "SELECT pg_replication_origin_progress('pg_' || $1::oid, false)";
+        Ok(postgres.query_one(sql, &[&self.id])?.get(0))
+    }
+
+    pub fn stop(&self, postgres: &mut Client) -> Result<(), Error> {
+        postgres.batch_execute(&format!("ALTER SUBSCRIPTION {NAME} DISABLE"))?;
+        // One that is trying to connect would not notice for minutes.
+        let end_workers = "SELECT pg_terminate_backend(pid) FROM pg_stat_subscription WHERE subid = $1 AND pid IS NOT NULL";
+        while postgres.execute(end_workers, &[&self.id])? > 0 {
+            std::thread::sleep(POLL);
+        }
+        Ok(())
+    }
+
+    /// With its owner. The slot stays.
+    pub fn remove(&self, postgres: &mut Transaction<'_>) -> Result<(), Error> {
+        Ok(postgres.batch_execute(&format!(
+            "ALTER SUBSCRIPTION {NAME} DISABLE; ALTER SUBSCRIPTION {NAME} SET (slot_name = NONE);
+             DROP SUBSCRIPTION {NAME}; DROP ROLE IF EXISTS {}",
+            escape_identifier(&self.slot)
+        ))?)
+    }
+}
+
+/// The quoted names of the tables that it knows, and whether each one's first copy is done.
+pub(super) fn tables(postgres: &mut Client) -> Result<BTreeMap<String, bool>, Error> {
+    let sql = "SELECT srrelid::regclass::text, srsubstate IN ('s', 'r')
+        FROM pg_subscription_rel JOIN pg_subscription s ON s.oid = srsubid WHERE subname = $1";
+    Ok(postgres.query(sql, &[&NAME])?.iter().map(|row| (row.get(0), row.get(1))).collect())
+}
+
+fn position_of(tidepool: &mut Client) -> Result<PgLsn, Error> {
+    Ok(tidepool.query_one("SELECT pg_current_wal_lsn()", &[])?.get(0))
+}
