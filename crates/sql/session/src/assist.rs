@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -11,12 +12,16 @@ use tidepool_catalog::{ObjectId, Role};
 use tidepool_query::workers::{Contract, Job, Parallelism, PostOffice, Team};
 use tidepool_query::{Host, OutputColumn};
 use tidepool_txn::panics::contain_future;
-use tidepool_txn::{EngineError, Interrupt, Isolation};
-use tidepool_types::{Context, ObjectNames, Oid, Result, SqlError, Text, Type, Value};
+use tidepool_txn::{EngineError, Instant, Interrupt, Isolation};
+use tidepool_types::{Context, ObjectNames, Oid, Result, SqlError, SqlState, Text, Type, Value};
 
 use crate::alarm::Alarm;
+use crate::block::Modes;
 use crate::login::Login;
 use crate::{Activity, Client, Formats, Session, Severity, ThreadSessions};
+
+/// A worker that holds its thread can't hear of a cancel or a timeout. So after this long it leaves the work to its leader.
+const LONGEST_TURN: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 struct Credentials {
@@ -25,7 +30,7 @@ struct Credentials {
     database: ObjectId,
     settings: Vec<(String, String)>,
     is_standby: bool,
-    is_read_only: bool,
+    modes: Modes,
     transaction_time: i64,
     statement_time: i64,
     seed: [u8; 32],
@@ -60,8 +65,13 @@ pub(crate) async fn keep_starting_workers(office: Rc<PostOffice>, thread: Weak<T
             let outcome = {
                 let (mut work, interrupt) =
                     (Box::pin(work(&thread, &team, contract)), team.interrupt());
+                thread.node.register_worker(&interrupt);
                 let governed = pin!(poll_fn(|context| {
-                    Interrupt::govern(Some(interrupt.clone()), || work.as_mut().poll(context))
+                    interrupt.set_deadline(Some(Instant::now() + LONGEST_TURN));
+                    let progress =
+                        Interrupt::govern(Some(interrupt.clone()), || work.as_mut().poll(context));
+                    interrupt.set_deadline(None);
+                    progress
                 }));
                 contain_future(governed).await
             };
@@ -79,7 +89,10 @@ async fn work(thread: &Rc<ThreadSessions>, team: &Rc<Team>, contract: Contract) 
     if matches!(contract.job, Job::Write | Job::Copy | Job::Build) {
         session.transaction().give_way_for_longer();
     }
-    if !matches!(contract.job, Job::Query) {
+    if let Job::Query = contract.job {
+        // Its functions would otherwise wait for the leader, or for DDL that waits for the leader.
+        session.transaction().borrow_table_locks(contract.table_locks);
+    } else {
         session.calls.knows_no_names = true;
         session.context.names = Some(Rc::new(Mute(team.interrupt())));
     }
@@ -99,6 +112,7 @@ impl Session {
         let (client, alarm) = (Rc::new(Mute(team.interrupt())), Alarm::raising(team.interrupt()));
         let mut session = Session::assemble(thread, client, login, alarm.into(), activity, seed);
         (session.calls.definer, session.settings.is_standby) = (given.definer, given.is_standby);
+        session.calls.leaders_modes = Some(given.modes);
         session.settings.start_with_all(given.settings);
         session.apply_settings();
         session.context.statement_time = given.statement_time;
@@ -106,9 +120,20 @@ impl Session {
         session.context.transaction_time = given.transaction_time;
         let block = &mut session.block;
         (block.modes.isolation, block.modes.read_only) =
-            (Isolation::RepeatableRead, given.is_read_only);
+            (Isolation::RepeatableRead, given.modes.read_only);
         (block.has_queried, block.is_shared) = (true, true);
         session
+    }
+
+    pub(crate) fn shown_modes(&self) -> Modes {
+        self.calls.leaders_modes.unwrap_or(self.block.modes)
+    }
+
+    /// Whether it is a worker, and the error may come of that. A handler would hide it from the leader.
+    pub(crate) fn leaves_to_leader(&self, error: &SqlError) -> bool {
+        let comes_of_data = [SqlState::DATA_EXCEPTION, SqlState::PLPGSQL_ERROR];
+        self.calls.leaders_modes.is_some()
+            && !comes_of_data.iter().any(|&class| error.state.is_caught_by(class))
     }
 
     pub(crate) fn credentials_for(&self, team: u64) -> Vec<u8> {
@@ -122,7 +147,7 @@ impl Session {
             database: self.login.database,
             settings: self.settings.all_chosen(),
             is_standby: self.settings.is_standby,
-            is_read_only: self.block.modes.read_only,
+            modes: self.block.modes,
             transaction_time: self.context.transaction_time,
             statement_time: self.context.statement_time,
             seed: std::array::from_fn(|at| seed.as_flattened()[at]),

@@ -19,7 +19,7 @@ pub(crate) enum Phase {
     Failed,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Modes {
     pub isolation: Isolation,
     /// READ UNCOMMITTED, which is READ COMMITTED in all but its name.

@@ -407,6 +407,7 @@ impl Session {
             |it: &Transaction| is_conflict && it.isolation() == Isolation::ReadCommitted;
         transaction.is_some_and(|it| it.failure().is_none() && !is_only_ours(it))
             && error.engine.is_none_or(EngineError::may_be_caught)
+            && !self.leaves_to_leader(error)
             && self.check_time_left().is_ok()
             && !(self.can_rerun() && self.attempt.hides_abort(transaction, &self.block, error))
     }

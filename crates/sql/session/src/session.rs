@@ -101,6 +101,8 @@ pub(crate) struct Calls {
     pub definer: Option<ObjectId>,
     /// It is a worker that leaves questions about names to its leader, in whatever role it acts.
     pub knows_no_names: bool,
+    /// If it is a worker: what it shows in place of its own.
+    pub leaders_modes: Option<crate::block::Modes>,
     /// What [`Host::act_as`] has put aside: the definer, and the settings if they are to come back.
     own_roles: Vec<(Option<ObjectId>, Option<SavedSettings>)>,
 }

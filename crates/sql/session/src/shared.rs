@@ -3,9 +3,9 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::sync::atomic::AtomicI32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -37,6 +37,8 @@ pub struct NodeSessions {
     pub(crate) inbox: Arc<Inbox>,
     /// By process id.
     registered: Mutex<BTreeMap<i32, Registered>>,
+    /// Those of the workers, which have no process ids.
+    workers: Mutex<Vec<Weak<Interrupt>>>,
     first_process_id: AtomicI32,
     pub(crate) signals_in_flight: Semaphore,
     /// How many more transactions it may prepare before it counts those of the cluster again.
@@ -59,6 +61,7 @@ impl NodeSessions {
             work_space: Arc::default(),
             limit,
             registered: Mutex::default(),
+            workers: Mutex::default(),
             gauge: Arc::default(),
             inbox: Arc::default(),
             preparing_credit: AtomicI32::new(0),
@@ -78,6 +81,17 @@ impl NodeSessions {
 
     pub fn each_interrupt(&self, visit: impl Fn(&Interrupt)) {
         self.registered.lock().values().for_each(|session| visit(&session.interrupt));
+        self.worker_interrupts().iter().for_each(|interrupt| visit(interrupt));
+    }
+
+    pub(crate) fn register_worker(&self, interrupt: &Arc<Interrupt>) {
+        let mut workers = self.workers.lock();
+        workers.retain(|it| it.strong_count() > 0);
+        workers.push(Arc::downgrade(interrupt));
+    }
+
+    fn worker_interrupts(&self) -> Vec<Arc<Interrupt>> {
+        self.workers.lock().iter().filter_map(Weak::upgrade).collect()
     }
 
     pub fn activities(&self) -> Vec<Activity> {
@@ -85,15 +99,16 @@ impl NodeSessions {
         registered.values().map(|session| session.activity.lock().for_others()).collect()
     }
 
-    /// Fails the statements of transactions that are at least `age` old. Returns how many.
+    /// Fails the statements of transactions that are at least `age` old, and all workers. Returns how many.
     pub fn stop_for_memory(&self, age: Duration) -> usize {
         let latest = crate::clock::now() - age.as_micros() as i64;
-        let registered = self.registered.lock();
+        let (workers, registered) = (self.worker_interrupts(), self.registered.lock());
         let long = registered.values().filter(|session| {
             let activity = session.activity.lock();
             activity.rests.is_none() && activity.transaction_began.is_some_and(|it| it <= latest)
         });
-        long.map(|session| session.interrupt.raise(EngineError::OutOfMemory)).count()
+        let interrupts = long.map(|session| &session.interrupt).chain(&workers);
+        interrupts.map(|it| it.raise(EngineError::OutOfMemory)).count()
     }
 
     /// Keeps the process ids given from now on apart from those of other nodes.
@@ -230,4 +245,18 @@ pub(crate) async fn despite_recovery<T>(read: impl AsyncFn() -> Result<T>) -> Re
         }
     }
     Err(SqlError::from(EngineError::NotServing("the cluster is recovering from a failure")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn workers_are_stopped_for_memory() {
+        let (sessions, worker) = (NodeSessions::new(1), Arc::default());
+        sessions.register_worker(&worker);
+        sessions.register_worker(&Arc::default());
+        assert_eq!(sessions.stop_for_memory(Duration::from_secs(1)), 1);
+        assert_eq!(worker.check(), Err(EngineError::OutOfMemory));
+    }
 }

@@ -51,7 +51,7 @@ pub(crate) fn declare() -> [VirtualSource; 3] {
 impl Session {
     pub(crate) fn view_rows(&self, view: ObjectId) -> Option<Vec<Vec<Value>>> {
         Some(match view {
-            SETTINGS => self.settings.rows(self.block.modes),
+            SETTINGS => self.settings.rows(self.shown_modes()),
             PREPARED_STATEMENTS => {
                 let name_of = |of: &Type| Value::object(of.oid(), of.to_string());
                 let rows = self.statements.named().iter().map(|(name, prepared)| {

@@ -85,6 +85,7 @@ mod watchers;
 mod way_back;
 mod whole_definitions;
 mod wide_rows;
+mod workers_as_leaders;
 
 use serde_json::Value;
 use tidepool_testbed::{Background, Cluster, succeed};

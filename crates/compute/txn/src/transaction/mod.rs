@@ -68,7 +68,7 @@ use crate::{Cost, Engine, EngineError, Request, RowKey};
 
 type Result<T> = std::result::Result<T, EngineError>;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Isolation {
     #[default]
     ReadCommitted,

@@ -89,6 +89,15 @@ impl Transaction {
         Ok(())
     }
 
+    pub fn held_table_locks(&self) -> Vec<TableLock> {
+        self.state().table_locks.held().collect()
+    }
+
+    /// For a worker, whose leader holds these.
+    pub fn borrow_table_locks(&self, locks: Vec<TableLock>) {
+        self.state().table_locks.borrow(locks);
+    }
+
     pub fn has_entered(&self, table_lock: TableLock) -> bool {
         self.state().table_locks.0.iter().any(|(held, _)| *held == table_lock)
     }

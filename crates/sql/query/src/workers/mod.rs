@@ -6,7 +6,7 @@ mod team;
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Incarnation, Timestamp, TransactionId};
-use tidepool_txn::EngineError;
+use tidepool_txn::{EngineError, TableLock};
 use tidepool_types::SqlError;
 
 pub use self::dealer::cut;
@@ -46,6 +46,8 @@ pub struct Contract {
     pub job: Job,
     pub leader: TransactionId,
     pub snapshot: Timestamp,
+    /// The leader's.
+    pub table_locks: Vec<TableLock>,
     /// From [`crate::Host::credentials`].
     #[serde(with = "serde_bytes")]
     pub credentials: Vec<u8>,

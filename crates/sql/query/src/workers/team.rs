@@ -114,7 +114,8 @@ impl Team {
         let Some((address, shards)) = office.new_team(count) else { return Ok(None) };
         let team = Team::join(office.clone(), address, &shards, Some(transaction.clone()));
         let (leader, credentials) = (transaction.id(), host.credentials(address.team));
-        let contract = Contract { job, leader, snapshot, credentials, brief, shards };
+        let table_locks = transaction.held_table_locks();
+        let contract = Contract { job, leader, snapshot, table_locks, credentials, brief, shards };
         let contract = postcard::to_stdvec(&contract).map_err(SqlError::internal)?;
         (0..count).for_each(|worker| team.post(worker, Letter::Start, contract.clone()));
         Ok(Some(team))

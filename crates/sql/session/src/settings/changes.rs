@@ -207,7 +207,7 @@ impl Session {
 
     /// The setting's proper name and its value, as SHOW gives them.
     pub(crate) fn setting(&self, name: &str) -> Result<(String, String)> {
-        self.settings.show(self.block.modes, name)
+        self.settings.show(self.shown_modes(), name)
     }
 
     /// Gives `report` each setting that clients follow, if it has changed since the last call.
