@@ -8,7 +8,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::num::Wrapping;
 use std::sync::Arc;
 
-use tidepool_query::workers::{Job, Team, decode, encode};
+use tidepool_query::workers::{Job, Team, decode, decode_brief, encode};
 use tidepool_query::{Host, TableLayout};
 use tidepool_types::{Result, SqlError};
 
@@ -25,8 +25,7 @@ impl Ddl<'_> {
             return Ok(false);
         }
         let view = self.transaction.latest_view();
-        let Some(team) = Team::hire(self.host, &view, Job::Check, encode(layout)?, count).await?
-        else {
+        let Some(team) = Team::hire(self.host, &view, Job::Check, layout, count).await? else {
             return Ok(false);
         };
         let mut sum = Wrapping(0_u64);
@@ -40,7 +39,7 @@ impl Ddl<'_> {
 
 /// A worker's part in [`Job::Check`].
 pub async fn sum_share(host: &mut dyn Host, team: &Team, brief: &[u8]) -> Result<()> {
-    let (layout, ddl) = (decode::<TableLayout>(brief)?, Ddl::new(host));
+    let (layout, ddl) = (decode_brief::<TableLayout>(brief)?, Ddl::new(host));
     let (table, mut sum, mut values) = (layout.table(), Wrapping(0), Vec::new());
     for (position, tree) in table.trees().enumerate() {
         let mut dealt = DealtRows::new(&ddl, team, position as u32, tree);

@@ -1,5 +1,6 @@
 //! A definition that is sent to workers, or copied from a template, has also what its stored form keeps apart or lacks.
 
+use std::io::Write;
 use std::thread;
 
 use tidepool_testbed::{PASSWORD, RawClient, eventually, rows, sqlstate};
@@ -108,4 +109,24 @@ fn a_copy_of_a_template_keeps_what_is_stored_beside_its_definitions() {
         "SELECT 1",
     ];
     assert_eq!([ask("copy", uses), ask("original", uses)], [answers; 2]);
+}
+
+#[test]
+fn what_cannot_be_sent_is_done_without_workers() {
+    let cluster = start("--nodes 2 --threads 1");
+    let client = &mut cluster.connect(0);
+    rows(
+        client,
+        "SET debug_parallel_query = on; BEGIN;
+         CREATE TABLE outbox (id int PRIMARY KEY, written_by xid8 DEFAULT pg_current_xact_id())",
+    );
+    let mut writer = client.copy_in("COPY outbox (id) FROM STDIN").unwrap();
+    (0..100).for_each(|id| writeln!(writer, "{id}").unwrap());
+    assert_eq!(writer.finish().unwrap(), 100);
+    rows(
+        client,
+        "COMMIT; CREATE INDEX ON outbox (written_by); ALTER TABLE outbox ALTER id TYPE text",
+    );
+    let found = rows(client, "SELECT count(*), tidepool_check_table('outbox') IS NULL FROM outbox");
+    assert_eq!(found, ["100|t"]);
 }

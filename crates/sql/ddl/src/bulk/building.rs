@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Key, RowBatch, TreeId, planted};
 use tidepool_catalog::{Errand, Table};
-use tidepool_query::workers::{Job, Packet, Team, decode, encode, is_loss};
+use tidepool_query::workers::{Job, Packet, Team, decode, decode_brief, encode, is_loss};
 use tidepool_query::{Host, IndexProgress, TableLayout};
 use tidepool_types::{Result, SqlError};
 
@@ -86,11 +86,10 @@ impl Ddl<'_> {
                 self.session.open_tree(&self.transaction, tree).await?;
             }
             let view = self.transaction.latest_view();
-            let outcome =
-                match Team::hire(self.host, &view, Job::Build, encode(&brief)?, count).await? {
-                    Some(team) => self.lead_build(&team, progress).await,
-                    None => Err(SqlError::internal("there are no workers")),
-                };
+            let outcome = match Team::hire(self.host, &view, Job::Build, &brief, count).await? {
+                Some(team) => self.lead_build(&team, progress).await,
+                None => Err(SqlError::internal("there are no workers")),
+            };
             let error = match outcome {
                 Ok(Some(Report::Duplicate { tree, key, row })) => {
                     return Err(duplicate(self, table, recipe.activity(), tree, &key, &row));
@@ -199,7 +198,7 @@ impl Share {
 
 /// A worker's part in [`Job::Build`].
 pub async fn build_share(host: &mut dyn Host, team: &Team, brief: &[u8]) -> Result<()> {
-    let (Brief { old, layout, recipe, trees }, ddl) = (decode(brief)?, &mut Ddl::new(host));
+    let (Brief { old, layout, recipe, trees }, ddl) = (decode_brief(brief)?, &mut Ddl::new(host));
     let filled = (0..trees.len()).filter(|&it| recipe.fills(it)).count();
     let sorter = |_| Sorter::new(&ddl.transaction, ddl.host).among(filled);
     let mut share = Share { sorters: trees.iter().map(sorter).collect(), finished_senders: 0 };

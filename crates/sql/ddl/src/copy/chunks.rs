@@ -11,7 +11,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Field, Fields, Row, RowBatch, TreeId, mark, planted};
 use tidepool_catalog::{Errand, RowKeys};
-use tidepool_query::workers::{Job, Team, decode, encode};
+use tidepool_query::workers::{Job, Team, decode, decode_brief, encode};
 use tidepool_query::{CopyProgress, Host, TableLayout};
 use tidepool_txn::Write;
 use tidepool_types::{Result, SqlError, Value};
@@ -87,8 +87,7 @@ impl Chunks {
         }
         let (view, count) =
             (ddl.transaction.latest_view(), allowed.maintenance_workers.min(MOST_WORKERS));
-        let team =
-            Team::hire(ddl.host, &view, Job::Copy, encode(&(brief, receipts))?, count).await?;
+        let team = Team::hire(ddl.host, &view, Job::Copy, &(brief, receipts), count).await?;
         let most_records = if allowed.is_forced { FORCED_CHUNK_RECORDS } else { CHUNK_RECORDS };
         let (filling, sent, done) = Default::default();
         Ok(team.map(|team| Chunks {
@@ -184,7 +183,8 @@ fn rows_in(receipt: &[u8]) -> u64 {
 
 /// A worker's part in [`Job::Copy`]. It goes on until it is dismissed.
 pub async fn store_chunks(host: &mut dyn Host, team: &Team, brief: &[u8]) -> Result<()> {
-    let ((mut brief, receipts), ddl) = (decode::<(Brief, TreeId)>(brief)?, &mut Ddl::new(host));
+    let ((mut brief, receipts), ddl) =
+        (decode_brief::<(Brief, TreeId)>(brief)?, &mut Ddl::new(host));
     let mut in_flight = None;
     loop {
         let packet = if in_flight.is_some() { team.receive() } else { team.wait().await? };

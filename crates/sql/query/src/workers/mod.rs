@@ -12,6 +12,9 @@ use tidepool_types::SqlError;
 pub use self::dealer::cut;
 pub use self::office::PostOffice;
 pub use self::team::{Deal, Packet, Team};
+use crate::parse::with_deep_stack;
+
+const LARGEST_BRIEF_BYTES: usize = 4 << 20;
 
 /// What a statement may use, by its settings and the size of the cluster.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -57,13 +60,36 @@ pub struct Contract {
     shards: Vec<Incarnation>,
 }
 
-/// For briefs and packets.
+/// For packets.
 pub fn encode<T: Serialize>(value: &T) -> Result<Vec<u8>, SqlError> {
     postcard::to_stdvec(value).map_err(SqlError::internal)
 }
 
 pub fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T, SqlError> {
     postcard::from_bytes(bytes).map_err(SqlError::internal)
+}
+
+/// `None` if it has what only this session can evaluate, or is too large.
+fn encode_brief(brief: &impl Serialize) -> Option<Vec<u8>> {
+    let mut room = Bounded(Vec::new());
+    with_deep_stack(|| postcard::to_io(brief, &mut room).is_ok()).then_some(room.0)
+}
+
+pub fn decode_brief<'b, T: Deserialize<'b>>(bytes: &'b [u8]) -> Result<T, SqlError> {
+    with_deep_stack(|| postcard::from_bytes(bytes)).map_err(SqlError::internal)
+}
+
+/// What is shared in memory is repeated in a brief, which could so take gigabytes.
+struct Bounded(Vec<u8>);
+
+impl std::io::Write for Bounded {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        self.0.write(&bytes[..bytes.len().min(LARGEST_BRIEF_BYTES - self.0.len())])
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
 }
 
 const LOSS: &str = "a node that was working on the statement has left the cluster";

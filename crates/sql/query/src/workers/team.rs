@@ -7,13 +7,14 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
 
+use serde::Serialize;
 use tidepool_base::{Incarnation, KeyRange, TreeId};
 use tidepool_txn::{EngineError, Interrupt, Source, Transaction, View};
 use tidepool_types::{Result, SqlError};
 
 use super::dealer::{Dealer, Want};
 use super::office::{Address, Envelope, LEADER, Letter, PostOffice};
-use super::{Contract, Job, loss};
+use super::{Contract, Job, encode_brief, loss};
 use crate::Host;
 
 /// About how much may be on its way to one member, from all the others together.
@@ -98,17 +99,18 @@ impl Port {
 }
 
 impl Team {
-    /// Starts so many workers, at the view's snapshot. `None` if the host can have none.
+    /// Starts so many workers, at the view's snapshot. `None` if the host can have none, or the brief can't be sent.
     pub async fn hire(
         host: &dyn Host,
         view: &View,
         job: Job,
-        brief: Vec<u8>,
+        brief: &impl Serialize,
         count: usize,
     ) -> Result<Option<Rc<Team>>> {
         let (Some(office), transaction) = (host.post_office(), view.transaction()) else {
             return Ok(None);
         };
+        let Some(brief) = encode_brief(brief) else { return Ok(None) };
         transaction.observe(Source::Anything).await?;
         let snapshot = view.snapshot().await?;
         let Some((address, shards)) = office.new_team(count) else { return Ok(None) };

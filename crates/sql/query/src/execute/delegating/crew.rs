@@ -20,7 +20,6 @@ const PIECES_PER_WORKER: usize = 3;
 const OPEN_PIECES_PER_WORKER: usize = 6;
 /// One thread reads the source, and could not keep more busy.
 const MOST_WORKERS: usize = 64;
-const LARGEST_BRIEF_BYTES: usize = 2 << 20;
 
 pub struct Crew {
     /// It is dropped first, and so undoes the open pieces before any worker hears of that.
@@ -72,14 +71,9 @@ impl Crew {
         {
             return Ok(None);
         }
-        let (brief, count) = (
-            encode(&(program, &run.parameters, mandate)),
-            host.parallelism().workers.min(MOST_WORKERS),
-        );
-        let Some(brief) = brief.ok().filter(|it| it.len() <= LARGEST_BRIEF_BYTES) else {
-            return Ok(None);
-        };
-        let Some(team) = Team::hire(host, run.view(), Job::Write, brief, count).await? else {
+        let (brief, count) =
+            ((program, &run.parameters, mandate), host.parallelism().workers.min(MOST_WORKERS));
+        let Some(team) = Team::hire(host, run.view(), Job::Write, &brief, count).await? else {
             return Ok(None);
         };
         run.profile.iter_mut().for_each(|profile| profile.of(write).writers = team.size());

@@ -31,7 +31,7 @@ use crate::Host;
 use crate::expr::Slot;
 use crate::node::{Action, Kind, Modify, Node};
 use crate::redo::Redo;
-use crate::workers::decode;
+use crate::workers::{Parallelism, decode};
 
 /// Fewer rows take less time than it does to hire workers and to spill.
 const LEAST_ROWS: usize = 2048;
@@ -195,12 +195,7 @@ impl<'p> Delegating<'p> {
     }
 
     async fn read_piece(&mut self, run: &mut Run<'p>, host: &mut dyn Host) {
-        let allowed = host.parallelism();
-        let most_rows = match allowed.is_forced {
-            true => FORCED_PIECE_ROWS + self.read_rows / 16,
-            false => (self.read_rows / allowed.workers).max(*PIECE_ROWS.start()),
-        };
-        let most_rows = most_rows.min(*PIECE_ROWS.end());
+        let most_rows = rows_of_next_piece(self.read_rows, host.parallelism());
         let made = match &self.modify.action {
             Action::Insert { values, .. } if suitability::is_fed_whole_rows(self.modify) => {
                 Some(values)
@@ -233,5 +228,24 @@ impl<'p> Delegating<'p> {
         *newest = run.read(slots).collect();
         self.read_rows += piece.len();
         self.waiting.extend(Some(piece).filter(|it| it.len() > 0));
+    }
+}
+
+fn rows_of_next_piece(read_rows: usize, allowed: Parallelism) -> usize {
+    let rows = match allowed.is_forced {
+        true => FORCED_PIECE_ROWS + read_rows / 16,
+        // A node that has been evicted is allowed no workers.
+        false => (read_rows / allowed.workers.max(1)).max(*PIECE_ROWS.start()),
+    };
+    rows.min(*PIECE_ROWS.end())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pieces_have_a_size_when_no_shard_is_left() {
+        assert_eq!(rows_of_next_piece(1000, Parallelism::default()), 1000);
     }
 }

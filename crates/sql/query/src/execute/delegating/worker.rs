@@ -14,7 +14,7 @@ use super::LARGEST_SENT_BYTES;
 use super::piece::Piece;
 use crate::Host;
 use crate::node::{Action, Kind, Program};
-use crate::workers::{Team, decode, encode};
+use crate::workers::{Team, decode, decode_brief, encode};
 use crate::write::Agenda;
 
 pub const PIECES: u32 = 0;
@@ -35,7 +35,7 @@ pub struct Done {
 
 /// A worker's part in [`crate::workers::Job::Write`]. It goes on until it is dismissed or withdrawn.
 pub async fn write_pieces(host: &mut dyn Host, team: &Team, brief: &[u8]) -> Result<()> {
-    let (program, parameters, mandate): (Program, Vec<Value>, Mandate) = decode(brief)?;
+    let (program, parameters, mandate): (Program, Vec<Value>, Mandate) = decode_brief(brief)?;
     let only_inserts = matches!(&program.root.kind, Kind::Modify(it) if matches!(it.action, Action::Insert { conflict: None, .. }));
     let (transaction, mut run) = (host.transaction().clone(), Run::new(&program, host));
     run.begin(transaction.take_mandate(mandate).await?, host);

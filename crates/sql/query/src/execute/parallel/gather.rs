@@ -17,11 +17,9 @@ use crate::execute::operator::{Cursor, Operator};
 use crate::execute::run::Run;
 use crate::execute::wait::{Errand, Halt, Step};
 use crate::node::{Aggregate, Gather, Kind, Node};
-use crate::parse::with_deep_stack;
 use crate::workers::{Job, Team, is_loss};
 
 const MAX_TEAMS: usize = 3;
-const MAX_BRIEF_BYTES: usize = 4 << 20;
 
 pub struct Gathering<'p> {
     node: &'p Node,
@@ -105,7 +103,7 @@ impl<'p> Gathering<'p> {
             unreachable!("it ends with one")
         };
         let (count, brief) = (host.parallelism().workers.clamp(1, *workers), self.brief(run)?);
-        let Some(team) = Team::hire(host, run.view(), Job::Query, brief, count).await? else {
+        let Some(team) = Team::hire(host, run.view(), Job::Query, &brief, count).await? else {
             return Ok(());
         };
         mark!(query_has_workers);
@@ -128,7 +126,7 @@ impl<'p> Gathering<'p> {
         Ok(())
     }
 
-    fn brief(&self, run: &Run<'p>) -> Result<Vec<u8>> {
+    fn brief<'r>(&self, run: &'r Run<'p>) -> Result<Brief<'r>> {
         let mut filter_ids = Vec::new();
         self.gather.fragment.for_each(&mut |node| {
             if let Kind::Exchange(exchange) = &node.kind {
@@ -136,17 +134,12 @@ impl<'p> Gathering<'p> {
                 filter_ids.extend(exchange.filters.iter().map(new_id));
             }
         });
-        let brief = Brief {
+        Ok(Brief {
             fragment: Cow::Borrowed(&self.gather.fragment),
             parameters: Cow::Borrowed(&run.parameters),
             filter_ids: filter_ids.into_iter().collect::<Result<_, _>>()?,
             is_profiled: run.profile.is_some(),
-        };
-        let bytes = with_deep_stack(|| postcard::to_stdvec(&brief)).map_err(SqlError::internal)?;
-        match bytes.len() <= MAX_BRIEF_BYTES {
-            true => Ok(bytes),
-            false => Err(SqlError::unsupported("sending so large a plan to workers")),
-        }
+        })
     }
 }
 

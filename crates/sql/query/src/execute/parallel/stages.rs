@@ -16,13 +16,13 @@ use crate::execute::explain::Profile;
 use crate::execute::operator::Cursor;
 use crate::execute::run::Run;
 use crate::node::{Exchange, KeyFilter, Kind, Node, Program, Route, Threshold};
-use crate::parse::{with_deep_stack, with_room};
+use crate::parse::with_room;
 use crate::workers::Team;
 
 /// The job of a query's worker.
 pub async fn run_fragment(host: &mut dyn Host, team: &Rc<Team>, brief: &[u8]) -> Result<()> {
     let Brief { fragment, parameters, mut filter_ids, is_profiled } =
-        with_deep_stack(|| postcard::from_bytes(brief)).map_err(SqlError::internal)?;
+        crate::workers::decode_brief(brief)?;
     host.catalog_session().current().await?;
     let mut stages = Stages { program: &fragment, seen: BTreeSet::new(), order: Vec::new() };
     stages.add(&fragment.root, None);
