@@ -78,6 +78,7 @@ mod strangers;
 mod stuck_logs;
 mod takeovers;
 mod threads;
+mod thresholds;
 mod two_phase;
 mod upgrades;
 mod views;

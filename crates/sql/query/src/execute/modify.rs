@@ -603,6 +603,9 @@ impl<'p> Operator<'p> for Writing<'p> {
         // A wrong guess would read again after its wait.
         self.expects_no_conflict = doubt == 0 && !run.program.needs_snapshot_to_wait;
         self.writer.restart(run.agenda.get_or_insert_default());
+        if run.program.may_outdate_checks {
+            self.writer.agenda.check_only_in_turn();
+        }
         self.stage = if self.modify.of.table.triggers.is_empty() {
             Stage::Reading
         } else {

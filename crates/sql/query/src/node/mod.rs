@@ -43,6 +43,8 @@ pub struct Program {
     pub reads_without_locking: bool,
     /// Whether it may want fewer rows of a lock than that lock's own LIMIT allows.
     pub may_abandon_locking: bool,
+    /// Whether a foreign key that holds in its midst may not at its end: see `plan/early_checks.rs`.
+    pub may_outdate_checks: bool,
     /// The tables of which it may read any row at its snapshot.
     pub scanned_trees: Vec<tidepool_base::TreeId>,
     /// The partitioned tables that it reads, at every level, as they were when it was bound.

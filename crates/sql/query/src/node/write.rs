@@ -70,6 +70,18 @@ pub struct Modify {
     pub aftermath: Option<Aftermath>,
 }
 
+impl Modify {
+    /// Of its table's partitions, and of the table.
+    pub fn layouts(&self) -> impl Iterator<Item = &TableLayout> {
+        self.layout.leaves.values().chain([&self.layout]).map(|it| &**it)
+    }
+
+    /// The columns that it names when it updates.
+    pub fn assigned(&self) -> Vec<u16> {
+        self.action.parts().flat_map(Action::assignments).map(|it| it.0).collect()
+    }
+}
+
 /// What RETURNING may ask of a write, beside the row that it leaves.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Aftermath {

@@ -7,6 +7,7 @@
 mod access;
 mod ahead;
 mod assumptions;
+mod early_checks;
 mod effects;
 mod equalities;
 mod estimate;
@@ -137,6 +138,7 @@ pub fn improve(program: &mut Program, evidence: Evidence<'_>) -> Result<Assumpti
     *calls_functions = reached.calls_functions;
     estimator.label_new_slots(&mut program.labels);
     effects::keep_order_of_effects(program);
+    program.may_outdate_checks = early_checks::may_outdate_checks(program);
     let has_subqueries = reached.seen.iter().any(|tree| matches!(tree, Tree::Subquery(_)));
     let has_ctes = reached.seen.iter().any(|tree| matches!(tree, Tree::Cte(_)));
     moment::choose(program, has_subqueries, has_ctes);

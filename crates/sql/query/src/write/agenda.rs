@@ -5,7 +5,8 @@
 //! An action's own writes join its end, so a cascade of any depth needs no recursion.
 //!
 //! Checks are kept apart, so that many can be made in one round trip. One that holds early holds
-//! for good, since any write that could break it makes a check of its own. One that fails may yet
+//! for good, since any write that could break it makes a check of its own. Where that is not so
+//! (`plan/early_checks.rs`), none is made early. One that fails may yet
 //! be mended, and is final only before the first step that was queued after it, or at the end.
 
 use std::cell::RefCell;
@@ -36,7 +37,7 @@ struct State {
     checks: Vec<Obligation>,
     /// How many have passed, and left `checks`.
     checks_made: usize,
-    has_failed_early: bool,
+    checks_only_in_turn: bool,
     batches: Vec<Batch>,
     bytes: usize,
     /// A worker makes no check and puts none off. It hands them all to its leader.
@@ -178,14 +179,18 @@ impl Agenda {
         state.push(Step::StatementTriggers { batch, round, assigned: assigned.to_vec() });
     }
 
+    pub fn check_only_in_turn(&self) {
+        self.0.borrow_mut().checks_only_in_turn = true;
+    }
+
     pub(super) fn has_many_checks(&self) -> bool {
         let state = self.0.borrow();
-        state.checks.len() >= CHECKS_AT_ONCE && !state.has_failed_early && !state.is_for_leader
+        state.checks.len() >= CHECKS_AT_ONCE && !state.checks_only_in_turn && !state.is_for_leader
     }
 
     pub(super) async fn check_early(&self, host: &mut dyn Host) -> Result<()> {
         match self.check_all(host).await {
-            Err(error) if error.constraint.is_some() => self.0.borrow_mut().has_failed_early = true,
+            Err(error) if error.constraint.is_some() => self.check_only_in_turn(),
             outcome => outcome?,
         }
         Ok(())
@@ -217,7 +222,7 @@ impl Agenda {
     async fn check_due(&self, host: &mut dyn Host, due: usize) -> Result<()> {
         let is_worth_trying_all = {
             let state = self.0.borrow();
-            due > state.checks_made && !state.has_failed_early
+            due > state.checks_made && !state.checks_only_in_turn
         };
         if is_worth_trying_all {
             self.check_early(host).await?;

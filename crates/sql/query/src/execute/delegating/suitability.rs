@@ -91,7 +91,7 @@ pub fn suits(write: &Node, run: &Run<'_>, host: &dyn Host) -> bool {
 }
 
 pub fn suits_tables(modify: &Modify) -> bool {
-    layouts(modify).all(|layout| suits_table(modify, layout))
+    modify.layouts().all(|layout| suits_table(modify, layout))
 }
 
 /// The write with its partitions as they are now, since DDL may change those that it has not reached.
@@ -108,17 +108,9 @@ pub async fn with_present_partitions(planned: &Modify, host: &dyn Host) -> Resul
     Ok((before.eq(now) && suits_tables(&present)).then_some(present))
 }
 
-fn layouts(modify: &Modify) -> impl Iterator<Item = &TableLayout> {
-    modify.layout.leaves.values().chain([&modify.layout]).map(|it| &**it)
-}
-
-fn assigned(modify: &Modify) -> Vec<u16> {
-    modify.action.parts().flat_map(Action::assignments).map(|it| it.0).collect()
-}
-
 /// Whether a row may leave the table, or one of its partitions, or give up a key that others can refer to.
 fn takes_rows_away(modify: &Modify, layout: &TableLayout) -> bool {
-    let (table, assigned) = (&layout.table, assigned(modify));
+    let (table, assigned) = (&layout.table, modify.assigned());
     let unique = table.indexes.iter().filter(|it| it.unique).flat_map(|it| &it.reads);
     modify.action.parts().any(|it| matches!(it, Action::Delete))
         || table.partition.is_some() && !assigned.is_empty()
@@ -126,7 +118,7 @@ fn takes_rows_away(modify: &Modify, layout: &TableLayout) -> bool {
 }
 
 fn suits_table(modify: &Modify, layout: &TableLayout) -> bool {
-    let (table, assigned) = (&layout.table, assigned(modify));
+    let (table, assigned) = (&layout.table, modify.assigned());
     let does = |event| match event {
         Event::Insert => modify.action.parts().any(|it| matches!(it, Action::Insert { .. })),
         Event::Delete => modify.action.parts().any(|it| matches!(it, Action::Delete)),
@@ -148,7 +140,7 @@ fn suits_table(modify: &Modify, layout: &TableLayout) -> bool {
     let has_condition = matches!(&modify.action, Action::Insert { conflict: Some(it), .. }
         if it.update.as_ref().is_some_and(|it| !it.condition.is_empty()));
     let is_written = |id| {
-        layouts(modify).any(|it| it.table.id == id)
+        modify.layouts().any(|it| it.table.id == id)
             || modify.layout.partitions.as_ref().is_some_and(|all| all.routers.contains_key(&id))
     };
     suits_children
@@ -231,7 +223,7 @@ pub fn trees_in_use(program: &Program) -> Vec<(TreeId, TreeUse)> {
     program.for_each(&mut |node| match &node.kind {
         Kind::Scan(scan) => trees.extend(scan.of.table.trees().map(|it| (it, TreeUse::KeepsRows))),
         Kind::Modify(modify) => {
-            for layout in layouts(modify) {
+            for layout in modify.layouts() {
                 let usage = if takes_rows_away(modify, layout) {
                     TreeUse::TakesRows
                 } else {
