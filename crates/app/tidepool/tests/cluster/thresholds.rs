@@ -1,8 +1,12 @@
 //! A statement has the same outcome on both sides of each size at which it changes its way.
 
-use tidepool_testbed::{rows, sqlstate};
+use std::thread;
+
+use tidepool_testbed::{eventually, rows, sqlstate};
 
 use crate::start;
+
+const WAITING: &str = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
 
 #[test]
 fn a_statement_may_not_take_away_the_parents_of_its_own_rows() {
@@ -30,5 +34,58 @@ fn a_statement_may_not_take_away_the_parents_of_its_own_rows() {
             assert_eq!(sqlstate(client, statement), state, "ON {action} with {count} rows");
             rows(client, "ROLLBACK");
         }
+    }
+}
+
+/// The rows are wide, so that few of their locks are more than a transaction keeps in memory.
+#[test]
+fn a_batch_locks_just_its_parents_however_many_they_are() {
+    let cluster = start("--nodes 3 --threads 1");
+    let [batch, clerk] = &mut [0, 1].map(|node| cluster.connect(node));
+    rows(
+        batch,
+        "CREATE TABLE accounts (id int PRIMARY KEY, balance int, note text); CREATE TABLE postings (account int REFERENCES accounts);
+         INSERT INTO accounts SELECT id, 0, repeat('x', 3000) FROM generate_series(0, 15000) id",
+    );
+    rows(batch, "SET tidepool.transaction_memory = '1MB'");
+    rows(batch, "BEGIN; INSERT INTO postings SELECT id FROM accounts WHERE id > 0 ORDER BY id");
+    for has_lost_a_node in [false, true] {
+        if has_lost_a_node {
+            cluster.kill("node2");
+        }
+        rows(clerk, "UPDATE accounts SET balance = balance + 1 WHERE id < 200");
+        assert_eq!(sqlstate(clerk, "SELECT FROM accounts WHERE id = 7 FOR UPDATE NOWAIT"), "55P03");
+        let free = "SELECT id FROM accounts WHERE id < 200 FOR UPDATE SKIP LOCKED";
+        assert_eq!(rows(clerk, free), ["0"]);
+    }
+    rows(clerk, "DELETE FROM accounts WHERE id = 0");
+    thread::scope(|scope| {
+        let closing = scope.spawn(|| sqlstate(clerk, "DELETE FROM accounts WHERE id = 7"));
+        let watcher = &mut cluster.connect(1);
+        eventually("the clerk waits", || rows(watcher, WAITING) == ["1"]);
+        rows(batch, "COMMIT");
+        assert_eq!(closing.join().unwrap(), "23503");
+    });
+}
+
+#[test]
+fn a_write_that_waits_holds_no_later_row() {
+    let cluster = start("--nodes 3 --threads 1");
+    let [batch, payment, watcher] = &mut [0, 1, 2].map(|node| cluster.connect(node));
+    rows(
+        batch,
+        "CREATE TABLE accounts (id int PRIMARY KEY, balance int, note text);
+         INSERT INTO accounts SELECT id, 0, repeat('x', 500) FROM generate_series(1, 10000) id",
+    );
+    let free =
+        "SELECT count(*) FROM (SELECT FROM accounts WHERE id > 3000 FOR UPDATE SKIP LOCKED) it";
+    for statement in ["UPDATE accounts SET balance = 1", "DELETE FROM accounts"] {
+        rows(payment, "BEGIN; SELECT FROM accounts WHERE id = 3000 FOR UPDATE");
+        let found = thread::scope(|scope| {
+            scope.spawn(|| rows(batch, statement));
+            eventually("the leader itself waits", || rows(watcher, WAITING) == ["1"]);
+            rows(payment, &format!("{free}; ROLLBACK"))
+        });
+        assert_eq!(found, ["7000"], "{statement}");
     }
 }

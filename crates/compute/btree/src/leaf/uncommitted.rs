@@ -6,6 +6,7 @@
 use std::borrow::Cow;
 
 use tidepool_base::{Change, Key, KeyRange, Row, Timestamp, is_intent, mark, planted};
+use tidepool_protocol::LockMode;
 use tidepool_protocol::intent::{Covered, Intent, Step, Uncommitted, Undone, WriterId, legacy};
 
 use super::{Leaf, SnapshotTooOld};
@@ -179,7 +180,9 @@ impl Leaf {
     pub fn drop_replaced_intents(&mut self, writer: WriterId, through: Timestamp) -> bool {
         let mut intents = std::mem::take(&mut self.intents);
         let is_replaced = |it: &Pending| {
+            // Others may write past a foreign key's lock, so that tells nothing of its holder.
             it.writer == writer
+                && (it.writes || it.mode > LockMode::KeyShare)
                 && self.versions_of(&it.key).changed_through(through) > Some(it.timestamp)
         };
         let has_dropped =

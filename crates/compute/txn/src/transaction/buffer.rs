@@ -117,8 +117,13 @@ impl Slot {
             && self.newest().is_none()
     }
 
-    fn stays_in_memory(&self) -> bool {
-        self.row.tree < TreeId::FIRST_UNRESERVED || self.is_increment() || self.only_shares_key()
+    fn stays_in_memory(&self, kept: KeptLocks) -> bool {
+        let is_kept = match kept {
+            KeptLocks::None => false,
+            KeptLocks::KeyShares => self.only_shares_key(),
+            KeptLocks::All => self.mode.is_some() && self.newest().is_none(),
+        };
+        self.row.tree < TreeId::FIRST_UNRESERVED || self.is_increment() || is_kept
     }
 
     /// The lock that its writes need, whichever of them comes to count.
@@ -174,6 +179,14 @@ impl Slot {
     fn remembered_bytes(&self) -> usize {
         self.committed.as_ref().and_then(|locked| locked.row.as_ref()).map_or(0, |row| row.len())
     }
+}
+
+/// Which locks of keys that are not written stay in memory through a spill.
+#[derive(Clone, Copy)]
+pub(super) enum KeptLocks {
+    None,
+    KeyShares,
+    All,
 }
 
 impl Buffer {
@@ -399,8 +412,11 @@ impl Buffer {
 
     /// Takes out the slots that can become intents, in key order, and drops those that stand for nothing. Also returns where
     /// each slot that stays has gone.
-    pub fn evict(&mut self) -> (Vec<Evicted>, impl Fn(usize) -> Option<usize> + use<>) {
-        let first = self.slots.iter().take_while(|slot| slot.stays_in_memory()).count();
+    pub fn evict(
+        &mut self,
+        kept: KeptLocks,
+    ) -> (Vec<Evicted>, impl Fn(usize) -> Option<usize> + use<>) {
+        let first = self.slots.iter().take_while(|slot| slot.stays_in_memory(kept)).count();
         // It has the first so many slots, and is completed below.
         match 4 * first < self.slots.len() {
             true => self.index.clear(),
@@ -412,7 +428,7 @@ impl Buffer {
         for (position, slot) in (first..).zip(self.slots.drain(first..)) {
             let own = std::iter::from_fn(|| marks.next_if(|((at, _), _)| *at == position));
             let own: SmallVec<_> = own.map(|((_, mark), step)| (step, mark)).collect();
-            let place = slot.stays_in_memory().then_some(first + staying.len());
+            let place = slot.stays_in_memory(kept).then_some(first + staying.len());
             places.push(place);
             if let Some(place) = place {
                 self.marks.extend(own.iter().map(|&(step, mark)| ((place, mark), step)));

@@ -255,7 +255,7 @@ impl Transaction {
     pub fn end_piece(&self) -> Result<Landing> {
         self.send_batches()?;
         let State { buffer, spill, table_locks, .. } = &mut *self.usable_state()?;
-        // What can't become an intent would end with the delegate.
+        // What is no intent would end with the delegate, such as the lock of a row that it has passed over.
         if buffer.slots().iter().any(|slot| slot.mode.is_some() || slot.newest().is_some()) {
             return Err(EngineError::TooLarge);
         }

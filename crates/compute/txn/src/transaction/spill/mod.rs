@@ -6,7 +6,7 @@ mod delegation;
 mod guards;
 mod notes;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
@@ -19,6 +19,7 @@ pub(super) use notes::scan;
 pub use notes::{clean_up_after_writers, noted_tree};
 use tidepool_base::{Change, Key, KeyRange, Row, Timestamp, TreeId};
 
+use super::buffer::KeptLocks;
 use super::{Isolation, Result, Source, State, Transaction, View};
 use crate::intent::{Intent, Step, Uncommitted, Undone, WriterId};
 use crate::{EngineError, Premise, Reply, Request, RowKey, WaitPolicy, Write};
@@ -32,6 +33,8 @@ const BATCHES_UNTIL_URGENT: usize = 8;
 const BATCHES_IN_FLIGHT: usize = 4;
 /// Rather than wait its turn, a small batch may grow by this much.
 const SLACK_BYTES: usize = 16 << 10;
+/// What foreign keys' locks may add to a transaction's memory. As intents they have each parent's page written, and keep it from being copied.
+const KEY_SHARE_BYTES: usize = 32 << 20;
 
 /// When a transaction next spills.
 pub(super) struct Allowance {
@@ -63,8 +66,6 @@ pub(super) struct Spill {
     through: Step,
     pub undone: Undone,
     written_bytes: usize,
-    /// The trees in which no one else can delete a row.
-    guarded: BTreeSet<TreeId>,
     delegate: Option<Delegate>,
 }
 
@@ -122,7 +123,6 @@ impl Transaction {
         } else {
             self.wait_for_batches(BATCHES_IN_FLIGHT - 1).await?;
             self.send_batches()?;
-            self.limit_key_shares().await?;
         }
         let state = &mut *self.state();
         let (kept, batch) =
@@ -154,10 +154,18 @@ impl Transaction {
     /// Turns all slots that can be into intents, in the background.
     fn send_batches(&self) -> Result<()> {
         {
-            let State { buffer, savepoints, spill, .. } = &mut *self.usable_state()?;
+            let State { buffer, savepoints, spill, allowance, .. } = &mut *self.usable_state()?;
             let (spill, before) = (spill.as_mut().expect("it is spilling"), buffer.written_bytes());
             spill.delegate.as_ref().map_or(Ok(()), |it| it.check(buffer.now()))?;
-            let (mut slots, moved) = buffer.evict();
+            let is_crowded =
+                buffer.footprint() >= allowance.memory_bytes.saturating_add(KEY_SHARE_BYTES);
+            let kept = match spill.delegate {
+                // An intent that writes nothing has no step, so it could not be withdrawn with its piece.
+                Some(_) => KeptLocks::All,
+                None if is_crowded => KeptLocks::None,
+                None => KeptLocks::KeyShares,
+            };
+            let (mut slots, moved) = buffer.evict(kept);
             if let Some(delegate) = &mut spill.delegate {
                 for (slot, marks) in &mut slots {
                     slot.keep_only_from(delegate.first_step());
@@ -290,7 +298,6 @@ impl Spill {
             through: 0,
             undone: Undone::default(),
             written_bytes: 0,
-            guarded: BTreeSet::new(),
             delegate: None,
         }
     }
