@@ -1,5 +1,6 @@
 //! A statement has the same outcome on both sides of each size at which it changes its way.
 
+use std::io::Write;
 use std::thread;
 
 use tidepool_testbed::{eventually, rows, sqlstate};
@@ -88,4 +89,25 @@ fn a_write_that_waits_holds_no_later_row() {
         });
         assert_eq!(found, ["7000"], "{statement}");
     }
+}
+
+#[test]
+fn a_long_copy_does_what_a_short_one_would() {
+    let cluster = start("--nodes 1 --threads 2");
+    let client = &mut cluster.connect(0);
+    let beside_a_cursor =
+        "CREATE TABLE early (id int, reversal int, memo text); DECLARE old CURSOR FOR TABLE early";
+    let with_later_parents = "
+        CREATE FUNCTION is_fit(text) RETURNS bool LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN true; END';
+        CREATE TABLE entries (id int PRIMARY KEY, reversal int REFERENCES entries, memo text CHECK (is_fit(memo)))
+        PARTITION BY RANGE (id); CREATE TABLE early PARTITION OF entries DEFAULT";
+    let outcomes = [beside_a_cursor, with_later_parents].map(|setup| {
+        rows(client, &format!("BEGIN; {setup}"));
+        let mut writer = client.copy_in("COPY early FROM STDIN").unwrap();
+        (1..=500).for_each(|id| _ = writeln!(writer, "{id}\t500\t{id:010000}"));
+        let outcome = writer.finish().map_err(|error| error.code().cloned());
+        rows(client, "ROLLBACK");
+        outcome
+    });
+    assert_eq!(outcomes, [Ok(500), Ok(500)]);
 }

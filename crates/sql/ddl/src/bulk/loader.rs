@@ -67,7 +67,7 @@ impl Loader {
             && table.indexes.iter().all(|index| index.deferrable.is_none())
             && table.foreign_keys.iter().all(|key| key.validated && !key.deferrable)
             && !layout.minds_earlier_rows()
-            && !(layout.calls_functions() && refers_to_itself(table))
+            && !(layout.calls_functions() && layout.refers_to_itself())
     }
 
     /// The transaction must have entered the table's table locks, or have made the table.
@@ -157,9 +157,12 @@ impl Loader {
 
     async fn go_private(&mut self, ddl: &mut Ddl<'_>) -> Result<()> {
         // The change feed could not tell a private tree's new rows from its old ones.
-        if ddl.session.is_followed(&ddl.transaction, &self.table).await? {
+        // Nor could a cursor on the table.
+        let is_in_use = self.table.materialized.is_none()
+            && ddl.session.refuse_if_in_use(self.table.id).is_err();
+        if is_in_use || ddl.session.is_followed(&ddl.transaction, &self.table).await? {
             (self.may_go_private, self.ordinary_bytes) = (false, BYTES_PER_PART);
-            self.checks_parents_last = refers_to_itself(&self.table);
+            self.checks_parents_last = self.layout.refers_to_itself();
             return self.write_with_locks(ddl).await;
         }
         // A REFRESH has its view in use, and so could not close it again.
@@ -172,7 +175,7 @@ impl Loader {
             // must not lie in a later part.
             Err(error)
                 if error.engine == Some(EngineError::Deadlock)
-                    && !refers_to_itself(&self.table) =>
+                    && !self.layout.refers_to_itself() =>
             {
                 (self.may_go_private, self.ordinary_bytes) = (false, BYTES_PER_PART);
                 return self.write_with_locks(ddl).await;
@@ -181,7 +184,7 @@ impl Loader {
         };
         // An index may be on its way in or out, which does not wait for this load.
         if !self.fits(ddl, &old) {
-            if refers_to_itself(&self.table) {
+            if self.layout.refers_to_itself() {
                 return Err(altered_concurrently(&old));
             }
             (self.may_go_private, self.ordinary_bytes) = (false, BYTES_PER_PART);
@@ -344,10 +347,6 @@ impl Loader {
         }
         lock_parents(ddl, &table, &runs.0[0]).await
     }
-}
-
-fn refers_to_itself(table: &Table) -> bool {
-    table.foreign_keys.iter().any(|key| key.parent == table.id)
 }
 
 fn domains_of<'c>(catalog: &'c Catalog, table: &Table) -> Vec<Option<&'c Object>> {

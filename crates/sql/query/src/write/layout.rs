@@ -161,6 +161,17 @@ impl TableLayout {
         self.table.access.owner
     }
 
+    /// Whether a row that is written through it may be the parent of another such.
+    pub fn refers_to_itself(&self) -> bool {
+        let is_own = |id| {
+            id == self.table.id
+                || self.leaves.contains_key(&id)
+                || self.partitions.as_ref().is_some_and(|all| all.routers.contains_key(&id))
+        };
+        let tables = self.leaves.values().map(|it| &it.table).chain([&self.table]);
+        tables.flat_map(|it| &it.foreign_keys).any(|key| is_own(key.parent))
+    }
+
     /// Whether a default or a check could see the rows that are written before its own.
     pub fn minds_earlier_rows(&self) -> bool {
         let mut defaults = self.defaults.iter().map(|it| &it.1);

@@ -91,7 +91,7 @@ pub fn suits(write: &Node, run: &Run<'_>, host: &dyn Host) -> bool {
 }
 
 pub fn suits_tables(modify: &Modify) -> bool {
-    modify.layouts().all(|layout| suits_table(modify, layout))
+    !modify.layout.refers_to_itself() && modify.layouts().all(|layout| suits_table(modify, layout))
 }
 
 /// The write with its partitions as they are now, since DDL may change those that it has not reached.
@@ -139,17 +139,12 @@ fn suits_table(modify: &Modify, layout: &TableLayout) -> bool {
     // A row that is only locked leaves no step, by which an earlier piece could tell that it has come late.
     let has_condition = matches!(&modify.action, Action::Insert { conflict: Some(it), .. }
         if it.update.as_ref().is_some_and(|it| !it.condition.is_empty()));
-    let is_written = |id| {
-        modify.layouts().any(|it| it.table.id == id)
-            || modify.layout.partitions.as_ref().is_some_and(|all| all.routers.contains_key(&id))
-    };
     suits_children
         && layout.stores_rows_by_itself()
         && !(table.is_temporary() || has_condition)
         && !events.into_iter().any(|event| layout.may_fire_for(event, &assigned))
         && table.exclusions.is_empty()
         && table.indexes.iter().all(|it| it.deferrable.is_none())
-        && !table.foreign_keys.iter().any(|key| is_written(key.parent))
 }
 
 /// The write with its lock and their subqueries, over a source that has only its slots. `None` if they need the leader's session.
