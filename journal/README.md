@@ -63,6 +63,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Replaying only what may be lost](replaying-less.md)
 - [Open transactions outlive another node](outliving-a-node.md)
 - [Two writes that each reached one store](ghost-writes.md)
+- [What a node says when it turns a client away](turning-clients-away.md)
 
 ## The stores
 

@@ -7,13 +7,14 @@
 use std::future::poll_fn;
 use std::pin::pin;
 use std::task::Poll;
+use std::time::Duration;
 
 use tidepool_base::{Footprint, await_apart, keep_warm};
 use tidepool_session::{
     Client, Columns, Failure, Formats, Outcome, Prepared, ReplicationCommand, ReplicationOutcome,
     Script, Session, Status,
 };
-use tidepool_txn::panics::{Panic, contain, contain_future};
+use tidepool_txn::panics::{contain, contain_future};
 use tidepool_txn::{EngineError, Interrupt};
 use tidepool_types::{Result, SqlError, SqlState, Value, bail};
 use tokio::time::timeout;
@@ -21,11 +22,14 @@ use tokio::time::timeout;
 use crate::Server;
 use crate::backend::{Output, Signal, lost};
 use crate::frontend::{self, Arguments, Message, Sequel, Target};
+use crate::server::SHUTTING_DOWN;
 use crate::socket::Input;
 use crate::turnstile::{Turnstile, wait_for_turn};
 
 /// A transaction with more input than this stops speculating, rather than have it all kept.
 const MAX_REPLAY_BYTES: u64 = 256 << 10;
+/// How long a drain waits for an idle connection's next request, which can be answered better than silence.
+const LINGER: Duration = Duration::from_millis(250);
 
 pub struct Connection<'a> {
     server: &'a Server,
@@ -83,7 +87,7 @@ impl<'a> Connection<'a> {
         }
     }
 
-    pub async fn serve(mut self: Box<Self>) -> Result<Farewell, Panic> {
+    pub async fn serve(mut self: Box<Self>) -> Farewell {
         let outcome = {
             let interrupt = self.session.interrupt().clone();
             let mut running = Box::pin(self.run());
@@ -95,9 +99,12 @@ impl<'a> Connection<'a> {
             });
             contain_future(pin!(governed)).await
         };
+        let server = self.server;
+        let farewell = outcome.unwrap_or_else(|panic| Some(server.report(panic)));
+        let farewell = farewell.map(|cause| self.session.last_word(cause));
         // A panic may have left the session in any state, so closing it may panic too.
         let closed = contain(|| self.close());
-        outcome.and_then(|farewell| closed.map(|()| farewell))
+        farewell.or(closed.err().map(|panic| server.report(panic)))
     }
 
     async fn run(&mut self) -> Farewell {
@@ -127,7 +134,10 @@ impl<'a> Connection<'a> {
             return self.receive().await;
         };
         let start = self.input.position();
-        if self.is_skipping && !matches!(kind, b'S' | b'X') {
+        // The rest of a COPY that has failed begins no request, and nor does a Flush.
+        let is_stray = self.is_ready
+            && matches!((kind, length), (b'd' | b'c' | b'f', _) | (b'H', frontend::HEADER_BYTES));
+        if is_stray || self.is_skipping && !matches!(kind, b'S' | b'X') {
             self.input.take(length);
             return Ok(());
         }
@@ -146,7 +156,7 @@ impl<'a> Connection<'a> {
             }
             self.session.patiently(Session::vouch_for_locks).await?;
             if self.is_ready && self.session.status() == Status::Idle {
-                self.server.refuse_if_demoted().map_err(SqlError::from)?;
+                self.session.refuse_work(self.server.refusal());
             }
             self.session.check_time_left()?;
             if self.is_ready && self.session.awaits_notifications() {
@@ -260,6 +270,8 @@ impl<'a> Connection<'a> {
                 (self.statements_to_skip, self.owes_output) = (statement, owes_output);
                 Ok(true)
             }
+            // No client expects an error behind a ReadyForQuery, unless it is the last word.
+            Failure::Error(error) if self.is_ready => Err(Some(error)),
             Failure::Error(error) => {
                 self.output.error(&error);
                 (self.is_skipping, self.owes_output) = (true, true);
@@ -293,6 +305,7 @@ impl<'a> Connection<'a> {
         let limit = self.session.idle_limit().filter(|_| is_waiting);
         let limit = limit.into_iter().chain(self.session.time_left()).min();
         let mut expiry = pin!(limit.map(tokio::time::sleep));
+        let mut linger = None;
         if is_idle {
             Footprint::start_afresh();
         }
@@ -300,27 +313,28 @@ impl<'a> Connection<'a> {
         self.session.keep_warm();
         self.input.keep_warm();
         self.output.keep_warm();
-        poll_fn(|context| {
+        let is_dismissed = poll_fn(|context| {
             let is_terminated =
                 self.session.interrupt().watch(context.waker()) == Err(EngineError::Terminated);
             if is_terminated {
                 let lost = self.session.vouch_for_locks().err();
                 return Poll::Ready(Err(lost.or_else(|| Some(EngineError::Terminated.into()))));
-            } else if is_idle && self.server.is_draining() {
-                // The client may have sent its next transaction already. This says that it did not
-                // commit, where a mere termination would leave that unknown.
-                let refusal = EngineError::NotServing("it is shutting down");
-                return Poll::Ready(Err(Some(refusal.into())));
             }
             if let Poll::Ready(read) = self.input.poll_fill(&self.output.socket, context) {
-                return Poll::Ready(read.map_err(|_| None));
+                return Poll::Ready(read.map(|()| false).map_err(|_| None));
             }
             if is_idle
                 && self.session.awaits_notifications()
                 && pass_on_notifications(&self.session, self.output)
             {
                 self.owes_output = true;
-                return Poll::Ready(Ok(()));
+                return Poll::Ready(Ok(self.server.is_draining()));
+            }
+            if is_idle && self.server.is_draining() {
+                let linger = linger.get_or_insert_with(|| Box::pin(tokio::time::sleep(LINGER)));
+                if linger.as_mut().poll(context).is_ready() {
+                    return Poll::Ready(Ok(true));
+                }
             }
             let expired = expiry.as_mut().as_pin_mut().map(|expiry| expiry.poll(context));
             expired.unwrap_or(Poll::Pending).map(|()| {
@@ -328,6 +342,9 @@ impl<'a> Connection<'a> {
             })
         })
         .await?;
+        if is_dismissed {
+            return Err(Some(Box::pin(self.session.refusal_in_advance(SHUTTING_DOWN)).await));
+        }
         self.session.note_arrival();
         Ok(())
     }

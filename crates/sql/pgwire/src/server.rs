@@ -233,6 +233,11 @@ impl Server {
         }
     }
 
+    /// Why no transaction may begin, if none may.
+    pub(crate) fn refusal(&self) -> Option<EngineError> {
+        if self.is_draining() { Some(SHUTTING_DOWN) } else { self.refuse_if_demoted().err() }
+    }
+
     pub(crate) fn is_draining(&self) -> bool {
         self.draining.load(Ordering::Relaxed)
     }
@@ -254,6 +259,8 @@ impl Server {
         }
     }
 }
+
+pub(crate) const SHUTTING_DOWN: EngineError = EngineError::NotServing("it is shutting down");
 
 /// Serves clients on one thread, within a [`tokio::task::LocalSet`].
 pub struct Worker {
@@ -359,7 +366,7 @@ impl Worker {
                     let mut connection =
                         Box::new(Connection::new(&self.server, *{ session }, input, &output));
                     connection.turnstile = turnstile;
-                    connection.serve().await.unwrap_or_else(|panic| Some(self.server.report(panic)))
+                    connection.serve().await
                 }
                 Ok(None) => None,
                 Err(refusal) => Some(refusal),

@@ -56,15 +56,14 @@ impl Block {
 
     /// Some errors say that nothing has committed, and a client that believes so would repeat it all.
     pub fn qualify(&mut self, error: SqlError) -> SqlError {
-        let says_undone = error.engine.is_some_and(|cause| {
-            matches!(cause.sqlstate(), "40001" | "40P01" | "53100" | "57014" | "57P03")
-        });
-        if !(std::mem::take(&mut self.has_committed_part) && says_undone) {
-            return error;
+        let says_undone =
+            matches!(error.state.as_str(), "40001" | "40P01" | "53100" | "57014" | "57P03");
+        match std::mem::take(&mut self.has_committed_part) && says_undone {
+            true => {
+                in_doubt("the transaction failed after it had committed part of its work", error)
+            }
+            false => error,
         }
-        let mut qualified = SqlError::from(EngineError::OutcomeUnknown(""));
-        qualified.message = "a procedure failed after it had committed part of its work".to_owned();
-        qualified.with_detail(format!("The cause: {} ({}).", error.message, error.state.as_str()))
     }
 
     pub fn is_in_block(&self) -> bool {
@@ -99,6 +98,16 @@ impl Block {
         }
         Ok(())
     }
+}
+
+/// 08007, which promises nothing.
+pub(crate) fn in_doubt(message: &str, cause: SqlError) -> SqlError {
+    let mut error = SqlError::from(EngineError::OutcomeUnknown(""));
+    if cause.state == error.state {
+        return cause;
+    }
+    error.message = message.to_owned();
+    error.with_detail(format!("The cause: {} ({}).", cause.message, cause.state.as_str()))
 }
 
 pub(crate) fn outside_block(command: &str) -> SqlError {

@@ -130,6 +130,7 @@ impl Session {
         self.advisory.end_transaction().await;
         self.close_block();
         self.block.has_committed_part = false;
+        self.request.has_committed |= self.block.has_writer;
     }
 
     async fn commit_work(&mut self) -> Result<()> {

@@ -128,7 +128,7 @@ impl Session {
     /// Deals with the error of any other method.
     pub async fn fail(&mut self, error: SqlError) -> Failure {
         let error = self.vouch_for_error(error).await;
-        if is_fatal(self.transaction.as_ref(), &error) {
+        if is_fatal(self.transaction.as_ref(), &error) || self.request.is_refused_by(&error) {
             self.abort();
             return Failure::Fatal(error);
         }
@@ -142,12 +142,17 @@ impl Session {
             self.return_to_rerun_point(&error).await;
             return Failure::Rerun;
         }
+        // The answers so far were never checked, and only hanging up takes them back.
+        if self.attempt.has_failed_late && error.engine == Some(EngineError::NO_ANSWER) {
+            self.abort();
+            return Failure::Fatal(self.block.qualify(error));
+        }
         self.audit_denial(&error);
         let error = self.block.qualify(error);
         self.end_attempt();
         self.enter_failure().await;
         self.alarm.interrupt.clear();
-        Failure::Error(error)
+        self.failure_of_request(error)
     }
 
     pub(crate) fn wants_rerun(&self, error: &SqlError) -> bool {

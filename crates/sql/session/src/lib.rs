@@ -30,6 +30,7 @@ mod portal;
 mod portals;
 mod prepared;
 mod replication;
+mod request;
 mod restore;
 mod routine;
 mod rows;

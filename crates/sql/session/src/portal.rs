@@ -21,7 +21,7 @@ impl Session {
         self.statements.unnamed.take_if(|_| name.is_empty());
         let statement = self.binder.statement(text, self.interrupt()).await?;
         if statement.parsed.node.is_some() {
-            self.block.refuse_if_failed(&statement.parsed)?;
+            self.accept(&statement.parsed)?;
         }
         let mut types = SmallVec::<[Type; 8]>::new();
         for &oid in oids {
@@ -67,7 +67,7 @@ impl Session {
     /// A prepared statement, bound again if the catalog has changed.
     pub async fn prepared(&mut self, name: &str) -> Result<Rc<Prepared>> {
         let prepared = self.statements.get(name)?.clone();
-        self.block.refuse_if_failed(&prepared.parsed)?;
+        self.accept(&prepared.parsed)?;
         if !prepared.parsed.needs_binding() || prepared.basis == self.binder.basis().await? {
             return Ok(prepared);
         }
@@ -139,7 +139,7 @@ impl Session {
         let State::Bound(prepared, _) = &mut portal.state else { return Ok(()) };
         let bound = prepared.clone();
         self.show_working(&bound.parsed.source);
-        self.block.refuse_if_failed(&bound.parsed)?;
+        self.accept(&bound.parsed)?;
         self.enter_prepared(prepared).await?;
         let had_begun = std::mem::replace(&mut portal.has_begun, true);
         if !Rc::ptr_eq(&bound, prepared)

@@ -120,7 +120,7 @@ impl Session {
 
     async fn run_step(&mut self, step: &Step, text: &str) -> Result<Outcome> {
         self.show_working(if text.is_empty() { &step.statement.parsed.source } else { text });
-        self.block.refuse_if_failed(&step.statement.parsed)?;
+        self.accept(&step.statement.parsed)?;
         let mut arguments = std::mem::take(&mut self.spare_arguments);
         let mut template = None;
         if !step.literals.is_empty() {

@@ -56,6 +56,8 @@ restorable! {
             login: Login,
             gate: Rc<Gate>,
             attempt: Attempt,
+            /// A second run is for the same.
+            request: crate::request::Request,
             alarm: Rc<Alarm>,
             /// What other threads may see it doing, which a second run shows anew.
             activity: Arc<Mutex<Activity>>,
@@ -166,6 +168,7 @@ impl Session {
             subtransactions: Vec::new(),
             gate,
             attempt: Attempt::default(),
+            request: Default::default(),
             notifications: Notifications::default(),
             statements: PreparedStatements::default(),
             portals: Portals::default(),
@@ -336,6 +339,7 @@ impl Session {
     /// Call this before ReadyForQuery. Between transactions there is nothing to run again.
     pub fn come_to_rest(&mut self) {
         self.forget_queue();
+        self.request.end();
         if self.block.phase == Phase::Idle && self.notifications.is_listening() {
             self.end_attempt();
         }

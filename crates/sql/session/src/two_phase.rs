@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use tidepool_catalog::{Column, ObjectId, VirtualSource, VirtualTable};
+use tidepool_catalog::{Catalog, Column, ObjectId, VirtualSource, VirtualTable};
 use tidepool_query::Host;
 use tidepool_txn::prepared::{Heading, Label};
 use tidepool_txn::{Engine, Isolation, Transaction, list_prepared};
@@ -33,6 +33,7 @@ impl Session {
             return Err(error);
         }
         self.transaction = None;
+        self.request.is_from_manager = true;
         self.leave_block().await;
         Ok(Outcome::done("PREPARE TRANSACTION"))
     }
@@ -99,20 +100,36 @@ impl Session {
         let (engine, interrupt) =
             (self.thread.catalog.engine().clone(), self.alarm.interrupt.clone());
         let finisher = Transaction::begin_with(engine, Isolation::ReadCommitted, interrupt)?;
-        let (catalog, role) = (self.catalog.current().await?, self.binder.role());
+        let catalog = self.catalog.current().await?;
         let Some(prepared) = finisher.find_prepared(name).await? else {
             bail!(
                 UNDEFINED_OBJECT,
                 "prepared transaction with identifier \"{name}\" does not exist"
             );
         };
-        if prepared.label().owner != role.0 && !catalog.is_superuser(role) {
+        self.check_finisher(&catalog, prepared.label())?;
+        self.catalog.finish_prepared(&finisher, prepared, commits).await?;
+        self.transaction = None;
+        self.leave_block().await;
+        Ok(Outcome::done(command))
+    }
+
+    /// Whether any transaction is prepared that this session could finish.
+    pub(crate) async fn may_finish_any(&self) -> Result<bool> {
+        let all = list_prepared(self.thread.catalog.engine()).await?;
+        let catalog = self.catalog.last_seen();
+        Ok(all.iter().any(|(_, heading)| self.check_finisher(&catalog, &heading.label).is_ok()))
+    }
+
+    fn check_finisher(&self, catalog: &Catalog, label: &Label) -> Result<()> {
+        let role = self.binder.role();
+        if label.owner != role.0 && !catalog.is_superuser(role) {
             return Err(sql_error!(
                 INSUFFICIENT_PRIVILEGE,
                 "permission denied to finish prepared transaction"
             )
             .with_hint("Must be superuser or the user that prepared the transaction."));
-        } else if prepared.label().database != self.catalog.cache().database().0 {
+        } else if label.database != self.catalog.cache().database().0 {
             return Err(sql_error!(
                 FEATURE_NOT_SUPPORTED,
                 "prepared transaction belongs to another database"
@@ -121,10 +138,7 @@ impl Session {
                 "Connect to the database where the transaction was prepared to finish it.",
             ));
         }
-        self.catalog.finish_prepared(&finisher, prepared, commits).await?;
-        self.transaction = None;
-        self.leave_block().await;
-        Ok(Outcome::done(command))
+        Ok(())
     }
 
     fn refuse_on_standby(&self, command: &str) -> Result<()> {

@@ -74,10 +74,8 @@ impl Session {
             self.require_unrestricted(&format!("execute {}", first_words(prepared.parsed.text())))?;
         }
         // They read nothing, but in PostgreSQL they fix the snapshot all the same.
-        if matches!(
-            node,
-            NodeEnum::PrepareStmt(_) | NodeEnum::DeallocateStmt(_) | NodeEnum::ClosePortalStmt(_)
-        ) {
+        let only_frees = matches!(node, NodeEnum::DeallocateStmt(_) | NodeEnum::ClosePortalStmt(_));
+        if matches!(node, NodeEnum::PrepareStmt(_)) || only_frees && self.block.is_in_block() {
             self.begin_query(&prepared.parsed).await?;
         }
         match node {

@@ -63,6 +63,7 @@ mod plans;
 mod privileges;
 mod queues;
 mod read_only;
+mod refusals;
 mod replaced_rows;
 mod reruns;
 mod schema;

@@ -1,6 +1,7 @@
 //! The protocol and sessions, over the engine in memory.
 
 mod chains;
+mod drains;
 mod encodings;
 mod extended;
 mod fuzz;
@@ -13,6 +14,7 @@ mod newer_clients;
 mod panics;
 mod portals;
 mod reruns;
+mod resets;
 mod scenarios;
 mod server;
 mod sessions;

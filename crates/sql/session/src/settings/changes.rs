@@ -42,6 +42,8 @@ impl Session {
     pub(crate) fn set(&mut self, name: &str, value: Option<&str>, is_local: bool) -> Result<()> {
         let (key, definition) = (name.to_ascii_lowercase(), definitions::find(name)?);
         self.settings.check_privilege(&key, self.binder.role())?;
+        // Resetting the session's user also brings back the role that it logged in with.
+        let next_role = value.and(Some("none"));
         let value = match (value, definition) {
             (Some(value), _) => self.settings.normalize(self.context.styles, definition, value)?,
             (None, Some(definition))
@@ -74,7 +76,7 @@ impl Session {
                     "cannot set parameter \"{key}\" within security-definer function"
                 )
             }
-            "session_authorization" => self.set("role", Some("none"), is_local)?,
+            "session_authorization" => self.set("role", next_role, is_local)?,
             _ => {}
         }
         if definition.is_none() && !self.settings.initial.contains_key(&*key) {

@@ -1,0 +1,48 @@
+//! An error says "it did not commit" only to a request that will take it rightly.
+
+use tidepool_testbed::{PASSWORD, RawClient, eventually, rows, sqlstate};
+
+use crate::start;
+
+#[test]
+fn without_a_lease_a_decision_is_put_off_and_a_failed_reset_ends_its_connection() {
+    let cluster = start("--nodes 1 --threads 1");
+    let [mut manager, mut pooled, mut driver] =
+        [(); 3].map(|()| RawClient::log_in(cluster.port(0), "tidepool", PASSWORD).unwrap());
+    manager.query("CREATE TABLE payments (id int PRIMARY KEY)").lines();
+    manager.query("BEGIN; INSERT INTO payments VALUES (1); PREPARE TRANSACTION 'one'").lines();
+    pooled.query("CREATE TEMPORARY TABLE statement (id int)").lines();
+    driver.query("PREPARE oldest AS SELECT 1").lines();
+
+    ["store0", "store1"].iter().for_each(|store| cluster.pause(store));
+    eventually("work is refused", || driver.query("TABLE payments").lines() == ["ERROR 57P03"]);
+    for decision in ["COMMIT PREPARED 'one'", "ROLLBACK PREPARED 'one'"] {
+        assert_eq!(manager.query(decision).lines(), ["ERROR 08007"]);
+        assert_eq!(manager.extended(decision).sync().lines(), ["ERROR 08007"]);
+    }
+    assert_eq!(pooled.query("DISCARD ALL").lines(), ["FATAL 08007"]);
+    assert_eq!(driver.query("DEALLOCATE oldest").lines(), ["DEALLOCATE"]);
+
+    ["store0", "store1"].iter().for_each(|store| cluster.resume(store));
+    eventually("it is decided", || {
+        manager.query("COMMIT PREPARED 'one'").lines() != ["ERROR 08007"]
+    });
+    eventually("it is paid", || manager.query("TABLE payments").lines() == ["(1)", "SELECT 1"]);
+}
+
+#[test]
+fn a_procedure_that_has_committed_is_not_told_to_retry_whatever_raises_the_error() {
+    let cluster = start("--nodes 1 --threads 1");
+    let client = &mut cluster.connect(0);
+    rows(client, "CREATE TABLE payments (id serial)");
+    for state in ["40001", "40P01", "53100", "57P03"] {
+        let pay = |then: &str| {
+            format!(
+                "DO $$ BEGIN INSERT INTO payments DEFAULT VALUES; {then}; RAISE SQLSTATE '{state}'; END $$"
+            )
+        };
+        assert_eq!(sqlstate(client, &pay("ROLLBACK")), state);
+        assert_eq!(sqlstate(client, &pay("COMMIT")), "08007");
+    }
+    assert_eq!(rows(client, "SELECT count(*) FROM payments"), ["4"]);
+}

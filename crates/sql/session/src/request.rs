@@ -1,0 +1,152 @@
+//! What the client's request is for, which decides what it is told when the node can't serve it.
+//!
+//! "It did not commit" misleads two kinds of request. A transaction manager gives up a decided commit at any error outside
+//! class 08. And a driver that tidies up after a statement reports a failure as that statement's, or ignores it.
+
+use std::time::Duration;
+
+use tidepool_query::NodeEnum;
+use tidepool_query::ast::{TransactionStmtKind, VariableSetKind};
+use tidepool_txn::EngineError;
+use tidepool_types::{Result, SqlError};
+
+use crate::block::in_doubt;
+use crate::statement::Parsed;
+use crate::{Failure, Session, Status};
+
+/// The one query among the statements by which pools reset a connection.
+const UNLOCK_ALL: &str = "SELECT pg_advisory_unlock_all()";
+
+/// How long a connection that ends waits for the list of prepared transactions.
+const LISTING_PATIENCE: Duration = Duration::from_secs(1);
+
+/// All the messages up to a ReadyForQuery.
+#[derive(Default)]
+pub(crate) struct Request {
+    /// Unknown until its first statement.
+    purpose: Option<Purpose>,
+    /// Why it may do no work.
+    refusal: Option<EngineError>,
+    /// The last request for work has committed more than a read.
+    pub has_committed: bool,
+    /// The client has prepared or finished a transaction on this connection.
+    pub is_from_manager: bool,
+    /// The client has tidied up on this connection.
+    is_from_tidier: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    Work,
+    /// COMMIT PREPARED or ROLLBACK PREPARED.
+    Decision,
+    /// Gives up some of the connection's own state, between transactions.
+    Tidying,
+}
+
+impl Purpose {
+    fn of(statement: &Parsed) -> Purpose {
+        use NodeEnum::{ClosePortalStmt, DeallocateStmt, DiscardStmt, UnlistenStmt};
+        use TransactionStmtKind::{TransStmtCommitPrepared, TransStmtRollbackPrepared};
+        use VariableSetKind::{VarReset, VarResetAll, VarSetDefault};
+        match &statement.node {
+            Some(NodeEnum::TransactionStmt(it))
+                if matches!(it.kind(), TransStmtCommitPrepared | TransStmtRollbackPrepared) =>
+            {
+                Purpose::Decision
+            }
+            Some(NodeEnum::VariableSetStmt(it))
+                if matches!(it.kind(), VarReset | VarResetAll | VarSetDefault) =>
+            {
+                Purpose::Tidying
+            }
+            Some(ClosePortalStmt(_) | DeallocateStmt(_) | DiscardStmt(_) | UnlistenStmt(_)) => {
+                Purpose::Tidying
+            }
+            _ if statement.text().trim_ascii().eq_ignore_ascii_case(UNLOCK_ALL) => Purpose::Tidying,
+            _ => Purpose::Work,
+        }
+    }
+}
+
+impl Request {
+    pub fn end(&mut self) {
+        (self.purpose, self.refusal) = (None, None);
+    }
+
+    pub fn is_refused_by(&self, error: &SqlError) -> bool {
+        self.refusal.is_some() && error.engine == self.refusal
+    }
+}
+
+impl Session {
+    /// If the request that now begins asks for work, `refusal` ends the connection.
+    pub fn refuse_work(&mut self, refusal: Option<EngineError>) {
+        self.request.refusal = refusal;
+    }
+
+    /// Comes before a client's statement is parsed, bound or run.
+    pub(crate) fn accept(&mut self, statement: &Parsed) -> Result<()> {
+        let request = &mut self.request;
+        match (Purpose::of(statement), self.block.status()) {
+            (Purpose::Decision, Status::Idle) => {
+                (request.purpose, request.is_from_manager) = (Some(Purpose::Decision), true);
+            }
+            (Purpose::Tidying, Status::Idle) => {
+                request.purpose.get_or_insert(Purpose::Tidying);
+                request.is_from_tidier = true;
+            }
+            _ => {
+                request.has_committed &= request.purpose == Some(Purpose::Work);
+                request.purpose = Some(Purpose::Work);
+                request.refusal.map_or(Ok(()), Err)?;
+            }
+        }
+        self.block.refuse_if_failed(statement)
+    }
+
+    /// For an error that the session could outlive.
+    pub(crate) fn failure_of_request(&self, error: SqlError) -> Failure {
+        match self.request.purpose {
+            Some(Purpose::Decision) if may_pass(&error) => Failure::Error(undecided(error)),
+            // A pool hands the connection to its next client whatever the answer.
+            Some(Purpose::Tidying) if may_pass(&error) => Failure::Fatal(error),
+            _ => Failure::Error(error),
+        }
+    }
+
+    /// What to tell the client, whose connection ends because of `cause`.
+    pub fn last_word(&self, cause: SqlError) -> SqlError {
+        match self.request.purpose {
+            Some(Purpose::Decision) => undecided(cause),
+            Some(Purpose::Tidying) => in_doubt("the connection could not be reset", cause),
+            None if self.request.is_from_manager && self.status() == Status::Idle => closed(cause),
+            Some(Purpose::Work) | None => cause,
+        }
+    }
+
+    /// What to tell a silent client, which will take it for the answer to whatever it sends next.
+    pub async fn refusal_in_advance(&self, refusal: EngineError) -> SqlError {
+        let may_tidy = self.request.is_from_tidier || !self.statements.named().is_empty();
+        let listing = tokio::time::timeout(LISTING_PATIENCE, self.may_finish_any());
+        match may_tidy && self.request.has_committed || !matches!(listing.await, Ok(Ok(false))) {
+            true => closed(refusal.into()),
+            false => refusal.into(),
+        }
+    }
+}
+
+/// Whether the same request may succeed later, or on another node.
+fn may_pass(error: &SqlError) -> bool {
+    error.engine.is_some()
+        || matches!(&error.state.as_str()[..2], "40" | "53" | "55" | "57" | "58" | "XX")
+}
+
+fn undecided(cause: SqlError) -> SqlError {
+    in_doubt("the transaction may still be prepared", cause)
+        .with_hint("Send the statement again, to any node.")
+}
+
+fn closed(cause: SqlError) -> SqlError {
+    in_doubt("the connection was closed between transactions", cause)
+}
