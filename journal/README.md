@@ -162,6 +162,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Transaction ids are only for those who ask](transaction-ids.md)
 - [The rarer types cost a transfer nothing](rarer-types.md)
 - [Deadlocks through a session's advisory locks](companion-transactions.md)
+- [One door for stored code](one-door-for-stored-code.md)
 
 ## Operating
 

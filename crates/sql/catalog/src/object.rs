@@ -478,6 +478,9 @@ pub struct Function {
     /// For one call: the collation of its arguments, which its variables take.
     #[serde(with = "stored_form::omitted")]
     pub collation: Option<crate::Collation>,
+    /// For one call: the author of the confined code that makes it.
+    #[serde(with = "stored_form::omitted")]
+    pub caller: Option<ObjectId>,
     /// In the order declared. The columns of RETURNS TABLE come last.
     pub parameters: Vec<Parameter>,
     pub returns: Returns,

@@ -88,6 +88,7 @@ impl<'a> Ddl<'a> {
         let mut environment = self.environment();
         (environment.viewer.role, environment.viewer.path) =
             (ObjectId::FIRST_ROLE, SearchPath::stored());
+        environment.confinement = tidepool_query::Confinement::Off;
         environment
     }
 
@@ -145,10 +146,12 @@ impl<'a> Ddl<'a> {
         owner: ObjectId,
         work: impl AsyncFnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {
-        match self.host.confines_code() {
-            true => self.acting_as(owner, Acting::Restricted, work).await,
-            false => work(self).await,
+        let is_confined = self.host.confine(owner);
+        let outcome = work(self).await;
+        if is_confined {
+            self.host.resume_own_role();
         }
+        outcome
     }
 
     /// Within [`Self::as_owner`], runs what the statement itself says with the statement's rights.

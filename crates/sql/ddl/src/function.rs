@@ -89,6 +89,7 @@ impl Ddl<'_> {
             body: String::new(),
             body_uses: None,
             body_is_return: false,
+            caller: None,
             annotations: Default::default(),
             definition: String::new(),
             volatility: Volatility::Volatile,

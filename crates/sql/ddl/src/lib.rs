@@ -64,6 +64,7 @@ const CHECK_TABLE: HostFunction = HostFunction {
     signature: "regclass -> text",
     volatility: Volatility::Volatile,
     strict: true,
+    author: None,
 };
 
 /// Each is given in its newer spelling, and in the older with `bigint`.
@@ -84,6 +85,7 @@ pub fn catalog_functions() -> impl Iterator<Item = HostFunction> {
         signature,
         volatility: Volatility::Stable,
         strict: false,
+        author: None,
     };
     all.map(declare).chain([CHECK_TABLE])
 }

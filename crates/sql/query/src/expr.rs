@@ -97,9 +97,10 @@ pub enum Deferred {
 
     /// An aggregate of the catalog, given an array with a record of arguments for each row.
     Fold(Box<Fold>),
-    /// One of the sequence functions, given a `regclass`. It is never sent to a worker, and so comes last.
+    /// One of the sequence functions, given a `regclass`, with the author of the confined code that calls it.
+    /// It is never sent to a worker, and so comes last.
     #[serde(skip)]
-    Sequence(#[serde(skip)] &'static str),
+    Sequence(#[serde(skip)] &'static str, Option<catalog::ObjectId>),
 }
 
 /// Its expressions read the state, and then a row's arguments, as their parameters.
@@ -273,7 +274,7 @@ impl Expr {
     pub fn observes_effects(&self) -> bool {
         self.any(&mut |part| match part {
             Expr::Apply(
-                Operation::Deferred(Deferred::NextValue(_) | Deferred::Sequence("nextval")),
+                Operation::Deferred(Deferred::NextValue(_) | Deferred::Sequence("nextval", _)),
                 _,
             ) => false,
             Expr::Apply(operation, _) => operation.has_effects(),
@@ -328,7 +329,9 @@ impl Expr {
                     (least..Volatility::Volatile).contains(&function.volatility)
                 }
                 Deferred::Host(function) => function.name.ends_with("_current_snapshot"),
-                Deferred::Subquery { .. } | Deferred::NextValue(_) | Deferred::Sequence(_) => false,
+                Deferred::Subquery { .. } | Deferred::NextValue(_) | Deferred::Sequence(..) => {
+                    false
+                }
             },
             _ => false,
         })

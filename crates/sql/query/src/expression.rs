@@ -81,6 +81,12 @@ impl Expression {
         Expression::finish(binder, bound)
     }
 
+    /// Evaluates stored code of `owner`'s that has no inputs.
+    pub async fn evaluate_for(&self, owner: ObjectId, host: &mut dyn Host) -> Result<Value> {
+        let _statement = Expression::begin_statement(std::slice::from_ref(self), host).await?;
+        crate::write::evaluate_for(owner, &self.expr, &[], host).await
+    }
+
     /// Whether any session would compute the same, such as a worker's. Only then may it be sent to one.
     pub fn is_self_contained(&self) -> bool {
         self.query.is_none() && self.expr.is_plain()

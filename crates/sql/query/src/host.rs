@@ -11,7 +11,7 @@ use tidepool_catalog::{
 use tidepool_txn::Transaction;
 use tidepool_types::{Context, Result, Type, Value, Volatility};
 
-use crate::{IdleRuns, Reading, WorkSpace};
+use crate::{Confinement, IdleRuns, Reading, WorkSpace};
 
 pub type Pending<'a, T> = Pin<Box<dyn Future<Output = Result<T>> + 'a>>;
 
@@ -22,6 +22,7 @@ pub struct Environment {
     pub host_functions: Rc<[HostFunction]>,
     /// Without it, a date or time that depends on the settings is read each time that it is used.
     pub reading: Option<Rc<Reading>>,
+    pub confinement: Confinement,
 }
 
 /// A built-in that needs the connection or the catalog, such as `current_setting`,
@@ -38,6 +39,8 @@ pub struct HostFunction {
     pub volatility: Volatility,
     /// A NULL argument gives NULL without a call.
     pub strict: bool,
+    /// For one call: the author of the confined code that makes it.
+    pub author: Option<ObjectId>,
 }
 
 impl HostFunction {
@@ -54,19 +57,19 @@ impl serde::Serialize for HostFunction {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let place = Self::PORTABLE.iter().position(|name| *name == self.name);
         let place = place.ok_or_else(|| serde::ser::Error::custom("it needs the connection"))?;
-        (place, self.volatility, self.strict).serialize(serializer)
+        (place, self.volatility, self.strict, self.author).serialize(serializer)
     }
 }
 
 impl<'de> serde::Deserialize<'de> for HostFunction {
     fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (place, volatility, strict): (usize, _, _) =
+        let (place, volatility, strict, author): (usize, _, _, _) =
             serde::Deserialize::deserialize(deserializer)?;
         let name = Self::PORTABLE
             .get(place)
             .ok_or_else(|| serde::de::Error::custom("no such function"))?;
         // Only the binder reads a signature.
-        Ok(HostFunction { name, signature: "", volatility, strict })
+        Ok(HostFunction { name, signature: "", volatility, strict, author })
     }
 }
 
@@ -76,6 +79,7 @@ pub const CURRENT_OF: HostFunction = HostFunction {
     signature: "refcursor, oid, int4 -> any",
     volatility: Volatility::Stable,
     strict: true,
+    author: None,
 };
 
 /// Given a view and its old and new rows: fires its triggers, and returns the row that they do.
@@ -84,6 +88,7 @@ pub const INSTEAD_OF: HostFunction = HostFunction {
     signature: "oid, record, record -> record",
     volatility: Volatility::Volatile,
     strict: false,
+    author: None,
 };
 
 /// The variables of a procedure, which its statements read as parameters.
@@ -257,8 +262,14 @@ pub trait Host {
         Ok(())
     }
 
-    /// Whether `tidepool.confine_code` is on: a table's expressions then run as its owner.
+    /// Whether `tidepool.confine_code` is on.
     fn confines_code(&self) -> bool {
+        false
+    }
+
+    /// Comes before any stored code of `author`'s, and decides whose rights that has. If it returns true,
+    /// [`Host::resume_own_role`] must follow the code.
+    fn confine(&mut self, _author: ObjectId) -> bool {
         false
     }
 
@@ -320,6 +331,20 @@ pub trait Host {
 
     /// Runs a trigger's function, and returns the record or NULL that it returned.
     fn fire_trigger<'a>(&'a mut self, call: TriggerCall<'a>) -> Pending<'a, Value>;
+}
+
+/// Does `work`, which is stored code if it has an `author`.
+pub async fn as_code_of<H: Host + ?Sized, T>(
+    author: Option<ObjectId>,
+    host: &mut H,
+    work: impl AsyncFnOnce(&mut H) -> T,
+) -> T {
+    let is_confined = author.is_some_and(|author| host.confine(author));
+    let outcome = work(host).await;
+    if is_confined {
+        host.resume_own_role();
+    }
+    outcome
 }
 
 /// The name of the variable that holds a transition table's rows. No identifier has a NUL.

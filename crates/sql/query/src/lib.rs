@@ -36,8 +36,8 @@ mod write;
 pub use bind::RelationUse;
 pub use bind::meaning;
 pub use bind::{
-    Resolution, ResolvedCall, is_built_in, resolve_declared_type, resolve_type, row_type,
-    row_type_of,
+    Confinement, Resolution, ResolvedCall, confined_role, is_built_in, resolve_declared_type,
+    resolve_type, row_type, row_type_of,
 };
 pub use deparse::{deparse, deparse_expression};
 pub use execute::{
@@ -46,7 +46,8 @@ pub use execute::{
 pub use expression::{Expression, Purpose};
 pub use host::{
     Acting, CURRENT_OF, CopyProgress, Environment, Host, HostFunction, INSTEAD_OF, IndexProgress,
-    Pending, Precedence, SetRows, SuspendedCall, TriggerCall, Variables, transition_variable,
+    Pending, Precedence, SetRows, SuspendedCall, TriggerCall, Variables, as_code_of,
+    transition_variable,
 };
 pub use parse::{
     Statement, bounded_tokens, check_stack_depth, parse, parse_as, parse_expression,

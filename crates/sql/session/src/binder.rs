@@ -6,7 +6,7 @@ use std::rc::Rc;
 use smallvec::SmallVec;
 use tidepool_base::planted;
 use tidepool_catalog::{CatalogSession, Object, ObjectId, SearchPath, Viewer};
-use tidepool_query::{Environment, Expression, NodeEnum, Plan, Reading, Variables};
+use tidepool_query::{Confinement, Environment, Expression, NodeEnum, Plan, Reading, Variables};
 use tidepool_txn::{Interrupt, Source, TableLock, Transaction};
 use tidepool_types::{Context, ObjectNames, Oid, Result, SqlError, Text, Type, Value, bail};
 
@@ -31,6 +31,7 @@ struct Scope {
     path: SearchPath,
     accepts_policies: bool,
     has_standard_intervals: bool,
+    confinement: Confinement,
 }
 
 impl Binder {
@@ -53,19 +54,32 @@ impl Binder {
         path: SearchPath,
         accepts_policies: bool,
         has_standard_intervals: bool,
+        confinement: Confinement,
     ) -> Option<Rc<dyn ObjectNames>> {
-        let id = self.thread.scope_id(role, &path, [accepts_policies, has_standard_intervals]);
+        let switches = [
+            accepts_policies,
+            has_standard_intervals,
+            confinement == Confinement::StoredCode,
+            confinement == Confinement::Everything,
+        ];
+        let id = self.thread.scope_id(role, &path, switches);
         if id == self.scope.id {
             return None;
         }
-        self.scope = Scope { id, role, path, accepts_policies, has_standard_intervals };
+        self.scope =
+            Scope { id, role, path, accepts_policies, has_standard_intervals, confinement };
         self.catalog.set_listener(role);
         Some(Rc::new(Names { catalog: self.catalog.clone(), scope: self.scope.clone() }))
     }
 
     pub fn environment(&self) -> Environment {
         let host_functions = self.thread.host_functions.clone();
-        Environment { viewer: self.scope.viewer(&self.catalog), host_functions, reading: None }
+        Environment {
+            viewer: self.scope.viewer(&self.catalog),
+            host_functions,
+            reading: None,
+            confinement: self.scope.confinement,
+        }
     }
 
     pub fn environment_with(&self, reading: Option<Rc<Reading>>) -> Environment {

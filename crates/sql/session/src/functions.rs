@@ -17,7 +17,7 @@ const fn function(
     signature: &'static str,
     volatility: Volatility,
 ) -> HostFunction {
-    HostFunction { name, signature, volatility, strict: true }
+    HostFunction { name, signature, volatility, strict: true, author: None }
 }
 
 pub(crate) const DECLARED: &[HostFunction] = &[
@@ -233,7 +233,7 @@ impl Session {
             (name, _) if name.contains("advisory") => {
                 self.advisory_function(name, &arguments).await?
             }
-            (name, _) if crate::replication::DECLARED.contains(function) => {
+            (name, _) if crate::replication::DECLARED.iter().any(|it| it.name == name) => {
                 Box::pin(self.call_feed_function(name, &arguments)).await?
             }
             (name, _) => tidepool_ddl::call_catalog_function(self, name, &arguments).await?,

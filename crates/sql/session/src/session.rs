@@ -109,6 +109,12 @@ pub(crate) struct Calls {
     own_roles: Vec<(Option<ObjectId>, Option<SavedSettings>)>,
 }
 
+impl Calls {
+    pub fn is_restricted(&self) -> bool {
+        self.own_roles.iter().any(|(_, settings)| settings.is_some())
+    }
+}
+
 struct SavedSettings {
     layers: Layers,
     read_only: bool,
@@ -196,6 +202,18 @@ impl Session {
             }
         }
         Ok(())
+    }
+
+    /// The role that stored code of `author`'s must be confined to, unless it may run as things stand.
+    pub(crate) fn confined_role(&self, author: ObjectId) -> Option<ObjectId> {
+        if !self.settings.confines_code {
+            return None;
+        }
+        let (catalog, caller) = (self.catalog.last_seen(), self.binder.role());
+        let role = tidepool_query::confined_role(&catalog, caller, author);
+        let has_nothing_to_gain =
+            role == caller && (author == self.login.role.id || self.calls.is_restricted());
+        (!has_nothing_to_gain && !catalog.is_superuser(author)).then_some(role)
     }
 
     pub fn process_id(&self) -> i32 {
@@ -384,7 +402,7 @@ impl Host for Session {
     }
 
     fn require_unrestricted(&self, deed: &str) -> Result<()> {
-        if self.calls.own_roles.iter().any(|(_, settings)| settings.is_some()) {
+        if self.calls.is_restricted() {
             tidepool_types::bail!(
                 INSUFFICIENT_PRIVILEGE,
                 "cannot {deed} within security-restricted operation"
@@ -395,6 +413,10 @@ impl Host for Session {
 
     fn confines_code(&self) -> bool {
         self.settings.confines_code
+    }
+
+    fn confine(&mut self, author: ObjectId) -> bool {
+        self.confined_role(author).inspect(|&role| self.act_as(role, Acting::Restricted)).is_some()
     }
 
     fn session_role(&self) -> ObjectId {
@@ -451,7 +473,9 @@ impl Host for Session {
         function: &'a HostFunction,
         arguments: Vec<Value>,
     ) -> Pending<'a, Value> {
-        Box::pin(self.call_built_in(function, arguments))
+        Box::pin(tidepool_query::as_code_of(function.author, self, async move |session| {
+            session.call_built_in(function, arguments).await
+        }))
     }
 
     fn call_function<'a>(

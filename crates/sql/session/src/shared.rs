@@ -172,7 +172,7 @@ pub struct ThreadSessions {
 
 #[derive(Default)]
 pub(crate) struct Scopes {
-    known: FxHashMap<(ObjectId, SearchPath, [bool; 2]), ScopeId>,
+    known: FxHashMap<(ObjectId, SearchPath, [bool; 4]), ScopeId>,
     last: u64,
 }
 
@@ -220,7 +220,7 @@ impl ThreadSessions {
         &self,
         role: ObjectId,
         path: &SearchPath,
-        switches: [bool; 2],
+        switches: [bool; 4],
     ) -> ScopeId {
         let Scopes { known, last } = &mut *self.scopes.borrow_mut();
         // Ids are never reused, so forgetting them costs only plans.

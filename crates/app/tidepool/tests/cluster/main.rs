@@ -15,6 +15,7 @@ mod chains;
 mod checks;
 mod clients;
 mod commands;
+mod confinement;
 mod constraints;
 mod control;
 mod copies;

@@ -249,17 +249,17 @@ impl Ddl<'_> {
         let (catalog, column) = (self.catalog(), table.column(position));
         let domain = column.domain.and_then(|id| catalog.domain(id));
         let text = match &column.default {
-            Some(ColumnDefault::Expression(text)) => Some(text),
+            Some(ColumnDefault::Expression(text)) => Some((text, table.access.owner)),
             Some(_) => return Ok(None),
-            None => domain.and_then(|it| it.default.as_ref()),
+            None => domain.and_then(|it| Some((it.default.as_ref()?, it.access.owner))),
         };
         let mut value = Value::Null;
-        if let Some(text) = text {
+        if let Some((text, owner)) = text {
             let default = self.compile_to_run(table, text, Purpose::Default, &column.data_type)?;
             if default.volatility() == Volatility::Volatile {
                 return Ok(None);
             }
-            value = default.evaluate(self.host, &[]).await?;
+            value = default.evaluate_for(owner, self.host).await?;
         }
         let Some(domain) = domain else { return Ok(Some(value)) };
         for check in &domain.checks {

@@ -62,8 +62,12 @@ impl Shown {
                 "cannot use different column lists for table \"{schema}.{name}\" in different publications"
             );
         };
-        let environment =
-            Environment { viewer: viewer.clone(), host_functions: Rc::new([]), reading: None };
+        let environment = Environment {
+            viewer: viewer.clone(),
+            host_functions: Rc::new([]),
+            reading: None,
+            confinement: Default::default(),
+        };
         let bind = |text| {
             Expression::for_stored(text, &environment, &table, Purpose::Check, Some(&Type::Bool))
         };

@@ -444,10 +444,14 @@ impl<'a> Binder<'a> {
 
     /// A function of the host or of sequences, if there is one of this name.
     fn deferred_call(&mut self, name: &str, arguments: &Arguments<'_>) -> Result<Option<Typed>> {
+        let author = self.author;
         let hosted = self.environment.host_functions.iter().filter(|known| known.name == name);
-        let hosted = hosted.map(|known| (Deferred::Host(Box::new(*known)), known.signature));
+        let hosted = hosted.map(|known| {
+            (Deferred::Host(Box::new(crate::HostFunction { author, ..*known })), known.signature)
+        });
         let sequences = SEQUENCE_FUNCTIONS.iter().filter(|known| known.0 == name);
-        let sequences = sequences.map(|&(name, signature)| (Deferred::Sequence(name), signature));
+        let sequences =
+            sequences.map(|&(name, signature)| (Deferred::Sequence(name, author), signature));
         let (mut operations, signatures): (Vec<_>, Vec<_>) =
             hosted.chain(sequences).map(|(it, text)| (it, Signature::declare(text))).unzip();
         if operations.is_empty() {
@@ -469,7 +473,7 @@ impl<'a> Binder<'a> {
         sequence: &Arc<catalog::Sequence>,
         checked: bool,
     ) -> Result<Expr> {
-        let granted = self.catalog.privileges(self.environment.viewer.role, sequence.id);
+        let granted = self.catalog.privileges(self.invoker(), sequence.id);
         if checked && !granted.intersects(Privileges::USAGE | Privileges::UPDATE) {
             return Err(self.catalog.permission_denied(sequence.id));
         }
@@ -544,7 +548,7 @@ impl<'a> Binder<'a> {
     /// `array_agg` of the arguments' records, under the operation that folds them.
     fn defined_aggregate(
         &mut self,
-        name: &str,
+        function: &catalog::Function,
         aggregation: &catalog::Aggregation,
         values: Vec<Typed>,
     ) -> Result<Expr> {
@@ -552,11 +556,11 @@ impl<'a> Binder<'a> {
             std::iter::once(&aggregation.state).chain(values.iter().map(|it| &it.data_type));
         let inputs: Vec<_> =
             types.enumerate().map(|(at, of)| Expr::Parameter(at).typed(of.clone())).collect();
-        let fold = self.behind_barrier(self.role, &[], |binder| {
+        let fold = self.behind_barrier(self.role, Some(function.access.owner), &[], |binder| {
             let initial = Expr::Constant(aggregation.initial.as_ref().into()).typed(Type::Unknown);
             let (transition, is_strict) = binder.step(&aggregation.transition, inputs.clone())?;
             Ok(Fold {
-                name: name.to_owned(),
+                name: function.name.clone(),
                 initial: binder.coerce(initial, &aggregation.state)?,
                 transition: binder.coerce(transition, &aggregation.state)?,
                 is_strict,
@@ -627,7 +631,7 @@ impl<'a> Binder<'a> {
         };
         let values = self.arrange(&chosen, arguments)?;
         if let Some(aggregation) = &function.aggregation {
-            let value = self.defined_aggregate(&function.name, aggregation, values)?.typed(result);
+            let value = self.defined_aggregate(function, aggregation, values)?.typed(result);
             return Ok(Call { value, returns_set: false });
         }
         let values: Vec<_> = values.into_iter().map(|value| value.expr).collect();
@@ -636,6 +640,9 @@ impl<'a> Binder<'a> {
             // The call must give the columns that this plan reads, even if the table has others by then.
             if let Returns::RowOf(_) = function.returns {
                 Arc::make_mut(&mut called).returns = Returns::Value(result.clone());
+            }
+            if self.author.is_some() {
+                Arc::make_mut(&mut called).caller = self.author;
             }
             Operation::Deferred(Deferred::Function(called)).of(values)
         });
@@ -649,7 +656,7 @@ impl<'a> Binder<'a> {
     fn arrange(&mut self, chosen: &Candidate, arguments: Arguments<'_>) -> Result<Vec<Typed>> {
         let function = &chosen.function;
         self.catalog.require_fresh(function.id)?;
-        self.catalog.require(self.environment.viewer.role, function.id, Privileges::EXECUTE)?;
+        self.catalog.require(self.invoker(), function.id, Privileges::EXECUTE)?;
 
         let cast = |(value, (_, to)): (&Typed, &(usize, Type))| {
             (!value.data_type.same_as(to) && to.category() != tidepool_types::Category::Pseudo)
@@ -670,7 +677,9 @@ impl<'a> Binder<'a> {
                     let (uses, default) = (&default.uses, parse_expression(default)?);
                     let clause = Clause::Definition("DEFAULT expressions");
                     let value =
-                        self.behind_barrier(self.role, uses, |it| it.standalone(&default, clause))?;
+                        self.behind_barrier(self.role, Some(function.access.owner), uses, |it| {
+                            it.standalone(&default, clause)
+                        })?;
                     self.cast(value, &of, CastContext::Assignment)?.expr
                 }
                 (ParameterMode::Variadic, _) if !arguments.spread => Operation::Array.of(given),

@@ -22,8 +22,15 @@ impl Binder<'_> {
             let error = sql_error!(NOT_NULL_VIOLATION, "domain {name} does not allow null values");
             checks.push((value.clone().null_test().negated(), error));
         }
+        let owner = Some(domain.access.owner);
         for check in &domain.checks {
-            let mut test = self.row_expression(&check.expression, &table, &Type::Bool)?;
+            let mut test = self.standing_expression(
+                &check.expression,
+                &table,
+                &[&table.name],
+                &Type::Bool,
+                owner,
+            )?;
             let has_let = test.any(&mut |part| matches!(part, Expr::Apply(Operation::Let, _)));
             if has_let && value.any(&mut |part| *part == Expr::Operand) {
                 return Err(SqlError::unsupported(format_args!("casting this to domain {name}")));

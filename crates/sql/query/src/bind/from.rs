@@ -133,10 +133,7 @@ impl<'a> Binder<'a> {
                 return self.scan(of);
             }
             Relation::View(view) => {
-                let mut query =
-                    self.behind_barrier(self.role_in(view), &view.depends_on, |it| {
-                        it.view(view, locking)
-                    })?;
+                let mut query = self.within_view(view, |it| it.view(view, locking))?;
                 let seen = self.columns_in_sight(id, &view.columns);
                 let added = query.columns.split_off(seen.len().min(query.columns.len()));
                 let of = row_type(id, own_name, &view.columns);
@@ -147,14 +144,17 @@ impl<'a> Binder<'a> {
                 return Ok(node);
             }
             Relation::Virtual(table) if let Some(text) = catalog::system::view_query(table) => {
-                let query =
-                    self.behind_barrier(self.role, &[], |it| it.system_view(text, &table.columns))?;
+                let query = self.behind_barrier(self.role, None, &[], |it| {
+                    it.system_view(text, &table.columns)
+                })?;
                 let of = row_type(id, own_name, &table.columns);
                 let node = self.add_query(own_name, alias, query, Some(Type::Record(Some(of))))?;
                 self.note_item(ItemKind::Query, -1);
                 return Ok(node);
             }
-            Relation::Virtual(table) => (Computed::Virtual(table.clone()), table.columns.clone()),
+            Relation::Virtual(table) => {
+                (Computed::Virtual(table.clone(), self.author), table.columns.clone())
+            }
             Relation::Sequence(sequence) => {
                 let columns = [
                     ("last_value", Type::Int8),
@@ -297,13 +297,20 @@ impl<'a> Binder<'a> {
         Ok(node)
     }
 
-    /// Whose privileges a view's query has.
-    pub(super) fn role_in(&self, view: &View) -> ObjectId {
-        if view.options.security_invoker { self.environment.viewer.role } else { view.access.owner }
+    /// Binds with the privileges that a view's query has.
+    pub(super) fn within_view<T>(
+        &mut self,
+        view: &View,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let owner = view.access.owner;
+        let role =
+            if view.options.security_invoker { self.invoker_within(Some(owner)) } else { owner };
+        self.behind_barrier(role, Some(owner), &view.depends_on, bind)
     }
 
     pub fn view_as(&mut self, view: &View, owner: ObjectId) -> Result<Query> {
-        self.behind_barrier(owner, &view.depends_on, |binder| binder.view(view, None))
+        self.behind_barrier(owner, Some(owner), &view.depends_on, |binder| binder.view(view, None))
     }
 
     pub(super) fn view(

@@ -13,7 +13,7 @@ use tidepool_catalog::{Function, IndexSource, Language, Returns};
 use tidepool_types::{CastContext, Result, Type, Volatility};
 
 use super::scope::Column;
-use super::{Binder, Clause, Derivation, Query, Typed};
+use super::{Binder, Clause, Confinement, Derivation, Query, Typed};
 use crate::expr::{Deferred, Expr, Operation};
 use crate::node::{Kind, Node, SetCall};
 use crate::plan::becomes_null;
@@ -177,11 +177,12 @@ impl Binder<'_> {
         let outer =
             (self.inlined.replace(inlined), std::mem::take(&mut self.widths), self.needs.clone());
         self.inlining -= 1;
-        let node = self.behind_barrier(self.environment.viewer.role, &[], |binder| {
-            binder.stored_uses.clone_from(&function.body_uses);
-            let query = binder.query(&body, None)?;
-            binder.filling(query, columns)
-        });
+        let node =
+            self.behind_barrier(self.invoker(), Some(function.access.owner), &[], |binder| {
+                binder.stored_uses.clone_from(&function.body_uses);
+                let query = binder.query(&body, None)?;
+                binder.filling(query, columns)
+            });
         self.inlining += 1;
         // A view depends on the function, and not on what that reads.
         (self.inlined, self.widths, self.needs.columns, self.needs.resolution) =
@@ -200,7 +201,9 @@ impl Binder<'_> {
         // It would be taken for the operand of something in the body.
         let has_operand =
             arguments.iter().any(|it| it.any(&mut |part| matches!(part, Expr::Operand)));
-        if self.inlining == 0 || !is_simple || has_operand || !self.guarding.is_empty() {
+        let is_guarded =
+            !self.guarding.is_empty() || self.environment.confinement != Confinement::Off;
+        if self.inlining == 0 || !is_simple || has_operand || is_guarded {
             return None;
         }
         let mut statements = parse(&function.body).ok().filter(|it| it.len() == 1)?;

@@ -108,8 +108,7 @@ impl Binder<'_> {
             }
             _ => return Err(SqlError::unsupported("ON CONFLICT on a view")),
         };
-        let mut shown =
-            self.behind_barrier(self.role_in(view), &view.depends_on, |it| it.view(view, None))?;
+        let mut shown = self.within_view(view, |it| it.view(view, None))?;
         let outputs =
             self.finish_columns(&mut shown)?.into_iter().map(Expr::Slot).chain([Expr::TRUE]);
         let shown = shown.node.projected(of.all().zip(outputs).collect());

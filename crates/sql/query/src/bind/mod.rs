@@ -3,6 +3,7 @@
 //! It works in PostgreSQL's order, since that decides which of two errors a statement gets and
 //! what type a parameter has.
 
+mod authors;
 mod call;
 mod coerce;
 mod collation;
@@ -45,6 +46,7 @@ use tidepool_catalog::{Catalog, ObjectId, Privileges, SearchPath};
 use tidepool_txn::TableLock;
 use tidepool_types::{Result, Text, Type, Value, bail};
 
+pub use self::authors::{Confinement, confined_role};
 pub use self::call::is_built_in;
 pub use self::coerce::{resolve_declared_type, resolve_type, row_type_of};
 pub use self::collation::Derivation;
@@ -69,6 +71,8 @@ pub struct Binder<'a> {
     catalog: &'a Catalog,
     /// Inside a view, its owner.
     role: ObjectId,
+    /// Inside code that is confined. See `authors.rs`.
+    author: Option<ObjectId>,
     parameters: Vec<Type>,
     /// Whether `$n` beyond those given is an error, and not one more parameter.
     has_fixed_parameters: bool,
@@ -197,6 +201,10 @@ impl<'a> Binder<'a> {
             environment,
             catalog: &environment.viewer.catalog,
             role: environment.viewer.role,
+            author: Some(environment.viewer.role).filter(|&role| {
+                environment.confinement == Confinement::Everything
+                    && !environment.viewer.catalog.is_superuser(role)
+            }),
             parameters: parameters.to_vec(),
             has_fixed_parameters: false,
             variables,
@@ -320,7 +328,7 @@ impl<'a> Binder<'a> {
 
     /// A binder whose slots start at zero, and which shares this one's limits.
     fn inner(&self) -> Binder<'a> {
-        let fresh = Binder::new(self.environment, &[], None);
+        let fresh = Binder { author: self.author, ..Binder::new(self.environment, &[], None) };
         if planted!(stored_expression_starts_at_depth_zero) {
             return fresh;
         }
@@ -342,18 +350,22 @@ impl<'a> Binder<'a> {
         bound
     }
 
-    /// Binds text from the catalog, which sees neither the statement's names nor its variables.
+    /// Binds text from the catalog, which sees neither the statement's names nor its variables. It reads with
+    /// `role`'s privileges. It needs no `owner` only if it is built in, or is confined in another way.
     fn behind_barrier<T>(
         &mut self,
         role: ObjectId,
+        owner: Option<ObjectId>,
         uses: &[ObjectId],
         bind: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {
         let barrier = self.barrier.replace(self.levels.len());
         let role = std::mem::replace(&mut self.role, role);
+        let author = self.author;
+        self.author = self.author_within(owner);
         let uses = self.stored_uses.replace(uses.to_vec());
         let bound = bind(self);
-        (self.barrier, self.role, self.stored_uses) = (barrier, role, uses);
+        (self.barrier, self.role, self.author, self.stored_uses) = (barrier, role, author, uses);
         // Its positions are not in the statement's text.
         bound.map_err(|mut error| {
             error.position = None;

@@ -173,18 +173,20 @@ impl Binder<'_> {
         }
         self.guarding.push(table.id);
         let unreadable = std::mem::take(&mut self.unreadable);
-        let condition = self.behind_barrier(self.role, &text.uses, |binder| {
-            binder.in_level(|binder| {
-                let mut item = binder.stored_item(table.id, &table.name, &table.columns);
-                for (column, (position, _)) in item.columns.iter_mut().zip(table.live_columns()) {
-                    column.value.expr = Expr::Slot(of.column(position));
-                }
-                binder.add_item(item)?;
-                binder.in_clause(Clause::Plain("policy expressions"), |it| {
-                    it.condition(&node, "POLICY")
+        let condition =
+            self.behind_barrier(self.role, Some(table.access.owner), &text.uses, |binder| {
+                binder.in_level(|binder| {
+                    let mut item = binder.stored_item(table.id, &table.name, &table.columns);
+                    for (column, (position, _)) in item.columns.iter_mut().zip(table.live_columns())
+                    {
+                        column.value.expr = Expr::Slot(of.column(position));
+                    }
+                    binder.add_item(item)?;
+                    binder.in_clause(Clause::Plain("policy expressions"), |it| {
+                        it.condition(&node, "POLICY")
+                    })
                 })
-            })
-        });
+            });
         self.unreadable = unreadable;
         self.guarding.pop();
         condition

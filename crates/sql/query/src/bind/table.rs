@@ -9,7 +9,7 @@ use pg_query::NodeEnum;
 use tidepool_catalog::{Column, ColumnDefault, IndexSource, ObjectId, StoredSql, Table};
 use tidepool_types::{Result, SqlState, Type, Volatility, bail, sql_error};
 
-use super::{Binder, Clause, Typed};
+use super::{Binder, Clause, Confinement, Typed};
 use super::{doubtful, row_type};
 use crate::expr::{Expr, Operation, Slot};
 use crate::plan::simplify;
@@ -138,13 +138,14 @@ impl Binder<'_> {
         table: &Table,
         names: &[&str],
         to: &Type,
+        owner: Option<ObjectId>,
     ) -> Result<Expr> {
         if self.is_shallow() {
             return Ok(Expr::NULL);
         }
         let node = parse_expression(text)?;
         let mut binder = self.inner();
-        let mut expr = binder.behind_barrier(self.role, &text.uses, |binder| {
+        let mut expr = binder.behind_barrier(self.role, owner, &text.uses, |binder| {
             let value = binder.over_rows(&node, table, names, Clause::Definition("definitions"))?;
             binder.assign_late(value, to)
         })?;
@@ -155,45 +156,50 @@ impl Binder<'_> {
 
     /// For what is bound with every use of a table, though only some statements run it. As in
     /// PostgreSQL, a role that may not call its functions is denied only then.
-    fn standing_expression(
+    pub(super) fn standing_expression(
         &self,
         text: &StoredSql,
         table: &Table,
         names: &[&str],
         to: &Type,
+        owner: Option<ObjectId>,
     ) -> Result<Expr> {
-        let denial = match self.stored_expression(text, table, names, to) {
+        let denial = match self.stored_expression(text, table, names, to, owner) {
             Err(error) if error.state == SqlState::INSUFFICIENT_PRIVILEGE => error,
             bound => return bound,
         };
         let mut trusted = self.environment.clone();
-        trusted.viewer.role = ObjectId::FIRST_ROLE;
+        (trusted.viewer.role, trusted.confinement) = (ObjectId::FIRST_ROLE, Confinement::Off);
         // It is never reached, but still says which columns are read.
-        let expr = Binder::new(&trusted, &[], None).stored_expression(text, table, names, to)?;
+        let expr =
+            Binder::new(&trusted, &[], None).stored_expression(text, table, names, to, None)?;
         Ok(Operation::Case.of([Operation::Fail(denial).of([]), Expr::NULL, expr]))
     }
 
+    /// It must be run by [`crate::write::evaluate_for`].
     pub(super) fn row_expression(
         &self,
         text: &StoredSql,
         table: &Table,
         to: &Type,
     ) -> Result<Expr> {
-        self.standing_expression(text, table, &[&table.name], to)
+        self.standing_expression(text, table, &[&table.name], to, None)
     }
 
     /// NULL for a generated column, which the writer computes.
     pub fn default_of(&mut self, table: &Table, column: &Column) -> Result<Expr> {
+        let owner = Some(table.access.owner);
         let (sequence, is_checked) = match &column.default {
             _ if column.dropped => return Ok(Expr::NULL),
-            None if let Some(text) =
-                column.domain.and_then(|id| self.catalog.domain(id)?.default.as_ref()) =>
+            None if let Some(domain) = column.domain.and_then(|id| self.catalog.domain(id))
+                && let Some(text) = &domain.default =>
             {
-                return self.stored_expression(text, table, &[], &column.data_type);
+                let owner = Some(domain.access.owner);
+                return self.stored_expression(text, table, &[], &column.data_type, owner);
             }
             None | Some(ColumnDefault::Generated(_)) => return Ok(Expr::NULL),
             Some(ColumnDefault::Expression(text)) => {
-                return self.stored_expression(text, table, &[], &column.data_type);
+                return self.stored_expression(text, table, &[], &column.data_type, owner);
             }
             Some(ColumnDefault::Sequence(sequence)) => (sequence, true),
             Some(ColumnDefault::Identity { sequence, .. }) => (sequence, false),
@@ -201,8 +207,9 @@ impl Binder<'_> {
         let Some(sequence) = self.catalog.sequence(*sequence) else {
             bail!(UNDEFINED_TABLE, "the sequence of column \"{}\" does not exist", column.name);
         };
-        let next = self.next_value(sequence, is_checked)?.typed(Type::Int8);
-        self.assign(next, &column.name, &column.data_type)
+        let next =
+            self.behind_barrier(self.role, owner, &[], |it| it.next_value(sequence, is_checked))?;
+        self.assign(next.typed(Type::Int8), &column.name, &column.data_type)
     }
 
     pub(super) fn index_shapes(&self, table: &Table) -> Result<Vec<IndexShape>> {
@@ -258,7 +265,7 @@ impl Binder<'_> {
             }
         }
         let conditions = table.triggers.iter().map(|trigger| match &trigger.condition {
-            Some(text) => self.standing_expression(text, table, &["old", "new"], &Type::Bool),
+            Some(text) => self.standing_expression(text, table, &["old", "new"], &Type::Bool, None),
             None => Ok(Expr::TRUE),
         });
         let mut references: Vec<_> = self.catalog.references_into(table.id).collect();

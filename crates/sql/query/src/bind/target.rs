@@ -102,7 +102,7 @@ impl Binder<'_> {
             return Err(syntax::malformed());
         };
         let widths = std::mem::replace(&mut self.widths, view.widths.clone());
-        let shown = self.behind_barrier(self.role_in(view), &view.depends_on, |binder| {
+        let shown = self.within_view(view, |binder| {
             binder.in_level(|binder| binder.shown_rows(view, &select, privilege, is_checked))
         });
         self.widths = widths;

@@ -5,9 +5,9 @@ use std::cell::RefCell;
 use tidepool_catalog::{ObjectId, Privileges, SequencePosition};
 use tidepool_types::{Result, SqlError, Value, bail, sql_error};
 
-use crate::Host;
 use crate::evaluate::{Answers, Inputs, Stop};
 use crate::expr::{Deferred, Expr, Fold};
+use crate::{Host, as_code_of};
 
 /// Evaluates an expression that has no subqueries.
 pub async fn evaluate_alone(
@@ -56,10 +56,12 @@ pub async fn call(
             host.catalog_session().next_value(host.transaction(), sequence).await.map(Value::Int)
         }
         Deferred::Fold(fold) => Box::pin(fold_rows(host, fold, &arguments[0])).await,
-        Deferred::Sequence(_) if has_null => Ok(Value::Null),
-        Deferred::Sequence(name) => {
-            Box::pin(sequence_function(host, name, &arguments)).await.map(Value::Int)
-        }
+        Deferred::Sequence(..) if has_null => Ok(Value::Null),
+        Deferred::Sequence(name, author) => Box::pin(as_code_of(*author, host, async |host| {
+            sequence_function(host, name, &arguments).await
+        }))
+        .await
+        .map(Value::Int),
         Deferred::Subquery { .. } => Err(SqlError::unsupported("a subquery in this place")),
     }
 }

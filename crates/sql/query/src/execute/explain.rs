@@ -396,7 +396,7 @@ impl Printer<'_> {
             }
             Kind::Computed { source, .. } => {
                 let name = match source {
-                    Computed::Virtual(table) => &table.name,
+                    Computed::Virtual(table, _) => &table.name,
                     Computed::Sequence(sequence) => &sequence.name,
                 };
                 return (format!("Virtual Scan on {name}"), Vec::new());
@@ -588,7 +588,7 @@ fn name_of(operation: &Operation) -> String {
         Operation::Deferred(Deferred::Function(function)) => &function.name,
         Operation::Deferred(Deferred::Host(function)) => function.name,
         Operation::Deferred(Deferred::NextValue(_)) => "nextval",
-        Operation::Deferred(Deferred::Sequence(name)) => name,
+        Operation::Deferred(Deferred::Sequence(name, _)) => name,
         Operation::Deferred(Deferred::Fold(fold)) => &fold.name,
         Operation::Narrow(to, _) => return format!("{to}_bound"),
         other => return format!("{other:?}").to_uppercase(),

@@ -66,21 +66,25 @@ impl<'p> Virtual<'p> {
     }
 
     pub async fn compute(&mut self, run: &Run<'p>, host: &mut dyn Host) -> Result<()> {
-        self.rows = Some(self.all_rows(run, host).await?.into_iter());
+        let author = if let Computed::Virtual(_, author) = self.source { *author } else { None };
+        let rows = crate::as_code_of(author, host, async |host| self.all_rows(run, host).await);
+        self.rows = Some(rows.await?.into_iter());
         Ok(())
     }
 
     async fn all_rows(&self, run: &Run<'p>, host: &mut dyn Host) -> Result<Vec<Vec<Value>>> {
         let snapshot = match self.source {
-            Computed::Virtual(table) if table.shows_catalog => Some(run.view().snapshot().await?),
+            Computed::Virtual(table, _) if table.shows_catalog => {
+                Some(run.view().snapshot().await?)
+            }
             _ => None,
         };
         host.transaction().observe(tidepool_txn::Source::Outside).await?;
         match self.source {
-            Computed::Virtual(table) if table.name == "pg_stats" => {
+            Computed::Virtual(table, _) if table.name == "pg_stats" => {
                 super::statistics::rows(host).await
             }
-            Computed::Virtual(table) => match host.own_rows(table) {
+            Computed::Virtual(table, _) => match host.own_rows(table) {
                 Some(rows) => Ok(rows),
                 None => {
                     let mut viewer = host.environment().viewer;

@@ -209,7 +209,8 @@ pub enum Kind {
 
 #[derive(Clone, Debug)]
 pub enum Computed {
-    Virtual(Arc<VirtualTable>),
+    /// With the author of the confined code that reads it.
+    Virtual(Arc<VirtualTable>, Option<tidepool_catalog::ObjectId>),
     Sequence(Arc<Sequence>),
 }
 

@@ -1,14 +1,14 @@
 //! Running a table's expressions as its owner, for a writer that does not trust them.
 //!
-//! As in PostgreSQL, a check, a default or an index's expression ordinarily runs as whoever writes the
-//! row. An import writes as a superuser to tables that anyone may have defined, so it asks for this.
+//! These are bound as their writer would have written them, so that a query's expression can match an index's. So unlike the
+//! code in a plan (`bind/authors.rs`), they are confined as a whole.
 
 use tidepool_catalog::{Catalog, ObjectId, Privileges};
 use tidepool_types::{Result, Value};
 
+use crate::Host;
 use crate::execute::evaluate_alone;
 use crate::expr::{Deferred, Expr, Operation};
-use crate::{Acting, Host};
 
 /// Evaluates an expression of `owner`'s over a row.
 pub(crate) async fn evaluate_for(
@@ -17,12 +17,14 @@ pub(crate) async fn evaluate_for(
     row: &[Value],
     host: &mut dyn Host,
 ) -> Result<Value> {
-    if !host.confines_code() || !expr.may_wait() {
+    if !(host.confines_code() && expr.may_wait() && host.confine(owner)) {
         return evaluate_alone(expr, row, &[], host).await;
     }
-    require_rights(&host.catalog_session().last_seen(), owner, expr)?;
-    host.act_as(owner, Acting::Restricted);
-    let value = Box::pin(evaluate_alone(expr, row, &[], host)).await;
+    let viewer = host.environment().viewer;
+    let value = match require_rights(&viewer.catalog, viewer.role, expr) {
+        Ok(()) => Box::pin(evaluate_alone(expr, row, &[], host)).await,
+        Err(denial) => Err(denial),
+    };
     host.resume_own_role();
     value
 }

@@ -181,6 +181,7 @@ const CURRENT_SETTING: HostFunction = HostFunction {
     signature: "text, bool -> text",
     volatility: Volatility::Stable,
     strict: true,
+    author: None,
 };
 
 fn no_procedures<'a>() -> Pending<'a, Value> {
@@ -208,6 +209,7 @@ impl Host for Connection {
             },
             host_functions: Rc::new([CURRENT_SETTING]),
             reading: None,
+            confinement: Default::default(),
         }
     }
 

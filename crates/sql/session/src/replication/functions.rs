@@ -13,7 +13,7 @@ use super::command::SnapshotUse;
 use crate::Session;
 
 const fn function(name: &'static str, signature: &'static str) -> HostFunction {
-    HostFunction { name, signature, volatility: Volatility::Volatile, strict: true }
+    HostFunction { name, signature, volatility: Volatility::Volatile, strict: true, author: None }
 }
 
 const fn of_changes(name: &'static str, signature: &'static str) -> HostFunction {

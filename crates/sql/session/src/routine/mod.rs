@@ -35,7 +35,7 @@ use rustc_hash::FxBuildHasher;
 pub(crate) use suspended::Suspended;
 use tidepool_base::planted;
 use tidepool_catalog::{Catalog, Function, Language, ObjectId, Returns};
-use tidepool_query::{Acting, Environment, Event, Host, NodeEnum, Precedence, TriggerCall, ast};
+use tidepool_query::{Environment, Event, Host, NodeEnum, Precedence, TriggerCall, ast};
 use tidepool_txn::Source;
 use tidepool_types::{Array, RecordType, Result, SqlError, Type, Value, Volatility, bail};
 
@@ -79,13 +79,11 @@ impl Session {
             return Ok(if function.returns_set { Value::array(Vec::new()) } else { Value::Null });
         }
         self.audit_call(function);
-        if self.settings.confines_code && self.is_beneath_caller(function.access.owner) {
-            self.act_as(function.access.owner, Acting::Restricted);
-            let result = Box::pin(self.call_in_own_scope(function, arguments, table)).await;
-            self.resume_own_role();
-            return result;
-        }
-        if function.security_definer || !function.settings.is_empty() {
+        if function.caller.is_some()
+            || self.confined_role(function.access.owner).is_some()
+            || function.security_definer
+            || !function.settings.is_empty()
+        {
             return Box::pin(self.call_in_own_scope(function, arguments, table)).await;
         }
         self.run_function(function, arguments, table, may_commit).await
@@ -125,12 +123,6 @@ impl Session {
         Ok(result)
     }
 
-    /// Whether the current role is a superuser, and `owner` is not.
-    fn is_beneath_caller(&self, owner: ObjectId) -> bool {
-        let catalog = self.catalog.last_seen();
-        catalog.is_superuser(self.binder.role()) && !catalog.is_superuser(owner)
-    }
-
     async fn call_in_own_scope(
         &mut self,
         function: &Function,
@@ -143,8 +135,21 @@ impl Session {
         .await
     }
 
-    /// Does `work` with the role and the settings that the function asks for.
+    /// Does `work` with the rights and the settings that this call of the function has.
     async fn in_scope_of<T>(
+        &mut self,
+        function: &Function,
+        work: impl AsyncFnOnce(&mut Session) -> Result<T>,
+    ) -> Result<T> {
+        let authors = function.caller.into_iter().chain([function.access.owner]);
+        let confinements = authors.filter(|&author| self.confine(author)).count();
+        let result = self.with_clauses_of(function, work).await;
+        (0..confinements).for_each(|_| self.resume_own_role());
+        result
+    }
+
+    /// Does `work` with the role and the settings that the function asks for.
+    async fn with_clauses_of<T>(
         &mut self,
         function: &Function,
         work: impl AsyncFnOnce(&mut Session) -> Result<T>,
@@ -257,8 +262,11 @@ impl Session {
         ];
         arguments.extend(tables.into_iter().flatten());
         self.calls.trigger_depth += 1;
-        let result =
-            self.call(function, arguments, Some(Firing { table: table.id, naming }), false).await;
+        // The table's owner has chosen the function and its arguments.
+        let result = tidepool_query::as_code_of(Some(table.access.owner), self, async |session| {
+            session.call(function, arguments, Some(Firing { table: table.id, naming }), false).await
+        })
+        .await;
         self.calls.trigger_depth -= 1;
         result
     }

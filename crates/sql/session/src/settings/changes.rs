@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use tidepool_catalog::SearchPath;
+use tidepool_query::Confinement;
 use tidepool_types::{Encoding, Result, SqlState, TimeZone, bail};
 
 use super::definitions::{self, CONFINE_CODE, Definition};
@@ -171,8 +172,13 @@ impl Session {
         let path = SearchPath::parse(settings.get("search_path")).for_role(role);
         let (accepts_policies, has_standard_intervals) =
             (settings.is_on("row_security"), settings.get("intervalstyle") == "sql_standard");
+        let confinement = match settings.confines_code {
+            false => Confinement::Off,
+            true if self.calls.is_restricted() => Confinement::Everything,
+            true => Confinement::StoredCode,
+        };
         if let Some(names) =
-            self.binder.set_scope(role, path, accepts_policies, has_standard_intervals)
+            self.binder.set_scope(role, path, accepts_policies, has_standard_intervals, confinement)
             && !self.calls.knows_no_names
         {
             self.context.names = Some(names);
