@@ -59,6 +59,7 @@ mod operating;
 mod outcomes;
 mod parallel_reads;
 mod parallel_writes;
+mod passwords;
 mod payday;
 mod plans;
 mod privileges;

@@ -8,6 +8,7 @@ use std::fmt;
 use std::fs::File;
 use std::io::{Read, Seek, SeekFrom};
 use std::net::TcpListener;
+use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
@@ -70,7 +71,8 @@ impl Process {
     #[allow(unsafe_code, reason = "the standard library has no stable way to start a session")]
     pub fn spawn(&self) -> Result<Child, Error> {
         self.wait_for_ports()?;
-        let open_log = || File::options().create(true).append(true).open(&self.log);
+        // The audit trail shows customers' data.
+        let open_log = || File::options().create(true).append(true).mode(0o600).open(&self.log);
         let mut command = Command::new(&self.argv[0]);
         command
             .args(self.arguments())

@@ -1,6 +1,7 @@
 //! Who changed the schema, the roles or their grants, and who was denied something, is always logged. Settings add
 //! a `trail` of reads and writes.
 
+mod passwords;
 mod policy;
 mod trail;
 

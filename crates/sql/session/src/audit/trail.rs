@@ -11,10 +11,11 @@ use tidepool_catalog::{Catalog, Function, ObjectId, Privileges, Relation};
 use tidepool_query::{Command, NodeEnum, Plan, RelationUse, ast};
 use tidepool_types::{Value, sql_error};
 
+use super::passwords::{calls_with_password, mentions_password};
 use super::policy::{Class, Policy};
 use super::without_strings;
 use crate::restore::Restore;
-use crate::statement::Parsed;
+use crate::statement::Action;
 use crate::{Prepared, Session, Severity};
 
 /// An attempt that has written more may repeat the rest when it runs again.
@@ -24,6 +25,8 @@ const MAX_REMEMBERED_BYTES: usize = 1 << 20;
 pub(crate) struct Trail {
     /// The client's statement, and its text with all its literals.
     statement: Option<(Rc<Prepared>, String)>,
+    /// It, or code that it has run, mentions a password. Any of its values may then be one.
+    has_password: bool,
     /// How many of the client's statements have had a record, and how many parts of the present one.
     numbers: (u64, u64),
     /// The lines since the rerun point, which a second run need not write again.
@@ -57,7 +60,7 @@ impl Session {
     /// Comes before each of the client's statements.
     #[inline]
     pub(crate) fn begin_audit(&mut self, prepared: &Rc<Prepared>, text: &str, arguments: &[Value]) {
-        (self.trail.statement, self.trail.numbers.1) = (None, 0);
+        (self.trail.statement, self.trail.has_password, self.trail.numbers.1) = (None, false, 0);
         if let Some(policy) = self.settings.audit.clone() {
             self.log_statement(&policy, prepared, text, arguments);
         }
@@ -71,28 +74,44 @@ impl Session {
         text: &str,
         arguments: &[Value],
     ) {
-        let text = without_passwords(&prepared.parsed, text).into_owned();
+        self.trail.has_password = mentions_password(text) || self.passes_password(prepared);
         if policy.statements.include(self.class_of(prepared)) {
             self.trail.statements_logged += 1;
+            let (text, parameters) = self.redact(text, arguments, usize::MAX);
             let message = format!("statement: {text}");
             if self.is_first_time(format!("{} {message}", self.trail.statements_logged)) {
-                let parameters = self.list_parameters(arguments, usize::MAX);
                 self.write_line(&message, parameters.as_deref());
             }
             self.notice(Severity::Log, &sql_error!(SUCCESSFUL_COMPLETION, "{message}"));
         }
-        self.trail.statement = Some((prepared.clone(), text));
+        self.trail.statement = Some((prepared.clone(), text.to_owned()));
     }
 
-    /// For `log_statement`, to which an EXECUTE is what it runs.
-    fn class_of(&self, prepared: &Prepared) -> Class {
+    /// What an EXECUTE runs, or else the statement itself.
+    fn executed<'a>(&'a self, prepared: &'a Prepared) -> &'a Prepared {
         let execute = match &prepared.parsed.node {
             Some(NodeEnum::ExecuteStmt(execute)) => Some(execute),
             Some(NodeEnum::ExplainStmt(explain)) => crate::statement::explained_execute(explain),
             _ => None,
         };
         let executed = execute.and_then(|it| self.statements.get(&it.name).ok());
-        match (executed.map_or(prepared, |it| it).plan(), &prepared.parsed.node) {
+        executed.map_or(prepared, |it| it)
+    }
+
+    /// Whether it hands its values to a prepared statement or a routine that mentions a password.
+    fn passes_password(&self, prepared: &Prepared) -> bool {
+        let (executed, catalog) = (self.executed(prepared), self.catalog.last_seen());
+        mentions_password(executed.parsed.text())
+            || match &executed.action {
+                Action::Query(plan) | Action::Fill(plan, _) => calls_with_password(&catalog, plan),
+                Action::Call(procedure, _) => mentions_password(&procedure.definition),
+                Action::Other => false,
+            }
+    }
+
+    /// For `log_statement`, to which an EXECUTE is what it runs.
+    fn class_of(&self, prepared: &Prepared) -> Class {
+        match (self.executed(prepared).plan(), &prepared.parsed.node) {
             (Some(plan), _) if plan.uses().iter().any(RelationUse::writes) => Class::Write,
             (None, Some(NodeEnum::CopyStmt(copy))) if copy.query.is_some() => Class::Write,
             (None, Some(node)) => Class::of(node),
@@ -111,6 +130,7 @@ impl Session {
     #[cold]
     fn record_plan(&mut self, policy: &Policy, plan: &Plan, parameters: &[Value]) {
         let catalog = self.catalog.last_seen();
+        self.trail.has_password |= calls_with_password(&catalog, plan);
         let objects = targets(policy, &catalog, plan.uses());
         if objects.is_empty() && !plan.uses().is_empty() {
             return;
@@ -145,6 +165,7 @@ impl Session {
     #[cold]
     fn record_command(&mut self, policy: &Policy, prepared: &Rc<Prepared>, parameters: &[Value]) {
         let (parsed, catalog) = (&prepared.parsed, self.catalog.last_seen());
+        self.trail.has_password |= self.passes_password(prepared);
         let using = |name: &ast::RangeVar, privilege| {
             let schema = Some(name.schemaname.as_str()).filter(|it| !it.is_empty());
             let found = catalog.resolve_relation(self.binder.path(), schema, &name.relname).ok()?;
@@ -171,7 +192,7 @@ impl Session {
         objects.iter_mut().for_each(|it| it.command = None);
         let is_clients =
             self.trail.statement.as_ref().is_some_and(|it| Rc::ptr_eq(&it.0, prepared));
-        let text = (!is_clients).then(|| without_passwords(parsed, parsed.text()));
+        let text = (!is_clients).then(|| parsed.text().into());
         // A comment must not pass for the command.
         let command = &crate::utility::first_words(&without_strings(parsed.text()));
         self.record(policy, Event { class, command, text, parameters, objects });
@@ -189,7 +210,9 @@ impl Session {
     /// Comes before a user's function runs.
     #[inline]
     pub(crate) fn audit_call(&mut self, function: &Function) {
-        if let Some(policy) = self.settings.audit.clone().filter(|_| !function.is_procedure) {
+        let Some(policy) = self.settings.audit.clone() else { return };
+        self.trail.has_password |= mentions_password(&function.definition);
+        if !function.is_procedure {
             let (class, catalog) = (Class::Function, self.catalog.last_seen());
             let name = qualified(&catalog, function.schema, &function.name);
             let target = Target { kind: "FUNCTION", name, class, command: None, is_watched: false };
@@ -215,17 +238,7 @@ impl Session {
         let (statement, part) = self.trail.numbers;
         self.trail.numbers = (statement + u64::from(part == 0), part + 1);
         let (statement, part) = self.trail.numbers;
-        let text = match (text, &self.trail.statement) {
-            _ if !policy.logs_text => "<not logged>".to_owned(),
-            (Some(own), _) => csv(&own).into_owned(),
-            (None, Some((_, clients))) => csv(clients).into_owned(),
-            (None, None) => csv(&self.activity.lock().for_others().query).into_owned(),
-        };
-        let parameters = match policy.parameter_bytes.filter(|_| policy.logs_text) {
-            Some(most) => self.list_parameters(parameters, most).unwrap_or("<none>".to_owned()),
-            None => "<not logged>".to_owned(),
-        };
-        let mut tail = format!("{text},{}", csv(&parameters));
+        let mut tail = self.tail_of_record(policy, text.as_deref(), parameters);
         for (scope, object) in records {
             let (kind, name) = object.map_or(("", "".into()), |it| (it.kind, csv(&it.name)));
             let class = object.map_or(class, |it| it.class).label();
@@ -244,13 +257,50 @@ impl Session {
         }
     }
 
-    fn list_parameters(&self, parameters: &[Value], most_bytes: usize) -> Option<String> {
+    /// The fields for the text, which is the client's unless one is given, and for the parameters.
+    fn tail_of_record(
+        &mut self,
+        policy: &Policy,
+        text: Option<&str>,
+        parameters: &[Value],
+    ) -> String {
+        const OMITTED: &str = "<not logged>";
+        if !policy.logs_text {
+            return format!("{OMITTED},{OMITTED}");
+        }
+        let clients = match &self.trail.statement {
+            Some((_, text)) => Cow::from(text),
+            // The trail was turned on in mid-statement.
+            None => {
+                let shown = self.activity.lock().for_others().query;
+                self.trail.has_password |= mentions_password(&shown);
+                shown.into()
+            }
+        };
+        let (parameters, most_bytes) =
+            policy.parameter_bytes.map_or((&[][..], 0), |most| (parameters, most));
+        let (text, parameters) = self.redact(text.unwrap_or(&clients), parameters, most_bytes);
+        let absent = if policy.parameter_bytes.is_some() { "<none>" } else { OMITTED };
+        format!("{},{}", csv(&text), csv(parameters.as_deref().unwrap_or(absent)))
+    }
+
+    /// A text and its list of parameters, as the log may show them. Neither reaches it in any other way.
+    fn redact(
+        &self,
+        text: &str,
+        parameters: &[Value],
+        most_bytes: usize,
+    ) -> (String, Option<String>) {
+        let has_password = self.trail.has_password || mentions_password(text);
         let field = |value: &Value| match value.to_text(&self.context) {
             _ if value.is_null() => "<null>".to_owned(),
+            text if has_password || mentions_password(&text) => "<redacted>".to_owned(),
             text if text.len() > most_bytes => "<long param suppressed>".to_owned(),
             text => csv(&text).into_owned(),
         };
-        (!parameters.is_empty()).then(|| Vec::from_iter(parameters.iter().map(field)).join(","))
+        let listed = (!parameters.is_empty())
+            .then(|| Vec::from_iter(parameters.iter().map(field)).join(","));
+        (if has_password { without_strings(text) } else { text.to_owned() }, listed)
     }
 
     fn is_first_time(&mut self, line: String) -> bool {
@@ -330,13 +380,6 @@ fn is_granted(
 
 fn qualified(catalog: &Catalog, schema: ObjectId, name: &str) -> String {
     [catalog.name_of(schema), name].map(tidepool_types::quote_identifier).join(".")
-}
-
-fn without_passwords<'a>(parsed: &Parsed, text: &'a str) -> Cow<'a, str> {
-    use NodeEnum::{AlterRoleStmt, CreateRoleStmt, DoStmt};
-    let may_have = matches!(parsed.node, Some(CreateRoleStmt(_) | AlterRoleStmt(_) | DoStmt(_)))
-        && text.to_ascii_lowercase().contains("password");
-    if may_have { without_strings(text).into() } else { text.into() }
 }
 
 fn csv(field: &str) -> Cow<'_, str> {

@@ -1,0 +1,48 @@
+//! No password reaches a node's log, and only its owner reads that.
+
+use std::os::unix::fs::PermissionsExt;
+
+use tidepool_testbed::rows;
+
+use crate::start;
+
+const STATEMENTS: [&str; 11] = [
+    "DO $$ DECLARE it record; BEGIN FOR it IN VALUES ('sesame') LOOP
+        EXECUTE format('ALTER ROLE teller PASSWORD %L', it.column1); END LOOP; END $$",
+    "DO $$ DECLARE password text := 'sesame'; BEGIN PERFORM FROM pg_roles; END $$",
+    "CREATE FUNCTION renew(word text DEFAULT 'sesame') RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+        PERFORM FROM pg_roles; EXECUTE format('ALTER ROLE teller PASSWORD %L', word); END $$",
+    "SELECT renew('sesame')",
+    "PREPARE again(text) AS SELECT renew($1); EXECUTE again('sesame')",
+    "CREATE PROCEDURE enrol(password text) LANGUAGE sql AS 'SELECT renew($1)'; CALL enrol('sesame')",
+    "SELECT format('ALTER ROLE teller PASSWORD %L', 'sesame')",
+    "CREATE SUBSCRIPTION s CONNECTION 'password=sesame' PUBLICATION p",
+    "CREATE SUBSCRIPTION s CONNECTION 'postgresql://teller:sesame@/bank' PUBLICATION p",
+    "CREATE USER MAPPING FOR teller SERVER s OPTIONS (password 'sesame')",
+    "RESET pgaudit.log; RESET log_statement;
+     DO $$ BEGIN SET pgaudit.log = 'all'; PERFORM 'sesame' FROM pg_roles; ALTER ROLE teller PASSWORD 'sesame'; END $$",
+];
+
+#[test]
+fn no_statement_logs_a_password() {
+    let cluster = start("--nodes 1");
+    let admin = &mut cluster.connect(0);
+    rows(
+        admin,
+        "CREATE ROLE teller; SET pgaudit.log = 'all'; SET pgaudit.log_parameter = on; SET log_statement = 'all'",
+    );
+    for statement in STATEMENTS {
+        if let Err(error) = admin.batch_execute(statement) {
+            assert_eq!(error.code().unwrap().code(), "0A000", "{statement}");
+        }
+    }
+    admin.execute("SELECT renew($1)", &[&"sesame"]).unwrap();
+    rows(admin, "SELECT /* no password */ 'in plain sight'");
+
+    let path = cluster.process("node0").log;
+    let log = std::fs::read_to_string(&path).unwrap();
+    let leaks: Vec<_> = log.lines().filter(|line| line.contains("sesame")).collect();
+    assert!(leaks.is_empty(), "{leaks:#?}");
+    assert!(log.contains("FUNCTION,public.renew") && log.contains("in plain sight"));
+    assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0);
+}

@@ -1,0 +1,30 @@
+//! Which statements may hold a password, so that their literals and parameters stay out of the log.
+
+use tidepool_catalog::Catalog;
+use tidepool_query::Plan;
+use tidepool_query::ast::Token::{CComment, SqlComment};
+
+/// Whether it has the word, or a URL with one. A comment does not count, or it could hide any statement's literals.
+pub(super) fn mentions_password(text: &str) -> bool {
+    has_mention(text)
+        && tidepool_query::scan_tokens(text).ok().is_none_or(|tokens| {
+            let words = tokens.iter().filter(|it| !matches!(it.token(), SqlComment | CComment));
+            words.filter_map(|it| text.get(it.start as usize..it.end as usize)).any(has_mention)
+        })
+}
+
+/// Whether it calls a function that mentions one.
+pub(super) fn calls_with_password(catalog: &Catalog, plan: &Plan) -> bool {
+    let mut functions = plan.dependencies().iter().filter_map(|&id| catalog.function(id));
+    functions.any(|it| mentions_password(&it.definition))
+}
+
+fn has_mention(text: &str) -> bool {
+    const WORD: &[u8] = b"password";
+    let has_credentials = |rest: &str| {
+        let authority = rest.split('/').next().unwrap_or_default();
+        authority.rsplit_once('@').is_some_and(|(user, _)| user.contains(':'))
+    };
+    text.as_bytes().windows(WORD.len()).any(|it| it.eq_ignore_ascii_case(WORD))
+        || text.split("://").skip(1).any(has_credentials)
+}
