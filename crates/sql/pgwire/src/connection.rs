@@ -1,6 +1,6 @@
 //! The loop of a connection that has logged in.
 //!
-//! It handles every message that has arrived before it writes anything. Until then the client has
+//! It handles the messages up to a Sync or a Flush before it writes anything. Until then the client has
 //! seen nothing, so a transaction that began in those messages may speculate: if it guessed wrong,
 //! the loop takes back its output and replays its input. See `README.md` in `tidepool-session`.
 
@@ -209,8 +209,8 @@ impl<'a> Connection<'a> {
             }
             self.ready();
         }
-        // Only a transaction that may yet find its commit in the input keeps the client waiting.
-        if self.output.is_due() || (self.owes_output && !self.session.is_speculating()) {
+        // The next request may wait for a lock whose holder waits for this answer.
+        if self.output.is_due() || self.owes_output {
             self.release_output().await?;
         }
         Ok(())

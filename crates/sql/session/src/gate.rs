@@ -64,8 +64,7 @@ impl Session {
         self.gate.can_rerun()
     }
 
-    /// Whether it pays to hold output back while there is more input.
-    pub fn is_speculating(&self) -> bool {
+    fn is_speculating(&self) -> bool {
         self.transaction.as_ref().is_some_and(match self.attempt.is_midway() {
             true => Transaction::is_unverified,
             false => Transaction::is_speculating,

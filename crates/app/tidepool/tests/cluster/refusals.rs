@@ -1,7 +1,8 @@
 //! An error says "it did not commit" only to a request that will take it rightly.
 
-use tidepool_testbed::{PASSWORD, RawClient, eventually, rows, sqlstate};
+use tidepool_testbed::{PASSWORD, RawClient, Relay, eventually, rows, sqlstate};
 
+use crate::control::behind_relays;
 use crate::start;
 
 #[test]
@@ -45,4 +46,19 @@ fn a_procedure_that_has_committed_is_not_told_to_retry_whatever_raises_the_error
         assert_eq!(sqlstate(client, &pay("COMMIT")), "08007");
     }
     assert_eq!(rows(client, "SELECT count(*) FROM payments"), ["4"]);
+}
+
+#[test]
+fn a_write_whose_page_never_comes_is_not_said_to_be_done() {
+    let cluster = start("--nodes 1 --threads 1");
+    let fill = "CREATE TABLE accounts (id int PRIMARY KEY, balance int);
+        INSERT INTO accounts SELECT generate_series(1, 20000), 0";
+    rows(&mut cluster.connect(0), fill);
+    eventually("its pages are saved", || cluster.metric("tidepool_untrimmed_log_bytes") == 0.0);
+    let (relays, _running) = behind_relays(&cluster, "node0");
+    let client = &mut cluster.connect(0);
+    rows(client, "SELECT FROM accounts WHERE id = 1");
+    rows(client, "BEGIN");
+    relays.iter().for_each(Relay::cut_pages);
+    assert_eq!(sqlstate(client, "INSERT INTO accounts VALUES (10000, 0)"), "57P03");
 }

@@ -306,6 +306,18 @@ fn copy_goes_both_ways_and_can_fail() {
 }
 
 #[test]
+fn an_answer_is_sent_while_a_later_request_waits() {
+    let (server, mut holder) = bank();
+    holder.query("BEGIN; SELECT FROM t WHERE id = 2 FOR UPDATE").lines();
+    let mut client = server.connect();
+    client.extended("BEGIN").extended("UPDATE t SET n = n + 1 WHERE id = 1").sync();
+    client.extended("SELECT FROM t WHERE id = 2 FOR UPDATE").sync();
+    assert_eq!(client.lines(), ["BEGIN", "UPDATE 1"]);
+    holder.query("COMMIT").lines();
+    assert_eq!(client.lines(), ["()", "SELECT 1"]);
+}
+
+#[test]
 fn an_endless_result_streams_and_waits_for_its_reader() {
     let (server, mut client) = bank();
     client.query("SELECT generate_series(1, 1e15::int8)").send();
