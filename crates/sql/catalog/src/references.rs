@@ -446,10 +446,14 @@ pub async fn lock_parent_rows(
         }
     }
     let is_repeatable = transaction.fixed_snapshot().is_some();
-    if !view.require_ahead(&rows).await? && !is_repeatable {
+    let may_have_changed = view.require_ahead(&rows).await? || is_repeatable;
+    if may_have_changed {
+        transaction.lock_all(&rows, LockMode::KeyShare).await?;
+    }
+    transaction.rely_on_locks(&rows);
+    if !may_have_changed {
         return Ok(Vec::new());
     }
-    transaction.lock_all(&rows, LockMode::KeyShare).await?;
     let changed =
         found.into_iter().cloned().zip(rows).filter(|(_, row)| view.newer_version(row).is_some());
     let (keys, rows): (Vec<_>, Vec<_>) = changed.unzip();

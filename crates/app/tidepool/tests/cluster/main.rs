@@ -42,6 +42,7 @@ mod import_proofs;
 mod importing;
 mod interleavings;
 mod isolation;
+mod kept_locks;
 mod last_release;
 mod leftovers;
 mod links;

@@ -56,6 +56,8 @@ pub(super) struct Slot {
     pub is_known_present: bool,
     /// Its lock has been counted as a read of a SERIALIZABLE transaction.
     pub is_read: bool,
+    /// Whether its increment may overlap with those of open transactions. That is fixed when it is made.
+    pub is_deferred: bool,
     /// How many callers rely on the lock.
     pub users: u32,
     /// What the lock was before it was last made stronger, and how many callers relied on that.
@@ -249,6 +251,7 @@ impl Buffer {
             committed: None,
             is_known_present: false,
             is_read: false,
+            is_deferred: false,
             users: 0,
             weaker: None,
             premise: None,

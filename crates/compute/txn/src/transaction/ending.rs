@@ -102,7 +102,9 @@ impl Transaction {
         let reads = snapshot.map(|snapshot| ReadSet { snapshot, ranges });
         let schema = state.attempt.premises.schema.as_ref().map(|(premise, _)| premise.clone());
         let schema = schema.filter(|_| !planted!(sql_definitions_not_checked));
-        let may_pass_on = state.increments != Increments::Locked && !state.has_spilled;
+        let may_pass_on = state.increments != Increments::Locked
+            && !state.has_locked_strictly
+            && !state.has_spilled;
         Ok(Some(Commit {
             writes,
             edits,

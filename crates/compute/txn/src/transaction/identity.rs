@@ -195,18 +195,26 @@ impl View {
     /// Takes the locks of many calls of [`Self::require`] at once. Says whether it may have waited, before which
     /// it takes the snapshot.
     pub async fn require_ahead(&self, rows: &[RowKey]) -> Result<bool> {
+        if self.share_keys_while_free(rows).await? {
+            return Ok(false);
+        }
+        self.snapshot().await?;
+        self.clear_doubts(rows).await?;
+        self.transaction().lock_ahead(rows, LockMode::KeyShare).await.map(|()| true)
+    }
+
+    /// Takes key shares ahead, up to the first that it would have to wait for. Says whether there was none.
+    pub async fn share_keys_while_free(&self, rows: &[RowKey]) -> Result<bool> {
         let transaction = self.transaction();
         let were_free: Vec<bool> =
             rows.iter().map(|row| !transaction.has_touched_key(row)).collect();
         transaction.lock_free(rows, LockMode::KeyShare).await?;
         let Some(busy) = rows.iter().position(|row| transaction.lock_held(row).is_none()) else {
-            return Ok(false);
+            return Ok(true);
         };
         // It must not hold a later lock while it waits for an earlier one.
         let later = rows.iter().zip(were_free).skip(busy).filter(|(_, was_free)| *was_free);
         transaction.unlock_all_unused(&Vec::from_iter(later.map(|(row, _)| row.clone()))).await?;
-        self.snapshot().await?;
-        self.clear_doubts(rows).await?;
-        transaction.lock_ahead(rows, LockMode::KeyShare).await.map(|()| true)
+        Ok(false)
     }
 }

@@ -209,6 +209,16 @@ impl Transaction {
         buffer.slot(buffer.position(row).expect("it is locked")).requested_at = None;
     }
 
+    /// Counts a use of locks that were taken ahead, so that no later statement gives them back.
+    pub fn rely_on_locks(&self, rows: &[RowKey]) {
+        let buffer = &mut self.state().buffer;
+        for row in rows {
+            if let Some(slot) = buffer.position(row).map(|position| buffer.slot(position)) {
+                slot.users += u32::from(slot.mode.is_some());
+            }
+        }
+    }
+
     /// Takes a lock beside a stronger one that it holds, so that [`Self::weaken`] can go back to it.
     pub async fn lock_beneath(&self, row: &RowKey, mode: LockMode) -> Result<()> {
         let lock = Request::Lock { rows: vec![row.clone()], mode, wait: WaitPolicy::Wait };
@@ -235,18 +245,24 @@ impl Transaction {
 
     /// Gives back a lock that turned out not to be needed, because the row is absent or does not
     /// match. Does nothing if the row was written. If it was locked for another reason too, it keeps
-    /// the lock that it had for that.
+    /// the lock that it had for that. Only who has got the lock from a call for this one key may give it back so.
     pub async fn unlock_unused(&self, row: &RowKey) -> Result<()> {
+        {
+            let buffer = &mut self.usable_state()?.buffer;
+            if let Some(slot) = buffer.position(row).map(|position| buffer.slot(position)) {
+                slot.users = slot.users.saturating_sub(1);
+            }
+        }
         self.unlock_all_unused(std::slice::from_ref(row)).await
     }
 
+    /// Gives back locks that were taken ahead, or only tried for. Those count as no use, so it ends no one's.
     pub async fn unlock_all_unused(&self, rows: &[RowKey]) -> Result<()> {
         let (mut unused, mut weakened) = (Vec::new(), Vec::new());
         for row in rows {
             let mut state = self.usable_state()?;
             let Some(position) = state.buffer.position(row) else { continue };
             let slot = state.buffer.slot(position);
-            slot.users = slot.users.saturating_sub(1);
             if slot.users == 0 && slot.newest().is_none() && slot.mode.is_some() {
                 state.buffer.forget_lock(position);
                 unused.push(row.clone());
@@ -368,9 +384,14 @@ impl Transaction {
                 return Ok(false);
             }
             let position = state.buffer.touch(row)?;
+            let is_deferred = state.defers_increments_in(row.tree);
             let slot = state.buffer.slot(position);
             if slot.newest().is_some() || slot.mode > Some(LockMode::KeyShare) {
                 return Ok(false);
+            }
+            slot.is_deferred = is_deferred;
+            if is_deferred && !state.trees_with_deferred.contains(&row.tree) {
+                state.trees_with_deferred.push(row.tree);
             }
             if state.attempt.is_speculating && !state.attempt.would_count_twice(row) {
                 let change = Change::Edit(increment.edits.clone());
@@ -654,7 +675,7 @@ impl State {
         self.attempt.is_speculating && self.isolation == Isolation::ReadCommitted
     }
 
-    pub(super) fn defers_increments_in(&self, tree: TreeId) -> bool {
+    fn defers_increments_in(&self, tree: TreeId) -> bool {
         self.increments == Increments::Deferred || self.deferred_trees.contains(&tree)
     }
 
@@ -720,7 +741,7 @@ impl State {
         let is_ahead = is_successor && has_locks && self.leave_behind_with(&put_off);
         let need_of = |&position: &usize| {
             let slot = &self.buffer.slots()[position];
-            let is_exclusive = !self.defers_increments_in(slot.row.tree);
+            let is_exclusive = !slot.is_deferred;
             let premise = match &slot.premise {
                 Some(Premise::Present) => {
                     return (slot.row.clone(), LockMode::KeyShare, Premise::Present);

@@ -106,6 +106,10 @@ struct State {
     increments: Increments,
     /// The trees whose increments are deferred whatever that says, since their tables are declared so.
     deferred_trees: smallvec::SmallVec<[TreeId; 2]>,
+    /// Those in which it has made a deferred increment, whatever the setting is by now.
+    trees_with_deferred: smallvec::SmallVec<[TreeId; 2]>,
+    /// It has rows from a time when the setting was [`Increments::Locked`].
+    has_locked_strictly: bool,
     attempt: Attempt,
     buffer: Buffer,
     savepoints: Savepoints,
@@ -206,7 +210,10 @@ impl Transaction {
     }
 
     pub fn set_increments(&self, increments: Increments) {
-        self.state().increments = increments;
+        let state = &mut *self.state();
+        state.has_locked_strictly |=
+            state.increments == Increments::Locked && !state.buffer.slots().is_empty();
+        state.increments = increments;
     }
 
     /// The error that ended the transaction's use for good, if one has.

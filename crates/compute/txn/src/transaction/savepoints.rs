@@ -148,6 +148,8 @@ impl Transaction {
                 table_locks: _,
                 has_reserved: _,
                 deferred_trees: _,
+                trees_with_deferred: _,
+                has_locked_strictly: _,
                 has_taken: _,
                 has_spilled: _,
                 courtesy: _,

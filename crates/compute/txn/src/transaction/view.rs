@@ -467,6 +467,7 @@ impl View {
         }
         // A statement passes over a row that has been written since it began, and so leaves its lock be.
         if let Some(rewritten) = self.rewritten(row) {
+            self.transaction.rely_on_locks(std::slice::from_ref(row));
             return self.transaction.usable_state().map(|_| Some(rewritten));
         }
         if mode.writes() {
@@ -567,7 +568,7 @@ impl View {
         if self.has_snapshot() {
             return Ok(());
         }
-        let is_deferred = |tree| self.transaction.state().defers_increments_in(tree);
+        let is_deferred = |tree| self.transaction.state().trees_with_deferred.contains(&tree);
         for &tree in trees.iter().filter(|&&it| is_deferred(it) && self.transaction.has_touched(it))
         {
             self.transaction.observe(Source::Rows).await?;

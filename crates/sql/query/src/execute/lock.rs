@@ -50,6 +50,8 @@ pub struct LockRows<'p> {
     batch_rows: usize,
     /// For each target and saved row of a batch, what [`Departure::rule_out`] has said.
     ruled_out: Vec<Vec<[bool; 2]>>,
+    /// The commits that FOR KEY SHARE has waited for.
+    awaited_commits: Vec<tidepool_base::Timestamp>,
     /// Under SKIP LOCKED, which of the saved rows are worth trying. All, if this is empty.
     free: Vec<bool>,
     misses: usize,
@@ -95,6 +97,7 @@ impl<'p> LockRows<'p> {
             newest: Vec::new(),
             batch_rows: 1,
             ruled_out: Vec::new(),
+            awaited_commits: Vec::new(),
             free: Vec::new(),
             misses: 0,
             may_peek: false,
@@ -151,7 +154,6 @@ impl<'p> LockRows<'p> {
             self.stage = Stage::Gathering;
             return Ok(());
         } else if std::mem::replace(&mut self.stage, Stage::Locking) == Stage::Gathered {
-            self.listed.extend(take_joined(self.lock, run));
             Box::pin(self.lock_batch(run, host)).await?;
         }
         while self.position < self.saved.len() {
@@ -187,7 +189,11 @@ impl<'p> LockRows<'p> {
             self.batch_rows = MAX_LATER_BATCH_ROWS;
             for (target, keys) in self.lock.targets.iter().zip(keys) {
                 run.view().clear_doubts(keys).await?;
-                transaction.lock_ahead(keys, target.mode).await?;
+                match target.mode {
+                    // It must know of each row whether it has waited for it.
+                    LockMode::KeyShare => _ = run.view().share_keys_while_free(keys).await?,
+                    mode => transaction.lock_ahead(keys, mode).await?,
+                }
                 // It keeps fewer if the rows are wide.
                 let kept = keys.iter().take_while(|at| transaction.lock_held(at).is_some()).count();
                 let fit = if kept < keys.len() { kept } else { 4 * kept };
@@ -214,13 +220,29 @@ impl<'p> LockRows<'p> {
         Ok(())
     }
 
+    /// A key share waits only for FOR UPDATE or more, and what is written under that counts as a change of key.
+    async fn share_key(&mut self, at: &RowKey, view: &View) -> Result<Option<Locked>> {
+        let mut locked = view.lock(at, LockMode::KeyShare, WaitPolicy::Skip).await?;
+        if locked.is_none() {
+            locked = view.lock(at, LockMode::KeyShare, WaitPolicy::Wait).await?;
+            self.awaited_commits.extend(view.newer_version(at).map(|it| it.changed));
+        }
+        Ok(locked)
+    }
+
     /// Locks the rows whose keys are in the slots. Returns whether they still count.
-    async fn lock_current(&self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
+    async fn lock_current(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         // The key of each row that has changed.
         let mut changed = Vec::new();
         for (number, target) in self.lock.targets.iter().enumerate() {
             let at = current_key(&target.of, run)?;
-            let Some(mut locked) = lock_row(target, &at, run).await? else { return Ok(false) };
+            let locked = match (target.mode, target.wait) {
+                (LockMode::KeyShare, WaitPolicy::Wait) => {
+                    Box::pin(self.share_key(&at, run.view())).await?
+                }
+                _ => lock_row(target, &at, run).await?,
+            };
+            let Some(mut locked) = locked else { return Ok(false) };
             if locked.changed {
                 // A row that has moved away can't match a condition on its whole key.
                 let is_gone = locked.row.is_none()
@@ -236,7 +258,16 @@ impl<'p> LockRows<'p> {
                     Box::pin(host.transaction().unlock_unused(&at)).await?;
                 }
             }
-            if target.mode == LockMode::KeyShare {
+            if !self.awaited_commits.is_empty()
+                && run
+                    .view()
+                    .newer_version(&at)
+                    .is_some_and(|it| self.awaited_commits.contains(&it.changed))
+            {
+                if host.transaction().fixed_snapshot().is_some() {
+                    return Err(EngineError::ConcurrentUpdate.into());
+                }
+            } else if target.mode == LockMode::KeyShare {
                 Box::pin(keep_to_snapshot(&mut locked, &at, run.holder(&target.of), run.view()))
                     .await?;
             }
@@ -296,6 +327,7 @@ impl<'p> Operator<'p> for LockRows<'p> {
         }
         if self.stage == Stage::Gathering {
             self.gather(run, host)?;
+            self.listed.extend(take_joined(self.lock, run));
             if self.saved.len() == 0 && self.listed.is_empty() {
                 return Ok(false);
             }
@@ -313,6 +345,7 @@ impl<'p> Operator<'p> for LockRows<'p> {
         self.keys.iter_mut().for_each(recycle);
         self.newest.clear();
         self.ruled_out.clear();
+        self.awaited_commits.clear();
         true
     }
 

@@ -34,7 +34,7 @@ async fn lock_if_unchanged(at: &RowKey, mode: LockMode, run: &Run<'_>) -> Result
     if transaction.lock_held(at).is_some() && run.view().newer_version(at).is_none() {
         return Ok(true);
     }
-    transaction.unlock_unused(at).await?;
+    transaction.unlock_all_unused(std::slice::from_ref(at)).await?;
     Ok(false)
 }
 

@@ -71,9 +71,9 @@ impl<'p> QueueScan<'p> {
                 self.misses = 0;
             } else {
                 self.misses += 1;
-                for unused in [RowKey { tree, key: key.into() }, at] {
-                    host.transaction().unlock_unused(&unused).await?;
-                }
+                host.transaction()
+                    .unlock_all_unused(&[RowKey { tree, key: key.into() }, at])
+                    .await?;
             }
         }
         Ok(())
@@ -119,13 +119,15 @@ impl<'p> QueueScan<'p> {
             run.view().transaction().latest_view().get_alone(at).await?;
             locked = run.view().lock(at, self.mode, WaitPolicy::Skip).await?;
         }
+        let Some(locked) = locked else { return Ok(None) };
         // If the statement has taken a snapshot since it began, the row must be in it.
-        match locked.and_then(|locked| locked.row) {
-            Some(_) if run.view().has_snapshot() && !run.view().sees_committed(at).await? => {
-                Ok(None)
-            }
-            row => Ok(row),
+        if locked.row.is_none()
+            || run.view().has_snapshot() && !run.view().sees_committed(at).await?
+        {
+            run.view().transaction().unlock_unused(at).await?;
+            return Ok(None);
         }
+        Ok(locked.row)
     }
 }
 

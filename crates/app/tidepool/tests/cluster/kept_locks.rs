@@ -1,0 +1,57 @@
+//! What a statement has locked stays locked, whatever its transaction does later.
+
+use tidepool_testbed::{PASSWORD, RawClient, rows, sqlstate};
+
+use crate::start;
+
+#[test]
+fn a_taker_that_skips_a_row_keeps_its_foreign_keys_lock_on_it() {
+    let cluster = start("--nodes 2 --threads 1");
+    let mut other = cluster.connect(0);
+    let mut taker = RawClient::log_in(cluster.port(1), "tidepool", PASSWORD).unwrap();
+    let schema = "DROP TABLE IF EXISTS dependencies, jobs;
+        CREATE TABLE jobs (id int PRIMARY KEY, priority int, note text); CREATE INDEX ON jobs (priority);
+        INSERT INTO jobs SELECT n, n FROM generate_series(1, 1000) n; CREATE TABLE dependencies (job int REFERENCES jobs)";
+    // Now and then it takes a snapshot, and goes the ordinary way.
+    for _ in 0..4 {
+        other.batch_execute(schema).unwrap();
+        other.batch_execute("ANALYZE jobs").unwrap();
+        other.batch_execute("BEGIN; UPDATE jobs SET note = 'held' WHERE id = 5").unwrap();
+        taker.query("BEGIN").lines();
+        taker.parse("", "SELECT id FROM jobs ORDER BY priority LIMIT 5 FOR UPDATE SKIP LOCKED");
+        assert_eq!(taker.bind("jobs", "", &[]).execute("jobs", 1).sync().lines()[0], "(1)");
+        assert_eq!(taker.query("INSERT INTO dependencies VALUES (5)").lines(), ["INSERT 0 1"]);
+        assert_eq!(taker.execute("jobs", 0).sync().lines()[3], "(6)");
+        assert_eq!(
+            sqlstate(&mut other, "SELECT FROM jobs WHERE id = 5 FOR UPDATE NOWAIT"),
+            "55P03"
+        );
+        other.batch_execute("ROLLBACK").unwrap();
+        taker.query("COMMIT").lines();
+    }
+}
+
+#[test]
+fn an_increment_keeps_the_setting_that_it_was_made_under() {
+    let cluster = start("--nodes 2 --threads 1");
+    let (mut first, mut second) = (cluster.connect(0), cluster.connect(1));
+    let schema = "CREATE TABLE customers (id int PRIMARY KEY, version bigint); INSERT INTO customers VALUES (1, 0);
+        CREATE TABLE fees (id int PRIMARY KEY, total bigint); INSERT INTO fees VALUES (1, 0);
+        CREATE TABLE tariff (id int PRIMARY KEY, fee int); INSERT INTO tariff VALUES (1, 2);
+        CREATE FUNCTION book_fee() RETURNS void LANGUAGE plpgsql SET tidepool.increments = deferred AS
+            'DECLARE due int; BEGIN UPDATE fees SET total = total + 2 WHERE id = 1; SELECT fee INTO due FROM tariff WHERE id = 1; END';
+        CREATE FUNCTION withdraw() RETURNS void LANGUAGE plpgsql AS
+            'BEGIN UPDATE customers SET version = version + 1 WHERE id = 1; PERFORM book_fee(); END'";
+    first.batch_execute(schema).unwrap();
+    first.batch_execute("SELECT withdraw()").unwrap();
+    first.batch_execute("BEGIN; SELECT withdraw()").unwrap();
+    second.batch_execute("BEGIN; UPDATE fees SET total = total + 1 WHERE id = 1; COMMIT").unwrap();
+    second.batch_execute("BEGIN; SET LOCAL lock_timeout = 200").unwrap();
+    let increment = "UPDATE customers SET version = version + 1 WHERE id = 1";
+    for attempt in ["SELECT withdraw()", increment] {
+        assert_eq!(sqlstate(&mut second, attempt), "55P03", "{attempt}");
+        second.batch_execute("ROLLBACK; BEGIN; SET LOCAL lock_timeout = 200").unwrap();
+    }
+    first.batch_execute("COMMIT").unwrap();
+    assert_eq!(rows(&mut first, "SELECT version + total FROM customers, fees"), ["7"]);
+}
