@@ -382,6 +382,14 @@ impl CatalogSession {
             transaction.rollback();
             self.rollback();
         })?;
+        self.make_deferred_checks(transaction).await?;
+        self.forget_snapshots();
+        Ok(())
+    }
+
+    /// For a transaction that is about to commit. If this fails, it has ended as by a commit that fails.
+    #[inline]
+    pub async fn make_deferred_checks(&self, transaction: &Transaction) -> Result<()> {
         let deferred: Vec<_> = self.deferrals.take().unchecked().cloned().collect();
         if !deferred.is_empty() {
             let context = Context::default();
@@ -394,7 +402,6 @@ impl CatalogSession {
                 },
             )?;
         }
-        self.forget_snapshots();
         Ok(())
     }
 

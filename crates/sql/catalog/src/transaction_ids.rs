@@ -101,6 +101,8 @@ impl CatalogSession {
                 }
                 return Ok(id);
             }
+            // A sweep must be able to delete the mark.
+            transaction.unlock(&mark_key(id)).await?;
         }
     }
 

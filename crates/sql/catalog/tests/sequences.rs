@@ -131,3 +131,18 @@ async fn ended_transactions_can_be_listed_while_the_disks_are_full() {
     memory.fill_disks();
     assert_eq!(session.current_snapshot(&begin(&engine)).await.unwrap().oldest, id);
 }
+
+#[tokio::test]
+async fn a_transaction_keeps_no_lock_on_an_id_that_a_sweep_has_taken_from_it() {
+    let engine: Rc<dyn Engine> = MemoryEngine::new();
+    let sweeper = begin(&engine);
+    let taken = connect(&engine).transaction_id(&sweeper).await.unwrap() + 1;
+    let key = [&[9][..], &taken.to_be_bytes()].concat()[..].into();
+    let mark = RowKey { tree: tidepool_catalog::TRANSACTION_NUMBERS, key };
+    assert!(sweeper.insert(&mark, tidepool_base::Row::new()).await.unwrap());
+    sweeper.commit().await.unwrap();
+
+    let late = begin(&engine);
+    assert!(connect(&engine).transaction_id(&late).await.unwrap() > taken);
+    assert_eq!(late.lock_held(&mark), None);
+}

@@ -154,10 +154,17 @@ impl Session {
         {
             bail!(READ_ONLY_SQL_TRANSACTION, "cannot commit writes during recovery");
         }
+        if let Some(transaction) =
+            self.transaction.as_ref().filter(|_| self.catalog.step_count() == 0)
+        {
+            transaction.end_as_reader_unless_written();
+        }
         let joining = match self.notifications.mark() {
             0 => None,
             _ => {
                 self.begin(None).await?;
+                // Those may wait for others, whose notifications must come first.
+                self.catalog.make_deferred_checks(self.transaction()).await?;
                 let Session { notifications, transaction, thread, login, alarm, .. } = self;
                 let transaction = transaction.as_ref().expect("it has just begun");
                 Some(

@@ -55,3 +55,36 @@ fn a_listener_on_an_evicted_node_is_disconnected() {
     let kinds: Vec<u8> = std::iter::from_fn(|| listener.receive()).map(|(kind, _)| kind).collect();
     assert_eq!(kinds, b"E");
 }
+
+#[test]
+fn whoever_has_waited_for_a_row_is_heard_after_its_holder() {
+    const INCREMENT: &str = "UPDATE totals SET n = n + 1 WHERE id = 1";
+    let cluster = start("--nodes 3 --threads 1");
+    let connect = |node| RawClient::log_in(cluster.port(node), "tidepool", PASSWORD).unwrap();
+    let mut listener = connect(0);
+    let schema =
+        "CREATE TABLE totals (id int PRIMARY KEY, n int); INSERT INTO totals VALUES (1, 0);
+        CREATE TABLE entries (id int REFERENCES totals DEFERRABLE INITIALLY DEFERRED); LISTEN paid";
+    listener.query(schema).lines();
+    for (holding, waiting) in [
+        (INCREMENT, INCREMENT),
+        ("SELECT FROM totals FOR UPDATE", "INSERT INTO entries VALUES (1)"),
+    ] {
+        for nodes in 0..9 {
+            let (mut holder, mut waiter) = (connect(nodes / 3), connect(nodes % 3));
+            for _ in 0..10 {
+                holder.query(&format!("BEGIN; {holding}; NOTIFY paid, 'first'")).lines();
+                waiter.query(&format!("BEGIN; {waiting}; NOTIFY paid, 'second'; COMMIT")).send();
+                assert!(waiter.is_silent_for(std::time::Duration::from_millis(15)));
+                assert_eq!(holder.query("COMMIT").lines(), ["COMMIT"]);
+                assert_eq!(waiter.lines().last().unwrap(), "COMMIT");
+                let heard = listener.query("").lines();
+                assert_eq!(
+                    heard,
+                    ["notification paid: first", "notification paid: second"],
+                    "{waiting}"
+                );
+            }
+        }
+    }
+}

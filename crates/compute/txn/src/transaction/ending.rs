@@ -69,6 +69,14 @@ impl Transaction {
         }
     }
 
+    /// Call this after its last statement. If it has only read, it is serializable at its snapshot, whatever notes
+    /// its commit then stores, such as its id or a notification.
+    pub fn end_as_reader_unless_written(&self) {
+        if self.written_bytes() == 0 && !self.has_spilled() {
+            self.state().reads = Default::default();
+        }
+    }
+
     /// `None` if the transaction only read. That is serializable at its snapshot, since every
     /// writer is serializable at its commit.
     fn take_commit(&self) -> Result<Option<Commit>> {

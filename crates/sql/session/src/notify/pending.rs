@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidepool_base::Timestamp;
-use tidepool_catalog::{Errand, MAX_NAME_BYTES};
+use tidepool_catalog::MAX_NAME_BYTES;
 use tidepool_txn::{Interrupt, Source, TableLockMode, Transaction};
 use tidepool_types::{Result, bail};
 
@@ -220,7 +220,8 @@ impl Restore for Notifications {
 /// A timestamp above the commits of all who had the transaction's rows before it.
 async fn place_in_order(transaction: &Transaction) -> Result<Timestamp> {
     transaction.observe(Source::Outside).await?;
-    Ok(Errand::begin(transaction.engine())?.snapshot().await?)
+    // Only its own request waits for whoever has handed it a row.
+    Ok(transaction.latest_view().snapshot().await?)
 }
 
 impl Action {
