@@ -12,7 +12,8 @@ A series of `0f2cabe1` has no fingerprints, and its last commits may have no not
 That is evidence and not proof: commits that only add or delete leave nothing to look for, and an original that has since changed all those rows needs a new place.
 
 **What remains.** A copy of whole volumes, block by block, has the same fingerprints. If it also lacks nothing, no fact on its disks or in the place tells it from the original.
+The same holds for any copy that lacks nothing, until this release has written to the place.
 
-Test: `archives::a_clone_that_lacks_nothing_does_not_take_the_originals_place`.
+Tests: `archives::a_clone_that_lacks_nothing_does_not_take_the_originals_place` and `last_release::its_last_commit_is_not_hidden_by_a_clone_that_has_every_note`.
 
 **Cost.** A cluster whose stores are all moved by copying while no backup runs needs a new place, as the manual had said. A segment has about 200 bytes more.

@@ -354,6 +354,15 @@ fn its_archive_is_not_hidden_by_the_backup_of_a_younger_cluster() {
 }
 
 #[test]
+fn its_last_commit_is_not_hidden_by_a_clone_that_has_every_note() {
+    let written = Written::named("unnoted");
+    let (clone, original) = (written.start("clone"), written.start("first"));
+    let refusal = fail(&mut written.archive(clone.tidepool(&["backup", "--to"])));
+    assert!(refusal.contains("commits that this cluster lacks"), "{refusal}");
+    succeed(&mut written.archive(original.tidepool(&["backup", "--to"])));
+}
+
+#[test]
 fn its_view_of_several_statements_gets_into_no_dump() {
     let written = Written::named("old-views");
     let cluster = crate::backups::restore(&written.0.path().join("archive"), &[]);
