@@ -29,24 +29,19 @@ fn both_outlast_a_cluster_that_is_away_for_over_a_minute() {
     eventually_has(&mut second.connect(0), "TABLE payments", &["1".into()]);
 }
 
-/// A query has no time limit, so only the eviction can end it.
 #[test]
 fn a_request_to_a_silent_node_ends_with_its_eviction() {
     let cluster = start("--nodes 2 --threads 1");
     let (operator, runtime) = (operator_of(&cluster), tokio::runtime::Runtime::new().unwrap());
-    let ask = || {
-        let asking = operator.query("SELECT 'here'".into());
-        let answer = runtime
-            .block_on(async { tokio::time::timeout(Duration::from_secs(120), asking).await });
-        answer.expect("it still waits")
-    };
-    eventually("the members are listed", || ask().is_ok());
+    let members = runtime.block_on(operator.view()).unwrap().members;
+    let silent = members.iter().find(|member| member.name == "node1").unwrap();
     // As when a whole machine falls silent.
     cluster.pause("store2");
     cluster.pause("node1");
-    for _ in 0..4 {
-        eventually("the other node answers", || ask().is_ok());
-    }
+    eventually("a request ends for that reason, and not by a timeout", || {
+        let answer = runtime.block_on(operator.log_holders(silent));
+        answer.is_err_and(|error| error.to_string().contains("has left the cluster"))
+    });
     cluster.resume("store2");
     cluster.resume("node1");
 }
