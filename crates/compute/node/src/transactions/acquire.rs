@@ -261,6 +261,10 @@ impl Acquisition {
         self.done = 0;
     }
 
+    pub fn ends_transaction(&self) -> bool {
+        matches!(&self.purpose, Purpose::Commit(commit) if !commit.is_tentative)
+    }
+
     pub fn refuse(&mut self) {
         self.stop.get_or_insert(Ok(Reply::Refused));
     }

@@ -21,6 +21,8 @@ const SOUNDINGS: u32 = 10;
 /// A request that can't be stopped within this time takes its transaction with it. It is longer than
 /// the eviction of a dead owner takes.
 const STOP_PATIENCE: Duration = Duration::from_secs(2);
+/// A commit that is stopped ends its transaction anyway. It waits only so that its locks are seen to be gone.
+const COMMIT_STOP_PATIENCE: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Watch {
@@ -67,7 +69,11 @@ impl Transaction {
         let has_waited = |limit| asked_at.is_some_and(|asked_at| now - asked_at > limit);
         let is_silent = |limit| asked_at.is_some() && now - self.watch.last_answer > limit;
         let stop = self.watch.stop.filter(|_| asked_at.is_some());
-        if let Some((reason, _)) = stop.filter(|(_, since)| now - *since > STOP_PATIENCE) {
+        let stop_patience = match &self.work {
+            Work::Acquiring(it) if it.ends_transaction() => COMMIT_STOP_PATIENCE,
+            _ => STOP_PATIENCE,
+        };
+        if let Some((reason, _)) = stop.filter(|(_, since)| now - *since > stop_patience) {
             return Some(Due::Failure(reason));
         }
         let is_overdue = match &self.work {

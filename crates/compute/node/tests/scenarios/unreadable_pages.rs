@@ -66,6 +66,21 @@ fn an_interruption_ends_the_wait_for_a_page() {
 }
 
 #[test]
+fn a_cancelled_commit_does_not_wait_long_for_a_page() {
+    let mut cluster = start();
+    let transaction = cluster.begin(1);
+    let write = tidepool_protocol::Write { row: unreadable_row(), ..put(1, 1) };
+    cluster.submit(transaction, commit([put(1, 2), write]));
+    cluster.step();
+    let now = cluster.now;
+    cluster.node(1).cancel(now, transaction);
+    assert_eq!(cluster.answer(transaction), Err(EngineError::Cancelled));
+    assert!(cluster.now - now < Duration::from_secs(1));
+    cluster.rest();
+    assert!(!cluster.has_locks());
+}
+
+#[test]
 fn a_wait_for_a_lock_still_has_no_bound() {
     let mut cluster = start();
     let (holder, waiter) = (holder_of_row_1(&mut cluster), cluster.begin(1));
