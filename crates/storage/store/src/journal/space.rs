@@ -229,7 +229,7 @@ impl Journal {
 
     /// The emptiest segments, as many as can be moved into half of what is left of the reserve.
     fn affordable_victims(&self) -> BTreeSet<FileId> {
-        let is_worthwhile = |segment: &Segment| segment.garbage_bytes() >= segment.length / 16;
+        let is_worthwhile = |segment: &Segment| segment.garbage_bytes() >= segment.length / 32;
         let mut ranked: Vec<(u64, FileId)> = (self.removable())
             .filter(|(_, segment)| is_worthwhile(segment))
             .map(|(file, segment)| (segment.live_bytes, file))
