@@ -11,10 +11,12 @@ use tidepool_base::{Epoch, Incarnation, Moment, StoreId, planted};
 use tidepool_store_client::StoreMap;
 use tidepool_store_client::map::Version;
 
-use crate::lease::Lease;
-use crate::message::{Appeal, Departure, Renewal, Request, Response, encode};
+use crate::lease::{Lease, is_timely};
+use crate::message::{Appeal, Departure, Grant, Renewal, Request, Response, encode};
 use crate::probes::{Probe, Probes};
-use crate::timing::{LONGEST_PROBATION, RENEWAL_INTERVAL, REQUEST_LIFE};
+use crate::timing::{
+    LONGEST_LAPSE, LONGEST_PROBATION, LONGEST_ROUND_TRIP, RENEWAL_INTERVAL, REQUEST_LIFE,
+};
 use crate::{Application, Identity, Observations, State, voters};
 
 /// With no answer to an application for this long, followers are asked to relay.
@@ -41,6 +43,8 @@ pub struct LeaseClient {
     identity: Identity,
     /// For each voter, how many of our regular requests in a row it has not answered.
     unanswered: BTreeMap<StoreId, u32>,
+    /// When each last answered soon enough for a lease.
+    timely_answers: BTreeMap<StoreId, Moment>,
     /// Of the map that names those voters.
     map_version: Version,
     /// The newest that any keeper has sent.
@@ -101,6 +105,7 @@ impl LeaseClient {
         LeaseClient {
             identity,
             unanswered: voters(stores).map(|store| (store, MAX_UNANSWERED + 1)).collect(),
+            timely_answers: BTreeMap::new(),
             map_version: 0,
             state: State::default(),
             phase: Phase::Outside(Outside::default()),
@@ -185,7 +190,14 @@ impl LeaseClient {
         let was_cut_off = self.is_cut_off();
         self.unanswered.entry(from).and_modify(|count| *count = 0);
         let ours = self.state.cluster;
-        match (postcard::from_bytes(frame), &mut self.phase) {
+        let response = postcard::from_bytes(frame);
+        if let Ok(Response::Heard { sent_nanos } | Response::Grant(Grant { sent_nanos, .. })) =
+            response
+            && is_timely(now, sent_nanos)
+        {
+            self.timely_answers.insert(from, now);
+        }
+        match (response, &mut self.phase) {
             (Ok(Response::State(state)), _) => self.handle_state(now, state),
             (Ok(Response::Grant(grant)), Phase::Member(me))
                 if (Some(grant.cluster), grant.incarnation) == (ours, me.incarnation) =>
@@ -298,6 +310,12 @@ impl LeaseClient {
         answering.count() <= self.unanswered.len() / 2
     }
 
+    /// As a member it would get no lease, and hold everyone up until its eviction.
+    fn is_too_far(&self, now: Moment) -> bool {
+        let answers = self.unanswered.keys().filter_map(|voter| self.timely_answers.get(voter));
+        answers.filter(|came| now - **came < LONGEST_LAPSE).count() <= self.unanswered.len() / 2
+    }
+
     /// What keeps a node outside from applying.
     fn obstacle(&self, now: Moment) -> Option<String> {
         let Phase::Outside(outside) = &self.phase else { return None };
@@ -326,6 +344,11 @@ impl LeaseClient {
             "the process to end".to_owned()
         } else if self.is_cut_off() {
             "a majority of the stores to answer".to_owned()
+        } else if self.is_too_far(now) {
+            format!(
+                "a majority of the stores to answer within {} ms",
+                LONGEST_ROUND_TRIP.as_millis()
+            )
         } else if self.reach == Reach::Lost {
             "the stores' logs and pages to answer".to_owned()
         } else if self.state.verifier.is_none() {
@@ -367,7 +390,7 @@ impl LeaseClient {
                 self.phase = Phase::Member(Membership {
                     incarnation,
                     joined: now,
-                    lease: Lease::default(),
+                    lease: Lease::new(now),
                     departure: Departure::Staying,
                     retire: BTreeSet::new(),
                     suspects: BTreeSet::new(),
@@ -412,8 +435,9 @@ impl LeaseClient {
         let (may_apply, is_cut_off) = (self.obstacle(now).is_none(), self.is_cut_off());
         let mut appeal = self.appeal(now);
         let State { cluster, revision, ref view, .. } = self.state;
+        let (sent_nanos, surrendered) = (now.as_nanos(), self.surrendered);
         let mut request =
-            Request { cluster, revision, surrendered: self.surrendered, ..Request::default() };
+            Request { sent_nanos, cluster, revision, surrendered, ..Request::default() };
         match &mut self.phase {
             Phase::Member(_) if is_cut_off => {}
             Phase::Member(me) => {
@@ -421,11 +445,10 @@ impl LeaseClient {
                     && !planted!(renewals_relayed_seldom);
                 request.renewal = Some(Renewal {
                     incarnation: me.incarnation,
-                    sent_nanos: now.as_nanos(),
                     departure: me.departure,
                     retire: me.retire.clone(),
                     suspects: std::mem::take(&mut me.suspects),
-                    reach: self.reach,
+                    reach: self.reach.max(me.lease.reach(now)),
                     spent: me.spent,
                     observations: self.observations.clone(),
                 });

@@ -219,8 +219,8 @@ impl Keeper {
         let is_behind = request.revision < self.state.revision || !is_ours;
         let news = is_behind.then(|| Response::State(self.state.clone()));
         let grant = self.answer_for_lease(now, &request).map(Response::Grant);
-        let heard = (news.is_none() && grant.is_none()).then_some(Response::Heard);
-        let responses = [news, grant, heard].into_iter().flatten();
+        let heard = grant.is_none().then_some(Response::Heard { sent_nanos: request.sent_nanos });
+        let responses = [heard, news, grant].into_iter().flatten();
         self.outputs.extend(responses.map(|it| KeeperOutput::Send(caller, encode(&it))));
         let Some(reign) = self.reign.as_mut().filter(|_| is_heeded) else { return };
         request.surrendered.into_iter().for_each(|member| reign.end(now, member));
@@ -262,8 +262,7 @@ impl Keeper {
             return None;
         }
         request.surrendered.into_iter().for_each(|it| self.grantor.handle_surrender(it));
-        let &Renewal { incarnation, sent_nanos, departure, ref observations, .. } =
-            request.renewal.as_ref()?;
+        let &Renewal { incarnation, departure, ref observations, .. } = request.renewal.as_ref()?;
         self.silences.handle_renewal(now, incarnation, observations.strain);
         if departure == Departure::Finished {
             self.grantor.handle_surrender(incarnation);
@@ -271,7 +270,7 @@ impl Keeper {
         let lease = self.reign.as_ref().and_then(|reign| reign.leases.get(&incarnation));
         match lease.is_some_and(|lease| lease.standing == Standing::Ended) {
             true => None,
-            false => self.grantor.grant(now, incarnation, sent_nanos),
+            false => self.grantor.grant(now, incarnation, request.sent_nanos),
         }
     }
 
@@ -484,7 +483,7 @@ impl Reign {
             } else if !stores_work {
                 lease.lost_until = Some(now + LOSS_STANDING_AFTER_OUTAGE);
             } else if now >= *lease.lost_until.get_or_insert(now + LOSS_STANDING) {
-                tracing::warn!(%incarnation, "evicting a node that is cut off from logs or pages");
+                tracing::warn!(%incarnation, "evicting a node that is cut off from logs, pages or leases");
                 lease.standing = Standing::Condemned;
             }
         }

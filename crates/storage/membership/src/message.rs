@@ -16,6 +16,8 @@ use crate::{Application, Electorate, Identity, Observations, State, Term};
 pub(crate) struct Request {
     /// The leader has not answered lately. A follower may have a way to it that the node lacks.
     pub relay: bool,
+    /// The node's clock, which means nothing to the keeper.
+    pub sent_nanos: u64,
     pub cluster: Option<ClusterId>,
     /// Of the node's copy of the state.
     pub revision: u64,
@@ -40,8 +42,6 @@ pub(crate) struct Appeal {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Renewal {
     pub incarnation: Incarnation,
-    /// The node's clock, which means nothing to the keeper.
-    pub sent_nanos: u64,
     pub departure: Departure,
     pub retire: BTreeSet<Incarnation>,
     pub suspects: BTreeSet<Incarnation>,
@@ -62,8 +62,8 @@ pub(crate) enum Departure {
 pub(crate) enum Response {
     /// From any keeper: what was committed stays true, whoever tells it.
     State(State),
-    /// From any keeper that has no newer state to tell.
-    Heard,
+    /// From any keeper that has no grant to give.
+    Heard { sent_nanos: u64 },
     /// From any keeper whose log has the member. It stands for `Heard` too.
     Grant(Grant),
     /// The voters have agreed to evict the incarnation.

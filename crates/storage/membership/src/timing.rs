@@ -19,6 +19,13 @@ pub fn lease_wait() -> Duration {
 pub const RENEWAL_INTERVAL: Duration = Duration::from_millis(30);
 pub const RENEWAL_GAP: Duration = Duration::from_millis(40);
 
+/// A grant that takes longer leaves too little of its lease for the shards to hear of it, and use it.
+pub const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(230);
+
+/// A member that has had no lease to use for this long has lost the stores. With [`LOSS_STANDING`], it is
+/// evicted no sooner than its transactions have failed anyway.
+pub const LONGEST_LAPSE: Duration = Duration::from_secs(1);
+
 /// A member that has sent no renewal for this long has no say about others.
 pub const RENEWAL_LIFE: Duration = Duration::from_millis(250);
 

@@ -30,7 +30,10 @@ struct Node {
     stores: u16,
     /// Store 1 passes on to store 0 what the node asks it to, and the answers.
     is_cut_from_leader: bool,
-    inbox: Vec<(StoreId, Bytes)>,
+    /// How long answers take to reach it.
+    delay_millis: u64,
+    /// With when each was sent.
+    inbox: Vec<(u64, StoreId, Bytes)>,
 }
 
 struct Cluster {
@@ -96,6 +99,7 @@ impl Cluster {
             deaf: false,
             stores: 3,
             is_cut_from_leader: false,
+            delay_millis: 0,
             inbox: Vec::new(),
         });
     }
@@ -243,7 +247,9 @@ impl Cluster {
             }
         }
         let node = &mut self.nodes[number];
-        for (store, frame) in node.inbox.drain(..) {
+        for (_, store, frame) in
+            node.inbox.extract_if(.., |it| it.0 + node.delay_millis <= self.millis)
+        {
             if !node.deaf && store.0 < node.stores {
                 let is_relayed = node.is_cut_from_leader && store.0 == 0;
                 node.client.handle_frame(now, if is_relayed { StoreId(1) } else { store }, &frame);
@@ -277,9 +283,11 @@ impl Cluster {
         self.keepers[store].handle_tick(now);
         while let Some(output) = self.keepers[store].poll_output() {
             match output {
-                KeeperOutput::Send(node, frame) => {
-                    self.nodes[node.0 as usize].inbox.push((StoreId(store as u16), frame))
-                }
+                KeeperOutput::Send(node, frame) => self.nodes[node.0 as usize].inbox.push((
+                    self.millis,
+                    StoreId(store as u16),
+                    frame,
+                )),
                 KeeperOutput::Consult(StoreId(other), frame) => {
                     if !self.isolated.contains(&store) && !self.isolated.contains(&other.into()) {
                         let keeper = &mut self.keepers[usize::from(other)];
@@ -551,6 +559,37 @@ fn a_node_that_alone_has_lost_the_logs_is_evicted_and_stays_out() {
     assert_eq!((cluster.evictions(), cluster.serving()), (1, 2));
     cluster.nodes[0].client.handle_reach(Reach::Prompt);
     cluster.run_until(1000, |cluster| cluster.serving() == 3);
+}
+
+#[test]
+fn a_node_whose_grants_come_too_late_is_evicted_and_stays_out() {
+    for delay_millis in [240, 300, 2000] {
+        let mut cluster = Cluster::of(3);
+        cluster.nodes[0].delay_millis = delay_millis;
+        cluster.run_until(2500, |cluster| cluster.names() == "node1 node2");
+        cluster.start("far");
+        cluster.nodes[3].delay_millis = delay_millis;
+        cluster.run(30_000);
+        assert_eq!((cluster.evictions(), cluster.serving()), (1, 2));
+        let waiting = cluster.nodes[0].client.waiting_for(cluster.clock(0)).unwrap();
+        assert!(waiting.contains("within 230 ms"), "{waiting}");
+        cluster.nodes[0].delay_millis = 0;
+        cluster.run_until(1000, |cluster| cluster.serving() == 3);
+    }
+}
+
+#[test]
+fn late_grants_evict_no_one_if_they_are_of_use_or_brief_or_late_for_all() {
+    for (nodes, delay_millis, millis) in [(1, 215, 10_000), (1, 300, 1400), (3, 300, 10_000)] {
+        let mut cluster = Cluster::of(3);
+        cluster.nodes[..nodes].iter_mut().for_each(|node| node.delay_millis = delay_millis);
+        cluster.run(millis);
+        for node in 0..nodes {
+            cluster.nodes[node].delay_millis = 0;
+            cluster.run(800);
+        }
+        assert_eq!((cluster.evictions(), cluster.serving()), (0, 3));
+    }
 }
 
 #[test]

@@ -44,6 +44,7 @@ mod interleavings;
 mod isolation;
 mod kept_locks;
 mod last_release;
+mod late_leases;
 mod leftovers;
 mod links;
 mod lists_of_stores;
