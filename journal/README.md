@@ -82,6 +82,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Three terabytes, and tails on a slow network](three-terabytes.md)
 - [A restart that costs what it missed, and a shorter silence](store-restarts.md)
 - [Other groups as witnesses of an old disk](witnesses.md)
+- [Waiting for every witness, and heeding a late one](late-evidence.md)
 - [A store whose disk is full](store-full-disk.md)
 - [Adding stores to a running cluster](store-growth.md)
 - [What 300 GB showed about catching up](three-hundred-gigabytes.md)

@@ -13,6 +13,9 @@
 - A commit waits a second at most for its installs. A split that takes longer could still let SKIP LOCKED
   [pass a free row](bugs/taker-passes-a-row-that-was-put-back.md).
 - If a failed writer's last batch commits after its note was swept, some rolled-back intents stay. That would waste space, and change no answer.
+- `simulator --seed 580 --stack full` once left the control plane without a leader for good. A store that was elected in a joint change of voters appended the list that leaves it out, and
+  stopped leading before anyone else had that. The others needed its vote, and had shorter logs. The simulator's stand-in for Raft steps down too early there, but a crash at that moment may do the same to openraft.
+- The status may count a successor as able to lose a store while it needs both peers, after its former holder has restarted.
 - A store that is upgraded on a full disk has no witness file, so a bad sector would end it at each start.
 - A fatal error's last message may keep a process from exiting, if its standard error has stalled.
 - An operator's command has no time limit on the first lookup of a name that never resolves.
@@ -26,6 +29,8 @@
 
 ## Seen, and judged harmless
 
+- A store that was wiped while it had no seat takes its disk for old at each start, until it has served again, since its count never passes the old one. Beside a second
+  bad disk the two then wait for an operator, though nothing is lost. One of 4,200 storms showed it.
 - `lastval()` answers after only a `setval`, where PostgreSQL fails.
 - A timeout of 1 s came after 2.0 s for a view with an IN list of 120,000 items, and after 2.7 s for a literal array of two million timestamps.
   A CHECK with such a list got 53200 at `--memory-mib 500`.

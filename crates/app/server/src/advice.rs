@@ -15,8 +15,7 @@ pub(crate) fn about(margin: &Margin) -> Option<String> {
     let missing = Vec::from_iter(
         stores.keys().copied().filter(|it| margin.status(*it).is_none()).filter(is_needed),
     );
-    let mut conditions = running().flat_map(|status| status.data.conditions());
-    let is_bereft = conditions.any(|it| matches!(it, Condition::Bereft { .. }));
+    let is_bereft = running().any(|status| status.data.is_bereft());
     let waits_for = |store: StoreId, status: &StoreStatus| {
         status.data.conditions().contains(&&Condition::WaitingFor(store))
             || status.control.as_ref().is_some_and(|it| it.waiting_for.is_some())
@@ -30,8 +29,9 @@ pub(crate) fn about(margin: &Margin) -> Option<String> {
         };
         !voters.contains(&store) && Lane::ALL.into_iter().all(is_covered)
     };
+    let lost = running().find(|it| Lane::ALL.iter().any(|lane| it.data.lane(*lane).has_lost_data));
     match missing[..] {
-        [] if is_bereft => Some(
+        _ if is_bereft => Some(
             "to end the wait, restart those stores on the directories that they last ran with (is \
              a volume not mounted?). Failing that, restore a backup, or run `tidepool accept-loss \
              --commits-may-be-lost`: it assumes that the remaining disks hold every commit, and \
@@ -42,12 +42,21 @@ pub(crate) fn about(margin: &Margin) -> Option<String> {
             "the other two stores hold all that store {dead} acknowledged, so either can restart \
              without it"
         )),
-        [dead] if running().any(|status| waits_for(dead, status)) => Some(format!(
-            "to end the wait, start store {dead}. If its disk is gone, start it on an empty \
-             directory. If it can't be started, run `tidepool accept-loss --without {dead} \
-             --commits-may-be-lost`: that loses nothing if the other two have the directories that \
-             they last ran with, which they can't prove"
-        )),
+        [dead] if running().any(|status| waits_for(dead, status)) => {
+            let risk = match lost.and_then(|status| status.id) {
+                Some(lost) => format!(
+                    "store {lost} has lost data, so that drops any commits that only these two held"
+                ),
+                None => "that loses nothing if all other stores have the directories that they \
+                         last ran with, which they can't prove"
+                    .to_owned(),
+            };
+            Some(format!(
+                "to end the wait, start store {dead}. If its disk is gone, start it on an empty \
+                 directory. If it can't be started, run `tidepool accept-loss --without {dead} \
+                 --commits-may-be-lost`: {risk}"
+            ))
+        }
         _ => None,
     }
 }

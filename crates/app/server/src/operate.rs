@@ -84,7 +84,7 @@ pub async fn drain(options: &ClusterOptions, name: &str) -> Result<bool, ServerE
     }
 }
 
-/// Tells the stores that wait to go on without those in `without`, and even if several have lost
+/// Tells the stores that wait to go on without those in `without`, or if there are none, though several have lost
 /// their disks. **Commits that only the lost copies held are gone, though they were acknowledged.**
 /// Returns the stores that were waiting.
 pub async fn accept_loss(
@@ -102,12 +102,15 @@ pub async fn accept_loss(
         map.store(store).is_none_or(|it| it.votes)
             || map.all_placements().any(|(.., it)| it.role_of(store).is_some())
     };
+    // Accepting bad disks excuses no missing store: those that need one go on waiting for it.
+    let is_for_bad_disks = without.is_empty()
+        && stores.values().any(|it| it.status.as_ref().is_ok_and(|it| it.data.is_bereft()));
     for (id, store) in stores {
         let refuse =
             |why| Err(ServerError::Refused(format!("store {id} at {} {why}", store.address)));
         match (store.status, without.contains(&id)) {
             (Ok(status), false) => remaining.push((store.address, status)),
-            (Err(_), is_given_up) if is_given_up || !is_needed(id) => {}
+            (Err(_), is_given_up) if is_given_up || is_for_bad_disks || !is_needed(id) => {}
             (Ok(_), true) => return refuse("is running, so there is no need to give it up"),
             (Err(_), _) => return refuse("does not answer; start it, or give it up too"),
         }

@@ -165,7 +165,8 @@ impl RemoveStore {
 
 #[derive(Args)]
 pub struct AcceptLoss {
-    /// Stores that will never come back with their data, by their numbers in `tidepool status`
+    /// Stores that will never come back with their data, by their numbers in `tidepool status`.
+    /// If none is named, it accepts the loss of what empty, old or damaged directories held
     #[arg(long, env = "TIDEPOOL_WITHOUT", value_name = "NUMBER,...", value_delimiter = ',')]
     #[arg(value_parser = |text: &str| text.trim().parse::<u16>())]
     without: Vec<u16>,
@@ -190,7 +191,8 @@ impl AcceptLoss {
         match released.len() {
             0 => println!("No store was waiting."),
             count => println!(
-                "{count} stores go on with what they have. Run `tidepool check`, and audit your data."
+                "{count} stores go on with what they have. See that `tidepool status` names no further step, then \
+                 run `tidepool check`, and audit your data."
             ),
         }
         Ok(ExitCode::SUCCESS)

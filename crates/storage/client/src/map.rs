@@ -172,6 +172,14 @@ impl Placement {
         }
     }
 
+    /// The party to the handover that has no seat: the successor, and later the former holder.
+    pub fn unseated(&self) -> Option<StoreId> {
+        self.handover.map(|handover| match handover {
+            Handover::Copying { successor, .. } => successor,
+            Handover::Seated { former, .. } => former.store,
+        })
+    }
+
     pub fn quorum(&self) -> usize {
         self.seats.len() / 2 + 1
     }

@@ -195,7 +195,7 @@ impl ControlPlane {
         if let Some(id) = leap {
             self.0.with_keeper(|keeper| keeper.handle_accepted_loss(id));
         }
-        *self.0.given_up.lock() = Some(without.to_vec());
+        self.0.given_up.lock().get_or_insert_default().extend(without);
     }
 
     /// Before a planned stop: passes on the leadership, so that no election has to time out.

@@ -20,12 +20,25 @@ pub(crate) struct PeerMessage {
     pub sender: StoreId,
     pub map: MapNews,
     pub doubts: Doubts,
+    pub start: Start,
     pub fenced: RangeSet,
     /// The most that the sender has heard of each store, by id.
     pub progress: Vec<Progress>,
     /// Nodes are writing to the sender.
     pub is_busy: bool,
     pub body: Body,
+}
+
+/// What is known of the disk that the sender's process started on.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Start {
+    /// No other process of the store has this number.
+    pub process: u64,
+    pub count: Progress,
+    /// These outlast its catch-up.
+    pub doubts: Doubts,
+    /// Some seat has yet to catch up.
+    pub is_on_trial: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -146,6 +146,13 @@ pub(crate) struct Doubts {
 }
 
 impl Doubts {
+    pub const LOST_DATA: Doubts = Doubts { has_lost_data: true, is_copy: false };
+
+    pub fn add(&mut self, more: Doubts) {
+        self.has_lost_data |= more.has_lost_data;
+        self.is_copy |= more.is_copy;
+    }
+
     pub fn any(self) -> bool {
         self.has_lost_data || self.is_copy
     }

@@ -21,6 +21,8 @@ pub struct LaneStatus {
     pub slice_count: usize,
     /// The dead peers that the others can now boot without, in every slice that it shares with them.
     pub stands_in_for: Vec<StoreId>,
+    /// Its disk is known to be empty, old or damaged, and it has seats to catch up with.
+    pub has_lost_data: bool,
     /// Log entries or pages.
     pub items: u64,
     /// Those of them that failed their checksum and await repair.
@@ -111,6 +113,10 @@ impl Status {
 
     pub fn is_full(&self) -> bool {
         self.logs.is_full() || self.pages.is_full()
+    }
+
+    pub fn is_bereft(&self) -> bool {
+        self.conditions().iter().any(|it| matches!(it, Condition::Bereft { .. }))
     }
 
     pub fn conditions(&self) -> [&Condition; 2] {

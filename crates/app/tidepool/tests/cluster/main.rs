@@ -1,6 +1,7 @@
 //! Tests of the real binary, as clusters of processes. They share one test program, to save
 //! linking.
 
+mod accepting_loss;
 mod applications;
 mod archive_keys;
 mod archive_losses;

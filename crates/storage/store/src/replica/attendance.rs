@@ -12,7 +12,7 @@ use tidepool_store_client::COPIES;
 use tidepool_store_client::map::{FEW_STORES, Version};
 
 use super::Replica;
-use crate::peer::{Body, Report};
+use crate::peer::{Body, Report, Start};
 use crate::planner::{Sighting, Survey};
 
 /// For news, and for a store that is looking for its cluster.
@@ -34,7 +34,10 @@ pub(super) struct Presence {
     /// When it began to be heard without a break, if it has spoken since the journal was opened.
     heard_since: Option<Moment>,
     refuses_calls: bool,
+    /// An operator has said not to wait for it.
+    pub is_given_up: bool,
     /// As of its last message.
+    pub start: Start,
     pub map_version: Option<Version>,
     pub foreign_cluster: Option<ClusterId>,
     pub report: Option<(Moment, Arc<Report>)>,
@@ -51,6 +54,11 @@ impl Attendance {
 
     pub fn has_heard(&self, store: StoreId) -> bool {
         self.get(store).is_some_and(|presence| presence.heard_since.is_some())
+    }
+
+    /// The last heartbeat of each store, and when it came.
+    pub fn reports(&self) -> impl Iterator<Item = &(Moment, Arc<Report>)> {
+        self.stores.values().filter_map(|presence| presence.report.as_ref())
     }
 
     pub fn has_heard_anyone(&self) -> bool {

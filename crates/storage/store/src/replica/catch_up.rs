@@ -24,6 +24,7 @@ use super::inquest::Inquest;
 use super::questions::Questions;
 use super::share::Share;
 use super::succession::Sources;
+use super::waiver::Waiver;
 use super::write_off::boot_after;
 use crate::Condition;
 use crate::contents::{Purpose, Sweep};
@@ -78,8 +79,7 @@ pub(super) struct CatchUp {
     pub questions: Questions,
     pub obstacle: Option<Condition>,
     pub sources: Sources,
-    /// Set by an operator, for this catch-up only: the peers to do without.
-    excused: Option<Vec<StoreId>>,
+    pub waiver: Waiver,
     /// The written-off seat that this catch-up does without.
     pub spared: Option<Seat>,
     /// What the sweep that is under way will earn, if its source stays whole.
@@ -118,29 +118,11 @@ impl CatchUp {
             last_batch,
             rumoured_boot,
             rumoured_sound_boot,
-            excused: self.excused.clone(),
+            waiver: self.waiver.clone(),
             is_suspicious: true,
             inquest: Inquest::at_boot(self.inquest.losses_at_boot),
             ..CatchUp::default()
         }
-    }
-}
-
-impl Replica {
-    /// The operator's override: finish catching up without these peers, and even if a second store
-    /// has lost data too. Writes that only the missing copies held are lost, acknowledged or not.
-    pub fn accept_loss(&mut self, now: Moment, without: &[StoreId]) {
-        self.now = now;
-        self.for_each_share(|share, replica| {
-            let is_booting = share.role == Role::Holder && share.catch_up.stage < Stage::Syncing;
-            if is_booting && replica.is_writable() {
-                let (lane, slice) = (replica.lane, share.slice);
-                tracing::warn!(%lane, slice, ?without, "an operator accepts the loss of data");
-                share.catch_up.excused = Some(without.to_vec());
-                share.boot(replica);
-            }
-        });
-        self.review_doubts();
     }
 }
 
@@ -160,7 +142,7 @@ impl Share {
             self.catch_up.inquest = Inquest::at_boot(None);
         } else {
             let peers = || self.peers().map(|(_, peer)| peer);
-            let sources = || peers().chain(self.predecessor());
+            let sources = || peers().chain(self.further_source());
             let plan = (sources().map(Step::Introduce))
                 .chain([Step::ChooseBoot])
                 .chain(peers().map(Step::Announce))
@@ -178,7 +160,10 @@ impl Share {
         let trouble = match (stage, obstacle, questions.oldest(), plan.front()) {
             (Stage::Serving, ..) => return None,
             _ if self.role != Role::Holder => {
-                return self.awaited_successor().map(Condition::WaitingFor);
+                let successor = self.awaited_successor()?;
+                return Some(Condition::WaitingFor(
+                    replica.awaited_witness(self).unwrap_or(successor),
+                ));
             }
             (_, Some(obstacle), ..) => obstacle.clone(),
             (Stage::Copying, _, Some((from, asked)), _) if replica.now - asked < PATIENCE => {
@@ -195,7 +180,7 @@ impl Share {
             _ => Condition::Starting,
         };
         let is_handover = self.placement.former_in(self.seat).is_some()
-            && !replica.counts.is_disk_on_trial()
+            && !replica.is_on_trial()
             && !replica.doubts.any();
         let goes_well = match trouble {
             Condition::WaitingFor(peer) => {
@@ -259,7 +244,9 @@ impl Share {
     }
 
     fn is_bereft_alone(&self, doubts: Doubts) -> bool {
-        self.placement.seats.len() == 1 && doubts.has_lost_data && self.catch_up.excused.is_none()
+        self.placement.seats.len() == 1
+            && doubts.has_lost_data
+            && !self.catch_up.waiver.accepts_bad_disks
     }
 
     /// Why this store's answers can't bring the share up to date.
@@ -274,8 +261,8 @@ impl Share {
         };
         (shares_a_loss
             && self.catch_up.stage > Stage::Introducing
-            && self.catch_up.excused.is_none())
-        .then_some(Condition::Bereft { with: Some(peer) })
+            && !self.catch_up.waiver.accepts_bad_disks)
+            .then_some(Condition::Bereft { with: Some(peer) })
     }
 
     /// Takes the answer to a step that has just one question.
@@ -287,7 +274,12 @@ impl Share {
     ) {
         let dispensable = self.dispensable_beside(replica, (peer, doubts), &word.standing);
         match self.catch_up.plan.front() {
-            Some(Step::Introduce(_)) => self.catch_up.spared = self.catch_up.spared.or(dispensable),
+            Some(Step::Introduce(_)) => {
+                self.catch_up.spared = self.catch_up.spared.or(dispensable);
+                if !word.serves && self.placement.seat_of(peer).is_some() {
+                    replica.note_companion(peer);
+                }
+            }
             // The third store has returned, and may not have heard of this boot.
             Some(Step::Announce(_)) if self.catch_up.spared.is_some() && dispensable.is_none() => {
                 return self.boot(replica);
@@ -336,7 +328,7 @@ impl Share {
     }
 
     fn can_skip(&self, step: Step) -> bool {
-        let CatchUp { excused, spared, is_inheriting, .. } = &self.catch_up;
+        let CatchUp { waiver, spared, is_inheriting, .. } = &self.catch_up;
         let is_predecessor = |store| self.predecessor() == Some(store);
         match step {
             Step::Sweep(_) if *is_inheriting => planted!(copy_ahead_counts),
@@ -345,7 +337,7 @@ impl Share {
             }
             Step::Sweep(store) if is_predecessor(store) && !self.needs_former() => true,
             Step::Introduce(store) | Step::Announce(store) | Step::Sweep(store) => {
-                excused.as_ref().is_some_and(|all| all.contains(&store))
+                waiver.without.contains(&store)
                     || spared.is_some_and(|seat| self.placement.seats[seat].store == store)
             }
             _ => false,
@@ -362,7 +354,7 @@ impl Share {
         let may_have_forgotten = replica.doubts.has_lost_data || self.is_new_in_seat();
         let purpose = match may_have_forgotten {
             _ if self.is_in_background() => Purpose::Compare,
-            true if self.catch_up.excused.is_some() => Purpose::Compare,
+            true if self.has_waived_a_source() => Purpose::Compare,
             true => Purpose::Recover,
             false => Purpose::Resume,
         };
@@ -388,13 +380,11 @@ impl Share {
     fn choose_boot(&mut self, replica: &mut Replica) -> bool {
         let (seat, floor) = (self.seat, boot_before(self.tenure().generation));
         let latest = self.standing.boots[seat].max(self.catch_up.rumoured_boot);
-        let needs_witnesses = self.catch_up.has_unwell_peer && self.catch_up.excused.is_none();
-        let awaited = replica
-            .awaited_witness()
-            .filter(|_| needs_witnesses && (latest > 0 || replica.was_empty));
+        let is_relied_on = self.catch_up.has_unwell_peer || self.has_waived_a_source();
+        let needs_witnesses = is_relied_on && (latest > 0 || replica.was_empty);
+        let awaited = needs_witnesses.then(|| replica.awaited_witness(self)).flatten();
         self.catch_up.obstacle = awaited.map(Condition::WaitingFor);
-        let is_hearing =
-            latest > 0 && self.catch_up.has_unwell_peer && replica.now < replica.hearing_ends;
+        let is_hearing = latest > 0 && is_relied_on && replica.is_hearing_nodes();
         if awaited.is_some() || is_hearing {
             return false;
         }
@@ -431,7 +421,7 @@ impl Share {
         let catch_up = &mut self.catch_up;
         catch_up.is_suspicious |= catch_up.spared.take().is_some() || catch_up.is_inheriting;
         (catch_up.stage, catch_up.last_batch) = (Stage::Syncing, replica.journal.last_used());
-        (catch_up.excused, catch_up.is_inheriting, catch_up.sources) = Default::default();
+        (catch_up.waiver, catch_up.is_inheriting, catch_up.sources) = Default::default();
         catch_up.last_start = catch_up.last_end;
         // From here on every earlier disk of this store is an old one, and the peers should know.
         for (_, peer) in self.peers() {

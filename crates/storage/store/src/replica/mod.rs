@@ -17,7 +17,9 @@ mod progress;
 mod questions;
 mod share;
 mod succession;
+mod trial;
 mod upkeep;
+mod waiver;
 mod witness;
 mod write_off;
 
@@ -38,10 +40,11 @@ use self::outbox::{Frame, Outbox};
 use self::progress::Counts;
 use self::questions::Pace;
 use self::share::Share;
+use self::trial::Trial;
 use self::upkeep::Upkeep;
 use crate::contents::{self, Contents};
 use crate::journal::{BatchNumber, Journal, Location};
-use crate::peer::{Body, PeerMessage};
+use crate::peer::{Body, PeerMessage, Start};
 use crate::record::{Doubts, Record, Standing};
 use crate::{Condition, Config, Disk, LaneStatus, PageCounts, StoreError, groups};
 
@@ -77,8 +80,7 @@ pub struct Replica {
     /// The batch that has the last change to its [`Standing`].
     standing_batch: BatchNumber,
     counts: Counts,
-    /// Until then it finishes no boot beside a peer that is not whole. See [`Config::hearing`].
-    hearing_ends: Moment,
+    trial: Trial,
     /// It has learned its cluster from another store.
     was_empty: bool,
     attendance: Attendance,
@@ -125,7 +127,7 @@ impl Replica {
             return Err(StoreError::WrongPlace { found: store, expected: me });
         }
         contents.finish_replay();
-        counts.finish_replay(journal.position());
+        counts.finish_replay(journal.position(), config.seed);
         doubts.is_copy |= birth != last_birth;
         let is_damaged = contents.take_amnesia(&mut journal) | journal.has_damage();
 
@@ -143,7 +145,7 @@ impl Replica {
             has_found_damage: false,
             standing_batch: BatchNumber::default(),
             counts,
-            hearing_ends: now + config.hearing,
+            trial: Trial::default(),
             was_empty: false,
             attendance: Attendance::default(),
             pace: Pace::default(),
@@ -155,6 +157,8 @@ impl Replica {
             has_failed: false,
             now,
         };
+        let (process, count) = (replica.next_number(), replica.progress_to_tell(false));
+        replica.trial = Trial::new(Start { process, count, doubts, is_on_trial: true }, now);
         if is_damaged {
             // In the first batch, whose list of segments covers up what is missing.
             replica.note_damage();
@@ -257,6 +261,7 @@ impl Replica {
             serving: self.serving().map(|share| share.slice).collect(),
             slice_count: self.shares.len(),
             stands_in_for: self.stood_in_for(),
+            has_lost_data: self.doubts.has_lost_data && self.holders().next().is_some(),
             items,
             lost_items,
             file_bytes: self.journal.file_bytes(),
@@ -285,7 +290,7 @@ impl Replica {
             Some(trouble) => trouble,
             None if self.journal.is_short() => Condition::ShortOfSpace,
             // Its map may be an old one, which gives it fewer seats than it has.
-            None if self.counts.is_disk_on_trial() => Condition::Starting,
+            None if self.is_on_trial() => Condition::Starting,
             None => Condition::Serving,
         }
     }

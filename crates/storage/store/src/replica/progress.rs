@@ -2,8 +2,8 @@
 //!
 //! A replica counts the batches that it writes while it serves, and puts the count in each of them
 //! and in all that it says. Other stores and nodes keep the highest count that they have heard for each
-//! store, and pass it on. No count is told before it is synced. So a replica that boots, and hears of
-//! a higher one than its disk has, knows that it has lost data.
+//! store, and pass it on. No count is told before it is synced. So a replica that hears of
+//! a higher one than it started with, and did not tell that itself, knows that its disk was old.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,12 +14,15 @@ use tidepool_store_client::protocol::Progress;
 
 use super::Replica;
 use crate::journal::Position;
+use crate::peer::Start;
 use crate::record::Record;
 
 /// What is heard of the peers is saved after this long, and at the start of each segment.
 const SAVE_INTERVAL: Duration = Duration::from_millis(100);
 /// How far a store that serves is thought to be behind another, at most.
 const MOST_LAG: Duration = Duration::from_secs(1);
+/// So many low bits of a run's number are drawn, so that two runs from the same state of a disk differ.
+const RUN_BITS: u32 = 20;
 
 #[derive(Default)]
 pub(super) struct Counts {
@@ -30,8 +33,6 @@ pub(super) struct Counts {
     /// The number that it counts under, once it has served.
     run: u64,
     has_served: bool,
-    /// What its disk had, until every seat has caught up.
-    on_trial: Option<Progress>,
     others: BTreeMap<StoreId, Other>,
     /// Where the journal was when it was opened.
     start: Position,
@@ -59,9 +60,15 @@ impl Counts {
         }
     }
 
-    pub fn finish_replay(&mut self, head: Position) {
-        (self.synced, self.on_trial, self.start) = (self.sealed, Some(self.sealed), head);
-        self.run = self.sealed.boot.saturating_add(1);
+    pub fn finish_replay(&mut self, head: Position, seed: u64) {
+        (self.synced, self.start) = (self.sealed, head);
+        self.run = seed.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - RUN_BITS);
+        self.run_after(self.sealed);
+    }
+
+    fn run_after(&mut self, count: Progress) {
+        let mask = (1 << RUN_BITS) - 1;
+        self.run = self.run.max((count.boot | mask).saturating_add(1) | self.run & mask);
     }
 
     /// Batches are counted from the moment that a seat has caught up. Earlier ones would hide what the disk lacked.
@@ -71,14 +78,6 @@ impl Counts {
 
     pub fn confirm(&mut self) {
         self.synced = self.sealed;
-    }
-
-    pub fn is_disk_on_trial(&self) -> bool {
-        self.on_trial.is_some()
-    }
-
-    pub fn end_trial(&mut self) {
-        self.on_trial = None;
     }
 
     /// For what it keeps as a witness, which waits for half of the usual time.
@@ -129,15 +128,12 @@ impl Replica {
         let counts = &mut self.counts;
         // Or this run could be taken for an earlier one, and its disk for old at every later boot.
         if heard > counts.sealed {
-            counts.run = counts.run.max(heard.boot.saturating_add(1));
+            counts.run_after(heard);
         }
-        let is_forgotten =
-            |had: Progress| heard > counts.sealed || (heard > had && heard.boot == had.boot);
-        if counts.on_trial.is_some_and(is_forgotten)
-            && !self.doubts.has_lost_data
-            && !planted!(old_disk_unnoticed)
-        {
-            self.note_damage();
+        let Start { count: had, doubts, .. } = self.trial.start;
+        let is_forgotten = heard > counts.sealed || (heard > had && heard.boot != counts.run);
+        if is_forgotten && !doubts.has_lost_data && !planted!(old_disk_unnoticed) {
+            self.note_old_disk();
         }
     }
 

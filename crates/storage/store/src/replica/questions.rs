@@ -157,12 +157,17 @@ impl Share {
         let is_a_source = match self.role {
             Role::Holder if self.is_succeeding() => planted!(unsound_successor_is_a_source),
             Role::Holder => self.catch_up.stage >= Stage::Announcing,
-            role => role == Role::Former,
+            Role::Former | Role::Successor => true,
         };
+        // A former holder that has restarted has no boot in which to wait for those who may know better.
+        let is_unheard = self.awaited_successor() == Some(peer)
+            && self.catch_up.stage < Stage::Serving
+            && (replica.is_hearing_nodes() || replica.awaited_witness(self).is_some());
         let answer = match question {
             Question::Introduce => Some(Answer::Noted),
             _ if !is_a_source => None,
             Question::Announce => Some(Answer::Noted),
+            _ if is_unheard => None,
             _ => {
                 let (budget, level) =
                     (replica.config.transfer_bytes, replica.counts.last_level_with(peer));

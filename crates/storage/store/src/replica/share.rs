@@ -72,6 +72,10 @@ impl Replica {
         let Some(mut earlier) = self.replace_map(map) else { return };
         self.save_standing();
         let (count, is_split) = (earlier.len().max(1), earlier.len() != self.shares.len());
+        let has_forgotten_seat = self.holders().any(|share| {
+            let old = earlier.get(share.slice % count).and_then(Option::as_deref);
+            !old.is_some_and(|old| old.leads_to(share))
+        });
         self.for_each_share(|share, replica| {
             match earlier.get_mut(share.slice % count).and_then(Option::as_deref_mut) {
                 Some(old) if !is_split && old.placement == share.placement => {
@@ -81,6 +85,9 @@ impl Replica {
                 None => share.boot(replica),
             }
         });
+        if has_forgotten_seat {
+            self.reopen_trial();
+        }
         self.attendance.has_news = true;
     }
 
@@ -104,7 +111,14 @@ impl Replica {
 
     /// From here on it is as if the replica had booted from a damaged disk.
     pub(super) fn note_damage(&mut self) {
-        self.doubts.has_lost_data = true;
+        self.doubt(Doubts::LOST_DATA);
+    }
+
+    pub(super) fn doubt(&mut self, doubts: Doubts) {
+        self.doubts.add(doubts);
+        if self.is_on_trial() {
+            self.trial.start.doubts.add(doubts);
+        }
         self.save_standing();
         self.for_each_share(|share, replica| {
             share.heed(replica.doubts);
@@ -126,12 +140,12 @@ impl Replica {
             && self.holders().all(|it| it.has_copied_all(self.doubts))
         {
             self.doubts = Doubts::default();
-            self.counts.end_trial();
+            self.trial.start.is_on_trial = false;
             self.save_standing();
             self.for_each_share(Share::advance);
         }
         if is_informed && self.holders().all(|share| share.catch_up.stage >= Stage::Syncing) {
-            self.counts.end_trial();
+            self.trial.start.is_on_trial = false;
         }
     }
 }
@@ -245,7 +259,7 @@ impl Share {
     }
 
     /// Takes back what a disk with these doubts can't vouch for. A former holder will not catch up again.
-    fn heed(&mut self, doubts: Doubts) {
+    pub fn heed(&mut self, doubts: Doubts) {
         if doubts.has_lost_data {
             (self.standing.stands_in_for, self.standing.covers) = (None, None);
         }

@@ -8,7 +8,7 @@
 //!   It sweeps that store alone, and serves under the same number. To everyone else the boot has only moved to
 //!   another machine. The map names the one run of the successor that may do this.
 //! - It **boots** like a store with an empty disk, under a number of its new generation. That makes it the
-//!   slice's one bad disk, so a peer's disk can't be taken on trust. Unless both peers serve, or one is known to
+//!   slice's one bad disk, so a peer's disk can't be taken on trust. Unless both peers are seen to serve, or one is known to
 //!   hold all that the former holder acknowledged, it sweeps the former holder too.
 
 use std::time::Duration;
@@ -54,9 +54,9 @@ impl Succession {
 /// What the peers' answers in the sweeps of one boot have shown of their disks.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Sources {
-    has_unproven_disk: bool,
     has_lost_data: bool,
-    /// By seat: whether every answer has said that it covers the former holder.
+    /// By seat: whether every answer has said that it serves, and that it covers the former holder.
+    serves: [Option<bool>; COPIES],
     covers: [Option<bool>; COPIES],
 }
 
@@ -74,6 +74,14 @@ impl Share {
     pub fn is_new_in_seat(&self) -> bool {
         let generation = self.tenure().generation;
         self.role == Role::Holder && generation > 0 && self.standing.generation != Some(generation)
+    }
+
+    /// Whether this process had the seat of `next` already, or was the one that copied ahead for it.
+    pub fn leads_to(&self, next: &Share) -> bool {
+        let is_heir =
+            |it| matches!(it, Handover::Seated { heir, .. } if self.succession.heir == Some(heir));
+        (self.role == Role::Holder && self.tenure() == next.tenure())
+            || next.placement.handover.is_some_and(is_heir)
     }
 
     /// For a former holder that has restarted. Its disk may be the slice's bad one until this store serves.
@@ -139,10 +147,14 @@ impl Share {
     /// answered, so that its peers can still boot without this seat.
     pub fn expects_to_need_former(&self) -> bool {
         let Succession { serving_peers, is_former_covered, .. } = self.succession;
-        let is_dispensable = |seat| serving_peers[seat] || self.catch_up.spared == Some(seat);
-        !is_former_covered
-            && !self.peers().all(|(seat, _)| is_dispensable(seat))
-            && !planted!(successor_trusts_booting_peers)
+        !self.can_do_without_former(is_former_covered, |seat| serving_peers[seat])
+    }
+
+    /// It takes proof. A peer that has not answered may have the only other copy of something.
+    fn can_do_without_former(&self, is_covered: bool, serves: impl Fn(Seat) -> bool) -> bool {
+        is_covered
+            || self.peers().all(|(seat, _)| serves(seat) || self.catch_up.spared == Some(seat))
+            || planted!(successor_trusts_booting_peers)
     }
 
     /// For each answer in a sweep of a peer.
@@ -150,17 +162,18 @@ impl Share {
         let Some(seat) = self.placement.seat_of(peer) else { return };
         let covers = word.standing.covers == Some(self.tenure().generation);
         let sources = &mut self.catch_up.sources;
-        sources.has_unproven_disk |= !word.serves;
+        sources.serves[seat] = Some(word.serves && sources.serves[seat] != Some(false));
         sources.has_lost_data |= has_lost_data;
         sources.covers[seat] = Some(covers && sources.covers[seat] != Some(false));
     }
 
     /// Once the peers have been swept.
     pub fn needs_former(&self) -> bool {
-        let Sources { has_unproven_disk, covers, .. } = self.catch_up.sources;
-        let is_needed = has_unproven_disk && !covers.contains(&Some(true));
+        let Sources { serves, covers, .. } = self.catch_up.sources;
+        let serves = |seat: Seat| serves[seat].unwrap_or(planted!(excused_boot_skips_former));
+        let is_needed = !self.can_do_without_former(covers.contains(&Some(true)), serves);
         mark!(successor_needs_former_holder, is_needed);
-        is_needed && !planted!(successor_trusts_booting_peers)
+        is_needed
     }
 
     /// Whether the former holder, as it says in `word`, and a peer may have lost the only copies of something.

@@ -9,10 +9,10 @@ use tidepool_store_client::{Config, Heard, Lane, QuorumClient};
 
 use crate::cluster::{A, B, C, Cluster, append, delta, image, node, page};
 
-const D: Party = Party::Store(StoreId(3));
+pub const D: Party = Party::Store(StoreId(3));
 
 /// D has copied ahead, and the control plane rests.
-fn with_a_successor() -> Cluster {
+pub fn with_a_successor() -> Cluster {
     let mut cluster = Cluster::new();
     cluster.save(1, image(0, 1, "old"));
     cluster.add_store(None);
@@ -27,7 +27,7 @@ fn with_a_successor() -> Cluster {
 }
 
 /// Only A and B get these writes, and no other store hears even of their counts.
-fn save_on_a_and_b(cluster: &mut Cluster) {
+pub fn save_on_a_and_b(cluster: &mut Cluster) {
     cluster.part_stores();
     cluster.cut(D, &[A, B, C]);
     cluster.cut(node(1), &[C, D]);
@@ -37,7 +37,7 @@ fn save_on_a_and_b(cluster: &mut Cluster) {
 }
 
 /// Every store that runs has the new map on its disk afterwards, cut off or not.
-fn hand_over(cluster: &mut Cluster) {
+pub fn hand_over(cluster: &mut Cluster) {
     cluster.leader = Some(D);
     cluster.plan();
     cluster.leader = None;
@@ -51,7 +51,7 @@ fn hand_over(cluster: &mut Cluster) {
 }
 
 /// `None` if the stores wait.
-fn try_to_read(cluster: &mut Cluster) -> Option<String> {
+pub fn try_to_read(cluster: &mut Cluster) -> Option<String> {
     cluster.start(2, StorageCommand::ReadPage { page: page(0) });
     let event = cluster.event_within(2, 3000);
     cluster.nodes.clear();
@@ -64,7 +64,7 @@ fn try_to_read(cluster: &mut Cluster) -> Option<String> {
 }
 
 #[track_caller]
-fn expect_all(cluster: &mut Cluster) {
+pub fn expect_all(cluster: &mut Cluster) {
     assert_eq!(try_to_read(cluster).as_deref(), Some("saved"), "{}", cluster.describe());
     assert_eq!(cluster.recover(3, 1), ["saved"]);
 }

@@ -1,5 +1,6 @@
 //! Quorum clients and stores together: in memory, and with real threads, sockets and files.
 
+mod accepting_loss;
 mod catching_up;
 mod cluster;
 mod control_plane;
@@ -12,6 +13,7 @@ mod good_disks;
 mod handovers;
 mod healing;
 mod index;
+mod late_evidence;
 mod logs;
 mod memory_disk;
 mod old_disks;

@@ -7,12 +7,12 @@ use tidepool_store_client::{Config, Heard, QuorumClient};
 
 use crate::cluster::{A, B, C, Cluster, append, node};
 
-const WITNESSES: [Party; 3] =
+pub const WITNESSES: [Party; 3] =
     [Party::Store(StoreId(3)), Party::Store(StoreId(4)), Party::Store(StoreId(5))];
 
 /// C is down while node 2 appends for so many milliseconds. Then all of `stopping` lose power, A's disk is
 /// lost, and B's is put back. None is booted but those two, which can't get far without C.
-fn lose_two_disks(cluster: &mut Cluster, milliseconds: u64, stopping: &[Party]) {
+pub fn lose_two_disks(cluster: &mut Cluster, milliseconds: u64, stopping: &[Party]) {
     cluster.run(1000);
     cluster.crash(C);
     let old = cluster.snapshot(B);
@@ -25,7 +25,7 @@ fn lose_two_disks(cluster: &mut Cluster, milliseconds: u64, stopping: &[Party]) 
     cluster.boot_from(B, old);
 }
 
-fn is_noticed(cluster: &mut Cluster) -> bool {
+pub fn is_noticed(cluster: &mut Cluster) -> bool {
     cluster.run(3000);
     matches!(cluster.status(B).logs.condition, Condition::Bereft { .. })
 }

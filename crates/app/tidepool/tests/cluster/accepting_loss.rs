@@ -1,0 +1,39 @@
+//! `accept-loss` takes one step for a missing store, and another for bad disks.
+
+use tidepool_testbed::{eventually, rows, succeed};
+
+use crate::start;
+
+#[test]
+fn a_missing_store_and_two_empty_disks_are_given_up_apart() {
+    let cluster = start("--stores 6 --nodes 1 --threads 1");
+    let await_advice = |text: &str| {
+        eventually(text, || {
+            let status = cluster.tidepool(&["status"]).output().unwrap().stdout;
+            String::from_utf8(status).unwrap().contains(text)
+        })
+    };
+    rows(&mut cluster.connect(0), "CREATE TABLE t AS SELECT 1 AS n");
+    // A restart gives store 5 every write of its slices.
+    cluster.kill("node0");
+    cluster.kill("store5");
+    cluster.restart("store5");
+    cluster.wait_until_ready("store5");
+    let stores = Vec::from_iter((0..6).map(|number| format!("store{number}")));
+    stores.iter().for_each(|store| cluster.pause(store));
+    cluster.kill_all();
+    stores[3..5].iter().for_each(|store| cluster.wipe(store));
+    stores[1..].iter().for_each(|store| cluster.restart(store));
+
+    await_advice("`tidepool accept-loss --commits-may-be-lost`");
+    eventually("the others answer", || {
+        let arguments = ["accept-loss", "--commits-may-be-lost", "--without", "0"];
+        cluster.tidepool(&arguments).output().unwrap().status.success()
+    });
+    cluster.wait_until_ready("store1");
+    await_advice("acknowledged commits may be missing");
+    succeed(&mut cluster.tidepool(&["accept-loss", "--commits-may-be-lost"]));
+    cluster.restart("node0");
+    cluster.wait_until_ready("node0");
+    assert_eq!(rows(&mut cluster.connect(0), "SELECT n FROM t"), ["1"]);
+}
