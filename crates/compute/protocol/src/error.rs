@@ -67,6 +67,12 @@ impl EngineError {
     /// Only from [`crate::Engine::vouch`]. Nothing has failed yet, and the lease may well come back.
     pub const LEASE_LAPSED: EngineError = EngineError::NotServing("its lease has lapsed");
 
+    /// For the commit of work on the side, such as a block of a sequence or a tree that has no name yet. Whatever has become of
+    /// that, the client's own transaction has not committed, and a retry loses nothing and does nothing twice.
+    pub fn beside_client(self) -> EngineError {
+        if matches!(self, Self::OutcomeUnknown(_)) { Self::Recovery } else { self }
+    }
+
     /// Whether it only says that the attempt has rested on something false.
     pub fn is_wrong_premise(self) -> bool {
         matches!(self, Self::Rerun | Self::Cascade | Self::DefinitionsChanged)

@@ -209,11 +209,14 @@ impl Errand {
 
     /// Starts the commit at once, so that the caller can work while it runs. The future says
     /// whether all claims held.
+    ///
+    /// It is only for work that a client may repeat whether or not it has committed: see [`EngineError::beside_client`].
     pub fn commit(self, writes: Vec<Write>) -> impl Future<Output = Result<bool>> + use<> {
-        self.submit(Commit { writes, ..Commit::default() })
+        let outcome = self.submit(Commit { writes, ..Commit::default() });
+        async move { outcome.await.map_err(EngineError::beside_client) }
     }
 
-    /// The same for a restore or a standby: see [`Commit::is_history`].
+    /// For a restore, a standby or the feed: see [`Commit::is_history`]. An unknown outcome is reported as that.
     pub async fn commit_history(self, writes: Vec<Write>) -> Result<bool> {
         let two_phase = self.pledges_due_after(&writes).await?.map(Into::into);
         self.submit(Commit { writes, is_history: true, two_phase, ..Commit::default() }).await
@@ -241,14 +244,7 @@ impl Errand {
 
     fn submit(self, commit: Commit) -> impl Future<Output = Result<bool>> + use<> {
         self.engine.submit(self.id, Request::Commit(commit));
-        async move {
-            match self.reply().await {
-                Ok(reply) => Ok(reply == Reply::Committed),
-                // Whatever became of the errand, the client's own transaction has not committed.
-                Err(EngineError::OutcomeUnknown(_)) => Err(EngineError::Recovery),
-                Err(error) => Err(error),
-            }
-        }
+        async move { Ok(self.reply().await? == Reply::Committed) }
     }
 }
 

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tidepool_base::{Field, Fields, Key, Row, Timestamp, TreeId};
-use tidepool_txn::{EngineError, RowKey, TableLock, Transaction};
+use tidepool_base::{Field, Fields, Key, Row, Timestamp, TransactionId, TreeId};
+use tidepool_txn::{EngineError, RowKey, TableLock, TableLockMode, Transaction};
 use tidepool_types::{Result, sql_error};
 
 use crate::{Catalog, CatalogSession, Errand, ObjectId, Table, stored};
@@ -17,8 +17,8 @@ use crate::{Catalog, CatalogSession, Errand, ObjectId, Table, stored};
 pub const FEED_LOCK: TableLock = TableLock { space: 40, id: 0 };
 
 const FORMAT: i64 = 1;
-/// Notes stay in memory, so a larger transaction shows only its net changes.
-const MOST_BYTES_WITH_TRANSIENTS: usize = 8 << 20;
+/// Notes stay in memory, so beyond this a transaction shows only its net changes.
+const MOST_TRANSIENT_BYTES: usize = 8 << 20;
 
 /// The first bytes of the keys of [`TreeId::FEED`].
 #[derive(Clone, Copy)]
@@ -142,7 +142,7 @@ pub enum FeedNote {
         prefix: String,
         content: Vec<u8>,
     },
-    /// The transaction has written this row, and then deleted it.
+    /// The transaction has inserted this row, and then deleted it.
     Transient {
         at: RowKey,
         row: Row,
@@ -164,31 +164,89 @@ impl FeedNote {
     }
 }
 
+/// What a connection knows of the feed for one transaction.
+#[derive(Clone, Copy)]
+pub(crate) struct Duty {
+    transaction: TransactionId,
+    scope: Option<Scope>,
+    transient_bytes: usize,
+}
+
 impl CatalogSession {
     /// What the slots that will see this transaction follow of its database.
     pub async fn feed_scope(&self, transaction: &Transaction) -> Result<Option<Scope>> {
+        Ok(self.duty_of(transaction).await?.scope)
+    }
+
+    async fn duty_of(&self, transaction: &Transaction) -> Result<Duty> {
         transaction.enter(FEED_LOCK).await?;
+        if let Some(known) = self.feed_duty.get().filter(|it| it.transaction == transaction.id()) {
+            return Ok(known);
+        }
         let state = FeedState::read(&Errand::begin(&self.cache.engine)?).await?;
-        Ok(state.scopes.get(&self.cache.database).copied())
+        let scope = state.scopes.get(&self.cache.database).copied();
+        let duty = Duty { transaction: transaction.id(), scope, transient_bytes: 0 };
+        self.feed_duty.set(Some(duty));
+        Ok(duty)
     }
 
-    /// If so, the table's new rows must be writes of the transaction itself.
+    /// If so, the table's new rows must be writes of the transaction itself. If not, and the transaction has closed the
+    /// table, no other can change that before it ends.
     pub async fn is_followed(&self, transaction: &Transaction, table: &Table) -> Result<bool> {
-        Ok(table.may_be_published()
-            && self
-                .feed_scope(transaction)
-                .await?
-                .is_some_and(|it| it.has(&self.last_seen(), table)))
+        if !table.may_be_published() {
+            return Ok(false);
+        }
+        let Some(scope) = self.feed_scope(transaction).await? else { return Ok(false) };
+        if scope.has(&*self.current().await?, table) {
+            return Ok(true);
+        }
+        transaction.enter(self.unfollowed_loads()).await?;
+        Ok(scope.has(&*self.current().await?, table))
     }
 
-    /// Comes before a published row is deleted. Applications send events by inserting a row and deleting it at
-    /// once, which would leave nothing in the log.
-    pub async fn note_deletion(&self, transaction: &Transaction, at: &RowKey) -> Result<()> {
-        if transaction.written_bytes() < MOST_BYTES_WITH_TRANSIENTS
-            && let Some(row) = transaction.unspilled_write(at)
-            && self.feed_scope(transaction).await?.is_some()
-        {
+    /// Comes first in a statement that may publish more tables. It waits for the loads that the feed could not show.
+    pub async fn prepare_to_publish(&self, transaction: &Transaction) -> Result<()> {
+        transaction
+            .hold_table_lock(self.unfollowed_loads(), TableLockMode::Exclusive, true)
+            .await?;
+        Ok(())
+    }
+
+    fn unfollowed_loads(&self) -> TableLock {
+        TableLock { id: 1 << 32 | u64::from(self.cache.database.0), ..FEED_LOCK }
+    }
+
+    /// Whether a statement must do without workers for now. To spill for them would cost the feed the order
+    /// of its rows, and they can leave no notes.
+    pub async fn must_write_alone(
+        &self,
+        transaction: &Transaction,
+        may_delete: bool,
+    ) -> Result<bool> {
+        let owes_notes = may_delete && transaction.written_bytes() < MOST_TRANSIENT_BYTES;
+        Ok((owes_notes || !transaction.has_spilled())
+            && self.feed_scope(transaction).await?.is_some())
+    }
+
+    /// Comes before a row is deleted that the transaction has inserted. Applications send events in this way, which would
+    /// leave nothing in the log.
+    pub async fn note_transient(
+        &self,
+        transaction: &Transaction,
+        at: &RowKey,
+        row: Row,
+    ) -> Result<()> {
+        if transaction.is_delegate() {
+            return Ok(());
+        }
+        let mut duty = self.duty_of(transaction).await?;
+        // The first count has those that were rolled back too.
+        let bytes = duty.transient_bytes.min(transaction.written_bytes());
+        if duty.scope.is_some() && bytes < MOST_TRANSIENT_BYTES {
+            let before = transaction.written_bytes();
             FeedNote::Transient { at: at.clone(), row }.write(transaction)?;
+            duty.transient_bytes += transaction.written_bytes() - before;
+            self.feed_duty.set(Some(duty));
         }
         Ok(())
     }

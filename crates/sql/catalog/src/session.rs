@@ -36,6 +36,7 @@ pub struct CatalogSession {
     pub(crate) temporary_quota: Quota,
     /// The transaction's id, once it has been asked for.
     pub(crate) id: Cell<Option<u64>>,
+    pub(crate) feed_duty: Cell<Option<crate::feed::Duty>>,
     /// The table locks of the statements and cursors that are under way.
     pub(crate) in_use: RefCell<Vec<Arc<[TableLock]>>>,
     /// What no statement may enter while its DDL is going through a table. See [`Scanning`].
@@ -155,6 +156,7 @@ impl CatalogSession {
             temporary_quota: Quota::default(),
             id,
             in_use,
+            feed_duty: Cell::default(),
             scanned: RefCell::default(),
         })
     }

@@ -225,7 +225,7 @@ impl HeldSlot {
                 sender: None,
             }))
         };
-        amend(engine, name, make).await.map(|()| held)
+        amend(engine, name, make).await.map(|()| held).map_err(of_bookkeeping)
     }
 
     pub async fn acquire(
@@ -241,7 +241,9 @@ impl HeldSlot {
             let user = Slot::from_row(&row.ok_or_else(|| missing(name))?)?.process_id.unwrap_or(0);
             bail!(OBJECT_IN_USE, "replication slot \"{name}\" is active for PID {user}");
         };
-        held.update(|slot| (slot.process_id, slot.sender) = (Some(process_id), None)).await?;
+        held.update(|slot| (slot.process_id, slot.sender) = (Some(process_id), None))
+            .await
+            .map_err(of_bookkeeping)?;
         Ok(held)
     }
 
@@ -277,7 +279,7 @@ impl HeldSlot {
     }
 
     pub async fn set_limit(&self, bytes: u64) -> Result<()> {
-        self.update(|slot| slot.definition.limit_bytes = bytes).await
+        self.update(|slot| slot.definition.limit_bytes = bytes).await.map_err(of_bookkeeping)
     }
 
     /// It never goes back.
@@ -300,6 +302,11 @@ impl HeldSlot {
         let is_another = |slot: &Slot| Some(slot.id) != self.id.get();
         amend(&self.engine, &self.name, |slot, _, _| Ok(slot.filter(is_another))).await
     }
+}
+
+/// For a commit that neither moves a slot nor makes one that lasts.
+fn of_bookkeeping(error: SqlError) -> SqlError {
+    error.engine.map_or(error, |cause| cause.beside_client().into())
 }
 
 fn missing(name: &str) -> SqlError {

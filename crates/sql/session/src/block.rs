@@ -41,7 +41,7 @@ pub(crate) struct Block {
     pub is_shared: bool,
     /// Its one statement "cannot run inside a transaction block", and so commits as soon as it ends.
     pub must_commit: bool,
-    /// A routine has committed part of the work that the client sent as one transaction.
+    /// A routine, or a function of the change feed, has committed part of the work that the client sent as one transaction.
     pub has_committed_part: bool,
 }
 

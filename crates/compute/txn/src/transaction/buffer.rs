@@ -52,6 +52,8 @@ pub(super) struct Slot {
     pub mode: Option<LockMode>,
     /// What the lock returned. Forgotten once a write hides it for good.
     committed: Option<LockedRow>,
+    /// Whether that was a row.
+    pub had_row: bool,
     /// It was locked without being fetched, on the condition that there is a row.
     pub is_known_present: bool,
     /// Its lock has been counted as a read of a SERIALIZABLE transaction.
@@ -249,6 +251,7 @@ impl Buffer {
             requested_at: None,
             mode: None,
             committed: None,
+            had_row: false,
             is_known_present: false,
             is_read: false,
             is_deferred: false,
@@ -324,6 +327,9 @@ impl Buffer {
     }
 
     pub fn remember(&mut self, position: usize, committed: Option<LockedRow>) {
+        if let Some(locked) = &committed {
+            self.slots[position].had_row = locked.row.is_some();
+        }
         self.edit(position, |slot| slot.committed = committed);
     }
 

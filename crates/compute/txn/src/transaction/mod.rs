@@ -346,9 +346,9 @@ impl Transaction {
             || state.buffer.range(tree, &Default::default()).next().is_some()
     }
 
-    /// The row that it has last put at a key, if that is still in its memory.
-    pub fn unspilled_write(&self, row: &RowKey) -> Option<tidepool_base::Row> {
-        match self.state().buffer.find(row)?.newest()? {
+    /// For a key that it has locked: the row that it has put there, if there was no committed one.
+    pub fn inserted_row(&self, row: &RowKey) -> Option<tidepool_base::Row> {
+        match self.state().buffer.find(row).filter(|slot| !slot.had_row)?.newest()? {
             (_, tidepool_base::Change::Put(written)) => Some(written.clone()),
             _ => None,
         }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use tidepool_base::{Key, Row, TreeId};
 use tidepool_catalog::{
-    Catalog, ForeignKey, InUse, Object, Partition, PartitionBound, Table, Upkeep,
+    Catalog, FEED_LOCK, ForeignKey, InUse, Object, Partition, PartitionBound, Table, Upkeep,
 };
 use tidepool_query::TableLayout;
 use tidepool_txn::{EngineError, Isolation, LockMode, MAX_TRANSACTION_BYTES, RowKey};
@@ -129,6 +129,10 @@ impl Loader {
     /// For a row that has had its defaults from [`Self::layout`].
     pub async fn push_whole(&mut self, ddl: &mut Ddl<'_>, values: &mut [Value]) -> Result<()> {
         ddl.transaction.breathe().await?;
+        if self.rows == 0 {
+            // As in PostgreSQL, a new slot waits for a load, and so does not begin with all of it to send.
+            ddl.transaction.enter(FEED_LOCK).await?;
+        }
         self.layout.validate(ddl.host, values).await?;
         let key = self.table.key_of(values)?.map_or_else(|| ddl.session.new_row_key(), Ok)?;
         let runs = &mut self.runs.0;
@@ -156,14 +160,10 @@ impl Loader {
     }
 
     async fn go_private(&mut self, ddl: &mut Ddl<'_>) -> Result<()> {
-        // The change feed could not tell a private tree's new rows from its old ones.
-        // Nor could a cursor on the table.
         let is_in_use = self.table.materialized.is_none()
             && ddl.session.refuse_if_in_use(self.table.id).is_err();
         if is_in_use || ddl.session.is_followed(&ddl.transaction, &self.table).await? {
-            (self.may_go_private, self.ordinary_bytes) = (false, BYTES_PER_PART);
-            self.checks_parents_last = self.layout.refers_to_itself();
-            return self.write_with_locks(ddl).await;
+            return self.stay_ordinary(ddl).await;
         }
         // A REFRESH has its view in use, and so could not close it again.
         let is_closed = self.table.materialized.is_some()
@@ -189,6 +189,10 @@ impl Loader {
             }
             (self.may_go_private, self.ordinary_bytes) = (false, BYTES_PER_PART);
             return self.write_with_locks(ddl).await;
+        }
+        // It may have been published since the load began.
+        if ddl.session.is_followed(&ddl.transaction, &old).await? {
+            return self.stay_ordinary(ddl).await;
         }
         let mut filler = Filler::new(Table::clone(&old), Activity::Inserting);
         if !can_go_on_filling(ddl, &old) {
@@ -216,6 +220,13 @@ impl Loader {
         }
         self.private = Some(filler);
         Ok(())
+    }
+
+    /// Neither the change feed nor a cursor could tell a private tree's new rows from its old ones.
+    async fn stay_ordinary(&mut self, ddl: &mut Ddl<'_>) -> Result<()> {
+        (self.may_go_private, self.ordinary_bytes) = (false, BYTES_PER_PART);
+        self.checks_parents_last = self.layout.refers_to_itself();
+        self.write_with_locks(ddl).await
     }
 
     /// Whether the entries that were made are still right for the table as it is now.

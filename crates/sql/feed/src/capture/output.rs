@@ -170,9 +170,10 @@ impl Output {
         self.spills.remove(&writer)
     }
 
-    /// It may go once every slot has come this far.
-    pub fn finish_spill(&mut self, spill: Spill) {
-        let finished = Spill { until: Some(self.position), ..spill };
+    /// It may go once every slot has come this far, or at once if no record refers to it.
+    pub fn finish_spill(&mut self, spill: Spill, is_used: bool) {
+        let until = if is_used { self.position } else { Lsn::default() };
+        let finished = Spill { until: Some(until), ..spill };
         self.conclusions.insert(finished.key(), Change::Put(finished.to_row()));
     }
 

@@ -18,6 +18,8 @@ pub(super) enum Role {
     Rows(Arc<Followed>),
     /// A unique index of the followed table that has this tree.
     Unique(TreeId),
+    /// The rows of another table in a database with a slot. Its intents are kept, since it may be followed by their commit.
+    Unfollowed,
     Other,
 }
 
@@ -58,6 +60,11 @@ fn differ_in(columns: &[u16], old: &[u8], new: &[u8]) -> bool {
 /// A tree that is missing has no name in any committed catalog.
 pub(super) type Roles = FxHashMap<TreeId, Role>;
 
+/// Whether only the tree's intents are taken in, and not its ordinary writes or the entries of its indexes.
+pub(super) fn may_come_to_be_followed(roles: &Roles, tree: TreeId) -> bool {
+    matches!(roles.get(&tree), None | Some(Role::Unfollowed))
+}
+
 pub(super) struct Tables {
     catalogs: ReplayedCatalogs,
     scopes: BTreeMap<ObjectId, Scope>,
@@ -80,8 +87,12 @@ impl Tables {
     }
 
     fn add_roles(&self, roles: &mut Roles, catalog: &Arc<Catalog>, table: &Arc<Table>) {
+        let scope = self.scopes.get(&catalog.own_database());
+        if scope.is_some() && table.materialized.is_none() {
+            roles.entry(table.tree).or_insert(Role::Unfollowed);
+        }
         table.trees().for_each(|tree| _ = roles.entry(tree).or_insert(Role::Other));
-        if self.scopes.get(&catalog.own_database()).is_some_and(|scope| scope.has(catalog, table)) {
+        if scope.is_some_and(|scope| scope.has(catalog, table)) {
             let followed = Followed {
                 catalog: catalog.clone(),
                 table: table.clone(),
@@ -107,7 +118,7 @@ impl Tables {
         let before = std::mem::replace(&mut self.roles, own.clone());
         for (&tree, old) in &before {
             match (own.get(&tree), old) {
-                (Some(Role::Other), _) | (None, Role::Unique(_)) => {
+                (Some(Role::Other | Role::Unfollowed), _) | (None, Role::Unique(_)) => {
                     _ = own.insert(tree, old.clone())
                 }
                 _ => {}

@@ -16,7 +16,7 @@ use tidepool_types::{Result, bail};
 use super::images::{Image, Images, intent_of, mark_of};
 use super::order::{Part, arrange};
 use super::output::Output;
-use super::tables::{Followed, Role, Roles, unexplained};
+use super::tables::{Followed, Role, Roles, may_come_to_be_followed, unexplained};
 use super::{Capture, Cluster, LoggedChange};
 use crate::record::{Bytes, Entry, Record, Spilled};
 use crate::segments::Spill;
@@ -95,9 +95,9 @@ impl Capture {
 
 fn first_window<'a>(writes: &'a [LoggedChange], roles: &Roles, most: usize) -> &'a [LoggedChange] {
     let (mut length, mut filled) = (0, FxHashSet::default());
-    // A rewrite's rows are not kept as images. So an intent on one must wait for the next reading.
+    // The rows of a rewrite or of an unfollowed table are not kept as images. So an intent on one must wait for the next reading.
     let mut lies_on_filling = |(_, row, change): &LoggedChange| {
-        if !roles.contains_key(&row.tree) && intent_of(change).is_none() {
+        if may_come_to_be_followed(roles, row.tree) && intent_of(change).is_none() {
             filled.insert(row.tree);
         }
         intent_of(change).is_some() && filled.contains(&row.tree)
@@ -136,7 +136,7 @@ impl<'a> Window<'a> {
         first: usize,
     ) -> Result<()> {
         let notes = notes_in(commit, first)?;
-        let shown = self.without_colliding_transients(commit, &notes);
+        let shown = self.without_colliding_transients(&notes);
         self.join_moves();
 
         let mut records = Vec::with_capacity(self.changes.len());
@@ -155,8 +155,10 @@ impl<'a> Window<'a> {
         records.extend(committed.flat_map(|(spill, undone)| self.spilled(spill, undone, false)));
         self.add_truncations(&mut records, &notes);
 
+        let is_used =
+            outcome.is_some() && records.iter().any(|it| matches!(it, Record::Spilled(..)));
         output.add_transaction(commit[0].0, self.time, records);
-        outcome.into_iter().for_each(|(spill, _)| output.finish_spill(spill));
+        outcome.into_iter().for_each(|(spill, _)| output.finish_spill(spill, is_used));
         notes.iter().for_each(|it| output.delete(self.writes[it.0].1.clone()));
         Ok(())
     }
@@ -194,24 +196,19 @@ impl<'a> Window<'a> {
         Ok(())
     }
 
-    /// A row that came and went is sent only if a subscriber is sure to have room for it. If its key has a net
-    /// change, it may not even have been new.
-    fn without_colliding_transients<'n>(
-        &self,
-        commit: &[LoggedChange],
-        notes: &'n Notes,
-    ) -> Vec<&'n (usize, FeedNote)> {
+    /// A row that came and went is sent only if a subscriber is sure to have room for it. If its key had a
+    /// row before, it may not even have been new.
+    fn without_colliding_transients<'n>(&self, notes: &'n Notes) -> Vec<&'n (usize, FeedNote)> {
         if notes.is_empty() {
             return Vec::new();
         }
-        let changed = FxHashSet::from_iter(self.changes.iter().map(|it| &self.writes[it.from].1));
-        let is_large = commit.iter().any(|it| it.1.tree == TreeId::OUTCOMES);
+        let old = self.changes.iter().filter(|it| it.old.is_some());
+        let taken = FxHashSet::from_iter(old.map(|it| &self.writes[it.from].1));
         let has_only_key = |it: &Arc<Followed>| {
             it.table.exclusions.is_empty() && it.table.indexes.iter().all(|it| !it.unique)
         };
-        let fits = |at: &RowKey| {
-            !is_large && !changed.contains(at) && self.followed(at.tree).is_some_and(has_only_key)
-        };
+        let fits =
+            |at: &RowKey| !taken.contains(at) && self.followed(at.tree).is_some_and(has_only_key);
         notes
             .iter()
             .filter(|it| !matches!(&it.1, FeedNote::Transient { at, .. } if !fits(at)))
@@ -248,10 +245,17 @@ impl<'a> Window<'a> {
         records: &mut Vec<Unwritten<'r>>,
         notes: &[&'r (usize, FeedNote)],
     ) {
+        let transients = notes.iter().filter_map(|(number, note)| match note {
+            FeedNote::Transient { at, .. } => Some((at, *number)),
+            _ => None,
+        });
+        let last_transients = FxHashMap::from_iter(transients);
         let mut notes = notes.iter().peekable();
         let mut push = |(at, part): (usize, Part)| {
             let RowChange { table, ref old, from, to, .. } = self.changes[at];
-            while let Some((_, note)) = notes.next_if(|it| it.0 < from) {
+            // A row that stays comes after those that have had its key.
+            let after = last_transients.get(&self.writes[to].1).map_or(from, |&it| it.max(from));
+            while let Some((_, note)) = notes.next_if(|it| it.0 <= after) {
                 self.add_note(records, note);
             }
             let old = old.as_ref().filter(|_| part != Part::Arrival).map(|it| Bytes(it));
@@ -392,7 +396,13 @@ impl<'a> Window<'a> {
         }
         for ((writer, tree), mut entries) in runs {
             entries.sort_by_key(|entry| entry.key);
-            output.add_run(cluster, writer, tree, !self.roles.contains_key(&tree), &entries)?;
+            output.add_run(
+                cluster,
+                writer,
+                tree,
+                may_come_to_be_followed(self.roles, tree),
+                &entries,
+            )?;
         }
         self.intents.clear();
         Ok(())

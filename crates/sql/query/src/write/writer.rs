@@ -428,8 +428,11 @@ impl TableWriter {
             }
             Box::pin(self.expect_unchanged(host, &at, old)).await?;
         }
-        if self.layout.published.is_some() && departure == Departure::Deleted {
-            Box::pin(host.catalog_session().note_deletion(host.transaction(), &at)).await?;
+        if departure == Departure::Deleted
+            && self.layout.table.may_be_published()
+            && let Some(row) = host.transaction().inserted_row(&at)
+        {
+            Box::pin(host.catalog_session().note_transient(host.transaction(), &at, row)).await?;
         }
         departure.write(host.transaction(), &self.layout.table, &at)?;
         let indexes = &self.layout.table.indexes;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidepool_base::Row;
 use tidepool_catalog::FeedNote;
-use tidepool_feed::{Lsn, Message, Options, Plugin, current_position, stored_position};
+use tidepool_feed::{HeldSlot, Lsn, Message, Options, Plugin, current_position, stored_position};
 use tidepool_query::{Host, HostFunction};
 use tidepool_txn::{Isolation, Transaction};
 use tidepool_types::{RecordType, Result, SqlError, Type, Value, Volatility, bail, sql_error};
@@ -126,7 +126,7 @@ impl Session {
     }
 
     async fn emit_message(
-        &self,
+        &mut self,
         is_transactional: bool,
         prefix: &str,
         content: &[u8],
@@ -150,13 +150,22 @@ impl Session {
         }
         let position = stored_position(self.engine()).await?;
         if !is_transactional {
-            // Whatever has become of it, the client's own transaction has not committed.
-            transaction.commit().await.map_err(|_| tidepool_txn::EngineError::Recovery)?;
+            transaction.commit().await?;
+            self.block.has_committed_part = true;
         }
         Ok(position)
     }
 
-    async fn advance_slot(&self, name: &str, target: Lsn) -> Result<Lsn> {
+    /// No rollback moves the slot back, so from here on no error may say that nothing was done.
+    async fn consume(&mut self, slot: &HeldSlot, position: Lsn) -> Result<()> {
+        if position > slot.read().await?.confirmed {
+            slot.confirm(position, None).await?;
+            self.block.has_committed_part = true;
+        }
+        Ok(())
+    }
+
+    async fn advance_slot(&mut self, name: &str, target: Lsn) -> Result<Lsn> {
         if target == Lsn::default() {
             bail!(INVALID_PARAMETER_VALUE, "invalid target WAL LSN");
         }
@@ -169,13 +178,13 @@ impl Session {
                 "cannot advance replication slot to {target}, minimum is {least}"
             );
         }
-        slot.confirm(target, None).await?;
+        self.consume(&slot, target).await?;
         slot.release().await;
         Ok(target)
     }
 
     /// `pg_logical_slot_get_changes` and its kin.
-    async fn slot_changes(&self, function: &str, arguments: &[Value]) -> Result<Value> {
+    async fn slot_changes(&mut self, function: &str, arguments: &[Value]) -> Result<Value> {
         let ([name, until, most], rest) = arguments.split_first_chunk().expect("it is declared so");
         let (pairs, []) = rest.as_chunks() else {
             bail!(FEATURE_NOT_SUPPORTED, "array must have even number of elements");
@@ -231,7 +240,7 @@ impl Session {
             }
         }
         if function.contains("_get_") {
-            slot.confirm(reader.position(), None).await?;
+            self.consume(&slot, reader.position()).await?;
         }
         slot.release().await;
         Ok(Value::array(rows))

@@ -2,6 +2,7 @@
 
 mod clients;
 mod faults;
+mod losses;
 mod messages;
 mod slots;
 mod subscriber;

@@ -98,6 +98,11 @@ impl Transaction {
         self.state().has_spilled
     }
 
+    /// Whether it works for another, and so commits nothing that does not spill.
+    pub fn is_delegate(&self) -> bool {
+        self.state().spill.as_ref().is_some_and(|spill| spill.delegate.is_some())
+    }
+
     #[inline]
     pub(super) fn is_spill_due(&self) -> bool {
         let state = self.state();
