@@ -56,9 +56,9 @@ fn a_write_whose_page_never_comes_is_not_said_to_be_done() {
     rows(&mut cluster.connect(0), fill);
     eventually("its pages are saved", || cluster.metric("tidepool_untrimmed_log_bytes") == 0.0);
     let (relays, _running) = behind_relays(&cluster, "node0");
-    let client = &mut cluster.connect(0);
-    rows(client, "SELECT FROM accounts WHERE id = 1");
-    rows(client, "BEGIN");
+    let mut client = RawClient::log_in(cluster.port(0), "tidepool", PASSWORD).unwrap();
+    client.query("SELECT FROM accounts WHERE id = 1").lines();
+    client.query("BEGIN").lines();
     relays.iter().for_each(Relay::cut_pages);
-    assert_eq!(sqlstate(client, "INSERT INTO accounts VALUES (10000, 0)"), "57P03");
+    assert_eq!(client.query("INSERT INTO accounts VALUES (10000, 0)").lines(), ["FATAL 57P03"]);
 }
