@@ -16,5 +16,7 @@ the statement before, and [PgBouncer](bugs/failed-reset-is-handed-on.md) ignored
 ends the connection with it. A drain waits 0.25 s for a request, so that busy clients get the definite 57P03. Nothing depends on that time: after it, 08007 goes to every
 connection that could misread 57P03. We chose 08007 over 08006 since the manual already tells every program what to do about it.
 
+**A wrong guess.** At first any tidying that timed out ended its connection. The simulator's clients met that with no fault (SQL seeds 20 and 30). Only DISCARD and RESET need it, since only they protect a pool's next client.
+
 **What it can't see.** Tidying is known by its statements. A driver that follows a commit with a query of its own, within one call, still gets that query's 57P03.
 So does a silent connection that has no named statement and has never tidied up before.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tidepool_query::NodeEnum;
 use tidepool_query::ast::{TransactionStmtKind, VariableSetKind};
 use tidepool_txn::EngineError;
-use tidepool_types::{Result, SqlError};
+use tidepool_types::{Result, SqlError, SqlState};
 
 use crate::block::in_doubt;
 use crate::statement::Parsed;
@@ -42,6 +42,8 @@ enum Purpose {
     Decision,
     /// Gives up some of the connection's own state, between transactions.
     Tidying,
+    /// Tidying that keeps a role, a setting or a table from a pool's next client.
+    Reset,
 }
 
 impl Purpose {
@@ -58,11 +60,10 @@ impl Purpose {
             Some(NodeEnum::VariableSetStmt(it))
                 if matches!(it.kind(), VarReset | VarResetAll | VarSetDefault) =>
             {
-                Purpose::Tidying
+                Purpose::Reset
             }
-            Some(ClosePortalStmt(_) | DeallocateStmt(_) | DiscardStmt(_) | UnlistenStmt(_)) => {
-                Purpose::Tidying
-            }
+            Some(DiscardStmt(_)) => Purpose::Reset,
+            Some(ClosePortalStmt(_) | DeallocateStmt(_) | UnlistenStmt(_)) => Purpose::Tidying,
             _ if statement.text().trim_ascii().eq_ignore_ascii_case(UNLOCK_ALL) => Purpose::Tidying,
             _ => Purpose::Work,
         }
@@ -92,8 +93,10 @@ impl Session {
             (Purpose::Decision, Status::Idle) => {
                 (request.purpose, request.is_from_manager) = (Some(Purpose::Decision), true);
             }
-            (Purpose::Tidying, Status::Idle) => {
-                request.purpose.get_or_insert(Purpose::Tidying);
+            (purpose @ (Purpose::Tidying | Purpose::Reset), Status::Idle) => {
+                if matches!(request.purpose, None | Some(Purpose::Tidying)) {
+                    request.purpose = Some(purpose);
+                }
                 request.is_from_tidier = true;
             }
             _ => {
@@ -109,8 +112,15 @@ impl Session {
     pub(crate) fn failure_of_request(&self, error: SqlError) -> Failure {
         match self.request.purpose {
             Some(Purpose::Decision) if may_pass(&error) => Failure::Error(undecided(error)),
+            // A cancel or a timeout is the client's own doing, and asks for no retry.
+            Some(Purpose::Tidying)
+                if error.state == SqlState::QUERY_CANCELED
+                    || error.state == SqlState::LOCK_NOT_AVAILABLE =>
+            {
+                Failure::Error(error)
+            }
             // A pool hands the connection to its next client whatever the answer.
-            Some(Purpose::Tidying) if may_pass(&error) => Failure::Fatal(error),
+            Some(Purpose::Tidying | Purpose::Reset) if may_pass(&error) => Failure::Fatal(error),
             _ => Failure::Error(error),
         }
     }
@@ -119,7 +129,9 @@ impl Session {
     pub fn last_word(&self, cause: SqlError) -> SqlError {
         match self.request.purpose {
             Some(Purpose::Decision) => undecided(cause),
-            Some(Purpose::Tidying) => in_doubt("the connection could not be reset", cause),
+            Some(Purpose::Tidying | Purpose::Reset) => {
+                in_doubt("the connection could not be reset", cause)
+            }
             None if self.request.is_from_manager && self.status() == Status::Idle => closed(cause),
             Some(Purpose::Work) | None => cause,
         }
