@@ -128,7 +128,7 @@ impl Domain {
 }
 
 impl crate::Catalog {
-    fn columns_of_row(&self, relation: ObjectId) -> &[crate::Column] {
+    pub fn columns_of_row(&self, relation: ObjectId) -> &[crate::Column] {
         match self.relation(relation) {
             Some(crate::Relation::Table(table)) => &table.columns,
             Some(crate::Relation::View(view)) => &view.columns,

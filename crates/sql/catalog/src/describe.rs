@@ -88,13 +88,14 @@ impl Function {
             }
         })
     }
-
-    pub fn input_list(&self) -> String {
-        self.inputs().map(|input| input.data_type.to_string()).collect::<Vec<_>>().join(",")
-    }
 }
 
 impl Catalog {
+    /// The types of a function's inputs, as DDL would name them under the default path.
+    pub fn input_list(&self, function: &Function) -> String {
+        Describer { catalog: self, path: &SearchPath::default() }.input_list(function)
+    }
+
     /// A type's name, which means the same under any search path.
     pub fn full_type_name(&self, of: &Type) -> String {
         Describer { catalog: self, path: &SearchPath::stored() }.data_type(of)
@@ -214,6 +215,20 @@ impl Describer<'_> {
 
     pub fn function(self, function: &Function) -> String {
         self.name(function.schema, &function.name, self.is_function_visible(function))
+    }
+
+    /// The types by which DDL and `regprocedure` name it.
+    pub fn input_list(self, function: &Function) -> String {
+        let names = function.inputs().map(|input| {
+            let of = &input.data_type;
+            match input.domain.is_some()
+                || ObjectId(of.element().unwrap_or(of).oid()) >= ObjectId::FIRST_UNRESERVED
+            {
+                true => self.declared_type(of, input.domain),
+                false => of.to_string(),
+            }
+        });
+        names.collect::<Vec<_>>().join(",")
     }
 
     pub fn is_type_visible(self, data_type: &Type) -> bool {

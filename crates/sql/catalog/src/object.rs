@@ -558,9 +558,10 @@ impl Function {
         self.parameters.iter_mut().map(|it| &mut it.data_type).chain(result).chain(state)
     }
 
+    /// Whether a call can't tell the two apart. It goes by the base types of domains.
     pub fn has_inputs_of(&self, other: &Function) -> bool {
-        let oid = |parameter: &Parameter| parameter.data_type.oid();
-        self.inputs().map(oid).eq(other.inputs().map(oid))
+        self.inputs().count() == other.inputs().count()
+            && self.inputs().zip(other.inputs()).all(|(own, other)| own.has_base(&other.data_type))
     }
 
     pub fn outputs(&self) -> impl Iterator<Item = &Parameter> {
@@ -593,6 +594,23 @@ pub struct Parameter {
     pub domain: Option<ObjectId>,
     pub mode: ParameterMode,
     pub default: Option<StoredSql>,
+}
+
+impl Parameter {
+    /// Whether they have just these types, each with its domain if it is one.
+    pub fn are_of<'a>(
+        mut parameters: impl Iterator<Item = &'a Parameter>,
+        types: &[(Type, Option<ObjectId>)],
+    ) -> bool {
+        types.iter().all(|(base, domain)| {
+            parameters.next().is_some_and(|it| it.has_base(base) && it.domain == *domain)
+        }) && parameters.next().is_none()
+    }
+
+    /// An oid would not tell, since the arrays of all tables' rows share one.
+    fn has_base(&self, base: &Type) -> bool {
+        self.data_type.same_as(base)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

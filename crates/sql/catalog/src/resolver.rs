@@ -243,11 +243,22 @@ impl Catalog {
         schema: Option<&str>,
         name: &str,
     ) -> Result<Vec<&Arc<Function>>> {
+        self.find_functions_that(path, schema, name, |_| true)
+    }
+
+    /// The same, as if there were only those that fit.
+    pub fn find_functions_that(
+        &self,
+        path: &SearchPath,
+        schema: Option<&str>,
+        name: &str,
+        fits: impl Fn(&Function) -> bool,
+    ) -> Result<Vec<&Arc<Function>>> {
         self.require_schema(path, schema)?;
         let mut found: Vec<&Arc<Function>> = Vec::new();
         for schema in self.schemas_for_call(path, schema) {
             for function in self.functions_in(schema, name) {
-                if !found.iter().any(|earlier| earlier.has_inputs_of(function)) {
+                if fits(function) && !found.iter().any(|earlier| earlier.has_inputs_of(function)) {
                     found.push(function);
                 }
             }

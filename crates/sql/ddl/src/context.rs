@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use tidepool_base::planted;
 use tidepool_catalog::{
-    Catalog, CatalogSession, Excluded, Function, MAX_NAME_BYTES, Object, ObjectId, Place,
-    Privileges, Relation, SearchPath, Table,
+    Catalog, CatalogSession, Excluded, Function, MAX_NAME_BYTES, Object, ObjectId, Parameter,
+    Place, Privileges, Relation, SearchPath, Table,
 };
 use tidepool_query::Acting;
 use tidepool_query::{Environment, Host, NodeEnum, ast};
@@ -504,23 +504,24 @@ impl<'a> Ddl<'a> {
             _ => "function",
         };
         let types = each!(written.objargs, TypeName)
-            .map(|name| Ok(tidepool_query::resolve_declared_type(&environment, name)?.0));
+            .map(|name| tidepool_query::resolve_declared_type(&environment, name));
         let types = types.collect::<Result<Vec<_>>>()?;
         // As in the SQL standard, a list without modes may have the outputs too.
         let has_no_modes = each!(written.objfuncargs, FunctionParameter)
             .all(|it| it.mode() == ast::FunctionParameterMode::FuncParamDefault);
-        let mut found = catalog.find_functions(&self.path, name.schema, name.name)?;
-        found.retain(|function| {
-            let inputs = function.inputs().map(|input| input.data_type.oid());
-            let all = function.parameters.iter().map(|parameter| parameter.data_type.oid());
-            let may_list_all = has_no_modes
-                && (kind == ast::ObjectType::ObjectRoutine
-                    || noun == "procedure" && function.is_procedure);
-            written.args_unspecified
-                || inputs.eq(types.iter().map(Type::oid))
-                || may_list_all && all.eq(types.iter().map(Type::oid))
-        });
-        let types = types.iter().map(Type::to_string).collect::<Vec<_>>().join(", ");
+        let found =
+            catalog.find_functions_that(&self.path, name.schema, name.name, |function| {
+                let may_list_all = has_no_modes
+                    && (kind == ast::ObjectType::ObjectRoutine
+                        || noun == "procedure" && function.is_procedure);
+                written.args_unspecified
+                    || Parameter::are_of(function.inputs(), &types)
+                    || may_list_all && Parameter::are_of(function.parameters.iter(), &types)
+            })?;
+        let written_as = |(base, domain): &(Type, Option<ObjectId>)| {
+            domain.map_or_else(|| base.to_string(), |id| catalog.name_of(id).to_owned())
+        };
+        let types = types.iter().map(written_as).collect::<Vec<_>>().join(", ");
         match found[..] {
             [] if written.args_unspecified => {
                 bail!(UNDEFINED_FUNCTION, "could not find a {noun} named \"{name}\"")

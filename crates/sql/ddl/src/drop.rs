@@ -125,7 +125,7 @@ impl Part {
                 format!("trigger {} on {whole}", it.name)
             }
             (_, Object::Function(function)) => {
-                format!("function {}({})", function.name, function.input_list())
+                format!("function {}({})", function.name, catalog.input_list(function))
             }
             _ => whole,
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidepool_catalog::{
-    Function, Grantable, Language, Object, ObjectId, Parameter, ParameterMode, Returns,
+    Catalog, Function, Grantable, Language, Object, ObjectId, Parameter, ParameterMode, Returns,
 };
 use tidepool_query::meaning::Inputs;
 use tidepool_query::{Expression, NodeEnum, Plan, ast};
@@ -126,7 +126,7 @@ impl Ddl<'_> {
                 let Object::Function(old) = self.close_own(old.id).await? else {
                     unreachable!("an id keeps its kind")
                 };
-                check_replacement(&old, &function)?;
+                check_replacement(&catalog, &old, &function)?;
                 // The calls that definitions keep would no longer find it.
                 let is_variadic =
                     |it: &Function| it.inputs().any(|it| it.mode == ParameterMode::Variadic);
@@ -441,15 +441,15 @@ fn check_parameter(function: &Function, next: &Parameter) -> Result<()> {
     bail!(INVALID_FUNCTION_DEFINITION, "{fault}")
 }
 
-fn check_replacement(old: &Function, new: &Function) -> Result<()> {
+fn check_replacement(catalog: &Catalog, old: &Function, new: &Function) -> Result<()> {
     if (old.is_procedure, old.aggregation.is_some())
         != (new.is_procedure, new.aggregation.is_some())
     {
         bail!(WRONG_OBJECT_TYPE, "cannot change routine kind");
     }
-    let outputs = |function: &Function| {
-        function.outputs().map(|it| (it.name.clone(), it.data_type.oid())).collect::<Vec<_>>()
-    };
+    let outputs: Vec<_> = old.outputs().map(|it| (it.data_type.clone(), it.domain)).collect();
+    let has_same_outputs = Parameter::are_of(new.outputs(), &outputs)
+        && old.outputs().zip(new.outputs()).all(|(old, new)| old.name == new.name);
     let defaults =
         |function: &Function| function.inputs().filter(|input| input.default.is_some()).count();
     let renamed = old
@@ -458,7 +458,7 @@ fn check_replacement(old: &Function, new: &Function) -> Result<()> {
         .find(|(old, new)| !old.name.is_empty() && old.name != new.name);
     let fault = if (&old.returns, old.returns_set, old.result_domain)
         != (&new.returns, new.returns_set, new.result_domain)
-        || (old.returns == Returns::Record && outputs(old) != outputs(new))
+        || (old.returns == Returns::Record && !has_same_outputs)
     {
         "cannot change return type of existing function".to_owned()
     } else if let Some((parameter, _)) = renamed {
@@ -468,6 +468,6 @@ fn check_replacement(old: &Function, new: &Function) -> Result<()> {
     } else {
         return Ok(());
     };
-    let hint = format!("Use DROP FUNCTION {}({}) first.", old.name, old.input_list());
+    let hint = format!("Use DROP FUNCTION {}({}) first.", old.name, catalog.input_list(old));
     Err(sql_error!(INVALID_FUNCTION_DEFINITION, "{fault}").with_hint(hint))
 }

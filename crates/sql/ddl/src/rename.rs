@@ -247,7 +247,7 @@ impl Ddl<'_> {
                     bail!(
                         DUPLICATE_FUNCTION,
                         "function {name}({}) already exists in schema \"{}\"",
-                        function.input_list(),
+                        catalog.input_list(function),
                         catalog.name_of(schema)
                     );
                 }

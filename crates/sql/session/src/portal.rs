@@ -136,7 +136,7 @@ impl Session {
     /// [`Self::enter_prepared`] for a portal that is still to run. Its arguments have been read
     /// already, so it can't follow every change.
     async fn enter_portal(&mut self, portal: &mut Portal) -> Result<()> {
-        let State::Bound(prepared, _) = &mut portal.state else { return Ok(()) };
+        let State::Bound(prepared, arguments) = &mut portal.state else { return Ok(()) };
         let bound = prepared.clone();
         self.show_working(&bound.parsed.source);
         self.accept(&bound.parsed)?;
@@ -149,6 +149,11 @@ impl Session {
                 FEATURE_NOT_SUPPORTED,
                 "the portal's statement has changed its meaning since Bind"
             );
+        }
+        for (argument, of) in arguments.iter().zip(prepared.parameters()) {
+            if of.has_rows_of_relation() {
+                Box::pin(self.check_rows_in(argument, of)).await?;
+            }
         }
         Ok(())
     }

@@ -48,20 +48,18 @@ impl Viewer {
         if let Some(known) = INPUT_FUNCTIONS.iter().find(|known| known.1 == name) {
             return Ok(known.0);
         }
-        let mut found = self.catalog.find_functions(&self.path, schema.as_deref(), &name)?;
-        if let Some(inputs) = inputs {
-            let types = inputs
-                .trim_end()
-                .trim_end_matches(')')
-                .split(',')
-                .map(str::trim)
-                .filter(|it| !it.is_empty());
-            let oids =
-                types.map(|name| Ok(self.type_named(name)?.0.oid())).collect::<Result<Vec<_>>>()?;
-            found.retain(|function| {
-                function.inputs().map(|it| it.data_type.oid()).eq(oids.iter().copied())
-            });
-        }
+        let types = inputs.map(|inputs| {
+            let names = inputs.trim_end().trim_end_matches(')').split(',').map(str::trim);
+            names
+                .filter(|it| !it.is_empty())
+                .map(|it| self.type_named(it))
+                .collect::<Result<Vec<_>>>()
+        });
+        let types = types.transpose()?;
+        let found =
+            self.catalog.find_functions_that(&self.path, schema.as_deref(), &name, |it| {
+                types.as_ref().is_none_or(|types| crate::Parameter::are_of(it.inputs(), types))
+            })?;
         match &found[..] {
             [function] => Ok(function.id.0),
             [] if tidepool_types::Function::exists(&name) => {
@@ -121,7 +119,7 @@ impl ObjectNames for Viewer {
             (Type::RegRole, _) => quote_identifier(&catalog.role(id)?.name).into_owned(),
             (Type::RegProc, Some(function)) => describer.function(function),
             (_, Some(function)) => {
-                format!("{}({})", describer.function(function), function.input_list())
+                format!("{}({})", describer.function(function), describer.input_list(function))
             }
             (_, None) => INPUT_FUNCTIONS.iter().find(|known| known.0 == oid)?.1.to_owned(),
         };

@@ -1,6 +1,7 @@
 //! The protocol and sessions, over the engine in memory.
 
 mod chains;
+mod domain_parameters;
 mod drains;
 mod encodings;
 mod extended;

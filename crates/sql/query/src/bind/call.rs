@@ -189,8 +189,9 @@ impl<'a> Binder<'a> {
             );
         }
         let Typed { expr: call, data_type, .. } = resolved.value;
+        let may_share = !call.is_volatile() || self.level().repeats_output;
         let same = self.level().set_calls.iter().find(|known| known.call == call);
-        if let Some(known) = same.filter(|_| !call.is_volatile() || call.may_wait()) {
+        if let Some(known) = same.filter(|_| may_share) {
             return Ok(Expr::Slot(known.outputs[0]).typed(data_type));
         }
         let output = self.new_slot(name);
@@ -385,6 +386,7 @@ impl<'a> Binder<'a> {
                         || value.data_type == Type::Unknown
                         || value.data_type.same_as(&to)) =>
             {
+                self.infer_domain(&value.expr, domain);
                 let value = self.try_cast(value, &to, CastContext::Explicit)?.ok_or(error)?;
                 if let Some(defined) = domain.or(self.catalog.definition_of(&to)) {
                     self.note_call(location, defined, Vec::new());
@@ -507,7 +509,7 @@ impl<'a> Binder<'a> {
     }
 
     fn choose_defined(
-        &self,
+        &mut self,
         name: &str,
         defined: &[&Arc<catalog::Function>],
         arguments: &Arguments<'_>,
@@ -520,14 +522,7 @@ impl<'a> Binder<'a> {
         let chosen = choose(name, candidates.iter().map(|it| &it.signature), &arguments.types())?;
         let mut candidate = candidates.swap_remove(chosen.index);
         if candidate.function.is_polymorphic() {
-            let declared = candidate.places.iter().map(|place| &place.1);
-            candidate.function =
-                Arc::new(candidate.function.instantiated(declared.zip(&chosen.arguments)));
-            candidate
-                .places
-                .iter_mut()
-                .zip(chosen.arguments)
-                .for_each(|(place, actual)| place.1 = actual);
+            self.instantiate(&mut candidate, arguments.types())?;
         }
         // An argument takes on the collation of its parameter's domain, unless it says COLLATE.
         let mut common = super::Derivation::Default;
@@ -545,6 +540,33 @@ impl<'a> Binder<'a> {
         Ok(candidate)
     }
 
+    /// Settles the polymorphic types, by the arguments that are `given` and by the defaults of the others.
+    fn instantiate(&mut self, candidate: &mut Candidate, mut given: Vec<Type>) -> Result<()> {
+        let Candidate { function, places, .. } = candidate;
+        let mut declared: Vec<_> = places.iter().map(|place| place.1.clone()).collect();
+        for (position, parameter) in function.parameters.iter().enumerate() {
+            if let Some(default) = &parameter.default
+                && parameter.data_type.is_polymorphic()
+                && places.iter().all(|place| place.0 != position)
+            {
+                declared.push(parameter.data_type.clone());
+                given.push(self.default_argument(function, default)?.data_type);
+            }
+        }
+        let signature = Signature::new(declared.clone(), Type::Void);
+        let actual = match choose(&function.name, [&signature], &given) {
+            Err(error) if error.state == SqlState::UNDEFINED_FUNCTION => bail!(
+                DATATYPE_MISMATCH,
+                "the polymorphic arguments of {} do not agree with its defaults",
+                function.name
+            ),
+            chosen => chosen?.arguments,
+        };
+        *function = Arc::new(function.instantiated(declared.iter().zip(&actual)));
+        places.iter_mut().zip(actual).for_each(|(place, actual)| place.1 = actual);
+        Ok(())
+    }
+
     /// `array_agg` of the arguments' records, under the operation that folds them.
     fn defined_aggregate(
         &mut self,
@@ -554,8 +576,16 @@ impl<'a> Binder<'a> {
     ) -> Result<Expr> {
         let types =
             std::iter::once(&aggregation.state).chain(values.iter().map(|it| &it.data_type));
-        let inputs: Vec<_> =
-            types.enumerate().map(|(at, of)| Expr::Parameter(at).typed(of.clone())).collect();
+        let collation = super::Derivation::of_column(function.collation);
+        let input = |(at, of): (usize, &Type)| Typed {
+            collation: if super::collation::is_collatable(of) {
+                collation
+            } else {
+                Default::default()
+            },
+            ..Expr::Parameter(at).typed(of.clone())
+        };
+        let inputs: Vec<_> = types.enumerate().map(input).collect();
         let fold = self.behind_barrier(self.role, Some(function.access.owner), &[], |binder| {
             let initial = Expr::Constant(aggregation.initial.as_ref().into()).typed(Type::Unknown);
             let (transition, is_strict) = binder.step(&aggregation.transition, inputs.clone())?;
@@ -647,8 +677,20 @@ impl<'a> Binder<'a> {
             Operation::Deferred(Deferred::Function(called)).of(values)
         });
         Ok(Call {
-            value: self.admitted(call.typed(result), function.result_domain)?,
+            value: self.of_domain(call.typed(result), function.result_domain),
             returns_set: function.returns_set,
+        })
+    }
+
+    fn default_argument(
+        &mut self,
+        function: &catalog::Function,
+        default: &catalog::StoredSql,
+    ) -> Result<Typed> {
+        let (node, clause) =
+            (parse_expression(default)?, Clause::Definition("DEFAULT expressions"));
+        self.behind_barrier(self.role, Some(function.access.owner), &default.uses, |it| {
+            it.standalone(&node, clause)
         })
     }
 
@@ -666,6 +708,7 @@ impl<'a> Binder<'a> {
         self.note_call(arguments.location, function.id, casts);
         let mut given = vec![Vec::new(); function.parameters.len()];
         for (value, (position, to)) in arguments.values.into_iter().zip(&chosen.places) {
+            self.infer_domain(&value.expr, function.parameters[*position].domain);
             given[*position].push(self.coerce(value, to)?);
         }
         let mut values = Vec::new();
@@ -674,12 +717,7 @@ impl<'a> Binder<'a> {
             let expr = match (parameter.mode, &parameter.default) {
                 (mode, _) if !mode.is_input() => continue,
                 (_, Some(default)) if given.is_empty() && !self.is_shallow() => {
-                    let (uses, default) = (&default.uses, parse_expression(default)?);
-                    let clause = Clause::Definition("DEFAULT expressions");
-                    let value =
-                        self.behind_barrier(self.role, Some(function.access.owner), uses, |it| {
-                            it.standalone(&default, clause)
-                        })?;
+                    let value = self.default_argument(function, default)?;
                     self.cast(value, &of, CastContext::Assignment)?.expr
                 }
                 (ParameterMode::Variadic, _) if !arguments.spread => Operation::Array.of(given),

@@ -88,9 +88,9 @@ fn type_of_column(catalog: &Catalog, path: &SearchPath, names: &[&str]) -> Resul
     let row = row_type_of(catalog, relation.id()).unwrap_or(Type::RECORD);
     match row.fields().unwrap_or_default().iter().find(|field| field.0 == *column) {
         Some(field) => {
-            let declared =
-                catalog.table(relation.id()).and_then(|table| table.column_named(column));
-            Ok((field.1.clone(), declared.and_then(|it| it.1.domain)))
+            let mut columns = catalog.columns_of_row(relation.id()).iter();
+            let declared = columns.find(|it| !it.dropped && it.name == *column);
+            Ok((field.1.clone(), declared.and_then(|it| it.domain)))
         }
         None => {
             bail!(UNDEFINED_COLUMN, "column \"{column}\" of relation \"{table}\" does not exist")
@@ -132,8 +132,9 @@ impl Binder<'_> {
             (&mut expr, from.fields(), to)
             && sources.len() == target.fields.len()
         {
-            let mut cast = Vec::new();
+            let (mut cast, mut domains) = (Vec::new(), self.domains_of_row(to).into_iter());
             for ((value, source), field) in values.drain(..).zip(sources).zip(&target.fields) {
+                self.infer_domain(&value, domains.next().flatten());
                 cast.push(self.cast(value.typed(source.1.clone()), &field.1, context)?.expr);
             }
             return self

@@ -1,7 +1,7 @@
 //! Domains: the checks that a value passes on its way into one.
 
 use pg_query::NodeEnum;
-use tidepool_catalog::{Domain, ObjectId};
+use tidepool_catalog::{Column, Domain, ObjectId};
 use tidepool_types::{Result, SqlError, Type, Value, quote_identifier, sql_error};
 
 use super::syntax::{each, optional};
@@ -48,18 +48,39 @@ impl Binder<'_> {
 
     /// A value of the domain's base type, as long as it passes the checks.
     pub fn admitted(&mut self, value: Typed, domain: Option<ObjectId>) -> Result<Typed> {
-        self.last_domain = None;
-        let Some(domain) = domain else { return Ok(value) };
-        self.depend_on(domain);
-        self.domain_uses += 1;
-        let own = self.catalog.domain(domain).and_then(|it| it.collation);
+        let Some(id) = domain else { return Ok(self.of_domain(value, None)) };
         let value = self.sharing(value, |binder, value| {
-            let mut arms = binder.failing_arms(domain, &value.expr)?;
+            let mut arms = binder.failing_arms(id, &value.expr)?;
             arms.push(value.expr);
             Ok(Operation::Case.of(arms).typed(value.data_type))
         })?;
-        self.last_domain = Some(domain);
-        Ok(Typed { collation: Derivation::of_column(own), ..value })
+        Ok(self.of_domain(value, domain))
+    }
+
+    /// For a view's column. A table's is checked by its writer.
+    pub(super) fn admitted_to(&mut self, column: &Column, value: Expr) -> Result<Expr> {
+        Ok(self.admitted(value.typed(column.data_type.clone()), column.domain)?.expr)
+    }
+
+    /// A value that has passed the checks already.
+    pub(super) fn of_domain(&mut self, value: Typed, domain: Option<ObjectId>) -> Typed {
+        self.last_domain = domain;
+        let Some(domain) = domain else { return value };
+        self.depend_on(domain);
+        self.domain_uses += 1;
+        let own = self.catalog.domain(domain).and_then(|it| it.collation);
+        Typed { collation: Derivation::of_column(own), ..value }
+    }
+
+    /// Before `value` is cast for a domain. If it is a parameter that has no type yet, any later use
+    /// must see it as the domain has rounded it.
+    pub(super) fn infer_domain(&mut self, value: &Expr, domain: Option<ObjectId>) {
+        if let Expr::Parameter(index) = *value
+            && self.parameters.get(index) == Some(&Type::Unknown)
+            && let Some(domain) = domain.and_then(|id| self.catalog.domain(id))
+        {
+            self.inferred_bases.insert(index, domain.base.clone());
+        }
     }
 
     pub(super) fn domains_of_row(&self, of: &Type) -> Vec<Option<ObjectId>> {

@@ -421,6 +421,12 @@ impl<'a> Binder<'a> {
         let own_name = resolved.first().map(|first| first.0.clone()).unwrap_or_default();
         let lone_alias =
             alias.filter(|_| resolved.len() == 1).map(|alias| Text::new(&alias.aliasname));
+        let result_row = match &resolved[..] {
+            [(_, only, _)] if let Type::Record(Some(of)) = &only.value.data_type => {
+                Some(of.clone()).filter(|of| !of.is_anonymous() && !range.ordinality)
+            }
+            _ => None,
+        };
         let (mut calls, mut columns, mut origins) = (Vec::new(), Vec::new(), Vec::new());
         for (name, Call { value, returns_set }, definitions) in resolved {
             let value = self.settle_type(value)?;
@@ -480,7 +486,8 @@ impl<'a> Binder<'a> {
         };
         let node = inlined.unwrap_or_else(|| Kind::Functions { calls, ordinality: slot }.over([]));
         let node = self.add_query(&own_name, alias, Query { node, columns }, None)?;
-        self.level().items.last_mut().ok_or_else(syntax::malformed)?.is_scalar = is_scalar;
+        let item = self.level().items.last_mut().ok_or_else(syntax::malformed)?;
+        (item.is_scalar, item.result_row) = (is_scalar, result_row);
         self.note_item_of(ItemKind::Function, location, &origins);
         Ok(node)
     }

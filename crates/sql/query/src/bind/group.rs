@@ -49,6 +49,10 @@ impl Binder<'_> {
         for item in each!(call.agg_order, SortBy) {
             order.push(self.plain_sort_key(item)?.0);
         }
+        if call.agg_within_group && arguments[0].is_volatile() {
+            // They are one expression, but a subquery that is bound twice does not look it.
+            super::once::sorted_value(&mut order[0].expr).clone_from(&arguments[0]);
+        }
         if call.agg_distinct {
             function.arguments.iter().try_for_each(|of| require_comparable(of, false))?;
             let is_argument = |key: &SortKey| {
@@ -83,6 +87,7 @@ impl Binder<'_> {
         // It belongs to the innermost query whose columns it reads.
         let mut read = Slots::new();
         let parts = arguments.iter().chain(&filter).chain(order.iter().map(|key| &key.expr));
+        let is_volatile = parts.clone().any(Expr::is_volatile);
         parts.for_each(|part| part.add_slots_to(&mut read));
         let innermost = read.iter().map(|slot| self.slot_levels[slot.0]).max();
         let owner = innermost.unwrap_or(usize::MAX).min(self.levels.len() - 1);
@@ -98,10 +103,10 @@ impl Binder<'_> {
         self.slot_levels[output.0] = owner;
         let distinct = call.agg_distinct;
         let call = AggregateCall { output, function, arguments, filter, distinct, order };
+        let may_share = !is_volatile || self.levels[owner].repeats_output;
         let known = &mut self.levels[owner].aggregates;
         let is_same = |other: &&AggregateCall| {
-            **other == AggregateCall { output: other.output, ..call.clone() }
-                && !call.arguments.iter().any(Expr::is_volatile)
+            **other == AggregateCall { output: other.output, ..call.clone() } && may_share
         };
         let output = known.iter().find(is_same).map(|same| same.output).unwrap_or_else(|| {
             known.push(call);

@@ -100,7 +100,9 @@ impl Binder<'_> {
         let (others, condition, assigned) = match statement {
             NodeEnum::InsertStmt(insert) if insert.on_conflict_clause.is_none() => {
                 let (rows, values) = self.seeing_from(1, |it| it.insert_values(insert, of))?;
-                return Ok((rows, [None, Some(values)]));
+                let values = values.into_iter().zip(&view.columns);
+                let values = values.map(|(value, column)| self.admitted_to(column, value));
+                return Ok((rows, [None, Some(values.collect::<Result<_>>()?)]));
             }
             NodeEnum::UpdateStmt(it) => (&it.from_clause, &it.where_clause, Some(&it.target_list)),
             NodeEnum::DeleteStmt(it) => {
@@ -118,7 +120,8 @@ impl Binder<'_> {
         let Some(assigned) = assigned else { return Ok((rows, [Some(old), None])) };
         let (mut new, mut shared) = (old.clone(), Vec::new());
         for (position, value) in self.assignments(assigned, of, &mut shared)? {
-            new[usize::from(position)] = value;
+            let position = usize::from(position);
+            new[position] = self.admitted_to(&view.columns[position], value)?;
         }
         rows = rows.projected(shared);
         Ok((rows, [Some(old), Some(new)]))

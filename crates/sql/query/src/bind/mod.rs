@@ -17,6 +17,7 @@ mod instead;
 pub mod meaning;
 mod merge;
 mod modify;
+mod once;
 mod operator;
 mod overloads;
 mod partitions;
@@ -78,6 +79,8 @@ pub struct Binder<'a> {
     has_fixed_parameters: bool,
     /// The parameters that have been given the type of their first use.
     inferred: Vec<usize>,
+    /// Those whose first use was for a domain, with its base type.
+    inferred_bases: BTreeMap<usize, Type>,
     variables: Option<&'a dyn Variables>,
     /// The queries around what is being bound, outermost first.
     levels: Vec<Level>,
@@ -221,6 +224,7 @@ impl<'a> Binder<'a> {
             ctes: Vec::new(),
             partitioned: Vec::new(),
             inferred: Vec::new(),
+            inferred_bases: BTreeMap::new(),
             domain_uses: 0,
             last_domain: None,
             domains_by_node: BTreeMap::new(),

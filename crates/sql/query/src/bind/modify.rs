@@ -345,6 +345,7 @@ impl Binder<'_> {
                 values.push(self.target_default(table, position, false)?);
                 continue;
             };
+            self.infer_domain(&value.expr, column.domain);
             let value = self.assign(value, &column.name, &column.data_type)?;
             values.push(match (&column.default, insert.r#override()) {
                 (Some(ColumnDefault::Identity { .. }), OverridingKind::OverridingSystemValue) => {
@@ -414,7 +415,10 @@ impl Binder<'_> {
                     bail!(SYNTAX_ERROR, "multiple assignments to same column \"{name}\"")
                 }
                 (None, _, []) => self.target_default(table, position, true)?,
-                (Some(value), _, []) => self.assign(value, name, &column.data_type)?,
+                (Some(value), _, []) => {
+                    self.infer_domain(&value.expr, column.domain);
+                    self.assign(value, name, &column.data_type)?
+                }
                 (Some(value), _, steps) => {
                     self.partly_set.push(of.column(position));
                     let old = Expr::Slot(of.column(position));

@@ -141,6 +141,9 @@ impl Binder<'_> {
             rest = match symbol {
                 "=" => Operation::And.of([self.test(symbol, left, right)?, rest]),
                 "<>" => Operation::Or.of([self.test(symbol, left, right)?, rest]),
+                "<" | "<=" | ">" | ">=" if left.expr.is_volatile() || right.expr.is_volatile() => {
+                    self.compare_once(&symbol[..1], [left, right], rest)?
+                }
                 "<" | "<=" | ">" | ">=" => {
                     let strict = &symbol[..1];
                     let tied =

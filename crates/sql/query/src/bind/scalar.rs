@@ -118,6 +118,10 @@ impl Binder<'_> {
             self.parameters.resize(index + 1, Type::Unknown);
         }
         self.needs.reuses_inferred_type |= self.inferred.contains(&index);
+        // With the modifier in its type, it is rounded as it is read, once for all its uses.
+        if let Some(base) = self.inferred_bases.remove(&index) {
+            self.parameters[index] = base;
+        }
         self.note(-1, super::meaning::Referent::Parameter(index, 1));
         Ok(self.with_present_columns(self.variable(index, self.parameters[index].clone())))
     }
@@ -152,6 +156,7 @@ impl Binder<'_> {
         if to.is_polymorphic() && value.data_type == Type::Unknown {
             return Err(SqlError::unsupported(format_args!("a cast of a literal to {to}")));
         }
+        self.infer_domain(&value.expr, domain);
         let value =
             self.cast(value, &to, CastContext::Explicit).map_err(|error| error.at(location))?;
         self.admitted(value, domain)

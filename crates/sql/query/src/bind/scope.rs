@@ -43,6 +43,8 @@ pub struct Level {
     pub named_windows: Vec<ast::WindowDef>,
     pub windows: Vec<Window>,
     pub set_calls: Vec<SetCall>,
+    /// In a key of ORDER BY or DISTINCT ON, where even a volatile call means the select list's, if that has it.
+    pub repeats_output: bool,
 }
 
 /// A table, subquery, function or join in FROM.
@@ -59,6 +61,8 @@ pub struct Item {
     pub presence: Option<Slot>,
     /// It is a function of one column, which its name stands for too.
     pub is_scalar: bool,
+    /// If it is a function that returns a named type of rows.
+    pub result_row: Option<Arc<RecordType>>,
     /// Those that the relation has gained since the view around it was made. Only its whole row has them.
     pub added_columns: Vec<Column>,
     /// Its place among the items of a [`super::meaning::Meaning`].
@@ -130,6 +134,7 @@ impl Item {
             columns,
             only_qualified: false,
             row_type: None,
+            result_row: None,
             presence: None,
             is_scalar: false,
             added_columns: Vec::new(),
@@ -160,7 +165,7 @@ impl Item {
         }
         let of = match &self.row_type {
             Some(Type::Record(Some(of))) => of.clone(),
-            _ => record_of(&self.columns),
+            _ => self.result_row.clone().unwrap_or_else(|| record_of(&self.columns)),
         };
         self.row_as(of)
     }
@@ -268,7 +273,10 @@ impl Binder<'_> {
     pub(super) fn with_aliases(&self, written: &NodeEnum, value: Typed) -> Typed {
         let NodeEnum::ColumnRef(reference) = written else { return value };
         let item = self.find_item(&syntax::strings(&reference.fields)).ok().flatten();
-        match item.filter(|item| item.row_type.is_some() && item.whole_row().expr == value.expr) {
+        match item.filter(|item| {
+            (item.row_type.is_some() || item.result_row.is_some())
+                && item.whole_row().expr == value.expr
+        }) {
             Some(item) => item.row_as(record_of(&item.columns)),
             None => value,
         }

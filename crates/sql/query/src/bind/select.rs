@@ -132,8 +132,10 @@ impl Binder<'_> {
             windows.iter_mut().for_each(|window| window.each_expr_mut(&mut regroup));
             set_calls.iter_mut().for_each(|call| regroup(&mut call.call));
             outcome?;
+            node = self.with_sorted_arguments(node, &mut grouping.calls);
             node = Kind::Aggregate(grouping).over([node]).filtered(having);
         }
+        node = self.with_window_keys(node, &mut windows, &mut output.targets);
         for window in windows {
             node = under_window(window, node);
             node.check_depth()?;
@@ -213,7 +215,9 @@ impl Binder<'_> {
         let index = match found.map_err(|error| error.at(syntax::location(node)))? {
             Some(index) => index,
             None => {
+                self.level().repeats_output = true;
                 let value = self.expression(node)?;
+                self.level().repeats_output = false;
                 targets
                     .iter()
                     .position(|target| {

@@ -83,6 +83,8 @@ impl Binder<'_> {
         let (window, frame) =
             self.in_clause(Clause::WindowDefinition, |it| it.window(&definition))?;
         let output = self.new_slot(name);
+        let may_share =
+            !arguments.iter().chain(&filter).any(Expr::is_volatile) || self.level().repeats_output;
         let windows = &mut self.level().windows;
         let is_alike =
             |other: &Window| (&other.partition, &other.order) == (&window.partition, &window.order);
@@ -94,8 +96,9 @@ impl Binder<'_> {
             &mut windows[position].calls,
             WindowCall { output, function, arguments, filter, frame },
         );
-        let is_same =
-            |other: &&WindowCall| **other == WindowCall { output: other.output, ..call.clone() };
+        let is_same = |other: &&WindowCall| {
+            may_share && **other == WindowCall { output: other.output, ..call.clone() }
+        };
         let output = calls.iter().find(is_same).map(|same| same.output).unwrap_or_else(|| {
             calls.push(call);
             output

@@ -456,15 +456,13 @@ impl<'a> Compiler<'a> {
                     .map(|it| it.0)
                     .filter(|it| it.fields().is_some())
                     .map_or_else(|| row_of(table), Ok)?;
-                let stored = viewer
-                    .catalog
-                    .table(ObjectId(row.oid()))
-                    .and_then(|it| it.column_named(column));
+                let columns = viewer.catalog.columns_of_row(ObjectId(row.oid()));
+                let stored = columns.iter().find(|it| !it.dropped && it.name == *column);
                 row.fields().and_then(|all| all.iter().find(|it| it.0 == column)).map(|it| {
                     (
                         it.1.clone(),
-                        stored.and_then(|it| it.1.domain),
-                        stored.map(|it| it.1.collation.unwrap_or(Collation::DEFAULT)),
+                        stored.and_then(|it| it.domain),
+                        stored.map(|it| it.collation.unwrap_or(Collation::DEFAULT)),
                     )
                 })
             }

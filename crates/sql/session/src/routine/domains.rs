@@ -3,11 +3,14 @@
 //! Types don't know their domains, so a value is checked when it is made such a row. As in
 //! PostgreSQL, a field that comes straight from a column of that domain is not checked again.
 
+use std::collections::btree_map::{BTreeMap, Entry};
+
 use tidepool_catalog::ObjectId;
 use tidepool_query::{Expression, Host};
 use tidepool_types::{RecordType, Result, Type, Value};
 
 use super::frame::{Frame, convert};
+use crate::Session;
 
 impl Frame<'_> {
     fn domains_of(&self, of: &Type) -> Vec<Option<ObjectId>> {
@@ -59,16 +62,29 @@ impl Frame<'_> {
     ) -> Result<()> {
         let Value::Record(record) = row else { return Ok(()) };
         for (index, domain) in domains.iter().enumerate() {
-            let origin = source.and_then(|shape| *shape.origins.get(index)?);
-            let catalog = self.session.catalog.last_seen();
-            let had =
-                origin.and_then(|(table, at)| catalog.domain_of_column((ObjectId(table), at)));
+            let had = self.domain_in(source, index);
             if let Some(domain) = domain.filter(|_| had != *domain) {
                 Box::pin(self.check(domain, &record.of.fields[index].1, &record.values[index]))
                     .await?;
             }
         }
         Ok(())
+    }
+
+    /// Checks what the routine returns, which may be the only column of a row of the shape `source`.
+    pub async fn check_result(&mut self, value: &Value, source: Option<&RecordType>) -> Result<()> {
+        if let Some((domain, check)) = &self.routine.result_domain
+            && self.domain_in(source, 0) != Some(*domain)
+        {
+            Box::pin(check.evaluate(self.session, std::slice::from_ref(value))).await?;
+        }
+        Ok(())
+    }
+
+    /// That of the column from which a field comes straight.
+    fn domain_in(&self, source: Option<&RecordType>, index: usize) -> Option<ObjectId> {
+        let (table, at) = (*source?.origins.get(index)?)?;
+        self.session.catalog.last_seen().domain_of_column((ObjectId(table), at))
     }
 
     /// Before `value` is assigned to one field of a `row`.
@@ -97,5 +113,37 @@ impl Frame<'_> {
     async fn check(&mut self, domain: ObjectId, base: &Type, value: &Value) -> Result<()> {
         let check = Expression::for_domain(&self.session.environment(), base, domain)?;
         check.evaluate(self.session, std::slice::from_ref(value)).await.map(drop)
+    }
+}
+
+impl Session {
+    /// Checks the fields of all tables' rows in a value that a client has sent.
+    pub(crate) async fn check_rows_in(&mut self, value: &Value, of: &Type) -> Result<()> {
+        let (environment, mut checks) = (self.environment(), BTreeMap::new());
+        let mut waiting = vec![(value, of)];
+        while let Some((value, of)) = waiting.pop() {
+            match (value, of) {
+                (Value::Array(array), Type::Array(of)) if of.has_rows_of_relation() => {
+                    waiting.extend(array.elements.iter().rev().map(|element| (element, &**of)));
+                }
+                (Value::Record(record), Type::Record(Some(row))) => {
+                    let fields = record.values.iter().zip(row.fields.iter().map(|it| &it.1));
+                    waiting.extend(fields.clone());
+                    let domains = environment.viewer.catalog.domains_of_row(ObjectId(row.oid));
+                    for ((field, base), domain) in fields.zip(domains) {
+                        let Some(domain) = domain else { continue };
+                        let check = match checks.entry(domain) {
+                            Entry::Occupied(known) => known.into_mut(),
+                            Entry::Vacant(place) => {
+                                place.insert(Expression::for_domain(&environment, base, domain)?)
+                            }
+                        };
+                        check.evaluate(self, std::slice::from_ref(field)).await?;
+                    }
+                }
+                _ => {}
+            }
+        }
+        Ok(())
     }
 }

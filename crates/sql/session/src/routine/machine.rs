@@ -697,7 +697,9 @@ impl<'call> Machine<'call> {
     async fn result_from(&mut self, value: Value, from: &Type) -> Result<Value> {
         let result = &self.frame.result().clone();
         if !matches!(result, Type::Record(_)) {
-            return self.frame.convert(value, from, result).await;
+            let value = self.frame.convert(value, from, result).await?;
+            self.frame.check_result(&value, None).await?;
+            return Ok(value);
         }
         match &value {
             Value::Record(record) if !is_fit_result(&record.of, result) => {
@@ -796,6 +798,7 @@ impl<'call> Machine<'call> {
         }
         let value = self.frame.convert(value, from, result).await?;
         self.frame.check_fields(&value, &routine.output_domains, Some(shape)).await?;
+        self.frame.check_result(&value, Some(shape)).await?;
         Ok(Some(value))
     }
 

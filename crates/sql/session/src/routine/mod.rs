@@ -459,8 +459,14 @@ fn compile(
         only_reads: function.volatility != Volatility::Volatile,
         ..Routine::new(title)
     };
-    if function.outputs().count() > 1 && function.outputs().any(|it| it.domain.is_some()) {
+    if (function.is_procedure || function.outputs().count() > 1)
+        && function.outputs().any(|it| it.domain.is_some())
+    {
         routine.output_domains = function.outputs().map(|it| it.domain).collect();
+    }
+    if let Some(domain) = function.result_domain {
+        let check = tidepool_query::Expression::for_domain(environment, &result, domain)?;
+        routine.result_domain = Some((domain, check));
     }
     let mut compiler = Compiler::new(&function.body, environment, routine)?;
     let label = Some(function.name.as_str());
@@ -559,6 +565,7 @@ impl Routine {
             transition_tables: Vec::new(),
             found: 0,
             result: Type::Void,
+            result_domain: None,
             returns_set: false,
             only_reads: false,
             guess_habit: Default::default(),

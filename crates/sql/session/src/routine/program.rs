@@ -48,12 +48,14 @@ pub(crate) struct Routine {
     /// Where the arguments go, and where the result comes from if there are output parameters.
     pub(super) inputs: Vec<Slot>,
     pub(super) outputs: Vec<Slot>,
-    /// Those of the output parameters, if there are several and any has one.
+    /// Those of the output parameters, if they make a row and any has one.
     pub(super) output_domains: Vec<Option<ObjectId>>,
     pub(super) transition_tables: Vec<Slot>,
     pub(super) found: Slot,
     /// Of one row, if it returns a set.
     pub(super) result: Type,
+    /// With its check, which only a value that the body returns has to pass.
+    pub(super) result_domain: Option<(ObjectId, Expression)>,
     pub(super) returns_set: bool,
     /// STABLE or IMMUTABLE.
     pub(super) only_reads: bool,
@@ -264,7 +266,8 @@ pub(super) struct Raise {
 }
 
 impl Routine {
-    /// The variable called `name`, in the block `label` if one is given.
+    /// The variable called `name`, in the block `label` if one is given. In PL/pgSQL, a record
+    /// in that block or within it hides a label of its name.
     pub(super) fn look_up(
         &self,
         namespace: Namespace,
@@ -272,11 +275,25 @@ impl Routine {
         name: &str,
     ) -> Option<Slot> {
         let innermost = namespace.map(|position| &self.names[position]);
-        std::iter::successors(innermost, |entry| entry.outer.map(|position| &self.names[position]))
-            .find(|entry| {
-                entry.name == name && (label.is_none() || entry.label.as_deref() == label)
-            })
-            .map(|entry| entry.slot)
+        let mut entries = std::iter::successors(innermost, |entry| {
+            entry.outer.map(|position| &self.names[position])
+        });
+        let Some(label) = label else {
+            return entries.find(|entry| entry.name == name).map(|entry| entry.slot);
+        };
+        let mut found = None;
+        for entry in entries {
+            let is_in_block = entry.label.as_deref() == Some(label);
+            if found.is_some() && !is_in_block {
+                break;
+            }
+            let is_record = matches!(self.variables[entry.slot].data_type, Type::Record(_));
+            if entry.name == label && is_record && !self.is_sql {
+                return None;
+            }
+            found = found.or((is_in_block && entry.name == name).then_some(entry.slot));
+        }
+        found
     }
 }
 
