@@ -1,4 +1,6 @@
 //! Questions and commands for one process: a link of its own for each, one frame each way.
+//!
+//! Each names the asker's cluster. A process of another hangs up, except that a store tells anyone its status.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -58,7 +60,7 @@ pub(crate) enum ForNode {
     HotPages,
     /// `Sessions`
     Sessions,
-    /// `()`, as soon as the node has started to leave.
+    /// `bool`: whether the node has started to leave. It does not unless another is staying.
     Drain,
     /// [`tidepool_pgwire::Delivery`]
     Signal(tidepool_pgwire::Signal),
@@ -68,6 +70,8 @@ pub(crate) enum ForNode {
     Locks,
     /// `Vec<QueuedRow>`
     QueuedRows,
+    /// `bool`
+    IsStaying,
 }
 
 pub(crate) async fn ask_store<Answer: DeserializeOwned>(
@@ -119,7 +123,8 @@ async fn send(
     secret: &Secret,
     question: Question,
 ) -> Result<Link, NetError> {
-    let greeting = Greeting { callee, ..Greeting::anonymous(Service::Admin) };
+    let greeting =
+        Greeting { callee, cluster: secret.cluster(), ..Greeting::anonymous(Service::Admin) };
     let link = connect(address, secret, greeting).await?;
     link.sender.send_message(&question);
     Ok(link)

@@ -1,25 +1,25 @@
 //! Finding all the stores, given any of them.
 //!
-//! The map has each store's own address. But a process may have its own way to a store, by another name or a
-//! proxy, so an address in its `--stores` comes first.
+//! A process's cluster is that of most of the listed stores that answer, and never changes. No answer of another's gets past here.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use serde::de::DeserializeOwned;
-use tidepool_base::StoreId;
+use tidepool_base::{ClusterId, StoreId};
 use tidepool_membership::State;
 use tidepool_net::{Addresses, Secret};
+use tidepool_store_client::StoreMap;
 use tidepool_store_client::map::FEW_STORES;
-use tidepool_store_client::{COPIES, StoreMap};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
 use crate::admin::{ForStore, ask_store};
+use crate::routes::{Detours, Routes};
 use crate::{Reached, ServerError, StoreStatus};
 
 const QUICK_RETRY: Duration = Duration::from_millis(20);
@@ -32,9 +32,8 @@ pub type StoreStatuses = BTreeMap<StoreId, Reached<StoreStatus>>;
 
 #[derive(Debug)]
 pub struct StoreBook {
-    listed: Vec<String>,
-    /// Who has answered at each of those.
-    found: Mutex<Vec<Option<StoreId>>>,
+    routes: Mutex<Routes>,
+    cluster: Arc<OnceLock<ClusterId>>,
     map: watch::Sender<Arc<StoreMap>>,
     addresses: Addresses,
 }
@@ -42,8 +41,8 @@ pub struct StoreBook {
 impl StoreBook {
     pub(crate) fn new(listed: &[String]) -> StoreBook {
         StoreBook {
-            listed: listed.to_vec(),
-            found: Mutex::new(vec![None; listed.len()]),
+            routes: Mutex::new(Routes::new(listed)),
+            cluster: Arc::default(),
             map: watch::Sender::default(),
             addresses: Addresses::in_order(listed),
         }
@@ -63,11 +62,26 @@ impl StoreBook {
         &self.addresses
     }
 
+    /// What they would be with that map.
+    pub(crate) fn addresses_by(&self, map: &StoreMap) -> BTreeMap<StoreId, String> {
+        self.routes.lock().addresses(map)
+    }
+
+    pub(crate) fn detours(&self, map: &StoreMap) -> Detours {
+        self.routes.lock().detours(map)
+    }
+
+    /// Set with the first map.
+    pub(crate) fn cluster(&self) -> Arc<OnceLock<ClusterId>> {
+        self.cluster.clone()
+    }
+
     pub fn learn(&self, map: &Arc<StoreMap>) {
         if map.version > self.map.borrow().version {
-            let found = self.found.lock();
-            if map.succeeds(&self.map()) {
-                self.addresses.replace(choose_addresses(map, &self.listed, &found));
+            let routes = self.routes.lock();
+            if let Some(cluster) = map.cluster.filter(|_| map.succeeds(&self.map())) {
+                self.cluster.get_or_init(|| cluster);
+                self.addresses.replace(routes.addresses(map));
                 self.map.send_replace(map.clone());
             }
         }
@@ -89,7 +103,7 @@ impl StoreBook {
 
     /// The newest state of the control plane that any store knows.
     pub(crate) async fn state(&self, secret: &Secret) -> Result<State, ServerError> {
-        self.newest_state(self.ask_all(secret).await?)
+        self.newest_state(self.ask_until(secret, usize::MAX, |_| false).await)
     }
 
     /// The same without waiting for a minority of silent stores, so it may be a moment old.
@@ -102,15 +116,26 @@ impl StoreBook {
             });
             2 * telling.count() > self.addresses.all().len().min(FEW_STORES)
         };
-        self.newest_state(self.by_store(self.ask_around(secret, is_enough).await)?)
+        self.newest_state(self.ask_around(secret, is_enough).await)
     }
 
-    fn newest_state(&self, stores: StoreStatuses) -> Result<State, ServerError> {
-        let states = stores.into_values().filter_map(|it| Some(it.status.ok()?.control?.state));
-        // A tool may wait for so long that another cluster has come to these addresses.
-        let own = self.map().cluster;
-        let states = states.filter(|it| own.zip(it.cluster).is_none_or(|(own, its)| own == its));
-        states.max_by_key(|it| it.revision).ok_or(ServerError::Refused("no store answers".into()))
+    fn newest_state(&self, answers: Answers) -> Result<State, ServerError> {
+        let foreign = Vec::from_iter(answers.iter().filter_map(|(address, answer)| {
+            Some((address.clone(), self.foreign_cluster_of(answer.as_ref().ok()?)?))
+        }));
+        let is_replaced = self.cluster.get().is_some() && 2 * foreign.len() > answers.len();
+        let stores = self.by_store(answers)?.into_values();
+        let states = stores.filter_map(|it| Some(it.status.ok()?.control?.state));
+        match (states.max_by_key(|it| it.revision), foreign.into_iter().next()) {
+            (_, Some((_, cluster))) if is_replaced => Err(ServerError::Replaced(cluster)),
+            (Some(state), _) => Ok(state),
+            (None, Some((address, cluster))) => Err(ServerError::ForeignStore { address, cluster }),
+            (None, None) => Err(ServerError::Refused("no store answers".into())),
+        }
+    }
+
+    fn foreign_cluster_of(&self, status: &StoreStatus) -> Option<ClusterId> {
+        status.clusters().find(|its| self.cluster.get() != Some(its))
     }
 
     fn by_store(&self, mut answers: Answers) -> Result<StoreStatuses, ServerError> {
@@ -121,10 +146,20 @@ impl StoreBook {
         {
             return Err(error);
         }
+        let clusters =
+            BTreeSet::from_iter(answers.values().flatten().flat_map(StoreStatus::clusters));
+        let is_unanimous = self.cluster.get().is_none() && clusters.len() == 1;
         let reach = |(store, address): (StoreId, String)| {
-            let answer = answers.remove(&address)?.and_then(|status| match status.id {
-                Some(other) if other != store => Err(ServerError::OtherStores(address.clone())),
-                _ => Ok(status),
+            let answer = answers.remove(&address)?.and_then(|status| {
+                match (self.foreign_cluster_of(&status), status.id) {
+                    (Some(cluster), _) if !is_unanimous => {
+                        Err(ServerError::ForeignStore { address: address.clone(), cluster })
+                    }
+                    (_, Some(other)) if other != store => {
+                        Err(ServerError::OtherStores(address.clone()))
+                    }
+                    _ => Ok(status),
+                }
             });
             Some((store, Reached::new((&address, answer))))
         };
@@ -199,6 +234,8 @@ impl StoreBook {
         secret: &Secret,
         question: impl Fn() -> ForStore,
     ) -> Option<Answer> {
+        // Until then, a question names no cluster, and any leader would take it.
+        self.cluster.get()?;
         let addresses = self.addresses.all();
         let mut asking = FuturesUnordered::new();
         for address in addresses.values() {
@@ -211,83 +248,32 @@ impl StoreBook {
         }
     }
 
-    /// The listed addresses that are not in the map, and where no store has answered yet.
     fn strangers(&self) -> Vec<String> {
-        let (map, found) = (self.map(), self.found.lock());
-        let is_stranger = |(address, found): &(&String, &Option<StoreId>)| {
-            found.is_none() && map.stores.iter().all(|entry| entry.address != **address)
-        };
-        self.listed.iter().zip(&*found).filter(is_stranger).map(|it| it.0.clone()).collect()
+        self.routes.lock().strangers(&self.map())
     }
 
     fn hear(&self, answers: &Answers, most: usize) {
         let statuses = || answers.values().flatten();
+        let mut routes = self.routes.lock();
         // One store with another cluster's directory must not lead the process there.
         let votes_for = |cluster| statuses().filter(|it| it.map.cluster == Some(cluster)).count();
-        let voices = match self.listed.iter().all(|address| answers.contains_key(address)) {
+        let voices = match routes.listed().iter().all(|address| answers.contains_key(address)) {
             true => statuses().filter(|status| status.map.cluster.is_some()).count(),
-            false => self.listed.len().min(most),
+            false => routes.listed().len().min(most),
         };
         let mut clusters = statuses().filter_map(|status| status.map.cluster);
         let cluster =
             self.map().cluster.or_else(|| clusters.find(|it| 2 * votes_for(*it) > voices));
         let is_kin = |status: &&StoreStatus| cluster.is_some() && status.map.cluster == cluster;
-        let mut has_news = self.map().cluster.is_none();
-        for (address, found) in self.listed.iter().zip(&mut *self.found.lock()) {
-            let status = answers.get(address).and_then(|answer| answer.as_ref().ok());
-            let store = status.filter(is_kin).and_then(|status| status.id).or(*found);
-            has_news |= std::mem::replace(found, store) != store;
+        let mut has_news = false;
+        for (address, answer) in answers {
+            has_news |= answer.iter().filter(is_kin).any(|status| routes.hear(address, status));
         }
+        drop(routes);
         statuses().filter(is_kin).for_each(|status| self.learn(&status.map));
-        if cluster.is_some() && has_news {
-            let found = self.found.lock();
-            self.addresses.replace(choose_addresses(&self.map(), &self.listed, &found));
+        if has_news {
+            let routes = self.routes.lock();
+            self.addresses.replace(routes.addresses(&self.map()));
         }
-    }
-}
-
-/// A listed address where no one has answered yet goes by its position, if the whole list seems to.
-fn choose_addresses(
-    map: &StoreMap,
-    listed: &[String],
-    found: &[Option<StoreId>],
-) -> BTreeMap<StoreId, String> {
-    let in_map =
-        BTreeMap::from_iter(map.stores.iter().map(|it| &it.address).zip((0..).map(StoreId)));
-    let known =
-        listed.iter().zip(found).map(|(address, found)| found.or(in_map.get(address).copied()));
-    let known = Vec::from_iter(known);
-    let is_in_order = listed.len() >= COPIES.min(map.stores.len())
-        && (0..).zip(&known).all(|(position, store)| store.is_none_or(|it| it.0 == position));
-    let address_of = |(store, own): (StoreId, &String)| {
-        let position = known.iter().position(|it| *it == Some(store));
-        let position = position.or(is_in_order.then_some(store.0.into()));
-        let address = position.and_then(|position| listed.get(position)).unwrap_or(own);
-        (!address.is_empty()).then(|| (store, address.clone()))
-    };
-    map.members().map(|(store, entry)| (store, &entry.address)).filter_map(address_of).collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use tidepool_store_client::map::StoreEntry;
-
-    use super::*;
-
-    fn chosen(listed: &[(&str, Option<u16>)]) -> Vec<String> {
-        let entry = |address: &str| StoreEntry { address: address.into(), ..StoreEntry::default() };
-        let map =
-            StoreMap { stores: ["a", "b", "c", "d"].map(entry).into(), ..StoreMap::default() };
-        let (listed, found): (Vec<_>, Vec<_>) =
-            listed.iter().map(|(address, found)| (address.to_string(), found.map(StoreId))).unzip();
-        choose_addresses(&map, &listed, &found).into_values().collect()
-    }
-
-    #[test]
-    fn a_listed_address_is_preferred_once_it_is_known_whose_it_is() {
-        assert_eq!(chosen(&[("c", None)]), ["a", "b", "c", "d"]);
-        assert_eq!(chosen(&[("x", None), ("y", Some(0))]), ["y", "b", "c", "d"]);
-        assert_eq!(chosen(&[("x", None), ("y", Some(1)), ("c", None)]), ["x", "y", "c", "d"]);
-        assert_eq!(chosen(&[("x", None), ("b", None), ("d", None)]), ["a", "b", "c", "d"]);
     }
 }

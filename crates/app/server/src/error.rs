@@ -13,6 +13,15 @@ pub enum ServerError {
     StoreCount(usize),
     #[error("this is the directory of store {id}, which is running at {address}")]
     Twin { id: StoreId, address: String },
+    #[error("the store at {address} belongs to another cluster, {cluster}")]
+    ForeignStore { address: String, cluster: ClusterId },
+    #[error("the stores now hold another cluster, {0}; to act on that, run the command again")]
+    Replaced(ClusterId),
+    #[error(
+        "the cluster has lost writes that it had confirmed to this command, as when its disks are put back; \
+         run the command again, to go on from what it has"
+    )]
+    WentBack,
     #[error("--stores lists {0} twice")]
     DuplicateStore(String),
     #[error("the store at {0} was given a different --stores")]
@@ -46,6 +55,11 @@ pub enum ServerError {
 }
 
 impl ServerError {
+    /// Whether what this process remembers of the cluster is void, so that it must not try again.
+    pub fn is_final(&self) -> bool {
+        matches!(self, Self::Replaced(_) | Self::WentBack)
+    }
+
     /// Whether a process answered, but has another secret or version, or is none of ours.
     pub(crate) fn is_misconfiguration(&self) -> bool {
         matches!(self, Self::Unreachable { source, .. } if source.is_misconfiguration())

@@ -12,6 +12,8 @@ use crate::{ClusterOptions, ClusterStatus, ServerError, cluster_status};
 
 const POLL: Duration = Duration::from_millis(50);
 const ELECTION_PATIENCE: Duration = Duration::from_secs(15);
+/// Two nodes that are asked to leave at the same moment may both decline.
+const DRAIN_TRIES: usize = 5;
 
 /// Has the stores' leader commit a command that may be repeated, and returns the state after it.
 pub(crate) async fn commit(
@@ -59,17 +61,18 @@ pub async fn drain(options: &ClusterOptions, name: &str) -> Result<bool, ServerE
         commit(options, Command::Forget { name: name.to_owned() }).await?;
         return Ok(false);
     }
-    let (members, others): (Vec<_>, Vec<_>) =
-        before.members.iter().partition(|member| member.name == name);
+    let members = Vec::from_iter(before.members.iter().filter(|member| member.name == name));
     let Some(member) = members.first() else {
         return Err(ServerError::Refused(format!("no member of the cluster is named {name}")));
     };
-    if others.iter().all(|other| other.is_leaving()) {
-        let reason = format!("{name} is the last node, so there is no one to hand over to");
-        return Err(ServerError::Refused(reason));
+    let (secret, mut tries) = (options.admission()?, 1..DRAIN_TRIES);
+    while !ask_node::<bool>(&member.peer_address, &secret, ForNode::Drain).await? {
+        if tries.next().is_none() {
+            let reason = format!("{name} is the last node, so there is no one to hand over to");
+            return Err(ServerError::Refused(reason));
+        }
+        sleep(rand::random_range(POLL..4 * POLL)).await;
     }
-    let secret = options.admission()?;
-    ask_node::<()>(&member.peer_address, &secret, ForNode::Drain).await?;
     loop {
         let stores = options.book().ask_all(&secret).await?;
         let mut states = stores.into_values().filter_map(|it| Some(it.status.ok()?.control?.state));

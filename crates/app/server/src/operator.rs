@@ -1,6 +1,6 @@
 //! What backups, restores and checks ask of a running cluster, below SQL.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -49,8 +49,8 @@ pub(crate) enum Task {
     ReleaseLogs { holder: u64, after: Timestamp },
     /// `(Vec<Bytes>, Option<LogIndex>)`
     LoggedAfter(Timestamp, LogIndex),
-    /// `bool`
-    Turn(Arc<Turn>),
+    /// `Option<bool>`, which is `None` if the cluster lacks some of the basis.
+    Turn(Arc<Turn>, Basis),
     /// `Vec<String>`, from the database with that id.
     Query(ObjectId, String),
     /// `()`
@@ -65,6 +65,8 @@ pub(crate) enum Task {
     StoreFeed(tidepool_feed::Parcel),
     /// `Vec<u64>`
     LogHolders,
+    /// `()`
+    EndStaleSessions,
 }
 
 /// The rows of a tree from `start` up to `next`, as of one snapshot.
@@ -88,6 +90,9 @@ pub struct Turn {
     pub changes: Vec<(RowKey, Change)>,
     pub overlap: Overlap,
 }
+
+/// By lane, the numbers of earlier turns without which a [`Turn`] must not be taken.
+pub type Basis = BTreeMap<Key, u64>;
 
 /// Lets a [`Turn`] be sent while those before it are under way.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -195,7 +200,7 @@ impl Operator {
     pub fn store_dialer(&self, visitor: Incarnation, store: StoreId, lane: Lane) -> Dialer {
         let service = if lane == Lane::Log { Service::Log } else { Service::Page };
         let (caller, callee) = (Party::Node(visitor), Party::Store(store));
-        let greeting = Greeting { service, caller, callee, cluster: None };
+        let greeting = Greeting { service, caller, callee, cluster: self.secret.cluster() };
         Dialer::to_store(self.options.book().addresses(), store, self.secret.clone(), greeting)
     }
 
@@ -288,7 +293,24 @@ impl Operator {
 
     /// Says whether it was committed now, and not before. After an error it may have been.
     pub async fn take_turn(&self, turn: Arc<Turn>) -> Result<bool, ServerError> {
-        self.ask_next(Task::Turn(turn), TURN_PATIENCE).await
+        self.take_turn_after(turn, Basis::new()).await
+    }
+
+    pub async fn take_turn_after(
+        &self,
+        turn: Arc<Turn>,
+        basis: Basis,
+    ) -> Result<bool, ServerError> {
+        let answer: Option<bool> = self.ask_next(Task::Turn(turn, basis), TURN_PATIENCE).await?;
+        answer.ok_or(ServerError::WentBack)
+    }
+
+    /// Has every member end the sessions that are wrong about whether the cluster is a standby. Any other node does so when it joins.
+    pub async fn end_stale_sessions(&self) -> Result<(), ServerError> {
+        for member in self.view_of_nodes().await?.members {
+            self.ask::<()>(&member, Task::EndStaleSessions, READ_PATIENCE).await?;
+        }
+        Ok(())
     }
 
     /// Runs a statement that only reads, for as long as it takes. Returns the texts in its rows.

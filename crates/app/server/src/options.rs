@@ -210,6 +210,7 @@ impl ClusterOptions {
         }
         let secret =
             Secret::from_file(&self.secret_file)?.encrypting_loopback(self.encrypt_loopback);
+        let secret = secret.for_cluster(self.book().cluster());
         Ok(secret.knowing_formats_up_to(self.newest_format.map_or(Format::NEWEST, Format)))
     }
 }

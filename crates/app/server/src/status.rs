@@ -18,6 +18,7 @@ use tidepool_store_client::StoreMap;
 use crate::admin::{ForNode, ask_node};
 use crate::book::StoreStatuses;
 use crate::margin::{Healing, Margin};
+use crate::routes::Detours;
 use crate::{ClusterOptions, Histogram, ServerError, advice};
 
 pub(crate) const OLDEST_PREPARED: &str = "oldest_prepared_transaction_seconds";
@@ -113,6 +114,8 @@ pub struct StoreStatus {
     pub processor_time: Duration,
     pub data: tidepool_store::Status,
     pub map: Arc<StoreMap>,
+    /// Where it has a peer at another address than that map has.
+    pub(crate) detours: Detours,
     /// On the disk that holds its pages.
     pub free_bytes: u64,
     pub copy_bytes_per_second: u64,
@@ -158,6 +161,11 @@ impl StoreStatus {
         }
         let waiting_for = self.control.as_ref()?.waiting_for.as_ref()?;
         Some(format!("its control plane waits for {waiting_for}"))
+    }
+
+    /// Those of its data and of its control plane, as far as they have any.
+    pub(crate) fn clusters(&self) -> impl Iterator<Item = ClusterId> {
+        self.map.cluster.into_iter().chain(self.control.as_ref().and_then(|it| it.state.cluster))
     }
 
     pub(crate) fn is_starting(&self) -> bool {

@@ -9,6 +9,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::time::SystemTime;
 
+use tidepool_base::control::Member;
 use tidepool_base::{ClusterId, StoreId};
 use tidepool_membership::State;
 use tidepool_net::{Link, Listener, Party, Secret, Service};
@@ -34,6 +35,8 @@ struct Store {
     /// Held from reading the map until its next version is committed.
     planning: tokio::sync::Mutex<()>,
     recorder: Arc<dyn Recorder>,
+    /// If it runs on a copy of a running cluster's disk: that one's nodes. They are in its view until they are evicted.
+    originals_nodes: OnceLock<Vec<Member>>,
 }
 
 /// Keeps the cluster's recent past. The voters run one each, and answer [`crate::Operator::histories`] with it.
@@ -69,11 +72,15 @@ pub fn run_store(
         tracing::info!(store = %id, listen, dir = %dir.display(), "the store has started");
 
         tokio::spawn(keep_out_old_releases(store.control.states(), secret.clone()));
-        tokio::spawn(store.clone().share_maps());
         tokio::spawn(store.clone().stay_enlisted());
         tokio::spawn(store.clone().keep_planning());
         tokio::spawn(store.clone().settle_in());
-        let looking = store.book().keep_up(&secret, || !store.data.status().is_ready());
+        let looking = async {
+            store.expect_no_twin_among_peers().await?;
+            tokio::spawn(store.clone().share_maps());
+            store.book().keep_up(&secret, || !store.data.status().is_ready()).await;
+            unreachable!()
+        };
         let answering = async {
             loop {
                 store.accept(listener.accept().await);
@@ -87,7 +94,7 @@ pub fn run_store(
         tokio::select! {
             () = answering => unreachable!(),
             () = stopping => Ok(()),
-            () = looking => unreachable!(),
+            refusal = looking => refusal,
             error = store.vote() => Err(error.into()),
             error = store.data.failure() => Err(error.into()),
         }
@@ -140,8 +147,18 @@ impl Store {
             ..tidepool_store::Config::new(id, rand::random())
         };
         let data = DataPath::start(directory, config, book.addresses(), secret)?;
-        let (milestones, planning) = Default::default();
-        Ok(Arc::new(Store { id, arrival, marker, data, milestones, control, planning, recorder }))
+        let (milestones, planning, originals_nodes) = Default::default();
+        Ok(Arc::new(Store {
+            id,
+            arrival,
+            marker,
+            data,
+            milestones,
+            control,
+            planning,
+            recorder,
+            originals_nodes,
+        }))
     }
 
     fn book(&self) -> &StoreBook {
@@ -166,10 +183,12 @@ impl Store {
         insist("start keeping the history", || self.recorder.clone().start()).await;
     }
 
+    fn is_foreign(&self, theirs: Option<ClusterId>) -> bool {
+        theirs.zip(self.data.status().cluster()).is_some_and(|(theirs, own)| theirs != own)
+    }
+
     fn accept(self: &Arc<Self>, link: Link) {
         let greeting = link.greeting;
-        let is_foreign =
-            |theirs: ClusterId| self.data.status().cluster().is_some_and(|it| it != theirs);
         match greeting.service {
             Service::Admin => drop(tokio::spawn(self.clone().answer(link))),
             _ if greeting.callee != Party::Store(self.id) => {
@@ -177,7 +196,7 @@ impl Store {
                 tracing::warn!(?caller, ?callee, "refused a call for another; compare --stores");
             }
             Service::Lease | Service::Consensus => self.control.accept(link),
-            Service::Log | Service::Page if !greeting.cluster.is_some_and(is_foreign) => {
+            Service::Log | Service::Page if !self.is_foreign(greeting.cluster) => {
                 // One that is alone among stores of the last release serves no one, and may go back.
                 let may_serve = matches!(greeting.caller, Party::Store(_));
                 match if may_serve { self.marker.raise() } else { Ok(()) } {
@@ -194,6 +213,7 @@ impl Store {
         let control = &self.control;
         match question {
             ForStore::Status => admin::answer(link, &self.status()).await,
+            _ if self.is_foreign(link.greeting.cluster) => {}
             ForStore::History => admin::answer(link, &self.recorder.history()).await,
             ForStore::Fingerprint => {
                 let directory = self.arrival.options.dir.clone();
@@ -239,10 +259,18 @@ impl Store {
     fn status(&self) -> StoreStatus {
         let mut control = self.control.status();
         control.state.verifier.iter_mut().for_each(String::clear);
+        for node in self.originals_nodes.get().into_iter().flatten() {
+            let members = &mut control.state.view.members;
+            members.retain(|it| {
+                (it.incarnation, &it.peer_address) != (node.incarnation, &node.peer_address)
+            });
+        }
+        let map = self.data.map();
         StoreStatus {
             id: Some(self.id),
             data: self.data.status(),
-            map: self.data.map(),
+            detours: self.book().detours(&map),
+            map,
             milestones: self.milestones.lock().clone(),
             control: Some(control),
             ..self.arrival.status()

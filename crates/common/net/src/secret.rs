@@ -3,12 +3,12 @@
 use std::ops::RangeInclusive;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::{fmt, fs, io};
 
 use ring::hmac;
-use tidepool_base::Format;
+use tidepool_base::{ClusterId, Format};
 
 #[derive(Clone)]
 pub struct Secret {
@@ -17,6 +17,8 @@ pub struct Secret {
     /// The cluster's format, as far as this process knows. Copies of the secret share it.
     least_format: Arc<AtomicU8>,
     newest_format: Format,
+    /// The process's cluster, once it knows.
+    cluster: Arc<OnceLock<ClusterId>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -40,7 +42,8 @@ impl Secret {
         }
         let key = Arc::new(hmac::Key::new(hmac::HMAC_SHA256, text));
         let least_format = Arc::new(Format::OLDEST.0.into());
-        Ok(Secret { key, encrypt_loopback: false, least_format, newest_format: Format::NEWEST })
+        let (newest_format, cluster) = (Format::NEWEST, Arc::default());
+        Ok(Secret { key, encrypt_loopback: false, least_format, newest_format, cluster })
     }
 
     pub fn from_file(path: &Path) -> Result<Secret, SecretError> {
@@ -61,6 +64,15 @@ impl Secret {
     /// Links made or accepted with the returned secret own up to no newer format.
     pub fn knowing_formats_up_to(self, newest_format: Format) -> Secret {
         Secret { newest_format, ..self }
+    }
+
+    /// Clusters may share a secret. So it goes with the one that its holder means, for greetings to name.
+    pub fn for_cluster(self, cluster: Arc<OnceLock<ClusterId>>) -> Secret {
+        Secret { cluster, ..self }
+    }
+
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.cluster.get().copied()
     }
 
     /// From now on, refuses links with processes that don't know `format`.

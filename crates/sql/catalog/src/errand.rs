@@ -48,6 +48,10 @@ impl Errand {
         Ok(Errand { id: engine.begin()?, engine: engine.clone() })
     }
 
+    pub fn id(&self) -> TransactionId {
+        self.id
+    }
+
     /// See [`Engine::vouch`].
     pub async fn vouch(&self) -> Result<()> {
         tidepool_txn::despite_lapse(&*self.engine, || self.engine.vouch(Some(self.id))).await

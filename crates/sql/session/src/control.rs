@@ -43,6 +43,9 @@ impl Session {
             let interrupt = self.alarm.interrupt.clone();
             let transaction =
                 Transaction::begin_with(engine, self.block.modes.isolation, interrupt)?;
+            if self.standby_read_by.is_some_and(|it| it != transaction.id().node) {
+                Box::pin(self.confirm_whether_standby()).await?;
+            }
             self.gate.admit(&transaction);
             transaction.set_memory(self.settings.transaction_memory_bytes);
             transaction.set_increments(self.settings.increments);

@@ -41,6 +41,7 @@ mod settings;
 mod setup;
 mod shared;
 mod signal;
+mod standby;
 mod statement;
 mod statistics;
 mod subtransaction;

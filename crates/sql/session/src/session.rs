@@ -54,6 +54,8 @@ restorable! {
         kept {
             thread: Rc<ThreadSessions>,
             login: Login,
+            /// The shard's incarnation when it last read whether this is a standby. A worker goes by its leader.
+            standby_read_by: Option<tidepool_base::Incarnation>,
             gate: Rc<Gate>,
             attempt: Attempt,
             /// A second run is for the same.
@@ -133,6 +135,7 @@ impl Session {
         let registered = Registered {
             role: role.id,
             cancel_secret,
+            is_standby: None,
             interrupt: alarm.interrupt.clone(),
             activity: activity.clone(),
         };
@@ -162,6 +165,7 @@ impl Session {
             client,
             settings: Settings::new(catalog.clone(), login.role.id, thread.node.limit),
             login,
+            standby_read_by: None,
             alarm,
             advisory: AdvisoryLocks::new(activity.clone()),
             activity,

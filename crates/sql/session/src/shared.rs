@@ -3,8 +3,8 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::sync::atomic::AtomicI32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicI32, AtomicU64};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -36,9 +36,11 @@ pub struct NodeSessions {
     pub(crate) gauge: Arc<Gauge>,
     pub(crate) inbox: Arc<Inbox>,
     /// By process id.
-    registered: Mutex<BTreeMap<i32, Registered>>,
     /// Those of the workers, which have no process ids.
     workers: Mutex<Vec<Weak<Interrupt>>>,
+    pub(crate) registered: Mutex<BTreeMap<i32, Registered>>,
+    /// Counts the calls of [`Self::end_stale`].
+    pub(crate) standby_reviews: AtomicU64,
     first_process_id: AtomicI32,
     pub(crate) signals_in_flight: Semaphore,
     /// How many more transactions it may prepare before it counts those of the cluster again.
@@ -51,6 +53,8 @@ pub struct NodeSessions {
 pub(crate) struct Registered {
     pub role: ObjectId,
     pub cancel_secret: Vec<u8>,
+    /// `None` until it has looked.
+    pub is_standby: Option<bool>,
     pub interrupt: Arc<Interrupt>,
     pub activity: Arc<Mutex<Activity>>,
 }
@@ -62,6 +66,7 @@ impl NodeSessions {
             limit,
             registered: Mutex::default(),
             workers: Mutex::default(),
+            standby_reviews: AtomicU64::new(0),
             gauge: Arc::default(),
             inbox: Arc::default(),
             preparing_credit: AtomicI32::new(0),

@@ -55,6 +55,10 @@ impl Background {
         crate::succeed(Command::new("kill").arg(signal).arg(self.child.id().to_string()));
     }
 
+    pub fn has_ended(&mut self) -> bool {
+        !matches!(self.child.try_wait(), Ok(None))
+    }
+
     /// Its next line on standard output.
     #[track_caller]
     pub fn output_line(&mut self) -> String {

@@ -3,19 +3,44 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use tidepool_base::control::Member;
 use tidepool_net::now;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{POLL, Process};
+use crate::admin::{ForNode, ask_node};
 
 /// How long a leaving node goes on without a lease, or without any page having been handed over.
 const LEASE_PATIENCE: Duration = Duration::from_millis(500);
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(15);
 /// How long a node that quits waits to hear that the others need not wait out its lease.
 const FAREWELL: Duration = Duration::from_millis(300);
+/// Less than the command waits for its answer.
+const HEIR_PATIENCE: Duration = Duration::from_secs(1);
 
 impl Process {
+    /// It stops counting as staying before it asks the others. So of two that ask each other, at most one leaves.
+    pub(super) async fn drain_if_another_stays(&self) -> bool {
+        self.pending_drains.fetch_add(1, Ordering::SeqCst);
+        let members = self.view().members;
+        let others = members.iter().filter(|member| member.name != self.options.name);
+        let answers = FuturesUnordered::from_iter(
+            others.map(|it| ask_node::<bool>(&it.peer_address, &self.secret, ForNode::IsStaying)),
+        );
+        let has_heir = answers.any(|answer| std::future::ready(matches!(answer, Ok(true))));
+        if timeout(HEIR_PATIENCE, has_heir).await == Ok(true) {
+            self.is_draining.store(true, Ordering::SeqCst);
+            self.drain_requested.notify_one();
+        }
+        self.pending_drains.fetch_sub(1, Ordering::SeqCst);
+        self.is_draining.load(Ordering::SeqCst)
+    }
+
+    pub(super) fn is_staying(&self) -> bool {
+        self.pending_drains.load(Ordering::SeqCst) == 0 && !self.is_draining.load(Ordering::SeqCst)
+    }
+
     /// Lets open transactions finish, and then hands the pages over.
     pub(super) async fn leave(&self) {
         tracing::info!(connections = self.clients.connections(), "draining");

@@ -31,6 +31,7 @@ mod prefault;
 mod prepared;
 mod relay;
 mod report;
+mod standby;
 mod strain;
 mod supervision;
 mod tally;
@@ -43,7 +44,7 @@ mod watchdog;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use axum::Router;
@@ -85,6 +86,8 @@ pub(crate) struct Process {
     prefault: prefault::Prefault,
     prepared: Mutex<prepared::Census>,
     drain_requested: Notify,
+    /// How many requests to drain are looking for a node that stays.
+    pending_drains: AtomicUsize,
     is_draining: AtomicBool,
     /// Whether clients on other machines may log in without TLS.
     admits_cleartext: AtomicBool,
@@ -183,6 +186,7 @@ impl Process {
             prefault: prefault::Prefault::default(),
             prepared: Mutex::default(),
             drain_requested: Notify::new(),
+            pending_drains: AtomicUsize::new(0),
             is_draining: AtomicBool::new(false),
             admits_cleartext: AtomicBool::new(false),
         })
@@ -208,7 +212,10 @@ impl Process {
                 (supervisor.incarnation(), supervisor.cluster().cluster == cluster)
             };
             let is_for_me = is_ours && me.map(Party::Node) == Some(callee);
+            let is_foreign =
+                cluster.zip(self.secret.cluster()).is_some_and(|(its, own)| its != own);
             match (service, caller, callee) {
+                _ if is_foreign => tracing::debug!(?cluster, "refused a call for another cluster"),
                 // If no shard has that incarnation, the first one refuses the task.
                 (Service::Admin, _, Party::Node(shard)) => {
                     let door = me.and_then(|me| doors.get(shard.0.checked_sub(me.0)? as usize));

@@ -58,10 +58,8 @@ impl Process {
                 let uses = self.ask_each(|node| node.table_lock_uses()).into_iter().flatten();
                 admin::answer(link, &(self.sessions(), Vec::from_iter(uses))).await;
             }
-            ForNode::Drain => {
-                self.drain_requested.notify_one();
-                admin::answer(link, &()).await;
-            }
+            ForNode::Drain => admin::answer(link, &self.drain_if_another_stays().await).await,
+            ForNode::IsStaying => admin::answer(link, &self.is_staying()).await,
         }
     }
 

@@ -81,15 +81,24 @@ pub(super) async fn perform(
             reply_in_time(link, async { Ok(parcel.commit(&engine).await.map_err(Refusal::of)) })
                 .await
         }
-        Task::Turn(turn) => {
+        Task::Turn(turn, basis) => {
             let engine: Rc<dyn Engine> = tasks.engine.clone();
             reply_in_time(link, async {
-                super::turns::take(&engine, tasks.begin()?, Arc::unwrap_or_clone(turn)).await
+                let errand = tasks.begin()?;
+                if !super::turns::has_taken(&errand, basis).await? {
+                    return Ok(None);
+                }
+                super::turns::take(&engine, errand, Arc::unwrap_or_clone(turn)).await.map(Some)
             })
             .await
         }
         Task::Query(database, sql) => {
             reply(link, worker.query(database, &sql).await.map_err(Into::into)).await
+        }
+        Task::EndStaleSessions => {
+            let ending =
+                async { super::standby::end_stale_sessions(&tasks.process, tasks.begin()?).await };
+            reply(link, ending.await).await
         }
         Task::StartOver => {
             let outcome = tasks.with_live(|_, _| ());

@@ -10,12 +10,22 @@ use tidepool_txn::{Engine, LockMode, Premise, RowKey, Write};
 use tokio::time::{Instant, sleep};
 
 use super::tasks::Outcome;
-use crate::{Overlap, Turn};
+use crate::{Basis, Overlap, Turn};
 
 const NO_ROW: &str = "a row to add to is missing";
 const POLL: Duration = Duration::from_millis(1);
 /// Another run's turn may be waiting for a lock that was taken ahead.
 const PATIENCE: Duration = Duration::from_secs(10);
+
+pub(super) async fn has_taken(errand: &Errand, basis: Basis) -> Outcome<bool> {
+    for (key, number) in basis {
+        let lane = errand.read(RowKey { tree: RESTORE_STATE, key }, None).await?;
+        if last_turn(lane).0 < number as i64 {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
 
 /// Says whether it has committed now.
 pub(super) async fn take(engine: &Rc<dyn Engine>, errand: Errand, turn: Turn) -> Outcome<bool> {

@@ -14,7 +14,7 @@ use tidepool_base::StoreId;
 use tidepool_net::{Listener, Secret, Service};
 use tidepool_store::planner::Refusal;
 use tidepool_store::{Condition, DataDirectory, LaneStatus, Status, StoreError};
-use tidepool_store_client::map::{FEW_STORES, StoreState};
+use tidepool_store_client::map::{FEW_STORES, StoreMap, StoreState};
 use tokio::net::UdpSocket;
 use tokio::time::{sleep, timeout};
 
@@ -76,6 +76,7 @@ impl Arrival {
             processor_time: process::processor_time(),
             data: Status { logs: lane.clone(), pages: lane },
             map: Default::default(),
+            detours: Default::default(),
             free_bytes: disk.map_or(0, |disk| disk.f_bavail * disk.f_frsize),
             copy_bytes_per_second: self.options.copy_bytes_per_second(),
             milestones: Default::default(),
@@ -120,14 +121,13 @@ impl Arrival {
         }
     }
 
-    /// Whether another process answers as `id` at the address that the map has for it.
-    pub async fn has_twin(&self, id: StoreId) -> Option<String> {
-        let map = self.options.cluster.book().map();
+    /// Another process that answers as `id` at the address that the map has for it.
+    pub async fn twin(&self, id: StoreId, map: &StoreMap) -> Option<StoreStatus> {
         let address =
             map.store(id).map(|it| it.address.clone()).filter(|it| *it != self.address)?;
         let other: StoreStatus = ask_store(&address, &self.secret, ForStore::Status).await.ok()?;
         (other.id == Some(id) && other.map.cluster == map.cluster && other.mark != self.mark)
-            .then_some(address)
+            .then_some(other)
     }
 
     /// If it listens on a wildcard, or behind a name or a proxy, it calls each listed address and sees where it
@@ -177,7 +177,7 @@ impl Arrival {
             Err(ServerError::Refused(Refusal::Removed(id).to_string()))
         } else if let Some(expected) = here.filter(|here| *here != id) {
             Err(ServerError::Store(StoreError::WrongPlace { found: id, expected }.into()))
-        } else if let Some(address) = self.has_twin(id).await {
+        } else if let Some(StoreStatus { address, .. }) = self.twin(id, &map).await {
             Err(ServerError::Twin { id, address })
         } else {
             Ok(id)

@@ -363,6 +363,17 @@ fn its_last_commit_is_not_hidden_by_a_clone_that_has_every_note() {
 }
 
 #[test]
+fn its_archive_is_not_hidden_by_the_backup_of_an_older_cluster() {
+    let (written, stranger) = (Written::named("written"), start("--nodes 2"));
+    for _ in 0..3 {
+        stranger.terminate("node1");
+        stranger.up();
+    }
+    let refusal = fail(&mut written.archive(stranger.tidepool(&["backup", "--to"])));
+    assert!(refusal.contains("commits that this cluster lacks"), "{refusal}");
+}
+
+#[test]
 fn its_view_of_several_statements_gets_into_no_dump() {
     let written = Written::named("old-views");
     let cluster = crate::backups::restore(&written.0.path().join("archive"), &[]);

@@ -147,7 +147,8 @@ impl Error {
     /// Whether the same step may succeed later, as when the network or a credential is back.
     pub(crate) fn may_pass(&self) -> bool {
         match self {
-            Error::Cluster(_) | Error::Storage(_) | Error::Unreadable { .. } => true,
+            Error::Cluster(cause) => !cause.is_final(),
+            Error::Storage(_) | Error::Unreadable { .. } => true,
             Error::Interrupted(cause) => cause.may_pass(),
             _ => false,
         }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Change, Field, Fields, Key, KeyRange, Timestamp, TreeId};
 use tidepool_catalog::RESTORE_STATE;
-use tidepool_server::{Operator, Turn};
+use tidepool_server::{Operator, Piece, Turn};
 use tidepool_txn::RowKey;
 
 use crate::Error;
@@ -25,6 +25,8 @@ const PREFIX: &str = "backup ";
 const SEGMENTS_PER_OLD_NOTE: usize = 64;
 /// How many rows are looked for in a cluster, where no note tells.
 const SAMPLED_ROWS: usize = 256;
+const SAMPLED_FILES: usize = 8;
+const SAMPLED_ROWS_PER_PIECE: usize = 4;
 /// How long anything waits for a note.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// How many series a backup looks into before it adds one. A restore looks into all.
@@ -203,22 +205,66 @@ impl History {
     ) -> Result<bool, Error> {
         let Some((last, Segment { note: None, .. })) = survey.end else { return Ok(false) };
         let own = self.0.get(&key_of(&survey.series.name)).map_or(0, |&number| number as u64);
-        let (noted, mut last_changes) = (note.committed.max(Timestamp(own)), BTreeMap::new());
-        for number in (0..=last).rev().take(SEGMENTS_PER_OLD_NOTE) {
-            let segment = survey.series.segment(number).await?;
-            for (_, row, change) in segment.writes.into_iter().rev().take_while(|it| it.0 > noted) {
-                if row.tree >= TreeId::FIRST_UNRESERVED && last_changes.len() < SAMPLED_ROWS {
-                    last_changes.entry(row).or_insert(change);
-                }
+        let mut sample = Sample::default();
+        sample.add_log(&survey.series, last, note.committed.max(Timestamp(own))).await?;
+        sample.is_missing_from(source).await
+    }
+}
+
+/// A series of the first release has no notes, and does not name its cluster. Says whether it has rows, and the cluster none of a sample.
+pub(crate) async fn misses_all_rows(source: &Target, survey: &Survey) -> Result<bool, Error> {
+    let (Some((last, _)), Some(manifest)) = (&survey.end, survey.manifests.last()) else {
+        return Ok(false);
+    };
+    let (mut of_log, mut of_base) = (Sample::default(), Sample::default());
+    of_log.add_log(&survey.series, *last, Timestamp::ZERO).await?;
+    let step = (manifest.row_files as usize).div_ceil(SAMPLED_FILES).max(1);
+    for number in (0..manifest.row_files).step_by(step) {
+        let pieces: Vec<Piece> =
+            survey.series.read(File::Rows { base: manifest.base, number }).await?;
+        for Piece { tree, rows, .. } in pieces {
+            for (key, row) in
+                rows.iter().step_by(rows.len().div_ceil(SAMPLED_ROWS_PER_PIECE).max(1))
+            {
+                of_base.add(RowKey { tree, key: key.into() }, Change::Put(row.into()));
             }
-            if segment.after <= noted {
+        }
+    }
+    of_base.0.append(&mut of_log.0);
+    of_base.is_missing_from(source).await
+}
+
+/// The last changes of some rows of a series' tables.
+#[derive(Default)]
+struct Sample(BTreeMap<RowKey, Change>);
+
+impl Sample {
+    fn add(&mut self, row: RowKey, change: Change) {
+        if row.tree >= TreeId::FIRST_UNRESERVED && self.0.len() < SAMPLED_ROWS {
+            self.0.entry(row).or_insert(change);
+        }
+    }
+
+    async fn add_log(&mut self, series: &Series, last: u64, after: Timestamp) -> Result<(), Error> {
+        for number in (0..=last).rev().take(SEGMENTS_PER_OLD_NOTE) {
+            let segment = series.segment(number).await?;
+            for (_, row, change) in segment.writes.into_iter().rev().take_while(|it| it.0 > after) {
+                self.add(row, change);
+            }
+            if segment.after <= after {
                 break;
             }
         }
+        Ok(())
+    }
+
+    /// Whether the cluster lacks some of the rows, and has none. A tree that it has dropped tells nothing.
+    async fn is_missing_from(&self, source: &Target) -> Result<bool, Error> {
         let mut misses_some = false;
-        for (RowKey { tree, key }, change) in last_changes {
-            let (Change::Put(row), None) = (&change, intent_of(&change)) else { continue };
-            let scan = async || Ok(source.operator.scan(tree, KeyRange::only(key.clone())).await?);
+        for (RowKey { tree, key }, change) in &self.0 {
+            let (Change::Put(row), None) = (change, intent_of(change)) else { continue };
+            let scan =
+                async || Ok(source.operator.scan(*tree, KeyRange::only(key.clone())).await?);
             match source.patience.persist(scan).await? {
                 Some(piece) if piece.rows.iter().any(|(_, found)| *found == row[..]) => {
                     return Ok(false);

@@ -35,7 +35,7 @@ impl Patience {
         let (began, mut first_failure) = (Instant::now(), None);
         loop {
             let error = match ask().await {
-                Err(error @ Error::Cluster(_)) => error,
+                Err(error @ Error::Cluster(_)) if error.may_pass() => error,
                 outcome => return outcome,
             };
             let is_spent = match &self.stop {

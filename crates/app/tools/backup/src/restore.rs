@@ -105,7 +105,8 @@ pub(crate) async fn fill(
 
 /// Says whether the plan's goal is now the cluster's. Another run may have stored its own first.
 async fn begin(target: &Target, plan: &Plan) -> Result<bool, Error> {
-    if target.state().await?.is_none() {
+    // The cluster has taken writes for as long as the backup was being checked.
+    if target.stage().await?.is_none() {
         target.operator.skip_incarnations(plan.newest_incarnation).await?;
         let mark = plan.goal.is_for_standby.then(|| (standby_mark(), Change::Put(Row::new())));
         let begun = State { turn: 1, stage: Stage::Restoring(plan.goal.clone()) };
@@ -122,16 +123,14 @@ async fn write(
     jobs: Option<NonZeroUsize>,
 ) -> Result<Stage, Error> {
     if plan.goal.is_for_standby {
-        target.end_all_sessions().await?;
+        target.end_stale_sessions().await?;
     }
     let progress = plan.progress("Restoring");
     pages::write(target, &plan, jobs_for(cores(), jobs), &progress).await?;
     write_log(target, &plan, jobs_for(target.shards().await?, jobs), &progress).await?;
     progress.abandon();
     let catalog = std::mem::take(&mut plan.catalog);
-    if !plan.goal.is_for_standby {
-        expect_no_other_definitions(target, &catalog).await?;
-    }
+    expect_no_other_definitions(target, &catalog).await?;
     let last = State { turn: 2, stage: last_stage(plan).await? };
     write_catalog(target, catalog, &last).await?;
     Ok(last.stage)
@@ -146,7 +145,11 @@ async fn expect_no_other_definitions(target: &Target, catalog: &Changes) -> Resu
             || matches!(catalog.by_key.get(&at), Some(Change::Put(own)) if own[..] == *row)
     };
     let stored = target.read(OBJECTS, KeyRange::default()).await?;
-    stored.iter().all(is_own).then_some(()).ok_or(Error::NotEmpty)
+    // Another run may have finished, and definitions may then change.
+    match target.state().await?.map(|state| state.stage) {
+        Some(Stage::Restoring(_)) if !stored.iter().all(is_own) => Err(Error::NotEmpty),
+        _ => Ok(()),
+    }
 }
 
 /// In rounds, each of which changes a key at most once, so that its parts can go in any order.

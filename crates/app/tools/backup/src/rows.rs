@@ -55,7 +55,7 @@ pub(crate) async fn copy(
     jobs: usize,
     pace: &Pace,
 ) -> Result<CopiedRows, Error> {
-    let Target { operator, patience } = source;
+    let Target { operator, patience, .. } = source;
     // A read does not wait for intents that are on their way to its page. By now, those from before the log have arrived.
     patience.persist(async || Ok(operator.mark().await?)).await?;
     let mut names = patience.persist(async || Ok(operator.inventory().await?)).await?.names;
@@ -90,7 +90,7 @@ pub(crate) async fn expect_unnamed(source: &Target, freed: &[TreeId]) -> Result<
     if freed.is_empty() {
         return Ok(());
     }
-    let Target { operator, patience } = source;
+    let Target { operator, patience, .. } = source;
     let present = patience.persist(async || Ok(operator.inventory().await?)).await?;
     let loss = |&tree| Some(Error::LostTree { tree, name: present.published_name(tree)?.into() });
     freed.iter().find_map(loss).map_or(Ok(()), Err)

@@ -135,7 +135,7 @@ async fn take_over(target: &Target, archive: Option<&Archive>) -> Result<Promote
                 (turn, Stage::Promoted(position), changes)
             }
             Stage::Promoted(Position { time, until, .. }) => {
-                target.end_all_sessions().await?;
+                target.end_stale_sessions().await?;
                 target.operator.forget(Milestone::Standby).await;
                 return Ok(Promoted { time, until });
             }

@@ -178,7 +178,7 @@ pub async fn backup(
 }
 
 async fn start_series<'a>(source: &'a Target, archive: &Archive) -> Result<Start<'a>, Error> {
-    let Target { operator, patience } = source;
+    let Target { operator, patience, .. } = source;
     let fingerprints = operator.fingerprints().await;
     check_history(source, archive, &fingerprints).await?;
     let mut commits = patience.persist(async || Ok(Commits::hold(operator).await?)).await?;
@@ -231,12 +231,16 @@ async fn check_history(
     let present = source.patience.persist(async || Ok(source.operator.snapshot().await?)).await?;
     recent.retain(|(survey, _)| survey.is_complete());
     let place = archive.place.to_string();
+    // A series that names this cluster was let in after the same look at the nameless ones.
+    let is_claimed = recent.iter().any(|(survey, _)| survey.series.origin().is_some());
+    let furthest = recent.iter().map(|(survey, _)| survey.reach()).max();
     for (survey, last) in &recent {
         let has_parted = match last {
             Some(last) => {
                 !own.has(last) || own.misses_unnoted_rows(source, survey, last.note).await?
             }
-            None => false,
+            None if is_claimed || Some(survey.reach()) != furthest => false,
+            None => history::misses_all_rows(source, survey).await?,
         };
         // A series of an earlier release has no notes, but may well end in this cluster's future.
         if has_parted || survey.reach().1 > present {

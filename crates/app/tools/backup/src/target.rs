@@ -2,6 +2,7 @@
 //!
 //! Every write is a [`Turn`] in some lane, and so happens once however often it is sent.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Change, Incarnation, Key, KeyRange, Row, RowBatch, Timestamp, TreeId};
 use tidepool_catalog::{CATALOG_TREES, Listed, RESTORE_STATE};
-use tidepool_server::{ClusterOptions, Operator, Piece, StoreLinks, Turn};
+use tidepool_server::{Basis, ClusterOptions, Operator, Piece, StoreLinks, Turn};
 use tidepool_txn::RowKey;
 use tokio::time::{sleep, timeout};
 
@@ -100,6 +101,8 @@ pub(crate) struct Position {
 pub(crate) struct Target {
     pub operator: Arc<Operator>,
     pub patience: Patience,
+    /// A cluster that has these turns has all that this run knows to be taken, since it had the others when it took these.
+    basis: RefCell<Basis>,
 }
 
 impl Target {
@@ -107,7 +110,7 @@ impl Target {
         let operator = Arc::new(Operator::new(cluster)?);
         // If nothing answers now, the addresses are more likely wrong than the cluster briefly down.
         operator.view().await?;
-        Ok(Target { operator, patience })
+        Ok(Target { operator, patience, basis: RefCell::default() })
     }
 
     pub fn connect_to_stores(&self) -> StoreLinks {
@@ -135,7 +138,16 @@ impl Target {
     /// `None` unless the cluster is or has been the target of a restore or a standby.
     pub async fn state(&self) -> Result<Option<State>, Error> {
         let stored = self.read(RESTORE_STATE, KeyRange::only(STATE_KEY.into())).await?;
-        stored.iter().next().map(|(_, row)| decode(row).ok_or(Error::NotEmpty)).transpose()
+        let Some((_, row)) = stored.iter().next() else { return Ok(None) };
+        let state = decode(row).ok_or(Error::NotEmpty)?;
+        self.rely_on(Lane::State.key(), state.turn);
+        Ok(Some(state))
+    }
+
+    fn rely_on(&self, lane: Key, number: u64) {
+        let mut basis = self.basis.borrow_mut();
+        let known = basis.entry(lane).or_default();
+        *known = number.max(*known);
     }
 
     /// `None` for a cluster that has never been used.
@@ -157,7 +169,11 @@ impl Target {
     /// The keys of the lanes in which some turn has been taken.
     pub async fn taken_lanes(&self) -> Result<BTreeSet<Key>, Error> {
         let stored = self.read(RESTORE_STATE, KeyRange::default()).await?;
-        Ok(stored.iter().map(|(key, _)| key.into()).collect())
+        let keys =
+            stored.iter().map(|(key, _)| key).filter(|key| key.starts_with(&Lane::State.key()));
+        let lanes = BTreeSet::from_iter(keys.map(Key::from));
+        lanes.iter().for_each(|lane| self.rely_on(lane.clone(), 1));
+        Ok(lanes)
     }
 
     /// Says whether the turn was taken now. If not, it had been: by this call before its answer was
@@ -172,11 +188,20 @@ impl Target {
     }
 
     pub async fn take(&self, turn: Turn) -> Result<bool, Error> {
-        let turn = Arc::new(turn);
-        self.patience.persist(async || Ok(self.operator.take_turn(turn.clone()).await?)).await
+        let (turn, basis) = (Arc::new(turn), self.basis.borrow().clone());
+        let take = async || Ok(self.operator.take_turn_after(turn.clone(), basis.clone()).await?);
+        let is_ours = self.patience.persist(take).await?;
+        if is_ours {
+            self.basis.borrow_mut().retain(|lane, number| basis.get(lane) != Some(number));
+        }
+        // One that went ahead may also have found that the one before it never came.
+        if is_ours || turn.overlap.ahead.is_none() {
+            self.rely_on(turn.lane.clone(), turn.number);
+        }
+        Ok(is_ours)
     }
 
-    /// StoreLinks a state along with `changes`, as [`Self::apply`] does.
+    /// Stores a state along with `changes`, as [`Self::apply`] does.
     pub async fn advance(
         &self,
         state: &State,
@@ -211,12 +236,8 @@ impl Target {
     }
 
     /// A session learns whether its cluster is a standby when it starts.
-    pub async fn end_all_sessions(&self) -> Result<(), Error> {
-        let sql = "SELECT pg_terminate_backend(pid)::text FROM pg_stat_activity WHERE client_addr IS NOT NULL";
-        self.patience
-            .persist(async || Ok(self.operator.query(sql.to_owned()).await?))
-            .await
-            .map(drop)
+    pub async fn end_stale_sessions(&self) -> Result<(), Error> {
+        self.patience.persist(async || Ok(self.operator.end_stale_sessions().await?)).await
     }
 }
 

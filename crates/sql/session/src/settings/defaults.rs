@@ -1,6 +1,6 @@
 //! The settings that new sessions start with: ALTER DATABASE and ALTER ROLE ... SET.
 
-use tidepool_catalog::{Database, Errand, ObjectId, Role, standby_mark};
+use tidepool_catalog::{Database, ObjectId, Role};
 use tidepool_query::Host;
 use tidepool_query::ast::{self, RoleSpecType, VariableSetKind};
 use tidepool_types::{Result, SqlError, bail, sql_error};
@@ -12,9 +12,7 @@ use crate::{Outcome, Session, Severity};
 impl Session {
     pub(crate) async fn load_settings(&mut self, startup: &[(String, String)]) -> Result<()> {
         let catalog = despite_recovery(async || self.catalog.current().await).await?;
-        let engine = self.thread.catalog.engine();
-        let mark = async || Ok(Errand::begin(engine)?.read(standby_mark(), None).await?);
-        self.settings.is_standby = despite_recovery(mark).await?.is_some();
+        self.learn_whether_standby().await?;
         let login = self.login.role.clone();
         let in_database = |role: ObjectId| {
             let settings =

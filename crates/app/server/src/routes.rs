@@ -1,0 +1,158 @@
+//! At which address a process calls each store.
+//!
+//! The map has each store's own address. But a process may have its own way to a store, by another name or a
+//! proxy, so an address in its `--stores` comes first. And a cluster on copies of another's disks has that one's
+//! map. So a store tells where it really has its peers, and whoever lists it goes there too.
+
+use std::collections::BTreeMap;
+
+use tidepool_base::StoreId;
+use tidepool_store_client::{COPIES, StoreMap};
+
+use crate::StoreStatus;
+
+/// By an address in the map, the one to call instead.
+pub(crate) type Detours = BTreeMap<String, String>;
+
+#[derive(Debug)]
+pub(crate) struct Routes {
+    listed: Vec<String>,
+    /// By the address that was called.
+    found: BTreeMap<String, Found>,
+}
+
+/// What a store of the cluster has said.
+#[derive(Debug, PartialEq)]
+struct Found {
+    store: StoreId,
+    own_address: String,
+    detours: Detours,
+}
+
+impl Routes {
+    pub fn new(listed: &[String]) -> Routes {
+        Routes { listed: listed.to_vec(), found: BTreeMap::new() }
+    }
+
+    pub fn listed(&self) -> &[String] {
+        &self.listed
+    }
+
+    /// Says whether the answer is news.
+    pub fn hear(&mut self, address: &str, status: &StoreStatus) -> bool {
+        let Some(store) = status.id else { return false };
+        let found =
+            Found { store, own_address: status.address.clone(), detours: status.detours.clone() };
+        let is_news = self.found.get(address) != Some(&found);
+        if is_news {
+            self.found.insert(address.to_owned(), found);
+        }
+        is_news
+    }
+
+    /// The addresses to call that are not in the map, and where no store has answered yet.
+    pub fn strangers(&self, map: &StoreMap) -> Vec<String> {
+        let is_stranger = |address: &&String| {
+            !self.found.contains_key(*address)
+                && map.stores.iter().all(|it| it.address != **address)
+        };
+        self.listed
+            .iter()
+            .chain(self.advised().into_values())
+            .filter(is_stranger)
+            .cloned()
+            .collect()
+    }
+
+    /// A listed address where no one has answered yet goes by its position, if the whole list seems to.
+    pub fn addresses(&self, map: &StoreMap) -> BTreeMap<StoreId, String> {
+        let (listed, advised) = (&self.listed, self.advised());
+        let in_map =
+            BTreeMap::from_iter(map.stores.iter().map(|it| &it.address).zip((0..).map(StoreId)));
+        let store_at = |address: &String| {
+            self.found.get(address).map(|it| it.store).or(in_map.get(address).copied())
+        };
+        let known = Vec::from_iter(listed.iter().map(store_at));
+        let is_in_order = listed.len() >= COPIES.min(map.stores.len())
+            && (0..).zip(&known).all(|(position, store)| store.is_none_or(|it| it.0 == position));
+        let address_of = |(store, own): (StoreId, &String)| {
+            let position = known.iter().position(|it| *it == Some(store));
+            let position = position.or(is_in_order.then_some(store.0.into()));
+            let address = position.and_then(|position| listed.get(position));
+            let advice = advised.get(own).filter(|it| store_at(it).is_none_or(|it| it == store));
+            let address = address.or(advice.copied()).unwrap_or(own);
+            (!address.is_empty()).then(|| (store, address.clone()))
+        };
+        map.members().map(|(store, entry)| (store, &entry.address)).filter_map(address_of).collect()
+    }
+
+    /// Its own departures from the map, but for those that are known to be just another way to the map's address.
+    pub fn detours(&self, map: &StoreMap) -> Detours {
+        let detour = |(store, called): (StoreId, String)| {
+            let in_map = &map.store(store)?.address;
+            // Advice is passed on only once it has proved true, or it could go round for ever.
+            let leads_elsewhere = || match self.found.get(&called) {
+                Some(found) => found.own_address != *in_map,
+                None => self.listed.contains(&called),
+            };
+            (!in_map.is_empty() && called != *in_map && leads_elsewhere())
+                .then(|| (in_map.clone(), called.clone()))
+        };
+        self.addresses(map).into_iter().filter_map(detour).collect()
+    }
+
+    /// The detours of the listed stores.
+    fn advised(&self) -> BTreeMap<&String, &String> {
+        self.listed.iter().filter_map(|it| self.found.get(it)).flat_map(|it| &it.detours).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidepool_store_client::map::StoreEntry;
+
+    use super::*;
+
+    const IN_MAP: [&str; 4] = ["a", "b", "c", "d"];
+
+    fn map() -> StoreMap {
+        let entry = |address: &str| StoreEntry { address: address.into(), ..StoreEntry::default() };
+        StoreMap { stores: IN_MAP.map(entry).into(), ..StoreMap::default() }
+    }
+
+    fn routes(listed: &[(&str, Option<u16>)]) -> Routes {
+        let found = |&(address, store): &(&str, Option<u16>)| {
+            let own_address = IN_MAP[usize::from(store?)].into();
+            Some((
+                address.into(),
+                Found { store: StoreId(store?), own_address, detours: Detours::new() },
+            ))
+        };
+        Routes {
+            listed: listed.iter().map(|it| it.0.into()).collect(),
+            found: listed.iter().filter_map(found).collect(),
+        }
+    }
+
+    fn chosen(listed: &[(&str, Option<u16>)]) -> Vec<String> {
+        routes(listed).addresses(&map()).into_values().collect()
+    }
+
+    #[test]
+    fn a_listed_address_is_preferred_once_it_is_known_whose_it_is() {
+        assert_eq!(chosen(&[("c", None)]), ["a", "b", "c", "d"]);
+        assert_eq!(chosen(&[("x", None), ("y", Some(0))]), ["y", "b", "c", "d"]);
+        assert_eq!(chosen(&[("x", None), ("y", Some(1)), ("c", None)]), ["x", "y", "c", "d"]);
+        assert_eq!(chosen(&[("x", None), ("b", None), ("d", None)]), ["a", "b", "c", "d"]);
+    }
+
+    #[test]
+    fn a_store_passes_on_where_its_peers_are_but_not_its_proxies() {
+        let mut store = routes(&[("proxy", Some(0)), ("copy", Some(1)), ("silent", None)]);
+        store.found.get_mut("copy").unwrap().own_address = "copy".into();
+        let mut node = routes(&[("d", Some(3))]);
+        node.found.get_mut("d").unwrap().detours = store.detours(&map());
+        assert!(node.addresses(&map()).into_values().eq(["a", "copy", "silent", "d"]));
+        assert_eq!(node.detours(&map()), Detours::new());
+    }
+}

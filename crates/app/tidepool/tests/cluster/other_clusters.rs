@@ -1,0 +1,172 @@
+//! Tools and nodes stay with their cluster, among others that have its secret, its addresses or copies of its disks.
+
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+
+use tidepool_testbed::postgres::NoTls;
+use tidepool_testbed::{Background, Cluster, Relay, eventually, fail, rows, succeed};
+
+use crate::archives::followed;
+use crate::backups::restore;
+use crate::standby::{Bucket, eventually_has};
+use crate::takeovers::standing_by;
+use crate::{TIDEPOOL, start, words};
+
+const STORES: [&str; 3] = ["store0", "store1", "store2"];
+
+fn with_secret_of(other: &Cluster, cluster: Cluster) -> Cluster {
+    cluster.down();
+    std::fs::copy(other.dir().join("secret"), cluster.dir().join("secret")).unwrap();
+    cluster.up();
+    cluster
+}
+
+fn listing(stores: &[(&Cluster, usize)], arguments: &str) -> Command {
+    let list = Vec::from_iter(stores.iter().map(|(of, store)| of.process(STORES[*store]).listen));
+    let mut command = Command::new(TIDEPOOL);
+    command.args(words(arguments)).env("TIDEPOOL_STORES", list.join(","));
+    command.env("TIDEPOOL_SECRET_FILE", stores[0].0.dir().join("secret"));
+    command
+}
+
+fn copy_disks(from: &Path, to: &Path) {
+    for store in STORES {
+        std::fs::remove_dir_all(to.join(store)).ok();
+        succeed(Command::new("cp").arg("-a").arg(from.join(store)).arg(to));
+    }
+}
+
+#[test]
+fn one_foreign_store_in_the_list_leads_no_tool_to_its_cluster() {
+    let bank = start("--nodes 1");
+    let other = with_secret_of(&bank, start("--nodes 2"));
+    rows(&mut bank.connect(0), "CREATE TABLE whose AS SELECT 'bank'");
+    let list = [(&bank, 0), (&bank, 1), (&other, 2)];
+    let archive = bank.scratch().join("archive");
+    succeed(listing(&list, "backup --to").arg(&archive));
+    assert_eq!(rows(&mut restore(&archive, &[]).connect(0), "TABLE whose"), ["bank"]);
+    for list in [&list[..], &list[1..]] {
+        fail(&mut listing(list, "drain node1"));
+        let status = String::from_utf8(listing(list, "status").output().unwrap().stdout).unwrap();
+        assert!(status.contains("belongs to another cluster"), "{status}");
+    }
+}
+
+#[test]
+fn one_store_of_a_copy_does_not_lead_to_the_original() {
+    let bank = start("--nodes 2");
+    rows(&mut bank.connect(0), "CREATE TABLE accounts AS SELECT 1");
+    let copy = with_secret_of(&bank, start("--nodes 1"));
+    [&bank, &copy].into_iter().for_each(Cluster::down);
+    copy_disks(bank.dir(), copy.dir());
+    [&bank, &copy].into_iter().for_each(Cluster::up);
+    let [sql, listen, http] = [20, 21, 22].map(|it| format!("127.0.0.1:{}", copy.port(it)));
+    let node = format!("node --name stray --threads 1 --sql {sql} --listen {listen} --http {http}");
+    let node = Background::start(&mut listing(&[(&copy, 0)], &node));
+    eventually("the node serves", || copy.config(20).connect(NoTls).is_ok());
+    rows(&mut copy.connect(20), "DELETE FROM accounts");
+    assert_eq!(rows(&mut bank.connect(0), "TABLE accounts"), ["1"]);
+    assert!(rows(&mut copy.connect(0), "TABLE accounts").is_empty());
+    // The copy may remember a dead node of that name, which it then gives up.
+    listing(&[(&copy, 1)], "drain node1").output().unwrap();
+    bank.wait_until_ready("node1");
+
+    drop(node);
+    copy.down();
+    let store = format!("store --listen {} --http {http} --dir", copy.process("store0").listen);
+    let refusal = fail(listing(&[(&copy, 0)], &store).arg(copy.dir().join("store0")));
+    assert!(refusal.contains("which is running at"), "{refusal}");
+}
+
+#[test]
+fn a_copy_of_a_running_cluster_does_not_lead_to_its_nodes() {
+    let bank = start("--nodes 2");
+    let copy = with_secret_of(&bank, start("--nodes 1"));
+    copy.down();
+    STORES.iter().for_each(|store| bank.pause(store));
+    copy_disks(bank.dir(), copy.dir());
+    STORES.iter().for_each(|store| bank.resume(store));
+    // They take their time to evict the nodes in their view.
+    let _stores = STORES.map(|name| {
+        let store = format!(
+            "store --tolerated-silence-ms 1500 --listen {} --http 127.0.0.1:0 --dir",
+            copy.process(name).listen
+        );
+        Background::start(
+            listing(&[(&copy, 0), (&copy, 1), (&copy, 2)], &store).arg(copy.dir().join(name)),
+        )
+    });
+    eventually("the copy gives the node up", || {
+        copy.tidepool(&["drain", "node1"]).output().unwrap().status.success()
+    });
+    bank.wait_until_ready("node1");
+}
+
+/// `save` leaves disks in the second site's scratch directory, which later take the place of its own.
+fn replace_a_standbys_disks(save: impl Fn(&Cluster), complaint: &str) {
+    let (first, second) = (start("--nodes 1"), start("--nodes 1"));
+    let (archive, client) = (first.scratch().join("archive"), &mut first.connect(0));
+    rows(client, "CREATE TABLE payments AS SELECT 1 AS amount");
+    let (_backup, mut standby) = (followed(&first, &archive), standing_by(&second, &archive));
+    save(&second);
+    let total = "SELECT sum(amount) FROM payments";
+    rows(client, "INSERT INTO payments VALUES (10)");
+    eventually_has(&mut second.connect(0), total, &["11".into()]);
+    second.down();
+    copy_disks(second.scratch(), second.dir());
+    second.up();
+    rows(client, "INSERT INTO payments VALUES (100)");
+    eventually("the command gives up", || standby.has_ended());
+    while !standby.error_line().contains(complaint) {}
+    let _standby = standing_by(&second, &archive);
+    eventually_has(&mut second.connect(0), total, &["111".into()]);
+}
+
+#[test]
+fn a_standby_does_not_go_on_in_a_cluster_that_was_put_back() {
+    let save = |second: &Cluster| {
+        second.down();
+        copy_disks(second.dir(), second.scratch());
+        second.up();
+    };
+    replace_a_standbys_disks(save, "has lost writes");
+}
+
+#[test]
+fn a_standby_does_not_go_on_in_a_new_cluster() {
+    let save = |second: &Cluster| {
+        let new = start("--nodes 1");
+        new.down();
+        copy_disks(new.dir(), second.scratch());
+    };
+    replace_a_standbys_disks(save, "now hold another cluster");
+}
+
+#[test]
+fn a_restore_does_not_go_on_in_a_cluster_that_was_put_back() {
+    let (first, heir) = (start("--nodes 1"), start("--nodes 1"));
+    heir.down();
+    copy_disks(heir.dir(), heir.scratch());
+    heir.up();
+    let bucket = Bucket::start(&first);
+    rows(&mut first.connect(0), "CREATE TABLE accounts AS SELECT 1");
+    succeed(&mut bucket.by(&bucket.address, first.tidepool(&["backup", "--to"])));
+    let link = Relay::slow(&bucket.address, Duration::from_millis(150));
+    let restore = |address: &str| bucket.by(address, heir.tidepool(&["restore", "--from"]));
+    let mut interrupted = Background::start(&mut restore(&link.address()));
+    eventually("the restore has begun", || {
+        let mut backup = bucket.by(&bucket.address, heir.tidepool(&["backup", "--to"]));
+        fail(&mut backup).contains("is being restored") || interrupted.has_ended()
+    });
+    let is_running = !interrupted.has_ended();
+    is_running.then(|| interrupted.pause());
+    let had_finished = heir.connect(0).batch_execute("TABLE accounts").is_ok();
+    heir.down();
+    copy_disks(heir.scratch(), heir.dir());
+    heir.up();
+    is_running.then(|| interrupted.resume());
+    assert!(!interrupted.has_output_line() || had_finished, "it went on");
+    succeed(&mut restore(&bucket.address));
+    assert_eq!(rows(&mut heir.connect(0), "TABLE accounts"), ["1"]);
+}

@@ -1,0 +1,64 @@
+//! Whether a session's cluster is a standby. It learns that when it starts, and ends if that changes.
+//!
+//! Whoever changes it then tells every member. A node that misses this has been evicted, and so comes back as
+//! another incarnation. A session begins no transaction in that before it has looked again.
+
+use std::sync::atomic::Ordering::SeqCst;
+
+use tidepool_base::Incarnation;
+use tidepool_catalog::{Errand, standby_mark};
+use tidepool_txn::EngineError;
+use tidepool_types::Result;
+
+use crate::shared::despite_recovery;
+use crate::{NodeSessions, Session};
+
+impl NodeSessions {
+    /// Ends the clients' sessions that have learned otherwise.
+    pub fn end_stale(&self, is_standby: bool) {
+        self.standby_reviews.fetch_add(1, SeqCst);
+        for session in self.registered.lock().values() {
+            if session.is_standby == Some(!is_standby) && session.activity.lock().address.is_some()
+            {
+                session.interrupt.raise(EngineError::Terminated);
+            }
+        }
+    }
+}
+
+impl Session {
+    pub(crate) async fn learn_whether_standby(&mut self) -> Result<()> {
+        let node = self.thread.node.clone();
+        loop {
+            let reviews = node.standby_reviews.load(SeqCst);
+            let (is_standby, reader) = self.read_standby_mark().await?;
+            let mut registered = node.registered.lock();
+            // A review that came meanwhile has passed this session over.
+            if node.standby_reviews.load(SeqCst) == reviews {
+                registered
+                    .entry(self.login.process_id)
+                    .and_modify(|it| it.is_standby = Some(is_standby));
+                (self.settings.is_standby, self.standby_read_by) = (is_standby, Some(reader));
+                return Ok(());
+            }
+        }
+    }
+
+    pub(crate) async fn confirm_whether_standby(&mut self) -> Result<()> {
+        let (is_standby, reader) = self.read_standby_mark().await?;
+        if is_standby != self.settings.is_standby {
+            self.alarm.interrupt.raise(EngineError::Terminated);
+            return Err(EngineError::Terminated.into());
+        }
+        self.standby_read_by = Some(reader);
+        Ok(())
+    }
+
+    async fn read_standby_mark(&self) -> Result<(bool, Incarnation)> {
+        despite_recovery(async || {
+            let errand = Errand::begin(self.thread.catalog.engine())?;
+            Ok((errand.read(standby_mark(), None).await?.is_some(), errand.id().node))
+        })
+        .await
+    }
+}

@@ -1,0 +1,29 @@
+# Staying with one cluster
+
+The test of the operator's tools found four losses with one root. Sites share a secret, and the secret was all that a tool's question showed.
+There are three ways to be in the wrong cluster, and no single fact tells them all.
+
+| The other cluster | Has the same | What tells it |
+|---|---|---|
+| Another site, or one made anew | secret, perhaps addresses | Its id |
+| The original of a copy | secret and id | Its addresses |
+| The same one, put back to older disks | secret, id and addresses | What it lacks |
+
+**The id.** Comparing it in each tool leaves a gap between the look and the act. So every question names the asker's cluster in its greeting (`admin.rs`), and
+the callee hangs up. A store tells anyone its status, and the book turns a foreign one into an error. A check in the handshake was considered, but leases,
+consensus and replicas compare ids themselves, and need the link to say which directory is wrong.
+
+**The addresses.** These were weighed, and only the last was built.
+
+- *Refuse to start a store whose twin runs.* That forbids rehearsals on copies, which the manual allows.
+- *Let the copy enter its addresses in its map.* The first guess. Stores do so one by one, so for a moment, or for good if a disk was not copied, the map leads to both clusters.
+- *Give a copy a new id.* The id is in every store's journal and in the names of backups, and a cluster that has only moved must keep it.
+- *Stores tell where they have their peers* (`routes.rs`). That holds from a store's first answer, and stores nothing. A proxy is told from a copy by the address that the store behind it gives as its own.
+
+**What it lacks.** Demanding that a turn's number follow the lane's would do for a standby. But a restore's lanes skip numbers, and a lost lane of pages gets no further turn.
+So a turn names the latest confirmed turns of its run, in any lane. Naming only the last would not do, since answers come in another order than commits.
+
+## What remains
+
+- If most listed stores are down and only a foreign one answers, a new process takes that one's cluster. The list looks just like one whose other stores have moved away, which must work.
+- A restore's pages go straight to the stores. If the disks are copied and put back around the writing of a file, with no turn confirmed in between, nothing shows it.
