@@ -10,7 +10,7 @@ a migration exited with 0, and its restore had a column of NULLs.
 **Fix.** They show those of the reader's snapshot, and the transaction's own from before the reader began (`catalog/src/shown.rs`). The news says which definitions
 differ, so only those are read. That alone gives PostgreSQL's behaviour, which still mixes two moments: a dump asks for rows by name, and a
 migration may have given that name to a new column or table, or renamed a label. So a transaction that has been shown the catalog, or has imported
-its snapshot, gets 40001 at such a table. The functions that print definitions go by what it was shown, too.
+its snapshot, and that locks tables as a dump does, gets 40001 at such a table. The functions that print definitions go by what it was shown, too.
 
 Where the transaction's own DDL, or a temporary object, involves something that others have changed since the snapshot, that is shown as it is now.
 

@@ -44,7 +44,7 @@ impl CatalogSession {
                     .with_hint("Commit first, or use READ COMMITTED."),
                 });
             }
-            if self.draft.borrow().shown.is_some()
+            if self.draft.borrow().relies_on_shown
                 && let Some(table) = committed.table(id)
             {
                 self.check_names_shown(snapshot, table)?;

@@ -83,6 +83,8 @@ pub(crate) struct Draft {
     pub too_new: BTreeSet<ObjectId>,
     /// What the catalog's tables have last shown it.
     pub shown: Option<crate::shown::Shown>,
+    /// It has locked a table just to keep its definition, as a dump does.
+    pub relies_on_shown: bool,
     /// For a [`Step::Unseen`], if the present statement takes any step.
     pub unseen_by: Option<ViewAge>,
     new_ids: BTreeSet<ObjectId>,
@@ -553,7 +555,7 @@ impl CatalogSession {
     #[inline]
     fn forget_snapshots(&self) {
         let draft = &mut *self.draft.borrow_mut();
-        (draft.shown, draft.unseen_by) = (None, None);
+        (draft.shown, draft.relies_on_shown, draft.unseen_by) = (None, false, None);
         if !draft.too_new.is_empty() {
             (draft.too_new, draft.overlaid) = Default::default();
         }

@@ -85,6 +85,12 @@ impl CatalogSession {
         Ok(Some(catalog))
     }
 
+    /// From now on the transaction reads a table only if it still is as it was shown. Reading the catalog's tables does
+    /// not ask for that, since drivers do so by themselves.
+    pub fn rely_on_shown(&self) {
+        self.draft.borrow_mut().relies_on_shown = true;
+    }
+
     /// A dump reads names from the catalog's tables, and then asks for rows by those names. This fails if they would now
     /// give it another table's or another column's values, or labels that it has not been shown.
     pub(crate) fn check_names_shown(&self, snapshot: Timestamp, table: &Table) -> Result<()> {

@@ -112,6 +112,9 @@ impl Ddl<'_> {
             EXCLUSIVE => (Some(Excluded::RowLockers), writing),
             _ => (Some(Excluded::Everyone), writing),
         };
+        if statement.mode == ACCESS_SHARE {
+            self.session.rely_on_shown();
+        }
         let waits = !statement.nowait;
         for relation in each!(statement.relations, RangeVar) {
             let (name, mut locked) = (NodeEnum::RangeVar(relation.clone()), Vec::new());

@@ -12,11 +12,18 @@ impl RecordType {
         !self.is_anonymous() && !self.is_composite()
     }
 
-    /// Which of its fields stands for the same column as that one of `other`.
+    /// Which of its fields stands for the same column as that one of `other`, or else for the column that it replaced
+    /// under the same name.
     fn counterpart(&self, other: &RecordType, field: usize) -> Option<usize> {
-        match other.origins.get(field).filter(|_| !self.origins.is_empty()) {
-            Some(column) => self.origins.iter().position(|own| own == column),
-            None => self.fields.iter().position(|own| own.0 == other.fields[field].0),
+        let namesake = self.fields.iter().position(|own| own.0 == other.fields[field].0);
+        // ATTACH PARTITION renumbers a table's columns, and leaves its fields as they are.
+        let is_comparable = !self.origins.is_empty() && self.fields != other.fields;
+        match other.origins.get(field).filter(|_| is_comparable) {
+            Some(column) => {
+                let is_gone = |at: &usize| !other.origins.contains(&self.origins[*at]);
+                self.origins.iter().position(|own| own == column).or(namesake.filter(is_gone))
+            }
+            None => namesake,
         }
     }
 }
@@ -75,14 +82,7 @@ impl Value {
 impl Record {
     fn with_columns_of(&self, of: &Arc<RecordType>, context: &Context) -> Result<Record> {
         let table = &of.name;
-        let sources = Vec::from_iter((0..of.fields.len()).map(|at| self.of.counterpart(of, at)));
-        // A column that another has replaced under its name looks just like one that ATTACH PARTITION has moved.
-        if self.of.fields == of.fields && (0..).zip(&sources).any(|(at, it)| *it != Some(at)) {
-            bail!(
-                DATATYPE_MISMATCH,
-                "the columns of \"{table}\" have moved since its row was read"
-            );
-        }
+        let sources = (0..of.fields.len()).map(|at| self.of.counterpart(of, at));
         let value = |((name, to), source): (&(_, Type), Option<usize>)| {
             let Some(source) = source else { return Ok(Value::Null) };
             let (value, from) = (self.values[source].clone(), &self.of.fields[source].1);

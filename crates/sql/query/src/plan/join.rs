@@ -324,6 +324,11 @@ impl Planner<'_> {
             });
             let mut candidates: Vec<_> =
                 ready.map(|&at| (at, conditions_for(&leaves[at]))).collect();
+            // A LATERAL item may drop rows too, and so guards a function with effects that is written after it.
+            let is_lateral = |at: &usize| !leaves[*at].outer.is_empty();
+            if let Some(guard) = candidates.iter().map(|it| it.0).find(is_lateral) {
+                candidates.retain(|it| it.0 <= guard || !leaves[it.0].planned.is_volatile());
+            }
             // First those that may drop rows, then the outer joins as they were written, and last the cross products.
             let may_drop = |(at, on): &(usize, Vec<Expr>)| {
                 !on.is_empty() || !leaves[*at].kind.wants_every_match()

@@ -127,10 +127,10 @@ impl<'call> Frame<'call> {
     /// Gives the variables their types as of the catalog last seen. It comes with every binding, so a query and the
     /// variable that takes its row always have the columns of one moment. As in PostgreSQL, a row that a variable
     /// holds keeps its fields until another is assigned.
-    pub fn follow_ddl(&mut self) -> Result<()> {
+    pub fn follow_ddl(&mut self) {
         let catalog = self.session.catalog.last_seen();
         if self.stamp == catalog.stamp() {
-            return Ok(());
+            return;
         }
         let renew = |variable: &Variable| {
             let named = variable.relation.as_ref().and_then(|it| catalog.relation_in(it.0, &it.1));
@@ -141,17 +141,16 @@ impl<'call> Frame<'call> {
         renewed.push(catalog.renewed(&self.routine.result));
         let known = (0..self.values.len()).map(|slot| self.declared(slot)).chain([self.result()]);
         if !known.eq(&renewed) {
-            // A handler may catch an error, and must find the values of their types.
-            let mut values = self.values.clone();
-            for (value, of) in values.iter_mut().zip(&renewed) {
-                if let Type::Array(_) = of {
-                    value.reshape(of, &self.session.context)?;
+            for (value, of) in self.values.iter_mut().zip(&renewed) {
+                // An array that does not fit stays as it is, and fails only a statement that uses it.
+                let mut fitted = value.clone();
+                if of.element().is_some() && fitted.reshape(of, &self.session.context).is_ok() {
+                    *value = fitted;
                 }
             }
-            (self.values, self.renewed) = (values, renewed);
+            self.renewed = renewed;
         }
         self.stamp = catalog.stamp();
-        Ok(())
     }
 
     /// The variable's type, with the fields that it has now if it is a record.
@@ -161,6 +160,14 @@ impl<'call> Frame<'call> {
                 if row.is_none() || !self.renewed.is_empty() && record.of.is_of_relation() =>
             {
                 Type::Record(Some(record.of.clone()))
+            }
+            (declared, Value::Array(array)) if !self.renewed.is_empty() => {
+                match array.elements.iter().find(|it| !it.is_null()) {
+                    Some(Value::Record(row)) if row.of.is_of_relation() => {
+                        Type::Record(Some(row.of.clone())).array()
+                    }
+                    _ => declared.clone(),
+                }
             }
             (declared, _) => declared.clone(),
         }
@@ -255,7 +262,7 @@ impl<'call> Frame<'call> {
                 Some(value) => value,
                 None => {
                     self.session.catalog.current().await?;
-                    self.follow_ddl()?;
+                    self.follow_ddl();
                     self.bind(fragment, &bind)?
                 }
             };
@@ -386,6 +393,9 @@ impl<'call> Frame<'call> {
         if target.field.is_some() && to == Type::RECORD {
             return Err(self.unassigned(target.slot));
         }
+        if let Some(field) = &target.field {
+            self.renew_field(target, field, &mut to);
+        }
         let (value, from) = match (&to, &target.field) {
             (Type::Array(element), None) if self.has_domains(element) => {
                 (self.convert(value, from, element).await?, &**element)
@@ -407,11 +417,15 @@ impl<'call> Frame<'call> {
                 *place = Value::record(shape.clone(), vec![Value::Null; shape.fields.len()]);
             }
             let Value::Record(record) = place else { unreachable!("a variable has its type") };
-            place = &mut Arc::make_mut(record).values[position];
+            let record = Arc::make_mut(record);
+            place = &mut record.values[position];
+            if subscript.is_none() {
+                (*place, record.of) = (convert(value, from, &to, &self.session.context)?, shape);
+                return Ok(());
+            }
+            record.of = shape;
         }
-        let Some(subscript) = subscript else {
-            return convert(value, from, &to, &self.session.context).map(|value| *place = value);
-        };
+        let subscript = subscript.expect("any other target has been assigned");
         let Type::Array(element) = &to else {
             bail!(
                 DATATYPE_MISMATCH,
@@ -441,6 +455,19 @@ impl<'call> Frame<'call> {
             self.values.iter().try_for_each(|value| value.clone().within_limits().map(drop))?;
         }
         Ok(())
+    }
+
+    /// Gives a field that is to be assigned its column's present type, since the type that it had might round.
+    fn renew_field(&self, target: &Target, name: &str, row: &mut Type) {
+        let present = self.renewed.get(target.slot).and_then(Type::fields).unwrap_or_default();
+        if let Some((_, new)) = present.iter().find(|it| it.0 == name)
+            && let Type::Record(Some(row)) = row
+            && let Some(position) = row.fields.iter().position(|it| it.0 == name && it.1 != *new)
+            // An array keeps its other elements.
+            && (target.subscript.is_none() || row.fields[position].1.same_as(new))
+        {
+            Arc::make_mut(row).fields[position].1 = new.clone();
+        }
     }
 
     fn is_jsonb(&self, target: &Target) -> bool {

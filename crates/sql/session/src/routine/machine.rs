@@ -512,7 +512,7 @@ impl<'call> Machine<'call> {
                     Box::pin(self.frame.prepare_dynamic(statement.parsed.clone(), &types)).await?
                 }
             };
-            self.frame.follow_ddl()?;
+            self.frame.follow_ddl();
             if prepared.parameters().len() > types.len() {
                 bail!(
                     UNDEFINED_PARAMETER,
@@ -899,7 +899,7 @@ impl<'call> Machine<'call> {
         match &stored.columns {
             Some(columns) => {
                 // Another routine may have opened the cursor.
-                self.frame.follow_ddl()?;
+                self.frame.follow_ddl();
                 self.frame.assign_row(into, &shape_of(columns), stored.rows.pop()).await
             }
             None => Ok(()),
