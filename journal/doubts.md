@@ -1,6 +1,6 @@
 # Doubts that are not settled
 
-[The known issues](../docs/known-issues.md) have been reproduced, and have tests. These have not, or seemed too slight. They are where to look next.
+[The known issues](../README.md#known-issues) have been reproduced, and have tests. These have not, or seemed too slight. They are where to look next.
 
 ## Read in the code, and not reproduced
 
@@ -26,6 +26,16 @@
 - A query whose parameters choose a partition that is rewritten after the query has begun to answer may get 40001.
 - `LOCK TABLE ... IN SHARE MODE` keeps out a second such lock, which PostgreSQL admits.
 - REASSIGN OWNED passes over other connections' temporary objects.
+- `pg_xact_status` and LISTEN's first read may go ahead of a handed-over row's last holder, as NOTIFY did. The first did not show in 810 tries.
+- Confined code can FETCH its caller's open cursors, and take a session's advisory locks.
+- A driver that follows a commit with a query of its own in the same call may still get 57P03 in a drain. So may a drained idle connection that is later used for COMMIT PREPARED.
+- A volatile row with an ICU field is computed twice as an aggregate's sort key. A volatile call that is part of an ORDER BY key shares the select list's.
+- If most listed stores are down and only one of another cluster answers, a new process adopts that cluster.
+- A restore misses that its disks were put back, if both the copy and the return fall within one file's pages.
+- A way back that `69d893fa` made has a slot whose name is not random, so `go-back` may accept another cluster.
+- After a crash the control plane may stay without a leader. The simulator's stand-in for Raft does in `--seed 580 --stack full` of `e762a35b`.
+- A cancelled read can outlast the simulator's rule `wait`: `--like 150` broke it in 8 of 60 runs of `e762a35b`, and in 7 before.
+- The table lock of a bare Parse may outlast ROLLBACK TO. An enum variable may give 22P02 after ADD VALUE and COMMIT. A partition's trigger may be unable to pass NEW as its parent's row.
 
 ## Seen, and judged harmless
 

@@ -3,7 +3,7 @@
 It covers `290e4141` to `df04dd81`, and was made by someone who wrote none of the product. Every node and store was a process of its own.
 
 **No record shows a commit that the cluster lost, or a stale or torn read. Four campaigns failed:** on a starved machine requests waited for over 90 s, and the backup gave up, so that
-its archive and a standby stopped. Both are [known issues](../../docs/known-issues.md). Later passes of the same campaigns don't clear them. **Payday also stayed slow after a pause of four nodes** (6).
+its archive and a standby stopped. Both are [known issues](../../README.md#known-issues). Later passes of the same campaigns don't clear them. **Payday also stayed slow after a pause of four nodes** (6).
 
 All runs shared 32 cores with builds and tests, at a load of 30 to 130 or more. **None was near the peak:** see the two runs of 24 nodes below.
 

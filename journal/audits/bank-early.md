@@ -6,7 +6,7 @@ already, which proves that it can see them, and found three more. No fault lost 
 
 ## The promises
 
-From the design's six, the README, and `docs/`. *Kept* means that no record broke it, not that it holds: [the known issues](../../docs/known-issues.md)
+From the design's six, the README, and `docs/`. *Kept* means that no record broke it, not that it holds: [the known issues](../../README.md#known-issues)
 of that commit break most of those too, in ways that these workloads did not meet.
 
 | Checker | Promise | Where | Verdict, and the bugs that showed |

@@ -3,7 +3,7 @@
 Made by someone who wrote neither the database nor its fixes, with [the recorder and checker](../../crates/testing/blackbox/README.md) of
 [the early audit](bank-early.md). Every node and store was a process on a host of its own, with a backup and a standby throughout.
 **15 of its 16 promises were kept, where `01ec486` kept 8. One is broken: on full disks, LISTEN fails.** No acknowledged commit was lost, and no
-read was stale or torn. Comparing with PostgreSQL found two more small bugs. All three are [known issues](../../docs/known-issues.md).
+read was stale or torn. Comparing with PostgreSQL found two more small bugs. All three are [known issues](../../README.md#known-issues).
 
 The last release build that was audited is `396ef68`. The three fixes after it (`2fcc255`, `c720951` and `b3e85ec`) were only in run 8, of a debug
 build of `250d4e8`. Later builds have [their own report](bank-last.md).

@@ -10,7 +10,7 @@ The last build is a release build of the code of `5d8ee447`. The one commit afte
 ## The promises
 
 [The guarantees](../../docs/guarantees.md#the-other-promises) list what the design, the README and the documents promise, and the test of each. *Kept* means that no record
-broke it, not that it holds: [the known issues](../../docs/known-issues.md) name cases that these workloads don't meet. The checker catches all 73 doctored records.
+broke it, not that it holds: [the known issues](../../README.md#known-issues) name cases that these workloads don't meet. The checker catches all 73 doctored records.
 
 | Checker or drill | Promise | Verdict |
 |---|---|---|

@@ -4,10 +4,10 @@ One file for each bug: how it showed, what caused it, how it was fixed and which
 
 The kinds, worst first: **loss** of data that was confirmed as saved, or of a commit's atomicity; a **security** hole; a **wrong** answer
 or a broken constraint; a crash or hang (**stop**); another broken **promise**. A bug is *refused* if its feature now gets 0A000, and
-*left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
-`01ec486` and `0f2cabe1`.
+*left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
+`01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 472: 443 fixed, 9 refused, 7 left, 13 no bug.
+Of 564: 534 fixed, 9 refused, 8 left, 13 no bug.
 
 ## SQL
 
@@ -15,10 +15,19 @@ Of 472: 443 fixed, 9 refused, 7 left, 13 no bug.
 |---|---|---|
 | wrong | [The session's functions ignored the names of their arguments](names-of-arguments-ignored.md) | fixed |
 
+## access
+
+| Kind | Bug | Outcome |
+|---|---|---|
+| security | [The audit trail logged passwords](audit-logs-passwords.md) | fixed |
+| security | [A pool's next client got a role that was not its own](failed-reset-is-handed-on.md) | fixed |
+| security | [An ordinary role's code ran as the superuser in spite of `confine_code`](stored-code-escapes-confinement.md) | fixed |
+
 ## backups
 
 | Kind | Bug | Outcome |
 |---|---|---|
+| loss | [Any cluster could take over a place with an archive of `01ec486`](any-cluster-takes-over-an-old-place.md) | fixed |
 | loss | [Two ordinary UPDATEs of one row made a backup unrestorable](archive-cannot-apply-a-set-then-an-add.md) | fixed |
 | loss | [A backup looked healthy after its place had lost files](archive-goes-away-under-the-backup.md) | fixed |
 | loss | [After a wrong clock, a restore gave an older state or the wrong moment](archive-is-ordered-by-the-wall-clock.md) | fixed |
@@ -28,18 +37,27 @@ Of 472: 443 fixed, 9 refused, 7 left, 13 no bug.
 | loss | [A backup went on in an archive that had lost its end](backup-resumes-over-a-gap.md) | fixed |
 | loss | [A clone could hide the last segment of a backup that was killed](clone-hides-the-last-segment.md) | fixed |
 | loss | [A restore gave a clone's data for the original's](clone-shares-an-archive.md) | fixed |
+| loss | [A clone that lacked nothing took over the original's place](clone-takes-over-the-place.md) | fixed |
+| loss | [A promotion freed a prepared transaction's table, and a backup left one out](copies-forget-a-prepared-transactions-trees.md) | fixed |
+| loss | [A folder with another key was taken for an older one](folder-with-another-key-is-passed-over.md) | fixed |
+| loss | [A backup and a standby exited after one silent minute](followers-give-up.md) | fixed |
 | loss | [Increments whose sum passes 10^24 could not be restored](merged-increments-exceed-escrow.md) | fixed |
 | loss | [A standby was promoted from a place that lacked its archive](promote-accepts-a-place-without-the-archive.md) | fixed |
 | loss | [A backup could not be restored after four million transaction ids](restore-fails-after-many-transaction-ids.md) | fixed |
 | loss | [Increments that also set long texts made a restore fail](restore-fails-on-increments-that-set-much.md) | fixed |
+| loss | [A restore went on in a cluster that was made anew](restore-goes-on-in-a-new-cluster.md) | fixed |
 | loss | [A restore overwrote the tables that a client had made meanwhile](restore-overwrites-a-clients-tables.md) | fixed |
+| loss | [One silent node stopped the archive for seconds](silent-node-holds-the-archive-back.md) | fixed |
+| loss | [A silent node kept its sessions when its cluster became a standby, or was promoted](silent-node-keeps-its-sessions.md) | fixed |
 | loss | [A standby dropped what a transaction spilled into a table that it had just made](standby-drops-spilled-rows-of-new-trees.md) | fixed |
 | loss | [A standby took a one-off backup, and never followed](standby-follows-a-backup-that-has-ended.md) | fixed |
+| loss | [A standby went on in a cluster that was made anew or put back](standby-goes-on-in-a-new-cluster.md) | fixed |
 | loss | [A standby's turn could exceed the largest record](standby-turn-exceeds-a-record.md) | fixed |
 | loss | [A restore gave a drill's data for production's](two-clusters-in-one-archive.md) | fixed |
 | loss | [Two overlapping runs of a restore applied increments twice](two-restores-add-twice.md) | fixed |
 | wrong | [A restore to a moment had commits from seconds later](restore-at-includes-later-commits.md) | fixed |
 | wrong | [At a standby, DDL on a partition changed a snapshot under its reader](standby-ddl-on-a-partition-passes-readers.md) | fixed |
+| wrong | [A standby kept what was made while its backup was checked](standby-mixes-in-what-was-made-meanwhile.md) | fixed |
 | wrong | [A reader at a standby misses the rows of a partition that has just been added](standby-reader-misses-a-new-partition.md) | fixed |
 | wrong | [During its first copy, a standby showed some tables and not others](standby-shows-half-of-its-definitions.md) | fixed |
 | stop | [No backup completed while a snapshot kept gigabytes of deleted rows](backup-fails-after-a-mass-delete.md) | fixed |
@@ -54,6 +72,7 @@ Of 472: 443 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [A restore to a moment ended seconds early, without a word](restore-at-a-moment-when-the-backup-was-down.md) | fixed |
 | promise | [A restore that was killed at its end said that the cluster had been used](restore-cannot-be-run-again.md) | fixed |
 | promise | [Restored intents gave a needless 40001](restored-intents-keep-their-timestamps.md) | fixed |
+| promise | [A second `promote` ended every session](second-promote-ends-every-session.md) | fixed |
 | promise | [A standby exited while it waited for a reader](standby-dies-before-its-max-delay.md) | fixed |
 
 ## bulk
@@ -67,13 +86,31 @@ Of 472: 443 fixed, 9 refused, 7 left, 13 no bug.
 | loss | [A row that a function inserted into a table during its large load was lost](function-writes-to-a-private-load.md) | fixed |
 | loss | [What a function wrote to a table that DDL was going through was lost](function-writes-under-a-rewrite.md) | refused |
 | loss | [A trigger gave a table new trees under a COPY or a cascade](trigger-alters-a-table-under-its-writer.md) | fixed |
+| loss | [An UPDATE of a column list changed 257 rows, and wiped one](update-of-a-column-list-wiped-a-row.md) | fixed |
+| loss | [Workers wrote to a partition by its old definition, or dropped its new triggers](workers-missed-ddl-on-a-partition.md) | fixed |
 | wrong | [A COPY put a row into the default partition, where no query found it](copy-starts-over-in-a-default-partition.md) | fixed |
 | wrong | [DDL ran on temporary tables that were lost with their node](ddl-outlives-temporary-tables.md) | fixed |
 | wrong | [ALTER DOMAIN missed a table that was made while it waited](domain-check-misses-a-new-table.md) | fixed |
 | wrong | [An empty file passed HEADER MATCH](empty-file-passes-header-match.md) | fixed |
 | wrong | [An online index build that had lost its table lock made a valid index without rows](index-build-outlives-its-lock.md) | fixed |
+| wrong | [Fields that serde skipped were lost on the way to workers, and into a template's copy](skipped-fields-were-lost-in-messages-and-copies.md) | fixed |
+| wrong | [A worker had its own modes and table locks, and a handler hid the difference](workers-were-not-their-leader.md) | fixed |
+| stop | [Workers escaped timeouts, cancels and the memory guard](workers-escaped-timeouts-and-the-memory-guard.md) | fixed |
 | promise | [A big COPY into a table with a foreign key always deadlocked with the payments beside it](big-copy-deadlocks-with-payments.md) | fixed |
+| promise | [COPY checked a parent in another branch of its table too soon](copy-checked-a-parent-in-another-branch-too-soon.md) | fixed |
+| promise | [A large write on an evicted node divided by zero](large-write-divided-by-zero-workers.md) | fixed |
+| promise | [A long COPY failed beside a cursor, or for a parent that came later](long-copy-refused-what-a-short-one-took.md) | fixed |
+| promise | [A plan that could not be sent to workers failed its statement](plan-that-could-not-be-sent-failed-the-statement.md) | fixed |
 | promise | [Files and clients in Windows-1252 or Latin-1 were refused](windows-bank-file-is-refused.md) | fixed |
+
+## clients
+
+| Kind | Bug | Outcome |
+|---|---|---|
+| loss | [An XA manager gave up a payment that it had decided](xa-manager-gives-up.md) | fixed |
+| wrong | [An answer was made up, or held back](answers-out-of-turn.md) | fixed |
+| wrong | [A drain told a driver to retry a payment that had committed](drain-says-retry.md) | fixed |
+| promise | [A failed COPY left a listener deaf](failed-copy-deafens-a-listener.md) | fixed |
 
 ## fast-path
 
@@ -94,19 +131,26 @@ Of 472: 443 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [WHEN OTHERS caught an abort that was only meant to run the statement again](handler-swallows-a-hidden-abort.md) | fixed |
 | wrong | [An increment dropped the cast that was written around it](increment-drops-its-cast.md) | fixed |
 | wrong | [A snapshot found a hot row by its key but not by an index](index-forgets-a-chained-entry.md) | fixed |
+| wrong | [A read by an index missed an acknowledged commit that also had a batch of inserts](index-misses-a-commit-with-a-batch.md) | fixed |
+| wrong | [FOR KEY SHARE returned the row from before its wait](key-share-returns-the-old-row.md) | left |
 | wrong | [A statement's later part finds rows that were committed while its first part waited](later-part-reads-after-a-wait.md) | fixed |
+| wrong | [A later setting unlocked an earlier increment](later-setting-unlocks-an-increment.md) | fixed |
 | wrong | [An expression with a literal was not recognised in GROUP BY or ORDER BY](literal-hides-a-grouped-expression.md) | fixed |
 | wrong | [A literal before BETWEEN or IN was read as one type for all its comparisons](literal-takes-its-first-type.md) | fixed |
+| wrong | [A statement gave back a foreign key's lock, or kept locks that it had no use for](lock-is-given-back-by-another-statement.md) | fixed |
 | wrong | [A session that had lost its advisory lock went on answering pings](lost-advisory-lock-passes-a-ping.md) | fixed |
+| wrong | [A row's next holder was heard first](next-holder-notifies-first.md) | fixed |
 | wrong | [A notification from before an UNLISTEN came after a new LISTEN](old-notification-after-a-new-listen.md) | fixed |
 | wrong | [A transaction that ran again forgot its LISTEN](rerun-forgets-listen.md) | fixed |
 | wrong | [A batch that had spilled and was run again credited its accounts twice](rerun-in-midway-applies-spilled-writes-twice.md) | fixed |
 | wrong | [A transaction that ran again unseen repeated its `setval`, and a value was drawn twice](rerun-repeats-setval.md) | fixed |
+| wrong | [A sequence went backwards after a cancelled draw](sequence-goes-back-after-a-cancelled-draw.md) | fixed |
 | wrong | [SKIP LOCKED passed over an acknowledged update after a recovery](skip-locked-passes-over-a-relocked-row.md) | fixed |
 | wrong | [A sequence's row, a system view and a statement's time were taken ahead of an earlier lock](system-view-is-read-ahead-of-a-lock.md) | fixed |
 | wrong | [A notification that was acknowledged before UNLISTEN never came](unlisten-drops-earlier-notifications.md) | fixed |
 | wrong | [`nextval` gave a value that was drawn before a later one was seen](values-drawn-ahead-go-stale.md) | fixed |
 | wrong | [A write that was sent behind a waiting one missed a REVOKE or a replaced function](write-goes-ahead-of-a-change-of-definition.md) | fixed |
+| stop | [A transaction waited for an id that it had discarded](transaction-waits-for-its-discarded-id.md) | fixed |
 | stop | [A wrong guess led a routine into a loop that never ended](wrong-guess-never-ends.md) | fixed |
 | promise | [An advisory lock had a new holder while the old one was still connected](advisory-lock-moves-before-its-holder-hears.md) | fixed |
 | promise | [Nothing asserted that a follower which the replay found had had a true row](assertion-of-a-replayed-follower.md) | no bug |
@@ -127,6 +171,7 @@ Of 472: 443 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [The statements of a batch that ran again shared one timeout](rerun-shares-one-timeout.md) | fixed |
 | promise | [The waits for several rows added up to one lock timeout](rows-share-one-lock-timeout.md) | fixed |
 | promise | [A transaction that had waited for a row got a needless "the snapshot is too old"](second-run-outlives-its-marks.md) | fixed |
+| promise | [A SERIALIZABLE reader failed if it had asked for its id](serializable-reader-with-an-id-fails.md) | fixed |
 | promise | [A simulated run with SQL could take another course on a busy machine](simulated-run-read-the-real-clock.md) | fixed |
 | promise | [After inserting a key that another had deleted, a statement drew a lower value than that one](spare-values-outlive-a-freed-key.md) | fixed |
 
@@ -142,6 +187,7 @@ Of 472: 443 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [Thousands of clients at an empty sequence stopped the cluster for good](crowd-at-an-empty-sequence.md) | fixed |
 | stop | [Thousands of holders and waiters on one key delayed all commits](crowd-on-one-lock-delayed-everyone.md) | fixed |
 | stop | [Cursors over set-returning functions took a node far past its memory](cursors-keep-what-functions-returned.md) | fixed |
+| stop | [After one queue at a hot row, payments stayed at a tenth of their rate for as long as any DDL ran](ddl-keeps-a-convoy-alive.md) | fixed |
 | stop | [A role with CREATEDB could multiply the bound on definitions](definitions-are-bounded-by-database.md) | fixed |
 | stop | [A batch that failed after its writer could leave a shared lock for good](failed-batch-left-a-surrendered-lock.md) | fixed |
 | stop | [Large definitions took the memory of every thread, also after a restart](large-definitions-filled-every-thread.md) | fixed |
@@ -152,6 +198,7 @@ Of 472: 443 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [Thousands of bounds on one column outlasted the timeout](many-bounds-outlast-the-timeout.md) | fixed |
 | stop | [A cluster of 384 shards never started](many-shards-never-start.md) | fixed |
 | stop | [One moment without a free descriptor ended the memory guard](memory-guard-ended-without-a-descriptor.md) | fixed |
+| stop | [A node whose grants came too late answered no one, and kept its locks](node-with-late-leases-hangs.md) | fixed |
 | stop | [A notice was held back while its statement waited for a lock](notice-waited-for-its-statement.md) | fixed |
 | stop | [Object ids ended at 2^31, and were never used again](object-ids-come-to-an-end.md) | fixed |
 | stop | [A COMMIT followed a circle of temporary views for ever](on-commit-drop-never-ended.md) | fixed |
@@ -174,6 +221,7 @@ Of 472: 443 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [The check of an XML value ran past its timeout](xml-check-ignored-the-timeout.md) | fixed |
 | promise | [A connection that held one advisory lock leaked every other key](advisory-locks-leaked.md) | fixed |
 | promise | [With a CACHE, 192 shards queued for seconds at a sequence's counter](blocks-too-small-for-their-queue.md) | fixed |
+| promise | [A cancelled commit waited up to 2 s for locks that it no longer wanted](cancelled-commit-waits-for-its-pages.md) | fixed |
 | promise | [A demoted node that had nearly recovered never got its share back](demoted-for-ever.md) | fixed |
 | promise | [Some bad input gave XX000, and the fuzzer passed it](internal-errors-for-bad-input.md) | fixed |
 | promise | [A node that lost packets was not demoted while it used the relay](lossy-node-behind-the-relay.md) | fixed |
@@ -195,6 +243,7 @@ Of 472: 443 fixed, 9 refused, 7 left, 13 no bug.
 | loss | [A large transaction loses a write that it made before a savepoint](write-before-a-savepoint-is-lost.md) | fixed |
 | wrong | [A read by key returned a version that was never committed](dirty-read-of-an-intent.md) | fixed |
 | wrong | [An exclusion constraint's lock was overwritten by a row's entry](exclusion-lock-is-an-entry.md) | fixed |
+| wrong | [FOR UPDATE passed a large batch's foreign key locks](for-update-passed-a-large-batch.md) | fixed |
 | wrong | [A large transaction missed its own row by a unique key](glance-misses-a-spilled-entry.md) | fixed |
 | wrong | [A slow batch overwrote later entries of an index](late-batch-corrupts-index.md) | fixed |
 | wrong | [An UPDATE passed over rows that a large transaction had just reloaded](late-marks-hide-reloaded-rows.md) | fixed |
@@ -220,16 +269,32 @@ Of 472: 443 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [The status said "limited by nothing" while no log was being trimmed](status-hides-a-stuck-log.md) | fixed |
 | promise | [A sweep rewrote any number of wide rows in one commit](sweep-of-wide-rows-is-too-large.md) | fixed |
 | promise | [An UPDATE of many wide rows got 54000](wide-rows-do-not-spill.md) | fixed |
+| promise | [Workers kept later rows locked after their pieces were taken back](workers-kept-later-rows-locked.md) | fixed |
+
+## locks
+
+| Kind | Bug | Outcome |
+|---|---|---|
+| wrong | [A procedure that had committed still ended in 40001](committed-procedure-says-retry.md) | fixed |
 
 ## moving
 
 | Kind | Bug | Outcome |
 |---|---|---|
 | loss | [Applications went on writing to the source after the cutover](cut-over-leaves-the-source-writable.md) | fixed |
+| loss | [`go-back` returned from a cluster that PostgreSQL did not follow](go-back-trusts-any-cluster.md) | fixed |
 | loss | [An import dropped large objects, and whatever else a dump leaves out](import-drops-large-objects.md) | fixed |
 | loss | [An import copied no rows of a table with an odd name or no columns](import-passes-over-tables.md) | fixed |
 | loss | [An import lost rows with long values, or kept an old value](import-reads-long-values-too-early.md) | fixed |
 | loss | [An import went on over a gap in the source's changes](import-resumes-over-a-gap.md) | fixed |
+| loss | [A large write was not sent if its own transaction had published the table](large-write-after-publishing-is-lost.md) | fixed |
+| loss | [A load that was under way was in neither a new slot's snapshot nor its stream](load-in-flight-misses-a-new-slot.md) | fixed |
+| loss | [An outbox event never reached the feed if its transaction also had a batch](outbox-event-is-lost-beside-a-batch.md) | fixed |
+| loss | [A slot of test_decoding missed the outbox events of an unpublished table](outbox-event-needs-a-publication.md) | fixed |
+| loss | [A second import skipped every table, and reported success](second-import-skips-the-tables.md) | fixed |
+| loss | [A call that had consumed a slot said "retry"](slot-is-consumed-by-a-call-that-says-retry.md) | fixed |
+| loss | [`go-back` succeeded with other rows after a migration](way-back-diverges-after-a-schema-change.md) | fixed |
+| loss | [The way back missed the tables of a new schema](way-back-misses-a-new-schema.md) | fixed |
 | security | [Roles could change the target while an import followed](import-leaves-the-target-open.md) | fixed |
 | security | [A plain import left a SECURITY DEFINER function open, if its body needed a key](import-left-a-late-function-open.md) | fixed |
 | security | [An imported database was more open than its source](import-loses-restrictions.md) | fixed |
@@ -238,9 +303,11 @@ Of 472: 443 fixed, 9 refused, 7 left, 13 no bug.
 | security | [An import ran the source's checks with the importing role's rights](import-runs-checks-as-superuser.md) | fixed |
 | security | [A role's search path ran as SQL on the target of an import](import-splices-role-setting.md) | fixed |
 | security | [A comment in the source ran as SQL on the target of an import](import-splits-dump-inside-strings.md) | fixed |
+| security | [An import overwrote a role that another database used](import-takes-over-a-role.md) | fixed |
 | security | [An import ran what a role had written into its records](import-trusted-its-records.md) | fixed |
 | security | [An import gave roles rights that they lacked at the source](import-widens-createrole.md) | fixed |
 | security | [The tools ran a role's function in place of the system's](tools-trust-search-path.md) | fixed |
+| wrong | [`go-back --accept-loss` set a sequence to an account number](accept-loss-misreads-account-numbers.md) | fixed |
 | wrong | [An index on `text || date` was accepted, though its keys depend on DateStyle](concatenation-is-not-immutable.md) | fixed |
 | wrong | [After a dump, NULLIF and its like compared `citext` as `text`](dump-compares-citext-as-text.md) | fixed |
 | wrong | [A dump made domains, views and procedures before what they need](dump-is-out-of-order.md) | fixed |
@@ -248,7 +315,10 @@ Of 472: 443 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [A dump lost a procedure that says ON CONFLICT ON CONSTRAINT](dump-lost-a-procedure-that-names-a-constraint.md) | fixed |
 | wrong | [A dump gave a view's columns the names that its query would have](dump-lost-the-column-names-of-views.md) | fixed |
 | wrong | [A view whose tables had grown was dumped as another view](dump-of-a-view-whose-tables-had-grown.md) | fixed |
+| wrong | [Deleted rows were back after a cutover](follow-misses-deletes-under-another-identity.md) | fixed |
+| wrong | [After an import from 18, a deferred trigger ran as another role](import-changes-a-deferred-triggers-role.md) | fixed |
 | wrong | [An import changed generated values, and left materialized views out of date](import-changes-computed-values.md) | fixed |
+| wrong | [Materialized views were computed without the database's settings](import-computes-views-without-the-settings.md) | fixed |
 | wrong | [An import deleted a row that was only equal to the source's](import-confuses-equal-rows.md) | fixed |
 | wrong | [An import fired ALWAYS and REPLICA triggers a second time](import-fires-always-triggers-again.md) | fixed |
 | wrong | [An import forgot the settings of the source's server](import-forgets-the-servers-settings.md) | fixed |
@@ -257,10 +327,13 @@ Of 472: 443 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [An import changed the order of text without consent](import-reorders-text.md) | fixed |
 | wrong | [An import reset a sequence that was set but not drawn from](import-resets-uncalled-sequences.md) | fixed |
 | wrong | [A parallel restore of a dump failed, and left indexes invalid](parallel-restore-fails.md) | fixed |
+| wrong | [The way back took a fee twice, or stopped at a policy](way-back-fires-triggers-again.md) | fixed |
+| stop | [A cutover found out too late that its way back could not work](cutover-was-not-rehearsed.md) | fixed |
 | stop | [`pg_dump` failed on a database with a range type over integers or text](dump-fails-on-a-range-of-integers.md) | fixed |
 | stop | [An import deadlocked with itself on an exclusion constraint](import-deadlocks-with-itself.md) | fixed |
 | stop | [An import failed for good on changes that its source had allowed](import-is-stuck-on-what-the-source-allowed.md) | fixed |
 | stop | [An import made PostgreSQL 18 refuse updates](import-stops-the-writers-of-18.md) | fixed |
+| stop | [A cutover or a return left both sides closed](moves-left-both-sides-closed.md) | fixed |
 | promise | [A dry run passed functions that failed at their first call](dry-run-passes-broken-functions.md) | fixed |
 | promise | [Generated columns and indexes were accepted that PostgreSQL would not restore](generated-columns-break-a-dump.md) | fixed |
 | promise | [An import dropped ADMIN OPTION without a word](import-drops-admin-option.md) | fixed |
@@ -282,6 +355,7 @@ Of 472: 443 fixed, 9 refused, 7 left, 13 no bug.
 | security | [A temporary range type took over calls of a built-in, also in stored SQL](temporary-range-replaced-a-built-in.md) | fixed |
 | security | [Types were sought kind by kind, so a temporary one shadowed those of a hardened function](types-were-sought-by-kind.md) | fixed |
 | wrong | [A column could not take the name by which a definition means a whole row](column-named-like-a-whole-row.md) | fixed |
+| wrong | [DDL took another function for the named one](ddl-takes-another-function.md) | fixed |
 | wrong | [DROP took away what a definition still needed](drop-missed-some-dependents.md) | fixed |
 | wrong | [DROP TABLE left behind a function that took the table's row](dropped-table-left-its-functions.md) | fixed |
 | wrong | [A function that took a table's row read the columns as they once were](function-kept-an-old-row-type.md) | fixed |
@@ -289,6 +363,7 @@ Of 472: 443 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [A default of `nextval('name'::text)` was tied to the sequence of that moment](nextval-of-text-bound-early.md) | fixed |
 | wrong | [`pg_catalog` came first even where the search path placed it later](pg-catalog-later-in-the-path.md) | fixed |
 | wrong | [A prepared statement read a date or time literal again at each execution](prepared-literal-follows-the-zone.md) | fixed |
+| wrong | [A record named like its function lost its field](record-named-like-its-function.md) | fixed |
 | wrong | [After ADD COLUMN, a view with `(f()).*` showed or stored other columns](refresh-stored-shifted-columns.md) | fixed |
 | wrong | [RENAME VALUE missed a label inside an array literal](renamed-label-in-an-array-literal.md) | fixed |
 | wrong | [A view broke when its function was replaced by one that is not VARIADIC](replaced-function-was-no-longer-variadic.md) | refused |
@@ -298,6 +373,20 @@ Of 472: 443 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [In a template's copy, stored `regclass` values named the template's objects](template-rows-kept-old-oids.md) | fixed |
 | wrong | [A temporary table kept its own copy of a type that another connection altered or dropped](temporary-table-kept-an-old-type.md) | fixed |
 | wrong | [`$user` in the search path kept the name that the role once had](user-in-the-path-kept-its-old-name.md) | fixed |
+
+## operations
+
+| Kind | Bug | Outcome |
+|---|---|---|
+| loss | [One foreign store in the list led the tools to its cluster](foreign-store-leads-tools-astray.md) | fixed |
+| loss | [A node of a copy joined the original](node-of-a-copy-joins-the-original.md) | fixed |
+| stop | [Two drains at once stopped the cluster](two-drains-stop-the-cluster.md) | fixed |
+
+## plans
+
+| Kind | Bug | Outcome |
+|---|---|---|
+| wrong | [A function in FROM ran for rows that an earlier LATERAL subquery dropped](lateral-guard-came-after-the-call.md) | fixed |
 
 ## privileges
 
@@ -325,6 +414,7 @@ Of 472: 443 fixed, 9 refused, 7 left, 13 no bug.
 | security | [RETURNING showed a view's computed column to a role that could only insert](returning-read-a-view-without-select.md) | fixed |
 | security | [SESSION_USER in DDL meant the current role](session-user-meant-current-user.md) | fixed |
 | security | [A node spilled rows to its temporary files in plain text](spilled-rows-in-plain-text.md) | fixed |
+| security | [A template's copy dropped `security_barrier` from its views](template-copy-dropped-security-barrier.md) | fixed |
 | security | [A database made from a template lost its default privileges](template-lost-default-privileges.md) | fixed |
 | security | [TRIGGER on a parent was enough to put a trigger on its partitions](trigger-on-parent-reached-partitions.md) | fixed |
 | security | [A view could have columns of a type that its maker may not use](view-needed-no-usage-on-types.md) | fixed |
@@ -337,6 +427,15 @@ Of 472: 443 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [A few things are allowed that PostgreSQL denies, and give nothing away](small-leniencies-in-rights.md) | no bug |
 | promise | [The log missed some CREATE TABLE AS, and denials that a function caught](audit-log-missed-statements.md) | fixed |
 | promise | [A login to the console outlived its role](console-login-outlived-its-role.md) | fixed |
+
+## schema-changes
+
+| Kind | Bug | Outcome |
+|---|---|---|
+| wrong | [A dump paired new definitions with old rows](dump-pairs-new-definitions-with-old-rows.md) | fixed |
+| wrong | [The first fixes of rows and catalogs across migrations left or made four bugs](first-fixes-of-rows-across-migrations.md) | fixed |
+| wrong | [A statement that waited behind ALTER TABLE kept the old types](queued-statement-keeps-the-old-types.md) | fixed |
+| wrong | [A row variable kept the columns from before a migration](row-variable-keeps-old-columns.md) | fixed |
 
 ## snapshots
 
@@ -375,6 +474,7 @@ Of 472: 443 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [SERIALIZABLE forgets what the constraints of an undone write have found](undone-write-is-not-a-read.md) | fixed |
 | wrong | [A statement that named a row by a unique key missed it while its primary key changed](unique-key-loses-a-renumbered-row.md) | fixed |
 | wrong | [An INSERT's subquery saw what was committed while the INSERT waited](upsert-reads-after-its-wait.md) | fixed |
+| wrong | [A write that waited for a partition missed its row](write-that-waited-for-a-partition-missed-its-row.md) | fixed |
 | stop | [An exclusive advisory lock outlived its release](advisory-lock-is-not-given-back.md) | fixed |
 | stop | [A transaction that waited for its releases on an evicted node could wait for ever](parting-on-an-evicted-node.md) | fixed |
 | promise | [An ANALYZE of a whole database deadlocked with a migration](analyze-deadlocked-with-a-migration.md) | fixed |
@@ -400,6 +500,7 @@ Of 472: 443 fixed, 9 refused, 7 left, 13 no bug.
 |---|---|---|
 | loss | [COPY threw input away and reported success](copy-dropped-input.md) | fixed |
 | loss | [COPY FROM fails where PostgreSQL 15 leaves rows out](copy-is-stricter-about-its-end.md) | no bug |
+| loss | [COPY TO wrote in a read-only transaction, and on a standby](copy-writes-in-a-read-only-transaction.md) | fixed |
 | loss | [A purge by ctid deleted a row that an update had just rescued](ctid-survived-an-update.md) | fixed |
 | loss | [WHERE CURRENT OF changed whichever row had the fetched key](current-of-went-by-key.md) | refused |
 | loss | [A FOR loop over a query FOR UPDATE skipped rows that its body had written](for-update-loop-skipped-rows.md) | fixed |
@@ -419,19 +520,23 @@ Of 472: 443 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [A deferred MATCH FULL was checked at once](deferred-match-full.md) | fixed |
 | wrong | [Three details of definitions gave another answer here](details-of-definitions-differ.md) | fixed |
 | wrong | [Each part of a statement fired its triggers by itself](each-writer-had-its-own-trigger-queue.md) | fixed |
+| wrong | [An early check let a cascade take a statement's new rows](early-check-let-a-cascade-take-new-rows.md) | fixed |
 | wrong | [SET's expressions and unread WITH queries ran in another order than PostgreSQL's](effects-came-in-another-order.md) | fixed |
 | wrong | [EXECUTE INTO stopped at the first row, and ROW_COUNT was 0 after CREATE TABLE AS](execute-into-and-row-count.md) | fixed |
 | wrong | [A function's dates were read by the last client's settings after DISCARD ALL](first-reading-outlived-discard.md) | fixed |
 | wrong | [A foreign key's check that had waited accepted another row under its parent's key](foreign-key-accepted-another-parent.md) | fixed |
 | wrong | [Foreign keys stayed off after ENABLE TRIGGER ALL, and new ones began off](foreign-keys-stayed-disabled.md) | fixed |
 | wrong | [BEFORE UPDATE triggers saw a stale generated value, and USING could overwrite one](generated-value-in-triggers-and-using.md) | fixed |
+| wrong | [A function in FROM ran though WHERE was false](guarded-function-runs-anyway.md) | fixed |
 | wrong | [An EXCEPTION block caught a result that did not fit its type, and undid its writes](handler-catches-the-cast-of-return.md) | fixed |
 | wrong | [hstore of a row with a constant timestamptz was folded into a shared plan](hstore-of-a-row-was-folded.md) | fixed |
 | wrong | [width_bucket, DISTINCT aggregates and the order of jsonb ignored an ICU collation](icu-collation-was-ignored.md) | fixed |
 | wrong | [A DELETE left an index entry behind if an IMMUTABLE function had changed its answer](index-of-a-function-that-is-not-immutable.md) | fixed |
 | wrong | [Partitions by ranges of jsonb ignored the database's ICU collation](jsonb-ranges-ignore-icu.md) | refused |
+| wrong | [A function in FROM ran for rows that WHERE had ruled out](lateral-function-runs-for-dropped-rows.md) | fixed |
 | wrong | [In a procedure, any CALL, SET or DDL made the loops around it read all their rows](loop-is-read-at-any-call.md) | fixed |
 | wrong | [A foreign key acted before the triggers of a row that moved to another partition](moved-row-cascades-too-early.md) | fixed |
+| wrong | [A WITH query in a view ran once for each row of a join](nested-with-runs-for-each-row.md) | fixed |
 | wrong | [An ALTER TYPE that changed only the collation did not check a CHECK again](new-collation-left-a-check-unchecked.md) | fixed |
 | wrong | [A new row passed for one that had moved](new-row-passed-for-a-moved-one.md) | fixed |
 | wrong | [`information_schema` called no view updatable](no-view-is-called-updatable.md) | fixed |
@@ -440,9 +545,12 @@ Of 472: 443 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [A generated column or a partition key of an earlier release kept its old answer](old-rows-keep-old-answers.md) | fixed |
 | wrong | [ON CONFLICT DO UPDATE moved a row to another partition](on-conflict-moved-a-row.md) | fixed |
 | wrong | [A function's output parameters were not checked against their domains](output-parameter-skipped-its-domain.md) | fixed |
+| wrong | [A user's aggregate ignored its argument's collation](own-aggregate-ignored-the-collation.md) | fixed |
+| wrong | [A parameter forgot its domain](parameter-forgets-its-domain.md) | fixed |
 | wrong | [A parameter that stood for two columns was cut to the type of the first](parameter-was-cut-to-its-first-type.md) | fixed |
 | wrong | [A primary key that was added to a parent let its children keep NULLs](parents-key-left-children-nullable.md) | refused |
 | wrong | [Five corners of PL/pgSQL](plpgsql-corners.md) | fixed |
+| wrong | [The default of a polymorphic parameter was rounded](polymorphic-default-is-rounded.md) | fixed |
 | wrong | [A portal took its snapshot and its locks at Execute, and not at Bind](portal-began-at-execute.md) | fixed |
 | wrong | [The pretty form of a constraint dropped TRIM's brackets](pretty-constraint-dropped-trims-brackets.md) | fixed |
 | wrong | [A regular expression knew all of Unicode's letters under COLLATE "C"](regular-expression-ignored-collation-c.md) | fixed |
@@ -450,6 +558,8 @@ Of 472: 443 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [ALTER TYPE of a partitioned table left orphans](retyped-key-left-orphans.md) | fixed |
 | wrong | [After ALTER TYPE a partial index depended on each writer's time zone](retyped-partial-index.md) | fixed |
 | wrong | [A row moved out of a partitioned table that a foreign key refers to, and left orphans](row-left-a-referenced-subtree.md) | fixed |
+| wrong | [The row of a function in FROM lost its type](row-of-a-function-lost-its-type.md) | fixed |
+| wrong | [A row parameter skipped its domains after DDL](row-parameter-skips-its-domains.md) | fixed |
 | wrong | [A value of a table's row type was not checked against its columns' domains](row-type-skipped-its-domains.md) | fixed |
 | wrong | [One who had waited for a transaction's row did not see that transaction's DDL](rows-are-let-go-before-definitions.md) | fixed |
 | wrong | [A volatile WHERE ran for many rows before the first was written](rows-were-read-ahead-of-writes.md) | fixed |
@@ -460,11 +570,15 @@ Of 472: 443 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [`statement_timestamp()` advanced within a query string](statement-timestamp-advances-in-a-query-string.md) | fixed |
 | wrong | [In ON CONFLICT and MERGE, `SET (a, b) = (SELECT ...)` ran its subquery once for each column](subquery-of-several-columns-runs-for-each.md) | fixed |
 | wrong | [Another connection could drop what a temporary object needed](temporary-object-loses-its-ground.md) | fixed |
+| wrong | [A total over a sorted view counted only one page](total-over-a-sorted-view.md) | fixed |
+| wrong | [Two volatile calls became one](two-volatile-calls-become-one.md) | fixed |
 | wrong | [A partition's own UNIQUE was silently not made](unique-of-a-partition-was-dropped.md) | fixed |
 | wrong | [An unused aggregate's volatile argument never ran](unused-aggregate-skipped-its-effects.md) | fixed |
 | wrong | [An UPDATE OF trigger did not fire through a parent, or for a generated column](update-of-trigger-was-skipped.md) | fixed |
 | wrong | [An UPDATE computed generated columns and checked domains that it did not touch](update-redid-untouched-columns.md) | fixed |
+| wrong | [A view's trigger and a procedure skipped a domain's check](view-and-procedure-skip-a-domain.md) | fixed |
 | wrong | [A write through a view stored the table's default, where PostgreSQL stores the view's](view-took-its-tables-default.md) | fixed |
+| wrong | [A volatile key was computed twice](volatile-key-computed-twice.md) | fixed |
 | wrong | [A volatile set in a select list was made once for all rows, or for rows that a join dropped](volatile-set-is-made-once.md) | fixed |
 | wrong | [An xml value lost its declaration when it was stored](xml-loses-its-declaration.md) | fixed |
 | stop | [ANALYZE at the first site ended a standby's readers](analyze-ends-a-standbys-readers.md) | fixed |
@@ -483,6 +597,8 @@ Of 472: 443 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [A statement was rolled back because its client had exited](exited-client-loses-its-statement.md) | fixed |
 | promise | [A cursor that can't scroll failed at MOVE 0, and allowed FETCH PRIOR at its start](forward-cursor-could-not-stay.md) | fixed |
 | promise | [An index could be attached with a partition's bounds](index-attached-with-bounds.md) | fixed |
+| promise | [A cursor FOR UPDATE met READ ONLY at its first FETCH](locking-cursor-was-judged-late.md) | fixed |
+| promise | [A lookup that found nothing failed for a NOT NULL domain](lookup-fails-for-a-not-null-domain.md) | fixed |
 | promise | [The regression replay's rules let whole kinds of statement give any answer](loose-rules-hid-differences.md) | fixed |
 | promise | [CREATE TABLE AS refused the NULLs of its own query, in a domain that is NOT NULL](new-table-refused-its-own-nulls.md) | fixed |
 | promise | [Clients could not begin with TLS, or ask for protocol 3.2](newer-client-options-are-refused.md) | fixed |
@@ -495,18 +611,23 @@ Of 472: 443 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [USING INDEX said that another table's index does not exist](using-index-of-another-table.md) | fixed |
 | promise | [Some valid statements got an error other than 0A000](valid-statements-got-other-errors.md) | fixed |
 | promise | [The other lines of "What differs" can't silently give other rows](what-differs-line-by-line.md) | no bug |
+| promise | [A window's FILTER did not guard its argument](window-filter-does-not-guard.md) | fixed |
 
 ## stores
 
 | Kind | Bug | Outcome |
 |---|---|---|
+| loss | [`accept-loss --without N` also accepted two bad disks, in any slice](accept-loss-gives-up-more-than-it-names.md) | fixed |
+| loss | [`accept-loss --without N` lost commits that a running store had](accept-loss-skips-the-former-holder.md) | fixed |
 | loss | [In files of format 3, a client's bytes could pass for a batch](forged-batch-in-old-files.md) | fixed |
 | loss | [A client's bytes were replayed as a store's own records](forged-batch.md) | fixed |
 | loss | [A list that named one store of three was taken for a quorum](node-lists-one-store.md) | fixed |
 | loss | [Two bad disks lose commits silently if no survivor has heard from the old one](old-disk-that-no-one-can-tell.md) | left |
+| loss | [An empty disk passed for whole if the first map that it heard was old](old-map-clears-an-empty-disk.md) | fixed |
 | loss | [Read errors that passed destroyed intact pages](passing-read-errors-destroyed-pages.md) | fixed |
 | loss | [One bad disk lost a commit while another store was dead](stand-in-vouches-for-itself.md) | fixed |
 | loss | [Two bad disks lost commits silently, though a survivor knew better](two-bad-disks.md) | fixed |
+| loss | [Six stores in zones started after two bad disks, without acknowledged commits](witnesses-come-too-late.md) | fixed |
 | stop | [Over a slow link, a catch-up sent its data many times](catch-up-over-a-slow-link.md) | fixed |
 | stop | [A commit that was larger than the space left stalled its node, again and again](commit-larger-than-the-space-left.md) | fixed |
 | stop | [A cut between two of three zones stopped every node](cut-between-two-zones.md) | fixed |
@@ -518,6 +639,7 @@ Of 472: 443 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [On full disks a recovery never ended](full-disks-recovery.md) | fixed |
 | stop | [LOCK TABLE let any commit use up the reserve of full disks](full-disks-reserve.md) | fixed |
 | stop | [Stores that were restarted on full disks never served again](full-stores-could-not-boot.md) | fixed |
+| stop | [Full stores stopped cleaning with a twentieth of their files still garbage](full-stores-keep-garbage.md) | fixed |
 | stop | [Full stores that lack more than their reserves hold can't boot](full-stores-lack-more-than-their-reserves.md) | fixed |
 | stop | [A store that had lost nothing could take its disk for an old one](good-disk-passed-for-old.md) | fixed |
 | stop | [A cluster of 180 stores kept no leader](many-stores-kept-no-leader.md) | fixed |
