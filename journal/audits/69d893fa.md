@@ -36,7 +36,7 @@
 
 ## Campaigns
 
-The tester was that of the review of `69d893fa`, with more workloads and faults. The promises are numbered as in that review.
+The tester was that of the review of `69d893fa`, with more workloads and faults. [The promises](promises.md) are numbered as in that review.
 
 49 campaigns (`r*`) ran `replay`: random programs behind a hot row's lock, as functions, batches and single steps, with savepoints, spills, PREPARE, DDL, cursors and timeouts.
 512,631 answers and the final tables were compared with a serial run on PostgreSQL. The others:

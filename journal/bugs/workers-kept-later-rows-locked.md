@@ -3,6 +3,7 @@
 Area: large-transactions. Kind: promise. Outcome: fixed.
 
 `large-statements/workers_keep_later_rows_locked.py`, from the review of `69d893fa`: a large UPDATE and a payment deadlocked, though both went in key order.
+`large-statements/large_writes_in_one_order_deadlock.py` has been right since, and has no test of its own.
 
 **Cause.** A delegate locks rows ahead, and a spill made intents of those locks. An intent that writes nothing has no step. So no withdrawal could tell it from
 a lock of the leader's own, and it stayed.
