@@ -25,3 +25,14 @@ A series that was stopped counts as alive until its holds lapse, 30 s later, sin
 | Let both in, and have the restore refuse | The status would call a place restorable that is not. And until the original's next backup, a restore gives the copy's rows |
 | The directory's inode | Takes a store that was wiped and healed for a copy |
 | **A file with a random name, and its time of creation** | The name follows the bytes, and the time does not. It accuses only real copies, and misses those of whole volumes |
+
+## What a test of these fixes changed
+
+"It accuses only real copies" was a wrong guess: `mv` between two disks is a copy too. And it let a clone pass whenever it found no namesake.
+
+- **A lineage replaces the random name.** A store that starts takes it from its listed peers, so it outlasts moves and wipes in turn, and having none in common is reason to refuse.
+- **A copy in the original's seat is a move.** It has the same host name and address, and the old file is gone. Nothing else tells a move in a full stop from a clone.
+- **Addresses count if someone still runs there.** That spares a renumbered original. The first try demanded that the twin show the cluster's id and the last note. It failed, because a clone
+  often has another secret. Counting any store there would in turn refuse an old clone its own place after an upgrade, so for a place without addresses the directories must also be newer than the series.
+  The addresses then come from the stores. The map would not do, since a clone with another secret enters its own there.
+- **Times of modification serve for old series after all,** if they are also compared with a time inside the latest segment. A copied place then has only later times, and is in doubt as before.

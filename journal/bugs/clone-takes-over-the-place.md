@@ -11,6 +11,8 @@ What [an earlier fix](clone-shares-an-archive.md) had left, reproduced by the re
 A series of `0f2cabe1` has no fingerprints, and its last commits may have no note. A cluster must then show at least one of the last 256 rows that they wrote.
 That is evidence and not proof: commits that only add or delete leave nothing to look for, and an original that has since changed all those rows needs a new place.
 
+[A later fix](moved-stores-lose-their-place.md) has replaced this fingerprint, and narrowed what remains and the cost.
+
 **What remains.** A copy of whole volumes, block by block, has the same fingerprints. If it also lacks nothing, no fact on its disks or in the place tells it from the original.
 The same holds for any copy that lacks nothing, until this release has written to the place.
 

@@ -12,4 +12,4 @@ Found by the review of `69d893fa`, as `copies/backup_under_another_key_is_passed
 
 Tests: cluster `archive_keys`, and `a_series_whose_end_cannot_be_read_is_not_taken_for_older`.
 
-**Cost.** Format 7 of the archive. One question to each shard every five seconds. In a place that only earlier releases have written, a folder that can't be read must be moved away before the latest is restored.
+**Cost.** Format 7 of the archive. One question to each shard every five seconds. In a place that only earlier releases have written, a folder that can't be read had to be moved away before the latest was restored, until [a later fix](old-folder-stops-a-takeover.md).

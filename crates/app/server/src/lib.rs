@@ -45,7 +45,7 @@ pub use progress::progress_bar;
 pub use status::{
     ClusterStatus, Health, Milestone, NodeStatus, Reached, StoreStatus, cluster_status,
 };
-pub use store::{Recorder, run_store};
+pub use store::{Fingerprint, Recorder, run_store};
 pub use store_links::StoreLinks;
-pub use tidepool_store::{Fingerprint, Lane};
+pub use tidepool_store::Lane;
 pub use watcher::run_watcher;

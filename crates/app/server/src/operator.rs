@@ -14,10 +14,8 @@ use tidepool_base::{
 };
 use tidepool_catalog::{Inventory, ObjectId, Verifier};
 use tidepool_membership::{Command, State};
-use tidepool_net::{Dialer, Greeting, Party, Secret, Service};
+use tidepool_net::{Dialer, Greeting, NetError, Party, Secret, Service};
 use tidepool_node::{HotPage, QueuedRow};
-use tidepool_store::Fingerprint;
-use tidepool_store_client::map::FEW_STORES;
 use tidepool_store_client::{Lane, StoreMap};
 use tidepool_txn::RowKey;
 use tokio::time::{Instant, sleep};
@@ -25,7 +23,7 @@ use tokio::time::{Instant, sleep};
 use crate::admin::{self, ForNode, ForStore, ask_store};
 use crate::roster::Roster;
 use crate::status::ask_nodes;
-use crate::{ClusterOptions, Milestone, ServerError, cluster_status};
+use crate::{ClusterOptions, Fingerprint, Milestone, ServerError, StoreStatus, cluster_status};
 
 const READ_PATIENCE: Duration = Duration::from_secs(5);
 const TURN_PATIENCE: Duration = Duration::from_secs(20);
@@ -178,11 +176,29 @@ impl Operator {
 
     /// Of those among the first few stores that answer.
     pub async fn fingerprints(&self) -> Vec<Fingerprint> {
-        let addresses = self.options.book().addresses().all();
-        let asking = Vec::from_iter(addresses.values().take(FEW_STORES).map(|address| {
-            ask_store::<Option<Fingerprint>>(address, &self.secret, ForStore::Fingerprint)
-        }));
-        futures_util::future::join_all(asking).await.into_iter().flatten().flatten().collect()
+        let addresses = Vec::from_iter(self.options.book().addresses().all().into_values());
+        Fingerprint::gather(&addresses, &self.secret).await
+    }
+
+    /// At how many of the addresses a second process answers for one of the cluster's `own` stores.
+    /// One with another secret counts, since it does not say whose it is, and a copy may have been given a new one.
+    pub async fn count_twins(&self, mut addresses: Vec<String>, own: &[Fingerprint]) -> usize {
+        addresses
+            .retain(|address| !address.is_empty() && own.iter().all(|it| it.address != *address));
+        let asking = addresses.into_iter().map(async |address| {
+            match ask_store::<StoreStatus>(&address, &self.secret, ForStore::Status).await {
+                Ok(other) => {
+                    other.map.cluster == self.secret.cluster()
+                        && own
+                            .iter()
+                            .any(|it| other.id == Some(it.store) && other.address != it.address)
+                }
+                Err(error) => {
+                    matches!(error, ServerError::Unreachable { source: NetError::WrongSecret, .. })
+                }
+            }
+        });
+        futures_util::future::join_all(asking).await.into_iter().filter(|&is_twin| is_twin).count()
     }
 
     /// A name under which a tool can read from the stores, far above any node's.

@@ -223,7 +223,7 @@ fn zone(text: &str) -> Result<String, &'static str> {
     }
 }
 
-fn machine_name() -> String {
+pub(crate) fn machine_name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into_owned()
 }
 

@@ -1,6 +1,7 @@
 //! The store process. This thread answers calls and runs the control plane; logs and pages have a
 //! thread each, so that no load on them can delay a lease.
 
+mod fingerprint;
 mod lobby;
 mod placing;
 
@@ -17,6 +18,7 @@ use tidepool_raft::{ControlError, ControlPlane};
 use tidepool_store::{Condition, DataDirectory, DataPath, LaneStatus, Marker};
 use tidepool_store_client::map::FEW_STORES;
 
+pub use self::fingerprint::Fingerprint;
 use self::lobby::Arrival;
 pub(crate) use self::placing::{Amended, Amendment};
 use crate::admin::{self, ForStore, Question};
@@ -34,6 +36,8 @@ struct Store {
     control: ControlPlane,
     /// Held from reading the map until its next version is committed.
     planning: tokio::sync::Mutex<()>,
+    /// Held while the lineage is read or written.
+    settling: tokio::sync::Mutex<()>,
     recorder: Arc<dyn Recorder>,
     /// If it runs on a copy of a running cluster's disk: that one's nodes. They are in its view until they are evicted.
     originals_nodes: OnceLock<Vec<Member>>,
@@ -78,6 +82,7 @@ pub fn run_store(
         let looking = async {
             store.expect_no_twin_among_peers().await?;
             tokio::spawn(store.clone().share_maps());
+            tokio::spawn(store.clone().inherit_lineage());
             store.book().keep_up(&secret, || !store.data.status().is_ready()).await;
             unreachable!()
         };
@@ -147,7 +152,7 @@ impl Store {
             ..tidepool_store::Config::new(id, rand::random())
         };
         let data = DataPath::start(directory, config, book.addresses(), secret)?;
-        let (milestones, planning, originals_nodes) = Default::default();
+        let (milestones, planning, settling, originals_nodes) = Default::default();
         Ok(Arc::new(Store {
             id,
             arrival,
@@ -156,6 +161,7 @@ impl Store {
             milestones,
             control,
             planning,
+            settling,
             recorder,
             originals_nodes,
         }))
@@ -215,12 +221,7 @@ impl Store {
             ForStore::Status => admin::answer(link, &self.status()).await,
             _ if self.is_foreign(link.greeting.cluster) => {}
             ForStore::History => admin::answer(link, &self.recorder.history()).await,
-            ForStore::Fingerprint => {
-                let directory = self.arrival.options.dir.clone();
-                let taking = move || tidepool_store::Fingerprint::of(&directory).ok();
-                admin::answer(link, &tokio::task::spawn_blocking(taking).await.ok().flatten())
-                    .await;
-            }
+            ForStore::Fingerprint => admin::answer(link, &self.fingerprint(None).await).await,
             ForStore::Note(milestone, time) => {
                 // One in the future came from a wrong clock, and must not hide later news.
                 let known = self.milestones.lock().remove(&milestone);

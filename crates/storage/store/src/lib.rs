@@ -32,7 +32,7 @@ pub use config::Config;
 pub use disk::{Disk, FileId};
 pub use error::StoreError;
 pub use journal::{Done, Job};
-pub use process::{DataDirectory, DataPath, DirectoryError, Files, Fingerprint, Marker};
+pub use process::{DataDirectory, DataPath, DirectoryError, Files, Lineage, Marker, Seat};
 pub use replica::{Party, Replica};
 pub use status::{Condition, Counters, LaneStatus, PageCounts, Status};
 pub use store::Store;

@@ -77,6 +77,7 @@ impl Store {
             map.cluster.is_some() && !is_right
         };
         while maps.wait_for(is_wrong).await.is_ok() {
+            self.note_former_address().await;
             let asking = book.ask_leader(&arrival.secret, || arrival.enlistment(Some(self.id)));
             let outcome = match arrival.twin(self.id, &book.map()).await {
                 // The journals have yet to confirm which store this is.

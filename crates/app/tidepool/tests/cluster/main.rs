@@ -54,6 +54,7 @@ mod live_trees;
 mod meanings;
 mod migrations;
 mod monitoring;
+mod moved_stores;
 mod moving;
 mod newer_sql;
 mod notifications;

@@ -395,6 +395,20 @@ impl Series {
         aside(move || Ok(postcard::from_bytes(envelope::verify(&name, &bytes)?.label).ok())).await
     }
 
+    /// By when the place had a segment, if it tells. Copying the place can only make that later.
+    pub async fn time_stored(&self, number: u64) -> Option<jiff::Timestamp> {
+        let file = self.archive.store.head(&self.path(File::Log(number)).into()).await.ok()?;
+        // A bucket may round it down to a second.
+        let rounding =
+            Duration::from_secs((file.last_modified.timestamp_subsec_nanos() == 0).into());
+        (std::time::SystemTime::from(file.last_modified) + rounding).try_into().ok()
+    }
+
+    /// Whatever the place got before this has no commit that the segment lacks, by the backup's clock and by the place's.
+    pub async fn time_covered(&self, number: u64, segment: &Segment) -> Option<jiff::Timestamp> {
+        Some(self.time_stored(number).await?.min(segment.time))
+    }
+
     /// Of its complete bases, oldest first, and what is wrong with the newest that can't be read.
     pub async fn manifests(&self) -> Result<(Vec<Manifest>, Option<Error>), Error> {
         let (mut manifests, mut flaw) = (Vec::new(), None);

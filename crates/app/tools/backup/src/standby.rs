@@ -256,9 +256,14 @@ impl<'a> Follower<'a> {
         others.retain(|other| other.series.name != self.series.name);
         let (later, mut rest): (Vec<_>, Vec<_>) =
             others.into_iter().partition(|it| it.reach() > survey::reach(&self.series, through));
-        let own = self.series.segment_without_writes(next_segment - 1).await.map(|it| it.summary());
+        let own = self.series.segment_without_writes(next_segment - 1).await;
+        let covered = match &own {
+            Ok(own) => self.series.time_covered(next_segment - 1, own).await,
+            Err(_) => None,
+        };
+        let own = own.map(|it| it.summary());
         let known = || rest.iter().filter_map(|it| it.summary.as_ref()).chain(&own);
-        match rest.iter().position(|it| it.may_outlast(known())) {
+        match rest.iter().position(|it| it.may_outlast(known(), covered)) {
             Some(position) if !later.iter().any(Survey::is_complete) => {
                 Err(rest.swap_remove(position).into_doubt())
             }

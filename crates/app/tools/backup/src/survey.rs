@@ -21,6 +21,10 @@ pub(crate) struct Survey {
     pub summary: Option<Summary>,
     /// Why it can't be restored to its end, though it was completed.
     pub flaw: Option<Error>,
+    /// When its very last segment was stored, if that is of an earlier release and can't be read.
+    ended: Option<jiff::Timestamp>,
+    /// [`Series::time_covered`] of `end`, if that has no census.
+    covered: Option<jiff::Timestamp>,
 }
 
 /// How far a series is known to go. Those of the last release come before all that name their cluster.
@@ -56,7 +60,16 @@ impl Survey {
                 }
             }
         }
-        Ok(Survey { series, manifests, end, summary, flaw })
+        let is_untagged = series.origin().is_some_and(|it| it.tag.is_none());
+        let ended = match last {
+            Some(last) if is_untagged && summary.is_none() => series.time_stored(last).await,
+            _ => None,
+        };
+        let covered = match &end {
+            Some((number, end)) if end.census.is_none() => series.time_covered(*number, end).await,
+            _ => None,
+        };
+        Ok(Survey { series, manifests, end, summary, flaw, ended, covered })
     }
 
     pub fn is_complete(&self) -> bool {
@@ -73,11 +86,17 @@ impl Survey {
         reach(&self.series, self.summary.as_ref().map_or(read, |it| it.through))
     }
 
-    /// Whether its end is unknown, and may lie beyond those of all these segments.
-    pub fn may_outlast<'a>(&self, segments: impl IntoIterator<Item = &'a Summary>) -> bool {
+    /// Whether its end is unknown, and may lie beyond those of all these segments. Earlier releases took no census,
+    /// so for their series the time that is `covered` counts too.
+    pub fn may_outlast<'a>(
+        &self,
+        segments: impl IntoIterator<Item = &'a Summary>,
+        covered: Option<jiff::Timestamp>,
+    ) -> bool {
         let mut censuses = segments.into_iter().filter_map(|it| it.census.as_ref());
         self.summary.is_none()
             && self.flaw.is_some()
+            && self.ended.zip(covered).is_none_or(|(ended, covered)| ended >= covered)
             && self
                 .series
                 .origin()
@@ -111,6 +130,8 @@ pub(crate) async fn all(archive: &Archive) -> Result<Vec<Survey>, Error> {
                     end: None,
                     summary: None,
                     flaw: Some(flaw),
+                    ended: None,
+                    covered: None,
                 });
             }
             survey => surveys.push(survey?),
@@ -143,7 +164,7 @@ pub(crate) fn latest(mut surveys: Vec<Survey>) -> Result<Option<Survey>, Error> 
         return Err(flaw);
     }
     let known = || surveys.iter().chain([&latest]).filter_map(|it| it.summary.as_ref());
-    if let Some(position) = surveys.iter().position(|it| it.may_outlast(known())) {
+    if let Some(position) = surveys.iter().position(|it| it.may_outlast(known(), latest.covered)) {
         return Err(surveys.swap_remove(position).into_doubt());
     }
     for other in surveys {

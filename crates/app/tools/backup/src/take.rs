@@ -250,13 +250,27 @@ async fn check_history(
     // A copy that lacks nothing so far would still hide all that the original commits from now on.
     let latest = recent.into_iter().map(|(survey, _)| survey).max_by_key(Survey::reach);
     match latest {
-        Some(Survey { series, summary: Some(end), .. })
-            if Fingerprint::are_copies(fingerprints, &end.fingerprints) =>
-        {
-            Err(Error::OriginalsPlace { place, series: series.name })
+        Some(latest) if is_copy(&source.operator, fingerprints, &latest).await => {
+            Err(Error::OriginalsPlace { place, series: latest.series.name })
         }
         _ => Ok(()),
     }
+}
+
+/// Whether the cluster's `own` stores are copies of those that a series was taken from.
+async fn is_copy(operator: &Operator, own: &[Fingerprint], series: &Survey) -> bool {
+    let earlier = series.summary.as_ref().map_or(&[][..], |end| &end.fingerprints);
+    let addresses = match &series.end {
+        // Earlier releases name no stores, but a copy that was made since knows where it came from.
+        Some((_, end)) if earlier.is_empty() => {
+            let newer = own.iter().filter(|it| it.arrived > Some(crate::system_time(end.time)));
+            newer.filter_map(|it| it.former_address.clone()).collect()
+        }
+        _ => earlier.iter().map(|it| it.address.clone()).collect(),
+    };
+    // A few twins may have been left running when stores were moved.
+    Fingerprint::are_copies(own, earlier)
+        || 2 * operator.count_twins(addresses, own).await > own.len()
 }
 
 /// The end of the latest series that was followed.
@@ -367,7 +381,7 @@ impl Run<'_> {
         Ok(())
     }
 
-    /// Runs for ever, so that stores can be moved to other disks one by one.
+    /// Runs for ever, so that segments say where the stores are now.
     async fn keep_fingerprints(&self) {
         loop {
             sleep(FINGERPRINT_INTERVAL).await;

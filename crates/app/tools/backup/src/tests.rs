@@ -99,6 +99,38 @@ async fn the_latest_backup_is_the_latest_by_the_clusters_timestamps() {
 }
 
 #[tokio::test]
+async fn an_unreadable_series_of_the_last_release_is_passed_over_if_it_was_stored_earlier() {
+    let place = Place::new();
+    let [old, new] = [0, 5000].map(|start| {
+        place.0.new_series(Origin { cluster: ClusterId(1), start: Timestamp(start), tag: None })
+    });
+    write(&old, 0..1, off_by(0)).await;
+    write(&new, 5..6, off_by(0)).await;
+    let end = Segment { census: None, ..new.segment(0).await.unwrap() };
+    let path = |series: &Series| place.1.path().join(&series.name).join("log/0000000000");
+    std::fs::remove_file(path(&new)).unwrap();
+    new.write(&new.seal_segment(0, end).await).await.unwrap();
+    place.damage(&old, "log/0000000000");
+
+    // In order; the old one went on; and copied in the order of the names.
+    for (stored, is_passed_over) in
+        [([1001, 6001], true), ([7001, 6001], false), ([8001, 9001], false)]
+    {
+        for (series, stored) in [&old, &new].into_iter().zip(stored) {
+            std::fs::File::open(path(series))
+                .unwrap()
+                .set_modified(crate::system_time(time(stored)))
+                .unwrap();
+        }
+        match place.through(Wish::Latest).await {
+            Ok(6000) if is_passed_over => {}
+            Err(Error::MayGoFurther { .. }) if !is_passed_over => {}
+            other => panic!("{stored:?}: {other:?}"),
+        }
+    }
+}
+
+#[tokio::test]
 async fn series_that_name_no_cluster_must_agree_with_the_clock() {
     let place = Place::new();
     write(&place.0.series("first".into()), 5..6, off_by(0)).await;

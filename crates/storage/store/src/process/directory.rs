@@ -4,7 +4,8 @@
 //! tidepool-store-6    empty; its name gives the format, so no flipped bit can; holds the lock
 //! encrypted-1a2b...   empty; its name tells which key, if there is one
 //! id-7                empty; its name gives the store's id, which the journals confirm
-//! fingerprint-3c4d... empty; tells this directory from a copy of it
+//! lineage             tells this directory from a copy of it
+//! former-address      where the map had this store, if that was elsewhere
 //! logs/  pages/       the segments of each lane
 //! control/            the control plane's
 //! ```
@@ -27,6 +28,7 @@ const FORMAT: &str = "6";
 const OLD_FORMATS: [&str; 3] = ["3", "4", "5"];
 const KEY_PREFIX: &str = "encrypted-";
 const ID_PREFIX: &str = "id-";
+const FORMER_ADDRESS: &str = "former-address";
 const CONTROL: &str = "control";
 /// A fresh file system is not quite empty.
 const LOST_AND_FOUND: &str = "lost+found";
@@ -157,6 +159,10 @@ impl DataDirectory {
 
     pub fn lane(&self, lane: Lane) -> PathBuf {
         self.path.join(lane.to_string())
+    }
+
+    pub fn former_address_file(&self) -> PathBuf {
+        self.path.join(FORMER_ADDRESS)
     }
 
     pub fn control(&self) -> PathBuf {

@@ -1,0 +1,75 @@
+//! A cluster keeps its place of backups when its stores move, and a copy does not get it.
+
+use std::process::Command;
+
+use tidepool_testbed::{Cluster, eventually, fail, succeed};
+
+use crate::archives::clone_of;
+use crate::start;
+
+const STORES: [&str; 3] = ["store0", "store1", "store2"];
+
+fn backup(cluster: &Cluster, owner: &Cluster) -> Command {
+    let mut command = cluster.tidepool(&["backup", "--to"]);
+    command.arg(owner.scratch().join("archive"));
+    command
+}
+
+fn expect_only_the_original_gets_its_place(original: &Cluster, clone: &Cluster) {
+    let refusal = fail(&mut backup(clone, original));
+    assert!(refusal.contains("runs on copies"), "{refusal}");
+    for cluster in [original, clone, clone] {
+        succeed(&mut backup(cluster, cluster));
+    }
+}
+
+#[test]
+fn stores_that_move_to_other_disks_in_a_full_stop_keep_their_place() {
+    let cluster = start("--nodes 1");
+    succeed(&mut backup(&cluster, &cluster));
+    cluster.down();
+    for store in STORES {
+        let (old, new) = (cluster.dir().join(store), cluster.dir().join("new"));
+        succeed(Command::new("cp").arg("-a").arg(&old).arg(&new));
+        std::fs::remove_dir_all(&old).unwrap();
+        std::fs::rename(new, old).unwrap();
+    }
+    cluster.up();
+    succeed(&mut backup(&cluster, &cluster));
+}
+
+#[test]
+fn stores_that_are_replaced_in_turn_keep_their_place_from_a_clone() {
+    let original = start("--nodes 1");
+    succeed(&mut backup(&original, &original));
+    for store in STORES {
+        original.kill(store);
+        std::fs::remove_dir_all(original.dir().join(store)).unwrap();
+        original.up();
+        eventually("the store has caught up", || {
+            let status = original.tidepool(&["status"]).output().unwrap().stdout;
+            String::from_utf8_lossy(&status).to_lowercase().contains("can still lose 1 store")
+        });
+    }
+    let clone = clone_of(&original);
+    original.down();
+    fail(&mut backup(&clone, &original));
+    original.up();
+    expect_only_the_original_gets_its_place(&original, &clone);
+}
+
+#[test]
+fn a_clone_on_copied_volumes_is_refused_while_the_original_answers() {
+    let original = start("--nodes 1");
+    succeed(&mut backup(&original, &original));
+    let clone = clone_of(&original);
+    clone.down();
+    for store in STORES {
+        // As on a copied volume, it has the same inode and time of creation.
+        let [from, to] = [&original, &clone].map(|it| it.dir().join(store).join("lineage"));
+        std::fs::remove_file(&to).unwrap();
+        std::fs::hard_link(from, to).unwrap();
+    }
+    clone.up();
+    expect_only_the_original_gets_its_place(&original, &clone);
+}
