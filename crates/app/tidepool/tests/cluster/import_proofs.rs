@@ -81,6 +81,22 @@ fn a_cutover_compares_tables_of_any_size_and_leaves_the_source_open_if_one_diffe
     assert_names(&report, &["1 of the 2 tables", "not compared: public.history."]);
 }
 
+#[test]
+fn a_cutover_names_the_open_transaction_that_it_cannot_wait_for() {
+    let it = Move::new(&format!(
+        "{ACCOUNTS}; CREATE TABLE history (id int PRIMARY KEY, {SPARSE});
+         INSERT INTO history SELECT generate_series(1, 9000)"
+    ));
+    drop(it.follow());
+    let mut batch = it.postgres.connect("template1");
+    let process =
+        rows(&mut batch, "BEGIN; CREATE TEMP TABLE work (); SELECT pg_backend_pid()").concat();
+    assert_names(&fail(&mut it.import(CUT_OVER)), &[&format!("process {process} "), "template1"]);
+    assert!(it.source_as("app").is_some());
+    drop(batch);
+    assert_names(&succeed(&mut it.import(CUT_OVER)), &["2 of the 2 tables"]);
+}
+
 /// Starts a cutover, and keeps it at its comparison for as long as the session that this returns lives.
 fn hold_in_the_pause(it: &Move) -> (Background, Client) {
     let (mut gate, mut holder) = (it.postgres.connect("postgres"), it.cluster.connect(0));

@@ -272,6 +272,81 @@ fn triggers_and_policies_do_not_act_twice_and_are_as_before_after_the_return() {
     });
 }
 
+const GUARDED: &str = r#"CREATE USER app; CREATE USER "the ""heir""=x";
+    CREATE FUNCTION fee() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+    CREATE TABLE payments (id int PRIMARY KEY) PARTITION BY LIST (id);
+    CREATE TABLE early PARTITION OF payments FOR VALUES IN (1);
+    CREATE TRIGGER fee BEFORE INSERT ON payments FOR EACH ROW EXECUTE FUNCTION fee();
+    CREATE TRIGGER tax BEFORE INSERT ON payments FOR EACH ROW EXECUTE FUNCTION fee();
+    CREATE TRIGGER echo BEFORE INSERT ON payments FOR EACH ROW EXECUTE FUNCTION fee();
+    ALTER TABLE payments ENABLE ALWAYS TRIGGER fee, ENABLE ALWAYS TRIGGER tax, ENABLE REPLICA TRIGGER echo;
+    ALTER TABLE early DISABLE TRIGGER echo;
+    CREATE TABLE ledger (id int PRIMARY KEY, memo text);
+    ALTER TABLE ledger OWNER TO app, ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+    REVOKE ALL ON ledger FROM app; GRANT SELECT, INSERT ON ledger TO app"#;
+const MIGRATION: &str = r#"ALTER TABLE payments DISABLE TRIGGER fee; CREATE TABLE late PARTITION OF payments FOR VALUES IN (2);
+    GRANT UPDATE (memo) ON ledger TO app; ALTER TABLE ledger OWNER TO "the ""heir""=x""#;
+const GUARDS: &str = "SELECT tgrelid::regclass::text, tgname, tgenabled FROM pg_trigger ORDER BY 1, 2;
+    SELECT relforcerowsecurity, has_table_privilege(relowner, oid, 'INSERT'), has_table_privilege(relowner, oid, 'DELETE'),
+           has_table_privilege(relowner, oid, 'UPDATE'), has_column_privilege(relowner, oid, 'memo', 'UPDATE')
+    FROM pg_class WHERE relname = 'ledger'";
+
+#[test]
+fn a_return_keeps_a_migration_of_what_was_suspended() {
+    on_both(GUARDED, |it| {
+        let it = with_a_way_back(it);
+        for change in [
+            "ALTER TABLE ledger NO FORCE ROW LEVEL SECURITY; GRANT DELETE ON ledger TO app",
+            MIGRATION,
+        ] {
+            it.change_source(change);
+            it.target(change);
+        }
+        it.change_source("ALTER SUBSCRIPTION tidepool_way_back REFRESH PUBLICATION");
+        succeed(&mut it.go_back());
+        it.assert_same(GUARDS);
+    });
+}
+
+#[test]
+fn a_return_without_tidepool_keeps_a_migration_that_postgresql_shows() {
+    on_both(GUARDED, |it| {
+        let it = with_a_way_back(it);
+        it.change_source(MIGRATION);
+        it.target(MIGRATION);
+        let guards = it.target(GUARDS);
+        it.cluster.kill_all();
+        succeed(it.go_back().arg("--accept-loss"));
+        assert_eq!(it.source(GUARDS), guards);
+    });
+}
+
+#[test]
+fn names_that_only_one_side_quotes_do_not_stop_a_return() {
+    let setup = r#"CREATE TYPE "json_value" AS ENUM ('paid');
+        CREATE TABLE "json_query" (id int PRIMARY KEY, "json" "json_value") PARTITION BY LIST (id);
+        CREATE TABLE "json_table" PARTITION OF "json_query" DEFAULT; CREATE TABLE "A ""b"".c" (id int PRIMARY KEY)"#;
+    let it = with_a_way_back(Move::new(setup));
+    it.target(r#"INSERT INTO "json_query" VALUES (1, 'paid')"#);
+    assert_names(&succeed(&mut it.go_back()), &["2 of the 2 tables"]);
+    it.assert_same(r#"TABLE "json_table""#);
+}
+
+#[test]
+fn a_table_of_the_targets_own_is_named_before_the_source_is_closed() {
+    let it = Move::new(PAYMENTS);
+    it.target("CREATE SCHEMA monitor; CREATE TABLE monitor.beat AS SELECT 1 AS n");
+    for flags in [&["--way-back", "--dry-run"][..], &["--way-back"]] {
+        assert_names(&fail(it.import(CUT_OVER).args(flags)), &["the source lacks monitor.beat"]);
+        assert!(it.source_as("app").is_some());
+    }
+    it.target("ALTER TABLE monitor.beat SET UNLOGGED");
+    let it = with_a_way_back(it);
+    it.target(&format!("{PAY}; UPDATE monitor.beat SET n = 2"));
+    let report = succeed(it.go_back().arg("--skip-comparison=monitor.beat"));
+    assert_names(&report, &["1 rows  public.payments"]);
+}
+
 #[test]
 fn a_way_back_that_would_not_work_is_refused_before_the_source_is_closed() {
     let it = Move::new(&format!(

@@ -18,7 +18,7 @@ pub(crate) enum Note {
     ConnectionLimit,
     /// On a closed side: its own `default_transaction_read_only` before that, if it had one.
     ReadOnly,
-    /// On PostgreSQL: how to restore what is suspended while it follows.
+    /// On PostgreSQL: what is suspended while it follows.
     Suspended,
     /// On tidepool, while a return has it closed: the slot, and who could connect.
     Admitted,

@@ -1,7 +1,8 @@
 //! The last step: stop the source's writers, apply the rest, and carry across what is not in the log.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use postgres::error::SqlState;
 use postgres::{Client, Transaction};
 
 use super::progress::{Progress, Stage};
@@ -15,6 +16,7 @@ use crate::comparison::{self, Comparison, EqualTables};
 use crate::differences::Differences;
 use crate::existing_roles::Roles;
 use crate::interruption::{self, Deferral};
+use crate::inventory::objects;
 use crate::notes::Note;
 use crate::rows::{Table, compare, list_tables};
 use crate::way_back::setup as way_back;
@@ -22,6 +24,8 @@ use crate::{Error, News, Options, copy_sequences};
 
 /// The smallest tables are compared while the source is closed, up to 64 MiB in all.
 const BLOCKS_IN_THE_PAUSE: i64 = 8192;
+/// For one transaction of the source. Nothing is applied meanwhile.
+const LONGEST_WAIT: Duration = Duration::from_secs(20);
 
 impl Import<'_> {
     /// All is asked first so as not to stop the source in vain, and again once nothing can change.
@@ -62,7 +66,7 @@ impl Import<'_> {
             "Comparing {} while the source stays open, once its present transactions have ended.",
             comparison::describe_size(&large)
         )));
-        let mut point = stream.keep_alive(self.progress.applied, || Point::take(self.source))?;
+        let mut point = stream.keep_alive(self.progress.applied, || self.take_point())?;
         stream.apply_until(point.position, None, &mut self.keeper, &mut self.progress)?;
         let relations = large.iter().map(|table| table.relation).collect();
         let equal = stream.keep_alive(self.progress.applied, || {
@@ -78,6 +82,27 @@ impl Import<'_> {
         }
         self.keep_up(stream, watch)?;
         Ok(equal)
+    }
+
+    /// PostgreSQL gives one only after every transaction that has written, in any database, has ended.
+    fn take_point(&mut self) -> Result<Point, Error> {
+        match Point::take_within(self.source, LONGEST_WAIT) {
+            Err(Error::Replication { code, .. }) if code == SqlState::LOCK_NOT_AVAILABLE.code() => {
+            }
+            outcome => return outcome,
+        }
+        let seconds = LONGEST_WAIT.as_secs();
+        let open = format!(
+            "SELECT format('process %s of %I in the database %I', pid, coalesce(usename, backend_type), datname)
+             FROM pg_stat_activity WHERE backend_xid IS NOT NULL AND datname IS NOT NULL
+               AND (xact_start > now() - interval '{seconds} s') IS NOT TRUE
+             UNION ALL SELECT format('the prepared transaction %L in the database %I', gid, database) FROM pg_prepared_xacts"
+        );
+        Err(Error::Unfit(format!(
+            "the large tables can't be compared while a transaction stays open on the source's server, as one has for \
+            {seconds} s ({}). Cut over again once it has ended, or do without that proof with --skip-comparison",
+            objects(&mut self.reader, &open)?.join(", ")
+        )))
     }
 
     /// `equal` has the tables that need not be compared in the pause.
@@ -125,7 +150,7 @@ impl Import<'_> {
 
         if self.options.way_back.is_some() {
             Progress::unpublish(&mut self.keeper)?;
-            way_back::make_slot(&mut self.keeper)?;
+            way_back::make_slot(&mut self.reader, &mut self.keeper)?;
         }
         let mut transaction = self.keeper.transaction()?;
         carry(self.source, &mut self.reader, &self.progress, self.options, &mut transaction)?

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
+use std::time::Duration;
 
 use postgres::Client;
 
@@ -25,7 +26,13 @@ pub(super) struct Point {
 
 impl Point {
     pub fn take(source: &Address) -> Result<Point, Error> {
+        Point::take_within(source, Duration::ZERO)
+    }
+
+    /// Fails once it has waited for `limit` for one open transaction. Zero is no limit.
+    pub fn take_within(source: &Address, limit: Duration) -> Result<Point, Error> {
         let mut sender = WalSender::connect(source)?;
+        sender.limit_lock_waits(limit)?;
         let (position, snapshot) = sender.create_slot(&super::new_name(), true)?;
         let mut anchor = rows::reader(source, &snapshot)?;
         let snapshot = anchor.query_one("SELECT pg_export_snapshot()", &[])?.get(0);

@@ -57,6 +57,10 @@ impl WalSender {
         sender.command(SETTINGS).map(|_| sender)
     }
 
+    pub fn limit_lock_waits(&mut self, limit: Duration) -> Result<(), Error> {
+        self.command(&format!("SET lock_timeout = {}", limit.as_millis())).map(drop)
+    }
+
     /// Makes a slot. Its snapshot sees exactly what committed before the position, and can be
     /// imported until the next command.
     pub fn create_slot(&mut self, name: &str, is_temporary: bool) -> Result<(Lsn, String), Error> {

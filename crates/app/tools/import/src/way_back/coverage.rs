@@ -12,19 +12,19 @@ use crate::inventory::objects;
 /// What decides how a table's rows are read.
 struct Shape {
     is_logged: bool,
-    /// Its columns with their types, and its parents.
+    /// Its columns with their types, and its parents. Keywords are not quoted, since each side has its own.
     parts: BTreeSet<String>,
 }
 
 fn shapes(client: &mut Client) -> Result<BTreeMap<String, Shape>, Error> {
-    let sql = "
-        SELECT format('%I.%I', nspname, relname), relpersistence = 'p', part
+    let sql = r#"
+        SELECT format('%I.%I', nspname, relname), relpersistence = 'p', regexp_replace(part, '"([a-z_]+)"', '\1', 'g')
         FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace LEFT JOIN (
             SELECT attrelid, format('column %I %s', attname, format_type(atttypid, atttypmod))
             FROM pg_attribute WHERE attnum > 0 AND NOT attisdropped
             UNION ALL SELECT inhrelid, format('parent %s', inhparent::regclass) FROM pg_inherits
         ) parts(relation, part) ON relation = c.oid
-        WHERE relkind = 'r' AND nspname !~ '^pg_' AND nspname <> 'information_schema'";
+        WHERE relkind = 'r' AND nspname !~ '^pg_' AND nspname <> 'information_schema'"#;
     let mut shapes = BTreeMap::new();
     for row in client.query(sql, &[])? {
         let empty = Shape { is_logged: row.get(1), parts: BTreeSet::new() };
@@ -33,8 +33,46 @@ fn shapes(client: &mut Client) -> Result<BTreeMap<String, Shape>, Error> {
     Ok(shapes)
 }
 
-pub(super) fn table_names(client: &mut Client) -> Result<BTreeSet<String>, Error> {
-    Ok(shapes(client)?.into_keys().collect())
+/// Quotes tidepool's names of tables as PostgreSQL does, which has other keywords.
+fn requote(postgres: &mut Client, names: &[String]) -> Result<Vec<String>, Error> {
+    let sql = "SELECT format('%I.%I', VARIADIC parse_ident(name))
+        FROM unnest($1::text[]) WITH ORDINALITY it(name, place) ORDER BY place";
+    Ok(postgres.query(sql, &[&names])?.iter().map(|row| row.get(0)).collect())
+}
+
+fn our_shapes(
+    postgres: &mut Client,
+    tidepool: &mut Client,
+) -> Result<BTreeMap<String, Shape>, Error> {
+    let (names, shapes): (Vec<_>, Vec<_>) = shapes(tidepool)?.into_iter().unzip();
+    Ok(requote(postgres, &names)?.into_iter().zip(shapes).collect())
+}
+
+/// Of tidepool's tables, as PostgreSQL writes them.
+pub(super) fn table_names(
+    postgres: &mut Client,
+    tidepool: &mut Client,
+) -> Result<BTreeSet<String>, Error> {
+    Ok(our_shapes(postgres, tidepool)?.into_keys().collect())
+}
+
+/// All logged tables are published, and PostgreSQL can't subscribe if it lacks one.
+pub(super) fn refuse_extra_tables(
+    postgres: &mut Client,
+    tidepool: &mut Client,
+) -> Result<(), Error> {
+    let (theirs, mut extra) = (shapes(postgres)?, our_shapes(postgres, tidepool)?);
+    extra.retain(|name, shape| {
+        shape.is_logged && !theirs.contains_key(name) && !name.starts_with("tidepool_import.")
+    });
+    if extra.is_empty() {
+        return Ok(());
+    }
+    Err(Error::Unfit(format!(
+        "a way back covers the target's whole database, and the source lacks {}; move them to another database, \
+        or make them UNLOGGED to leave them out",
+        Vec::from_iter(extra.into_keys()).join(", ")
+    )))
 }
 
 /// Fails with every table that is in the way. Returns those that the operator agrees to leave behind.
@@ -43,13 +81,13 @@ pub(super) fn check(
     tidepool: &mut Client,
     exemptions: &Exemptions,
 ) -> Result<Vec<String>, Error> {
-    let (theirs, ours) = (shapes(postgres)?, shapes(tidepool)?);
+    let (theirs, ours) = (shapes(postgres)?, our_shapes(postgres, tidepool)?);
     exemptions.check(|name| ours.contains_key(name) || theirs.contains_key(name))?;
     let followed = subscription::tables(postgres)?;
     let published = format!(
         "SELECT format('%I.%I', schemaname, tablename) FROM pg_publication_tables WHERE pubname = '{NAME}'"
     );
-    let published = BTreeSet::from_iter(objects(tidepool, &published)?);
+    let published = BTreeSet::from_iter(requote(postgres, &objects(tidepool, &published)?)?);
     let refresh = format!("ALTER SUBSCRIPTION {NAME} REFRESH PUBLICATION");
     let (mut obstacles, mut left_behind) = (Vec::new(), Vec::new());
     for (name, shape) in &ours {

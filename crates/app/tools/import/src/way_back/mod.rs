@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use postgres::Client;
 
 use self::subscription::Subscription;
+use self::suspension::Guards;
 use crate::address::{Address, limit_lock_waits};
 use crate::comparison::{self, Comparison, EqualTables, Exemptions};
 use crate::interruption::{self, Deferral};
@@ -134,15 +135,16 @@ impl Return<'_> {
                 "a superuser has written to tidepool though it was closed; stop it, and go back again".into(),
             ));
         }
+        let guards = Guards::read(tidepool)?;
         interruption::check()?;
-        open(postgres, subscription, tell)?;
+        open(postgres, subscription, &guards, tell)?;
         let mut comparison = Comparison::of(all, &equal);
         comparison.not_compared.extend(left_behind);
         Ok(comparison)
     }
 
     fn tables_to_compare<'t>(&mut self, all: &'t [Table]) -> Result<Vec<&'t Table>, Error> {
-        let ours = coverage::table_names(&mut self.tidepool)?;
+        let ours = coverage::table_names(&mut self.postgres, &mut self.tidepool)?;
         let is_wanted = |name| ours.contains(name) && !self.options.exemptions.has(name);
         Ok(all.iter().filter(|table| is_wanted(table.quoted_name.as_str())).collect())
     }
@@ -222,19 +224,20 @@ fn without_tidepool(
         tell(News::Warning(&format!("{name} was not followed, so it may lack rows of any age")));
     }
     sequences::derive(postgres, tell)?;
-    open(postgres, subscription, tell)?;
+    open(postgres, subscription, &Guards::default(), tell)?;
     Ok(CutOver { pause: began.elapsed(), comparison: Comparison::of(all, &EqualTables::new()) })
 }
 
 fn open(
     postgres: &mut Client,
     subscription: &Subscription,
+    guards: &Guards,
     tell: &dyn Fn(News<'_>),
 ) -> Result<(), Error> {
     let stale = objects(postgres, "SELECT oid::regclass::text FROM pg_class WHERE relkind = 'm'")?;
     let mut transaction = postgres.transaction()?;
     subscription.remove(&mut transaction)?;
-    suspension::restore(&mut transaction, tell)?;
+    suspension::restore(&mut transaction, guards, tell)?;
     // A source that had been stopped by hand before its cutover must open too.
     Note::ReadOnly.take(&mut transaction)?;
     if Note::ConnectionLimit.read(&mut transaction)?.is_some_and(|limit| limit == "0") {

@@ -8,7 +8,7 @@ use postgres::{Client, Transaction};
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 
 use super::subscription::Subscription;
-use super::{NAME, suspension};
+use super::{NAME, coverage, suspension};
 use crate::address::{Address, SILENCE};
 use crate::differences::Differences;
 use crate::inventory::objects;
@@ -48,6 +48,7 @@ pub(crate) fn rehearse(
             "the source has no worker left for a way back; raise its max_logical_replication_workers".into(),
         ));
     }
+    coverage::refuse_extra_tables(postgres, tidepool)?;
     let name = new_name();
     let connection = admit(tidepool, &name, address, route)?;
     let outcome = postgres.transaction().and_then(|mut trial| {
@@ -83,7 +84,8 @@ pub(crate) fn refuse_another(tidepool: &mut Client) -> Result<(), Error> {
 }
 
 /// Comes after the import's last write to a logged table.
-pub(crate) fn make_slot(tidepool: &mut Client) -> Result<(), Error> {
+pub(crate) fn make_slot(postgres: &mut Client, tidepool: &mut Client) -> Result<(), Error> {
+    coverage::refuse_extra_tables(postgres, tidepool)?;
     tidepool.batch_execute(&format!("CREATE PUBLICATION {NAME} FOR ALL TABLES"))?;
     let sql = "SELECT FROM pg_create_logical_replication_slot($1, 'pgoutput')";
     Ok(tidepool.execute(sql, &[&new_name()]).map(drop)?)

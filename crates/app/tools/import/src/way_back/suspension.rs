@@ -3,54 +3,129 @@
 //! A trigger that fires on replicas would take a fee twice. And from PostgreSQL 16 on, changes are
 //! applied as each table's owner, so they would stop at a policy or a privilege that binds that role.
 
-use postgres::Transaction;
-use postgres::error::SqlState;
+use postgres::{Client, Transaction};
 
 use crate::notes::Note;
 use crate::{Error, News};
 
-/// The statements that suspend each and restore it, as formats that take the table's name. That may change meanwhile.
-const HINDRANCES: &str = "
-    WITH applied_by_owners AS (
-        SELECT c.oid, relowner, relrowsecurity AND relforcerowsecurity AND NOT rolbypassrls AS is_bound,
-               replace(quote_ident(rolname), '%', '%%') AS owner
+/// The privileges that applying needs, and each trigger that a partition has from its parent.
+const COMMON: &str = "
+    privileges(privilege, letter) AS (
+        VALUES ('SELECT', 'r'), ('INSERT', 'a'), ('UPDATE', 'w'), ('DELETE', 'd'), ('TRUNCATE', 'D')
+    ), clones AS (
+        SELECT t.oid AS clone, t.tgenabled AS mode, p.oid AS original, p.tgenabled AS original_mode
+        FROM pg_trigger t JOIN pg_class c ON c.oid = t.tgrelid AND relispartition JOIN pg_inherits ON inhrelid = c.oid
+        JOIN pg_trigger p ON (p.tgrelid, p.tgname) = (inhparent, t.tgname)
+    )";
+
+/// The note, and the statements that suspend. A guard is a trigger's mode, FORCE, or a privilege that the owner lacks.
+const SUSPENSION: &str = "
+    applied_by_owners AS (
+        SELECT c.oid, relowner, relrowsecurity AND relforcerowsecurity AND NOT rolbypassrls AS is_bound
         FROM pg_class c JOIN pg_roles r ON r.oid = relowner AND NOT rolsuper
         WHERE relkind IN ('r', 'p') AND relpersistence = 'p' AND current_setting('server_version_num')::int >= 160000
-    ), hindrances(relation, suspend, restore) AS (
-        SELECT tgrelid, 'ALTER TABLE ONLY %s ' || CASE tgenabled WHEN 'A' THEN 'ENABLE' ELSE 'DISABLE' END || name,
-               'ALTER TABLE ONLY %s ENABLE ' || CASE tgenabled WHEN 'A' THEN 'ALWAYS' ELSE 'REPLICA' END || name
-        FROM pg_trigger JOIN pg_class c ON c.oid = tgrelid AND relpersistence = 'p',
-             concat(' TRIGGER ', replace(quote_ident(tgname), '%', '%%')) name
-        WHERE tgenabled IN ('A', 'R')
+    ), guards(object, guard, statement) AS (
+        SELECT t.oid, tgenabled::text, format('ALTER TABLE ONLY %s %s TRIGGER %I', tgrelid::regclass,
+                                              CASE tgenabled WHEN 'A' THEN 'ENABLE' ELSE 'DISABLE' END, tgname)
+        FROM pg_trigger t JOIN pg_class c ON c.oid = tgrelid AND relpersistence = 'p' WHERE tgenabled IN ('A', 'R')
         UNION ALL
-        SELECT oid, 'ALTER TABLE ONLY %s NO FORCE ROW LEVEL SECURITY', 'ALTER TABLE ONLY %s FORCE ROW LEVEL SECURITY'
+        -- So that these are not taken for a new partition's.
+        SELECT clone, mode::text, NULL FROM clones WHERE original_mode IN ('A', 'R') AND mode IN ('O', 'D')
+        UNION ALL
+        SELECT oid, 'FORCE', format('ALTER TABLE ONLY %s NO FORCE ROW LEVEL SECURITY', oid::regclass)
         FROM applied_by_owners WHERE is_bound
         UNION ALL
-        SELECT oid, concat('GRANT ', privilege, ' ON %s TO ', owner), concat('REVOKE ', privilege, ' ON %s FROM ', owner, (
-            -- That also revokes it on single columns.
-            SELECT '; GRANT ' || privilege || ' (' || replace(string_agg(DISTINCT quote_ident(attname), ', '), '%', '%%') || ') ON %1$s TO ' || owner
-            FROM pg_attribute, aclexplode(attacl)
-            WHERE attrelid = oid AND NOT attisdropped AND grantee = relowner AND privilege_type = privilege))
-        FROM applied_by_owners, unnest('{SELECT,INSERT,UPDATE,DELETE,TRUNCATE}'::text[]) privilege
-        WHERE NOT has_table_privilege(relowner, oid, privilege)
-    )";
+        SELECT oid, privilege, format('GRANT %s ON %s TO %s', privilege, oid::regclass, relowner::regrole)
+        FROM applied_by_owners, privileges WHERE NOT has_table_privilege(relowner, oid, privilege)
+    )
+    SELECT json_agg(json_build_array(object, guard))::text, string_agg(statement, '; ')
+    FROM guards HAVING count(statement) > 0";
+
+/// Takes the note, and the two parts of [`Guards`]. The note counts only for what those lack.
+const RESTORATION: &str = r#"
+    noted(object, guard) AS (
+        SELECT (it->>0)::oid, it->>1 FROM json_array_elements($1::text::json) it
+    ), noted_modes AS (
+        SELECT * FROM noted WHERE guard IN ('A', 'R', 'O', 'D')
+    ), inherited_modes AS (
+        TABLE noted_modes UNION SELECT clone, guard FROM inherited_modes JOIN clones ON original = object
+        WHERE clone NOT IN (SELECT object FROM noted_modes)
+    ), tables AS (
+        SELECT to_regclass(relation)::oid AS relation, is_forced, CASE WHEN access IS NULL THEN 'rawdD' ELSE (
+            SELECT coalesce(string_agg(split_part(substr(item, length(grantee) + 2), '/', 1), ''), '')
+            FROM unnest(access::text[]) item, unnest(ARRAY[owner, '"' || replace(owner, '"', '""') || '"']) grantee
+            WHERE starts_with(item, grantee || '=')) END AS letters
+        FROM json_to_recordset($2::text::json) it(relation text, is_forced bool, owner text, access text)
+    ), triggers AS (
+        SELECT to_regclass(relation)::oid AS relation, name, mode
+        FROM json_to_recordset($3::text::json) it(relation text, name name, mode text)
+    )
+    SELECT format('ALTER TABLE ONLY %s ENABLE %s TRIGGER %I', tgrelid::regclass,
+                  CASE wanted WHEN 'A' THEN 'ALWAYS' ELSE 'REPLICA' END, tgname)
+    FROM pg_trigger t LEFT JOIN triggers ON (relation, name) = (tgrelid, tgname)
+    LEFT JOIN inherited_modes ON object = t.oid AND guard || tgenabled::text IN ('AO', 'RD'), coalesce(mode, guard) wanted
+    WHERE wanted IN ('A', 'R') AND wanted <> tgenabled::text
+    UNION ALL
+    SELECT format('ALTER TABLE ONLY %s FORCE ROW LEVEL SECURITY', oid::regclass)
+    FROM pg_class LEFT JOIN tables ON relation = oid LEFT JOIN noted ON (object, guard) = (oid, 'FORCE')
+    WHERE relkind IN ('r', 'p') AND NOT relforcerowsecurity AND coalesce(is_forced, guard IS NOT NULL)
+    UNION ALL
+    SELECT concat(format('REVOKE %s ON %s FROM %s', privilege, oid::regclass, relowner::regrole), (
+        -- That also revokes it on single columns.
+        SELECT string_agg(format('; GRANT %s (%I) ON %s TO %s', privilege, attname, oid::regclass, relowner::regrole), '')
+        FROM pg_attribute, aclexplode(attacl)
+        WHERE attrelid = oid AND NOT attisdropped AND grantee = relowner AND privilege_type = privilege))
+    FROM pg_class CROSS JOIN privileges LEFT JOIN tables ON relation = oid LEFT JOIN noted ON (object, guard) = (oid, privilege)
+    WHERE relkind IN ('r', 'p') AND coalesce(strpos(letters, letter) = 0, guard IS NOT NULL)
+      AND has_table_privilege(relowner, oid, privilege)"#;
+
+/// What tidepool's tables and triggers have now, as JSON. A migration that lifts a guard leaves no trace on
+/// PostgreSQL, where it is lifted already. The default is for when tidepool is gone.
+#[derive(Default)]
+pub(super) struct Guards {
+    tables: Option<String>,
+    triggers: Option<String>,
+}
+
+impl Guards {
+    pub fn read(tidepool: &mut Client) -> Result<Guards, Error> {
+        let sql = "
+            WITH tables AS (
+                SELECT c.oid, format('%I.%I', nspname, relname) AS relation, relforcerowsecurity AS is_forced,
+                       pg_get_userbyid(relowner) AS owner, relacl::text AS access
+                FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+                WHERE relkind IN ('r', 'p') AND nspname !~ '^pg_' AND nspname <> 'information_schema'
+            ), triggers AS (
+                SELECT relation, tgname AS name, tgenabled::text AS mode
+                FROM pg_trigger JOIN tables ON tables.oid = tgrelid WHERE NOT tgisinternal
+            )
+            SELECT (SELECT json_agg(it)::text FROM tables it), (SELECT json_agg(it)::text FROM triggers it)";
+        let row = tidepool.query_one(sql, &[])?;
+        Ok(Guards { tables: row.get(0), triggers: row.get(1) })
+    }
+
+    /// The statements that give them to PostgreSQL.
+    fn statements(&self, postgres: &mut Transaction<'_>) -> Result<String, Error> {
+        let note = Note::Suspended.read(postgres)?;
+        // The planner's guesses for JSON are high, and compiling would lengthen the pause.
+        postgres.batch_execute("SET LOCAL jit = off")?;
+        let sql = format!("WITH RECURSIVE {COMMON}, {RESTORATION}");
+        let rows = postgres.query(&sql, &[&note, &self.tables, &self.triggers])?;
+        Ok(Vec::from_iter(rows.iter().map(|row| row.get::<_, &str>(0))).join("; "))
+    }
+}
 
 pub(super) fn suspend(
     postgres: &mut Transaction<'_>,
     tell: &dyn Fn(News<'_>),
 ) -> Result<(), Error> {
-    let sql = format!(
-        "{HINDRANCES} SELECT json_agg(json_build_array(relation, restore))::text,
-             string_agg(format(suspend, relation::regclass), '; '), string_agg(format(restore, relation::regclass), '; ')
-         FROM hindrances HAVING count(*) > 0"
-    );
     Note::Suspended.take(postgres)?;
-    if let Some(row) = postgres.query_opt(&sql, &[])? {
+    if let Some(row) = postgres.query_opt(&format!("WITH {COMMON}, {SUSPENSION}"), &[])? {
         Note::Suspended.write(postgres, row.get(0))?;
         postgres.batch_execute(row.get(1))?;
         tell(News::Progress(&format!(
             "This is undone on PostgreSQL while it follows, and done again when it takes over: {}.",
-            row.get::<_, &str>(2)
+            Guards::default().statements(postgres)?
         )));
     }
     Ok(())
@@ -58,21 +133,13 @@ pub(super) fn suspend(
 
 pub(super) fn restore(
     postgres: &mut Transaction<'_>,
+    guards: &Guards,
     tell: &dyn Fn(News<'_>),
 ) -> Result<(), Error> {
-    let note = Note::Suspended.take(postgres)?;
-    let sql = "SELECT format(it->>1, oid::regclass)
-        FROM json_array_elements($1::text::json) it JOIN pg_class ON oid = (it->>0)::oid";
-    let gone = [SqlState::UNDEFINED_OBJECT, SqlState::UNDEFINED_COLUMN];
-    for row in postgres.query(sql, &[&note])? {
-        let statement: &str = row.get(0);
-        if let Some(answer) = crate::attempt(postgres, statement)? {
-            let failure = format!("{statement} failed: {}", answer.message());
-            if !gone.contains(answer.code()) {
-                return Err(Error::Unfit(failure));
-            }
-            tell(News::Warning(&failure));
-        }
+    let statements = guards.statements(postgres)?;
+    if !statements.is_empty() {
+        tell(News::Progress(&format!("Restoring on PostgreSQL: {statements}.")));
+        postgres.batch_execute(&statements)?;
     }
-    Ok(())
+    Note::Suspended.take(postgres).map(drop)
 }
