@@ -8,6 +8,7 @@ The review of `69d893fa` found it, with `locks/key_share_returns_the_row_from_be
 
 **Fix, in part.** A key share waits only for FOR UPDATE or more. So the statement tries the lock first, and notes the commit of each holder that it had to wait for. It takes
 those commits' versions of all its rows and checks them again, or gives 40001 above READ COMMITTED. The script is right.
+That blamed the holder for too much, and [was narrowed](key-share-blames-the-holder.md).
 
 **Left:** a holder that commits after the snapshot, and that the statement never waits for (`locks/key_share_misses_a_holder_that_has_ended.py` among the known issues).
 Three ways were weighed, and none was built:

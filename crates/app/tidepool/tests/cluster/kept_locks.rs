@@ -55,3 +55,38 @@ fn an_increment_keeps_the_setting_that_it_was_made_under() {
     first.batch_execute("COMMIT").unwrap();
     assert_eq!(rows(&mut first, "SELECT version + total FROM customers, fees"), ["7"]);
 }
+
+#[test]
+fn a_key_share_shows_no_half_of_a_transfer() {
+    let cluster = start("--nodes 2 --threads 1");
+    let (mut clerk, mut payer) = (cluster.connect(0), cluster.connect(0));
+    let mut reader = cluster.connect(1);
+    let schema = "CREATE TABLE accounts (id int PRIMARY KEY, balance int);
+        INSERT INTO accounts SELECT n, 100 FROM generate_series(1, 4) n";
+    clerk.batch_execute(schema).unwrap();
+    let transfer = |from, to, lock| {
+        format!(
+            "SELECT FROM accounts WHERE id IN ({from}, {to}) FOR {lock};
+            UPDATE accounts SET balance = balance + CASE id WHEN {to} THEN 30 ELSE -30 END WHERE id IN ({from}, {to});"
+        )
+    };
+    for (payers, clerks) in [
+        (transfer(3, 4, "UPDATE"), transfer(2, 3, "UPDATE")),
+        (String::new(), transfer(2, 4, "UPDATE") + &transfer(1, 3, "NO KEY UPDATE")),
+    ] {
+        clerk.batch_execute("BEGIN; SELECT FROM accounts WHERE id = 2 FOR UPDATE").unwrap();
+        reader.batch_execute("BEGIN; TABLE accounts").unwrap();
+        let sum = "SELECT sum(balance) FROM (TABLE accounts ORDER BY id FOR KEY SHARE) locked";
+        std::thread::scope(|scope| {
+            let answer = scope.spawn(|| reader.query_one(sum, &[]));
+            std::thread::sleep(std::time::Duration::from_millis(300));
+            payer.batch_execute(&payers).unwrap();
+            clerk.batch_execute(&format!("{clerks} COMMIT")).unwrap();
+            match answer.join().unwrap() {
+                Ok(row) => assert_eq!(row.get::<_, i64>(0), 400),
+                Err(error) => assert_eq!(error.code().unwrap().code(), "40001"),
+            }
+        });
+        reader.batch_execute("ROLLBACK").unwrap();
+    }
+}

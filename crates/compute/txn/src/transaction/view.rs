@@ -308,7 +308,7 @@ impl View {
         self.known_snapshot().is_some()
     }
 
-    fn is_repeatable(&self) -> bool {
+    pub(super) fn is_repeatable(&self) -> bool {
         self.transaction.state().views[self.position].is_repeatable
     }
 

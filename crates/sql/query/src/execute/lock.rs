@@ -11,6 +11,7 @@ use tidepool_txn::{EngineError, Isolation, LockMode, Locked, RowKey, View, WaitP
 use tidepool_types::{Result, SqlError, Value, sql_error};
 
 use super::delegating::Fed;
+use super::key_shares::KeyShares;
 use super::lock_listed::{MAX_LISTED_KEYS, lock_listed, take_joined};
 use super::operator::{Cursor, Operator};
 use super::rows::{Rows, recycle, weigh};
@@ -50,8 +51,7 @@ pub struct LockRows<'p> {
     batch_rows: usize,
     /// For each target and saved row of a batch, what [`Departure::rule_out`] has said.
     ruled_out: Vec<Vec<[bool; 2]>>,
-    /// The commits that FOR KEY SHARE has waited for.
-    awaited_commits: Vec<tidepool_base::Timestamp>,
+    key_shares: KeyShares,
     /// Under SKIP LOCKED, which of the saved rows are worth trying. All, if this is empty.
     free: Vec<bool>,
     misses: usize,
@@ -97,7 +97,7 @@ impl<'p> LockRows<'p> {
             newest: Vec::new(),
             batch_rows: 1,
             ruled_out: Vec::new(),
-            awaited_commits: Vec::new(),
+            key_shares: KeyShares::default(),
             free: Vec::new(),
             misses: 0,
             may_peek: false,
@@ -220,16 +220,6 @@ impl<'p> LockRows<'p> {
         Ok(())
     }
 
-    /// A key share waits only for FOR UPDATE or more, and what is written under that counts as a change of key.
-    async fn share_key(&mut self, at: &RowKey, view: &View) -> Result<Option<Locked>> {
-        let mut locked = view.lock(at, LockMode::KeyShare, WaitPolicy::Skip).await?;
-        if locked.is_none() {
-            locked = view.lock(at, LockMode::KeyShare, WaitPolicy::Wait).await?;
-            self.awaited_commits.extend(view.newer_version(at).map(|it| it.changed));
-        }
-        Ok(locked)
-    }
-
     /// Locks the rows whose keys are in the slots. Returns whether they still count.
     async fn lock_current(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         // The key of each row that has changed.
@@ -238,7 +228,8 @@ impl<'p> LockRows<'p> {
             let at = current_key(&target.of, run)?;
             let locked = match (target.mode, target.wait) {
                 (LockMode::KeyShare, WaitPolicy::Wait) => {
-                    Box::pin(self.share_key(&at, run.view())).await?
+                    let ahead = self.keys.iter().flat_map(|keys| &keys[self.position - 1..]);
+                    Box::pin(self.key_shares.lock(&at, ahead, run.view())).await?
                 }
                 _ => lock_row(target, &at, run).await?,
             };
@@ -258,16 +249,9 @@ impl<'p> LockRows<'p> {
                     Box::pin(host.transaction().unlock_unused(&at)).await?;
                 }
             }
-            if !self.awaited_commits.is_empty()
-                && run
-                    .view()
-                    .newer_version(&at)
-                    .is_some_and(|it| self.awaited_commits.contains(&it.changed))
+            if target.mode == LockMode::KeyShare
+                && !Box::pin(self.key_shares.shows_newest(&at, run.view())).await?
             {
-                if host.transaction().fixed_snapshot().is_some() {
-                    return Err(EngineError::ConcurrentUpdate.into());
-                }
-            } else if target.mode == LockMode::KeyShare {
                 Box::pin(keep_to_snapshot(&mut locked, &at, run.holder(&target.of), run.view()))
                     .await?;
             }
@@ -345,7 +329,7 @@ impl<'p> Operator<'p> for LockRows<'p> {
         self.keys.iter_mut().for_each(recycle);
         self.newest.clear();
         self.ruled_out.clear();
-        self.awaited_commits.clear();
+        self.key_shares = KeyShares::default();
         true
     }
 

@@ -25,6 +25,7 @@ mod inverted;
 mod join;
 mod join_filters;
 mod join_table;
+mod key_shares;
 mod keys;
 mod keys_ahead;
 mod lock;
