@@ -6,13 +6,21 @@ use tidepool_testbed::rows;
 
 use crate::start;
 
-const STATEMENTS: [&str; 11] = [
+const STATEMENTS: [&str; 19] = [
     "DO $$ DECLARE it record; BEGIN FOR it IN VALUES ('sesame') LOOP
         EXECUTE format('ALTER ROLE teller PASSWORD %L', it.column1); END LOOP; END $$",
     "DO $$ DECLARE password text := 'sesame'; BEGIN PERFORM FROM pg_roles; END $$",
     "CREATE FUNCTION renew(word text DEFAULT 'sesame') RETURNS void LANGUAGE plpgsql AS $$ BEGIN
         PERFORM FROM pg_roles; EXECUTE format('ALTER ROLE teller PASSWORD %L', word); END $$",
     "SELECT renew('sesame')",
+    "DO $$ BEGIN PERFORM public.RENEW('sesame'); END $$",
+    "PREPARE once AS SELECT renew('sesame')",
+    "DECLARE c CURSOR WITH HOLD FOR SELECT renew('sesame')",
+    "CREATE TABLE outcome AS SELECT renew('sesame')::text",
+    "EXPLAIN SELECT renew('sesame')",
+    "PREPARE echo(text) AS SELECT $1",
+    "EXECUTE echo(renew('sesame')::text)",
+    "CREATE PROCEDURE ignore(text) LANGUAGE sql AS 'SELECT 1'; CALL ignore(renew('sesame')::text)",
     "PREPARE again(text) AS SELECT renew($1); EXECUTE again('sesame')",
     "CREATE PROCEDURE enrol(password text) LANGUAGE sql AS 'SELECT renew($1)'; CALL enrol('sesame')",
     "SELECT format('ALTER ROLE teller PASSWORD %L', 'sesame')",

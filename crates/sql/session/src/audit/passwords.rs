@@ -1,5 +1,7 @@
 //! Which statements may hold a password, so that their literals and parameters stay out of the log.
 
+use std::collections::HashSet;
+
 use tidepool_catalog::Catalog;
 use tidepool_query::Plan;
 use tidepool_query::ast::Token::{CComment, SqlComment};
@@ -17,6 +19,19 @@ pub(super) fn mentions_password(text: &str) -> bool {
 pub(super) fn calls_with_password(catalog: &Catalog, plan: &Plan) -> bool {
     let mut functions = plan.dependencies().iter().filter_map(|&id| catalog.function(id));
     functions.any(|it| mentions_password(&it.definition))
+}
+
+/// The same, by name, for a statement that is logged before its calls are bound. A block's are in a string.
+pub(super) fn may_call_with_password(catalog: &Catalog, text: &str) -> bool {
+    let written: HashSet<_> = words(text).collect();
+    let mut named =
+        catalog.functions().filter(|it| words(&it.name).all(|word| written.contains(&word)));
+    text.contains('(') && named.any(|it| mentions_password(&it.definition))
+}
+
+fn words(text: &str) -> impl Iterator<Item = String> {
+    let parts = text.split(|it: char| !it.is_alphanumeric() && it != '_');
+    parts.filter(|it| !it.is_empty()).map(str::to_ascii_lowercase)
 }
 
 fn has_mention(text: &str) -> bool {

@@ -11,7 +11,7 @@ use tidepool_catalog::{Catalog, Function, ObjectId, Privileges, Relation};
 use tidepool_query::{Command, NodeEnum, Plan, RelationUse, ast};
 use tidepool_types::{Value, sql_error};
 
-use super::passwords::{calls_with_password, mentions_password};
+use super::passwords::{calls_with_password, may_call_with_password, mentions_password};
 use super::policy::{Class, Policy};
 use super::without_strings;
 use crate::restore::Restore;
@@ -102,11 +102,12 @@ impl Session {
     fn passes_password(&self, prepared: &Prepared) -> bool {
         let (executed, catalog) = (self.executed(prepared), self.catalog.last_seen());
         mentions_password(executed.parsed.text())
-            || match &executed.action {
+            || [prepared, executed].iter().any(|it| match &it.action {
                 Action::Query(plan) | Action::Fill(plan, _) => calls_with_password(&catalog, plan),
-                Action::Call(procedure, _) => mentions_password(&procedure.definition),
-                Action::Other => false,
-            }
+                Action::Call(..) | Action::Other => {
+                    may_call_with_password(&catalog, it.parsed.text())
+                }
+            })
     }
 
     /// For `log_statement`, to which an EXECUTE is what it runs.
