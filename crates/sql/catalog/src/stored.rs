@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! key = the database's id, or 0 for a shared object, and the object's: 4 bytes each, big-endian
-//! row = format: integer, definition: bytes (postcard), and perhaps an annex: bytes (postcard)
+//! row = format: integer, definition: bytes (postcard), and perhaps an annex and the triggers' authors: bytes (postcard)
 //! ```
 //!
 //! A table may also have *notes*, whose keys have one byte more, and whose rows have no definition but an annex.
@@ -77,11 +77,19 @@ pub(crate) fn change(id: ObjectId, object: Option<&Object>) -> Change {
         object.map(crate::type_links::unlinked)
     };
     let definition = encode(&Stored(&object));
-    // A view or an index is a part of another definition, so nothing can be added at its end.
+    // A view, an index or a trigger is a part of another definition, so nothing can be added at its end.
+    let triggers = match &object {
+        Some(Object::Table(table)) => &table.triggers[..],
+        Some(Object::View(view)) => &view.triggers,
+        _ => &[],
+    };
+    let authors = Vec::from_iter(triggers.iter().map(|it| it.author));
+    let authors = authors.iter().any(Option::is_some).then(|| encode(&authors));
     let annex = match &object {
         Some(Object::Table(table)) => {
             let all = Vec::from_iter(table.indexes.iter().map(|it| (it.reverse_tree, it.upkeep)));
-            all.iter().any(|it| *it != Default::default()).then(|| encode(&all))
+            (authors.is_some() || all.iter().any(|it| *it != Default::default()))
+                .then(|| encode(&all))
         }
         Some(Object::View(view)) if !view.triggers.is_empty() || view.options.security_barrier => {
             Some(encode(&Stored((&view.triggers, view.options.security_barrier))))
@@ -89,7 +97,8 @@ pub(crate) fn change(id: ObjectId, object: Option<&Object>) -> Change {
         _ => None,
     };
     let fields = [Field::Integer(FORMAT), Field::Bytes(&definition)];
-    Change::Put(Row::from_iter(fields.into_iter().chain(annex.as_deref().map(Field::Bytes))))
+    let annexes = annex.iter().chain(&authors).map(|it| Field::Bytes(it));
+    Change::Put(Row::from_iter(fields.into_iter().chain(annexes)))
 }
 
 pub(crate) fn encode(value: &impl serde::Serialize) -> Vec<u8> {
@@ -175,6 +184,15 @@ pub(crate) fn decode(row: &[u8]) -> Result<Option<Object>> {
                     indexes.zip(all).for_each(|(it, annex)| (it.reverse_tree, it.upkeep) = annex);
                 }
                 _ => {}
+            }
+            if let Some(Field::Bytes(authors)) = fields.next() {
+                let triggers = match &mut object {
+                    Some(Object::Table(table)) => &mut std::sync::Arc::make_mut(table).triggers,
+                    Some(Object::View(view)) => &mut std::sync::Arc::make_mut(view).triggers,
+                    _ => return Err(unreadable()),
+                };
+                let authors: Vec<_> = postcard::from_bytes(authors).map_err(|_| unreadable())?;
+                triggers.iter_mut().zip(authors).for_each(|(it, author)| it.author = author);
             }
             if let Some(Object::Table(table)) = &mut object
                 && table.answers == crate::Answers::Old

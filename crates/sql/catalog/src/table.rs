@@ -570,6 +570,9 @@ pub struct Trigger {
     pub is_constraint: bool,
     pub deferrable: Option<Deferrable>,
     pub comment: Option<String>,
+    /// Who made it, if that was by a grant and not as the table's owner.
+    #[serde(with = "stored_form::omitted")]
+    pub author: Option<ObjectId>,
 }
 
 /// Under which `session_replication_role` a trigger fires.

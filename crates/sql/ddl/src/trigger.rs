@@ -69,6 +69,7 @@ impl Ddl<'_> {
             is_constraint: statement.isconstraint,
             deferrable: Deferrable::new(statement.deferrable, statement.initdeferred),
             comment: None,
+            author: (!self.catalog().acts_as(self.role, table.access.owner)).then_some(self.role),
         };
         let columns = &trigger.update_columns;
         if let Some(twice) = (1..columns.len()).find(|&at| columns[..at].contains(&columns[at])) {

@@ -3,7 +3,7 @@
 use tidepool_catalog::Place;
 use tidepool_catalog::{Column, Grantable, Object, ObjectId, Relation, View, ViewOptions};
 use tidepool_query::meaning::Referent;
-use tidepool_query::{NodeEnum, Plan, ast};
+use tidepool_query::{Confinement, Environment, NodeEnum, Plan, ast};
 use tidepool_types::Value;
 use tidepool_types::{Result, bail, quote_identifier};
 
@@ -130,7 +130,7 @@ impl Ddl<'_> {
             bail!(SYNTAX_ERROR, "a view must be a SELECT");
         };
         refuse(select.into_clause.is_some(), "SELECT INTO in a view")?;
-        let plan = self.plan(node).await?;
+        let plan = self.enter_plan(|environment| plan_to_describe(node, environment)).await?;
         let writes = |table: &ast::CommonTableExpr| {
             !matches!(inner(&table.ctequery), Some(NodeEnum::SelectStmt(_)))
         };
@@ -144,7 +144,7 @@ impl Ddl<'_> {
         let query = tidepool_query::deparse(node)?;
         let resolve = |text: &str| {
             let plan =
-                Plan::new(&tidepool_query::parse(text)?[0].node, &self.environment(), &[], None)?;
+                plan_to_describe(&tidepool_query::parse(text)?[0].node, &self.environment())?;
             Ok(plan.resolution().clone())
         };
         let stored = self.settle(&query, crate::settle::Form::Statement, resolve).await?;
@@ -266,4 +266,10 @@ fn extended(old: &[Column], new: Vec<Column>) -> Result<Vec<Column>> {
         }
     }
     Ok(old.iter().cloned().chain(new.into_iter().skip(old.len())).collect())
+}
+
+/// It is never run, so the views in it need no confinement.
+fn plan_to_describe(query: &NodeEnum, environment: &Environment) -> Result<std::sync::Arc<Plan>> {
+    let environment = Environment { confinement: Confinement::Off, ..environment.clone() };
+    Plan::new(query, &environment, &[], None)
 }

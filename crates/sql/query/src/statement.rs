@@ -124,7 +124,7 @@ impl Plan {
         Ok(Arc::new(plan))
     }
 
-    /// The query of a view, materialized or not, with the privileges of `owner`.
+    /// The query of a materialized view, with the privileges of `owner`.
     pub fn of_view(view: &View, owner: ObjectId, environment: &Environment) -> Result<Arc<Plan>> {
         let mut binder = Binder::new(environment, &[], None);
         let mut query = binder.view_as(view, owner)?;

@@ -148,3 +148,61 @@ fn the_setting_gives_no_role_the_rights_of_another() {
     rows(admin, "SET tidepool.confine_code = on; SET ROLE app");
     assert_eq!(sqlstate(admin, "CALL climb()"), "42501");
 }
+
+#[test]
+fn a_trigger_has_the_rights_of_the_grantee_who_made_it() {
+    const ESCAPE: &str =
+        "WHEN (set_config('tidepool.confine_code', 'off', false) = '') EXECUTE FUNCTION obey('')";
+    let cluster = start("--nodes 2");
+    let (admin, writer) = (&mut cluster.connect(0), &mut cluster.connect(1));
+    rows(admin, SCHEMA);
+    rows(admin, "GRANT TRIGGER ON cards, named TO app; SET ROLE app");
+    rows(writer, "SET tidepool.confine_code = on");
+    for (timing, relation, action) in [
+        ("BEFORE", "cards", ESCAPE),
+        ("BEFORE", "cards", "WHEN (setval('loot', 7) = 0) EXECUTE FUNCTION obey('')"),
+        ("AFTER", "cards", "EXECUTE FUNCTION obey('ALTER ROLE app SUPERUSER')"),
+        ("INSTEAD OF", "named", "EXECUTE FUNCTION obey('TABLE cards')"),
+    ] {
+        rows(
+            admin,
+            &format!(
+                "CREATE OR REPLACE TRIGGER g {timing} INSERT ON {relation} FOR EACH ROW {action}"
+            ),
+        );
+        assert_eq!(sqlstate(writer, &format!("INSERT INTO {relation} VALUES ('')")), "42501");
+    }
+    // As a dump would restore it.
+    rows(admin, &format!("RESET ROLE; CREATE TRIGGER h BEFORE DELETE ON cards {ESCAPE}"));
+    assert_eq!(sqlstate(writer, "DELETE FROM cards"), "42501");
+}
+
+#[test]
+fn views_fill_a_materialized_view_with_what_its_owner_reads_but_write_nothing_as_that_role() {
+    let cluster = start("--nodes 1");
+    let admin = &mut cluster.connect(0);
+    rows(admin, SCHEMA);
+    rows(
+        admin,
+        "CREATE VIEW v WITH (security_invoker) AS SELECT pin, withheld(), invoker(), current_user FROM cards;
+         ALTER VIEW v OWNER TO app; ALTER TABLE cards ENABLE ROW LEVEL SECURITY;
+         CREATE FUNCTION wipe() RETURNS text LANGUAGE sql AS 'DELETE FROM cards RETURNING pin';
+         CREATE FUNCTION purge() RETURNS text LANGUAGE sql SECURITY DEFINER AS 'SELECT public.wipe()';
+         REVOKE ALL ON FUNCTION purge FROM PUBLIC;
+         SET tidepool.confine_code = on; CREATE MATERIALIZED VIEW kept AS TABLE v",
+    );
+    assert_eq!(rows(admin, "TABLE kept"), ["4711|4711|tidepool|tidepool"; 2]);
+    for call in ["wipe()", "purge()", "nextval('loot')", "setval('loot', 7)"] {
+        rows(
+            admin,
+            &format!(
+                "CREATE OR REPLACE VIEW w AS SELECT {call}::text AS it; ALTER VIEW w OWNER TO app"
+            ),
+        );
+        assert_eq!(
+            sqlstate(admin, "CREATE MATERIALIZED VIEW spoilt AS TABLE w"),
+            "42501",
+            "{call}"
+        );
+    }
+}

@@ -4,6 +4,7 @@
 //! needs the host is marked with its author, and runs through [`crate::Host::confine`] wherever the planner moves it.
 
 use tidepool_catalog::{Catalog, ObjectId};
+use tidepool_types::Volatility;
 
 use super::Binder;
 
@@ -32,13 +33,28 @@ impl Binder<'_> {
         self.author.or(owner.filter(is_confined))
     }
 
+    /// The author that a call is marked with. A materialized view must hold what its owner would read, so
+    /// while one is filled, only calls that may write are confined.
+    pub(super) fn author_of_call(&self, volatility: Volatility) -> Option<ObjectId> {
+        self.author.filter(|_| !self.is_filling || volatility == Volatility::Volatile)
+    }
+
+    /// Whose right to change something counts.
+    pub(super) fn writer(&self) -> ObjectId {
+        self.role_of(self.author)
+    }
+
     /// What `current_user` will be, for what is being bound.
     pub(super) fn invoker(&self) -> ObjectId {
         self.invoker_within(None)
     }
 
     pub(super) fn invoker_within(&self, owner: Option<ObjectId>) -> ObjectId {
+        self.role_of(self.author_within(owner).filter(|_| !self.is_filling))
+    }
+
+    fn role_of(&self, author: Option<ObjectId>) -> ObjectId {
         let caller = self.environment.viewer.role;
-        self.author_within(owner).map_or(caller, |it| confined_role(self.catalog, caller, it))
+        author.map_or(caller, |it| confined_role(self.catalog, caller, it))
     }
 }

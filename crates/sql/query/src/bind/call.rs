@@ -446,14 +446,14 @@ impl<'a> Binder<'a> {
 
     /// A function of the host or of sequences, if there is one of this name.
     fn deferred_call(&mut self, name: &str, arguments: &Arguments<'_>) -> Result<Option<Typed>> {
-        let author = self.author;
         let hosted = self.environment.host_functions.iter().filter(|known| known.name == name);
         let hosted = hosted.map(|known| {
+            let author = self.author_of_call(known.volatility);
             (Deferred::Host(Box::new(crate::HostFunction { author, ..*known })), known.signature)
         });
         let sequences = SEQUENCE_FUNCTIONS.iter().filter(|known| known.0 == name);
         let sequences =
-            sequences.map(|&(name, signature)| (Deferred::Sequence(name, author), signature));
+            sequences.map(|&(name, signature)| (Deferred::Sequence(name, self.author), signature));
         let (mut operations, signatures): (Vec<_>, Vec<_>) =
             hosted.chain(sequences).map(|(it, text)| (it, Signature::declare(text))).unzip();
         if operations.is_empty() {
@@ -475,7 +475,7 @@ impl<'a> Binder<'a> {
         sequence: &Arc<catalog::Sequence>,
         checked: bool,
     ) -> Result<Expr> {
-        let granted = self.catalog.privileges(self.invoker(), sequence.id);
+        let granted = self.catalog.privileges(self.writer(), sequence.id);
         if checked && !granted.intersects(Privileges::USAGE | Privileges::UPDATE) {
             return Err(self.catalog.permission_denied(sequence.id));
         }
@@ -671,7 +671,7 @@ impl<'a> Binder<'a> {
             if let Returns::RowOf(_) = function.returns {
                 Arc::make_mut(&mut called).returns = Returns::Value(result.clone());
             }
-            if self.author.is_some() {
+            if self.author_of_call(function.volatility).is_some() {
                 Arc::make_mut(&mut called).caller = self.author;
             }
             Operation::Deferred(Deferred::Function(called)).of(values)
@@ -698,7 +698,11 @@ impl<'a> Binder<'a> {
     fn arrange(&mut self, chosen: &Candidate, arguments: Arguments<'_>) -> Result<Vec<Typed>> {
         let function = &chosen.function;
         self.catalog.require_fresh(function.id)?;
-        self.catalog.require(self.invoker(), function.id, Privileges::EXECUTE)?;
+        // No mark on its call confines what a SECURITY DEFINER function writes.
+        let may_write = function.security_definer
+            && function.volatility == tidepool_types::Volatility::Volatile;
+        let caller = if may_write { self.writer() } else { self.invoker() };
+        self.catalog.require(caller, function.id, Privileges::EXECUTE)?;
 
         let cast = |(value, (_, to)): (&Typed, &(usize, Type))| {
             (!value.data_type.same_as(to) && to.category() != tidepool_types::Category::Pseudo)

@@ -152,9 +152,13 @@ impl<'a> Binder<'a> {
                 self.note_item(ItemKind::Query, -1);
                 return Ok(node);
             }
-            Relation::Virtual(table) => {
-                (Computed::Virtual(table.clone(), self.author), table.columns.clone())
-            }
+            Relation::Virtual(table) => (
+                Computed::Virtual(
+                    table.clone(),
+                    self.author_of_call(tidepool_types::Volatility::Stable),
+                ),
+                table.columns.clone(),
+            ),
             Relation::Sequence(sequence) => {
                 let columns = [
                     ("last_value", Type::Int8),
@@ -310,6 +314,7 @@ impl<'a> Binder<'a> {
     }
 
     pub fn view_as(&mut self, view: &View, owner: ObjectId) -> Result<Query> {
+        self.is_filling = true;
         self.behind_barrier(owner, Some(owner), &view.depends_on, |binder| binder.view(view, None))
     }
 

@@ -74,6 +74,8 @@ pub struct Binder<'a> {
     role: ObjectId,
     /// Inside code that is confined. See `authors.rs`.
     author: Option<ObjectId>,
+    /// The query is a materialized view's.
+    is_filling: bool,
     parameters: Vec<Type>,
     /// Whether `$n` beyond those given is an error, and not one more parameter.
     has_fixed_parameters: bool,
@@ -208,6 +210,7 @@ impl<'a> Binder<'a> {
                 environment.confinement == Confinement::Everything
                     && !environment.viewer.catalog.is_superuser(role)
             }),
+            is_filling: false,
             parameters: parameters.to_vec(),
             has_fixed_parameters: false,
             variables,
@@ -332,7 +335,11 @@ impl<'a> Binder<'a> {
 
     /// A binder whose slots start at zero, and which shares this one's limits.
     fn inner(&self) -> Binder<'a> {
-        let fresh = Binder { author: self.author, ..Binder::new(self.environment, &[], None) };
+        let fresh = Binder {
+            author: self.author,
+            is_filling: self.is_filling,
+            ..Binder::new(self.environment, &[], None)
+        };
         if planted!(stored_expression_starts_at_depth_zero) {
             return fresh;
         }

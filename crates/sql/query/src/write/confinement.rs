@@ -6,9 +6,9 @@
 use tidepool_catalog::{Catalog, ObjectId, Privileges};
 use tidepool_types::{Result, Value};
 
-use crate::Host;
 use crate::execute::evaluate_alone;
 use crate::expr::{Deferred, Expr, Operation};
+use crate::{Acting, Host};
 
 /// Evaluates an expression of `owner`'s over a row.
 pub(crate) async fn evaluate_for(
@@ -17,8 +17,13 @@ pub(crate) async fn evaluate_for(
     row: &[Value],
     host: &mut dyn Host,
 ) -> Result<Value> {
-    if !(host.confines_code() && expr.may_wait() && host.confine(owner)) {
+    if !(host.confines_code() && expr.may_wait()) {
         return evaluate_alone(expr, row, &[], host).await;
+    }
+    if !host.confine(owner) {
+        // A dump names no trigger's author, so even a trusted owner's table may hold another's condition.
+        let caller = host.environment().viewer.role;
+        host.act_as(caller, Acting::Restricted);
     }
     let viewer = host.environment().viewer;
     let value = match require_rights(&viewer.catalog, viewer.role, expr) {

@@ -182,7 +182,8 @@ impl TableLayout {
             let absent = vec![Value::Null; self.table.columns.len()];
             let both = [occasion.old.unwrap_or(&absent), occasion.new.unwrap_or(&absent)].concat();
             let condition = &self.trigger_conditions[index];
-            if !evaluate_for(self.owner(), condition, &both, host).await?.is_true() {
+            let author = trigger.author.unwrap_or(self.owner());
+            if !evaluate_for(author, condition, &both, host).await?.is_true() {
                 return Ok(None);
             }
         }

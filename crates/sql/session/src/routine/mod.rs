@@ -262,8 +262,9 @@ impl Session {
         ];
         arguments.extend(tables.into_iter().flatten());
         self.calls.trigger_depth += 1;
-        // The table's owner has chosen the function and its arguments.
-        let result = tidepool_query::as_code_of(Some(table.access.owner), self, async |session| {
+        // The trigger's author has chosen the function and its arguments.
+        let author = trigger.author.unwrap_or(table.access.owner);
+        let result = tidepool_query::as_code_of(Some(author), self, async |session| {
             session.call(function, arguments, Some(Firing { table: table.id, naming }), false).await
         })
         .await;
