@@ -12,4 +12,4 @@ And RESTRICT asks more than the later child's own check does.
 
 **Test.** `a_statement_may_not_take_away_the_parents_of_its_own_rows` in the cluster tests' `thresholds.rs`, which failed before the fix.
 
-**Cost.** Such a statement keeps all its checks in memory, as it does its actions.
+**Cost.** Such a statement keeps all its checks, [in a temporary file](waiting-checks-fill-memory.md).

@@ -318,3 +318,29 @@ fn a_log_file_is_written_by_a_thread_that_does_nothing_else() {
     let written: u64 = words(counts.split_once("wchar:").unwrap().1)[0].parse().unwrap();
     assert!(logged > 0 && written >= logged, "{written} of {logged}");
 }
+
+#[test]
+fn checks_of_foreign_keys_that_must_wait_for_their_turn_do_not_fill_memory() {
+    let cluster = start("--nodes 1 --threads 1");
+    let client = &mut cluster.connect(0);
+    let keys = "REFERENCES codes ".repeat(100);
+    let schema = format!(
+        "CREATE TABLE codes (id int PRIMARY KEY); INSERT INTO codes VALUES (0);
+         CREATE TABLE accounts (id int PRIMARY KEY, code int {keys});
+         CREATE TABLE cards (account int REFERENCES accounts ON UPDATE CASCADE)"
+    );
+    rows(client, &schema);
+    let upsert = |count: u32, orphan: u32| {
+        format!(
+            "INSERT INTO accounts SELECT n, (n = {orphan})::int FROM generate_series(1, {count}) n
+             ON CONFLICT (id) DO UPDATE SET id = excluded.id"
+        )
+    };
+    for orphan in [1, 500, 1000] {
+        assert_eq!(sqlstate(client, &upsert(1000, orphan)), "23503");
+    }
+    let before = peak_mib(&cluster, "node0");
+    rows(client, &upsert(30_000, 0));
+    let growth = peak_mib(&cluster, "node0").saturating_sub(before);
+    assert!(growth < 120, "three million checks took {growth} MiB");
+}

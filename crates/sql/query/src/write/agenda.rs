@@ -18,13 +18,11 @@ use tidepool_catalog::{Cause, Obligation};
 use tidepool_types::{Result, SqlError, Value};
 
 use super::TableLayout;
+use super::checks::Checks;
 use super::foreign_keys::{Action, Cascades};
 use super::triggers::{Occasion, Queued};
 use crate::execute::out_of_memory;
 use crate::{Event, Host};
-
-/// A statement tries its checks whenever it has this many, so that they don't fill its memory.
-const CHECKS_AT_ONCE: usize = 4096;
 
 /// Clones share it. It is never borrowed while anything waits.
 #[derive(Clone, Default)]
@@ -34,9 +32,7 @@ pub struct Agenda(Rc<RefCell<State>>);
 struct State {
     /// Each with the number of checks that were asked for before it.
     steps: VecDeque<(Step, usize)>,
-    checks: Vec<Obligation>,
-    /// How many have passed, and left `checks`.
-    checks_made: usize,
+    checks: Checks,
     checks_only_in_turn: bool,
     batches: Vec<Batch>,
     bytes: usize,
@@ -68,7 +64,7 @@ struct Batch {
 
 impl State {
     fn push(&mut self, step: Step) {
-        self.steps.push_back((step, self.checks_made + self.checks.len()));
+        self.steps.push_back((step, self.checks.asked()));
     }
 
     fn reserve(&mut self, bytes: usize, host: &dyn Host) -> Result<()> {
@@ -103,7 +99,7 @@ impl Agenda {
         if state.steps.iter().any(would_be_lost) {
             return Err(SqlError::internal("a worker has queued a trigger or a cascade"));
         }
-        Ok(state.checks)
+        Ok(state.checks.into_list())
     }
 
     /// Takes on a worker's checks of foreign keys.
@@ -119,14 +115,11 @@ impl Agenda {
                 false => self.add_check(check),
             }
         }
-        if self.has_many_checks() { self.check_early(host).await } else { Ok(()) }
+        if self.has_many_checks() { self.shed_checks(host).await } else { Ok(()) }
     }
 
     pub(super) fn add_check(&self, obligation: Obligation) {
-        let checks = &mut self.0.borrow_mut().checks;
-        if checks.last() != Some(&obligation) {
-            checks.push(obligation);
-        }
+        self.0.borrow_mut().checks.push(obligation);
     }
 
     pub(super) fn add_action(&self, action: Action) {
@@ -185,10 +178,21 @@ impl Agenda {
 
     pub(super) fn has_many_checks(&self) -> bool {
         let state = self.0.borrow();
-        state.checks.len() >= CHECKS_AT_ONCE && !state.checks_only_in_turn && !state.is_for_leader
+        state.checks.are_many() && !state.is_for_leader
     }
 
-    pub(super) async fn check_early(&self, host: &mut dyn Host) -> Result<()> {
+    /// Gets the checks out of memory: makes them, or spills them if they must wait.
+    pub(super) async fn shed_checks(&self, host: &mut dyn Host) -> Result<()> {
+        if !self.0.borrow().checks_only_in_turn {
+            return self.check_early(host).await;
+        }
+        let mut checks = std::mem::take(&mut self.0.borrow_mut().checks);
+        let outcome = checks.spill(host).await;
+        self.0.borrow_mut().checks = checks;
+        outcome
+    }
+
+    async fn check_early(&self, host: &mut dyn Host) -> Result<()> {
         match self.check_all(host).await {
             Err(error) if error.constraint.is_some() => self.check_only_in_turn(),
             outcome => outcome?,
@@ -200,21 +204,10 @@ impl Agenda {
         self.check_through(host, usize::MAX).await
     }
 
-    /// Makes the checks up to the statement's `last`, and keeps them if one fails.
     async fn check_through(&self, host: &mut dyn Host, last: usize) -> Result<()> {
-        let (mut checks, made) = {
-            let state = &mut *self.0.borrow_mut();
-            (std::mem::take(&mut state.checks), state.checks_made)
-        };
-        let (session, count) =
-            (host.catalog_session(), last.saturating_sub(made).min(checks.len()));
-        let outcome =
-            session.check_references(host.transaction(), &checks[..count], host.context()).await;
-        let state = &mut *self.0.borrow_mut();
-        if outcome.is_ok() {
-            state.checks_made += checks.drain(..count).len();
-        }
-        state.checks = checks;
+        let mut checks = std::mem::take(&mut self.0.borrow_mut().checks);
+        let outcome = checks.make_through(host, last).await;
+        self.0.borrow_mut().checks = checks;
         outcome
     }
 
@@ -222,7 +215,7 @@ impl Agenda {
     async fn check_due(&self, host: &mut dyn Host, due: usize) -> Result<()> {
         let is_worth_trying_all = {
             let state = self.0.borrow();
-            due > state.checks_made && !state.checks_only_in_turn
+            !state.checks.have_passed_through(due) && !state.checks_only_in_turn
         };
         if is_worth_trying_all {
             self.check_early(host).await?;

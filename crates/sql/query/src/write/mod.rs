@@ -1,6 +1,7 @@
 //! Writing one row of a table: its constraints, its index entries and its triggers.
 
 mod agenda;
+mod checks;
 mod collisions;
 mod confinement;
 mod exclusion;

@@ -574,7 +574,7 @@ impl TableWriter {
         self.note_consequences(host, old, new);
         calls.try_for_each(queue)?;
         if self.agenda.has_many_checks() {
-            Box::pin(self.agenda.check_early(host)).await?;
+            Box::pin(self.agenda.shed_checks(host)).await?;
         }
         Ok(())
     }
