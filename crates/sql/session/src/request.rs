@@ -29,8 +29,10 @@ pub(crate) struct Request {
     refusal: Option<EngineError>,
     /// The last request for work has committed more than a read.
     pub has_committed: bool,
-    /// The client has prepared or finished a transaction on this connection.
-    pub is_from_manager: bool,
+    /// The transaction that it prepared last, until it has finished it.
+    undecided: Option<String>,
+    /// The client does not just finish each transaction that it prepares here, so a decision may come at any time.
+    decides_freely: bool,
     /// The client has tidied up on this connection.
     is_from_tidier: bool,
 }
@@ -75,6 +77,18 @@ impl Request {
         (self.purpose, self.refusal) = (None, None);
     }
 
+    pub fn note_prepared(&mut self, name: &str) {
+        self.decides_freely |= self.undecided.replace(name.to_owned()).is_some();
+    }
+
+    pub fn note_finished(&mut self, name: &str) {
+        self.undecided.take_if(|it| it == name);
+    }
+
+    fn may_decide_next(&self) -> bool {
+        self.decides_freely || self.undecided.is_some()
+    }
+
     pub fn is_refused_by(&self, error: &SqlError) -> bool {
         self.refusal.is_some() && error.engine == self.refusal
     }
@@ -91,7 +105,9 @@ impl Session {
         let request = &mut self.request;
         match (Purpose::of(statement), self.block.status()) {
             (Purpose::Decision, Status::Idle) => {
-                (request.purpose, request.is_from_manager) = (Some(Purpose::Decision), true);
+                request.purpose = Some(Purpose::Decision);
+                request.decides_freely |= !matches!(&statement.node,
+                    Some(NodeEnum::TransactionStmt(it)) if request.undecided.as_ref() == Some(&it.gid));
             }
             (purpose @ (Purpose::Tidying | Purpose::Reset), Status::Idle) => {
                 if matches!(request.purpose, None | Some(Purpose::Tidying)) {
@@ -132,7 +148,9 @@ impl Session {
             Some(Purpose::Tidying | Purpose::Reset) => {
                 in_doubt("the connection could not be reset", cause)
             }
-            None if self.request.is_from_manager && self.status() == Status::Idle => closed(cause),
+            None if self.request.may_decide_next() && self.status() == Status::Idle => {
+                closed(cause)
+            }
             Some(Purpose::Work) | None => cause,
         }
     }
@@ -152,6 +170,7 @@ impl Session {
 fn may_pass(error: &SqlError) -> bool {
     error.engine.is_some()
         || matches!(&error.state.as_str()[..2], "40" | "53" | "55" | "57" | "58" | "XX")
+            && error.state != SqlState::CANT_CHANGE_RUNTIME_PARAM
 }
 
 fn undecided(cause: SqlError) -> SqlError {
@@ -160,5 +179,5 @@ fn undecided(cause: SqlError) -> SqlError {
 }
 
 fn closed(cause: SqlError) -> SqlError {
-    in_doubt("the connection was closed between transactions", cause)
+    in_doubt(&format!("the connection was closed between transactions: {}", cause.message), cause)
 }

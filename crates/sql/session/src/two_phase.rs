@@ -33,7 +33,7 @@ impl Session {
             return Err(error);
         }
         self.transaction = None;
-        self.request.is_from_manager = true;
+        self.request.note_prepared(name);
         self.leave_block().await;
         Ok(Outcome::done("PREPARE TRANSACTION"))
     }
@@ -109,6 +109,7 @@ impl Session {
         };
         self.check_finisher(&catalog, prepared.label())?;
         self.catalog.finish_prepared(&finisher, prepared, commits).await?;
+        self.request.note_finished(name);
         self.transaction = None;
         self.leave_block().await;
         Ok(Outcome::done(command))

@@ -74,3 +74,23 @@ fn a_message_that_begins_no_request_leaves_a_connection_idle() {
         assert_eq!(listener.lines(), ["FATAL 57P03"]);
     }
 }
+
+#[test]
+fn a_manager_is_told_why_it_is_ended_unless_it_may_send_a_decision_next() {
+    let (server, mut other) = bank();
+    other.query("BEGIN; PREPARE TRANSACTION 'other'").lines();
+    for (prepared, finished, last_word) in [
+        (&["own"][..], "own", "FATAL 57P01"),
+        (&["first", "second"], "second", "FATAL 08007"),
+        (&[], "other", "FATAL 08007"),
+    ] {
+        let mut manager = server.connect();
+        for name in prepared {
+            manager.query(&format!("BEGIN; PREPARE TRANSACTION '{name}'")).lines();
+        }
+        let decision = format!("COMMIT PREPARED '{finished}'");
+        assert_eq!(manager.query(&decision).lines(), ["COMMIT PREPARED"]);
+        other.query(&format!("SELECT pg_terminate_backend({})", manager.process_id())).lines();
+        assert_eq!(manager.lines(), [last_word], "{decision}");
+    }
+}

@@ -16,3 +16,12 @@ fn a_reset_brings_back_the_configured_role() {
         assert_eq!(client.query("SELECT current_user").lines()[0], "(teller)", "{reset}");
     }
 }
+
+#[test]
+fn a_reset_that_is_never_allowed_is_an_ordinary_error() {
+    let server = TestServer::start();
+    let mut client = server.connect();
+    for reset in ["RESET max_connections", "RESET is_superuser", "SET wal_level TO DEFAULT"] {
+        assert_eq!(client.query(reset).lines(), ["ERROR 55P02"], "{reset}");
+    }
+}
