@@ -8,7 +8,6 @@ Found by the test of clients and pools: `clients/volatile_sort_key_is_computed_t
 **Cause.** The binder copied the expression to the sort and to its use, and to each test of a comparison of rows.
 
 **Fix.** `bind/once.rs` computes it beneath the aggregate, behind its FILTER, or beneath the windows. Frames and an equal output column read that value. A comparison keeps each volatile pair in a `Let`.
-An aggregate that sorts by a volatile *row* with a field under an ICU collation still computes it twice.
 
 **Test.** `scenarios/alone/computed-once.txt`, which PostgreSQL passes too.
 

@@ -288,7 +288,7 @@ impl Plan {
 
     /// Whether it would mean the same with a literal in place of each parameter.
     pub fn suits_literals(&self) -> bool {
-        !self.needs.reuses_inferred_type
+        !self.needs.reuses_inferred_type && !self.needs.has_volatile_key
     }
 
     /// Whether constants in place of its parameters might let it lock its rows without reading them first.

@@ -636,15 +636,17 @@ impl<'a> Binder<'a> {
         if kind == JoinType::JoinFull {
             expr = Operation::Coalesce.of([expr, self.coerce(right.value.clone(), &common)?]);
         }
-        let origin = source.origin.filter(|_| expr == source.value.expr);
+        let domain =
+            self.domain_of_column(left).filter(|it| self.domain_of_column(right) == Some(*it));
+        // An origin would lend its domain, which the other side's values need not pass.
+        let is_unchanged = expr == source.value.expr && self.domain_of_column(source) == domain;
+        let origin = source.origin.filter(|_| is_unchanged);
         let collation = left.value.collation.merged(right.value.collation)?;
         Ok(Column {
             name: left.name.clone(),
             value: super::Typed { expr, data_type: common, collation },
             origin,
-            domain: self
-                .domain_of_column(left)
-                .filter(|it| self.domain_of_column(right) == Some(*it)),
+            domain,
             shown: None,
         })
     }

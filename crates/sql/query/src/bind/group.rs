@@ -47,7 +47,7 @@ impl Binder<'_> {
             name == "array_agg" && super::syntax::strings(&call.funcname).last() != Some(&name);
         let mut order = Vec::new();
         for item in each!(call.agg_order, SortBy) {
-            order.push(self.plain_sort_key(item)?.0);
+            order.push(self.plain_sort_key(item, Self::expression)?.0);
         }
         if call.agg_within_group && arguments[0].is_volatile() {
             // They are one expression, but a subquery that is bound twice does not look it.
@@ -98,6 +98,8 @@ impl Binder<'_> {
         if !matches!(level.clause, Clause::Select | Clause::Having | Clause::WindowDefinition) {
             bail!(GROUPING_ERROR, "aggregate functions are not allowed in {}", level.clause.name());
         }
+        self.needs.has_volatile_key |= is_volatile && level.clause == Clause::WindowDefinition
+            || order.iter().any(|key| key.expr.is_volatile());
 
         let (output, result) = (self.new_slot(name), function.result.clone());
         self.slot_levels[output.0] = owner;

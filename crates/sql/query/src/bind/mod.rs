@@ -150,6 +150,8 @@ pub struct Needs {
     /// Whether a parameter has the type of its first use in another place too. A literal that stood
     /// for it would be read anew there.
     pub reuses_inferred_type: bool,
+    /// Of an aggregate or a window. It is one with what is spelled alike, which two parameters are not.
+    pub has_volatile_key: bool,
 }
 
 /// What a statement's own names and literals came to, for a definition that will keep its text.

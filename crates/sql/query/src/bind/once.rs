@@ -1,11 +1,13 @@
 //! Computing a volatile expression once, where the text has it once and the plan needs it in several places.
 
+use std::collections::BTreeMap;
+
 use tidepool_types::{CastContext, RecordType, Result, Text, Type};
 
 use super::scope::Column;
 use super::{Binder, Typed};
 use crate::expr::{Expr, Operation, Slot};
-use crate::node::{AggregateCall, FrameEdge, Kind, Node};
+use crate::node::{AggregateCall, FrameEdge, Kind, Node, Window};
 
 impl Binder<'_> {
     /// Computes, over `input`, the volatile arguments that their aggregates also sort by.
@@ -56,8 +58,7 @@ impl Binder<'_> {
         };
         for window in windows {
             let Kind::Window(window) = window else { continue };
-            let order = window.order.iter_mut().map(|key| sorted_value(&mut key.expr));
-            for key in window.partition.iter_mut().chain(order).filter(|key| key.is_volatile()) {
+            for key in keys_of(window).filter(|key| key.is_volatile()) {
                 *key = slot_of(&keys, key).unwrap_or_else(|| {
                     let slot = self.new_slot("key");
                     keys.push((slot, key.clone()));
@@ -113,14 +114,81 @@ impl Binder<'_> {
     }
 }
 
+/// A window's key that is spelled like a column of the output, or like an earlier key, has that one's volatile
+/// aggregates. Removes the key's own from `calls`, and returns what fills their slots instead.
+pub(super) fn take_repeated_aggregates(
+    calls: &mut Vec<AggregateCall>,
+    windows: &mut [Kind],
+    targets: &[Column],
+) -> Vec<(Slot, Expr)> {
+    if windows.is_empty() {
+        return Vec::new();
+    }
+    let mut first_alike = BTreeMap::new();
+    for call in calls.iter() {
+        let mut probe = call.clone();
+        let first = calls.iter().find(|other| {
+            probe.output = other.output;
+            **other == probe
+        });
+        first_alike.insert(call.output, first.unwrap_or(call).output);
+    }
+    // What an expression has in common with those that are spelled alike, and the aggregates that it reads.
+    let spelling = |expr: &Expr| {
+        let (mut spelled, mut read) = (expr.clone(), Vec::new());
+        spelled.replace(&mut |part| {
+            let (own, first) = first_alike.get_key_value(&part.as_slot()?)?;
+            read.push(*own);
+            Some(Expr::Slot(*first))
+        });
+        (spelled, read)
+    };
+    let mut known = Vec::from_iter(targets.iter().map(|target| spelling(&target.value.expr)));
+    let mut sources = BTreeMap::<Slot, Slot>::new();
+    for window in windows {
+        let Kind::Window(window) = window else { continue };
+        for key in keys_of(window) {
+            let (spelled, read) = spelling(key);
+            let Some((_, shared)) = known.iter().find(|it| it.0 == spelled) else {
+                known.push((spelled, read));
+                continue;
+            };
+            for (own, shared) in read.iter().zip(shared) {
+                let [own, shared] = [own, shared].map(|slot| *sources.get(slot).unwrap_or(slot));
+                if own != shared {
+                    sources.values_mut().filter(|it| **it == own).for_each(|it| *it = shared);
+                    sources.insert(own, shared);
+                }
+            }
+        }
+    }
+    calls.retain(|call| !sources.contains_key(&call.output));
+    sources.into_iter().map(|(own, shared)| (own, Expr::Slot(shared))).collect()
+}
+
+fn keys_of(window: &mut Window) -> impl Iterator<Item = &mut Expr> {
+    let order = window.order.iter_mut().map(|key| sorted_value(&mut key.expr));
+    window.partition.iter_mut().chain(order)
+}
+
 /// A sort key, without what its collation has put around it.
 pub(super) fn sorted_value(key: &mut Expr) -> &mut Expr {
+    if is_collation_key(key) { &mut key.arguments_mut()[0] } else { key }
+}
+
+/// Whether [`Binder::sort_key`] has made it, from a text or from a row.
+fn is_collation_key(key: &Expr) -> bool {
     match key {
-        Expr::Apply(Operation::Function(function), _) if function.name.ends_with("sort_key") => {
-            &mut key.arguments_mut()[0]
-        }
-        _ => key,
+        Expr::Apply(Operation::Function(function), _) => function.name.ends_with("sort_key"),
+        Expr::Apply(Operation::Let, parts) => is_row_of_keys(&parts[1]),
+        _ => false,
     }
+}
+
+fn is_row_of_keys(expr: &Expr) -> bool {
+    let Expr::Apply(Operation::Case, arms) = expr else { return false };
+    let [_, _, Expr::Apply(Operation::Row(_), fields)] = &arms[..] else { return false };
+    fields.iter().any(|field| is_collation_key(field) || is_row_of_keys(field))
 }
 
 /// The first that is `wanted`, but for what the binder has put around it.

@@ -41,6 +41,8 @@ pub struct Level {
     pub aggregates: Vec<AggregateCall>,
     pub groupings: Vec<(Slot, Vec<Expr>)>,
     pub named_windows: Vec<ast::WindowDef>,
+    /// The keys of windows that might differ if they were bound again.
+    pub window_keys: Vec<(NodeEnum, Typed)>,
     pub windows: Vec<Window>,
     pub set_calls: Vec<SetCall>,
     /// In a key of ORDER BY or DISTINCT ON, where even a volatile call means the select list's, if that has it.

@@ -7,7 +7,7 @@ use tidepool_types::{KeyOrder, Result, SqlError, Text, Type, Value, bail};
 
 use super::scope::Column;
 use super::syntax::{self, each, inner, optional, required};
-use super::{Binder, Clause, Query};
+use super::{Binder, Clause, Query, Typed};
 use crate::expr::{Expr, Slot};
 use crate::node::{Aggregate, JoinKind, Kind, Lock, LockTarget, Node, SetCall, SortKey};
 use crate::redo::Redo;
@@ -132,8 +132,13 @@ impl Binder<'_> {
             windows.iter_mut().for_each(|window| window.each_expr_mut(&mut regroup));
             set_calls.iter_mut().for_each(|call| regroup(&mut call.call));
             outcome?;
+            let copies = super::once::take_repeated_aggregates(
+                &mut grouping.calls,
+                &mut windows,
+                &output.targets,
+            );
             node = self.with_sorted_arguments(node, &mut grouping.calls);
-            node = Kind::Aggregate(grouping).over([node]).filtered(having);
+            node = Kind::Aggregate(grouping).over([node]).filtered(having).projected(copies);
         }
         node = self.with_window_keys(node, &mut windows, &mut output.targets);
         for window in windows {
@@ -243,10 +248,14 @@ impl Binder<'_> {
     }
 
     /// An item of an ORDER BY in which names and numbers don't stand for output columns.
-    pub(super) fn plain_sort_key(&mut self, item: &ast::SortBy) -> Result<(SortKey, Type)> {
+    pub(super) fn plain_sort_key(
+        &mut self,
+        item: &ast::SortBy,
+        bind: fn(&mut Self, &NodeEnum) -> Result<Typed>,
+    ) -> Result<(SortKey, Type)> {
         // It gives its aggregate no collation.
         let of_arguments = std::mem::take(&mut self.collation);
-        let key = self.expression(required(&item.node)?)?;
+        let key = bind(self, required(&item.node)?)?;
         self.collation = of_arguments;
         let key = self.comparable(key, true)?;
         let of = key.data_type.clone();

@@ -1,5 +1,6 @@
 //! Window functions and their frames.
 
+use pg_query::NodeEnum;
 use pg_query::protobuf as ast;
 use tidepool_types::{CastContext, Result, Signature, SqlError, Type, bail, choose};
 
@@ -174,12 +175,27 @@ impl Binder<'_> {
         Ok(complete)
     }
 
+    /// All calls over a named window get the same keys. Nodes are equal only at the same place in the text.
+    fn window_key(&mut self, node: &NodeEnum) -> Result<Typed> {
+        if let Some(known) = self.level().window_keys.iter().find(|known| known.0 == *node) {
+            return Ok(known.1.clone());
+        }
+        let aggregates = self.level().aggregates.len();
+        let key = self.expression(node)?;
+        self.needs.has_volatile_key |= key.expr.is_volatile();
+        if key.expr.is_volatile() || self.level().aggregates.len() > aggregates {
+            self.level().window_keys.push((node.clone(), key.clone()));
+        }
+        Ok(key)
+    }
+
     fn window(&mut self, definition: &ast::WindowDef) -> Result<(Window, Frame)> {
-        let order = each!(definition.order_clause, SortBy).map(|item| self.plain_sort_key(item));
+        let order = each!(definition.order_clause, SortBy)
+            .map(|item| self.plain_sort_key(item, Self::window_key));
         let order = order.collect::<Result<Vec<_>>>()?;
         let mut partition = Vec::new();
         for node in &definition.partition_clause {
-            let key = self.expression(inner(node)?)?;
+            let key = self.window_key(inner(node)?)?;
             partition.push(self.comparable(key, false)?.expr);
         }
         let options = definition.frame_options;
