@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 564: 534 fixed, 9 refused, 8 left, 13 no bug.
+Of 580: 550 fixed, 9 refused, 8 left, 13 no bug.
 
 ## SQL
 
@@ -19,9 +19,13 @@ Of 564: 534 fixed, 9 refused, 8 left, 13 no bug.
 
 | Kind | Bug | Outcome |
 |---|---|---|
+| security | [The audit trail logged a password that a block passed to a routine](audit-logs-a-password-that-a-block-passes-on.md) | fixed |
 | security | [The audit trail logged passwords](audit-logs-passwords.md) | fixed |
 | security | [A pool's next client got a role that was not its own](failed-reset-is-handed-on.md) | fixed |
+| security | [A grantee's trigger ran as the superuser in spite of `confine_code`](grantees-trigger-escapes-confinement.md) | fixed |
 | security | [An ordinary role's code ran as the superuser in spite of `confine_code`](stored-code-escapes-confinement.md) | fixed |
+| stop | [An import filled a materialized view with the rights of an inner view's owner](materialized-view-filled-as-another-role.md) | fixed |
+| promise | [A RESET that is never allowed ended the connection](forbidden-reset-ends-the-connection.md) | fixed |
 
 ## backups
 
@@ -37,6 +41,7 @@ Of 564: 534 fixed, 9 refused, 8 left, 13 no bug.
 | loss | [A backup went on in an archive that had lost its end](backup-resumes-over-a-gap.md) | fixed |
 | loss | [A clone could hide the last segment of a backup that was killed](clone-hides-the-last-segment.md) | fixed |
 | loss | [A restore gave a clone's data for the original's](clone-shares-an-archive.md) | fixed |
+| loss | [Some clones still took over the original's place](clone-still-takes-over-the-place.md) | fixed |
 | loss | [A clone that lacked nothing took over the original's place](clone-takes-over-the-place.md) | fixed |
 | loss | [A promotion freed a prepared transaction's table, and a backup left one out](copies-forget-a-prepared-transactions-trees.md) | fixed |
 | loss | [A folder with another key was taken for an older one](folder-with-another-key-is-passed-over.md) | fixed |
@@ -65,6 +70,9 @@ Of 564: 534 fixed, 9 refused, 8 left, 13 no bug.
 | stop | [A backup that ran through `add-stores` exited when a node next died](backup-stalls-after-add-stores.md) | fixed |
 | stop | [A damaged file of an obsolete series blocked the restore of the newest](damage-to-an-old-series-blocks-a-restore.md) | fixed |
 | stop | [The handshake admitted builds with other messages, which then panicked](handshake-admits-builds-that-panic.md) | fixed |
+| stop | [A cluster whose stores had moved was refused its place](moved-stores-lose-their-place.md) | fixed |
+| stop | [An old folder with a retired key stopped a takeover](old-folder-stops-a-takeover.md) | fixed |
+| stop | [`promote` and `standby` had to reach every node](promote-needed-every-node.md) | fixed |
 | stop | [After `add-stores`, a running backup and an old store's console never heard of new nodes](short-list-finds-no-new-nodes.md) | fixed |
 | stop | [One unreadable folder stopped backups, and restores of the others](unreadable-folder-stops-backup-and-restore.md) | fixed |
 | promise | [`tidepool check` compared indexes in the first database only](check-passes-over-other-databases.md) | fixed |
@@ -111,6 +119,7 @@ Of 564: 534 fixed, 9 refused, 8 left, 13 no bug.
 | wrong | [An answer was made up, or held back](answers-out-of-turn.md) | fixed |
 | wrong | [A drain told a driver to retry a payment that had committed](drain-says-retry.md) | fixed |
 | promise | [A failed COPY left a listener deaf](failed-copy-deafens-a-listener.md) | fixed |
+| promise | [A transaction manager was not told why its connection ended](manager-is-not-told-why.md) | fixed |
 
 ## fast-path
 
@@ -127,11 +136,13 @@ Of 564: 534 fixed, 9 refused, 8 left, 13 no bug.
 | wrong | [A plain CREATE INDEX outlived its rollback, and could not be stopped](create-index-outlives-its-transaction.md) | fixed |
 | wrong | [A new era forgot which dropped trees had been given up](dropped-tree-is-forgotten-in-a-new-era.md) | fixed |
 | wrong | [When the epoch changed, a later entry of an account got a lower id](follower-draws-before-its-predecessor.md) | fixed |
+| wrong | [A foreign key's check ignored the holder that it had waited for](foreign-key-ignores-the-holder.md) | fixed |
 | wrong | [Under READ COMMITTED, WHEN OTHERS caught a 40001 that PostgreSQL never raises](handler-catches-a-doubt-about-a-row.md) | fixed |
 | wrong | [WHEN OTHERS caught an abort that was only meant to run the statement again](handler-swallows-a-hidden-abort.md) | fixed |
 | wrong | [An increment dropped the cast that was written around it](increment-drops-its-cast.md) | fixed |
 | wrong | [A snapshot found a hot row by its key but not by an index](index-forgets-a-chained-entry.md) | fixed |
 | wrong | [A read by an index missed an acknowledged commit that also had a batch of inserts](index-misses-a-commit-with-a-batch.md) | fixed |
+| wrong | [FOR KEY SHARE blamed a holder for others' writes](key-share-blames-the-holder.md) | fixed |
 | wrong | [FOR KEY SHARE returned the row from before its wait](key-share-returns-the-old-row.md) | left |
 | wrong | [A statement's later part finds rows that were committed while its first part waited](later-part-reads-after-a-wait.md) | fixed |
 | wrong | [A later setting unlocked an earlier increment](later-setting-unlocks-an-increment.md) | fixed |
@@ -316,6 +327,7 @@ Of 564: 534 fixed, 9 refused, 8 left, 13 no bug.
 | wrong | [A dump gave a view's columns the names that its query would have](dump-lost-the-column-names-of-views.md) | fixed |
 | wrong | [A view whose tables had grown was dumped as another view](dump-of-a-view-whose-tables-had-grown.md) | fixed |
 | wrong | [Deleted rows were back after a cutover](follow-misses-deletes-under-another-identity.md) | fixed |
+| wrong | [A return undid a migration of triggers, row security or owners](go-back-undoes-a-migration.md) | fixed |
 | wrong | [After an import from 18, a deferred trigger ran as another role](import-changes-a-deferred-triggers-role.md) | fixed |
 | wrong | [An import changed generated values, and left materialized views out of date](import-changes-computed-values.md) | fixed |
 | wrong | [Materialized views were computed without the database's settings](import-computes-views-without-the-settings.md) | fixed |
@@ -328,12 +340,15 @@ Of 564: 534 fixed, 9 refused, 8 left, 13 no bug.
 | wrong | [An import reset a sequence that was set but not drawn from](import-resets-uncalled-sequences.md) | fixed |
 | wrong | [A parallel restore of a dump failed, and left indexes invalid](parallel-restore-fails.md) | fixed |
 | wrong | [The way back took a fee twice, or stopped at a policy](way-back-fires-triggers-again.md) | fixed |
+| stop | [A cutover waited without end for any open transaction](cutover-waits-for-any-open-transaction.md) | fixed |
 | stop | [A cutover found out too late that its way back could not work](cutover-was-not-rehearsed.md) | fixed |
 | stop | [`pg_dump` failed on a database with a range type over integers or text](dump-fails-on-a-range-of-integers.md) | fixed |
+| stop | [A return refused a column named json](go-back-refuses-a-column-named-json.md) | fixed |
 | stop | [An import deadlocked with itself on an exclusion constraint](import-deadlocks-with-itself.md) | fixed |
 | stop | [An import failed for good on changes that its source had allowed](import-is-stuck-on-what-the-source-allowed.md) | fixed |
 | stop | [An import made PostgreSQL 18 refuse updates](import-stops-the-writers-of-18.md) | fixed |
 | stop | [A cutover or a return left both sides closed](moves-left-both-sides-closed.md) | fixed |
+| stop | [The way back failed after the cutover if the target had a table of its own](way-back-fails-beside-another-table.md) | fixed |
 | promise | [A dry run passed functions that failed at their first call](dry-run-passes-broken-functions.md) | fixed |
 | promise | [Generated columns and indexes were accepted that PostgreSQL would not restore](generated-columns-break-a-dump.md) | fixed |
 | promise | [An import dropped ADMIN OPTION without a word](import-drops-admin-option.md) | fixed |
@@ -589,6 +604,7 @@ Of 564: 534 fixed, 9 refused, 8 left, 13 no bug.
 | stop | [REINDEX did not let the upgrade try again, if the table had no index left](reindex-leaves-a-table-stuck.md) | fixed |
 | stop | [A ROLLUP with many groups ran out of memory](rollup-runs-out-of-memory.md) | fixed |
 | stop | [A sliding window was summed anew for each row](sliding-sum-is-quadratic.md) | fixed |
+| stop | [Checks that waited for their turn filled a node's memory](waiting-checks-fill-memory.md) | fixed |
 | promise | [One ALTER TABLE could not add a foreign key before the key that it refers to](alter-table-in-the-order-written.md) | fixed |
 | promise | [ANALYZE of several tables deadlocked with migrations, and ignored SKIP_LOCKED](analyze-still-deadlocks-and-waits.md) | fixed |
 | promise | [A concurrent index on the live partition failed payments with 40P01](concurrent-index-deadlocks-payments.md) | fixed |

@@ -65,6 +65,8 @@ pub(crate) enum Task {
     LogHolders,
     /// `()`
     EndStaleSessions,
+    /// `()`, once that member, which the asker can't reach, has ended its own.
+    EndStaleSessionsOf(Member),
 }
 
 /// The rows of a tree from `start` up to `next`, as of one snapshot.
@@ -324,9 +326,18 @@ impl Operator {
     /// Has every member end the sessions that are wrong about whether the cluster is a standby. Any other node does so when it joins.
     pub async fn end_stale_sessions(&self) -> Result<(), ServerError> {
         for member in self.view_of_nodes().await?.members {
-            self.ask::<()>(&member, Task::EndStaleSessions, READ_PATIENCE).await?;
+            match self.end_stale_sessions_of(&member).await {
+                Err(ServerError::Unreachable { .. }) => {
+                    self.ask_any(Task::EndStaleSessionsOf(member)).await?
+                }
+                answer => answer?,
+            }
         }
         Ok(())
+    }
+
+    pub(crate) async fn end_stale_sessions_of(&self, member: &Member) -> Result<(), ServerError> {
+        self.ask(member, Task::EndStaleSessions, READ_PATIENCE).await
     }
 
     /// Runs a statement that only reads, for as long as it takes. Returns the texts in its rows.

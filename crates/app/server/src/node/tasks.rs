@@ -19,7 +19,7 @@ use super::engine::LocalEngine;
 use super::feed::{Refusal, read_rows};
 use crate::admin::{Question, answer};
 use crate::operator::Task;
-use crate::{Mark, Piece, Witness};
+use crate::{Mark, Operator, Piece, Witness};
 
 /// Sending a piece takes the node's thread for well under a millisecond.
 const PIECE_BYTES: usize = 1 << 20;
@@ -99,6 +99,11 @@ pub(super) async fn perform(
             let ending =
                 async { super::standby::end_stale_sessions(&tasks.process, tasks.begin()?).await };
             reply(link, ending.await).await
+        }
+        Task::EndStaleSessionsOf(member) => {
+            let Process { options, secret, .. } = &*tasks.process;
+            let operator = Operator::with_secret(options.cluster.clone(), secret.clone());
+            reply_in_time(link, async { Ok(operator.end_stale_sessions_of(&member).await?) }).await
         }
         Task::StartOver => {
             let outcome = tasks.with_live(|_, _| ());

@@ -1,6 +1,7 @@
 //! What becomes of sessions, and of what they made, when their cluster becomes a standby or is promoted.
 
 use std::net::{TcpListener, TcpStream};
+use std::process::Command;
 
 use tidepool_testbed::{Background, Cluster, eventually, rows, succeed};
 
@@ -69,4 +70,22 @@ fn a_cluster_that_is_used_while_the_backup_is_checked_becomes_no_standby() {
     assert!(!standby.has_output_line(), "it serves reads");
     while !standby.error_line().contains("has been used") {}
     rows(&mut second.connect(0), "DROP USER intruder");
+}
+
+#[test]
+fn a_promotion_ends_the_sessions_of_a_node_that_only_the_command_cannot_reach() {
+    let (first, second) = (start("--nodes 1"), start("--nodes 2"));
+    let archive = first.scratch().join("archive");
+    let _backup = followed(&first, &archive);
+    let _standby = standing_by(&second, &archive);
+    let mut pooled = second.connect(1);
+
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/refuse_port.c");
+    let library = second.scratch().join("refuse_port.so");
+    succeed(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library));
+    let address = second.process("node1").listen;
+    let port = address.rsplit(':').next().unwrap();
+    succeed(second.tidepool(&["promote"]).env("LD_PRELOAD", library).env("REFUSED_PORT", port));
+    eventually("the session ends", || pooled.batch_execute("SHOW in_hot_standby").is_err());
+    assert_eq!(rows(&mut second.connect(1), "SHOW in_hot_standby"), ["off"]);
 }
