@@ -178,6 +178,11 @@ impl CatalogSession {
         Ok(self.duty_of(transaction).await?.scope)
     }
 
+    /// Comes after the transaction has made a slot, which waits for all that have asked but its own maker.
+    pub fn forget_feed_scope(&self) {
+        self.feed_duty.set(None);
+    }
+
     async fn duty_of(&self, transaction: &Transaction) -> Result<Duty> {
         transaction.enter(FEED_LOCK).await?;
         if let Some(known) = self.feed_duty.get().filter(|it| it.transaction == transaction.id()) {

@@ -58,7 +58,10 @@ impl Block {
     pub fn qualify(&mut self, error: SqlError) -> SqlError {
         let says_undone =
             matches!(error.state.as_str(), "40001" | "40P01" | "53100" | "57014" | "57P03");
-        match std::mem::take(&mut self.has_committed_part) && says_undone {
+        let would_mislead = self.has_committed_part && says_undone;
+        // An explicit block may go on from a savepoint, and fail again.
+        self.has_committed_part &= matches!(self.phase, Phase::Explicit | Phase::Failed);
+        match would_mislead {
             true => {
                 in_doubt("the transaction failed after it had committed part of its work", error)
             }

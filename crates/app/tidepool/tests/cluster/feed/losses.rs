@@ -166,3 +166,42 @@ fn no_error_says_that_nothing_was_done_once_a_slot_has_moved() {
         run(&mut client, "ROLLBACK");
     }
 }
+
+#[test]
+fn a_moved_slot_is_remembered_until_its_transaction_ends() {
+    let cluster = start("--nodes 3");
+    let [mut client, mut rival, ..] = clients(&cluster);
+    run(&mut client, &format!("CREATE TABLE t {COLUMNS}"));
+    make_slot(&mut client, "test_decoding");
+    run(&mut client, "INSERT INTO t VALUES (1)");
+    for (call, error) in
+        [("pg_logical_slot_get_changes('s', NULL, NULL)", "ERROR 08007"), ("1", "ERROR 40001")]
+    {
+        run(
+            &mut client,
+            &format!("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT {call}; SAVEPOINT a"),
+        );
+        assert_eq!(client.query("INSERT INTO t VALUES (NULL)").lines(), ["ERROR 23502"]);
+        run(&mut client, "ROLLBACK TO a");
+        run(&mut rival, "UPDATE t SET note = 'first'");
+        assert_eq!(client.query("UPDATE t SET note = 'second'").lines(), [error], "{call}");
+        run(&mut client, "ROLLBACK");
+    }
+}
+
+#[test]
+fn the_transaction_that_makes_the_first_slot_sends_its_truncation_and_events() {
+    let cluster = start("--nodes 3");
+    let [mut client, ..] = clients(&cluster);
+    run(
+        &mut client,
+        &format!(
+            "CREATE TABLE outbox {COLUMNS}; CREATE TABLE t {COLUMNS}; INSERT INTO t VALUES (1)"
+        ),
+    );
+    let event = "INSERT INTO outbox VALUES (1); DELETE FROM outbox";
+    run(&mut client, &format!("BEGIN; SAVEPOINT a; {event}; ROLLBACK TO a"));
+    make_slot(&mut client, "test_decoding");
+    run(&mut client, &format!("TRUNCATE t; {event}; COMMIT"));
+    assert_eq!(runs(&mut client), ["t: TRUNCATE 1", "outbox: INSERT 1", "outbox: DELETE 1"]);
+}
