@@ -33,6 +33,7 @@ mod locking;
 mod names;
 mod news;
 mod object;
+mod old_calls;
 mod outcomes;
 mod overtaken;
 mod partition;
@@ -90,6 +91,7 @@ pub use object::{
     Aggregation, Callee, Extension, Function, Language, Object, ObjectId, Parameter, ParameterMode,
     Returns, Schema, Sequence, SequencePosition, View, ViewOptions,
 };
+pub use old_calls::OldCalls;
 pub use outcomes::TransactionStatus;
 pub use overtaken::overtaken;
 pub use partition::{

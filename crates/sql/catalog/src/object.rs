@@ -503,6 +503,8 @@ pub struct Function {
     pub annotations: crate::FunctionAnnotations,
     pub access: Access,
     pub comment: Option<String>,
+    /// False if a release before format 12 has defined it. See [`crate::OldCalls`].
+    pub has_only_new_calls: bool,
 }
 
 impl Function {

@@ -205,6 +205,11 @@ pub(crate) fn decode(row: &[u8]) -> Result<Option<Object>> {
                     table.answers = crate::Answers::Current;
                 }
             }
+            if let Some(Object::Table(table)) = &mut object
+                && table.old_calls.is_none()
+            {
+                std::sync::Arc::make_mut(table).note_old_calls();
+            }
             Ok(object)
         }
         (Some(Field::Integer(format)), Some(_)) => Err(SqlError::new(

@@ -64,6 +64,8 @@ pub struct Table {
     pub answers: Answers,
     /// Its entries in publications.
     pub listings: Vec<crate::Listing>,
+    /// `None` only in the rows of releases before format 12.
+    pub old_calls: Option<crate::OldCalls>,
 }
 
 /// Whose answers to a table's expressions are in its generated columns, partitions and indexes.
@@ -152,6 +154,7 @@ impl Table {
             old_indexes: Some(Vec::new()),
             answers: Answers::Current,
             listings: Vec::new(),
+            old_calls: Some(Default::default()),
         }
     }
 

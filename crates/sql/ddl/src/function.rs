@@ -98,6 +98,7 @@ impl Ddl<'_> {
             settings: Vec::new(),
             access: self.first_access(self.role, Grantable::Function, Some(schema)).await?,
             comment: None,
+            has_only_new_calls: true,
         })
     }
 

@@ -10,7 +10,10 @@ use tidepool_types::{Result, SqlError};
 use crate::context::{Ddl, Found};
 
 pub fn tables_with_old_answers(catalog: &Catalog) -> Vec<ObjectId> {
-    catalog.tables().filter(|it| it.answers == Answers::Old).map(|it| it.id).collect()
+    let old = catalog.tables().filter(|it| it.answers == Answers::Old);
+    old.filter(|it| it.had_old_built_ins() || catalog.table_has_old_calls(it))
+        .map(|it| it.id)
+        .collect()
 }
 
 /// For a superuser's session. Does nothing if another has come first.
@@ -23,7 +26,8 @@ pub async fn recompute_answers(host: &mut dyn Host, table: ObjectId) -> Result<(
         let layout =
             tidepool_query::TableLayout::new(&ddl.trusted_environment(), &ddl.table(holder)?, &[])?;
         for index in layout.doubtful_indexes().filter(|it| it.ready) {
-            if ddl.table(holder)?.is_old_index(index.id) {
+            let table = ddl.table(holder)?;
+            if table.is_old_index(index.id) || ddl.catalog().index_has_old_calls(&table, index) {
                 Box::pin(ddl.rebuild_indexes(Found { id: index.id, holder })).await?;
             }
         }

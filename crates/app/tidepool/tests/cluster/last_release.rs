@@ -382,3 +382,18 @@ fn its_view_of_several_statements_gets_into_no_dump() {
     rows(&mut cluster.connect(0), "DROP VIEW bait");
     assert!(succeed(&mut cluster.command("pg_dump")).contains("CREATE VIEW public.harmless"));
 }
+
+#[test]
+fn what_it_kept_of_calls_that_have_changed_is_computed_again() {
+    let written = Written::named("old-calls");
+    let cluster = crate::backups::restore(&written.0.path().join("archive"), &[]);
+    let client = &mut cluster.connect(0);
+    for (call, index) in [("fee(cents) = 7035", "by_fee"), ("owed(cents) = 7245", "by_owed")] {
+        let question = format!("SELECT id FROM loans WHERE {call}");
+        assert_eq!(rows(client, &question), ["7"]);
+        assert!(rows(client, &format!("EXPLAIN {question}")).concat().contains(index));
+    }
+    assert_eq!(sqlstate(client, "INSERT INTO loans VALUES (0, 7000)"), "23505");
+    assert_eq!(rows(client, "SELECT total FROM bills"), ["7245"]);
+    succeed(&mut cluster.tidepool(&["check"]));
+}

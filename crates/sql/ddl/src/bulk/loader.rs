@@ -200,6 +200,7 @@ impl Loader {
             ddl.renew_trees(&mut filler.table)?;
             // Their entries are copied as they are.
             filler.table.old_indexes.clone_from(&old.old_indexes);
+            filler.table.old_calls.clone_from(&old.old_calls);
             self.indexes_later = ddl.host.parallelism().maintenance_workers > 1
                 && !old.indexes.is_empty()
                 && !old.is_temporary()

@@ -373,6 +373,7 @@ impl Ddl<'_> {
             (index.ready, index.upkeep) = (true, Upkeep::Full);
         }
         table.old_indexes.iter_mut().for_each(|old| old.retain(|id| !built.contains(id)));
+        table.old_calls.iter_mut().for_each(|old| old.indexes.retain(|id| !built.contains(id)));
         self.fill_indexes(table, built).await
     }
 }

@@ -225,7 +225,8 @@ impl Binder<'_> {
             };
             let parts: Vec<_> = parts.collect::<Result<_>>()?;
             let is_doubtful = table.is_old_index(index.id)
-                && parts.iter().chain(&predicate).any(|it| doubtful::has_changed(self.catalog, it));
+                && parts.iter().chain(&predicate).any(|it| doubtful::has_changed(self.catalog, it))
+                || self.catalog.index_has_old_calls(table, index);
             shapes.push(IndexShape {
                 parts,
                 predicate,
