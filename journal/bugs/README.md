@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 580: 550 fixed, 9 refused, 8 left, 13 no bug.
+Of 585: 555 fixed, 9 refused, 8 left, 13 no bug.
 
 ## SQL
 
@@ -292,6 +292,7 @@ Of 580: 550 fixed, 9 refused, 8 left, 13 no bug.
 
 | Kind | Bug | Outcome |
 |---|---|---|
+| loss | [A consumed slot said "retry" after a savepoint](consumed-slot-says-retry-after-a-savepoint.md) | fixed |
 | loss | [Applications went on writing to the source after the cutover](cut-over-leaves-the-source-writable.md) | fixed |
 | loss | [`go-back` returned from a cluster that PostgreSQL did not follow](go-back-trusts-any-cluster.md) | fixed |
 | loss | [An import dropped large objects, and whatever else a dump leaves out](import-drops-large-objects.md) | fixed |
@@ -300,6 +301,7 @@ Of 580: 550 fixed, 9 refused, 8 left, 13 no bug.
 | loss | [An import went on over a gap in the source's changes](import-resumes-over-a-gap.md) | fixed |
 | loss | [A large write was not sent if its own transaction had published the table](large-write-after-publishing-is-lost.md) | fixed |
 | loss | [A load that was under way was in neither a new slot's snapshot nor its stream](load-in-flight-misses-a-new-slot.md) | fixed |
+| loss | [The transaction that made a slot lost its TRUNCATE](maker-of-a-slot-loses-its-truncate.md) | fixed |
 | loss | [An outbox event never reached the feed if its transaction also had a batch](outbox-event-is-lost-beside-a-batch.md) | fixed |
 | loss | [A slot of test_decoding missed the outbox events of an unpublished table](outbox-event-needs-a-publication.md) | fixed |
 | loss | [A second import skipped every table, and reported success](second-import-skips-the-tables.md) | fixed |
@@ -559,6 +561,7 @@ Of 580: 550 fixed, 9 refused, 8 left, 13 no bug.
 | wrong | [An index of the last release missed rows after the fixes of collations](old-index-no-longer-matches.md) | fixed |
 | wrong | [A generated column or a partition key of an earlier release kept its old answer](old-rows-keep-old-answers.md) | fixed |
 | wrong | [ON CONFLICT DO UPDATE moved a row to another partition](on-conflict-moved-a-row.md) | fixed |
+| wrong | [One named window became two](one-named-window-becomes-two.md) | fixed |
 | wrong | [A function's output parameters were not checked against their domains](output-parameter-skipped-its-domain.md) | fixed |
 | wrong | [A user's aggregate ignored its argument's collation](own-aggregate-ignored-the-collation.md) | fixed |
 | wrong | [A parameter forgot its domain](parameter-forgets-its-domain.md) | fixed |
@@ -594,6 +597,7 @@ Of 580: 550 fixed, 9 refused, 8 left, 13 no bug.
 | wrong | [A view's trigger and a procedure skipped a domain's check](view-and-procedure-skip-a-domain.md) | fixed |
 | wrong | [A write through a view stored the table's default, where PostgreSQL stores the view's](view-took-its-tables-default.md) | fixed |
 | wrong | [A volatile key was computed twice](volatile-key-computed-twice.md) | fixed |
+| wrong | [A percentile of a volatile row lost its collation](volatile-row-loses-its-collation.md) | fixed |
 | wrong | [A volatile set in a select list was made once for all rows, or for rows that a join dropped](volatile-set-is-made-once.md) | fixed |
 | wrong | [An xml value lost its declaration when it was stored](xml-loses-its-declaration.md) | fixed |
 | stop | [ANALYZE at the first site ended a standby's readers](analyze-ends-a-standbys-readers.md) | fixed |
@@ -613,6 +617,7 @@ Of 580: 550 fixed, 9 refused, 8 left, 13 no bug.
 | promise | [A statement was rolled back because its client had exited](exited-client-loses-its-statement.md) | fixed |
 | promise | [A cursor that can't scroll failed at MOVE 0, and allowed FETCH PRIOR at its start](forward-cursor-could-not-stay.md) | fixed |
 | promise | [An index could be attached with a partition's bounds](index-attached-with-bounds.md) | fixed |
+| promise | [A joined column took one side's domain](joined-column-takes-one-sides-domain.md) | fixed |
 | promise | [A cursor FOR UPDATE met READ ONLY at its first FETCH](locking-cursor-was-judged-late.md) | fixed |
 | promise | [A lookup that found nothing failed for a NOT NULL domain](lookup-fails-for-a-not-null-domain.md) | fixed |
 | promise | [The regression replay's rules let whole kinds of statement give any answer](loose-rules-hid-differences.md) | fixed |
