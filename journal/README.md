@@ -12,6 +12,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Increments don't hold their row](escrow.md)
 - [Beside Oracle RAC, Db2 pureScale and PolarDB-MP](prior-art.md)
 - [The first version's figures](first-figures.md)
+- [What the first fixes after `69d893fa` cost](cost-of-the-first-fixes.md)
 
 ## The commit path
 

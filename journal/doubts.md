@@ -27,6 +27,8 @@
 - `LOCK TABLE ... IN SHARE MODE` keeps out a second such lock, which PostgreSQL admits.
 - REASSIGN OWNED passes over other connections' temporary objects.
 - `pg_xact_status` and LISTEN's first read may go ahead of a handed-over row's last holder, as NOTIFY did. The first did not show in 810 tries.
+- `tidepool check` got 42704 for an indexed function whose body names a type of `public` without its schema.
+- `CREATE TABLE AS EXECUTE` may log a password among its arguments.
 - Confined code can FETCH its caller's open cursors, and take a session's advisory locks.
 - A driver that follows a commit with a query of its own in the same call may still get 57P03 in a drain. So may a drained idle connection that is later used for COMMIT PREPARED.
 - A volatile row with an ICU field is computed twice as an aggregate's sort key. A volatile call that is part of an ORDER BY key shares the select list's.
