@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 586: 556 fixed, 9 refused, 8 left, 13 no bug.
+Of 587: 557 fixed, 9 refused, 8 left, 13 no bug.
 
 ## SQL
 
@@ -582,6 +582,7 @@ Of 586: 556 fixed, 9 refused, 8 left, 13 no bug.
 | wrong | [One who had waited for a transaction's row did not see that transaction's DDL](rows-are-let-go-before-definitions.md) | fixed |
 | wrong | [A volatile WHERE ran for many rows before the first was written](rows-were-read-ahead-of-writes.md) | fixed |
 | wrong | [A SCROLL cursor ran its whole query when it was declared](scroll-cursor-ran-ahead.md) | fixed |
+| wrong | [Three fixes brought wrong answers of their own](second-fixes-of-guards-rows-and-key-shares.md) | fixed |
 | wrong | [A sequence gave out values again after ALTER SEQUENCE OWNED BY was rolled back](sequence-repeated-values-after-owned-by.md) | fixed |
 | wrong | [ON DELETE SET DEFAULT stored the partition's default](set-default-used-the-partitions.md) | fixed |
 | wrong | [A function in SQL that returns a set ran to its end under a LIMIT](set-function-runs-to-its-end.md) | fixed |

@@ -84,6 +84,14 @@ impl Record {
         let table = &of.name;
         let sources = (0..of.fields.len()).map(|at| self.of.counterpart(of, at));
         let value = |((name, to), source): (&(_, Type), Option<usize>)| {
+            // Columns that have traded names look just like those that ATTACH PARTITION has renumbered.
+            let namesake = self.of.fields.iter().position(|(own, _)| [own].contains(&name));
+            if namesake.is_some() && namesake != source {
+                bail!(
+                    DATATYPE_MISMATCH,
+                    "column \"{name}\" of \"{table}\" has moved since its row was read"
+                );
+            }
             let Some(source) = source else { return Ok(Value::Null) };
             let (value, from) = (self.values[source].clone(), &self.of.fields[source].1);
             if value.is_null() || from.same_as(to) {

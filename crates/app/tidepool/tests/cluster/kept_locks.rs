@@ -90,3 +90,28 @@ fn a_key_share_shows_no_half_of_a_transfer() {
         reader.batch_execute("ROLLBACK").unwrap();
     }
 }
+
+#[test]
+fn a_later_write_hides_no_half_of_an_awaited_transfer_from_a_key_share() {
+    let cluster = start("--nodes 2 --threads 1");
+    let [mut clerk, mut payer, mut reader] = [0, 0, 1].map(|node| cluster.connect(node));
+    let transfer = "CREATE TABLE accounts (id int PRIMARY KEY, balance int, note text);
+        INSERT INTO accounts SELECT n, 100 FROM generate_series(1, 3) n; COMMIT;
+        BEGIN; SELECT FROM accounts WHERE id <> 2 FOR UPDATE;
+        UPDATE accounts SET balance = balance + 10 * (id - 2) WHERE id <> 2";
+    payer.batch_execute(transfer).unwrap();
+    clerk.batch_execute("BEGIN; SELECT FROM accounts WHERE id = 2 FOR UPDATE").unwrap();
+    let sum = "SELECT sum(balance) FROM (TABLE accounts ORDER BY id FOR KEY SHARE) locked";
+    std::thread::scope(|scope| {
+        let answer = scope.spawn(|| reader.query_one(sum, &[]));
+        for step in ["COMMIT", "UPDATE accounts SET note = 'seen' WHERE id = 3"] {
+            std::thread::sleep(std::time::Duration::from_millis(300));
+            payer.batch_execute(step).unwrap();
+        }
+        clerk.batch_execute("COMMIT").unwrap();
+        match answer.join().unwrap() {
+            Ok(row) => assert_eq!(row.get::<_, i64>(0), 300),
+            Err(error) => assert_eq!(error.code().unwrap().code(), "40001"),
+        }
+    });
+}

@@ -16,8 +16,10 @@ pub struct KeyShares {
     /// The first rows that the statement has locked.
     passed: Vec<RowKey>,
     awaited: BTreeMap<Timestamp, AwaitedCommit>,
-    /// Whether it has kept to the snapshot's version of a row that has a newer one.
-    has_hidden: bool,
+    /// The latest commit among the rows of which it has kept to the snapshot's version.
+    last_hidden: Option<Timestamp>,
+    /// The earliest among those of which it has shown a newer one.
+    first_shown: Option<Timestamp>,
     /// Whether a version that it has shown may include a commit which it has not waited for.
     has_shown_more: bool,
 }
@@ -60,9 +62,15 @@ impl KeyShares {
     pub async fn shows_newest(&mut self, at: &RowKey, view: &View) -> Result<bool> {
         let Some(commit) = view.newer_version(at).map(|it| it.changed) else { return Ok(false) };
         let is_shown = self.counts_as_key_change(at, commit, view).await?;
-        self.has_hidden |= !is_shown;
-        // A version includes all earlier writes of its row, and the other half of one may be hidden.
-        if self.has_hidden && self.has_shown_more {
+        if is_shown {
+            self.first_shown = Some(self.first_shown.map_or(commit, |it| it.min(commit)));
+        } else {
+            self.last_hidden = self.last_hidden.max(Some(commit));
+        }
+        // A version includes all earlier writes of its row, so one half of a commit may be shown and the other hidden.
+        if let (Some(hidden), Some(shown)) = (self.last_hidden, self.first_shown)
+            && (self.has_shown_more || hidden > shown)
+        {
             return Err(EngineError::ConcurrentUpdate.into());
         }
         Ok(is_shown)

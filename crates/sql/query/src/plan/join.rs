@@ -324,9 +324,11 @@ impl Planner<'_> {
             });
             let mut candidates: Vec<_> =
                 ready.map(|&at| (at, conditions_for(&leaves[at]))).collect();
-            // A LATERAL item may drop rows too, and so guards a function with effects that is written after it.
-            let is_lateral = |at: &usize| !leaves[*at].outer.is_empty();
-            if let Some(guard) = candidates.iter().map(|it| it.0).find(is_lateral) {
+            // A LATERAL item that adds no rows may drop some, and so guards a function with effects that is written after it.
+            let is_guard = |at: &usize| {
+                !leaves[*at].outer.is_empty() && leaves[*at].planned.estimate.rows <= 1.0
+            };
+            if let Some(guard) = candidates.iter().map(|it| it.0).find(is_guard) {
                 candidates.retain(|it| it.0 <= guard || !leaves[it.0].planned.is_volatile());
             }
             // First those that may drop rows, then the outer joins as they were written, and last the cross products.
