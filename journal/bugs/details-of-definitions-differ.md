@@ -14,7 +14,6 @@ Found beside PostgreSQL.
 Smaller differences remain. Each refuses a statement, gives another error, or allows what shows no hidden value and breaks no constraint:
 
 - `security_invoker = 'yes'` and `= t` get 42601.
-- `tableoid`, and a column in the WHERE of COPY FROM, need no SELECT on them.
 - ON CONFLICT DO UPDATE gets 42501 for a row that a policy hides even if its WHERE is false.
 - A new foreign key finds parents that FORCE ROW LEVEL SECURITY hides from their owner, where PostgreSQL gives 23503.
 - A view that reads itself gets 54001, not 42P17, and a cursor that fetches from or closes itself gets 34000.

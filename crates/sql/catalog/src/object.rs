@@ -481,6 +481,9 @@ pub struct Function {
     /// For one call: the author of the confined code that makes it.
     #[serde(with = "stored_form::omitted")]
     pub caller: Option<ObjectId>,
+    /// For one call: it may have no effect but its value.
+    #[serde(with = "stored_form::omitted")]
+    pub is_sealed: bool,
     /// In the order declared. The columns of RETURNS TABLE come last.
     pub parameters: Vec<Parameter>,
     pub returns: Returns,

@@ -90,6 +90,7 @@ impl Ddl<'_> {
             body_uses: None,
             body_is_return: false,
             caller: None,
+            is_sealed: false,
             annotations: Default::default(),
             definition: String::new(),
             volatility: Volatility::Volatile,

@@ -243,6 +243,11 @@ impl Expression {
         self.needs.columns.iter().map(|column| column.1).collect()
     }
 
+    /// Whether its value may depend on the table's column, also through the whole row.
+    pub fn uses_column(&self, position: u16) -> bool {
+        self.reads().contains(&position) || self.expr.reads(|slot| slot.0 == usize::from(position))
+    }
+
     pub fn resolution(&self) -> &crate::Resolution {
         &self.needs.resolution
     }

@@ -44,6 +44,14 @@ pub struct HostFunction {
 }
 
 impl HostFunction {
+    /// Whether no one else can notice its call.
+    pub fn only_reads(&self) -> bool {
+        self.volatility != Volatility::Volatile
+            || self.name.ends_with("_size")
+            || matches!(self.name, "pg_is_in_recovery" | "pg_blocking_pids")
+            || matches!(self.name, "pg_xact_status" | "txid_status")
+    }
+
     /// Those that go only by the role and the settings, and so give a worker the same.
     const PORTABLE: [&str; 5] =
         ["current_setting", "current_user", "session_user", "current_schema", "current_database"];
@@ -281,6 +289,11 @@ pub trait Host {
     /// Comes before each run of a plan, whoever starts it. Fails if it may not run in this transaction.
     fn admit(&mut self, _plan: &crate::Plan, _parameters: &[Value]) -> Result<()> {
         Ok(())
+    }
+
+    /// How many of the plans admitted so far [hide rows](crate::Plan::hides_rows).
+    fn runs_over_hidden_rows(&self) -> u64 {
+        0
     }
 
     /// Comes before a foreign key carries a statement on to another table.

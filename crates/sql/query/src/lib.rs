@@ -37,7 +37,7 @@ pub use bind::RelationUse;
 pub use bind::meaning;
 pub use bind::{
     Confinement, Resolution, ResolvedCall, confined_role, is_built_in, resolve_declared_type,
-    resolve_type, row_type, row_type_of,
+    resolve_type, row_type, row_type_of, sealed,
 };
 pub use deparse::{deparse, deparse_expression};
 pub use execute::{

@@ -114,7 +114,8 @@ impl Plan {
         };
         let mut plan = Plan { foldable, ..Plan::of_program(program, needs)? };
         (plan.command, plan.parameters, plan.columns) = (command, parameters, columns);
-        if let Some(options) = explain {
+        if let Some(mut options) = explain {
+            options.hides_rows = plan.hides_rows();
             (plan.command, plan.columns) = (Command::Explain, Some(vec![options.column()]));
             plan.needs.writes &= options.analyze;
             plan.explain = Some(options);
@@ -263,6 +264,11 @@ impl Plan {
 
     pub fn resolution(&self) -> &crate::Resolution {
         &self.needs.resolution
+    }
+
+    /// Whether a policy or a barrier keeps some of the rows that it reads from its role.
+    pub fn hides_rows(&self) -> bool {
+        self.needs.hides_rows
     }
 
     /// Whether it writes or locks rows itself.

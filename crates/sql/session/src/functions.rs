@@ -106,6 +106,9 @@ impl Session {
         function: &HostFunction,
         arguments: Vec<Value>,
     ) -> Result<Value> {
+        if self.calls.is_sealed && !function.only_reads() {
+            return Err(tidepool_query::sealed(format_args!("call {}()", function.name)));
+        }
         match source_of(function) {
             Some(source) => self.transaction().observe(source).await?,
             None => _ = self.make_final().await?,

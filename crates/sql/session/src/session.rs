@@ -103,6 +103,9 @@ pub(crate) struct Calls {
     pub loops: crate::routine::LentLoops,
     /// The owner of the innermost function that is SECURITY DEFINER.
     pub definer: Option<ObjectId>,
+    /// The running code may have no effect but its value.
+    pub is_sealed: bool,
+    pub runs_over_hidden_rows: u64,
     /// It is a worker that leaves questions about names to its leader, in whatever role it acts.
     pub knows_no_names: bool,
     /// If it is a worker: what it shows in place of its own.
@@ -504,12 +507,20 @@ impl Host for Session {
     }
 
     fn admit(&mut self, plan: &tidepool_query::Plan, parameters: &[Value]) -> Result<()> {
+        if self.calls.is_sealed && plan.writes() {
+            return Err(tidepool_query::sealed(format_args!("write or lock rows")));
+        }
         self.block.has_writer |= plan.writes();
+        self.calls.runs_over_hidden_rows += u64::from(plan.hides_rows());
         if plan.writes_lasting() {
             self.block.refuse_if_read_only(crate::dispatch::writing_command(plan))?;
         }
         self.audit_plan(plan, parameters);
         Ok(())
+    }
+
+    fn runs_over_hidden_rows(&self) -> u64 {
+        self.calls.runs_over_hidden_rows
     }
 
     fn audit_cascade(&mut self, reached: tidepool_query::RelationUse) {
@@ -540,7 +551,7 @@ impl Host for Session {
     }
 
     fn is_read_only(&self) -> bool {
-        self.block.modes.read_only
+        self.block.modes.read_only || self.calls.is_sealed
     }
 
     fn current_setting(&self, name: &str) -> Result<String> {

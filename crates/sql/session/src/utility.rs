@@ -30,6 +30,11 @@ impl Session {
         sink: &mut Sink<'_>,
         caller: Caller,
     ) -> Result<Outcome> {
+        use NodeEnum::{CallStmt, DoStmt, VariableShowStmt};
+        if self.calls.is_sealed && !matches!(node, CallStmt(_) | DoStmt(_) | VariableShowStmt(_)) {
+            let command = first_words(prepared.parsed.text());
+            return Err(tidepool_query::sealed(format_args!("execute {command}")));
+        }
         let may_commit =
             caller == Caller::Procedure || (caller == Caller::Client && !self.block.is_in_block());
         // These do nothing but run other statements, so they can be on the fast path.

@@ -189,10 +189,28 @@ fn views_fill_a_materialized_view_with_what_its_owner_reads_but_write_nothing_as
          CREATE FUNCTION wipe() RETURNS text LANGUAGE sql AS 'DELETE FROM cards RETURNING pin';
          CREATE FUNCTION purge() RETURNS text LANGUAGE sql SECURITY DEFINER AS 'SELECT public.wipe()';
          REVOKE ALL ON FUNCTION purge FROM PUBLIC;
+         CREATE FUNCTION run(text) RETURNS text LANGUAGE plpgsql AS 'BEGIN EXECUTE $1; RETURN $1; END';
+         CREATE FUNCTION quietly(text) RETURNS text STABLE LANGUAGE plpgsql AS 'BEGIN RETURN public.run($1); END';
+         CREATE FUNCTION quiet_set(text) RETURNS SETOF text STABLE LANGUAGE sql AS 'SELECT public.run($1)';
+         CREATE TABLE hoard (it text); ALTER TABLE hoard OWNER TO app;
+         CREATE FUNCTION keep(text) RETURNS text LANGUAGE sql AS 'INSERT INTO public.hoard VALUES ($1) RETURNING it';
+         ALTER FUNCTION keep OWNER TO app;
          SET tidepool.confine_code = on; CREATE MATERIALIZED VIEW kept AS TABLE v",
     );
     assert_eq!(rows(admin, "TABLE kept"), ["4711|4711|tidepool|tidepool"; 2]);
-    for call in ["wipe()", "purge()", "nextval('loot')", "setval('loot', 7)"] {
+    for call in [
+        "wipe()",
+        "purge()",
+        "nextval('loot')",
+        "setval('loot', 7)",
+        "quietly('DELETE FROM public.cards')",
+        "quiet_set('DELETE FROM public.cards')",
+        "quietly('ALTER ROLE app SUPERUSER')",
+        "quietly('NOTIFY app')",
+        "quietly('SELECT pg_advisory_lock(1)')",
+        "pg_notify('app', withheld())",
+        "keep(withheld())",
+    ] {
         rows(
             admin,
             &format!(

@@ -38,6 +38,7 @@ mod greedy_clients;
 mod greedy_reads;
 mod growth;
 mod healing;
+mod hidden_values;
 mod history;
 mod import_differences;
 mod import_proofs;

@@ -118,6 +118,12 @@ impl CopyIn {
             );
         }
         let filter = bind_filter(&ddl, statement, &table)?;
+        let tested = table.live_columns().map(|it| it.0);
+        let tested =
+            Vec::from_iter(tested.filter(|&at| filter.iter().any(|it| it.uses_column(at))));
+        for &position in &tested {
+            ddl.catalog().require_on_column(ddl.role, &table, position, Privileges::SELECT)?;
+        }
         let is_generated = |at| {
             matches!(table.column(at).default, Some(tidepool_catalog::ColumnDefault::Generated(_)))
         };

@@ -4,7 +4,7 @@
 //! needs the host is marked with its author, and runs through [`crate::Host::confine`] wherever the planner moves it.
 
 use tidepool_catalog::{Catalog, ObjectId};
-use tidepool_types::Volatility;
+use tidepool_types::{Result, SqlError, sql_error};
 
 use super::Binder;
 
@@ -24,6 +24,14 @@ pub fn confined_role(catalog: &Catalog, caller: ObjectId, author: ObjectId) -> O
     if catalog.acts_as(caller, author) { author } else { caller }
 }
 
+/// The error of sealed code that tries to have an effect.
+pub fn sealed(deed: std::fmt::Arguments<'_>) -> SqlError {
+    sql_error!(
+        INSUFFICIENT_PRIVILEGE,
+        "another role's code cannot {deed} while a materialized view is filled"
+    )
+}
+
 impl Binder<'_> {
     /// The author of `owner`'s code, if it is used here. The outermost counts, since it chooses what the others are given.
     pub(super) fn author_within(&self, owner: Option<ObjectId>) -> Option<ObjectId> {
@@ -33,15 +41,19 @@ impl Binder<'_> {
         self.author.or(owner.filter(is_confined))
     }
 
-    /// The author that a call is marked with. A materialized view must hold what its owner would read, so
-    /// while one is filled, only calls that may write are confined.
-    pub(super) fn author_of_call(&self, volatility: Volatility) -> Option<ObjectId> {
-        self.author.filter(|_| !self.is_filling || volatility == Volatility::Volatile)
+    /// A materialized view must hold what its owner would read, so the views under it read as that role. Their
+    /// authors must not learn what they read, and so their code is *sealed*: it can have no effect but its value.
+    pub(super) fn is_sealed(&self) -> bool {
+        self.is_filling && self.role_of(self.author) != self.environment.viewer.role
     }
 
-    /// Whose right to change something counts.
-    pub(super) fn writer(&self) -> ObjectId {
-        self.role_of(self.author)
+    pub(super) fn require_unsealed(&self, function: &str) -> Result<()> {
+        if self.is_sealed() { Err(sealed(format_args!("call {function}()"))) } else { Ok(()) }
+    }
+
+    /// The author that a call is marked with.
+    pub(super) fn author_of_call(&self) -> Option<ObjectId> {
+        self.author.filter(|_| !self.is_sealed())
     }
 
     /// What `current_user` will be, for what is being bound.

@@ -448,7 +448,7 @@ impl<'a> Binder<'a> {
     fn deferred_call(&mut self, name: &str, arguments: &Arguments<'_>) -> Result<Option<Typed>> {
         let hosted = self.environment.host_functions.iter().filter(|known| known.name == name);
         let hosted = hosted.map(|known| {
-            let author = self.author_of_call(known.volatility);
+            let author = self.author_of_call();
             (Deferred::Host(Box::new(crate::HostFunction { author, ..*known })), known.signature)
         });
         let sequences = SEQUENCE_FUNCTIONS.iter().filter(|known| known.0 == name);
@@ -466,7 +466,11 @@ impl<'a> Binder<'a> {
         {
             return Ok(Some(self.next_value(sequence, true)?.typed(Type::Int8)));
         }
-        let operation = Operation::Deferred(operations.swap_remove(chosen.index));
+        let deferred = operations.swap_remove(chosen.index);
+        if !matches!(&deferred, Deferred::Host(function) if function.only_reads()) {
+            self.require_unsealed(name)?;
+        }
+        let operation = Operation::Deferred(deferred);
         Ok(Some(operation.of(values).typed(chosen.result)))
     }
 
@@ -475,7 +479,8 @@ impl<'a> Binder<'a> {
         sequence: &Arc<catalog::Sequence>,
         checked: bool,
     ) -> Result<Expr> {
-        let granted = self.catalog.privileges(self.writer(), sequence.id);
+        self.require_unsealed("nextval")?;
+        let granted = self.catalog.privileges(self.invoker(), sequence.id);
         if checked && !granted.intersects(Privileges::USAGE | Privileges::UPDATE) {
             return Err(self.catalog.permission_denied(sequence.id));
         }
@@ -671,7 +676,9 @@ impl<'a> Binder<'a> {
             if let Returns::RowOf(_) = function.returns {
                 Arc::make_mut(&mut called).returns = Returns::Value(result.clone());
             }
-            if self.author_of_call(function.volatility).is_some() {
+            if self.is_sealed() {
+                Arc::make_mut(&mut called).is_sealed = true;
+            } else if self.author.is_some() {
                 Arc::make_mut(&mut called).caller = self.author;
             }
             Operation::Deferred(Deferred::Function(called)).of(values)
@@ -698,11 +705,7 @@ impl<'a> Binder<'a> {
     fn arrange(&mut self, chosen: &Candidate, arguments: Arguments<'_>) -> Result<Vec<Typed>> {
         let function = &chosen.function;
         self.catalog.require_fresh(function.id)?;
-        // No mark on its call confines what a SECURITY DEFINER function writes.
-        let may_write = function.security_definer
-            && function.volatility == tidepool_types::Volatility::Volatile;
-        let caller = if may_write { self.writer() } else { self.invoker() };
-        self.catalog.require(caller, function.id, Privileges::EXECUTE)?;
+        self.catalog.require(self.invoker(), function.id, Privileges::EXECUTE)?;
 
         let cast = |(value, (_, to)): (&Typed, &(usize, Type))| {
             (!value.data_type.same_as(to) && to.category() != tidepool_types::Category::Pseudo)

@@ -152,13 +152,9 @@ impl<'a> Binder<'a> {
                 self.note_item(ItemKind::Query, -1);
                 return Ok(node);
             }
-            Relation::Virtual(table) => (
-                Computed::Virtual(
-                    table.clone(),
-                    self.author_of_call(tidepool_types::Volatility::Stable),
-                ),
-                table.columns.clone(),
-            ),
+            Relation::Virtual(table) => {
+                (Computed::Virtual(table.clone(), self.author_of_call()), table.columns.clone())
+            }
             Relation::Sequence(sequence) => {
                 let columns = [
                     ("last_value", Type::Int8),
@@ -269,7 +265,7 @@ impl<'a> Binder<'a> {
         let (access, filter, columns) = (Access::default(), Vec::new(), Vec::new());
         let scan = Scan {
             of,
-            is_guarded: false,
+            is_guarded: self.guards_scans,
             is_target: false,
             alias,
             indexes: indexes.into(),
@@ -310,7 +306,13 @@ impl<'a> Binder<'a> {
         let owner = view.access.owner;
         let role =
             if view.options.security_invoker { self.invoker_within(Some(owner)) } else { owner };
-        self.behind_barrier(role, Some(owner), &view.depends_on, bind)
+        let (outer, is_barrier) = (self.guards_scans, view.options.security_barrier);
+        self.guards_scans |= is_barrier;
+        self.needs.hides_rows |=
+            is_barrier && !self.catalog.acts_as(self.environment.viewer.role, owner);
+        let bound = self.behind_barrier(role, Some(owner), &view.depends_on, bind);
+        self.guards_scans = outer;
+        bound
     }
 
     pub fn view_as(&mut self, view: &View, owner: ObjectId) -> Result<Query> {

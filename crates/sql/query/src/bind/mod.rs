@@ -47,7 +47,7 @@ use tidepool_catalog::{Catalog, ObjectId, Privileges, SearchPath};
 use tidepool_txn::TableLock;
 use tidepool_types::{Result, Text, Type, Value, bail};
 
-pub use self::authors::{Confinement, confined_role};
+pub use self::authors::{Confinement, confined_role, sealed};
 pub use self::call::is_built_in;
 pub use self::coerce::{resolve_declared_type, resolve_type, row_type_of};
 pub use self::collation::Derivation;
@@ -76,6 +76,8 @@ pub struct Binder<'a> {
     author: Option<ObjectId>,
     /// The query is a materialized view's.
     is_filling: bool,
+    /// Inside a view that is a `security_barrier`.
+    guards_scans: bool,
     parameters: Vec<Type>,
     /// Whether `$n` beyond those given is an error, and not one more parameter.
     has_fixed_parameters: bool,
@@ -145,6 +147,8 @@ pub struct Needs {
     pub columns: Vec<(ObjectId, u16)>,
     pub uses: Vec<RelationUse>,
     pub writes: bool,
+    /// Whether a policy or a barrier keeps some of the rows that it reads from its role.
+    pub hides_rows: bool,
     /// Whether it writes to, or locks rows of, a table that is not temporary.
     pub writes_lasting: bool,
     /// Whether a parameter has the type of its first use in another place too. A literal that stood
@@ -213,6 +217,7 @@ impl<'a> Binder<'a> {
                     && !environment.viewer.catalog.is_superuser(role)
             }),
             is_filling: false,
+            guards_scans: false,
             parameters: parameters.to_vec(),
             has_fixed_parameters: false,
             variables,

@@ -323,7 +323,9 @@ impl Binder<'_> {
     }
 
     fn find_column(&self, names: &[&str]) -> Result<Option<Column>> {
-        if let Some(column) = self.find_table_oid(names).or_else(|| self.find_row_key(names)) {
+        if let Some(column) = self.find_table_oid(names) {
+            return self.require_table_oid(names).map(|()| Some(column));
+        } else if let Some(column) = self.find_row_key(names) {
             return Ok(Some(column));
         }
         match *names {
@@ -356,12 +358,28 @@ impl Binder<'_> {
         is_plain.then(|| Column::new("ctid", Expr::Slot(of.key()).typed(Type::Tid)))
     }
 
-    fn find_table_oid(&self, names: &[&str]) -> Option<Column> {
-        let item = match *names {
-            ["tableoid"] => self.levels.last()?.items.iter().find(|it| it.row_type.is_some())?,
-            [ref qualifier @ .., "tableoid"] => self.find_item(qualifier).ok()??,
-            _ => return None,
+    fn item_of_table_oid(&self, names: &[&str]) -> Option<&Item> {
+        match *names {
+            ["tableoid"] => self.levels.last()?.items.iter().find(|it| it.row_type.is_some()),
+            [ref qualifier @ .., "tableoid"] => self.find_item(qualifier).ok()?,
+            _ => None,
+        }
+    }
+
+    /// It tells a row's partition, and so its key. Only a table's own expressions need no SELECT for it.
+    fn require_table_oid(&self, names: &[&str]) -> Result<()> {
+        let Some(item) = self.item_of_table_oid(names).filter(|it| it.presence.is_some()) else {
+            return Ok(());
         };
+        let mut tables = self.levels.iter().flat_map(|level| &level.tables);
+        let scanned = tables.find(|of| Some(of.key()) == item.presence).map(|of| &of.table);
+        let named = || self.catalog.table(ObjectId(item.row_type.as_ref()?.oid()));
+        let table = scanned.or_else(named);
+        table.map_or(Ok(()), |it| self.require(it.id, tidepool_catalog::Privileges::SELECT))
+    }
+
+    fn find_table_oid(&self, names: &[&str]) -> Option<Column> {
+        let item = self.item_of_table_oid(names)?;
         let is_hidden = item.columns.iter().any(|column| column.name == "tableoid");
         let oid = Expr::Constant(item.row_type.as_ref().filter(|_| !is_hidden)?.oid().into());
         let mut tables = self.levels.iter().flat_map(|level| &level.tables);

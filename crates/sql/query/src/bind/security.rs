@@ -139,6 +139,7 @@ impl Binder<'_> {
 
     /// What a row must meet: one of the permissive policies, and all the others.
     fn permitted(&mut self, of: &TableSlots, command: Privileges, side: Side) -> Result<Vec<Expr>> {
+        self.needs.hides_rows = true;
         let (mut any, mut all) = (Vec::new(), Vec::new());
         for policy in &of.table.policies {
             let applies = policy.command.is_none_or(|it| it == command)

@@ -22,6 +22,8 @@ use crate::{Host, OutputColumn};
 #[derive(Clone, Debug)]
 pub struct ExplainOptions {
     pub analyze: bool,
+    /// The work done for hidden rows would tell how many of them meet a condition, so none is shown.
+    pub hides_rows: bool,
     costs: bool,
     summary: bool,
     timing: bool,
@@ -89,6 +91,7 @@ impl ExplainOptions {
     pub fn read(options: &[ast::Node]) -> Result<ExplainOptions> {
         let mut read = ExplainOptions {
             analyze: false,
+            hides_rows: false,
             costs: true,
             summary: true,
             timing: true,
@@ -148,12 +151,13 @@ pub async fn explain(
     view: Option<View>,
     host: &mut dyn Host,
 ) -> Result<Vec<Value>> {
-    let (mut profile, mut summary) = (None, Vec::new());
+    let (mut profile, mut totals, mut summary) = (None, None, Vec::new());
     if options.analyze {
         // A write that is only assumed would cost nothing until the commit.
         host.transaction().observe(tidepool_txn::Source::Anything).await?;
         let now = |host: &dyn Host| host.context().clock.map_or(0, |clock| clock());
         let (started, before) = (now(host), host.transaction().cost());
+        let hiding_runs = host.runs_over_hidden_rows();
         let mut operators = Operators::new(program, host);
         operators.run.parameters = parameters.to_vec();
         operators.run.shares_view = view.is_some();
@@ -164,7 +168,8 @@ pub async fn explain(
         operators.run.finish_writes(host).await?;
         let after = host.transaction().cost();
         profile = operators.run.profile.take();
-        if options.summary {
+        totals = profile.take_if(|_| options.hides_rows).map(|mut it| *it.of(&program.root));
+        if options.summary && !options.hides_rows && hiding_runs == host.runs_over_hidden_rows() {
             summary = vec![
                 ("Local Hits", (after.local_hits - before.local_hits).to_string(), ""),
                 (
@@ -185,13 +190,17 @@ pub async fn explain(
                     format!("{:.3}", (after.waited - before.waited).as_secs_f64() * 1000.0),
                     " ms",
                 ),
-                ("Execution Time", format!("{:.3}", (now(host) - started) as f64 / 1000.0), " ms"),
             ];
+        }
+        if options.summary {
+            let milliseconds = (now(host) - started) as f64 / 1000.0;
+            summary.push(("Execution Time", format!("{milliseconds:.3}"), " ms"));
         }
     }
     let mut printer =
         Printer { program, options, context: host.context(), profile, shown: BTreeSet::new() };
-    let plan = printer.step(&program.root);
+    let mut plan = printer.step(&program.root);
+    plan.counts = plan.counts.or(totals);
     if options.format != Format::Text {
         let figures = summary.into_iter().map(|(label, figure, _)| (label, Field::Number(figure)));
         let query =

@@ -80,6 +80,7 @@ impl Session {
         }
         self.audit_call(function);
         if function.caller.is_some()
+            || function.is_sealed
             || self.confined_role(function.access.owner).is_some()
             || function.security_definer
             || !function.settings.is_empty()
@@ -143,7 +144,10 @@ impl Session {
     ) -> Result<T> {
         let authors = function.caller.into_iter().chain([function.access.owner]);
         let confinements = authors.filter(|&author| self.confine(author)).count();
+        let was_sealed = self.calls.is_sealed;
+        self.calls.is_sealed |= function.is_sealed;
         let result = self.with_clauses_of(function, work).await;
+        self.calls.is_sealed = was_sealed;
         (0..confinements).for_each(|_| self.resume_own_role());
         result
     }

@@ -1,0 +1,77 @@
+//! Nothing that is computed from a withheld column or a hidden row reaches the role.
+
+use std::io::Write;
+
+use tidepool_testbed::{Client, Cluster, rows, sqlstate};
+
+use crate::start;
+
+fn as_clerk(setup: &str) -> (Cluster, Client) {
+    let cluster = start("--nodes 1 --threads 1");
+    let mut client = cluster.connect(0);
+    for sql in ["CREATE ROLE clerk", setup, "ANALYZE", "SET ROLE clerk"] {
+        rows(&mut client, sql);
+    }
+    (cluster, client)
+}
+
+#[test]
+fn tableoid_and_the_where_of_copy_take_select() {
+    let (_cluster, clerk) = &mut as_clerk(
+        "CREATE TABLE clients (id int, risk text DEFAULT 'high') PARTITION BY LIST (risk);
+         CREATE TABLE risky PARTITION OF clients DEFAULT; INSERT INTO clients VALUES (1);
+         CREATE VIEW places AS SELECT tableoid::regclass AS place FROM clients; GRANT SELECT ON places TO clerk;
+         GRANT SELECT (id), INSERT (id), UPDATE (id), DELETE ON clients TO clerk",
+    );
+    for sql in [
+        "SELECT tableoid FROM clients",
+        "SELECT id FROM clients c ORDER BY (SELECT c.tableoid)",
+        "INSERT INTO clients (id) VALUES (2) RETURNING tableoid",
+        "UPDATE clients SET id = 1 RETURNING old.tableoid",
+        "UPDATE clients SET id = 1 RETURNING new.tableoid",
+        "DELETE FROM clients WHERE tableoid = 0",
+    ] {
+        assert_eq!(sqlstate(clerk, sql), "42501", "{sql}");
+    }
+    assert_eq!(rows(clerk, "TABLE places"), ["risky"]);
+    let copy = |condition: &str| format!("COPY clients (id) FROM STDIN WHERE {condition}");
+    let mut writer = clerk.copy_in(&copy("id = 3")).unwrap();
+    writer.write_all(b"3\n4\n").unwrap();
+    assert_eq!(writer.finish().unwrap(), 1);
+    assert_eq!(sqlstate(clerk, &copy("risk = 'high'")), "42501");
+    assert_eq!(sqlstate(clerk, &copy("clients::text LIKE '%high%'")), "42501");
+}
+
+#[test]
+fn explain_shows_the_same_whether_or_not_hidden_rows_meet_a_condition() {
+    let (_cluster, clerk) = &mut as_clerk(
+        "CREATE TABLE clients (id int PRIMARY KEY, is_private bool, balance numeric);
+         INSERT INTO clients SELECT n, n % 10 = 0, CASE n % 10 WHEN 0 THEN 5000 ELSE n END FROM generate_series(1, 300) n;
+         CREATE INDEX ON clients (balance); ALTER TABLE clients ENABLE ROW LEVEL SECURITY;
+         CREATE POLICY retail ON clients USING (NOT is_private);
+         CREATE VIEW by_with WITH (security_barrier) AS
+             WITH everyone AS (TABLE clients) SELECT * FROM everyone WHERE NOT is_private;
+         CREATE TABLE listed AS SELECT id FROM clients WHERE NOT is_private;
+         CREATE VIEW by_join WITH (security_barrier) AS SELECT * FROM clients JOIN listed USING (id);
+         GRANT SELECT ON clients, by_with, by_join TO clerk;
+         CREATE FUNCTION richer(numeric) RETURNS int8 LANGUAGE plpgsql
+             AS 'BEGIN RETURN (SELECT count(*) FROM clients WHERE balance BETWEEN $1 AND 9999); END'",
+    );
+    for query in [
+        "SELECT * FROM clients WHERE balance BETWEEN ? AND 9999",
+        "SELECT * FROM by_with WHERE balance BETWEEN ? AND 9999",
+        "SELECT * FROM by_join WHERE balance BETWEEN ? AND 9999",
+        "SELECT richer(?)",
+    ] {
+        for options in ["COSTS", "ANALYZE, TIMING off"] {
+            let [below, above] = ["4999", "5001"].map(|bound| {
+                let sql = format!("EXPLAIN ({options}) {}", query.replace('?', bound));
+                let lines = rows(clerk, &sql).into_iter().filter(|it| !it.contains("Time"));
+                Vec::from_iter(lines.map(|it| it.replace(bound, "?")))
+            });
+            assert_eq!(below, above, "{query}");
+        }
+    }
+    let shown = rows(clerk, "EXPLAIN (ANALYZE, COSTS off) TABLE by_join");
+    assert!(shown[0].contains("rows=270"), "{shown:?}");
+}
