@@ -1,17 +1,24 @@
 //! Writing the log without depending on it.
 //!
-//! Standard error may be a pipe whose reader has stalled, or a file on a disk that has. So a thread
+//! Standard error may be a pipe whose reader has stalled, or a file on a disk that has, or that is full. So a thread
 //! of its own does the writing. Whoever logs a line waits until it is written, which keeps the log complete
 //! when the process dies, but only for a moment. After that no one waits until the writer has caught up.
+//!
+//! Lines with the target `audit` are never dropped. Their sessions limit them: see `audit/room.rs` in `tidepool-session`.
 
 use std::io::{self, Write};
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::sync::{Condvar, LazyLock, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use tracing_subscriber::fmt::writer::BoxMakeWriter;
+use tidepool_base::log_progress::LogLine;
+use tracing::Metadata;
+use tracing_subscriber::fmt::MakeWriter;
 
 const PATIENCE: Duration = Duration::from_millis(200);
-/// Lines beyond this are dropped, and counted.
+/// For a record of the audit trail. Its session then waits on, and leaves the thread to others.
+const BRIEF_PATIENCE: Duration = Duration::from_millis(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// In a stall, ordinary lines beyond this are dropped, and counted.
 const MAX_BACKLOG_BYTES: usize = 16 << 20;
 
 #[derive(Default)]
@@ -24,33 +31,32 @@ pub struct LogWriter {
 #[derive(Default)]
 struct State {
     backlog: Vec<u8>,
-    /// Counts of lines.
-    queued: u64,
-    written: u64,
-    dropped: u64,
+    /// Those of the backlog that are not for the audit.
+    ordinary_bytes: usize,
+    dropped_lines: u64,
     is_stalled: bool,
 }
 
 impl LogWriter {
-    pub fn start() -> io::Result<BoxMakeWriter> {
-        let writer = Arc::new(LogWriter::default());
-        let same = writer.clone();
-        std::thread::Builder::new().name("log".to_owned()).spawn(move || same.keep_writing())?;
-        Ok(BoxMakeWriter::new(writer))
+    pub fn start() -> io::Result<&'static LogWriter> {
+        static WRITER: LazyLock<LogWriter> = LazyLock::new(LogWriter::default);
+        std::thread::Builder::new().name("log".to_owned()).spawn(|| WRITER.keep_writing())?;
+        Ok(&WRITER)
     }
 
     fn keep_writing(&self) -> ! {
         loop {
             let state = self.has_work.wait_while(self.state(), |state| state.backlog.is_empty());
             let mut state = state.unwrap_or_else(PoisonError::into_inner);
-            let (lines, through) = (std::mem::take(&mut state.backlog), state.queued);
+            let (lines, last) = (std::mem::take(&mut state.backlog), LogLine::last_queued());
+            state.ordinary_bytes = 0;
             drop(state);
-            // There is nowhere to complain that the log's disk is full.
-            _ = io::stderr().write_all(&lines);
+            write_until_taken(&lines);
             let mut state = self.state();
-            state.written = through;
-            state.is_stalled &= state.queued > through;
-            let dropped = if state.is_stalled { 0 } else { std::mem::take(&mut state.dropped) };
+            last.note_written();
+            state.is_stalled &= !state.backlog.is_empty();
+            let dropped =
+                if state.is_stalled { 0 } else { std::mem::take(&mut state.dropped_lines) };
             drop(state);
             self.has_written.notify_all();
             if dropped > 0 {
@@ -66,22 +72,63 @@ impl LogWriter {
     }
 }
 
+/// A log that refuses lines, as on a full disk, counts as stalled.
+fn write_until_taken(mut lines: &[u8]) {
+    while !lines.is_empty() {
+        match io::stderr().write(lines) {
+            Ok(taken @ 1..) => lines = &lines[taken..],
+            _ => std::thread::sleep(RETRY_PAUSE),
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    Ordinary,
+    Audit,
+    /// Of the audit trail.
+    Record,
+}
+
+pub struct LineWriter(&'static LogWriter, Kind);
+
+impl MakeWriter<'_> for &'static LogWriter {
+    type Writer = LineWriter;
+
+    fn make_writer(&self) -> LineWriter {
+        LineWriter(self, Kind::Ordinary)
+    }
+
+    fn make_writer_for(&self, event: &Metadata<'_>) -> LineWriter {
+        let kind = match (event.target(), event.fields().field("record")) {
+            ("audit", Some(_)) => Kind::Record,
+            ("audit", None) => Kind::Audit,
+            _ => Kind::Ordinary,
+        };
+        LineWriter(self, kind)
+    }
+}
+
 /// Each call brings a whole line.
-impl Write for &LogWriter {
+impl Write for LineWriter {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
-        let mut state = self.state();
-        if state.backlog.len() > MAX_BACKLOG_BYTES {
-            state.dropped += 1;
-            return Ok(line.len());
+        let LineWriter(log, kind) = *self;
+        let mut state = log.state();
+        if kind == Kind::Ordinary {
+            if state.is_stalled && state.ordinary_bytes > MAX_BACKLOG_BYTES {
+                state.dropped_lines += 1;
+                return Ok(line.len());
+            }
+            state.ordinary_bytes += line.len();
         }
         state.backlog.extend_from_slice(line);
-        state.queued += 1;
-        self.has_work.notify_one();
-        let number = state.queued;
-        let is_pending = |state: &mut State| state.written < number && !state.is_stalled;
-        let waited = self.has_written.wait_timeout_while(state, PATIENCE, is_pending);
+        let queued = LogLine::queue();
+        log.has_work.notify_one();
+        let is_pending = |state: &mut State| !queued.is_written() && !state.is_stalled;
+        let patience = if kind == Kind::Record { BRIEF_PATIENCE } else { PATIENCE };
+        let waited = log.has_written.wait_timeout_while(state, patience, is_pending);
         let (mut state, outcome) = waited.unwrap_or_else(PoisonError::into_inner);
-        state.is_stalled |= outcome.timed_out();
+        state.is_stalled |= outcome.timed_out() && kind != Kind::Record;
         Ok(line.len())
     }
 

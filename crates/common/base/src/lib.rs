@@ -9,6 +9,7 @@ mod ids;
 mod increment;
 mod key;
 mod key_map;
+pub mod log_progress;
 mod prefetch;
 mod row;
 pub mod storage;

@@ -29,6 +29,9 @@ pub struct Role {
     /// What its sessions start with, in any database, as names and values.
     pub settings: Vec<(String, String)>,
     pub comment: Option<String>,
+    /// Those of its settings that a superuser is known to have stored, each with its database if it is for one.
+    /// Earlier releases let any role store its own `pgaudit.` settings.
+    pub vouched_settings: Vec<(Option<ObjectId>, String)>,
 }
 
 impl Role {
@@ -51,6 +54,7 @@ impl Role {
             member_of: Vec::new(),
             default_grants: Vec::new(),
             comment: None,
+            vouched_settings: Vec::new(),
         }
     }
 }

@@ -241,6 +241,29 @@ impl Ddl<'_> {
         )?;
         self.take_role_name(new).await?;
         self.session.put(Role { name: new.to_owned(), ..Role::clone(&role) });
+        self.rename_auditor(old, new).await
+    }
+
+    /// Makes each stored `pgaudit.role` follow its role to a new name.
+    async fn rename_auditor(&mut self, old: &str, new: &str) -> Result<()> {
+        let is_old =
+            |name: &str, value: &str| name.eq_ignore_ascii_case("pgaudit.role") && value == old;
+        let catalog = self.catalog();
+        let roles = catalog.roles().filter(|it| it.settings.iter().any(|it| is_old(&it.0, &it.1)));
+        let databases =
+            catalog.databases().filter(|it| it.settings.iter().any(|it| is_old(&it.1, &it.2)));
+        for id in roles.map(|it| it.id).chain(databases.map(|it| it.id)) {
+            let catalog = self.session.close_definition(&self.transaction, id).await?;
+            if let Some(mut role) = catalog.role(id).map(|it| Role::clone(it)) {
+                let stale = role.settings.iter_mut().filter(|it| is_old(&it.0, &it.1));
+                stale.for_each(|it| it.1 = new.to_owned());
+                self.session.put(role);
+            } else if let Some(mut database) = catalog.database(id).map(|it| Database::clone(it)) {
+                let stale = database.settings.iter_mut().filter(|it| is_old(&it.1, &it.2));
+                stale.for_each(|it| it.2 = new.to_owned());
+                self.session.put(database);
+            }
+        }
         Ok(())
     }
 

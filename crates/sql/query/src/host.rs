@@ -4,6 +4,7 @@ use std::any::Any;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::task::Poll;
 
 use tidepool_catalog::{
     CatalogSession, Event, Function, ObjectId, Table, Trigger, Viewer, VirtualTable,
@@ -14,6 +15,31 @@ use tidepool_types::{Context, Result, Type, Value, Volatility};
 use crate::{Confinement, IdleRuns, Reading, WorkSpace};
 
 pub type Pending<'a, T> = Pin<Box<dyn Future<Output = Result<T>> + 'a>>;
+
+/// The host's leave to go on, which waits for any records of the audit trail. Mostly it is given at once.
+#[must_use]
+pub struct Clearance<'a>(Option<Pending<'a, ()>>);
+
+impl<'a> Clearance<'a> {
+    pub const GIVEN: Self = Clearance(None);
+
+    pub fn after(wait: impl Future<Output = Result<()>> + 'a) -> Self {
+        Clearance(Some(Box::pin(wait)))
+    }
+
+    pub fn refused(error: tidepool_types::SqlError) -> Self {
+        Clearance::after(std::future::ready(Err(error)))
+    }
+}
+
+impl Future for Clearance<'_> {
+    type Output = Result<()>;
+
+    #[inline]
+    fn poll(mut self: Pin<&mut Self>, context: &mut std::task::Context<'_>) -> Poll<Result<()>> {
+        self.0.as_mut().map_or(Poll::Ready(Ok(())), |wait| wait.as_mut().poll(context))
+    }
+}
 
 /// What names mean to the binder. A plan is good for as long as all of this stays the same.
 #[derive(Clone)]
@@ -287,8 +313,8 @@ pub trait Host {
     }
 
     /// Comes before each run of a plan, whoever starts it. Fails if it may not run in this transaction.
-    fn admit(&mut self, _plan: &crate::Plan, _parameters: &[Value]) -> Result<()> {
-        Ok(())
+    fn admit(&mut self, _plan: &crate::Plan, _parameters: &[Value]) -> Clearance<'_> {
+        Clearance::GIVEN
     }
 
     /// How many of the plans admitted so far [hide rows](crate::Plan::hides_rows).
@@ -296,8 +322,10 @@ pub trait Host {
         0
     }
 
-    /// Comes before a foreign key carries a statement on to another table.
-    fn audit_cascade(&mut self, _reached: crate::RelationUse) {}
+    /// Comes before a statement uses tables that no plan lists, once it knows which they are.
+    fn audit(&mut self, _reach: crate::Reach, _uses: &[crate::RelationUse]) -> Clearance<'_> {
+        Clearance::GIVEN
+    }
 
     /// Tells a client whose `client_min_messages` is `debug`.
     fn debug(&self, _message: std::fmt::Arguments<'_>) {}

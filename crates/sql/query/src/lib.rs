@@ -33,20 +33,20 @@ mod statistic;
 pub mod workers;
 mod write;
 
-pub use bind::RelationUse;
 pub use bind::meaning;
 pub use bind::{
     Confinement, Resolution, ResolvedCall, confined_role, is_built_in, resolve_declared_type,
     resolve_type, row_type, row_type_of, sealed,
 };
+pub use bind::{Reach, RelationUse};
 pub use deparse::{deparse, deparse_expression};
 pub use execute::{
     Budget, Execution, Extent, IdleRuns, Inserter, WorkSpace, run_fragment, write_pieces,
 };
 pub use expression::{Expression, Purpose};
 pub use host::{
-    Acting, CURRENT_OF, CopyProgress, Environment, Host, HostFunction, INSTEAD_OF, IndexProgress,
-    Pending, Precedence, SetRows, SuspendedCall, TriggerCall, Variables, as_code_of,
+    Acting, CURRENT_OF, Clearance, CopyProgress, Environment, Host, HostFunction, INSTEAD_OF,
+    IndexProgress, Pending, Precedence, SetRows, SuspendedCall, TriggerCall, Variables, as_code_of,
     transition_variable,
 };
 pub use parse::{

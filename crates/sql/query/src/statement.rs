@@ -316,7 +316,7 @@ impl Plan {
 
     /// Runs the statement to its end, drops any rows, and returns how many it affected.
     pub async fn run(self: &Arc<Self>, host: &mut dyn Host, parameters: &[Value]) -> Result<u64> {
-        host.admit(self, parameters)?;
+        host.admit(self, parameters).await?;
         // Only a function could run DDL in the middle of a shortcut.
         let _in_use = (self.program.calls_functions)
             .then(|| host.catalog_session().start_using(&self.shared_table_locks));
@@ -337,7 +337,7 @@ impl Plan {
         most_rows: u64,
         first: &mut Vec<Value>,
     ) -> Result<u64> {
-        host.admit(self, parameters)?;
+        host.admit(self, parameters).await?;
         run_at_once(self, host, parameters, most_rows, Some(first)).await
     }
 

@@ -22,7 +22,7 @@ impl Session {
         caller: Caller,
     ) -> Result<Outcome> {
         if !matches!(prepared.action, Action::Query(_)) {
-            self.audit_command(prepared, arguments);
+            self.audit_command(prepared, arguments).await?;
         }
         match (&prepared.action, &prepared.parsed.node) {
             (Action::Query(plan), _) => {
@@ -36,7 +36,7 @@ impl Session {
                         self.stream(&mut execution, columns, sink).await?
                     }
                     (Some(columns), calls) => {
-                        self.admit(plan, arguments)?;
+                        self.admit(plan, arguments).await?;
                         self.start_rows(sink, columns);
                         let mut row = SmallVec::<[Value; 2]>::new();
                         for (function, inputs) in calls {

@@ -146,7 +146,7 @@ impl Session {
             self.abort();
             return Failure::Fatal(self.block.qualify(error));
         }
-        self.audit_denial(&error);
+        self.audit_denial(&error).await;
         let error = self.block.qualify(error);
         self.end_attempt();
         self.enter_failure().await;

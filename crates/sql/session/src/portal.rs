@@ -123,7 +123,7 @@ impl Session {
             if let State::Bound(prepared, arguments) = &portal.state
                 && prepared.runs_as_read().is_some()
             {
-                self.begin_audit(prepared, prepared.parsed.text(), arguments);
+                self.begin_audit(prepared, prepared.parsed.text(), arguments).await?;
                 let opening = self.open_cursor(prepared, arguments, Scroll::No);
                 let cursor = alarm.watch(pin!(opening)).await?;
                 portal.state = State::Open(Box::new(cursor));
@@ -226,7 +226,7 @@ impl Session {
         let mut sink = Sink::Client { formats: &portal.formats, describes: false };
         match &mut portal.state {
             State::Bound(prepared, arguments) => {
-                self.begin_audit(prepared, prepared.parsed.text(), arguments);
+                self.begin_audit(prepared, prepared.parsed.text(), arguments).await?;
                 if max_rows.is_none() || self.columns_of(prepared).is_none() {
                     let outcome = tidepool_base::await_apart!(self.perform(
                         prepared,

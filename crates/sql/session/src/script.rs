@@ -137,7 +137,7 @@ impl Session {
             None => Box::pin(self.prepare_as_written(step, text)).await.map_err(locate)?,
         };
         let written = if is_template { &text[step.span.clone()] } else { prepared.parsed.text() };
-        self.begin_audit(&prepared, written, &[]);
+        self.begin_audit(&prepared, written, &[]).await?;
         let mut sink = Sink::Client { formats: &Formats::Text, describes: true };
         let outcome = tidepool_base::await_apart!(self.perform(
             &prepared,

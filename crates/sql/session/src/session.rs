@@ -8,7 +8,9 @@ use parking_lot::Mutex;
 use tidepool_base::{keep_room_warm, keep_warm};
 use tidepool_catalog::{CatalogSession, Function, ObjectId, Role, VirtualTable};
 use tidepool_query::Acting;
-use tidepool_query::{Environment, Host, HostFunction, Pending, TriggerCall};
+use tidepool_query::{
+    Clearance, Environment, Host, HostFunction, Pending, Reach, RelationUse, TriggerCall,
+};
 use tidepool_txn::{Gate, Interrupt, Source, Transaction};
 use tidepool_types::{Context, Result, SqlError, Value};
 
@@ -506,25 +508,27 @@ impl Host for Session {
         Box::pin(self.next_of_set(call))
     }
 
-    fn admit(&mut self, plan: &tidepool_query::Plan, parameters: &[Value]) -> Result<()> {
+    fn admit(&mut self, plan: &tidepool_query::Plan, parameters: &[Value]) -> Clearance<'_> {
         if self.calls.is_sealed && plan.writes() {
-            return Err(tidepool_query::sealed(format_args!("write or lock rows")));
+            return Clearance::refused(tidepool_query::sealed(format_args!("write or lock rows")));
         }
         self.block.has_writer |= plan.writes();
         self.calls.runs_over_hidden_rows += u64::from(plan.hides_rows());
-        if plan.writes_lasting() {
-            self.block.refuse_if_read_only(crate::dispatch::writing_command(plan))?;
+        if plan.writes_lasting()
+            && let Err(error) =
+                self.block.refuse_if_read_only(crate::dispatch::writing_command(plan))
+        {
+            return Clearance::refused(error);
         }
-        self.audit_plan(plan, parameters);
-        Ok(())
+        self.audit_plan(plan, parameters)
     }
 
     fn runs_over_hidden_rows(&self) -> u64 {
         self.calls.runs_over_hidden_rows
     }
 
-    fn audit_cascade(&mut self, reached: tidepool_query::RelationUse) {
-        self.record_cascade(reached);
+    fn audit(&mut self, reach: Reach, uses: &[RelationUse]) -> Clearance<'_> {
+        self.audit_uses(reach, uses)
     }
 
     fn debug(&self, message: std::fmt::Arguments<'_>) {

@@ -86,9 +86,8 @@ impl Session {
         match node {
             NodeEnum::VariableSetStmt(set) => self.run_set(set).await,
             NodeEnum::CreateTableAsStmt(create) if let Action::Fill(..) = prepared.action => {
-                let outcome = self.fill(prepared, create, arguments).await;
-                self.audit_definition(prepared, node, outcome.as_ref().err());
-                outcome
+                let fill = async |it: &mut Session| it.fill(prepared, create, arguments).await;
+                self.audit_definition(node, prepared.parsed.text(), fill).await
             }
             NodeEnum::PrepareStmt(prepare) => self.run_prepare(prepared, prepare, &verified).await,
             NodeEnum::DeallocateStmt(ast::DeallocateStmt { isall: true, .. }) => {
@@ -166,8 +165,8 @@ impl Session {
                 self.begin_query(&prepared.parsed).await?;
             }
         }
-        let outcome = self.run_definition(prepared, node, caller).await;
-        self.audit_definition(prepared, node, outcome.as_ref().err());
+        let run = async |it: &mut Session| it.run_definition(prepared, node, caller).await;
+        let outcome = self.audit_definition(node, prepared.parsed.text(), run).await;
         let is_concurrent = matches!(node, NodeEnum::IndexStmt(it) if it.concurrent)
             || matches!(node, NodeEnum::DropStmt(it) if it.concurrent);
         // An index that is built or dropped online has committed in transactions of its own.
@@ -181,15 +180,6 @@ impl Session {
             (self.transaction, self.block.has_queried) = (None, false);
         }
         outcome
-    }
-
-    fn audit_definition(&self, prepared: &Prepared, node: &NodeEnum, error: Option<&SqlError>) {
-        // Without a transaction, the statement was turned away before it began.
-        if let Some(transaction) = &self.transaction {
-            let (role, text) =
-                (self.settings.role_name(self.binder.role()), prepared.parsed.text());
-            crate::audit::definition(&self.login, &role, transaction.id(), node, text, error);
-        }
     }
 
     async fn run_definition(

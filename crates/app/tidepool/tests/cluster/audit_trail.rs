@@ -1,6 +1,7 @@
 //! pgaudit's settings and `log_statement`, as the node's log shows them.
 
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
+use std::process::Stdio;
 
 use tidepool_testbed::postgres::NoTls;
 use tidepool_testbed::{Client, Cluster, rows, sqlstate};
@@ -170,4 +171,157 @@ fn the_manual_is_right() {
     site.records_of("SELECT pin FROM cards");
     let (_, shown) = blocks("text\n").find_map(|it| it.split_once(" record=")).unwrap();
     assert!(site.log().contains(shown), "{}", site.log());
+}
+
+const WATCH_PINS: &str =
+    "GRANT SELECT (pin) ON cards TO auditor; ALTER DATABASE tidepool SET pgaudit.role = auditor";
+
+impl Audited {
+    fn log_in(&self) -> Client {
+        self.cluster.config(0).user("clerk").password("secret").connect(NoTls).unwrap()
+    }
+
+    fn tables_recorded_for(&mut self, sql: &str) -> Vec<String> {
+        let records = self.records_of(sql);
+        records.iter().map(|it| it.split(',').nth(6).unwrap().replace("public.", "")).collect()
+    }
+
+    fn restart_with_log(&mut self, log: Stdio) -> OwnNode {
+        self.cluster.kill("node0");
+        let argv = self.cluster.process("node0").argv;
+        let node =
+            OwnNode(self.cluster.command(&argv[0]).args(&argv[1..]).stderr(log).spawn().unwrap());
+        self.cluster.wait_until_ready("node0");
+        self.clerk = self.log_in();
+        node
+    }
+}
+
+struct OwnNode(std::process::Child);
+
+impl Drop for OwnNode {
+    fn drop(&mut self) {
+        _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+#[test]
+fn a_full_log_fails_only_the_statements_that_must_be_recorded() {
+    let mut site =
+        Audited::with(&format!("{WATCH_PINS}; GRANT INSERT, DELETE ON cards TO auditor"));
+    let full = std::fs::File::options().write(true).open("/dev/full").unwrap();
+    let _node = site.restart_with_log(full.into());
+    let clerk = &mut site.clerk;
+    assert_eq!(sqlstate(clerk, "INSERT INTO cards VALUES (1)"), "58030");
+    for sql in ["TABLE pins", "SELECT peek()", "TRUNCATE cards"] {
+        assert_eq!(
+            sqlstate(clerk, &format!("SET statement_timeout = 200; {sql}")),
+            "57014",
+            "{sql}"
+        );
+    }
+    assert_eq!(rows(clerk, "SELECT count(*) FROM cards"), ["0"]);
+    // The clerk fills its own room, and not the superuser's.
+    assert_eq!(sqlstate(clerk, &format!("DROP TABLE {}", "x".repeat(5 << 20))), "42P01");
+    assert_eq!(sqlstate(clerk, "SET statement_timeout = 200; CREATE TEMP TABLE t ()"), "57014");
+    rows(&mut site.cluster.connect(0), "ALTER ROLE clerk NOLOGIN");
+}
+
+#[test]
+fn a_read_waits_for_a_stalled_log_and_no_long_line_displaces_its_record() {
+    let mut site = Audited::with(WATCH_PINS);
+    let mut node = site.restart_with_log(Stdio::piped());
+    let admin = &mut site.cluster.connect(0);
+    for bytes in [1 << 20, 17 << 20] {
+        assert_eq!(sqlstate(admin, &format!("DROP TABLE {}", "x".repeat(bytes))), "42P01");
+    }
+    let mut clerk = site.log_in();
+    let read = std::thread::spawn(move || rows(&mut clerk, "SELECT max(pin) FROM cards"));
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    assert!(!read.is_finished());
+    let mut lines = BufReader::new(node.0.stderr.take().unwrap()).lines();
+    assert!(lines.any(|it| it.unwrap().contains("public.cards,SELECT max(pin)")));
+    read.join().unwrap();
+}
+
+#[test]
+fn a_prepared_command_is_judged_by_the_grants_at_its_execution() {
+    let mut site = Audited::with(WATCH_PINS);
+    let admin = &mut site.cluster.connect(0);
+    let [truncate, copy] =
+        ["TRUNCATE notes", "COPY notes FROM STDIN"].map(|it| site.clerk.prepare(it).unwrap());
+    rows(admin, "GRANT DELETE ON notes TO auditor");
+    site.clerk.execute(&truncate, &[]).unwrap();
+    rows(admin, "GRANT INSERT ON notes TO auditor");
+    site.clerk.copy_in(&copy).unwrap().finish().unwrap();
+    assert_eq!(site.new_records().iter().filter(|it| it.contains("public.notes")).count(), 2);
+}
+
+#[test]
+fn relatives_statistics_and_a_new_name_are_no_way_round_the_trail() {
+    let mut site = Audited::with(&format!(
+        "INSERT INTO cards VALUES (1, '4711'), (2, '4711'); ANALYZE cards; {WATCH_PINS};
+         CREATE TABLE whole (id int, pin text, name text) PARTITION BY LIST (id);
+         CREATE TABLE part PARTITION OF whole DEFAULT;
+         CREATE TABLE elder (pin text, name text); CREATE TABLE heir () INHERITS (elder);
+         GRANT ALL ON whole, part, elder, heir TO clerk;
+         GRANT SELECT (pin), DELETE ON part, heir TO auditor; GRANT SELECT (name) ON whole, elder TO auditor"
+    ));
+    for (sql, tables) in [
+        ("SELECT id FROM whole", &[][..]),
+        ("SELECT pin FROM whole", &["part"]),
+        ("SELECT name FROM part", &["whole"]),
+        ("SELECT pin FROM elder", &["heir"]),
+        ("SELECT name FROM heir", &["elder"]),
+        ("TRUNCATE whole, elder", &["part", "heir"]),
+        ("SELECT most_common_vals FROM pg_stats", &["cards"]),
+    ] {
+        assert_eq!(site.tables_recorded_for(sql), tables, "{sql}");
+    }
+    rows(&mut site.cluster.connect(0), "ALTER ROLE auditor RENAME TO watcher; CREATE ROLE auditor");
+    assert_eq!(site.tables_recorded_for("RESET ALL; TABLE cards"), ["cards"]);
+    site.clerk = site.log_in();
+    assert_eq!(site.tables_recorded_for("TABLE cards"), ["cards"]);
+}
+
+#[test]
+fn what_a_function_reads_in_a_parallel_query_is_recorded_for_its_client() {
+    let mut site = Audited::with(&format!(
+        "INSERT INTO notes SELECT generate_series(1, 9); ALTER FUNCTION peek STABLE PARALLEL SAFE; {WATCH_PINS}"
+    ));
+    let records = site.records_of("SET debug_parallel_query = on; SELECT id || peek() FROM notes");
+    let log = site.log();
+    assert_eq!(records.len(), 9);
+    assert!(
+        log.lines().filter(|it| it.contains("AUDIT")).all(|it| it.contains("client=")),
+        "{log}"
+    );
+}
+
+#[test]
+fn a_password_is_hidden_however_its_routine_is_spelled() {
+    let long = "x".repeat(70);
+    let mut site = Audited::with(&format!(
+        "CREATE PROCEDURE {long}(password text) LANGUAGE sql AS 'SELECT';
+         CREATE PROCEDURE renew(password text) LANGUAGE sql AS 'SELECT'; ALTER ROLE clerk SET pgaudit.log = 'all'"
+    ));
+    for sql in [
+        &format!("CALL {long}('sesame')"),
+        &format!("DO $$ BEGIN CALL {long}('sesame'); END $$"),
+        r"DO E'BEGIN CALL\nrenew(''sesame''); END'",
+        r#"DO $$ BEGIN CALL U&"r!0065new" UESCAPE '!'('sesame'); END $$"#,
+    ] {
+        assert!(!site.records_of(sql).is_empty() && !site.log().contains("sesame"), "{sql}");
+    }
+}
+
+#[test]
+fn a_superuser_may_exempt_a_role() {
+    let mut site = Audited::with(&format!(
+        "{WATCH_PINS}; ALTER ROLE clerk SET pgaudit.role = ''; ALTER ROLE clerk SET pgaudit.log = 'read';
+         ALTER ROLE clerk IN DATABASE tidepool SET pgaudit.log = 'none'"
+    ));
+    let log = std::fs::File::options().append(true).open(site.cluster.process("node0").log);
+    let _node = site.restart_with_log(log.unwrap().into());
+    assert!(site.records_of("TABLE cards").is_empty());
 }

@@ -374,6 +374,23 @@ fn its_archive_is_not_hidden_by_the_backup_of_an_older_cluster() {
 }
 
 #[test]
+fn a_role_that_exempted_itself_under_it_is_audited() {
+    let written = Written::named("old-exemptions");
+    let cluster = crate::backups::restore(&written.0.path().join("archive"), &[]);
+    rows(
+        &mut cluster.connect(0),
+        "GRANT SELECT ON cards TO auditor; ALTER DATABASE tidepool SET pgaudit.role = auditor;
+         ALTER ROLE clerk SET pgaudit.log = 'read'",
+    );
+    let clerk = &mut cluster.config(0).user("clerk").password("secret").connect(NoTls).unwrap();
+    rows(clerk, "TABLE cards; DELETE FROM cards");
+    let log = std::fs::read_to_string(cluster.process("node0").log).unwrap();
+    for record in ["OBJECT,1,1,READ", "SESSION,1,1,READ", "SESSION,2,1,WRITE"] {
+        assert!(log.contains(record), "{record}");
+    }
+}
+
+#[test]
 fn its_view_of_several_statements_gets_into_no_dump() {
     let written = Written::named("old-views");
     let cluster = crate::backups::restore(&written.0.path().join("archive"), &[]);

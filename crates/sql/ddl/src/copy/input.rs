@@ -6,7 +6,8 @@ use tidepool_base::Row;
 use tidepool_catalog::{InUse, Privileges, Table};
 use tidepool_query::workers::encode;
 use tidepool_query::{
-    CopyProgress, Event, Expression, Host, Inserter, Purpose, TableLayout, TableWriter, ast,
+    CopyProgress, Event, Expression, Host, Inserter, Purpose, Reach, RelationUse, TableLayout,
+    TableWriter, ast,
 };
 use tidepool_types::{
     Result, SqlError, SqlState, Type, Value, Volatility, bail, checked_utf8, sql_error,
@@ -124,6 +125,10 @@ impl CopyIn {
         for &position in &tested {
             ddl.catalog().require_on_column(ddl.role, &table, position, Privileges::SELECT)?;
         }
+        let using = |privilege, columns| RelationUse { relation: id, privilege, columns };
+        let mut uses = vec![using(Privileges::INSERT, None)];
+        uses.extend((!tested.is_empty()).then(|| using(Privileges::SELECT, Some(tested))));
+        ddl.host.audit(Reach::Named, &uses).await?;
         let is_generated = |at| {
             matches!(table.column(at).default, Some(tidepool_catalog::ColumnDefault::Generated(_)))
         };

@@ -1,7 +1,7 @@
 //! TRUNCATE: the table gets new, empty trees, and the commit frees the old ones.
 
 use tidepool_catalog::{ObjectId, Privileges, SequencePosition, Table, Truncation};
-use tidepool_query::{NodeEnum, RelationUse, ast};
+use tidepool_query::{NodeEnum, Reach, RelationUse, ast};
 use tidepool_types::{Result, sql_error};
 
 use crate::context::{ANY_RELATION, Ddl, Found};
@@ -10,7 +10,7 @@ use crate::trigger::pending_triggers;
 
 impl Ddl<'_> {
     pub async fn truncate(&mut self, statement: &ast::TruncateStmt) -> Result<()> {
-        let mut tables = Vec::new();
+        let (mut tables, mut named) = (Vec::new(), Vec::new());
         for relation in each!(statement.relations, RangeVar) {
             let name = NodeEnum::RangeVar(relation.clone());
             let found = self.close_if(ANY_RELATION, &name, Ddl::require_truncatable).await?;
@@ -20,6 +20,7 @@ impl Ddl<'_> {
                     "cannot truncate only a partitioned table"
                 ));
             }
+            named.push(truncation_of(found.id));
             let children =
                 if relation.inh { self.close_children(found.id).await? } else { Vec::new() };
             for id in [found.id]
@@ -32,6 +33,7 @@ impl Ddl<'_> {
                 }
             }
         }
+        self.host.audit(Reach::Named, &named).await?;
         self.include_children(&mut tables, cascades(statement.behavior())).await?;
         for &id in &tables {
             if self.session.has_firings_on(id) {
@@ -83,12 +85,7 @@ impl Ddl<'_> {
                 }
                 catalog.require(self.role, child.id, Privileges::TRUNCATE)?;
                 self.close(child.id).await?;
-                let privilege = Privileges::DELETE | Privileges::TRUNCATE;
-                self.host.audit_cascade(RelationUse {
-                    relation: child.id,
-                    privilege,
-                    columns: None,
-                });
+                self.host.audit(Reach::Cascade, &[truncation_of(child.id)]).await?;
                 self.notify(format!("truncate cascades to table \"{child_name}\""));
                 tables.push(child.id);
             }
@@ -135,4 +132,8 @@ impl Ddl<'_> {
         }
         Ok(())
     }
+}
+
+fn truncation_of(relation: ObjectId) -> RelationUse {
+    RelationUse { relation, privilege: Privileges::DELETE | Privileges::TRUNCATE, columns: None }
 }

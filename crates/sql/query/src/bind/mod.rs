@@ -54,7 +54,7 @@ pub use self::collation::Derivation;
 pub(crate) use self::modify::unique_indexes;
 pub use self::scope::Clause;
 use self::scope::{Column, Level};
-pub use self::uses::RelationUse;
+pub use self::uses::{Reach, RelationUse};
 use crate::expr::{Expr, Slot, Slots};
 use crate::node::{Cte, Node, Program, Subquery};
 use crate::parse::{too_deep, with_room};

@@ -13,6 +13,17 @@ pub struct RelationUse {
     pub columns: Option<Vec<u16>>,
 }
 
+/// How a statement comes to a table that no plan lists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reach {
+    /// A TRUNCATE or COPY FROM names it, and has its lock.
+    Named,
+    /// By a foreign key.
+    Cascade,
+    /// `pg_stats` shows some of its values.
+    Statistics,
+}
+
 impl RelationUse {
     pub fn writes(&self) -> bool {
         self.privilege != Privileges::SELECT

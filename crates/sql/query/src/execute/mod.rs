@@ -144,7 +144,7 @@ impl Execution {
     /// Fixes what it will see now, rather than at its first row, as opening a cursor must.
     pub async fn start(&mut self, host: &mut dyn Host) -> Result<()> {
         if let Stage::Ready { view, plan } = &mut self.stage {
-            host.admit(plan, &self.parameters)?;
+            host.admit(plan, &self.parameters).await?;
             self.in_use = Some(host.catalog_session().start_using(&plan.shared_table_locks));
             let view = view.get_or_insert_with(|| host.transaction().view());
             plan.program.fix_moment(view, &self.parameters, host).await?;
@@ -229,7 +229,7 @@ impl Execution {
         };
         let is_started = self.in_use.is_some();
         if !is_started {
-            host.admit(&plan, &self.parameters)?;
+            host.admit(&plan, &self.parameters).await?;
             self.in_use = Some(host.catalog_session().start_using(&plan.shared_table_locks));
         }
         if let Some(refinement) = &plan.refinement {

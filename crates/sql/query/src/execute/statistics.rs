@@ -5,11 +5,11 @@ use std::sync::Arc;
 use tidepool_catalog::{Privileges, Statistics, Table};
 use tidepool_types::{Result, Value};
 
-use crate::Host;
+use crate::{Host, Reach, RelationUse};
 
 /// As in PostgreSQL, a role sees only the columns that it may read, of tables whose policies hide nothing from it.
-pub async fn rows(host: &dyn Host) -> Result<Vec<Vec<Value>>> {
-    let (viewer, mut rows) = (host.environment().viewer, Vec::new());
+pub async fn rows(host: &mut dyn Host) -> Result<Vec<Vec<Value>>> {
+    let (viewer, mut rows, mut uses) = (host.environment().viewer, Vec::new(), Vec::new());
     let (catalog, cache) = (&viewer.catalog, host.catalog_session().cache());
     for table in catalog.tables().filter(|it| !catalog.applies_policies(viewer.role, it)) {
         tidepool_types::check_interrupt()?;
@@ -30,6 +30,12 @@ pub async fn rows(host: &dyn Host) -> Result<Vec<Vec<Value>>> {
         let sample =
             if is_parent { Some(cache.combined_statistics(samples)) } else { samples.pop() };
         let Some(sample) = sample.filter(|it| it.has_rows()) else { continue };
+        let shown = Some(columns.iter().map(|it| it.0).collect());
+        uses.push(RelationUse {
+            relation: table.id,
+            privilege: Privileges::SELECT,
+            columns: shown,
+        });
         for (position, column) in columns {
             let names = [catalog.name_of(table.schema), &table.name, &column.name].map(Value::from);
             rows.push(
@@ -41,6 +47,7 @@ pub async fn rows(host: &dyn Host) -> Result<Vec<Vec<Value>>> {
             );
         }
     }
+    host.audit(Reach::Statistics, &uses).await?;
     Ok(rows)
 }
 

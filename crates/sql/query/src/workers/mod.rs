@@ -27,6 +27,8 @@ pub struct Parallelism {
     pub reluctance: f64,
     /// `debug_parallel_query`: whatever can be done by workers is, however little it gains.
     pub is_forced: bool,
+    /// Users' functions run only in the leader, whose audit trail records what they do.
+    pub keeps_functions: bool,
 }
 
 /// Which function a worker runs. The session has the list.

@@ -184,7 +184,8 @@ impl Cascades {
         if known.is_none() {
             let privilege = if deletes { Privileges::DELETE } else { Privileges::UPDATE };
             let columns = Some(key.columns.to_vec());
-            host.audit_cascade(RelationUse { relation: declaring.id, privilege, columns });
+            let reached = RelationUse { relation: declaring.id, privilege, columns };
+            host.audit(crate::Reach::Cascade, &[reached]).await?;
             self.0.push(((declared, deletes), writer_for(host, &declaring, key, agenda)?));
         }
         let position = known.unwrap_or(self.0.len() - 1);

@@ -3,57 +3,74 @@
 
 mod passwords;
 mod policy;
+mod room;
+mod targets;
 mod trail;
 
-use tidepool_base::TransactionId;
 use tidepool_query::NodeEnum;
 use tidepool_query::ast::Token::{CComment, Sconst, SqlComment, Usconst};
-use tidepool_types::{SqlError, SqlState};
+use tidepool_types::{Result, SqlError, SqlState};
+use tokio::time::Instant;
 
 pub(crate) use self::policy::{Classes, Policy};
 pub(crate) use self::trail::Trail;
 use crate::Session;
-use crate::login::Login;
 
-/// When the statement has run. Its transaction may still roll back.
-pub(crate) fn definition(
-    login: &Login,
-    role: &str,
-    transaction: TransactionId,
-    statement: &NodeEnum,
-    text: &str,
-    error: Option<&SqlError>,
-) {
+fn is_logged_definition(statement: &NodeEnum) -> bool {
     use NodeEnum::{ConstraintsSetStmt, LockStmt, VacuumStmt};
-    if matches!(statement, VacuumStmt(_) | LockStmt(_) | ConstraintsSetStmt(_)) {
-        return;
-    }
-    tracing::info!(
-        target: "audit",
-        user = login.role.name,
-        role,
-        client = login.address.map(tracing::field::display),
-        %transaction,
-        result = error.map_or("ok", |error| error.state.as_str()),
-        statement = without_strings(text),
-        "ddl"
-    );
+    !matches!(statement, VacuumStmt(_) | LockStmt(_) | ConstraintsSetStmt(_))
 }
 
 impl Session {
-    /// For any error that the client is about to hear, or that a function catches.
-    pub(crate) fn audit_denial(&self, error: &SqlError) {
-        if error.state == SqlState::INSUFFICIENT_PRIVILEGE {
-            tracing::warn!(
+    /// Runs DDL once its line has room, and logs its outcome. Its transaction may still roll back.
+    pub(crate) async fn audit_definition<T>(
+        &mut self,
+        statement: &NodeEnum,
+        text: &str,
+        run: impl AsyncFnOnce(&mut Session) -> Result<T>,
+    ) -> Result<T> {
+        let is_logged = is_logged_definition(statement);
+        if is_logged {
+            self.await_room_in_log(Instant::now()).await?;
+        }
+        let outcome = run(self).await;
+        // Without a transaction, the statement was turned away before it began.
+        if let Some(transaction) = self.transaction.as_ref().filter(|_| is_logged) {
+            let statement = without_strings(text);
+            tracing::info!(
                 target: "audit",
                 user = self.login.role.name,
                 role = self.settings.role_name(self.binder.role()),
                 client = self.login.address.map(tracing::field::display),
-                reason = error.message,
-                statement = crate::statistics::text::normalize(&self.activity.lock().query),
-                "denied"
+                transaction = %transaction.id(),
+                result = outcome.as_ref().err().map_or("ok", |error| error.state.as_str()),
+                statement,
+                "ddl"
             );
+            self.take_room(statement.len());
         }
+        outcome
+    }
+
+    /// For any error that the client is about to hear, or that a function catches.
+    pub(crate) async fn audit_denial(&self, error: &SqlError) {
+        if error.state != SqlState::INSUFFICIENT_PRIVILEGE {
+            return;
+        }
+        if Box::pin(self.await_room_in_log(Instant::now())).await.is_err() {
+            return tracing::warn!(user = self.login.role.name, "denied");
+        }
+        let statement = crate::statistics::text::normalize(&self.activity.lock().query);
+        tracing::warn!(
+            target: "audit",
+            user = self.login.role.name,
+            role = self.settings.role_name(self.binder.role()),
+            client = self.login.address.map(tracing::field::display),
+            reason = error.message,
+            statement,
+            "denied"
+        );
+        self.take_room(error.message.len() + statement.len());
     }
 }
 

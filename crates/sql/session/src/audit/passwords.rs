@@ -1,8 +1,8 @@
 //! Which statements may hold a password, so that their literals and parameters stay out of the log.
 
-use std::collections::HashSet;
+use std::collections::BTreeSet;
 
-use tidepool_catalog::Catalog;
+use tidepool_catalog::{Catalog, MAX_NAME_BYTES};
 use tidepool_query::Plan;
 use tidepool_query::ast::Token::{CComment, SqlComment};
 
@@ -23,9 +23,17 @@ pub(super) fn calls_with_password(catalog: &Catalog, plan: &Plan) -> bool {
 
 /// The same, by name, for a statement that is logged before its calls are bound. A block's are in a string.
 pub(super) fn may_call_with_password(catalog: &Catalog, text: &str) -> bool {
-    let written: HashSet<_> = words(text).collect();
-    let mut named =
-        catalog.functions().filter(|it| words(&it.name).all(|word| written.contains(&word)));
+    let written: BTreeSet<_> = words(text).collect();
+    // With escapes, any name can be spelled in endless ways.
+    let has_escape = text.contains('\\') || ["u&", "U&"].iter().any(|it| text.contains(it));
+    let is_written = |name: &str| {
+        let may_be_cut = name.len() + char::MAX.len_utf8() > MAX_NAME_BYTES;
+        words(name).all(|word| {
+            let next = written.range::<String, _>(&word..).next();
+            next.is_some_and(|it| *it == word || may_be_cut && it.starts_with(&word))
+        })
+    };
+    let mut named = catalog.functions().filter(|it| has_escape || is_written(&it.name));
     text.contains('(') && named.any(|it| mentions_password(&it.definition))
 }
 

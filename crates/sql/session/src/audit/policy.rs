@@ -1,5 +1,6 @@
 //! Which statements go into the audit trail: pgaudit's settings, and `log_statement`.
 
+use tidepool_catalog::{Catalog, ObjectId};
 use tidepool_query::NodeEnum;
 use tidepool_query::ast::ObjectType;
 
@@ -75,6 +76,21 @@ impl Classes {
         tidepool_catalog::split_identifiers(list, ',')?.iter().try_fold(0, apply).map(Classes)
     }
 
+    /// A list of all that either list has.
+    pub fn union(lists: [&str; 2]) -> String {
+        let bits = |list| Classes::parse(list).unwrap_or_default().0;
+        let wanted = bits(lists[0]) | bits(lists[1]);
+        // In the order of the classes.
+        let names = ["read", "write", "function", "role", "ddl", "misc", "misc_set"];
+        let chosen = names.into_iter().zip(0..).filter(|(_, bit)| wanted >> bit & 1 == 1);
+        Vec::from_iter(chosen.map(|it| it.0)).join(", ")
+    }
+
+    pub fn covers(list: &str, other: &str) -> bool {
+        let bits = |list| Classes::parse(list).unwrap_or_default().0;
+        bits(other) & !bits(list) == 0
+    }
+
     pub fn include(self, class: Class) -> bool {
         self.0 & class.bit() != 0
     }
@@ -96,7 +112,9 @@ pub(crate) struct Policy {
     pub statements: Classes,
     pub classes: Classes,
     /// Whatever this role has been granted is audited, whoever does it.
-    pub role: String,
+    role: String,
+    /// What that name meant when the session took it, since the role may be renamed, and any further auditors.
+    known_roles: Vec<ObjectId>,
     pub logs_catalog: bool,
     pub logs_each_relation: bool,
     pub logs_text: bool,
@@ -108,6 +126,12 @@ pub(crate) struct Policy {
 }
 
 impl Policy {
+    pub fn auditors(&self, catalog: &Catalog) -> Vec<ObjectId> {
+        let named = catalog.role_named(&self.role).map(|role| role.id);
+        let others = self.known_roles.iter().copied().filter(|&known| Some(known) != named);
+        named.into_iter().chain(others).collect()
+    }
+
     /// `None` if nothing is audited.
     pub fn of(settings: &Settings) -> Option<Policy> {
         let statements = Classes::of_level(settings.get("log_statement"));
@@ -121,6 +145,13 @@ impl Policy {
             statements,
             classes,
             role: role.to_owned(),
+            known_roles: settings
+                .auditors
+                .get(role)
+                .into_iter()
+                .chain(&settings.further_auditors)
+                .copied()
+                .collect(),
             logs_catalog: settings.is_on("pgaudit.log_catalog"),
             logs_each_relation: settings.is_on("pgaudit.log_relation"),
             logs_text: settings.is_on("pgaudit.log_statement"),

@@ -2,17 +2,21 @@
 //!
 //! **Invariant.** A statement's record is in the log before the statement reads or writes a row. Every plan passes
 //! [`Session::audit_plan`] as it starts, whoever runs it: a client, a function, a cursor, COPY or DDL.
+//! It gets its [`Clearance`] once the log has taken the record, and fails if the log does not.
 
 use std::borrow::Cow;
 use std::collections::HashSet;
 use std::rc::Rc;
 
-use tidepool_catalog::{Catalog, Function, ObjectId, Privileges, Relation};
-use tidepool_query::{Command, NodeEnum, Plan, RelationUse, ast};
-use tidepool_types::{Value, sql_error};
+use tidepool_base::log_progress::LogLine;
+use tidepool_catalog::Function;
+use tidepool_query::{Clearance, Command, NodeEnum, Plan, Reach, RelationUse};
+use tidepool_types::{Result, Value, sql_error};
+use tokio::time::Instant;
 
 use super::passwords::{calls_with_password, may_call_with_password, mentions_password};
 use super::policy::{Class, Policy};
+use super::targets::{Target, qualified, targets};
 use super::without_strings;
 use crate::restore::Restore;
 use crate::statement::Action;
@@ -34,6 +38,19 @@ pub(crate) struct Trail {
     remembered_bytes: usize,
     /// Tells the lines of `log_statement` apart.
     statements_logged: u64,
+    /// The TRUNCATE or COPY FROM that is about to find its tables.
+    command: Option<Rc<Prepared>>,
+    unwritten: Vec<Line>,
+    last_line: LogLine,
+}
+
+struct Line {
+    /// Among those of `log_statement`.
+    number: u64,
+    head: String,
+    /// The rest of the record, which those of one event share.
+    tail: Rc<str>,
+    parameters: Option<String>,
 }
 
 /// A statement, or a part of one.
@@ -46,24 +63,51 @@ struct Event<'a> {
     objects: Vec<Target>,
 }
 
-struct Target {
-    kind: &'static str,
-    name: String,
-    class: Class,
-    /// If it differs for each object.
-    command: Option<&'static str>,
-    /// The auditing role has been granted what is done to it.
-    is_watched: bool,
-}
-
 impl Session {
     /// Comes before each of the client's statements.
     #[inline]
-    pub(crate) fn begin_audit(&mut self, prepared: &Rc<Prepared>, text: &str, arguments: &[Value]) {
+    pub(crate) fn begin_audit(
+        &mut self,
+        prepared: &Rc<Prepared>,
+        text: &str,
+        arguments: &[Value],
+    ) -> Clearance<'_> {
         (self.trail.statement, self.trail.has_password, self.trail.numbers.1) = (None, false, 0);
-        if let Some(policy) = self.settings.audit.clone() {
-            self.log_statement(&policy, prepared, text, arguments);
+        let Some(policy) = self.settings.audit.clone() else { return Clearance::GIVEN };
+        self.log_statement(&policy, prepared, text, arguments);
+        self.clearance_for(prepared)
+    }
+
+    fn clearance(&mut self) -> Clearance<'_> {
+        match std::mem::take(&mut self.trail.unwritten) {
+            lines if lines.is_empty() => Clearance::GIVEN,
+            lines => Clearance::after(self.write_lines(lines)),
         }
+    }
+
+    /// The end of a transaction and a pool's reset wait for the log too, but must not fail for it.
+    fn clearance_for(&mut self, prepared: &Prepared) -> Clearance<'_> {
+        let clearance = self.clearance();
+        match prepared.parsed.node {
+            Some(NodeEnum::TransactionStmt(_) | NodeEnum::DiscardStmt(_)) => {
+                Clearance::after(async { clearance.await.or(Ok(())) })
+            }
+            _ => clearance,
+        }
+    }
+
+    async fn write_lines(&mut self, lines: Vec<Line>) -> Result<()> {
+        let began = Instant::now();
+        for Line { number, head, tail, parameters } in lines {
+            self.await_room_in_log(began).await?;
+            let record = head + &tail;
+            if self.is_first_time(format!("{number} {record}")) {
+                self.write_line(&record, parameters.as_deref());
+                self.trail.last_line =
+                    self.take_room(record.len() + parameters.map_or(0, |it| it.len()));
+            }
+        }
+        self.await_log(began, || self.trail.last_line.is_written()).await
     }
 
     #[cold]
@@ -78,11 +122,9 @@ impl Session {
         if policy.statements.include(self.class_of(prepared)) {
             self.trail.statements_logged += 1;
             let (text, parameters) = self.redact(text, arguments, usize::MAX);
-            let message = format!("statement: {text}");
-            if self.is_first_time(format!("{} {message}", self.trail.statements_logged)) {
-                self.write_line(&message, parameters.as_deref());
-            }
-            self.notice(Severity::Log, &sql_error!(SUCCESSFUL_COMPLETION, "{message}"));
+            let (number, head) = (self.trail.statements_logged, "statement: ".to_owned());
+            self.notice(Severity::Log, &sql_error!(SUCCESSFUL_COMPLETION, "{head}{text}"));
+            self.trail.unwritten.push(Line { number, head, tail: text.into(), parameters });
         }
         self.trail.statement = Some((prepared.clone(), text.to_owned()));
     }
@@ -104,6 +146,7 @@ impl Session {
         mentions_password(executed.parsed.text())
             || [prepared, executed].iter().any(|it| match &it.action {
                 Action::Query(plan) | Action::Fill(plan, _) => calls_with_password(&catalog, plan),
+                Action::Call(procedure, _) if mentions_password(&procedure.definition) => true,
                 Action::Call(..) | Action::Other => {
                     may_call_with_password(&catalog, it.parsed.text())
                 }
@@ -122,10 +165,10 @@ impl Session {
 
     /// Comes before a plan runs.
     #[inline]
-    pub(crate) fn audit_plan(&mut self, plan: &Plan, parameters: &[Value]) {
-        if let Some(policy) = self.settings.audit.clone() {
-            self.record_plan(&policy, plan, parameters);
-        }
+    pub(crate) fn audit_plan(&mut self, plan: &Plan, parameters: &[Value]) -> Clearance<'_> {
+        let Some(policy) = self.settings.audit.clone() else { return Clearance::GIVEN };
+        self.record_plan(&policy, plan, parameters);
+        self.clearance()
     }
 
     #[cold]
@@ -157,39 +200,36 @@ impl Session {
 
     /// Comes before a statement that has no plan runs.
     #[inline]
-    pub(crate) fn audit_command(&mut self, prepared: &Rc<Prepared>, parameters: &[Value]) {
-        if let Some(policy) = self.settings.audit.clone() {
-            self.record_command(&policy, prepared, parameters);
+    pub(crate) fn audit_command(
+        &mut self,
+        prepared: &Rc<Prepared>,
+        parameters: &[Value],
+    ) -> Clearance<'_> {
+        let Some(policy) = self.settings.audit.clone() else { return Clearance::GIVEN };
+        self.trail.has_password |= self.passes_password(prepared);
+        match &prepared.parsed.node {
+            // Its plan has the record.
+            Some(NodeEnum::CopyStmt(copy)) if !copy.is_from => {}
+            // Only their locks settle what the names mean, and whether that is watched.
+            Some(NodeEnum::CopyStmt(_) | NodeEnum::TruncateStmt(_)) => {
+                self.trail.command = Some(prepared.clone())
+            }
+            _ => self.record_command(&policy, prepared, parameters, &[]),
         }
+        self.clearance_for(prepared)
     }
 
     #[cold]
-    fn record_command(&mut self, policy: &Policy, prepared: &Rc<Prepared>, parameters: &[Value]) {
+    fn record_command(
+        &mut self,
+        policy: &Policy,
+        prepared: &Rc<Prepared>,
+        parameters: &[Value],
+        uses: &[RelationUse],
+    ) {
         let (parsed, catalog) = (&prepared.parsed, self.catalog.last_seen());
-        self.trail.has_password |= self.passes_password(prepared);
-        let using = |name: &ast::RangeVar, privilege| {
-            let schema = Some(name.schemaname.as_str()).filter(|it| !it.is_empty());
-            let found = catalog.resolve_relation(self.binder.path(), schema, &name.relname).ok()?;
-            Some(RelationUse { relation: found.id(), privilege, columns: None })
-        };
-        let uses: Vec<_> = match &parsed.node {
-            // Its plan has the record.
-            Some(NodeEnum::CopyStmt(copy)) if !copy.is_from => return,
-            Some(NodeEnum::CopyStmt(copy)) => {
-                copy.relation.iter().filter_map(|it| using(it, Privileges::INSERT)).collect()
-            }
-            Some(NodeEnum::TruncateStmt(truncate)) => (truncate.relations.iter())
-                .filter_map(|it| match &it.node {
-                    Some(NodeEnum::RangeVar(name)) => {
-                        using(name, Privileges::DELETE | Privileges::TRUNCATE)
-                    }
-                    _ => None,
-                })
-                .collect(),
-            _ => Vec::new(),
-        };
         let Some(class) = parsed.node.as_ref().map(Class::of) else { return };
-        let mut objects = targets(policy, &catalog, &uses);
+        let mut objects = targets(policy, &catalog, uses);
         objects.iter_mut().for_each(|it| it.command = None);
         let is_clients =
             self.trail.statement.as_ref().is_some_and(|it| Rc::ptr_eq(&it.0, prepared));
@@ -199,38 +239,59 @@ impl Session {
         self.record(policy, Event { class, command, text, parameters, objects });
     }
 
-    /// As in pgaudit, what a foreign key does to another table is a part of the statement.
-    pub(crate) fn record_cascade(&mut self, reached: RelationUse) {
-        let Some(policy) = self.settings.audit.clone() else { return };
-        let objects = targets(&policy, &self.catalog.last_seen(), &[reached]);
-        let command = objects.first().and_then(|it| it.command).unwrap_or("TRUNCATE TABLE");
-        let class = Class::Write;
-        self.record(&policy, Event { class, command, text: None, parameters: &[], objects });
+    pub(crate) fn audit_uses(&mut self, reach: Reach, uses: &[RelationUse]) -> Clearance<'_> {
+        let Some(policy) = self.settings.audit.clone() else { return Clearance::GIVEN };
+        if let Some(prepared) = self.trail.command.take_if(|_| reach == Reach::Named) {
+            self.record_command(&policy, &prepared, &[], uses);
+            return self.clearance();
+        }
+        let mut objects = targets(&policy, &self.catalog.last_seen(), uses);
+        let (class, command) = if reach == Reach::Statistics {
+            objects.iter_mut().for_each(|it| it.is_indirect = true);
+            (Class::Read, "SELECT")
+        } else {
+            // As in pgaudit, what a foreign key does to another table is a part of the statement.
+            (Class::Write, objects.first().and_then(|it| it.command).unwrap_or("TRUNCATE TABLE"))
+        };
+        if !objects.is_empty() {
+            self.record(&policy, Event { class, command, text: None, parameters: &[], objects });
+        }
+        self.clearance()
     }
 
     /// Comes before a user's function runs.
     #[inline]
-    pub(crate) fn audit_call(&mut self, function: &Function) {
-        let Some(policy) = self.settings.audit.clone() else { return };
+    pub(crate) fn audit_call(&mut self, function: &Function) -> Clearance<'_> {
+        let Some(policy) = self.settings.audit.clone() else { return Clearance::GIVEN };
         self.trail.has_password |= mentions_password(&function.definition);
         if !function.is_procedure {
             let (class, catalog) = (Class::Function, self.catalog.last_seen());
             let name = qualified(&catalog, function.schema, &function.name);
-            let target = Target { kind: "FUNCTION", name, class, command: None, is_watched: false };
+            let target = Target {
+                kind: "FUNCTION",
+                name,
+                class,
+                command: None,
+                is_watched: false,
+                is_indirect: false,
+            };
             let (command, objects) = ("EXECUTE", vec![target]);
             self.record(&policy, Event { class, command, text: None, parameters: &[], objects });
         }
+        self.clearance()
     }
 
     #[cold]
     fn record(&mut self, policy: &Policy, event: Event<'_>) {
         let Event { class, command, text, parameters, objects } = event;
-        let chosen = || objects.iter().filter(|it| policy.classes.include(it.class));
+        let direct = || objects.iter().filter(|it| !it.is_indirect);
+        let is_direct = objects.is_empty() || direct().next().is_some();
+        let chosen = || direct().filter(|it| policy.classes.include(it.class));
         let mut records: Vec<_> =
             objects.iter().filter(|it| it.is_watched).map(|it| ("OBJECT", Some(it))).collect();
         if !objects.is_empty() && (policy.logs_each_relation || class == Class::Function) {
             records.extend(chosen().map(|it| ("SESSION", Some(it))));
-        } else if policy.classes.include(class) || chosen().next().is_some() {
+        } else if is_direct && policy.classes.include(class) || chosen().next().is_some() {
             records.push(("SESSION", None));
         }
         if records.is_empty() {
@@ -239,21 +300,24 @@ impl Session {
         let (statement, part) = self.trail.numbers;
         self.trail.numbers = (statement + u64::from(part == 0), part + 1);
         let (statement, part) = self.trail.numbers;
-        let mut tail = self.tail_of_record(policy, text.as_deref(), parameters);
+        let mut tail = Rc::<str>::from(self.tail_of_record(policy, text.as_deref(), parameters));
         for (scope, object) in records {
             let (kind, name) = object.map_or(("", "".into()), |it| (it.kind, csv(&it.name)));
             let class = object.map_or(class, |it| it.class).label();
             let command = csv(object.and_then(|it| it.command).unwrap_or(command));
-            let message =
-                format!("AUDIT: {scope},{statement},{part},{class},{command},{kind},{name},{tail}");
+            let head =
+                format!("AUDIT: {scope},{statement},{part},{class},{command},{kind},{name},");
             if let Some(severity) = policy.notice {
-                self.notice(severity, &sql_error!(SUCCESSFUL_COMPLETION, "{message}"));
+                self.notice(severity, &sql_error!(SUCCESSFUL_COMPLETION, "{head}{tail}"));
             }
-            if self.is_first_time(message.clone()) {
-                self.write_line(&message, None);
-            }
+            self.trail.unwritten.push(Line {
+                number: 0,
+                head,
+                tail: tail.clone(),
+                parameters: None,
+            });
             if policy.logs_text_once {
-                tail = "<previously logged>,<previously logged>".to_owned();
+                tail = "<previously logged>,<previously logged>".into();
             }
         }
     }
@@ -330,57 +394,6 @@ impl Session {
             "statement"
         );
     }
-}
-
-/// What is written comes first. To write a table is also to read it, which needs no record of its own.
-fn targets(policy: &Policy, catalog: &Catalog, uses: &[RelationUse]) -> Vec<Target> {
-    let auditor = catalog.role_named(&policy.role).map(|role| role.id);
-    let (writes, reads) =
-        (uses.iter().filter(|it| it.writes()), uses.iter().filter(|it| !it.writes()));
-    let mut targets = Vec::<(ObjectId, Target)>::new();
-    for used in writes.chain(reads) {
-        let Some(relation) = catalog.relation(used.relation) else { continue };
-        let is_watched = auditor.is_some_and(|role| is_granted(catalog, role, relation, used));
-        if let Some((_, known)) = targets.iter_mut().find(|it| it.0 == used.relation) {
-            known.is_watched |= is_watched;
-            continue;
-        }
-        let kind = match relation {
-            Relation::Virtual(_) if !policy.logs_catalog => continue,
-            Relation::Table(table) if table.materialized.is_some() => "MATERIALIZED VIEW",
-            Relation::Table(_) | Relation::Virtual(_) | Relation::Index(..) => "TABLE",
-            Relation::View(_) => "VIEW",
-            Relation::Sequence(_) => "SEQUENCE",
-        };
-        let name = qualified(catalog, relation.schema(), relation.name());
-        let class = if used.writes() { Class::Write } else { Class::Read };
-        let command = Privileges::EACH.iter().find(|it| it.0 == used.privilege).map(|it| it.1);
-        targets.push((used.relation, Target { kind, name, class, command, is_watched }));
-    }
-    targets.into_iter().map(|(_, target)| target).collect()
-}
-
-/// Only a grant counts that names the role or one of its groups. What everyone may do says nothing of its wishes.
-fn is_granted(
-    catalog: &Catalog,
-    role: ObjectId,
-    relation: Relation<'_>,
-    used: &RelationUse,
-) -> bool {
-    let is_among = |grants: &[(ObjectId, Privileges)]| {
-        grants.iter().any(|&(grantee, granted)| {
-            granted.intersects(used.privilege) && catalog.is_member(role, grantee)
-        })
-    };
-    let access = catalog.object(used.relation).and_then(|it| it.access());
-    let is_used = |position: u16| used.columns.as_ref().is_none_or(|it| it.contains(&position));
-    let mut columns = relation.columns().unwrap_or_default().iter().zip(0..);
-    access.is_some_and(|it| is_among(&it.grants))
-        || columns.any(|(column, position)| is_among(&column.grants) && is_used(position))
-}
-
-fn qualified(catalog: &Catalog, schema: ObjectId, name: &str) -> String {
-    [catalog.name_of(schema), name].map(tidepool_types::quote_identifier).join(".")
 }
 
 fn csv(field: &str) -> Cow<'_, str> {

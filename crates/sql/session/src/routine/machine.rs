@@ -429,7 +429,7 @@ impl<'call> Machine<'call> {
                 // If the error came of a wrong assumption, this finds out and fails.
                 session.roll_back_to(subtransaction).await?;
                 session.release_subtransaction(subtransaction);
-                session.audit_denial(&error);
+                session.audit_denial(&error).await;
                 if error.engine.is_some() && session.interrupt().check().err() == error.engine {
                     session.interrupt().clear();
                 }

@@ -78,7 +78,7 @@ impl Session {
         if function.strict && table.is_none() && arguments.iter().any(Value::is_null) {
             return Ok(if function.returns_set { Value::array(Vec::new()) } else { Value::Null });
         }
-        self.audit_call(function);
+        self.audit_call(function).await?;
         if function.caller.is_some()
             || function.is_sealed
             || self.confined_role(function.access.owner).is_some()

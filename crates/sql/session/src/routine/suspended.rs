@@ -33,7 +33,7 @@ impl Session {
         function: &Arc<Function>,
         arguments: Vec<Value>,
     ) -> Result<SetRows> {
-        self.audit_call(function);
+        self.audit_call(function).await?;
         self.in_scope_of(function, async |session| {
             let routine = session.routine(function, None)?;
             let (made, rows) = session

@@ -6,6 +6,7 @@ use tidepool_query::ast::{self, RoleSpecType, VariableSetKind};
 use tidepool_types::{Result, SqlError, bail, sql_error};
 
 use super::definitions;
+use crate::audit::Classes;
 use crate::shared::despite_recovery;
 use crate::{Outcome, Session, Severity};
 
@@ -20,8 +21,17 @@ impl Session {
             settings.filter(move |it| it.0 == role).map(|it| (&it.1, &it.2))
         };
         let own = login.settings.iter().map(|it| (&it.0, &it.1));
-        for (name, value) in in_database(ObjectId::EVERYONE).chain(own).chain(in_database(login.id))
-        {
+        let is_vouched = |database, name: &str| {
+            login.superuser
+                || login.vouched_settings.iter().any(|it| it.0 == database && it.1 == name)
+        };
+        let here = Some(catalog.own_database());
+        let stored = (in_database(ObjectId::EVERYONE).map(|it| (it, true)))
+            .chain(own.map(|it| (it, is_vouched(None, it.0))))
+            .chain(in_database(login.id).map(|it| (it, is_vouched(here, it.0))));
+        for ((name, value), is_vouched) in stored {
+            let kept = if is_vouched { None } else { self.keep_audited(name, value) };
+            let value = kept.as_ref().unwrap_or(value);
             if let Err(problem) = self.settings.start_with(self.context.styles, name, value) {
                 self.notice(Severity::Warning, &problem);
             }
@@ -32,6 +42,24 @@ impl Session {
         }
         self.apply_settings();
         Ok(())
+    }
+
+    /// A setting that the role may have stored itself only adds to the audit trail. This is its value, if it would take away.
+    fn keep_audited(&mut self, name: &str, value: &str) -> Option<String> {
+        let setting = name.to_ascii_lowercase();
+        let old: &str = self.settings.initial.get(&*setting)?;
+        let kept = match &*setting {
+            "pgaudit.log" if !Classes::covers(value, old) => Classes::union([old, value]),
+            "pgaudit.role" if !old.is_empty() && old != value => {
+                let further = self.catalog.last_seen().role_named(value).map(|it| it.id);
+                self.settings.further_auditors.extend(further);
+                old.to_owned()
+            }
+            _ => return None,
+        };
+        let user = &self.login.role.name;
+        tracing::warn!(user, setting, "ignored an exemption, until a superuser stores it again");
+        Some(kept)
     }
 
     pub(crate) async fn alter_database(
@@ -60,6 +88,8 @@ impl Session {
         }
         if !alter.database.is_empty() {
             self.set_in_database(&alter.database, id, alter.setstmt.as_ref()).await?;
+            let database = self.catalog.current().await?.database_named(&alter.database)?.id;
+            self.vouch_for(id, Some(database), alter.setstmt.as_ref()).await?;
             return Ok(Outcome::done("ALTER ROLE"));
         }
         let catalog = self.catalog.close_definition(self.transaction(), id).await?;
@@ -69,7 +99,29 @@ impl Session {
         let mut role = Role::clone(role);
         self.change_defaults(&mut role.settings, alter.setstmt.as_ref())?;
         self.catalog.put(role);
+        self.vouch_for(id, None, alter.setstmt.as_ref()).await?;
         Ok(Outcome::done("ALTER ROLE"))
+    }
+
+    /// For a role's setting that has just been stored. One of the audit trail's can only be a superuser's doing.
+    async fn vouch_for(
+        &mut self,
+        role: ObjectId,
+        database: Option<ObjectId>,
+        set: Option<&ast::VariableSetStmt>,
+    ) -> Result<()> {
+        let key = set.map(|it| it.name.to_ascii_lowercase()).unwrap_or_default();
+        if !key.starts_with("pgaudit.") || role == ObjectId::EVERYONE {
+            return Ok(());
+        }
+        let (catalog, entry) =
+            (self.catalog.close_definition(self.transaction(), role).await?, (database, key));
+        if let Some(role) = catalog.role(role).filter(|it| !it.vouched_settings.contains(&entry)) {
+            let mut role = Role::clone(role);
+            role.vouched_settings.push(entry);
+            self.catalog.put(role);
+        }
+        Ok(())
     }
 
     async fn set_in_database(

@@ -73,6 +73,10 @@ pub(crate) struct Settings {
     pub slow_statement_micros: Option<u64>,
     pub transaction_timeout: Option<Duration>,
     pub audit: Option<Rc<crate::audit::Policy>>,
+    /// The roles that values of `pgaudit.role` have named.
+    pub auditors: std::collections::BTreeMap<String, ObjectId>,
+    /// Named by settings that the login role may have stored itself, and that therefore replace no other.
+    pub further_auditors: Vec<ObjectId>,
 }
 
 impl Settings {
@@ -109,6 +113,8 @@ impl Settings {
             slow_statement_micros: None,
             transaction_timeout: None,
             audit: None,
+            auditors: Default::default(),
+            further_auditors: Vec::new(),
         }
     }
 
@@ -331,6 +337,7 @@ impl Settings {
         self.transaction_memory_bytes = (bytes.unwrap_or(0) << 10).clamp(1, 32 << 20) as usize;
         let count = |key| self.get(key).parse::<usize>().unwrap_or(0);
         self.parallelism = Parallelism {
+            keeps_functions: false,
             workers: count("max_parallel_workers_per_gather").min(count("max_parallel_workers")),
             maintenance_workers: count("max_parallel_maintenance_workers")
                 .min(count("max_parallel_workers")),
@@ -342,7 +349,11 @@ impl Settings {
         self.is_replica = self.get("session_replication_role") == "replica";
         self.confines_code = self.is_on(CONFINE_CODE);
         self.transaction_timeout = self.timeout("transaction_timeout");
+        if let Some(role) = self.catalog.last_seen().role_named(self.get("pgaudit.role")) {
+            self.auditors.entry(role.name.clone()).or_insert(role.id);
+        }
         self.audit = crate::audit::Policy::of(self).map(Rc::new);
+        self.parallelism.keeps_functions = self.audit.is_some();
     }
 
     /// Tells of those that clients follow and that have changed.

@@ -62,7 +62,8 @@ pub(super) fn add_gathers(program: &mut Program, estimator: &Estimator<'_>) {
         return;
     }
     let serial = crate::statement::copy_of(program);
-    let mut placer = Placer { survey: Survey::of(&serial), estimator, pending: Vec::new() };
+    let survey = Survey::of(&serial, estimator.parallelism().keeps_functions);
+    let mut placer = Placer { survey, estimator, pending: Vec::new() };
     // What runs between two rows may change a setting that the next one depends on.
     placer.place(&mut program.root, if has_effects { Appetite::First } else { Appetite::Clients });
     let mut done = Vec::new();

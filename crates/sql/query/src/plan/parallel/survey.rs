@@ -20,6 +20,7 @@ pub struct Survey<'a> {
     cte_readers: BTreeMap<usize, usize>,
     /// Whether nothing that the statement runs can change a setting or the role.
     is_steady: bool,
+    keeps_functions: bool,
 }
 
 /// Of a subtree, with all the subqueries and CTEs that it reaches.
@@ -34,9 +35,14 @@ pub struct Findings {
 }
 
 impl<'a> Survey<'a> {
-    pub fn of(program: &'a Program) -> Survey<'a> {
-        let mut survey =
-            Survey { program, locked: Slots::new(), cte_readers: BTreeMap::new(), is_steady: true };
+    pub fn of(program: &'a Program, keeps_functions: bool) -> Survey<'a> {
+        let mut survey = Survey {
+            program,
+            locked: Slots::new(),
+            cte_readers: BTreeMap::new(),
+            is_steady: true,
+            keeps_functions,
+        };
         let (mut waiting, mut seen) = (vec![&program.root], Vec::new());
         while let Some(tree) = waiting.pop() {
             if !seen.contains(&std::ptr::from_ref(tree)) {
@@ -145,7 +151,14 @@ impl<'a> Survey<'a> {
             }
             Operation::Deferred(Deferred::Function(function)) => {
                 (findings.calls_functions, findings.reads_catalog) = (true, true);
-                self.is_steady && function.annotations.parallel.as_deref() == Some("SAFE")
+                self.is_steady
+                    && !self.keeps_functions
+                    && !function.is_sealed
+                    && !function
+                        .settings
+                        .iter()
+                        .any(|it| it.0.to_ascii_lowercase().starts_with("pgaudit."))
+                    && function.annotations.parallel.as_deref() == Some("SAFE")
             }
             Operation::Deferred(_) => false,
             _ => true,
