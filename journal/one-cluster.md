@@ -20,6 +20,9 @@ consensus and replicas compare ids themselves, and need the link to say which di
 - *Give a copy a new id.* The id is in every store's journal and in the names of backups, and a cluster that has only moved must keep it.
 - *Stores tell where they have their peers* (`routes.rs`). That holds from a store's first answer, and stores nothing. A proxy is told from a copy by the address that the store behind it gives as its own.
 
+That left a copy with a short list, which was at first refused only if its twin ran. A twin that is down proves nothing, though. What a store does know is that it is not
+where its map says. From then on it believes no address on its disk (`store/displacement.rs`).
+
 **What it lacks.** Demanding that a turn's number follow the lane's would do for a standby. But a restore's lanes skip numbers, and a lost lane of pages gets no further turn.
 So a turn names the latest confirmed turns of its run, in any lane. Naming only the last would not do, since answers come in another order than commits.
 
@@ -27,3 +30,4 @@ So a turn names the latest confirmed turns of its run, in any lane. Naming only 
 
 - If most listed stores are down and only a foreign one answers, a new process takes that one's cluster. The list looks just like one whose other stores have moved away, which must work.
 - A restore's pages go straight to the stores. If the disks are copied and put back around the writing of a file, with no turn confirmed in between, nothing shows it.
+- A copy that has entered its addresses in its map is no longer displaced. If one of its stores never ran, the map still has the original's address for that one, so its lists must stay whole.

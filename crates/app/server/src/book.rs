@@ -67,8 +67,8 @@ impl StoreBook {
         self.routes.lock().addresses(map)
     }
 
-    pub(crate) fn detours(&self, map: &StoreMap) -> Detours {
-        self.routes.lock().detours(map)
+    pub(crate) fn detours(&self, map: &StoreMap, is_displaced: bool) -> Detours {
+        self.routes.lock().detours(map, is_displaced)
     }
 
     /// Set with the first map.

@@ -87,13 +87,14 @@ impl Routes {
     }
 
     /// Its own departures from the map, but for those that are known to be just another way to the map's address.
-    pub fn detours(&self, map: &StoreMap) -> Detours {
+    pub fn detours(&self, map: &StoreMap, is_displaced: bool) -> Detours {
         let detour = |(store, called): (StoreId, String)| {
             let in_map = &map.store(store)?.address;
             // Advice is passed on only once it has proved true, or it could go round for ever.
+            // But a displaced store's map is worse than any advice.
             let leads_elsewhere = || match self.found.get(&called) {
                 Some(found) => found.own_address != *in_map,
-                None => self.listed.contains(&called),
+                None => is_displaced || self.listed.contains(&called),
             };
             (!in_map.is_empty() && called != *in_map && leads_elsewhere())
                 .then(|| (in_map.clone(), called.clone()))
@@ -151,8 +152,8 @@ mod tests {
         let mut store = routes(&[("proxy", Some(0)), ("copy", Some(1)), ("silent", None)]);
         store.found.get_mut("copy").unwrap().own_address = "copy".into();
         let mut node = routes(&[("d", Some(3))]);
-        node.found.get_mut("d").unwrap().detours = store.detours(&map());
+        node.found.get_mut("d").unwrap().detours = store.detours(&map(), false);
         assert!(node.addresses(&map()).into_values().eq(["a", "copy", "silent", "d"]));
-        assert_eq!(node.detours(&map()), Detours::new());
+        assert_eq!(node.detours(&map(), false), Detours::new());
     }
 }

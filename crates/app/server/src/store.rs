@@ -1,6 +1,7 @@
 //! The store process. This thread answers calls and runs the control plane; logs and pages have a
 //! thread each, so that no load on them can delay a lease.
 
+mod displacement;
 mod fingerprint;
 mod lobby;
 mod placing;
@@ -10,7 +11,6 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::time::SystemTime;
 
-use tidepool_base::control::Member;
 use tidepool_base::{ClusterId, StoreId};
 use tidepool_membership::State;
 use tidepool_net::{Link, Listener, Party, Secret, Service};
@@ -18,6 +18,7 @@ use tidepool_raft::{ControlError, ControlPlane};
 use tidepool_store::{Condition, DataDirectory, DataPath, LaneStatus, Marker};
 use tidepool_store_client::map::FEW_STORES;
 
+use self::displacement::{Strangers, UNPLACED};
 pub use self::fingerprint::Fingerprint;
 use self::lobby::Arrival;
 pub(crate) use self::placing::{Amended, Amendment};
@@ -39,8 +40,8 @@ struct Store {
     /// Held while the lineage is read or written.
     settling: tokio::sync::Mutex<()>,
     recorder: Arc<dyn Recorder>,
-    /// If it runs on a copy of a running cluster's disk: that one's nodes. They are in its view until they are evicted.
-    originals_nodes: OnceLock<Vec<Member>>,
+    /// Set once it has found its peers.
+    strangers: OnceLock<Strangers>,
 }
 
 /// Keeps the cluster's recent past. The voters run one each, and answer [`crate::Operator::histories`] with it.
@@ -79,8 +80,9 @@ pub fn run_store(
         tokio::spawn(store.clone().stay_enlisted());
         tokio::spawn(store.clone().keep_planning());
         tokio::spawn(store.clone().settle_in());
+        let last_incarnation = store.control.stored_state().last_incarnation;
         let looking = async {
-            store.expect_no_twin_among_peers().await?;
+            store.find_peers(last_incarnation).await?;
             tokio::spawn(store.clone().share_maps());
             tokio::spawn(store.clone().inherit_lineage());
             store.book().keep_up(&secret, || !store.data.status().is_ready()).await;
@@ -152,7 +154,7 @@ impl Store {
             ..tidepool_store::Config::new(id, rand::random())
         };
         let data = DataPath::start(directory, config, book.addresses(), secret)?;
-        let (milestones, planning, settling, originals_nodes) = Default::default();
+        let (milestones, planning, settling, strangers) = Default::default();
         Ok(Arc::new(Store {
             id,
             arrival,
@@ -163,7 +165,7 @@ impl Store {
             planning,
             settling,
             recorder,
-            originals_nodes,
+            strangers,
         }))
     }
 
@@ -221,7 +223,7 @@ impl Store {
             ForStore::Status => admin::answer(link, &self.status()).await,
             _ if self.is_foreign(link.greeting.cluster) => {}
             ForStore::History => admin::answer(link, &self.recorder.history()).await,
-            ForStore::Fingerprint => admin::answer(link, &self.fingerprint(None).await).await,
+            ForStore::Fingerprint => admin::answer(link, &self.fingerprint(Vec::new()).await).await,
             ForStore::Note(milestone, time) => {
                 // One in the future came from a wrong clock, and must not hide later news.
                 let known = self.milestones.lock().remove(&milestone);
@@ -260,22 +262,14 @@ impl Store {
     fn status(&self) -> StoreStatus {
         let mut control = self.control.status();
         control.state.verifier.iter_mut().for_each(String::clear);
-        for node in self.originals_nodes.get().into_iter().flatten() {
-            let members = &mut control.state.view.members;
-            members.retain(|it| {
-                (it.incarnation, &it.peer_address) != (node.incarnation, &node.peer_address)
-            });
-        }
-        let map = self.data.map();
-        StoreStatus {
+        self.vouch_for(StoreStatus {
             id: Some(self.id),
             data: self.data.status(),
-            detours: self.book().detours(&map),
-            map,
+            map: self.data.map(),
             milestones: self.milestones.lock().clone(),
             control: Some(control),
             ..self.arrival.status()
-        }
+        })
     }
 }
 
@@ -317,7 +311,7 @@ impl Monitored for OnceLock<Arc<Store>> {
 
 impl Monitored for Store {
     fn obstacle(&self) -> Option<String> {
-        self.status().obstacle()
+        self.is_unplaced().then(|| UNPLACED.to_owned()).or_else(|| self.status().obstacle())
     }
 
     fn export(&self, metrics: &mut Exposition) {

@@ -160,6 +160,11 @@ impl ControlPlane {
         self.0.leader() == Some(self.0.me())
     }
 
+    /// What the state would be if all that its disk has were committed.
+    pub fn stored_state(&self) -> State {
+        self.0.log.record().tentative_state()
+    }
+
     /// The state, as it changes.
     pub fn states(&self) -> watch::Receiver<State> {
         self.0.state.subscribe()

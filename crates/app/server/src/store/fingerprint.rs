@@ -22,7 +22,7 @@ pub struct Fingerprint {
     pub address: String,
     /// When its data came onto its file system, if that keeps such times.
     pub arrived: Option<SystemTime>,
-    /// Where it was before it was moved, or where its original is.
+    /// Where it was before it was moved, or where its original is. An earlier release may have moved it without a note of that.
     pub former_address: Option<String>,
     lineage: Lineage,
 }
@@ -30,7 +30,8 @@ pub struct Fingerprint {
 impl Fingerprint {
     /// Whether both are known, and no `present` store descends from an `earlier` one.
     pub fn are_copies(present: &[Fingerprint], earlier: &[Fingerprint]) -> bool {
-        let descends = |own: &Fingerprint| earlier.iter().any(|it| it.lineage == own.lineage);
+        let descends =
+            |own: &Fingerprint| earlier.iter().any(|it| it.lineage.is_kin_of(&own.lineage));
         !present.is_empty() && !earlier.is_empty() && !present.iter().any(descends)
     }
 
@@ -45,15 +46,17 @@ impl Fingerprint {
 }
 
 impl Store {
-    pub(super) async fn fingerprint(&self, peers: Option<Lineage>) -> Option<Fingerprint> {
+    pub(super) async fn fingerprint(&self, peers: Vec<Lineage>) -> Option<Fingerprint> {
         let _alone = self.settling.lock().await;
         let (directory, address) = (self.arrival.options.dir.clone(), self.status().address);
         let seat = Seat { host: crate::options::machine_name(), address: address.clone() };
         let control = self.data.directory().control();
         let (store, former) = (self.id, self.data.directory().former_address_file());
+        let first_map = Some(self.own_map()).filter(|map| map.version == 1);
+        let at_first = first_map.and_then(|map| Some(map.store(store)?.address.clone()));
         let taking = move || {
             let arrived = control.metadata().and_then(|it| it.created()).ok();
-            let former_address = std::fs::read_to_string(former).ok();
+            let former_address = std::fs::read_to_string(former).ok().or(at_first);
             let lineage = Lineage::settle(&directory, seat, peers).ok()?;
             Some(Fingerprint { store, address, arrived, former_address, lineage })
         };
@@ -63,7 +66,7 @@ impl Store {
     /// Before the map forgets it.
     pub(super) async fn note_former_address(&self) {
         let in_map = self.book().map().store(self.id).map(|it| it.address.clone());
-        if let Some(former) = in_map.filter(|it| !it.is_empty() && *it != self.arrival.address) {
+        if let Some(former) = in_map.filter(|it| *it != self.arrival.address) {
             let file = self.data.directory().former_address_file();
             tokio::task::spawn_blocking(|| std::fs::write(file, former)).await.ok();
         }
@@ -75,7 +78,7 @@ impl Store {
         let (listed, mut pause) = (&self.arrival.options.cluster.stores, FIRST_PAUSE);
         loop {
             let peers = Fingerprint::gather(listed, &self.arrival.secret).await;
-            self.fingerprint(peers.iter().map(|it| it.lineage).min()).await;
+            self.fingerprint(peers.iter().map(|it| it.lineage.clone()).collect()).await;
             if peers.len() == listed.len().min(FEW_STORES) {
                 return;
             }

@@ -15,7 +15,6 @@ use super::Store;
 use crate::{ServerError, StoreStatus};
 
 pub(super) const PLANNING_INTERVAL: Duration = Duration::from_millis(100);
-const START_POLL: Duration = Duration::from_millis(5);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Amendment {
@@ -33,27 +32,6 @@ impl Amendment {
 }
 
 impl Store {
-    /// The map in a copy of a directory leads to the original's peers, unless `--stores` has others in their place.
-    pub(super) async fn expect_no_twin_among_peers(&self) -> Result<(), ServerError> {
-        let map = loop {
-            let is_starting = self.status().is_starting();
-            let maps = [self.data.map(), self.committed_map()];
-            match maps.into_iter().find(|map| map.cluster.is_some()) {
-                Some(map) => break map,
-                None if is_starting => sleep(START_POLL).await,
-                None => return Ok(()),
-            }
-        };
-        let Some(twin) = self.arrival.twin(self.id, &map).await else { return Ok(()) };
-        let own = self.book().addresses_by(&map);
-        if twin.map.members().any(|(store, its)| own.get(&store) == Some(&its.address)) {
-            return Err(ServerError::Twin { id: self.id, address: twin.address });
-        }
-        self.originals_nodes
-            .get_or_init(|| twin.control.map(|it| it.state.view.members).unwrap_or_default());
-        Ok(())
-    }
-
     /// Whichever of the control plane, the lanes and the other stores has the newest, all get it.
     pub(super) async fn share_maps(self: Arc<Self>) {
         let (book, mut states) = (self.book(), self.control.states());
@@ -148,7 +126,7 @@ impl Store {
         surveys
     }
 
-    fn committed_map(&self) -> Arc<StoreMap> {
+    pub(super) fn committed_map(&self) -> Arc<StoreMap> {
         self.control.states().borrow().map()
     }
 

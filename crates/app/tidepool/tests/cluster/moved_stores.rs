@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use tidepool_testbed::{Cluster, eventually, fail, succeed};
+use tidepool_testbed::{Background, Cluster, eventually, fail, succeed};
 
 use crate::archives::clone_of;
 use crate::start;
@@ -72,4 +72,32 @@ fn a_clone_on_copied_volumes_is_refused_while_the_original_answers() {
     }
     clone.up();
     expect_only_the_original_gets_its_place(&original, &clone);
+}
+
+#[test]
+fn a_store_that_missed_the_first_backup_does_not_cost_the_cluster_its_place() {
+    let cluster = start("--nodes 1");
+    succeed(&mut backup(&cluster, &cluster));
+    std::fs::remove_dir_all(cluster.scratch().join("archive")).unwrap();
+    let lineage = |store| cluster.dir().join(store).join("lineage");
+    // As in an upgrade, in which only the first has run on this release so far.
+    cluster.terminate("store0");
+    eventually("it is written off", || {
+        let status = cluster.tidepool(&["status"]).output().unwrap().stdout;
+        String::from_utf8_lossy(&status).contains("either can restart")
+    });
+    STORES[1..].iter().for_each(|store| cluster.terminate(store));
+    let _others = ["store1", "store2"].map(|store| {
+        std::fs::remove_file(lineage(store)).unwrap();
+        let argv = cluster.process(store).argv;
+        Background::start(cluster.command(&argv[0]).args(&argv[1..]))
+    });
+    ["store1", "store2", "node0"].iter().for_each(|name| cluster.wait_until_ready(name));
+    succeed(&mut backup(&cluster, &cluster));
+    let before = ["store1", "store2"].map(|store| (store, std::fs::read(lineage(store)).unwrap()));
+    cluster.up();
+    eventually("the others have met it", || {
+        before.iter().all(|(store, old)| std::fs::read(lineage(store)).unwrap() != *old)
+    });
+    succeed(&mut backup(&cluster, &cluster));
 }

@@ -1,5 +1,6 @@
 //! Tools and nodes stay with their cluster, among others that have its secret, its addresses or copies of its disks.
 
+use std::net::TcpStream;
 use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
@@ -88,15 +89,40 @@ fn a_copy_of_a_running_cluster_does_not_lead_to_its_nodes() {
     copy_disks(bank.dir(), copy.dir());
     STORES.iter().for_each(|store| bank.resume(store));
     // They take their time to evict the nodes in their view.
-    let _stores = STORES.map(|name| {
+    let _stores = stores_of(&copy, &[(&copy, 0), (&copy, 1), (&copy, 2)]);
+    eventually("the copy gives the node up", || {
+        copy.tidepool(&["drain", "node1"]).output().unwrap().status.success()
+    });
+    bank.wait_until_ready("node1");
+}
+
+fn stores_of(copy: &Cluster, list: &[(&Cluster, usize)]) -> [Background; 3] {
+    STORES.map(|name| {
         let store = format!(
             "store --tolerated-silence-ms 1500 --listen {} --http 127.0.0.1:0 --dir",
             copy.process(name).listen
         );
-        Background::start(
-            listing(&[(&copy, 0), (&copy, 1), (&copy, 2)], &store).arg(copy.dir().join(name)),
-        )
-    });
+        Background::start(listing(list, &store).arg(copy.dir().join(name)))
+    })
+}
+
+#[test]
+fn a_copy_that_starts_before_its_original_leads_neither_to_its_stores_nor_to_its_nodes() {
+    let bank = start("--nodes 2");
+    let copy = with_secret_of(&bank, start("--nodes 1"));
+    copy.down();
+    let all = [(&copy, 0), (&copy, 1), (&copy, 2)];
+    bank.kill_all();
+    copy_disks(bank.dir(), copy.dir());
+    let stores = stores_of(&copy, &all[..1]);
+    eventually("it answers", || TcpStream::connect(copy.process("store0").listen).is_ok());
+    // It looks for its twin meanwhile.
+    std::thread::sleep(Duration::from_secs(1));
+    bank.up();
+    fail(&mut listing(&all[..1], "status"));
+    drop(stores);
+
+    let _stores = stores_of(&copy, &all);
     eventually("the copy gives the node up", || {
         copy.tidepool(&["drain", "node1"]).output().unwrap().status.success()
     });
