@@ -20,6 +20,11 @@ impl CatalogSession {
         prepared_at: i64,
     ) -> Result<()> {
         self.refuse_what_cannot_be_prepared(transaction)?;
+        // It could not be finished without its database.
+        transaction.enter(self.cache.database.writers_lock()).await?;
+        if self.current().await?.database(self.cache.database).is_none() {
+            bail!(INVALID_CATALOG_NAME, "the current database has been dropped");
+        }
         let transaction_number = self.id.get();
         self.finish_statements(transaction).await?;
         let (seen, draft) = (self.last_seen(), self.draft.take());

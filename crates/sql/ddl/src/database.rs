@@ -1,7 +1,7 @@
 //! CREATE, ALTER and DROP DATABASE.
 //!
 //! All DDL enters its database's table lock. So whoever closes that, and then the table locks of
-//! the database's objects, has it to itself, to copy or to drop.
+//! the database's objects, has it to itself, to copy or to drop. PREPARE enters its writers' lock, which only a drop closes.
 
 use std::sync::Arc;
 
@@ -10,7 +10,7 @@ use tidepool_catalog::{
 };
 use tidepool_catalog::{DefaultGrants, NewIds, linked};
 use tidepool_query::{Execution, Plan, ast};
-use tidepool_txn::TableLockMode;
+use tidepool_txn::{EngineError, TableLockMode};
 use tidepool_types::{Result, SqlError, bail, quote_literal, sql_error};
 
 use crate::context::Ddl;
@@ -281,6 +281,14 @@ impl Ddl<'_> {
                 self.session.put(role);
             }
         }
+        let preparing = database.id.writers_lock();
+        match self.transaction.hold_table_lock(preparing, TableLockMode::Exclusive, false).await {
+            Err(EngineError::WouldWait) => {
+                let detail = "There is a prepared transaction using the database.";
+                return Err(in_use(&database).with_detail(detail));
+            }
+            outcome => outcome?,
+        };
         self.session.remove_database(database.id, objects);
         Ok(())
     }

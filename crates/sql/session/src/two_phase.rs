@@ -15,6 +15,8 @@ use crate::{Outcome, Session, Severity};
 const MOST_NAME_BYTES: usize = 199;
 /// After counting, a node takes this share of the free places without counting again.
 const SHARES_OF_ROOM: i32 = 64;
+/// A manager that is at work finishes its transactions sooner, so they don't pile up.
+const LINGERING_MICROSECONDS: i64 = 1_000_000;
 
 impl Session {
     /// Ends the block whatever the outcome.
@@ -73,20 +75,26 @@ impl Session {
     /// Each keeps its pages cached, and adds to every recovery. Nodes that count at once may pass the limit by a little.
     async fn take_place_among_prepared(&self) -> Result<()> {
         let credit = &self.thread.node.preparing_credit;
-        if credit.fetch_sub(1, Relaxed) > 0 {
+        let lacks_memory = self.thread.node.gauge.shortage().is_some_and(|it| it.is_severe);
+        if credit.fetch_sub(1, Relaxed) > 0 && !lacks_memory {
             return Ok(());
         }
         let most: i32 =
             self.settings.get("max_prepared_transactions").parse().expect("it is a constant");
         let listing = list_prepared(self.thread.catalog.engine());
-        let room = most - self.transaction().wait_for(listing).await??.len() as i32;
+        let all = self.transaction().wait_for(listing).await??;
+        let room = most - all.len() as i32;
         credit.store(room / SHARES_OF_ROOM, Relaxed);
-        if room <= 0 {
-            let error =
-                sql_error!(OUT_OF_MEMORY, "maximum number of prepared transactions reached");
-            return Err(error.with_hint("Finish some of those in pg_prepared_xacts."));
-        }
-        Ok(())
+        let lingers =
+            |label: &Label| label.prepared_at < crate::clock::now() - LINGERING_MICROSECONDS;
+        let error = if room <= 0 {
+            sql_error!(OUT_OF_MEMORY, "maximum number of prepared transactions reached")
+        } else if lacks_memory && all.iter().any(|(_, heading)| lingers(&heading.label)) {
+            sql_error!(OUT_OF_MEMORY, "the node has no memory for more prepared transactions")
+        } else {
+            return Ok(());
+        };
+        Err(error.with_hint("Finish some of those in pg_prepared_xacts."))
     }
 
     pub(crate) async fn finish_prepared(&mut self, name: &str, commits: bool) -> Result<Outcome> {
@@ -130,7 +138,9 @@ impl Session {
                 "permission denied to finish prepared transaction"
             )
             .with_hint("Must be superuser or the user that prepared the transaction."));
-        } else if label.database != self.catalog.cache().database().0 {
+        } else if label.database != self.catalog.cache().database().0
+            && catalog.database(ObjectId(label.database)).is_some()
+        {
             return Err(sql_error!(
                 FEATURE_NOT_SUPPORTED,
                 "prepared transaction belongs to another database"

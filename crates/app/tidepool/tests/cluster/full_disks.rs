@@ -23,11 +23,16 @@ struct SmallDisks {
 
 impl SmallDisks {
     fn start(arguments: &str) -> SmallDisks {
+        SmallDisks::of_size(arguments, 64)
+    }
+
+    fn of_size(arguments: &str, mib: u32) -> SmallDisks {
         let (cluster, mut stores, mut ballasts) = (start(arguments), Vec::new(), Vec::new());
         cluster.down();
         // The shell's own directory stays the one beneath the mount.
-        let script =
-            r#"cd "$0" && mount -t tmpfs -o size=64m tmpfs "$0" && cp -a . "$0" && exec "$@""#;
+        let script = &format!(
+            r#"cd "$0" && mount -t tmpfs -o size={mib}m tmpfs "$0" && cp -a . "$0" && exec "$@""#
+        );
         for name in ["store0", "store1", "store2"] {
             let process = cluster.process(name);
             let dir = process.dir.as_ref().unwrap();
@@ -112,6 +117,21 @@ fn one_full_disk_beside_a_dead_store_refuses_commits_and_keeps_its_reserve_for_a
     });
     disks.fill(client);
     client.batch_execute("DROP TABLE filler").unwrap();
+}
+
+#[test]
+fn a_prepared_transaction_with_a_large_record_can_be_rolled_back() {
+    let disks = SmallDisks::of_size("--nodes 1 --threads 1", 160);
+    let client = &mut disks.cluster.connect(0);
+    rows(client, "CREATE TABLE documents (id int PRIMARY KEY, body text)");
+    rows(client, "BEGIN; SET LOCAL tidepool.transaction_memory = '60MB'");
+    for id in 0..200 {
+        rows(client, &format!("INSERT INTO documents VALUES ({id}, repeat('x', 100000))"));
+    }
+    rows(client, "PREPARE TRANSACTION 'upload'");
+    disks.fill(client);
+    rows(client, "ROLLBACK PREPARED 'upload'");
+    rows(client, "TRUNCATE documents");
 }
 
 #[test]

@@ -225,3 +225,45 @@ fn narayana_commits_across_two_databases_and_recovers_from_its_own_crash() {
     succeed(&mut transfer("recover"));
     assert_eq!(states(), ["470, 0 prepared", "530, 0 prepared"]);
 }
+
+#[test]
+fn none_is_left_in_a_database_that_is_dropped_meanwhile() {
+    let cluster = start("--nodes 2");
+    let (admin, blocker) = (&mut cluster.connect(0), &mut cluster.connect(0));
+    rows(admin, "CREATE DATABASE branch");
+    let branch =
+        || cluster.config(1).dbname("branch").connect(tidepool_testbed::postgres::NoTls).unwrap();
+    let grant = "CREATE ROLE clerk; ALTER DEFAULT PRIVILEGES FOR ROLE clerk GRANT SELECT ON TABLES TO PUBLIC";
+    rows(&mut branch(), grant);
+    // The drop needs that role at its very end.
+    rows(blocker, "BEGIN; ALTER ROLE clerk SET work_mem = '1MB'");
+    std::thread::scope(|scope| {
+        let dropping = scope.spawn(|| sqlstate(admin, "DROP DATABASE branch WITH (FORCE)"));
+        eventually("it waits", || !rows(blocker, "TABLE tidepool_lock_waits").is_empty());
+        rows(&mut branch(), "BEGIN; SELECT pg_current_xact_id(); PREPARE TRANSACTION 'late'");
+        rows(blocker, "ROLLBACK");
+        assert_eq!(dropping.join().unwrap(), "55006");
+    });
+    rows(&mut branch(), "COMMIT PREPARED 'late'");
+    rows(admin, "DROP DATABASE branch WITH (FORCE)");
+}
+
+#[test]
+fn forgotten_ones_do_not_take_a_node_ever_further_past_its_memory() {
+    let shape = crate::words("--nodes 1 --threads 1 --cache-mib 32");
+    let cluster = Cluster::start_in(&[("TIDEPOOL_MEMORY_MIB", "200")], crate::TIDEPOOL, &shape);
+    let client = &mut cluster.connect(0);
+    rows(client, "CREATE TABLE documents (id int PRIMARY KEY, body text)");
+    let refusal = (0..12_000).step_by(50).find_map(|first| {
+        let ids = format!("generate_series({first}, {first} + 49)");
+        _ = client
+            .batch_execute(&format!("INSERT INTO documents SELECT {ids}, repeat('x', 30000)"));
+        let lock = format!("SELECT FROM documents WHERE id >= {first} FOR UPDATE");
+        let outcome =
+            client.batch_execute(&format!("BEGIN; {lock}; PREPARE TRANSACTION '{first}'"));
+        _ = client.batch_execute("ROLLBACK");
+        outcome.err()?.as_db_error().filter(|it| it.message().contains("prepared")).cloned()
+    });
+    assert_eq!(refusal.expect("all were taken").code().code(), "53200");
+    rows(client, "ROLLBACK PREPARED '0'");
+}

@@ -142,6 +142,8 @@ impl Transaction {
         let bytes = commit.writes.iter().map(record_bytes).sum::<usize>();
         // Full stores take that too: a backup needs one more, to cover the last commits.
         let is_backup_note = commit.is_history && commit.writes.len() == 1;
+        let of_record = commit.writes.iter().take_while(|it| it.row.tree == TreeId::PREPARED);
+        let beside_record = &commit.writes[of_record.count()..];
         if bytes > MAX_RECORD_BYTES && !commit.is_history && self.redeemed().is_none() {
             self.turn_down(shard, &commit);
             return self.reply(shard, Err(EngineError::TooLarge));
@@ -150,7 +152,7 @@ impl Transaction {
             && !self.frees_space(&commit)
             && !is_backup_note
             // Its locks may be what keeps a table from being dropped.
-            && (self.redeemed().is_none() || crate::wal::is_bulk(&commit.writes))
+            && (self.redeemed().is_none() || crate::wal::is_bulk(beside_record))
         {
             self.turn_down(shard, &commit);
             return self.reply(shard, Err(EngineError::DiskFull));
