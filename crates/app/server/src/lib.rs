@@ -38,7 +38,7 @@ pub use margin::Healing;
 pub use metrics::Histogram;
 pub use node::run_node;
 pub use operate::{accept_loss, drain, upgrade};
-pub use operator::{Basis, Mark, Operator, Overlap, Piece, Turn, Witness};
+pub use operator::{Basis, Mark, Operator, Overlap, Piece, Turn};
 pub use options::{ClusterOptions, InitOptions, NodeOptions, Relaying, StoreOptions, address};
 pub use process::{StopSignals, reserve_descriptors};
 pub use progress::progress_bar;
@@ -47,5 +47,6 @@ pub use status::{
 };
 pub use store::{Fingerprint, Recorder, run_store};
 pub use store_links::StoreLinks;
+pub use tidepool_node::Witness;
 pub use tidepool_store::Lane;
 pub use watcher::run_watcher;

@@ -15,7 +15,7 @@ use tidepool_base::{
 use tidepool_catalog::{Inventory, ObjectId, Verifier};
 use tidepool_membership::{Command, State};
 use tidepool_net::{Dialer, Greeting, NetError, Party, Secret, Service};
-use tidepool_node::{HotPage, QueuedRow};
+use tidepool_node::{HotPage, QueuedRow, Witness};
 use tidepool_store_client::{Lane, StoreMap};
 use tidepool_txn::RowKey;
 use tokio::time::{Instant, sleep};
@@ -41,7 +41,7 @@ pub(crate) enum Task {
     LastKey(TreeId, KeyRange),
     /// [`Mark`]
     Mark,
-    /// `Option<Witness>`
+    /// `Vec<Witness>`
     HoldLogs { holder: u64, after: Timestamp },
     /// `()`
     ReleaseLogs { holder: u64, after: Timestamp },
@@ -65,8 +65,17 @@ pub(crate) enum Task {
     LogHolders,
     /// `()`
     EndStaleSessions,
-    /// `()`, once that member, which the asker can't reach, has ended its own.
-    EndStaleSessionsOf(Member),
+    /// `()`, once that member, which the asker can't reach, has obeyed.
+    PassOn(Member, Order),
+    /// `Vec<HoldReport>`
+    Holds,
+}
+
+/// A [`Task`] that no member may miss.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Order {
+    EndStaleSessions,
+    StartOver,
 }
 
 /// The rows of a tree from `start` up to `next`, as of one snapshot.
@@ -111,13 +120,6 @@ pub struct Mark {
     /// Names every shard that made those commits, unless their log has been retired.
     pub view: View,
     pub newest_incarnation: Incarnation,
-}
-
-/// One unbroken hold on the logs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Witness {
-    pub node: Incarnation,
-    pub(crate) since_nanos: u64,
 }
 
 /// A holder of the cluster's secret.
@@ -277,7 +279,7 @@ impl Operator {
         member: &Member,
         holder: u64,
         after: Timestamp,
-    ) -> Result<Option<Witness>, ServerError> {
+    ) -> Result<Vec<Witness>, ServerError> {
         self.ask(member, Task::HoldLogs { holder, after }, READ_PATIENCE).await
     }
 
@@ -326,18 +328,30 @@ impl Operator {
     /// Has every member end the sessions that are wrong about whether the cluster is a standby. Any other node does so when it joins.
     pub async fn end_stale_sessions(&self) -> Result<(), ServerError> {
         for member in self.view_of_nodes().await?.members {
-            match self.end_stale_sessions_of(&member).await {
-                Err(ServerError::Unreachable { .. }) => {
-                    self.ask_any(Task::EndStaleSessionsOf(member)).await?
-                }
-                answer => answer?,
-            }
+            self.order(&member, Order::EndStaleSessions).await?;
         }
         Ok(())
     }
 
-    pub(crate) async fn end_stale_sessions_of(&self, member: &Member) -> Result<(), ServerError> {
-        self.ask(member, Task::EndStaleSessions, READ_PATIENCE).await
+    async fn order(&self, member: &Member, order: Order) -> Result<(), ServerError> {
+        match self.order_directly(member, order).await {
+            Err(ServerError::Unreachable { .. }) => {
+                self.ask_any(Task::PassOn(member.clone(), order)).await
+            }
+            answer => answer,
+        }
+    }
+
+    pub(crate) async fn order_directly(
+        &self,
+        member: &Member,
+        order: Order,
+    ) -> Result<(), ServerError> {
+        let task = match order {
+            Order::EndStaleSessions => Task::EndStaleSessions,
+            Order::StartOver => Task::StartOver,
+        };
+        self.ask(member, task, READ_PATIENCE).await
     }
 
     /// Runs a statement that only reads, for as long as it takes. Returns the texts in its rows.
@@ -389,7 +403,7 @@ impl Operator {
                 return Ok(());
             }
             for member in old {
-                self.ask::<()>(member, Task::StartOver, READ_PATIENCE).await.ok();
+                self.order(member, Order::StartOver).await.ok();
             }
             sleep(Duration::from_millis(100)).await;
         }

@@ -37,8 +37,15 @@ impl Worker {
     async fn run_query(&self, database: ObjectId, sql: &str) -> Result<Vec<String>> {
         let texts = Rc::<Texts>::default();
         // With an empty search path, no role's function can stand in for one of the system's.
-        let settings = [("statement_timeout", "0"), ("search_path", "")]
-            .map(|(name, value)| (name.to_owned(), value.to_owned()));
+        // The others undo what ALTER DATABASE may have set for applications.
+        let settings = [
+            ("search_path", ""),
+            ("role", "none"),
+            ("statement_timeout", "0"),
+            ("lock_timeout", "0"),
+            ("transaction_timeout", "0"),
+        ]
+        .map(|(name, value)| (name.to_owned(), value.to_owned()));
         let identity = Identity { database, ..first_role(random_bytes()) };
         let mut session =
             Session::start(&self.sessions, texts.clone(), identity, &settings).await?;

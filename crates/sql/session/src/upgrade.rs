@@ -14,7 +14,9 @@ use crate::shared::despite_recovery;
 use crate::{Client, Formats, Identity, Session, Severity};
 
 /// In place of whatever the database sets.
-const SETTINGS: [(&str, &str); 4] = [
+const SETTINGS: [(&str, &str); 6] = [
+    ("role", "none"),
+    ("transaction_timeout", "0"),
     ("statement_timeout", "0"),
     ("lock_timeout", "0"),
     ("session_replication_role", "origin"),

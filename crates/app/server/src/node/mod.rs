@@ -18,6 +18,7 @@ mod door;
 mod engine;
 mod event_loop;
 mod feed;
+mod holds;
 mod hub;
 mod leaving;
 mod links;
@@ -85,6 +86,8 @@ pub(crate) struct Process {
     catalogs: Arc<tidepool_catalog::SharedCatalogs>,
     prefault: prefault::Prefault,
     prepared: Mutex<prepared::Census>,
+    /// The last of its incarnations that has taken over the holds on the logs.
+    heir_of_holds: Mutex<Option<tidepool_base::Incarnation>>,
     drain_requested: Notify,
     /// How many requests to drain are looking for a node that stays.
     pending_drains: AtomicUsize,
@@ -185,6 +188,7 @@ impl Process {
             started: Instant::now(),
             prefault: prefault::Prefault::default(),
             prepared: Mutex::default(),
+            heir_of_holds: Mutex::default(),
             drain_requested: Notify::new(),
             pending_drains: AtomicUsize::new(0),
             is_draining: AtomicBool::new(false),

@@ -198,7 +198,10 @@ impl Monitored for Process {
         let of_lease = self.supervisor.lock().obstacle(now());
         let of_shard = |hub: &Arc<Hub>| hub.input(|core, now| core.shard.obstacle(now));
         let demotion = self.supervisor.lock().demotion();
-        of_lease.or(demotion).or_else(|| self.hubs.iter().find_map(of_shard))
+        of_lease
+            .or(demotion)
+            .or_else(|| self.hubs.iter().find_map(of_shard))
+            .or_else(|| self.obstacle_of_holds())
     }
 
     fn export(&self, metrics: &mut Exposition) {

@@ -19,7 +19,7 @@ use super::engine::LocalEngine;
 use super::feed::{Refusal, read_rows};
 use crate::admin::{Question, answer};
 use crate::operator::Task;
-use crate::{Mark, Operator, Piece, Witness};
+use crate::{Mark, Operator, Piece};
 
 /// Sending a piece takes the node's thread for well under a millisecond.
 const PIECE_BYTES: usize = 1 << 20;
@@ -58,12 +58,13 @@ pub(super) async fn perform(
         }
         Task::Mark => reply(link, tasks.mark().await).await,
         Task::HoldLogs { holder, after } => {
-            let witness = |since: Moment| Witness { node: me, since_nanos: since.as_nanos() };
-            reply(
-                link,
-                tasks.with_live(|node, now| node.hold_logs(now, holder, after).map(witness)),
-            )
-            .await;
+            reply(link, tasks.with_live(|node, now| node.hold_logs(now, holder, after))).await;
+        }
+        Task::Holds => {
+            let reports = |node: &mut LiveShard, now| {
+                node.counted_holds(now).map_or(Vec::new(), |holds| holds.reports(now, me))
+            };
+            reply(link, tasks.with_live(reports)).await;
         }
         Task::ReleaseLogs { holder, after } => {
             reply(link, tasks.with_live(|node, _| node.release_logs(holder, after))).await;
@@ -100,10 +101,10 @@ pub(super) async fn perform(
                 async { super::standby::end_stale_sessions(&tasks.process, tasks.begin()?).await };
             reply(link, ending.await).await
         }
-        Task::EndStaleSessionsOf(member) => {
+        Task::PassOn(member, order) => {
             let Process { options, secret, .. } = &*tasks.process;
             let operator = Operator::with_secret(options.cluster.clone(), secret.clone());
-            reply_in_time(link, async { Ok(operator.end_stale_sessions_of(&member).await?) }).await
+            reply_in_time(link, async { Ok(operator.order_directly(&member, order).await?) }).await
         }
         Task::StartOver => {
             let outcome = tasks.with_live(|_, _| ());
@@ -180,7 +181,8 @@ impl Tasks {
             wanted_rows = ROWS_PER_SCAN / (1 + row_bytes / LARGE_ROW_BYTES);
             tokio::task::yield_now().await;
         }
-        let next = cut_short(&mut rows).or(rest.map(|rest| rest.start));
+        let next =
+            cut_short(&mut rows).or(rest.filter(|rest| !rest.is_empty()).map(|rest| rest.start));
         Ok(Some(Piece { tree, start, next, snapshot, rows }))
     }
 

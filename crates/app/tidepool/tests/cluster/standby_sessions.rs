@@ -80,12 +80,51 @@ fn a_promotion_ends_the_sessions_of_a_node_that_only_the_command_cannot_reach() 
     let _standby = standing_by(&second, &archive);
     let mut pooled = second.connect(1);
 
+    promote_without_reaching_node1(&second);
+    eventually("the session ends", || pooled.batch_execute("SHOW in_hot_standby").is_err());
+    assert_eq!(rows(&mut second.connect(1), "SHOW in_hot_standby"), ["off"]);
+}
+
+fn promote_without_reaching_node1(second: &Cluster) {
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/refuse_port.c");
     let library = second.scratch().join("refuse_port.so");
     succeed(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library));
     let address = second.process("node1").listen;
     let port = address.rsplit(':').next().unwrap();
     succeed(second.tidepool(&["promote"]).env("LD_PRELOAD", library).env("REFUSED_PORT", port));
-    eventually("the session ends", || pooled.batch_execute("SHOW in_hot_standby").is_err());
-    assert_eq!(rows(&mut second.connect(1), "SHOW in_hot_standby"), ["off"]);
+}
+
+#[test]
+fn a_promotion_renumbers_a_node_that_only_the_command_cannot_reach() {
+    let (first, second) = (start("--nodes 2 --threads 2"), start("--nodes 2 --threads 1"));
+    let archive = first.scratch().join("archive");
+    let _tools = (followed(&first, &archive), standing_by(&second, &archive));
+    for _ in 0..4 {
+        first.terminate("node1");
+        first.up();
+    }
+    rows(&mut first.connect(0), "CREATE TABLE payments (id int)");
+    eventually("it arrives", || second.connect(0).batch_execute("TABLE payments").is_ok());
+    promote_without_reaching_node1(&second);
+    rows(&mut second.connect(0), "INSERT INTO payments VALUES (1)");
+}
+
+#[test]
+fn the_role_of_the_database_does_not_keep_a_promotion_from_ending_readers() {
+    let (first, second) = (start("--nodes 1"), start("--nodes 1"));
+    let (archive, admin) = (first.scratch().join("archive"), &mut first.connect(0));
+    rows(
+        admin,
+        "CREATE ROLE app; CREATE TABLE ledger (id int); ALTER DATABASE tidepool SET role = app",
+    );
+    let _tools = (followed(&first, &archive), standing_by(&second, &archive));
+    let (reader, watcher) = (&mut second.connect(0), &mut second.connect(0));
+    rows(reader, "SET ROLE NONE; BEGIN; TABLE ledger");
+    rows(admin, "ALTER TABLE ledger ADD memo text");
+    eventually("it waits", || {
+        !rows(watcher, "SET ROLE NONE; TABLE tidepool_lock_waits").is_empty()
+    });
+    let mut promotion = Background::start(second.tidepool(&["promote", "--from"]).arg(&archive));
+    eventually("it is promoted", || promotion.has_ended());
+    promotion.finish();
 }

@@ -104,16 +104,18 @@ impl LiveShard {
         })
     }
 
-    /// Starts or renews the hold of backup number `holder` on all commits above `after`.
-    ///
-    /// Returns since when the hold has been in force without a break. That says something about the
-    /// cluster only while every round counts this shard's report, so otherwise it is `None`.
-    pub fn hold_logs(&mut self, now: Moment, holder: u64, after: Timestamp) -> Option<Moment> {
+    /// Starts or renews the hold of backup number `holder` on all commits above `after`, and returns its witnesses.
+    pub fn hold_logs(&mut self, now: Moment, holder: u64, after: Timestamp) -> Vec<crate::Witness> {
+        let witnesses = self.reporter.holds.hold(now, self.services.me, holder, after);
+        self.counted_holds(now).map_or(Vec::new(), |_| witnesses)
+    }
+
+    /// Its holds say something about the cluster only while every round counts this shard's report.
+    pub fn counted_holds(&mut self, now: Moment) -> Option<&mut crate::Holds> {
         self.services.advance(now);
-        let since = self.reporter.holds.hold(now, holder, after);
         let standing = &self.services.standing;
         let is_counted = standing.departure == Departure::Staying && !standing.is_abandoned;
-        (is_counted && now < standing.lease_until).then_some(since)
+        (is_counted && now < standing.lease_until).then_some(&mut self.reporter.holds)
     }
 
     pub fn release_logs(&mut self, holder: u64, after: Timestamp) {
