@@ -199,6 +199,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Running other people's test suites](applications.md)
 - [Finding wrong answers](comparing-with-postgresql.md)
 - [Staying with one cluster](one-cluster.md)
+- [Taking a standby across a gap in the log](crossing-gaps.md)
 - [Doubts that are not settled](doubts.md)
 - [Races, compared with PostgreSQL](races-against-postgresql.md)
 - [The load generator, and auditing through failures](workload-generator.md)

@@ -19,5 +19,5 @@ pub use transaction::{
     CheckingHabit, Decision, Delegation, Doubt, DrawingHabit, Gate, GuessHabit, IncrementHabit,
     Increments, Interrupt, Isolation, Landing, Loan, Locked, Mandate, PieceId, Prepared, Receipt,
     RehearsalHabit, Savepoint, Scanner, Script, Source, Transaction, TreeUse, Verified, View,
-    ViewAge, clean_up_after_writers, list_prepared, noted_tree,
+    ViewAge, clean_up_after_writers, list_prepared, note_key, noted_tree, noted_writer,
 };

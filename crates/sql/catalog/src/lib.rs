@@ -117,6 +117,7 @@ pub use table::{
 };
 pub use table_locks::hashed_lock;
 pub use temporary::Mender;
+pub use transaction_ids::{keys_of_transaction_ids, skip_transaction_ids};
 pub use type_links::{linked, row_type};
 pub use verifier::{Verifier, VerifierParts};
 pub use virtual_table::{PendingRows, Viewer, VirtualSource, VirtualTable};

@@ -82,7 +82,9 @@ async fn written_status(errand: &Errand, id: u64) -> Result<Option<TransactionSt
     Ok(if floor.known_from.is_none_or(|first| id < first) {
         // Without a first, no id has been given since this was kept.
         Some(TransactionStatus::Forgotten).filter(|_| id < floor.id || rows[1].is_some())
-    } else if is_in_a_run(errand, id, snapshot).await? {
+    } else if floor.skips.iter().any(|skip| skip.contains(&id))
+        || is_in_a_run(errand, id, snapshot).await?
+    {
         Some(TransactionStatus::Aborted)
     } else {
         Some(TransactionStatus::Committed).filter(|_| id < floor.id || rows[1].is_some())
@@ -135,11 +137,12 @@ pub(crate) async fn forget_old(
     floor: &mut Floor,
     snapshot: Timestamp,
 ) -> Result<Vec<Write>> {
-    let (oldest, mut deletions) = (floor.id.saturating_sub(KEPT_OUTCOMES), Vec::new());
+    let (oldest, mut deletions) = (floor.below(KEPT_OUTCOMES), Vec::new());
     let Some(known_from) = floor.known_from.as_mut().filter(|it| **it < oldest) else {
         return Ok(deletions);
     };
     *known_from = oldest;
+    floor.skips.retain(|skip| skip.end > oldest);
     let mut rest = Some(runs_ending_in(0, oldest));
     while deletions.len() < MOST_FORGOTTEN
         && let Some(rows) =

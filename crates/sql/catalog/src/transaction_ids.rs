@@ -9,8 +9,11 @@
 //! - An id with no mark and no lock belongs to a transaction that has rolled back, or that is about
 //!   to take the lock. A *sweep* writes its mark, and the latter then finds that and draws another.
 //! - The *floor* is the id below which all have ended. A sweep raises it and deletes their marks.
+//! - A restored or promoted cluster *skips* all the ids that its source may have given since. They count as rolled back.
 
+use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use tidepool_base::{Change, Field, Key, KeyRange, Row, Timestamp};
 use tidepool_txn::{
@@ -19,8 +22,9 @@ use tidepool_txn::{
 use tidepool_types::{Result, Snapshot};
 
 use crate::outcomes::{forget_old, runs_of};
+use crate::sequence::{self, Counter};
 use crate::stored::TRANSACTION_NUMBERS;
-use crate::{CatalogSession, Errand, Sequence};
+use crate::{CatalogSession, Errand, Sequence, SequencePosition};
 
 /// The sequence's own keys come before these.
 const FLOOR: u8 = 8;
@@ -28,28 +32,74 @@ const MARKS: u8 = 9;
 /// Whoever draws a multiple of this sweeps, so that marks don't pile up if no one takes snapshots.
 const IDS_PER_SWEEP: u64 = 256;
 const MOST_SWEPT: usize = 4096;
+/// More than any cluster gives. So a skip that goes by the clock also passes the ids of other copies of the same source.
+const IDS_PER_SECOND: u64 = 1 << 20;
+/// For a clock that is behind.
+const LEAST_SKIP: u64 = 1 << 36;
 
-#[derive(Clone, Copy)]
 pub(crate) struct Floor {
     pub id: u64,
     /// The first id whose outcome is known (`outcomes.rs`). A floor that an earlier release stored has none.
     pub known_from: Option<u64>,
+    /// In order. They have neither marks nor runs.
+    pub skips: Vec<Range<u64>>,
 }
 
 impl Floor {
     pub fn at(id: u64) -> Floor {
-        Floor { id, known_from: None }
+        Floor { id, known_from: None, skips: Vec::new() }
     }
 
     pub fn of(row: &Row) -> Option<Floor> {
-        let known_from = row.fields().nth(1).and_then(as_id);
-        Some(Floor { id: id_in(row)?, known_from })
+        let mut ids = row.fields().filter_map(as_id);
+        let (id, known_from) = (ids.next()?, ids.next());
+        let skips = std::iter::from_fn(|| Some(ids.next()?..ids.next()?)).collect();
+        Some(Floor { id, known_from, skips })
     }
 
     fn write(self) -> Write {
-        let ids = [self.id].into_iter().chain(self.known_from);
+        let skips = self.skips.into_iter().flat_map(|skip| [skip.start, skip.end]);
+        let ids = [self.id].into_iter().chain(self.known_from).chain(skips);
         held(floor_key(), Change::Put(ids.map(|id| Field::Integer(id as i64)).collect()))
     }
+
+    /// All from the floor on that were not skipped.
+    fn upward(&self) -> impl Iterator<Item = u64> {
+        let pass = |id, skip: &Range<u64>| if skip.contains(&id) { skip.end } else { id };
+        let from = move |id| self.skips.iter().fold(id, pass);
+        std::iter::successors(Some(from(self.id)), move |id| Some(from(id + 1)))
+    }
+
+    /// The id that lies so far below the floor, if skipped ones don't count.
+    pub fn below(&self, count: u64) -> u64 {
+        let passed = self.skips.iter().rev().filter(|skip| skip.end <= self.id);
+        passed.fold(self.id.saturating_sub(count), |id, skip| match id < skip.end {
+            true => id.saturating_sub(skip.end - skip.start),
+            false => id,
+        })
+    }
+}
+
+/// The rows that [`skip_transaction_ids`] needs.
+pub fn keys_of_transaction_ids() -> [RowKey; 2] {
+    [sequence::row_key(&ids()), floor_key()]
+}
+
+/// The changes by which a copy gives no id that its source gave after it was made. `clock` counts from 1970.
+pub fn skip_transaction_ids(
+    [counter, floor]: [Option<Row>; 2],
+    clock: Duration,
+) -> Result<[(RowKey, Change); 2]> {
+    let mut counter = Counter::decode(&ids(), counter)?;
+    let start = counter.position.last_value as u64 + u64::from(counter.position.is_called);
+    // The low half of an id is an `xid`, of which the first three are special.
+    let end = (start + LEAST_SKIP).max(clock.as_secs() * IDS_PER_SECOND) | 3;
+    counter.position = SequencePosition { last_value: end as i64, is_called: false };
+    let mut floor = floor.as_ref().and_then(Floor::of).unwrap_or(Floor::at(start));
+    floor.known_from.get_or_insert(start);
+    floor.skips.push(start..end);
+    let [counter_key, floor_key] = keys_of_transaction_ids();
+    Ok([(counter_key, counter.change()), (floor_key, floor.write().change)])
 }
 
 pub(crate) fn ids() -> Sequence {
@@ -141,10 +191,9 @@ impl CatalogSession {
 async fn ended_at(view: &View) -> Result<Snapshot> {
     view.transaction().observe(Source::Outside).await?;
     let (transaction, engine) = (view.transaction(), view.transaction().engine());
-    let (Floor { id: floor, .. }, ended) =
-        read_marks(&Errand::begin(engine)?, view.snapshot().await?).await?;
-    let next = ended.last().map_or(floor, |last| last + 1);
-    let mut running = gaps(floor, &ended);
+    let (floor, ended) = read_marks(&Errand::begin(engine)?, view.snapshot().await?).await?;
+    let next = ended.last().map_or(floor.id, |last| last + 1);
+    let mut running = gaps(&floor, &ended);
     if !running.is_empty() {
         // Those that rolled back wrote nothing, so they have ended for any snapshot.
         let failed = transaction.wait_for(sweep(engine)).await??;
@@ -160,11 +209,11 @@ async fn claim(transaction: &Transaction, id: u64) -> Result<bool> {
     }
     let errand = Errand::begin(transaction.engine())?;
     let mut floor = errand.read(floor_key(), None).await?.as_ref().and_then(Floor::of);
-    if floor.is_none_or(|floor| floor.known_from.is_none()) {
+    if floor.as_ref().is_none_or(|floor| floor.known_from.is_none()) {
         floor = errand.lock(floor_key()).await?.as_ref().and_then(Floor::of);
     }
     match floor.unwrap_or(Floor::at(id)) {
-        Floor { id: floor, known_from: Some(first) } => Ok(floor.max(first) <= id),
+        Floor { id: floor, known_from: Some(first), .. } => Ok(floor.max(first) <= id),
         // This is the first id, or one of the first few.
         floor => Ok(floor.id <= id
             && errand.commit(vec![Floor { known_from: Some(id), ..floor }.write()]).await?),
@@ -189,9 +238,13 @@ async fn read_marks(errand: &Errand, snapshot: Timestamp) -> Result<(Floor, Vec<
 }
 
 /// The ids from the floor to the last mark that have none.
-fn gaps(floor: u64, ended: &[u64]) -> Vec<u64> {
-    let starts = [floor].into_iter().chain(ended.iter().map(|id| id + 1));
-    starts.zip(ended).flat_map(|(start, end)| start..*end).collect()
+fn gaps(floor: &Floor, ended: &[u64]) -> Vec<u64> {
+    let last = ended.last().copied().unwrap_or(0);
+    floor
+        .upward()
+        .take_while(|id| *id < last)
+        .filter(|id| ended.binary_search(id).is_err())
+        .collect()
 }
 
 /// Returns the ids that it has found to have rolled back. Does nothing while another sweeps.
@@ -202,8 +255,8 @@ async fn sweep(engine: &Rc<dyn Engine>) -> Result<Vec<u64>> {
         return Ok(Vec::new());
     }
     let snapshot = errand.snapshot().await?;
-    let (Floor { id: floor, known_from }, ended) = read_marks(&errand, snapshot).await?;
-    let mut doubtful = gaps(floor, &ended);
+    let (floor, ended) = read_marks(&errand, snapshot).await?;
+    let mut doubtful = gaps(&floor, &ended);
     doubtful.truncate(MOST_SWEPT);
     let mut failed = Vec::new();
     if !doubtful.is_empty() {
@@ -212,9 +265,12 @@ async fn sweep(engine: &Rc<dyn Engine>) -> Result<Vec<u64>> {
         failed.extend(doubtful.into_iter().zip(is_failed).filter(|it| it.1).map(|it| it.0));
     }
     let has_ended = |id: &u64| ended.binary_search(id).is_ok() || failed.binary_search(id).is_ok();
-    let raised = floor + (floor..).take(MOST_SWEPT).take_while(has_ended).count() as u64;
+    let mut above = floor.upward().enumerate();
+    let (swept, raised) =
+        above.find(|(swept, id)| *swept == MOST_SWEPT || !has_ended(id)).expect("ids don't end");
+    drop(above);
     let passed = ended.iter().take_while(|id| **id < raised);
-    let mut new_floor = Floor { id: raised, known_from };
+    let mut new_floor = Floor { id: raised, ..floor };
     let mut writes = forget_old(&errand, &mut new_floor, snapshot).await?;
     writes.extend([new_floor.write()].into_iter().chain(runs_of(&failed)));
     writes.extend(passed.map(|id| Write {
@@ -228,7 +284,7 @@ async fn sweep(engine: &Rc<dyn Engine>) -> Result<Vec<u64>> {
             .filter(|id| **id >= raised)
             .map(|id| held(mark_key(*id), Change::Put(row_of(*id)))),
     );
-    let is_worthwhile = raised > floor || !failed.is_empty();
+    let is_worthwhile = swept > 0 || !failed.is_empty();
     if !is_worthwhile {
         return Ok(Vec::new());
     }

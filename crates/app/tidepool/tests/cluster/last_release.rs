@@ -7,7 +7,7 @@ use std::process::Command;
 
 use tempfile::TempDir;
 use tidepool_testbed::postgres::{Client, NoTls};
-use tidepool_testbed::{Cluster, fail, repository, rows, sqlstate, succeed};
+use tidepool_testbed::{Cluster, eventually, fail, repository, rows, sqlstate, succeed};
 
 use crate::outcomes::{assert_new_outcomes_are_told, status};
 use crate::start;
@@ -360,6 +360,23 @@ fn its_last_commit_is_not_hidden_by_a_clone_that_has_every_note() {
     let refusal = fail(&mut written.archive(clone.tidepool(&["backup", "--to"])));
     assert!(refusal.contains("commits that this cluster lacks"), "{refusal}");
     succeed(&mut written.archive(original.tidepool(&["backup", "--to"])));
+}
+
+#[test]
+fn a_clone_that_it_has_given_new_addresses_does_not_get_the_place() {
+    let written = Written::named("69d893fa");
+    let clone = written.start("first");
+    eventually("the map has the new addresses", || {
+        let operator = crate::archives::operator_of(&clone);
+        let map = tokio::runtime::Runtime::new().unwrap().block_on(operator.map()).unwrap();
+        map.stores.iter().all(|it| operator.options().stores.contains(&it.address))
+    });
+    // That release kept no such file.
+    for store in ["store0", "store1", "store2"] {
+        std::fs::remove_file(clone.dir().join(store).join("former-address")).unwrap();
+    }
+    let refusal = fail(&mut written.archive(clone.tidepool(&["backup", "--to"])));
+    assert!(refusal.contains("runs on copies"), "{refusal}");
 }
 
 #[test]

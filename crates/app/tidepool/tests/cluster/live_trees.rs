@@ -24,7 +24,7 @@ const WORK: [(&str, &str); 5] = [
 ];
 
 /// A cluster that `command` has made of `source`. Its copy had begun before `meanwhile`.
-fn heir_of(source: Cluster, command: &str, meanwhile: impl FnOnce(&Cluster)) -> Cluster {
+pub fn heir_of(source: Cluster, command: &str, meanwhile: impl FnOnce(&Cluster)) -> Cluster {
     let (heir, archive) = (start("--nodes 1"), source.scratch().join("archive"));
     let backup = followed(&source, &archive);
     let _standby = (command == "promote").then(|| standing_by(&heir, &archive));

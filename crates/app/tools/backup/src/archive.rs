@@ -22,6 +22,7 @@ use tidepool_txn::RowKey;
 
 use crate::commits::{Census, Holds, SeriesTag};
 use crate::history::Note;
+use crate::moments::Clock;
 use crate::{Error, envelope};
 
 /// A file may take this long to store, and a second more for each [`SLOWEST_BYTES_PER_SECOND`].
@@ -82,6 +83,8 @@ pub(crate) struct Segment {
     pub census: Option<Census>,
     /// Of the cluster's stores, as they were a moment before.
     pub fingerprints: Vec<Fingerprint>,
+    /// Earlier releases kept none.
+    pub clock: Option<Clock>,
 }
 
 /// What the other series of a place need to know of a [`Segment`]. It can be read without the key.

@@ -34,6 +34,12 @@ impl Changes {
             || self.by_key.get(row).is_none_or(|earlier| !is_intent(earlier) && !is_intent(change))
     }
 
+    /// In place of any earlier change of its key.
+    pub fn set(&mut self, row: RowKey, change: Change) {
+        self.added_bytes += size_bytes(&row, &change);
+        self.by_key.insert(row, change);
+    }
+
     pub fn add(&mut self, row: RowKey, change: Change) -> Result<(), Senseless> {
         self.added_bytes += size_bytes(&row, &change);
         self.has_intents |= crate::large::intent_of(&change).is_some();

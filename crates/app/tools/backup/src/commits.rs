@@ -172,6 +172,7 @@ impl<'a> Commits<'a> {
         }
 
         (self.witnesses, self.archived) = (&before & &still, through);
+        self.witnesses.retain(|it| view.members.iter().any(|member| member.incarnation == it.node));
         let holds = Some(Holds { holder: self.holder, witnesses: self.witnesses.clone() });
         let (moments, note) = (Vec::new(), notes.last());
         let segment = Segment {
@@ -186,6 +187,7 @@ impl<'a> Commits<'a> {
             note,
             census: self.census.as_ref().map(|(_, census)| census.clone()),
             fingerprints: Vec::new(),
+            clock: None,
         };
         Ok((segment, bytes))
     }

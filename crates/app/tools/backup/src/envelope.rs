@@ -20,7 +20,7 @@ use crate::Error;
 const MAGIC: &[u8] = b"tidepool backup";
 /// The files of formats 3 to 6 are read too. They have no label, and their segments lack up to [`LATER_FIELDS`].
 const FORMAT: u8 = 7;
-const LATER_FIELDS: usize = 3;
+const LATER_FIELDS: usize = 4;
 const OLDEST_FORMAT: u8 = 3;
 const PLAIN: u8 = 0;
 const ENCRYPTED: u8 = 1;

@@ -123,10 +123,16 @@ pub enum Error {
     #[error("this cluster has been promoted, and follows no archive any more")]
     Promoted,
     #[error(
-        "the archive broke off at {0:.3} and has started anew. This standby stays as it is, and can \
-         be promoted. To follow again, start with a new cluster"
+        "the archive broke off at {time:.3} and has started anew, but {cause}. This standby stays \
+         as it is, and can be promoted"
     )]
-    Abandoned(jiff::Timestamp),
+    Abandoned { time: jiff::Timestamp, cause: Box<Error> },
+    #[error("another run has moved the standby on")]
+    Outrun,
+    #[error("too much must change at once, so it takes a new cluster to follow")]
+    TooFar,
+    #[error("this cluster has freed {0:?}, so it takes a new one to follow")]
+    FreedTree(TreeId),
 }
 
 impl Error {
@@ -148,7 +154,7 @@ impl Error {
     pub(crate) fn may_pass(&self) -> bool {
         match self {
             Error::Cluster(cause) => !cause.is_final(),
-            Error::Storage(_) | Error::Unreadable { .. } => true,
+            Error::Storage(_) | Error::Unreadable { .. } | Error::Outrun => true,
             Error::Interrupted(cause) => cause.may_pass(),
             _ => false,
         }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use tidepool_base::{Change, Timestamp};
 use tidepool_btree::Page;
 use tidepool_txn::RowKey;
-use tidepool_txn::intent::{Intent, Step, Undone, WriterId};
+use tidepool_txn::intent::{Covered, Intent, Step, Undone, WriterId};
 
 #[derive(Default)]
 pub(crate) struct Outcomes(BTreeMap<WriterId, (Timestamp, Undone)>);
@@ -32,8 +32,23 @@ impl Outcomes {
             Some((committed, undone)) => {
                 Some((*committed, intent.last_write(Step::MAX, undone)?.into()))
             }
-            None => (!intent.versions.is_empty()).then(|| (Timestamp::MAX, change.clone())),
+            None => Some((Timestamp::MAX, change.clone())),
         }
+    }
+
+    /// What a row comes to that was read with its intents, and whether any of those has written it.
+    pub fn settle<'a>(&self, row: Option<&'a [u8]>) -> (Covered<'a>, bool) {
+        let plain = Covered { row, intents: Default::default() };
+        let (mut covered, mut is_rewritten) =
+            (row.and_then(Covered::decode).unwrap_or(plain), false);
+        covered.intents.retain(|intent| {
+            let Some((_, undone)) = self.0.get(&intent.writer) else { return true };
+            if let Some(written) = intent.last_write(Step::MAX, undone) {
+                (covered.row, is_rewritten) = (written, true);
+            }
+            false
+        });
+        (covered, is_rewritten)
     }
 
     /// The same for a page that has been made of a base's rows.

@@ -5,6 +5,7 @@ mod audit;
 mod changes;
 mod commits;
 mod coverage;
+mod crossing;
 mod envelope;
 mod error;
 mod history;

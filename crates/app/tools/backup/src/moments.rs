@@ -10,6 +10,7 @@ use std::time::Duration;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
 use jiff::SignedDuration;
+use serde::{Deserialize, Serialize};
 use tidepool_server::Operator;
 use tokio::time::{sleep, timeout};
 
@@ -28,6 +29,32 @@ const TOLERANCE: SignedDuration = SignedDuration::from_millis(500);
 /// A clock that shows a time this soon after another has passed that one, and not leapt over it.
 const SOON: SignedDuration = SignedDuration::from_secs(60);
 const SEGMENTS_READ_AHEAD: usize = 16;
+
+/// What the backup's clock has shown in a series so far.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Clock {
+    latest: jiff::Timestamp,
+    /// Spans all the times over which it was set back.
+    repeated: Option<(jiff::Timestamp, jiff::Timestamp)>,
+}
+
+impl Clock {
+    pub const NEW: Clock = Clock { latest: jiff::Timestamp::UNIX_EPOCH, repeated: None };
+
+    pub fn showing(self, time: jiff::Timestamp) -> Clock {
+        let from = self.repeated.map_or(time, |(from, _)| from.min(time));
+        match time < self.latest {
+            true => Clock { repeated: Some((from, self.latest)), ..self },
+            false => Clock { latest: time, ..self },
+        }
+    }
+
+    fn may_have_repeated(&self, time: jiff::Timestamp) -> bool {
+        self.repeated.is_some_and(|(from, to)| {
+            time.duration_until(from) <= SOON && to.duration_until(time) <= SOON
+        })
+    }
+}
 
 /// Runs for ever.
 pub(crate) async fn note(operator: &Operator, moments: &RefCell<Vec<Moment>>) {
@@ -54,13 +81,16 @@ pub(crate) async fn aim(surveys: Vec<Survey>, wanted: jiff::Timestamp) -> Result
         flaw = own.or(flaw);
         let Some((mut last, end)) = end else { continue };
         let (mut until, mut earliest) = (end.until, None);
+        let is_anywhere = end.clock.is_none_or(|clock| clock.may_have_repeated(wanted));
         for manifest in manifests.into_iter().rev() {
             if manifest.first_restorable > last {
                 continue;
             }
             let searching = async {
                 let first = series.segment_without_writes(manifest.first_restorable).await?;
-                if (first.time..=until).contains(&wanted) {
+                // A small step back hides between the ends of two segments.
+                let slack = if earliest.is_some() { SOON } else { SignedDuration::ZERO };
+                if is_anywhere || first.time <= wanted && until.duration_until(wanted) <= slack {
                     search.look_through(&series, manifest, last).await?;
                 }
                 Ok::<_, Error>(first)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize};
-use tidepool_base::{Change, Incarnation, Timestamp, TreeId};
+use tidepool_base::{Change, Incarnation, KeyRange, Timestamp, TreeId};
 use tidepool_btree::{Blueprint, Outline};
 use tidepool_catalog::{CATALOG_TREES, GARBAGE, LiveTrees, RESTORE_STATE, trees_named_by};
 use tidepool_server::{Piece, progress_bar};
@@ -19,6 +19,7 @@ use crate::history::{self, History};
 use crate::large::Outcomes;
 use crate::pages::Blueprints;
 use crate::survey::Survey;
+use crate::target::Position;
 use crate::{Error, cores, jobs_for, moments, survey};
 
 const SEGMENTS_READ_AHEAD: usize = 4;
@@ -88,6 +89,8 @@ pub(crate) struct Plan {
     pub blueprints: Arc<Blueprints>,
     /// Of the large transactions that have ended by the goal.
     pub outcomes: Arc<Outcomes>,
+    /// The number of each piece's file, by its first key.
+    pub pieces: BTreeMap<RowKey, u64>,
     coverage: Coverage,
     history: History,
 }
@@ -95,9 +98,16 @@ pub(crate) struct Plan {
 impl Plan {
     /// Fails if another series has commits from before the goal that the goal lacks.
     pub async fn choose(archive: &Archive, wish: Wish) -> Result<Plan, Error> {
+        Plan::choose_by(archive, async |surveys| Goal::choose(archive, surveys, wish).await).await
+    }
+
+    pub async fn choose_by(
+        archive: &Archive,
+        choose: impl AsyncFnOnce(Vec<Survey>) -> Result<Goal, Error>,
+    ) -> Result<Plan, Error> {
         let surveys = survey::complete(archive).await?;
         let notes = history::last_notes(&surveys).await?;
-        let plan = Plan::check(archive, Goal::choose(archive, surveys, wish).await?).await?;
+        let plan = Plan::check(archive, choose(surveys).await?).await?;
         let (Goal { series, through, .. }, history) = (&plan.goal, &plan.history);
         // A base that an earlier release took has no notes to go by.
         let has_notes = plan.coverage.has_piece_of(RESTORE_STATE);
@@ -121,18 +131,24 @@ impl Plan {
             coverage,
             history,
             outcomes: Arc::default(),
+            pieces: BTreeMap::new(),
         };
         let (progress, mut catalog) = (plan.progress("Checking"), Changes::default());
 
         let (mut coverage, mut outlines) = (Coverage::default(), BTreeMap::<_, Vec<_>>::new());
         let Manifest { base, row_files, .. } = plan.goal.manifest;
-        let read = |number| plan.series.read_with(File::Rows { base, number }, outline);
+        let read = |number| {
+            plan.series.read_with(File::Rows { base, number }, move |it| (number, outline(it)))
+        };
         let files = stream::iter(0..row_files).map(read);
         let mut files = files.buffer_unordered(jobs_for(cores(), None));
-        while let Some(pieces) = files.try_next().await? {
+        while let Some((number, pieces)) = files.try_next().await? {
             for (piece, outline) in pieces {
                 coverage.add(&piece)?;
-                let Piece { tree, rows, .. } = piece;
+                let Piece { tree, rows, start, next, .. } = piece;
+                if next.as_ref() != Some(&start) {
+                    plan.pieces.insert(RowKey { tree, key: start }, number);
+                }
                 outlines.entry(tree).or_default().extend(outline);
                 let put = |(key, row): (&[u8], &[u8])| {
                     (RowKey { tree, key: key.into() }, Change::Put(row.into()))
@@ -199,6 +215,26 @@ impl Plan {
             blueprints,
             outcomes: Arc::new(outcomes),
             ..plan
+        })
+    }
+
+    /// A piece ends where the next begins.
+    pub fn piece_from(&self, start: &RowKey) -> KeyRange {
+        let next = self.pieces.range(start..).nth(1).filter(|(next, _)| next.tree == start.tree);
+        KeyRange { start: start.key.clone(), end: next.map(|(next, _)| next.key.clone()) }
+    }
+
+    /// Of a standby that has come to the goal.
+    pub async fn position(&self) -> Result<Position, Error> {
+        let Goal { series, last_segment, through, time, .. } = self.goal.clone();
+        Ok(Position {
+            series,
+            next_segment: last_segment + 1,
+            through,
+            time,
+            until: self.series.segment(last_segment).await?.until,
+            newest_incarnation: self.newest_incarnation,
+            listed: self.trees.listed.clone(),
         })
     }
 

@@ -14,7 +14,7 @@ use crate::archive::{Archive, KeyOptions};
 use crate::changes::{Changes, parts};
 use crate::patience::Patience;
 use crate::plan::{Goal, Plan, Wish};
-use crate::target::{Lane, Position, Stage, State, Target};
+use crate::target::{Lane, Stage, State, Target};
 use crate::{Error, cores, jobs_for, pages};
 
 /// A run that goes on from another must cut the log as that one did, so these are part of the format.
@@ -88,7 +88,11 @@ pub(crate) async fn fill(
                     _ => error,
                 })?
             }
-            Some(Stage::EarlierRestoringRows(_) | Stage::EarlierRestoringPages(_)) => {
+            Some(
+                Stage::EarlierRestoringRows(_)
+                | Stage::EarlierRestoringPages(_)
+                | Stage::EarlierRestoring(_),
+            ) => {
                 return Err(Error::BegunEarlier);
             }
             Some(stage) => return Ok(stage),
@@ -211,6 +215,9 @@ async fn write_catalog(target: &Target, catalog: Changes, last: &State) -> Resul
     for (number, part) in (1..).zip(parts(others, BYTES_PER_PART).chain(definitions)) {
         target.apply(Lane::Catalog, number, part).await?;
     }
+    if matches!(last.stage, Stage::Restored { .. }) {
+        last_part.extend(target.skip_of_transaction_ids().await?);
+    }
     target.advance(last, last_part).await.map(drop)
 }
 
@@ -218,14 +225,5 @@ async fn last_stage(plan: Plan) -> Result<Stage, Error> {
     if !plan.goal.is_for_standby {
         return Ok(Stage::Restored { goal: plan.goal, is_reported: false });
     }
-    let Goal { series, last_segment, through, time, .. } = plan.goal;
-    Ok(Stage::Following(Position {
-        series,
-        next_segment: last_segment + 1,
-        through,
-        time,
-        until: plan.series.segment(last_segment).await?.until,
-        newest_incarnation: plan.newest_incarnation,
-        listed: plan.trees.listed,
-    }))
+    Ok(Stage::Following(plan.position().await?))
 }

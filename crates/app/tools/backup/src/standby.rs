@@ -15,8 +15,9 @@ use tidepool_server::{ClusterOptions, Milestone, Turn};
 use tokio::time::{Instant, sleep};
 
 use crate::archive::{Archive, File, KeyOptions, RETRY_PAUSE, Series, aside};
+use crate::crossing::Crossing;
 use crate::patience::Patience;
-use crate::plan::Wish;
+use crate::plan::{Goal, Plan, Wish};
 use crate::survey::Survey;
 use crate::target::{Position, Stage, State, Target};
 use crate::turns::{Cursor, Schedule, TURNS_AT_ONCE, garbage};
@@ -85,22 +86,31 @@ pub async fn standby(
         _ => {}
     }
     on_serving(follower.at.position.time);
-    let mut heard = Instant::now();
+    let (mut heard, max_delay) = (Instant::now(), options.max_delay.unsigned_abs());
     while !stop.get() {
-        match target.overriding_readers(options.max_delay.unsigned_abs(), follower.step()).await {
+        match target.overriding_readers(max_delay, follower.step()).await {
             Ok(true) => heard = Instant::now(),
-            Ok(false) if heard.elapsed() < SILENCE => sleep(POLL).await,
-            Ok(false) => {
-                follower = Follower::load(&target, &archive).await?;
-                follower.check_series().await?;
-                heard = Instant::now();
-            }
-            Err(error) if error.may_pass() => {
+            Ok(false) => sleep(POLL).await,
+            // The backup answers a damaged segment with a new base.
+            Err(error) if error.may_pass() || error.is_loss() => {
                 let stands_at = follower.at.position.time;
                 tracing::warn!(%error, %stands_at, "cannot follow the archive");
                 sleep(RETRY_PAUSE).await;
             }
             Err(error) => return Err(error),
+        }
+        if heard.elapsed() >= SILENCE {
+            follower = Follower::load(&target, &archive).await?;
+            let stopping = async {
+                while !stop.get() {
+                    sleep(POLL).await;
+                }
+            };
+            tokio::select! {
+                outcome = follower.look_beyond(max_delay) => outcome?,
+                () = stopping => {}
+            }
+            heard = Instant::now();
         }
     }
     Ok(())
@@ -131,7 +141,8 @@ async fn take_over(target: &Target, archive: Option<&Archive>) -> Result<Promote
                 // No one will finish what the first site was loading.
                 let unfinished =
                     trees_at(target, &position).await?.unnamed().into_iter().map(garbage);
-                let changes = unfinished.chain([(standby_mark(), Change::Delete)]).collect();
+                let changes = unfinished.chain(target.skip_of_transaction_ids().await?);
+                let changes = changes.chain([(standby_mark(), Change::Delete)]).collect();
                 (turn, Stage::Promoted(position), changes)
             }
             Stage::Promoted(Position { time, until, .. }) => {
@@ -273,12 +284,15 @@ impl<'a> Follower<'a> {
 
     /// Returns once the standby has every commit that the archive could restore.
     async fn catch_up(&mut self) -> Result<(), Error> {
-        let last = self.last_segment().await?;
-        while self.at.position.next_segment <= last {
-            if !self.step().await? {
-                return Err(self
-                    .series
-                    .damaged(File::Log(self.at.position.next_segment), "is missing"));
+        loop {
+            let outcome = self.finish_series().await;
+            if outcome.as_ref().is_err_and(|error| !error.is_of_one_file()) {
+                return outcome;
+            }
+            let Some(goal) = self.goal_beyond().await? else { break outcome? };
+            match self.cross(goal, POLL).await {
+                Err(Error::Outrun) => *self = Follower::load(self.target, self.archive).await?,
+                outcome => outcome?,
             }
         }
         match self.later_series().await?.into_iter().find(Survey::is_complete) {
@@ -287,25 +301,84 @@ impl<'a> Follower<'a> {
         }
     }
 
-    /// Fails if the next segment will never come.
-    async fn check_series(&self) -> Result<(), Error> {
-        let next = self.at.position.next_segment;
+    async fn finish_series(&mut self) -> Result<(), Error> {
+        let mut last = self.last_segment().await?;
+        while self.at.position.next_segment <= last {
+            let (series, next) = (self.series.clone(), File::Log(self.at.position.next_segment));
+            if !self.step().await? {
+                return Err(series.damaged(next, "is missing"));
+            } else if self.series.name != series.name {
+                // Another run has crossed a gap.
+                last = self.last_segment().await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The nearest state of the newest base that is followed, unless the standby has passed it, or the way there is its next segment.
+    async fn goal_beyond(&self) -> Result<Option<Goal>, Error> {
+        let Position { through, next_segment, .. } = self.at.position;
+        let cluster_of = |series: &Series| series.origin().map(|it| it.cluster);
+        let surveys = survey::all(self.archive).await?.into_iter().filter(|it| {
+            it.is_followed()
+                && !it.manifests.is_empty()
+                && it.series.origin().is_some_and(|it| it.tag.is_some())
+                && cluster_of(&it.series) == cluster_of(&self.series)
+        });
+        let Some(Survey { series, manifests, end: Some((last, end)), .. }) =
+            surveys.max_by_key(Survey::reach)
+        else {
+            return Ok(None);
+        };
+        let newest = *manifests.last().expect("it was chosen for that");
+        if end.through <= through || series.name == self.series.name && newest.base <= next_segment
+        {
+            return Ok(None);
+        }
+        let first = series.segment_without_writes(newest.first_restorable).await?;
+        Ok(Some(match first.through >= through {
+            true => Goal::new(&series, newest, newest.first_restorable, first.end()),
+            false => Goal::new(&series, newest, last, end.end()),
+        }))
+    }
+
+    async fn cross(&mut self, goal: Goal, patience_with_readers: Duration) -> Result<(), Error> {
+        let stands_at = self.at.position.time;
+        tracing::warn!(%stands_at, to = goal.series, "the log has a gap, so all rows are compared");
+        let goal = Goal { is_for_standby: true, ..goal };
+        let plan = Plan::choose_by(self.archive, async |_| Ok(goal)).await?;
+        Crossing::new(self.target, &plan, self.at.clone()).run(patience_with_readers).await?;
+        *self = Follower::load(self.target, self.archive).await?;
+        Ok(())
+    }
+
+    /// For when the next segment does not come. Fails only if waiting is of no use.
+    async fn look_beyond(&mut self, patience_with_readers: Duration) -> Result<(), Error> {
+        let Position { time, next_segment, .. } = self.at.position;
         let looking = async {
-            if self.last_segment().await? >= next {
-                return self.series.segment(next).await.map(drop);
+            let is_due = self.last_segment().await? >= next_segment;
+            let next = self.series.segment_without_writes(next_segment).await.map(drop);
+            if !next.as_ref().is_err_and(Error::is_of_one_file) {
+                return next;
+            } else if let Some(goal) = self.goal_beyond().await? {
+                return self.cross(goal, patience_with_readers).await;
+            } else if is_due {
+                return next;
             }
-            match self.later_series().await?.iter().any(Survey::is_followed) {
-                true => Err(Error::Abandoned(self.at.position.time)),
-                false => Ok(()),
-            }
+            let mut followed = self.later_series().await?.into_iter().filter(Survey::is_followed);
+            followed.find_map(|it| it.flaw).map_or(Ok(()), Err)
         };
         match looking.await {
             Err(error)
                 if error.may_pass()
+                    || error.is_loss()
                     || matches!(error, Error::WrongPlace { .. } | Error::MayGoFurther { .. }) =>
             {
-                tracing::warn!(%error, "cannot read the archive");
+                tracing::error!(%error, stands_at = %time, "cannot follow the archive");
                 Ok(())
+            }
+            Err(cause) if !matches!(cause, Error::Cluster(_) | Error::Promoted) => {
+                Err(Error::Abandoned { time, cause: Box::new(cause) })
             }
             outcome => outcome,
         }

@@ -16,6 +16,7 @@ use crate::archive::{Archive, File, KeyOptions, Manifest, Moment, Origin, RETRY_
 use crate::audit::Audit;
 use crate::commits::Commits;
 use crate::history::{self, History, Note, Notes};
+use crate::moments::Clock;
 use crate::pace::Pace;
 use crate::patience::Patience;
 use crate::survey::Survey;
@@ -83,6 +84,7 @@ struct Start<'a> {
     commits: Commits<'a>,
     note: Option<Note>,
     fingerprints: Vec<Fingerprint>,
+    clock: Option<Clock>,
 }
 
 /// The work on one series.
@@ -100,6 +102,7 @@ struct Run<'a> {
     awaited: watch::Sender<Timestamp>,
     notes: Notes<'a>,
     fingerprints: RefCell<Vec<Fingerprint>>,
+    clock: Cell<Option<Clock>>,
     stop: &'a Cell<bool>,
     on_restorable: &'a dyn Fn(&str, jiff::Timestamp),
 }
@@ -124,7 +127,7 @@ pub async fn backup(
         None => start_series(source, &archive).await?,
     };
     loop {
-        let Start { series, manifests, segments, mut commits, note, fingerprints } = start;
+        let Start { series, manifests, segments, mut commits, note, fingerprints, clock } = start;
         let run = Run {
             source,
             options,
@@ -139,6 +142,7 @@ pub async fn backup(
             }),
             moments: RefCell::default(),
             fingerprints: RefCell::new(fingerprints),
+            clock: Cell::new(clock),
             awaited: watch::Sender::default(),
             stop,
             on_restorable,
@@ -193,7 +197,15 @@ async fn start_series<'a>(source: &'a Target, archive: &Archive) -> Result<Start
         start: commits.archived,
         tag: Some(commits.tag()),
     });
-    Ok(Start { series, manifests: Vec::new(), segments: 0, commits, note: None, fingerprints })
+    Ok(Start {
+        series,
+        manifests: Vec::new(),
+        segments: 0,
+        commits,
+        note: None,
+        fingerprints,
+        clock: Some(Clock::NEW),
+    })
 }
 
 /// Fails unless the cluster's logs have all that is written to it, and the place is its own.
@@ -261,10 +273,14 @@ async fn check_history(
 async fn is_copy(operator: &Operator, own: &[Fingerprint], series: &Survey) -> bool {
     let earlier = series.summary.as_ref().map_or(&[][..], |end| &end.fingerprints);
     let addresses = match &series.end {
-        // Earlier releases name no stores, but a copy that was made since knows where it came from.
+        // Earlier releases name no stores. Those that have come since must be able to say from where.
         Some((_, end)) if earlier.is_empty() => {
-            let newer = own.iter().filter(|it| it.arrived > Some(crate::system_time(end.time)));
-            newer.filter_map(|it| it.former_address.clone()).collect()
+            let is_newer = |it: &&Fingerprint| it.arrived > Some(crate::system_time(end.time));
+            if !own.is_empty() && own.iter().all(|it| is_newer(&it) && it.former_address.is_none())
+            {
+                return true;
+            }
+            own.iter().filter(is_newer).filter_map(|it| it.former_address.clone()).collect()
         }
         _ => earlier.iter().map(|it| it.address.clone()).collect(),
     };
@@ -293,8 +309,8 @@ async fn find_earlier_run<'a>(
         commits.release().await;
         return Ok(None);
     }
-    let (note, fingerprints) = (end.note, end.fingerprints);
-    Ok(Some(Start { series, manifests, segments: last + 1, commits, note, fingerprints }))
+    let (note, fingerprints, clock) = (end.note, end.fingerprints, end.clock);
+    Ok(Some(Start { series, manifests, segments: last + 1, commits, note, fingerprints, clock }))
 }
 
 impl Run<'_> {
@@ -338,6 +354,8 @@ impl Run<'_> {
             segment.moments.sort_by_key(|moment| moment.snapshot);
             segment.holds.take_if(|_| !self.options.follow);
             segment.fingerprints.clone_from(&self.fingerprints.borrow());
+            self.clock.update(|clock| Some(clock?.showing(segment.time).showing(segment.until)));
+            segment.clock = self.clock.get();
             let (through, time) = (segment.through, segment.time);
             let file = self.series.seal_segment(number, segment).await;
             backlog.push(Unstored { file, through, time });

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Change, Incarnation, Key, KeyRange, Row, RowBatch, Timestamp, TreeId};
-use tidepool_catalog::{CATALOG_TREES, Listed, RESTORE_STATE};
+use tidepool_catalog::{
+    CATALOG_TREES, Listed, RESTORE_STATE, keys_of_transaction_ids, skip_transaction_ids,
+};
 use tidepool_server::{Basis, ClusterOptions, Operator, Piece, StoreLinks, Turn};
 use tidepool_txn::RowKey;
 use tokio::time::{sleep, timeout};
@@ -76,12 +78,13 @@ pub(crate) enum Stage {
     Promoting(Position),
     Promoted(Position),
     EarlierRestoringPages(Goal),
-    Restoring(Goal),
+    EarlierRestoring(Goal),
     Restored {
         goal: Goal,
         /// Until a run has said that it succeeded, the same command succeeds again.
         is_reported: bool,
     },
+    Restoring(Goal),
 }
 
 /// How far a standby has come.
@@ -142,6 +145,16 @@ impl Target {
         let state = decode(row).ok_or(Error::NotEmpty)?;
         self.rely_on(Lane::State.key(), state.turn);
         Ok(Some(state))
+    }
+
+    /// For the turn after which a copy takes writes. It must have all else of the catalog but the definitions.
+    pub async fn skip_of_transaction_ids(&self) -> Result<[(RowKey, Change); 2], Error> {
+        let mut rows = [None, None];
+        for (row, RowKey { tree, key }) in rows.iter_mut().zip(keys_of_transaction_ids()) {
+            *row = self.read(tree, KeyRange::only(key)).await?.iter().next().map(|it| it.1.into());
+        }
+        let clock = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+        skip_transaction_ids(rows, clock).map_err(Error::of_catalog)
     }
 
     fn rely_on(&self, lane: Key, number: u64) {

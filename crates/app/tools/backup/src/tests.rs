@@ -9,6 +9,7 @@ use tidepool_txn::prepared::{Body, Label, Pledge};
 use crate::Error;
 use crate::archive::{Archive, File, KeyOptions, Manifest, Moment, Origin, Segment, Series};
 use crate::commits::{Census, SeriesTag};
+use crate::moments::Clock;
 use crate::plan::{Goal, Plan, Wish};
 
 const HOUR: i64 = 3_600_000;
@@ -58,7 +59,9 @@ async fn write(
     };
     let (start, mut after) = (Timestamp(1000 * seconds.start), 1000 * seconds.start);
     let ends = seconds.filter_map(|second| moment(1000 * (second + 1)));
+    let mut clock = Clock::NEW;
     for (number, end) in (0..).zip(ends) {
+        clock = clock.showing(end.asked).showing(end.answered);
         let segment = Segment {
             after: Timestamp(after),
             through: end.snapshot,
@@ -74,6 +77,7 @@ async fn write(
                 holding: [SeriesTag(STILL_RUNNING as u32)].into(),
             }),
             fingerprints: Vec::new(),
+            clock: Some(clock),
         };
         series.write(&series.seal_segment(number, segment).await).await.unwrap();
         after = end.snapshot.0;
@@ -159,6 +163,21 @@ async fn a_time_that_the_clock_showed_twice_is_refused() {
     write(&place.series(1, 0), 0..12, |now| off_by(if now < 6000 { 0 } else { -2000 })(now)).await;
     assert!(matches!(place.through(Wish::At(time(5000))).await, Err(Error::Ambiguous(_))));
     assert_eq!(place.through(Wish::At(time(7010))).await.unwrap(), 9000);
+}
+
+#[tokio::test]
+async fn a_new_base_does_not_hide_that_the_clock_showed_a_time_twice() {
+    for step in [4000, 100_000] {
+        let place = Place::new();
+        let series = place.series(1, 0);
+        write(&series, 0..220, |now| off_by(if now < 110_000 { 0 } else { -step })(now)).await;
+        let (base, start) = (110, Timestamp(110_000));
+        let manifest =
+            Manifest { base, start, began: time(0), row_files: 0, first_restorable: base };
+        series.write(&series.seal(File::Manifest { base }, manifest).await).await.unwrap();
+        let outcome = place.through(Wish::At(time(108_500))).await;
+        assert!(matches!(outcome, Err(Error::Ambiguous(_))), "{step}: {outcome:?}");
+    }
 }
 
 #[tokio::test]

@@ -32,16 +32,17 @@ impl Leaf {
         row: Row,
         saved: bool,
     ) -> bool {
-        let row = match self.insert_intent(key, timestamp, row, saved) {
+        let (upgraded, row) = match self.insert_intent(key, timestamp, row, saved) {
             Ok(is_new) => return is_new,
-            Err(other) => legacy::upgrade(&other).unwrap_or(other),
+            Err(other) => (legacy::upgrade(&other), other),
         };
+        let (is_legacy, row) = (upgraded.is_some(), upgraded.unwrap_or(row));
         let Some(covered) = Covered::decode(&row) else {
             return self
                 .insert_committed(key, Version { timestamp, change: Change::Put(row), saved });
         };
-        // It comes from another cluster or another release, so a mere lock means nothing.
-        for intent in covered.intents.iter().filter(|it| !it.versions.is_empty()) {
+        // No transaction of those releases was prepared, so a mere lock of theirs means nothing.
+        for intent in covered.intents.iter().filter(|it| !is_legacy || !it.versions.is_empty()) {
             _ = self.insert_intent(key, timestamp, intent.encode(), saved);
         }
         self.insert_committed(key, Version { timestamp, change: covered.row.into(), saved })
@@ -110,7 +111,7 @@ impl Leaf {
             found.extend(
                 intents
                     .iter()
-                    .filter(|it| !it.versions.is_empty())
+                    .filter(|it| upgraded.is_none() || !it.versions.is_empty())
                     .map(|it| (entry.key, Timestamp(entry.stamp), it.encode())),
             );
         }
@@ -271,7 +272,7 @@ fn show<'a>(
         Uncommitted::Own { writer, below, undone } => last_write(intents, *writer, *below, undone)
             .map_or(committed, |(_, own)| own.map(Cow::Borrowed)),
         Uncommitted::All => {
-            let logged = intents.iter().filter(|it| it.writes && it.timestamp <= snapshot);
+            let logged = intents.iter().filter(|it| it.timestamp <= snapshot);
             cover(committed.as_deref(), logged).map(|it| Cow::Owned(it.into())).or(committed)
         }
     }

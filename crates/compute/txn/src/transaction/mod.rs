@@ -56,7 +56,8 @@ pub use scanner::Scanner;
 use smallvec::SmallVec;
 use spill::{Allowance, Spill};
 pub use spill::{
-    Delegation, Landing, Mandate, PieceId, Receipt, TreeUse, clean_up_after_writers, noted_tree,
+    Delegation, Landing, Mandate, PieceId, Receipt, TreeUse, clean_up_after_writers, note_key,
+    noted_tree, noted_writer,
 };
 use table_locks::TableLocks;
 use tidepool_base::{Change, Row, Timestamp, TransactionId, TreeId};

@@ -36,17 +36,17 @@ pub(crate) async fn take(
     Counter::lock(&errand, sequence).await?.draw(errand, sequence, wanted).await
 }
 
-struct Counter {
-    position: SequencePosition,
+pub(crate) struct Counter {
+    pub position: SequencePosition,
     resets: i64,
 }
 
-fn row_key(sequence: &Sequence) -> RowKey {
+pub(crate) fn row_key(sequence: &Sequence) -> RowKey {
     RowKey { tree: sequence.tree, key: Key::from(&[0][..]) }
 }
 
 impl Counter {
-    fn decode(sequence: &Sequence, row: Option<Row>) -> Result<Counter> {
+    pub fn decode(sequence: &Sequence, row: Option<Row>) -> Result<Counter> {
         let Some(row) = row else { return Ok(Counter { position: sequence.origin, resets: 0 }) };
         match row.fields().collect::<Vec<_>>()[..] {
             [Field::Integer(last_value), Field::Integer(called), Field::Integer(resets)] => {
@@ -88,9 +88,13 @@ impl Counter {
         self.store(errand, sequence).await.map(|()| block)
     }
 
-    async fn store(&self, errand: Errand, sequence: &Sequence) -> Result<()> {
+    pub fn change(&self) -> Change {
         let fields = [self.position.last_value, self.position.is_called.into(), self.resets];
-        let change = Change::Put(fields.into_iter().map(Field::Integer).collect());
+        Change::Put(fields.into_iter().map(Field::Integer).collect())
+    }
+
+    async fn store(&self, errand: Errand, sequence: &Sequence) -> Result<()> {
+        let change = self.change();
         errand.commit(vec![Write { row: row_key(sequence), change, claim: Premise::Held }]).await?;
         Ok(())
     }

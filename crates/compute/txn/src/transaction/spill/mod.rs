@@ -16,7 +16,7 @@ use delegation::Delegate;
 pub use delegation::{Delegation, Landing, Mandate, PieceId, Receipt, TreeUse};
 use notes::Notes;
 pub(super) use notes::scan;
-pub use notes::{clean_up_after_writers, noted_tree};
+pub use notes::{clean_up_after_writers, note_key, noted_tree, noted_writer};
 use tidepool_base::{Change, Key, KeyRange, Row, Timestamp, TreeId};
 
 use super::buffer::KeptLocks;

@@ -54,10 +54,8 @@ impl Notes {
                 let change = Change::Put(
                     std::iter::once(&start).chain(&end).map(|key| Field::Bytes(key)).collect(),
                 );
-                let key =
-                    Key::from([writer.0, tree.0, self.count].map(u64::to_be_bytes).as_flattened());
                 Some(Write {
-                    row: RowKey { tree: TreeId::SPILLS, key },
+                    row: note_key(writer, *tree, self.count),
                     change,
                     claim: Premise::Any,
                 })
@@ -65,6 +63,15 @@ impl Notes {
         }
         opens_tree
     }
+}
+
+pub fn note_key(writer: WriterId, tree: TreeId, number: u64) -> RowKey {
+    let key = Key::from([writer.0, tree.0, number].map(u64::to_be_bytes).as_flattened());
+    RowKey { tree: TreeId::SPILLS, key }
+}
+
+pub fn noted_writer(key: &[u8]) -> Option<WriterId> {
+    key.first_chunk().map(|it| WriterId(u64::from_be_bytes(*it)))
 }
 
 /// The tree that a key of [`TreeId::SPILLS`] is about.
@@ -81,10 +88,9 @@ pub async fn clean_up_after_writers(engine: &Rc<dyn Engine>) -> Result<usize> {
     while let Some(range) = rest {
         let notes;
         (notes, rest) = scan(engine, TreeId::SPILLS, range).await?;
-        let mut writers =
-            Vec::from_iter(notes.iter().filter_map(|(key, _)| key.first_chunk().copied()));
+        let mut writers = Vec::from_iter(notes.iter().filter_map(|(key, _)| noted_writer(key)));
         writers.dedup();
-        for writer in writers.into_iter().map(|it| WriterId(u64::from_be_bytes(it))) {
+        for writer in writers {
             if ended.last() != Some(&writer) && conclude(engine, writer).await? {
                 ended.push(writer);
             }

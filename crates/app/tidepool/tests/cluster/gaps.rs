@@ -1,0 +1,164 @@
+//! An archive has few gaps, and a standby goes on across them.
+
+use std::path::Path;
+
+use tidepool_testbed::{Background, Cluster, eventually, rows, sqlstate, succeed};
+
+use crate::archives::{followed, stop};
+use crate::backups::{files, restore};
+use crate::standby::eventually_has;
+use crate::start;
+use crate::takeovers::standing_by;
+
+const DIGEST: &str = "SELECT count(*), sum(balance), sum(hashtext(accounts::text)) FROM accounts";
+const SPILLING: &str = "BEGIN; SET LOCAL tidepool.transaction_memory = '64kB'";
+
+fn bank() -> Cluster {
+    let bank = start("--nodes 1");
+    let schema = "CREATE TABLE accounts (id int PRIMARY KEY, balance int, memo text);
+        CREATE INDEX ON accounts (balance); CREATE TABLE doomed AS SELECT 1;
+        CREATE TABLE fees (id int PRIMARY KEY, total int); INSERT INTO fees VALUES (1, 0);
+        INSERT INTO accounts SELECT n, n, repeat(md5(n::text), 8) FROM generate_series(1, 40000) n";
+    rows(&mut bank.connect(0), schema);
+    bank
+}
+
+/// A large transaction on 2,000 accounts.
+fn prepare(bank: &Cluster, name: &str, first: u32) {
+    let update = format!(
+        "UPDATE accounts SET balance = -balance WHERE id BETWEEN {first} AND {first} + 1999"
+    );
+    rows(&mut bank.connect(0), &format!("{SPILLING}; {update}; PREPARE TRANSACTION '{name}'"));
+}
+
+fn full_stop(bank: &Cluster, backup: Background) {
+    stop(backup);
+    bank.down();
+    bank.up();
+}
+
+/// Its base is fuzzy.
+fn followed_under_load(bank: &Cluster, archive: &Path) -> Background {
+    let teller = &mut bank.connect(0);
+    std::thread::scope(|scope| {
+        let backup = scope.spawn(|| followed(bank, archive));
+        for id in (20_000..30_000).cycle().take_while(|_| !backup.is_finished()) {
+            let payment = format!("UPDATE accounts SET balance = balance + 1 WHERE id = {id}");
+            rows(teller, &format!("{payment}; UPDATE fees SET total = total + 1 WHERE id = 1"));
+        }
+        backup.join().unwrap()
+    })
+}
+
+#[test]
+fn a_standby_goes_on_in_a_new_series_and_shows_nothing_in_between() {
+    let (first, second) = (bank(), start("--nodes 2"));
+    let archive = first.scratch().join("archive");
+    let (backup, _standby) = (followed(&first, &archive), standing_by(&second, &archive));
+    for (name, id) in [("commits", 1), ("fails", 3000), ("stays", 6000)] {
+        prepare(&first, name, id);
+    }
+    let before = rows(&mut first.connect(0), DIGEST);
+    full_stop(&first, backup);
+    let teller = &mut first.connect(0);
+    for statement in [
+        "COMMIT PREPARED 'commits'",
+        "ROLLBACK PREPARED 'fails'",
+        "UPDATE accounts SET balance = id WHERE id < 100",
+        "UPDATE accounts SET balance = 0 WHERE id BETWEEN 3000 AND 3100",
+        "UPDATE accounts SET memo = upper(memo) WHERE id > 15000",
+        "DELETE FROM accounts WHERE id BETWEEN 12000 AND 14000 OR id > 39000",
+        "INSERT INTO accounts VALUES (-1, 5), (50000, 5)",
+        "DROP TABLE doomed; CREATE TABLE fresh AS SELECT generate_series(1, 3)",
+    ] {
+        rows(teller, statement);
+    }
+    prepare(&first, "new", 1000);
+    let backup = followed_under_load(&first, &archive);
+    let (reader, state) = (&mut second.connect(1), format!("{DIGEST}; TABLE fees; TABLE fresh"));
+    let invariant = "SELECT count(*), sum(balance) - (SELECT total FROM fees), sum(hashtext(memo)) FROM accounts";
+    eventually("it has crossed", || rows(reader, DIGEST) != before);
+    assert_eq!(rows(reader, invariant), rows(teller, invariant));
+    eventually_has(reader, &state, &rows(teller, &state));
+    assert_eq!(sqlstate(reader, "TABLE doomed"), "42P01");
+
+    stop(backup);
+    succeed(second.tidepool(&["promote", "--from"]).arg(&archive));
+    for site in [&first, &second] {
+        for name in ["stays", "new"] {
+            rows(&mut site.connect(0), &format!("COMMIT PREPARED '{name}'"));
+        }
+    }
+    second.down();
+    second.up();
+    assert_eq!(rows(&mut second.connect(0), &state), rows(teller, &state));
+    succeed(&mut second.tidepool(&["check"]));
+}
+
+#[test]
+fn a_crossing_that_was_cut_short_leaves_no_trace_and_a_promotion_can_make_another() {
+    let (first, heirs) = (bank(), [start("--nodes 1"), start("--nodes 1")]);
+    let archive = first.scratch().join("archive");
+    let backup = followed(&first, &archive);
+    let standbys = heirs.each_ref().map(|heir| standing_by(heir, &archive));
+    let before = rows(&mut first.connect(0), DIGEST);
+    let mut readers = heirs.each_ref().map(|heir| heir.connect(0));
+    readers.iter_mut().for_each(|reader| _ = rows(reader, "BEGIN; TABLE doomed"));
+    full_stop(&first, backup);
+    rows(
+        &mut first.connect(0),
+        "DROP TABLE doomed; UPDATE accounts SET balance = 0 WHERE id < 900",
+    );
+    let backup = followed(&first, &archive);
+    for heir in &heirs {
+        let watcher = &mut heir.connect(0);
+        eventually("the last turn waits", || {
+            !rows(watcher, "TABLE tidepool_lock_waits").is_empty()
+        });
+    }
+    drop(standbys);
+    full_stop(&first, backup);
+    rows(&mut first.connect(0), "UPDATE accounts SET balance = id WHERE id < 500");
+    stop(followed(&first, &archive));
+
+    succeed(&mut heirs[0].tidepool(&["promote"]));
+    succeed(heirs[1].tidepool(&["promote", "--from"]).arg(&archive));
+    for (heir, expected) in heirs.iter().zip([before, rows(&mut first.connect(0), DIGEST)]) {
+        assert_eq!(rows(&mut heir.connect(0), DIGEST), expected);
+        rows(&mut heir.connect(0), "UPDATE accounts SET balance = 1 WHERE id < 900");
+        succeed(&mut heir.tidepool(&["check"]));
+    }
+}
+
+#[test]
+fn a_standby_gets_past_a_segment_that_is_lost() {
+    let (first, second) = (start("--nodes 1"), start("--nodes 1"));
+    let archive = first.scratch().join("archive");
+    let backup = followed(&first, &archive);
+    drop(standing_by(&second, &archive));
+    let segments = || files(&files(&archive)[0].join("log"));
+    let unread = segments().len();
+    rows(&mut first.connect(0), "CREATE TABLE payments AS SELECT 1");
+    eventually("there are more", || segments().len() > unread + 2);
+    stop(backup);
+    std::fs::remove_file(&segments()[unread]).unwrap();
+    stop(followed(&first, &archive));
+    succeed(second.tidepool(&["promote", "--from"]).arg(&archive));
+    assert_eq!(rows(&mut second.connect(0), "TABLE payments"), ["1"]);
+}
+
+#[test]
+fn all_nodes_can_restart_in_turn_between_two_segments() {
+    let cluster = start("--nodes 2");
+    let archive = cluster.scratch().join("archive");
+    rows(&mut cluster.connect(0), "CREATE TABLE payments (id int)");
+    stop(followed(&cluster, &archive));
+    for node in [0, 1, 0] {
+        rows(&mut cluster.connect(node), "INSERT INTO payments VALUES (1)");
+        cluster.terminate(&format!("node{node}"));
+        cluster.up();
+    }
+    stop(followed(&cluster, &archive));
+    assert_eq!(files(&archive).len(), 1);
+    assert_eq!(rows(&mut restore(&archive, &[]).connect(0), "TABLE payments").len(), 3);
+}
