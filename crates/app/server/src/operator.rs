@@ -122,6 +122,11 @@ pub struct Mark {
     pub newest_incarnation: Incarnation,
 }
 
+/// The row in which a standby keeps the time that it shows, in microseconds since 1970.
+pub fn standby_time() -> RowKey {
+    RowKey { tree: TreeId::RESTORE_STATE, key: b"time shown"[..].into() }
+}
+
 /// A holder of the cluster's secret.
 pub struct Operator {
     options: ClusterOptions,

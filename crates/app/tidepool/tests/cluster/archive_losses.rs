@@ -1,6 +1,8 @@
 //! A place can lose files, or refuse them. A backup must then not look healthy, nor be stopped by what it doesn't need.
 
 use std::fs::{self, Permissions};
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
@@ -159,4 +161,81 @@ fn what_cannot_be_read_stops_only_what_needs_it() {
     Background::start(&mut bound(&["backup", "--follow", "--to"])).output_line();
     succeed(&mut check());
     series.iter().chain([&lost]).for_each(|path| set_mode(path, 0o700));
+}
+
+#[test]
+fn a_bad_sector_is_answered_with_new_rows() {
+    let cluster = bank();
+    let (archive, library) = (cluster.scratch().join("archive"), cluster.scratch().join("bad.so"));
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/bad_sector.c");
+    succeed(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library));
+    stop(followed(&cluster, &archive));
+    let on_bad_disk = |arguments| {
+        let mut command = cluster.tidepool(arguments);
+        command.arg(&archive).env("LD_PRELOAD", &library).env("BAD_FILE", "rows/0000000000-");
+        command
+    };
+    let _backup = Background::start(&mut on_bad_disk(&["backup", "--follow", "--to"]));
+    let mut check = on_bad_disk(&["restore", "--dry-run", "--from"]);
+    eventually("it can be restored again", || check.output().unwrap().status.success());
+}
+
+/// The address of a proxy, which leaves it to `pass_on` to send each part of the bucket's answers.
+fn proxy_of(bucket: &Bucket, pass_on: fn(&[u8], &TcpStream) -> std::io::Result<()>) -> String {
+    let (listener, target) = (TcpListener::bind("127.0.0.1:0").unwrap(), bucket.address.clone());
+    let address = listener.local_addr().unwrap().to_string();
+    std::thread::spawn(move || {
+        for near in listener.incoming().flatten() {
+            let Ok(mut far) = TcpStream::connect(&target) else { return };
+            let [mut from, mut to] = [&near, &far].map(|it| it.try_clone().unwrap());
+            std::thread::spawn(move || std::io::copy(&mut from, &mut to));
+            std::thread::spawn(move || {
+                let mut part = vec![0; 1 << 16];
+                while let Ok(bytes @ 1..) = far.read(&mut part)
+                    && pass_on(&part[..bytes], &near).is_ok()
+                {}
+            });
+        }
+    });
+    address
+}
+
+fn replaced(part: &[u8], old: &str, new: &str) -> Vec<u8> {
+    match part.windows(old.len()).position(|it| it == old.as_bytes()) {
+        Some(at) => [&part[..at], new.as_bytes(), &part[at + old.len()..]].concat(),
+        None => part.to_vec(),
+    }
+}
+
+#[test]
+fn two_runs_share_no_folder_in_a_bucket_that_never_refuses_a_second_write() {
+    let cluster = bank();
+    let bucket = Bucket::start(&cluster);
+    let careless = proxy_of(&bucket, |part, mut to| {
+        to.write_all(&replaced(part, "412 Precondition Failed", "200 OK\r\netag: \"0\""))
+    });
+    for (address, folders) in [(&bucket.address, 1), (&bucket.address, 1), (&careless, 2)] {
+        let command = cluster.tidepool(&["backup", "--follow", "--to"]);
+        let mut backup = Background::start(&mut bucket.by(address, command));
+        backup.output_line();
+        stop(backup);
+        assert_eq!(files(&bucket.archive).len(), folders);
+    }
+}
+
+#[test]
+fn a_file_may_take_as_long_to_read_as_its_bytes_keep_coming() {
+    let cluster = bank();
+    let bucket = Bucket::start(&cluster);
+    let scan = "SELECT string_agg(md5(n::text), '') FROM generate_series(1, 2200) n";
+    rows(&mut cluster.connect(0), &format!("CREATE TABLE scans AS {scan}"));
+    succeed(&mut bucket.by(&bucket.address, cluster.tidepool(&["backup", "--to"])));
+    // Its 35 KB take over 30 s. Without a tag, a download that is given up can't be continued.
+    let narrow = proxy_of(&bucket, |part, mut to| {
+        replaced(part, "etag:", "xtag:").chunks(1000).try_for_each(|chunk| {
+            std::thread::sleep(Duration::from_secs((chunk.len() == 1000).into()));
+            to.write_all(chunk)
+        })
+    });
+    succeed(&mut bucket.by(&narrow, cluster.tidepool(&["restore", "--dry-run", "--from"])));
 }

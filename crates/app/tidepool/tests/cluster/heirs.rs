@@ -1,6 +1,6 @@
 //! What a restored or promoted cluster knows of its source's transactions.
 
-use tidepool_testbed::{rows, sqlstate, succeed};
+use tidepool_testbed::{eventually, rows, sqlstate, succeed};
 
 use crate::archives::{followed, stop};
 use crate::backups::restore;
@@ -59,4 +59,22 @@ fn a_large_prepared_transaction_keeps_the_rows_that_it_has_only_locked() {
     rows(client, "COMMIT PREPARED 'settlement'");
     rows(client, "DELETE FROM accounts WHERE id = 7");
     assert_eq!(rows(client, "SELECT count(*) FROM accounts"), ["19999"]);
+}
+
+#[test]
+fn the_status_tells_a_standby_after_a_restart_and_no_longer_after_a_promotion() {
+    let (first, second) = (start("--nodes 1"), start("--nodes 1"));
+    let archive = first.scratch().join("archive");
+    drop((followed(&first, &archive), standing_by(&second, &archive)));
+    let says_standby = || {
+        let status = second.tidepool(&["status"]).output().unwrap().stdout;
+        String::from_utf8_lossy(&status).contains("A standby")
+    };
+    second.down();
+    second.up();
+    eventually("it says so", says_standby);
+    second.pause("store2");
+    succeed(&mut second.tidepool(&["promote"]));
+    second.resume("store2");
+    eventually("it no longer does", || !says_standby());
 }

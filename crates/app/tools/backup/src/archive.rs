@@ -128,7 +128,7 @@ pub(crate) struct Archive {
     /// As the operator has named it.
     pub place: Arc<str>,
     store: Arc<dyn ObjectStore>,
-    /// The same without a time limit for requests, since a large file on a slow link needs longer.
+    /// The same without a limit on the wait for an answer, which comes only when all of a file has been sent.
     for_puts: Arc<dyn ObjectStore>,
     key: Option<Secret>,
     directory: Option<PathBuf>,
@@ -176,14 +176,16 @@ impl Archive {
         let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
         // Plain HTTP is used only if the operator's endpoint says so.
         let bucket = AmazonS3Builder::from_env().with_allow_http(true).with_bucket_name(bucket);
-        let timeout = AmazonS3ConfigKey::Client(ClientConfigKey::Timeout);
+        // A large file on a narrow link takes long, so only silence has a limit.
+        let bucket = bucket.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1d");
+        let silence = AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout);
         Ok(Archive {
             place: name,
-            store: Arc::new(PrefixStore::new(bucket.clone().build()?, prefix)),
-            for_puts: Arc::new(PrefixStore::new(
-                bucket.with_config(timeout, "1d").build()?,
+            store: Arc::new(PrefixStore::new(
+                bucket.clone().with_config(silence, "30s").build()?,
                 prefix,
             )),
+            for_puts: Arc::new(PrefixStore::new(bucket.build()?, prefix)),
             key,
             directory: None,
             outlasts_outages: false,
@@ -331,6 +333,16 @@ impl Series {
                 is_own.then_some(()).ok_or_else(|| Error::Rival(self.name.clone()))
             }
             outcome => Ok(outcome.map(drop)?),
+        }
+    }
+
+    /// Whether the place refuses to store a segment again. Some buckets ignore that condition.
+    pub async fn is_kept_from_rivals(&self, segment: u64) -> Result<bool, Error> {
+        let name = self.path(File::Log(segment));
+        let (same, path) = (self.get(&name).await?, Path::from(name));
+        match self.archive.for_puts.put_opts(&path, same.into(), PutMode::Create.into()).await {
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(true),
+            outcome => Ok(outcome.map(|_| false)?),
         }
     }
 

@@ -90,7 +90,7 @@ impl<'a> Audit<'a> {
             for file in self.manifest.files(last_segment()) {
                 let reading = async || match self.series.verify(file).await {
                     // It may be in cold storage, from where it can be had again.
-                    Err(error @ Error::Unreadable { .. }) => {
+                    Err(error @ Error::Unreadable { is_faulty: false, .. }) => {
                         tracing::warn!(%error, "a restore would need this file");
                         Ok(0)
                     }

@@ -63,7 +63,12 @@ pub enum Error {
     )]
     LostTree { tree: TreeId, name: String },
     #[error("{file} cannot be read: {source}")]
-    Unreadable { file: String, source: object_store::Error },
+    Unreadable {
+        file: String,
+        source: object_store::Error,
+        /// The disk has failed, rather than refused.
+        is_faulty: bool,
+    },
     #[error("the backup is damaged: {file} {problem}")]
     Damaged { file: String, problem: &'static str },
     #[error("{file} has format {found}, but this release reads format {expected}")]
@@ -147,7 +152,10 @@ impl Error {
     }
 
     pub(crate) fn is_loss(&self) -> bool {
-        matches!(self, Error::Damaged { .. } | Error::Missing(_))
+        matches!(
+            self,
+            Error::Damaged { .. } | Error::Missing(_) | Error::Unreadable { is_faulty: true, .. }
+        )
     }
 
     /// Whether the same step may succeed later, as when the network or a credential is back.
@@ -163,18 +171,18 @@ impl Error {
     /// Tells a refusal of this file, such as cold storage gives, from a failure of the whole place.
     pub(crate) fn of_reading(file: &str, source: object_store::Error) -> Error {
         const EIO: i32 = 5;
-        let mut causes =
+        let causes =
             std::iter::successors(Some(&source as &dyn std::error::Error), |it| it.source());
-        let is_refused = causes.any(|cause| {
-            cause.downcast_ref::<std::io::Error>().is_some_and(|it| {
-                matches!(it.kind(), ErrorKind::PermissionDenied | ErrorKind::NotADirectory)
-                    || it.raw_os_error() == Some(EIO)
-            })
-        });
+        let mut causes = causes.filter_map(|cause| cause.downcast_ref::<std::io::Error>());
+        if causes.clone().any(|it| it.raw_os_error() == Some(EIO)) {
+            return Error::Unreadable { file: file.into(), source, is_faulty: true };
+        }
+        let is_refused = causes
+            .any(|it| matches!(it.kind(), ErrorKind::PermissionDenied | ErrorKind::NotADirectory));
         match source {
             object_store::Error::NotFound { .. } => Error::Missing(file.into()),
             _ if is_refused || matches!(source, object_store::Error::PermissionDenied { .. }) => {
-                Error::Unreadable { file: file.into(), source }
+                Error::Unreadable { file: file.into(), source, is_faulty: false }
             }
             _ => Error::Storage(source),
         }

@@ -304,8 +304,10 @@ async fn find_earlier_run<'a>(
     let is_damaged = |error| matches!(error, Error::Damaged { .. } | Error::Unreadable { .. });
     let Some(holds) = end.holds.filter(|_| series.origin().is_some()) else { return Ok(None) };
     let commits = Commits::resume(operator, holds, end.through);
-    // After a damaged segment, nothing more of the series could be restored.
-    if series.segment(last + 1).await.is_err_and(is_damaged) {
+    // After a damaged segment, nothing more of the series could be restored. And the earlier run may still be writing.
+    if series.segment(last + 1).await.is_err_and(is_damaged)
+        || !series.is_kept_from_rivals(last).await?
+    {
         commits.release().await;
         return Ok(None);
     }

@@ -12,7 +12,7 @@ use tidepool_base::{Change, Incarnation, Key, KeyRange, Row, RowBatch, Timestamp
 use tidepool_catalog::{
     CATALOG_TREES, Listed, RESTORE_STATE, keys_of_transaction_ids, skip_transaction_ids,
 };
-use tidepool_server::{Basis, ClusterOptions, Operator, Piece, StoreLinks, Turn};
+use tidepool_server::{Basis, ClusterOptions, Operator, Piece, StoreLinks, Turn, standby_time};
 use tidepool_txn::RowKey;
 use tokio::time::{sleep, timeout};
 
@@ -64,6 +64,10 @@ impl State {
         let encoded = postcard::to_stdvec(&self).expect("it is plain data");
         let row = Row::from_iter([tidepool_base::Field::Bytes(&encoded)]);
         changes.push((RowKey { tree: RESTORE_STATE, key: STATE_KEY.into() }, Change::Put(row)));
+        if let Stage::Following(position) | Stage::Promoted(position) = &self.stage {
+            let time = tidepool_base::Field::Integer(position.time.as_microsecond());
+            changes.push((standby_time(), Change::Put(Row::from_iter([time]))));
+        }
         Turn { lane: Lane::State.key(), number: self.turn, changes, overlap: Default::default() }
     }
 }
