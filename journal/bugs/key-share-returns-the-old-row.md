@@ -1,6 +1,6 @@
 # FOR KEY SHARE returned the row from before its wait
 
-Area: fast-paths. Kind: wrong. Outcome: left.
+Area: fast-paths. Kind: wrong. Outcome: fixed.
 
 The review of `69d893fa` found it, with `locks/key_share_returns_the_row_from_before_its_wait.py`: a payment waited for the closing of its account, and was then booked on it.
 
@@ -10,7 +10,7 @@ The review of `69d893fa` found it, with `locks/key_share_returns_the_row_from_be
 those commits' versions of all its rows and checks them again, or gives 40001 above READ COMMITTED. The script is right.
 That blamed the holder for too much, and [was narrowed](key-share-blames-the-holder.md).
 
-**Left:** a holder that commits after the snapshot, and that the statement never waits for (`locks/key_share_misses_a_holder_that_has_ended.py` among the known issues).
+**Left at first,** and [fixed later](key-share-guesses-the-writers-lock.md): a holder that commits after the snapshot, and that the statement never waits for (`locks/key_share_misses_a_holder_that_has_ended.py`).
 Three ways were weighed, and none was built:
 
 - Always taking the newest version shows half of a transfer, and gives 40001 where PostgreSQL doesn't. That was an earlier bug.

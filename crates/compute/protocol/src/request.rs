@@ -25,6 +25,8 @@ impl RowKey {
     pub const RENAMED: u8 = 3;
     /// A row has moved to the key, and was not inserted there.
     pub const ARRIVED: u8 = 4;
+    /// The row was updated under a lock that keeps key shares out, so those must heed the new version.
+    pub const SEIZED: u8 = 5;
 
     /// The key with one more byte: where `Transaction::delete_and_mark` leaves its mark.
     pub fn marked(&self, mark: u8) -> RowKey {

@@ -460,7 +460,10 @@ pub async fn lock_parent_rows(
     let (newest, mut lost) = (transaction.latest_view().get_all(&keys).await?, Vec::new());
     for ((at, row), entry) in keys.into_iter().zip(rows).zip(newest) {
         let Some(entry) = entry else { continue };
-        if view.has_lost(&row).await? || row_of(&at, row.tree, &entry)? != row {
+        if view.has_lost(&row).await?
+            || row_of(&at, row.tree, &entry)? != row
+            || is_repeatable && view.was_seized(&row).await?
+        {
             lost.push(at);
         }
     }

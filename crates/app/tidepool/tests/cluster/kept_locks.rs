@@ -109,9 +109,6 @@ fn a_later_write_hides_no_half_of_an_awaited_transfer_from_a_key_share() {
             payer.batch_execute(step).unwrap();
         }
         clerk.batch_execute("COMMIT").unwrap();
-        match answer.join().unwrap() {
-            Ok(row) => assert_eq!(row.get::<_, i64>(0), 300),
-            Err(error) => assert_eq!(error.code().unwrap().code(), "40001"),
-        }
+        assert_eq!(answer.join().unwrap().unwrap().get::<_, i64>(0), 300);
     });
 }

@@ -55,7 +55,7 @@ pub fn claims(commit: &mut Commit, terms: Terms, least_rows_per_gap: usize) -> V
 pub fn claim(Write { row, change, claim }: &Write, terms: Terms) -> Option<Item> {
     let premise = match claim {
         Premise::Held => return None,
-        Premise::Any if terms.is_chained => Premise::Entry,
+        Premise::Any | Premise::Mark if terms.is_chained => Premise::Entry,
         Premise::Mark => Premise::Any,
         Premise::Late => Premise::AbsentSince(terms.began),
         other => other.clone(),

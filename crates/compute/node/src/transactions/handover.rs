@@ -58,12 +58,12 @@ impl Handover {
 }
 
 /// Whether the commit waits for no client, so that its successors don't either. What it has yet to claim
-/// are index entries, which the locks of their rows protect.
+/// are index entries and marks, which the locks of their rows protect.
 fn is_unhindered(commit: &Commit) -> bool {
     let is_free = |write: &Write| {
         matches!(
             (&write.claim, &write.change),
-            (Premise::Held, _) | (Premise::Any | Premise::Mark, Change::Put(_))
+            (Premise::Held | Premise::Mark, _) | (Premise::Any, Change::Put(_))
         )
     };
     commit.required.is_empty() && commit.reads.is_none() && commit.writes.iter().all(is_free)

@@ -97,6 +97,10 @@ impl Slot {
         self.mode.is_some() || self.requested_at.is_some()
     }
 
+    pub fn keeps_key_shares_out(&self) -> bool {
+        self.mode.max(self.spilled_mode).is_some_and(|it| it.conflicts_with(LockMode::KeyShare))
+    }
+
     pub fn committed(&self) -> Option<&LockedRow> {
         self.committed.as_ref()
     }

@@ -13,9 +13,6 @@ use tidepool_base::{Timestamp, TreeId};
 use super::{Locked, Result, State, Transaction, View};
 use crate::{Awaited, EngineError, LockMode, LockedRow, Reply, Request, RowKey, WaitPolicy};
 
-/// Each answer brings its row.
-const MAX_PEEKED_ROWS: usize = 128;
-
 fn marks_of(row: &RowKey) -> [RowKey; 2] {
     [RowKey::MOVED, RowKey::DELETED].map(|mark| row.marked(mark))
 }
@@ -39,6 +36,15 @@ impl Transaction {
         let buffer = &mut self.state().buffer;
         buffer.mark(buffer.position(row).expect("it is locked"), RowKey::RENAMED);
         Ok(())
+    }
+
+    /// For a table's row that it has just updated. As in PostgreSQL, that counts as a change of key if the lock does.
+    pub fn note_update(&self, row: &RowKey) {
+        let buffer = &mut self.state().buffer;
+        let position = buffer.position(row).expect("it was just written");
+        if buffer.slot(position).keeps_key_shares_out() {
+            buffer.mark(position, RowKey::SEIZED);
+        }
     }
 
     /// For a row that it has just moved to this key.
@@ -76,6 +82,11 @@ impl View {
     /// Whether a row has moved from this key since the snapshot, and whether one was deleted there. The key must be locked.
     pub async fn departures(&self, row: &RowKey) -> Result<[bool; 2]> {
         self.were_written(marks_of(row)).await
+    }
+
+    /// Whether a holder of FOR UPDATE has changed this locked row since the snapshot.
+    pub async fn was_seized(&self, row: &RowKey) -> Result<bool> {
+        Ok(self.were_written([row.marked(RowKey::SEIZED)]).await? == [true])
     }
 
     /// For a row that has moved. If the transaction runs again, no other row under this key passes for it.
@@ -170,9 +181,7 @@ impl View {
 
     async fn lock_required(&self, row: &RowKey) -> Result<bool> {
         let (transaction, mut locked) = (self.transaction(), None);
-        if self.is_repeatable() {
-            locked = self.share_key(row).await?;
-        } else if !self.has_snapshot() && !transaction.has_awaited_in(row.tree) {
+        if !self.has_snapshot() && !transaction.has_awaited_in(row.tree) {
             locked = self.lock(row, LockMode::KeyShare, WaitPolicy::Skip).await?;
         }
         if locked.is_none() {
@@ -186,51 +195,6 @@ impl View {
         let buffer = &mut transaction.state().buffer;
         buffer.slot(buffer.position(row).expect("it is locked")).is_known_present = true;
         Ok(true)
-    }
-
-    async fn share_key(&self, row: &RowKey) -> Result<Option<Locked>> {
-        match self.lock(row, LockMode::KeyShare, WaitPolicy::Skip).await? {
-            None => Ok(self.wait_to_share_key(row, &self.begin_wait().await?).await?.0),
-            locked => Ok(locked),
-        }
-    }
-
-    /// For a key share that was just skipped: a view that has all that was written before the holder came.
-    pub async fn begin_wait(&self) -> Result<View> {
-        let began = self.transaction().latest_view();
-        began.snapshot().await.map(|_| began)
-    }
-
-    /// Also returns the holder's commit, if that wrote the row. It counts as a change of key, and so is a conflict
-    /// above READ COMMITTED.
-    pub async fn wait_to_share_key(
-        &self,
-        row: &RowKey,
-        began: &View,
-    ) -> Result<(Option<Locked>, Option<Timestamp>)> {
-        let locked = self.lock(row, LockMode::KeyShare, WaitPolicy::Wait).await?;
-        let commit = began.newer_version(row).map(|it| it.changed);
-        let is_seen = locked.as_ref().is_some_and(|it| it.row.is_some());
-        if commit.is_some() && is_seen && self.is_repeatable() {
-            return Err(EngineError::ConcurrentUpdate);
-        }
-        Ok((locked, commit))
-    }
-
-    /// When each key was last written, or `None` if this lock on it would have to wait. It locks nothing.
-    pub async fn peek_changes(
-        &self,
-        rows: &[RowKey],
-        mode: LockMode,
-    ) -> Result<Vec<Option<Timestamp>>> {
-        let mut changes = Vec::with_capacity(rows.len());
-        for rows in rows.chunks(MAX_PEEKED_ROWS) {
-            let peek = Request::Lock { rows: rows.to_vec(), mode, wait: WaitPolicy::Peek };
-            let reply = self.transaction().request(peek).await?;
-            let Reply::Locked(answers) = reply else { unreachable!("{reply:?} to a lock") };
-            changes.extend(answers.into_iter().map(|answer| answer.map(|it| it.changed)));
-        }
-        Ok(changes)
     }
 
     /// Whether the snapshot's row at this locked key has been deleted. One that has moved may have come back, or
@@ -250,21 +214,11 @@ impl View {
         }
         self.snapshot().await?;
         self.clear_doubts(rows).await?;
-        let mut next = 0;
-        if self.is_repeatable() {
-            // It must know of each row whether it has waited for it.
-            let changes = self.peek_changes(rows, LockMode::KeyShare).await?;
-            for busy in (0..rows.len()).filter(|&at| changes[at].is_none()) {
-                self.transaction().lock_ahead(&rows[next..busy], LockMode::KeyShare).await?;
-                Box::pin(self.share_key(&rows[busy])).await?;
-                next = busy + 1;
-            }
-        }
-        self.transaction().lock_ahead(&rows[next..], LockMode::KeyShare).await.map(|()| true)
+        self.transaction().lock_ahead(rows, LockMode::KeyShare).await.map(|()| true)
     }
 
     /// Takes key shares ahead, up to the first that it would have to wait for. Says whether there was none.
-    pub async fn share_keys_while_free(&self, rows: &[RowKey]) -> Result<bool> {
+    async fn share_keys_while_free(&self, rows: &[RowKey]) -> Result<bool> {
         let transaction = self.transaction();
         let were_free: Vec<bool> =
             rows.iter().map(|row| !transaction.has_touched_key(row)).collect();

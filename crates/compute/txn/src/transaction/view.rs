@@ -489,10 +489,11 @@ impl View {
         if !(is_repeatable && locked.changed) {
             return Ok(Some(locked));
         }
-        // A row that the snapshot lacks is simply not there, and KeyShare minds only deletion.
+        // A row that the snapshot lacks is simply not there, and KeyShare does not mind a plain update.
         let seen = Box::pin(self.get(row)).await?;
         let may_be_same = mode == LockMode::KeyShare && locked.row.is_some();
-        if seen.is_none() || may_be_same && Box::pin(self.departures(row)).await? == [false; 2] {
+        let marks = || [RowKey::MOVED, RowKey::DELETED, RowKey::SEIZED].map(|it| row.marked(it));
+        if seen.is_none() || may_be_same && Box::pin(self.were_written(marks())).await? == [false; 3] {
             return Ok(Some(Locked { row: seen, changed: false, rewritten: false }));
         }
         Err(EngineError::ConcurrentUpdate)

@@ -11,7 +11,6 @@ use tidepool_txn::{EngineError, Isolation, LockMode, Locked, RowKey, View, WaitP
 use tidepool_types::{Result, SqlError, Value, sql_error};
 
 use super::delegating::Fed;
-use super::key_shares::KeyShares;
 use super::lock_listed::{MAX_LISTED_KEYS, lock_listed, take_joined};
 use super::operator::{Cursor, Operator};
 use super::rows::{Rows, recycle, weigh};
@@ -51,7 +50,6 @@ pub struct LockRows<'p> {
     batch_rows: usize,
     /// For each target and saved row of a batch, what [`Departure::rule_out`] has said.
     ruled_out: Vec<Vec<[bool; 2]>>,
-    key_shares: KeyShares,
     /// Under SKIP LOCKED, which of the saved rows are worth trying. All, if this is empty.
     free: Vec<bool>,
     misses: usize,
@@ -97,7 +95,6 @@ impl<'p> LockRows<'p> {
             newest: Vec::new(),
             batch_rows: 1,
             ruled_out: Vec::new(),
-            key_shares: KeyShares::default(),
             free: Vec::new(),
             misses: 0,
             may_peek: false,
@@ -189,11 +186,7 @@ impl<'p> LockRows<'p> {
             self.batch_rows = MAX_LATER_BATCH_ROWS;
             for (target, keys) in self.lock.targets.iter().zip(keys) {
                 run.view().clear_doubts(keys).await?;
-                match target.mode {
-                    // It must know of each row whether it has waited for it.
-                    LockMode::KeyShare => _ = run.view().share_keys_while_free(keys).await?,
-                    mode => transaction.lock_ahead(keys, mode).await?,
-                }
+                transaction.lock_ahead(keys, target.mode).await?;
                 // It keeps fewer if the rows are wide.
                 let kept = keys.iter().take_while(|at| transaction.lock_held(at).is_some()).count();
                 let fit = if kept < keys.len() { kept } else { 4 * kept };
@@ -221,19 +214,12 @@ impl<'p> LockRows<'p> {
     }
 
     /// Locks the rows whose keys are in the slots. Returns whether they still count.
-    async fn lock_current(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
+    async fn lock_current(&self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         // The key of each row that has changed.
         let mut changed = Vec::new();
         for (number, target) in self.lock.targets.iter().enumerate() {
             let at = current_key(&target.of, run)?;
-            let locked = match (target.mode, target.wait) {
-                (LockMode::KeyShare, WaitPolicy::Wait) => {
-                    let ahead = self.keys.iter().flat_map(|keys| &keys[self.position - 1..]);
-                    Box::pin(self.key_shares.lock(&at, ahead, run.view())).await?
-                }
-                _ => lock_row(target, &at, run).await?,
-            };
-            let Some(mut locked) = locked else { return Ok(false) };
+            let Some(mut locked) = lock_row(target, &at, run).await? else { return Ok(false) };
             if locked.changed {
                 // A row that has moved away can't match a condition on its whole key.
                 let is_gone = locked.row.is_none()
@@ -249,9 +235,7 @@ impl<'p> LockRows<'p> {
                     Box::pin(host.transaction().unlock_unused(&at)).await?;
                 }
             }
-            if target.mode == LockMode::KeyShare
-                && !Box::pin(self.key_shares.shows_newest(&at, run.view())).await?
-            {
+            if target.mode == LockMode::KeyShare            {
                 Box::pin(keep_to_snapshot(&mut locked, &at, run.holder(&target.of), run.view()))
                     .await?;
             }
@@ -329,7 +313,6 @@ impl<'p> Operator<'p> for LockRows<'p> {
         self.keys.iter_mut().for_each(recycle);
         self.newest.clear();
         self.ruled_out.clear();
-        self.key_shares = KeyShares::default();
         true
     }
 
@@ -476,6 +459,7 @@ async fn redo<'p>(steps: &'p [Redo], run: &mut Run<'p>, host: &mut dyn Host) -> 
 
 /// FOR KEY SHARE holds up no update that leaves the keys alone, so it does not show one either. If it
 /// did, it would show a transfer in the rows that it locks later, and not in the earlier ones.
+/// What is written under FOR UPDATE it does hold up, and so it shows that.
 pub async fn keep_to_snapshot(
     locked: &mut Locked,
     at: &RowKey,
@@ -490,7 +474,7 @@ pub async fn keep_to_snapshot(
     table.decode_row(newest, &mut new)?;
     let keys = table.indexes.iter().filter(|index| index.unique && index.predicate.is_none());
     let mut columns = keys.filter_map(Index::plain_columns).flatten().map(usize::from);
-    if columns.all(|column| old[column] == new[column]) {
+    if columns.all(|column| old[column] == new[column]) && !view.was_seized(at).await? {
         (locked.row, locked.changed) = (Some(seen), false);
     } else if view.transaction().fixed_snapshot().is_some() {
         return Err(EngineError::ConcurrentUpdate.into());

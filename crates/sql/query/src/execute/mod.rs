@@ -25,7 +25,6 @@ mod inverted;
 mod join;
 mod join_filters;
 mod join_table;
-mod key_shares;
 mod keys;
 mod keys_ahead;
 mod lock;

@@ -374,7 +374,10 @@ impl TableWriter {
         let differs = |&position: &u16| old[usize::from(position)] != new[usize::from(position)];
         let moved = if table.key_columns().iter().any(differs) { table.key_of(new)? } else { None };
         match moved.clone() {
-            None => host.transaction().put(&at, table.encode_row(new)?)?,
+            None => {
+                host.transaction().put(&at, table.encode_row(new)?)?;
+                host.transaction().note_update(&at);
+            }
             Some(key) => {
                 host.transaction().lock_newest(&at, LockMode::Delete).await?;
                 Departure::Moved.write(host.transaction(), table, &at)?;
