@@ -171,7 +171,9 @@ impl PageCache {
         let all = self.local_locks.0.get_mut(&transaction.number).expect("it has a place");
         let LocalLock { lock: SharedLock { grant, mode, page, .. }, owner, is_surrendered } =
             all[place];
-        if locks.include(grant, mode) {
+        if let Locks::Above(kept) = locks {
+            all[place].lock.mode = mode.min(kept);
+        } else if locks.include(grant, mode) {
             all.swap_remove(place);
             if all.is_empty() {
                 self.local_locks.0.remove(&transaction.number);

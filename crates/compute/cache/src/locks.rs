@@ -435,6 +435,9 @@ impl LockTable {
                 let own = row.holders.iter_mut().filter(|holder| holder.transaction == transaction);
                 own.for_each(|holder| holder.is_chained = false);
             }
+            if let Locks::Above(kept) = released {
+                row.grant_beneath(transaction, kept);
+            }
             row.remove_holders(is_released);
             row.wake(&key, leaf, outbox);
             if row.is_empty() {

@@ -780,6 +780,7 @@ impl Message {
 pub enum Locks {
     All,
     One(Ticket),
+    /// A lock in this mode takes their place.
     Above(LockMode),
 }
 

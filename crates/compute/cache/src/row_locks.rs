@@ -319,6 +319,18 @@ impl RowLocks {
         self.holders.iter().filter(|holder| holder.mode.writes() && holder.intent_of.is_none())
     }
 
+    /// Gives a transaction that holds a stronger lock this one too, unless it has it.
+    pub fn grant_beneath(&mut self, transaction: TransactionId, mode: LockMode) {
+        let own = || {
+            self.holders.iter().filter(|it| it.transaction == transaction && it.intent_of.is_none())
+        };
+        if !own().any(|it| it.mode == mode && it.reservation.is_none())
+            && let Some(&Holder { grant, principal, .. }) = own().find(|it| it.mode > mode)
+        {
+            self.holders.push(Holder { principal, ..Holder::of(transaction, grant, mode) });
+        }
+    }
+
     pub fn remove_holders(&mut self, is_removed: impl Fn(&Holder) -> bool) {
         let mut index = 0;
         while let Some(offset) = self.holders[index..].iter().position(&is_removed) {

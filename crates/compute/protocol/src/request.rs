@@ -110,7 +110,7 @@ pub enum Request {
     },
     /// Gives up all locks and reservations on these keys.
     Unlock(Vec<RowKey>),
-    /// Gives up the locks on each key that are stronger than one which it also holds.
+    /// Makes the locks on each key no stronger than this.
     Weaken(Vec<(RowKey, LockMode)>),
     /// Reserves an increment for a transaction that stays open, waiting if need be. The commit
     /// writes the additions with [`Premise::Held`].

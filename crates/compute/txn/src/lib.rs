@@ -17,7 +17,7 @@ pub use tidepool_protocol::*;
 pub use tokio::time::Instant;
 pub use transaction::{
     CheckingHabit, Decision, Delegation, Doubt, DrawingHabit, Gate, GuessHabit, IncrementHabit,
-    Increments, Interrupt, Isolation, Landing, Loan, Locked, Mandate, PieceId, Prepared, Receipt,
-    RehearsalHabit, Savepoint, Scanner, Script, Source, Transaction, TreeUse, Verified, View,
-    ViewAge, clean_up_after_writers, list_prepared, note_key, noted_tree, noted_writer,
+    Increments, Interrupt, Isolation, Landing, Loan, LockUse, Locked, Mandate, PieceId, Prepared,
+    Receipt, RehearsalHabit, Savepoint, Scanner, Script, Source, Transaction, TreeUse, Verified,
+    View, ViewAge, clean_up_after_writers, list_prepared, note_key, noted_tree, noted_writer,
 };

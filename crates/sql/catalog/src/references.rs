@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Key, KeyRange, RowBatch, TreeId};
-use tidepool_txn::{EngineError, LockMode, RowKey, Scanner, Transaction, View, WaitPolicy};
+use tidepool_txn::{EngineError, LockMode, Locked, RowKey, Scanner, Transaction, View, WaitPolicy};
 use tidepool_types::{Context, Result, Value, sql_error};
 
 use crate::{Catalog, CatalogSession, Departure, ForeignKey, Index, ObjectId, Table};
@@ -244,12 +244,12 @@ impl Children<'_> {
             };
             let at = RowKey { tree: self.link.child.tree, key };
             let locked = self.view.lock(&at, mode, WaitPolicy::Wait).await?;
-            if locked.as_ref().is_some_and(|locked| locked.changed) {
+            let Locked { row: newest, changed, lock, .. } = locked.expect("a wait skips nothing");
+            if changed {
                 // A child that has moved must not be missed. One that has taken its key is a child
                 // too.
                 Departure::check(&self.view, &self.link.child, &at).await?;
             }
-            let newest = locked.and_then(|locked| locked.row);
             match newest.map(|row| self.link.matching(&row, self.reference)).transpose()?.flatten()
             {
                 // An action must not change a row that the transaction's own snapshot lacks.
@@ -257,7 +257,7 @@ impl Children<'_> {
                     return Err(EngineError::ConcurrentUpdate.into());
                 }
                 Some(values) => return Ok(Some((at.key, values))),
-                None => transaction.unlock_unused(&at).await?,
+                None => transaction.end_use(&at, lock).await?,
             }
         }
     }
@@ -447,13 +447,11 @@ pub async fn lock_parent_rows(
     }
     let is_repeatable = transaction.fixed_snapshot().is_some();
     let may_have_changed = view.require_ahead(&rows).await? || is_repeatable;
-    if may_have_changed {
-        transaction.lock_all(&rows, LockMode::KeyShare).await?;
-    }
-    transaction.rely_on_locks(&rows);
     if !may_have_changed {
+        transaction.rely_on_locks(&rows, LockMode::KeyShare);
         return Ok(Vec::new());
     }
+    transaction.lock_all(&rows, LockMode::KeyShare).await?;
     let changed =
         found.into_iter().cloned().zip(rows).filter(|(_, row)| view.newer_version(row).is_some());
     let (keys, rows): (Vec<_>, Vec<_>) = changed.unzip();

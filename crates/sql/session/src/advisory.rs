@@ -245,9 +245,6 @@ impl AdvisoryLocks {
             }
         };
         self.activity.lock().lock_holder = Some(holder.id());
-        if holder.lock_held(key) > Some(mode) {
-            holder.lock_beneath(key, mode).await?;
-        }
         let locked = holder.view().lock(key, mode, wait).await;
         let forgotten = holder.forget_unless_locked(key).await;
         let is_locked = locked?.is_some();

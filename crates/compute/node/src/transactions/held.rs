@@ -7,7 +7,7 @@ use tidepool_protocol::{LockMode, Premise};
 /// All of one transaction's grants on one key.
 pub struct Held {
     pub location: Location,
-    /// One bit for each mode. The weaker ones count too, since a savepoint may go back to them.
+    /// One bit for each mode.
     modes: u8,
 
     /// Each is a [`Premise::Allows`].
@@ -36,8 +36,11 @@ impl Held {
         self.modes & 1 << LockMode::Delete as u8 != 0
     }
 
-    /// Forgets the grants that are stronger than `kept`.
+    /// Puts `kept` in the place of the grants that are stronger.
     pub fn weaken(&mut self, kept: LockMode) {
+        if self.grants().any(|(mode, _)| mode > kept) {
+            self.modes |= 1 << kept as u8;
+        }
         self.modes &= (2 << kept as u8) - 1;
         if !kept.writes() {
             self.reservations.clear();

@@ -8,6 +8,7 @@ use std::ops::Bound;
 use smallvec::SmallVec;
 use tidepool_base::{Change, Edits, KeyRange, Row, Timestamp, TreeId};
 
+use super::uses::Uses;
 pub(super) use crate::intent::Step;
 use crate::intent::{Intent, Undone, WriterId};
 use crate::{EngineError, LockMode, LockedRow, MAX_TRANSACTION_BYTES, Premise, RowKey, Write};
@@ -60,10 +61,7 @@ pub(super) struct Slot {
     pub is_read: bool,
     /// Whether its increment may overlap with those of open transactions. That is fixed when it is made.
     pub is_deferred: bool,
-    /// How many callers rely on the lock.
-    pub users: u32,
-    /// What the lock was before it was last made stronger, and how many callers relied on that.
-    pub weaker: Option<(LockMode, u32)>,
+    pub uses: Uses,
     /// What a speculating transaction has taken for granted about the key.
     pub premise: Option<Premise>,
     /// If that is [`Premise::Present`]: since when.
@@ -140,6 +138,11 @@ impl Slot {
             if *change == Change::Delete { LockMode::Update } else { LockMode::NoKeyUpdate }
         };
         self.versions.iter().map(mode).max()
+    }
+
+    /// How much of a lock its writes keep, if it has that much.
+    pub fn mode_kept_for_writes(&self) -> Option<LockMode> {
+        self.mode_to_write().map(|it| if it == LockMode::Update { LockMode::Delete } else { it })
     }
 
     /// Without its marks.
@@ -259,8 +262,7 @@ impl Buffer {
             is_known_present: false,
             is_read: false,
             is_deferred: false,
-            users: 0,
-            weaker: None,
+            uses: Uses::default(),
             premise: None,
             required_at: 0,
             rebased_at: Timestamp::ZERO,
@@ -360,8 +362,8 @@ impl Buffer {
 
     pub fn forget_lock(&mut self, position: usize) {
         self.edit(position, |slot| {
-            (slot.requested_at, slot.mode, slot.committed, slot.users) = (None, None, None, 0);
-            (slot.is_known_present, slot.is_read, slot.weaker) = (false, false, None);
+            (slot.requested_at, slot.mode, slot.committed) = (None, None, None);
+            (slot.is_known_present, slot.is_read, slot.uses) = Default::default();
         });
     }
 

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use tidepool_base::{Change, Edit, Increment, Row, Timestamp, TreeId, planted};
 
 use super::buffer::Slot;
-use super::{Increments, Isolation, Result, Source, State, Transaction};
+use super::{Increments, Isolation, LockUse, Result, Source, State, Transaction};
 use crate::intent::Covered;
 use crate::{
     EngineError, KeyLock, LockMode, LockedRow, Premise, Reply, Request, RowKey, WaitPolicy,
@@ -18,7 +18,7 @@ const FIRST_LOCKS_AHEAD: usize = 32;
 const GROWTH_OF_LOCKS_AHEAD: usize = 8;
 
 /// A key that the transaction has locked.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Debug, PartialEq, Eq)]
 pub struct Locked {
     /// The newest version, counting all of the transaction's own writes.
     pub row: Option<Row>,
@@ -26,6 +26,7 @@ pub struct Locked {
     pub changed: bool,
     /// This transaction wrote it after the view began, so the statement has dealt with it.
     pub rewritten: bool,
+    pub lock: LockUse,
 }
 
 /// What comes after the assumptions are settled.
@@ -51,7 +52,7 @@ impl Transaction {
     /// snapshot, and so never set under READ COMMITTED.
     pub async fn lock_newest(&self, row: &RowKey, mode: LockMode) -> Result<Locked> {
         let position = self.acquire(row, mode, WaitPolicy::Wait).await?;
-        Ok(self.describe_newest(position.expect("a wait skips nothing")))
+        Ok(self.describe_newest(position.expect("a wait skips nothing"), mode))
     }
 
     /// Like [`Self::lock_newest`], for a key to be inserted. `None`, and no lock, if others have
@@ -59,7 +60,7 @@ impl Transaction {
     pub async fn lock_to_insert(&self, row: &RowKey) -> Result<Option<Locked>> {
         self.approach(std::slice::from_ref(row), false).await?;
         match self.acquire(row, LockMode::NoKeyUpdate, WaitPolicy::UnlessTaken).await? {
-            Some(position) => Ok(Some(self.describe_newest(position))),
+            Some(position) => Ok(Some(self.describe_newest(position, LockMode::NoKeyUpdate))),
             None => {
                 self.state()
                     .note_check(row.tree, || tidepool_base::KeyRange::only(row.key.clone()));
@@ -68,9 +69,10 @@ impl Transaction {
         }
     }
 
-    fn describe_newest(&self, position: usize) -> Locked {
-        let state = self.state();
-        state.buffer.slots()[position].describe(state.snapshot, state.buffer.now())
+    fn describe_newest(&self, position: usize, mode: LockMode) -> Locked {
+        let State { buffer, snapshot, .. } = &mut *self.state();
+        let now = buffer.now();
+        buffer.slot(position).use_lock(mode, *snapshot, now)
     }
 
     /// Locks many keys, in one round trip.
@@ -78,6 +80,7 @@ impl Transaction {
         if self.prepare_to_lock(rows, mode).await? {
             self.lock_many(rows, mode, WaitPolicy::Wait, &mut Vec::new()).await?;
         }
+        self.rely_on_locks(rows, mode);
         Ok(())
     }
 
@@ -209,27 +212,13 @@ impl Transaction {
         buffer.slot(buffer.position(row).expect("it is locked")).requested_at = None;
     }
 
-    /// Counts a use of locks that were taken ahead, so that no later statement gives them back.
-    pub fn rely_on_locks(&self, rows: &[RowKey]) {
-        let buffer = &mut self.state().buffer;
-        for row in rows {
-            if let Some(slot) = buffer.position(row).map(|position| buffer.slot(position)) {
-                slot.users += u32::from(slot.mode.is_some());
-            }
-        }
-    }
-
-    /// Takes a lock beside a stronger one that it holds, so that [`Self::weaken`] can go back to it.
-    pub async fn lock_beneath(&self, row: &RowKey, mode: LockMode) -> Result<()> {
-        let lock = Request::Lock { rows: vec![row.clone()], mode, wait: WaitPolicy::Wait };
-        self.request(lock).await.map(drop)
-    }
-
-    /// Gives up the locks on a key that are stronger than one which it has also taken.
+    /// Makes the lock on a key weaker, whoever has asked for it.
     pub async fn weaken(&self, row: &RowKey, mode: LockMode) -> Result<()> {
         {
             let buffer = &mut self.usable_state()?.buffer;
-            buffer.slot(buffer.position(row).expect("it is locked")).mode = Some(mode);
+            let slot = buffer.slot(buffer.position(row).expect("it is locked"));
+            slot.mode = Some(mode);
+            slot.uses.end_above(mode);
         }
         self.request(Request::Weaken(vec![(row.clone(), mode)])).await.map(drop)
     }
@@ -241,40 +230,6 @@ impl Transaction {
             buffer.forget_lock(buffer.position(row).expect("it is locked"));
         }
         self.request(Request::Unlock(vec![row.clone()])).await.map(drop)
-    }
-
-    /// Gives back a lock that turned out not to be needed, because the row is absent or does not
-    /// match. Does nothing if the row was written. If it was locked for another reason too, it keeps
-    /// the lock that it had for that. Only who has got the lock from a call for this one key may give it back so.
-    pub async fn unlock_unused(&self, row: &RowKey) -> Result<()> {
-        {
-            let buffer = &mut self.usable_state()?.buffer;
-            if let Some(slot) = buffer.position(row).map(|position| buffer.slot(position)) {
-                slot.users = slot.users.saturating_sub(1);
-            }
-        }
-        self.unlock_all_unused(std::slice::from_ref(row)).await
-    }
-
-    /// Gives back locks that were taken ahead, or only tried for. Those count as no use, so it ends no one's.
-    pub async fn unlock_all_unused(&self, rows: &[RowKey]) -> Result<()> {
-        let (mut unused, mut weakened) = (Vec::new(), Vec::new());
-        for row in rows {
-            let mut state = self.usable_state()?;
-            let Some(position) = state.buffer.position(row) else { continue };
-            let slot = state.buffer.slot(position);
-            if slot.users == 0 && slot.newest().is_none() && slot.mode.is_some() {
-                state.buffer.forget_lock(position);
-                unused.push(row.clone());
-            } else if slot.newest().is_none()
-                && let Some((mode, _)) = slot.weaker.take_if(|it| it.1 >= slot.users)
-                && slot.mode > Some(mode)
-            {
-                slot.mode = Some(mode);
-                weakened.push((row.clone(), mode));
-            }
-        }
-        self.give_up(weakened, unused).await
     }
 
     /// Forgets a key unless it is locked, so that a transaction which only holds locks can last for
@@ -352,8 +307,7 @@ impl Transaction {
     ) -> Result<()> {
         let state = self.state();
         let slot = state.buffer.find(row).expect("it was asked for");
-        let is_new =
-            slot.mode.is_some() && slot.describe(state.snapshot, state.buffer.now()).changed;
+        let is_new = slot.mode.is_some() && slot.has_changed_after(state.snapshot);
         match is_new && trees.any(|tree| state.reads.include(tree)) {
             true => Err(EngineError::ReadsChanged),
             false => Ok(()),
@@ -449,7 +403,9 @@ impl Transaction {
         let is_seen =
             |it: &LockedRow| it.row.is_some() && snapshot.is_none_or(|at| it.changed <= at);
         let is_present = slot.is_known_present || slot.committed().is_some_and(is_seen);
-        slot.users += u32::from(is_present);
+        if is_present {
+            slot.uses.add(LockMode::KeyShare);
+        }
         Ok(is_present.then_some(true))
     }
 
@@ -477,7 +433,6 @@ impl Transaction {
             return Ok(None);
         }
 
-        self.state().buffer.slot(position).users += 1;
         Ok(Some(position))
     }
 
@@ -556,7 +511,6 @@ impl Transaction {
         if !self.lock_assumed(Sequel::Lock([wanted].into())).await? {
             return Ok(None);
         }
-        self.state().buffer.slot(position).users += 1;
         Ok(Some(position))
     }
 
@@ -627,8 +581,8 @@ impl Transaction {
                 }
                 (Some(mode), None) => {
                     let slot = state.buffer.slot(position);
-                    (slot.mode, slot.premise, slot.users) = (Some(mode), None, slot.users + 1);
-                    slot.is_known_present = true;
+                    (slot.mode, slot.premise, slot.is_known_present) = (Some(mode), None, true);
+                    slot.uses.add(mode);
                 }
                 (None, _) => {
                     state.buffer.slot(position).premise = None;
@@ -792,9 +746,8 @@ impl State {
         slot.forget_vain_request();
         slot.requested_at = slot.requested_at.or(slot.first_step()).or(Some(now));
         // Whatever comes of the request, and whether or not it is recorded, a rollback must undo it.
-        if let Some(before) = slot.mode
-            && self.may_go_back()
-        {
+        let before = slot.mode;
+        if (before.is_some() || slot.newest().is_some()) && self.may_go_back() {
             self.savepoints.note_upgrade(now, position, before);
         }
     }
@@ -818,9 +771,6 @@ impl State {
 
         let is_unchanged = self.snapshot.is_none_or(|snapshot| locked.changed <= snapshot);
         let slot = self.buffer.slot(position);
-        if let Some(before) = slot.mode.filter(|&before| before < mode) {
-            slot.weaker = Some((before, slot.users));
-        }
         slot.mode = slot.mode.max(Some(mode));
         let sum = match (slot.newest(), &locked.row) {
             (Some((_, Change::Edit(edits))), Some(row)) if mode.writes() => {
@@ -832,7 +782,10 @@ impl State {
         if sum.is_some() && premise.is_none() && !locked.is_provisional() {
             slot.rebased_at = locked.changed;
         }
-        slot.users += u32::from(premise.is_some());
+        // Any other premise comes with a write, which keeps its lock.
+        if let Some(Premise::Present) = premise {
+            slot.uses.add(LockMode::KeyShare);
+        }
         let holds = match premise {
             None => !slot.is_increment() || !mode.writes() || sum.is_some(),
             Some(Premise::Absent | Premise::Late) => locked.row.is_none() && is_unchanged,
@@ -871,19 +824,28 @@ impl Slot {
             && matches!(self.premise, None | Some(Premise::Present))
     }
 
-    /// For a slot that is locked, as seen from a snapshot and a view's step.
-    pub(super) fn describe(&self, snapshot: Option<Timestamp>, step: u64) -> Locked {
-        match (self.newest(), self.committed()) {
-            (Some((written, change)), _) => Locked {
-                row: own_row(change).cloned(),
-                changed: false,
-                rewritten: *written >= step,
-            },
-            (None, Some(locked)) => {
-                let changed = snapshot.is_some_and(|snapshot| locked.changed > snapshot);
-                Locked { row: locked.row.clone(), changed, rewritten: false }
-            }
+    fn has_changed_after(&self, snapshot: Option<Timestamp>) -> bool {
+        self.newest().is_none()
+            && self.committed().zip(snapshot).is_some_and(|(it, snapshot)| it.changed > snapshot)
+    }
+
+    /// For a caller that has got the lock. The row is as seen from a snapshot and a view's step.
+    pub(super) fn use_lock(
+        &mut self,
+        mode: LockMode,
+        snapshot: Option<Timestamp>,
+        step: u64,
+    ) -> Locked {
+        let (row, rewritten) = match (self.newest(), self.committed()) {
+            (Some((written, change)), _) => (own_row(change).cloned(), *written >= step),
+            (None, Some(locked)) => (locked.row.clone(), false),
             (None, None) => unreachable!("a lock is remembered with its row"),
+        };
+        Locked {
+            row,
+            changed: self.has_changed_after(snapshot),
+            rewritten,
+            lock: self.uses.add(mode),
         }
     }
 }

@@ -28,6 +28,7 @@ mod scanner;
 mod spill;
 mod table_locks;
 mod two_phase;
+mod uses;
 mod view;
 mod wary;
 
@@ -62,6 +63,7 @@ pub use spill::{
 use table_locks::TableLocks;
 use tidepool_base::{Change, Row, Timestamp, TransactionId, TreeId};
 pub use two_phase::{Decision, Prepared, list_prepared};
+pub use uses::LockUse;
 pub use view::{Loan, View, ViewAge};
 use view::{Reads, ViewState};
 

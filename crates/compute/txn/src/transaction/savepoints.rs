@@ -20,9 +20,9 @@ pub(super) struct Savepoints {
     stack: Vec<(Step, usize)>,
     /// The slots written or locked since the first.
     touched: Vec<usize>,
-    /// When more was asked for on a locked slot, and what its lock was before. Since the first savepoint
+    /// When more was asked for on a locked or written slot, and what its lock was before. Since the first savepoint
     /// or the rerun point.
-    upgrades: Vec<(Step, usize, LockMode)>,
+    upgrades: Vec<(Step, usize, Option<LockMode>)>,
 }
 
 impl Savepoints {
@@ -53,7 +53,7 @@ impl Savepoints {
         }
     }
 
-    pub fn note_upgrade(&mut self, step: Step, position: usize, before: LockMode) {
+    pub fn note_upgrade(&mut self, step: Step, position: usize, before: Option<LockMode>) {
         self.upgrades.push((step, position, before));
     }
 
@@ -165,11 +165,13 @@ impl Transaction {
                 positions = (0..buffer.slots().len()).collect();
             }
             unlocked.extend(positions.into_iter().filter_map(|it| buffer.undo(it, step)));
-            while let Some((_, position, mode)) = savepoints.upgrades.pop_if(|it| it.0 >= step) {
+            while let Some((_, position, before)) = savepoints.upgrades.pop_if(|it| it.0 >= step) {
                 let slot = buffer.slot(position);
                 // A write from before the savepoint may have had its lock only after it.
-                if slot.mode >= Some(mode) && (mode.writes() || slot.newest().is_none()) {
+                let Some(mode) = before.max(slot.mode_kept_for_writes()) else { continue };
+                if slot.mode > Some(mode) || slot.mode == Some(mode) && slot.mode == before {
                     slot.mode = Some(mode);
+                    slot.uses.end_above(mode);
                     weakened.insert(slot.row.clone(), mode);
                 }
             }

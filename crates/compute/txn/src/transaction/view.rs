@@ -467,7 +467,6 @@ impl View {
         }
         // A statement passes over a row that has been written since it began, and so leaves its lock be.
         if let Some(rewritten) = self.rewritten(row) {
-            self.transaction.rely_on_locks(std::slice::from_ref(row));
             return self.transaction.usable_state().map(|_| Some(rewritten));
         }
         if mode.writes() {
@@ -485,7 +484,7 @@ impl View {
         self.note_read(row.tree, || KeyRange::only(row.key.clone()));
         self.transaction.state().buffer.slot(position).is_read |= is_repeatable;
         let (snapshot, step) = (self.known_snapshot(), self.step());
-        let locked = self.transaction.state().buffer.slots()[position].describe(snapshot, step);
+        let locked = self.transaction.state().buffer.slot(position).use_lock(mode, snapshot, step);
         if !(is_repeatable && locked.changed) {
             return Ok(Some(locked));
         }
@@ -493,19 +492,22 @@ impl View {
         let seen = Box::pin(self.get(row)).await?;
         let may_be_same = mode == LockMode::KeyShare && locked.row.is_some();
         let marks = || [RowKey::MOVED, RowKey::DELETED, RowKey::SEIZED].map(|it| row.marked(it));
-        if seen.is_none() || may_be_same && Box::pin(self.were_written(marks())).await? == [false; 3] {
-            return Ok(Some(Locked { row: seen, changed: false, rewritten: false }));
+        if seen.is_none()
+            || may_be_same && Box::pin(self.were_written(marks())).await? == [false; 3]
+        {
+            return Ok(Some(Locked { row: seen, changed: false, ..locked }));
         }
         Err(EngineError::ConcurrentUpdate)
     }
 
     fn rewritten(&self, row: &RowKey) -> Option<Locked> {
-        let (step, state) = (self.step(), self.transaction.state());
-        let slot = state
-            .buffer
-            .find(row)
-            .filter(|it| it.mode >= Some(LockMode::NoKeyUpdate) && !it.is_increment())?;
-        slot.newest().filter(|(written, _)| *written >= step).map(|_| slot.describe(None, step))
+        let step = self.step();
+        let buffer = &mut self.transaction.state().buffer;
+        let slot = buffer.slot(buffer.position(row)?);
+        let is_rewritten = slot.mode >= Some(LockMode::NoKeyUpdate)
+            && !slot.is_increment()
+            && slot.newest()?.0 >= step;
+        is_rewritten.then(|| slot.use_lock(LockMode::NoKeyUpdate, None, step))
     }
 
     /// Locks a key for a READ COMMITTED statement that has no snapshot, waiting for the row that
@@ -520,7 +522,7 @@ impl View {
         self.transaction.approach(std::slice::from_ref(row), forecast.is_some()).await?;
         let position = self.transaction.acquire_incumbent(row, mode, forecast).await?;
         let step = self.step();
-        Ok(position.map(|at| self.transaction.state().buffer.slots()[at].describe(None, step)))
+        Ok(position.map(|at| self.transaction.state().buffer.slot(at).use_lock(mode, None, step)))
     }
 
     /// Whether others have written each of one row's marks since the snapshot.

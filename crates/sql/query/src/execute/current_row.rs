@@ -40,7 +40,7 @@ impl Execution {
         let value = run.slots[of.column(position).0].clone();
         // ROLLBACK TO may have given up the lock, and let others at the row.
         let locked = view.lock(&at, target.mode, WaitPolicy::Wait).await?;
-        let Some(Locked { row, changed, rewritten }) = locked else { return Ok(Value::Null) };
+        let Some(Locked { row, changed, rewritten, .. }) = locked else { return Ok(Value::Null) };
         if changed && view.has_snapshot() && Departure::check(view, holder, &at).await? {
             return Ok(Value::Null);
         }

@@ -231,16 +231,16 @@ impl<'p> LockRows<'p> {
                     || !is_settled
                         && Box::pin(has_left(&target.of, &at, &self.lock.recheck, run)).await?
                 {
-                    locked.row = None;
-                    Box::pin(host.transaction().unlock_unused(&at)).await?;
+                    Box::pin(host.transaction().end_use(&at, locked.lock)).await?;
+                    return Ok(false);
                 }
             }
-            if target.mode == LockMode::KeyShare            {
+            if target.mode == LockMode::KeyShare {
                 Box::pin(keep_to_snapshot(&mut locked, &at, run.holder(&target.of), run.view()))
                     .await?;
             }
             match locked {
-                Locked { row: Some(row), changed: is_newer, rewritten: false } => {
+                Locked { row: Some(row), changed: is_newer, rewritten: false, .. } => {
                     load(&target.of, self.columns[number].iter().copied(), &row, run)?;
                     changed.extend(is_newer.then_some(target.of.key()));
                 }

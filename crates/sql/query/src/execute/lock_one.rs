@@ -185,8 +185,8 @@ impl<'p> LockOne<'p> {
             Some(Locked { rewritten: true, .. }) if !row.is_alone => None,
             Some(locked) if self.matches(&at, locked.row.as_ref(), run, host).await? => Some(true),
             // PostgreSQL would not have locked a row that doesn't match.
-            Some(_) => {
-                Box::pin(host.transaction().unlock_unused(&at)).await.map(|()| Some(false))?
+            Some(Locked { lock, .. }) => {
+                Box::pin(host.transaction().end_use(&at, lock)).await.map(|()| Some(false))?
             }
             None if may_wait && !is_sure => Box::pin(self.wait_if_matching(&at, run, host)).await?,
             None => None,

@@ -1,7 +1,7 @@
 //! INSERT, UPDATE, DELETE and MERGE. The rows of an UPDATE or DELETE arrive locked.
 
 use tidepool_base::Key;
-use tidepool_txn::{EngineError, Isolation, LockMode, Locked, RowKey, WaitPolicy};
+use tidepool_txn::{EngineError, Isolation, LockMode, LockUse, Locked, RowKey, WaitPolicy};
 use tidepool_types::{Result, Value, sql_error};
 
 use super::budget::Reservation;
@@ -341,19 +341,14 @@ impl<'p> Writing<'p> {
         let Some(key) = self.writer.likely_conflict(host, conflict, &self.row).await? else {
             return Ok(None);
         };
-        let written = self.resolve(conflict, (key.clone(), false), run, host).await?;
-        if written.is_none() {
-            let at = RowKey { tree: self.writer.layout().table().tree, key };
-            host.transaction().unlock_unused(&at).await?;
-        }
-        Ok(written)
+        self.resolve(conflict, (key, None), run, host).await
     }
 
     /// Does what ON CONFLICT says to the row at `key`. `None` if by now that no longer conflicts.
     async fn resolve(
         &mut self,
         conflict: &'p Conflict,
-        (key, is_locked): (Key, bool),
+        (key, mut lock): (Key, Option<LockUse>),
         run: &mut Run<'p>,
         host: &mut dyn Host,
     ) -> Result<Option<bool>> {
@@ -368,12 +363,15 @@ impl<'p> Writing<'p> {
         else {
             let transaction = host.transaction();
             // An index entry doesn't tell whether its row has changed since the snapshot.
-            let must_look = !is_locked && transaction.fixed_snapshot().is_some();
-            if must_look && transaction.lock_newest(&at, LockMode::KeyShare).await?.changed {
-                return Err(EngineError::ConcurrentUpdate.into());
+            if lock.is_none() && transaction.fixed_snapshot().is_some() {
+                let locked = transaction.lock_newest(&at, LockMode::KeyShare).await?;
+                if locked.changed {
+                    return Err(EngineError::ConcurrentUpdate.into());
+                }
+                lock = Some(locked.lock);
             }
-            if is_locked || must_look {
-                transaction.unlock_unused(&at).await?;
+            if let Some(lock) = lock {
+                transaction.end_use(&at, lock).await?;
             }
             // The client learns that the row is there, so the commit must check it like any that was read.
             if transaction.isolation() == Isolation::Serializable {
@@ -381,9 +379,10 @@ impl<'p> Writing<'p> {
             }
             return Ok(Some(false));
         };
-        let Some(Locked { row: Some(row), rewritten, .. }) =
-            run.view().lock(&at, LockMode::NoKeyUpdate, WaitPolicy::Wait).await?
-        else {
+        let locked = run.view().lock(&at, LockMode::NoKeyUpdate, WaitPolicy::Wait).await?;
+        let Locked { row, rewritten, lock, .. } = locked.expect("a wait skips nothing");
+        let Some(row) = row else {
+            host.transaction().end_use(&at, lock).await?;
             return Ok(None);
         };
         load(of, 0..of.table.columns.len(), &row, run)?;
@@ -394,6 +393,7 @@ impl<'p> Writing<'p> {
                 held.is_some() && held == self.writer.arbiter_key(host, arbiter, &self.row).await?;
         }
         if !still_conflicts {
+            host.transaction().end_use(&at, lock).await?;
             return Ok(None);
         }
         if rewritten {

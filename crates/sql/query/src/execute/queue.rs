@@ -124,7 +124,7 @@ impl<'p> QueueScan<'p> {
         if locked.row.is_none()
             || run.view().has_snapshot() && !run.view().sees_committed(at).await?
         {
-            run.view().transaction().unlock_unused(at).await?;
+            run.view().transaction().end_use(at, locked.lock).await?;
             return Ok(None);
         }
         Ok(locked.row)

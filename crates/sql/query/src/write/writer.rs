@@ -8,7 +8,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use tidepool_base::Key;
 use tidepool_catalog::{Departure, Index, IndexEntry, ObjectId, Upkeep};
-use tidepool_txn::{EngineError, LockMode, RowKey};
+use tidepool_txn::{EngineError, LockMode, LockUse, RowKey};
 use tidepool_types::{Result, SqlError, Value, sql_error};
 
 use super::triggers::Occasion;
@@ -251,13 +251,13 @@ impl TableWriter {
 
     /// The key of a row that `row` collides with in one of `arbiters`, where `None` is the primary
     /// key. If there is none, they stay locked for the insert. If there is one, only its row may,
-    /// and it says whether.
+    /// and that lock comes with it.
     pub(crate) async fn find_conflict(
         &self,
         host: &mut dyn Host,
         arbiters: &[Option<usize>],
         row: &[Value],
-    ) -> Result<Option<(Key, bool)>> {
+    ) -> Result<Option<(Key, Option<LockUse>)>> {
         let mut locked = Vec::new();
         for &arbiter in arbiters {
             let Some(at) = self.arbiter_key(host, arbiter, row).await? else { continue };
@@ -265,10 +265,10 @@ impl TableWriter {
             let found = match transaction.lock_to_insert(&at).await? {
                 Some(found) => found,
                 None if arbiter.is_none() => {
-                    for at in &locked {
-                        transaction.unlock_unused(at).await?;
+                    for (at, lock) in locked {
+                        transaction.end_use(&at, lock).await?;
                     }
-                    return Ok(Some((at.key, false)));
+                    return Ok(Some((at.key, None)));
                 }
                 None => transaction.lock_newest(&at, LockMode::NoKeyUpdate).await?,
             };
@@ -278,14 +278,15 @@ impl TableWriter {
                 (Some(_), None) => Some(at.key.clone()),
                 (Some(entry), Some(_)) => Some(Index::table_key_of(&at.key, entry)?.into()),
             };
-            locked.push(at);
+            locked.push((at, found.lock));
             if let Some(key) = conflict {
                 // An update locks a row before its entries, so these must go before the row's lock
                 // is taken.
-                for at in &locked[..locked.len() - usize::from(arbiter.is_none())] {
-                    host.transaction().unlock_unused(at).await?;
+                let of_row = locked.pop_if(|_| arbiter.is_none()).map(|(_, lock)| lock);
+                for (at, lock) in locked {
+                    host.transaction().end_use(&at, lock).await?;
                 }
-                return Ok(Some((key, arbiter.is_none())));
+                return Ok(Some((key, of_row)));
             }
         }
         Ok(None)
